@@ -1,0 +1,36 @@
+// Immutable bytes with shared ownership: copying or slicing never copies the content.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+namespace tidewave {
+
+class Bytes {
+ public:
+  Bytes() = default;
+  explicit Bytes(std::string content);
+  // `content` must live as long as `owner`, or for ever if there is none.
+  Bytes(std::shared_ptr<const void> owner, std::string_view content)
+      : owner_(std::move(owner)), view_(content) {}
+
+  std::string_view view() const { return view_; }
+  const char* data() const { return view_.data(); }
+  std::size_t size() const { return view_.size(); }
+  bool empty() const { return view_.empty(); }
+
+  Bytes slice(std::size_t offset, std::size_t length = std::string_view::npos) const;
+
+  // The same content with a reference count of its own, so that cores do not contend for one.
+  Bytes for_this_thread() const;
+
+  // The same content, in the form that is cheapest to send many times. Call once, before caching.
+  Bytes for_sending() const;
+
+ private:
+  std::shared_ptr<const void> owner_;
+  std::string_view view_;
+};
+
+}  // namespace tidewave

@@ -1,0 +1,59 @@
+#include "base/codec.h"
+
+#include <gtest/gtest.h>
+
+#include "base/digest.h"
+#include "base/time.h"
+
+namespace tidewave::codec {
+namespace {
+
+enum class Colour : std::uint8_t { kRed, kBlue };
+struct Nothing {};
+struct Old {
+  std::string name;
+};
+struct New {
+  std::string name;
+  int added = 7;
+};
+struct Everything {
+  Digest digest;
+  Duration span{};
+  Colour colour = Colour::kRed;
+  Bytes bytes;
+  std::optional<Old> maybe;
+  std::vector<std::variant<Nothing, Old, New>> choices;
+  std::map<std::string, std::shared_ptr<const New>, std::less<>> shared;
+};
+
+TEST(Codec, RoundTripsEveryKindOfField) {
+  const Everything sent{Digest::of("x"),
+                        3s,
+                        Colour::kBlue,
+                        Bytes("raw"),
+                        Old{"a"},
+                        {Nothing{}, New{"b", 1}},
+                        {{"key", std::make_shared<New>(New{"c", 2})}}};
+  const auto got = decode<Everything>(encode(sent));
+  ASSERT_TRUE(got);
+  EXPECT_EQ(encode(*got), encode(sent));
+  EXPECT_EQ(got->digest, sent.digest);
+  EXPECT_EQ(got->shared.at("key")->added, 2);
+}
+
+TEST(Codec, AddedFieldsAreReadByOldAndNewPrograms) {
+  EXPECT_EQ(decode<New>(encode(Old{"a"}))->added, 7);
+  EXPECT_EQ(decode<Old>(encode(New{"a", 1}))->name, "a");
+}
+
+TEST(Codec, RefusesMalformedBytes) {
+  EXPECT_FALSE(decode<Old>(""));
+  EXPECT_FALSE(decode<Old>("\xdd\xff\xff\xff\xff"));
+  EXPECT_FALSE(decode<Old>(encode(Old{"a"}) + "x"));
+  EXPECT_FALSE(decode<Old>(encode(5)));
+  EXPECT_FALSE(decode<Old>(std::string(100, '\x91')));
+}
+
+}  // namespace
+}  // namespace tidewave::codec

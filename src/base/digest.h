@@ -1,0 +1,51 @@
+// SHA-256, which identifies every stored object.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace tidewave {
+
+struct Digest {
+  std::array<unsigned char, 32> bytes{};
+
+  static Digest of(std::string_view content);
+  static std::optional<Digest> from_hex(std::string_view hex);
+
+  std::string_view view() const { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
+  std::string hex() const;
+  // The first eight bytes, big-endian: the number whose hex digits begin hex().
+  std::uint64_t prefix() const;
+
+  auto operator<=>(const Digest&) const = default;
+};
+
+// Bytes known to have a given checksum. Only the check can make one, and only these are cached or sent.
+class VerifiedBody {
+ public:
+  static std::optional<VerifiedBody> check(Bytes bytes, const Digest& published);
+
+  const Bytes& bytes() const { return bytes_; }
+  const Digest& digest() const { return digest_; }
+  VerifiedBody for_sending() const { return {bytes_.for_sending(), digest_}; }
+
+ private:
+  VerifiedBody(Bytes bytes, const Digest& digest) : bytes_(std::move(bytes)), digest_(digest) {}
+
+  Bytes bytes_;
+  Digest digest_;
+};
+
+}  // namespace tidewave
+
+template <>
+struct std::hash<tidewave::Digest> {
+  std::size_t operator()(const tidewave::Digest& digest) const { return digest.prefix(); }
+};

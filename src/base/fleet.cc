@@ -1,0 +1,18 @@
+#include "base/fleet.h"
+
+#include <fmt/core.h>
+
+#include "base/text.h"
+
+namespace tidewave {
+
+bool TokenCheck::accepts(const http::Request& request) const {
+  std::string_view token = request.header("Authorization");
+  return equal_ignoring_case(take_until(token, ' '), "Bearer") && accepts(trim(token));
+}
+
+std::string bearer_header(std::string_view token) {
+  return fmt::format("Authorization: Bearer {}\r\n", token);
+}
+
+}  // namespace tidewave

@@ -1,0 +1,54 @@
+// Who is in the cluster, as every node knows it. Nothing here is secret.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/digest.h"
+#include "base/http.h"
+
+namespace tidewave {
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+
+  auto operator<=>(const Address&) const = default;
+};
+
+// Recognises a token without holding it.
+struct TokenCheck {
+  Digest digest;
+
+  bool accepts(std::string_view token) const { return Digest::of(token) == digest; }
+  // Whether the request carries the token as "Authorization: Bearer".
+  bool accepts(const http::Request& request) const;
+};
+
+// The header line that presents `token`.
+std::string bearer_header(std::string_view token);
+
+struct Member {
+  std::string name;
+  Address address;   // Where other nodes call an origin or a shield, and where viewers call an edge.
+  std::string site;  // Edges only.
+
+  bool operator==(const Member&) const = default;
+};
+
+struct Fleet {
+  std::string cluster_id;
+  std::vector<Member> origins;  // Three, in the same order on every node.
+  std::vector<Member> shields;
+  std::vector<Member> edges;
+
+  // Each recognises calls made by nodes of that role.
+  TokenCheck origin_token;
+  TokenCheck shield_token;
+  TokenCheck edge_token;
+};
+
+}  // namespace tidewave

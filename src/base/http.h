@@ -1,0 +1,89 @@
+// What an HTTP exchange means, apart from its framing. HTTP/1.1, HTTP/2 and the simulator all deliver these.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace tidewave::http {
+
+enum class Method : std::uint8_t { kGet, kHead, kPut, kPost, kDelete, kOptions, kOther };
+
+std::string_view to_string(Method method);
+
+struct Header {
+  std::string_view name;
+  std::string_view value;
+};
+
+// The views are valid only during the call that receives the request.
+struct Request {
+  Method method = Method::kGet;
+  std::string_view target;  // Path and query, as sent.
+  std::span<const Header> headers;
+  Bytes body;
+
+  std::string_view path() const { return target.substr(0, target.find('?')); }
+  // The value of a header, or empty. Names are compared ignoring case.
+  std::string_view header(std::string_view name) const;
+  // The value of a query parameter, not percent-decoded.
+  std::optional<std::string_view> query(std::string_view name) const;
+};
+
+// The server adds the status line, Date and Content-Length, and leaves the body out for HEAD.
+struct Response {
+  int status = 200;
+  Bytes headers;  // Whole lines, "Name: value\r\n" each, so that they can be written once and shared.
+  Bytes body;
+
+  // The value of a header, or empty. Names are compared ignoring case.
+  std::string_view header(std::string_view name) const;
+};
+
+// A plain-text reply of one line. `headers` are further whole lines.
+Response text_response(int status, std::string_view message, std::string_view headers = {});
+
+// Where replies go: a connection, or the simulator's stand-in for one.
+class ReplySink {
+ public:
+  virtual ~ReplySink() = default;
+  virtual void reply(std::uint64_t ticket, Response response) = 0;
+  virtual bool wants(std::uint64_t ticket) const = 0;
+
+  // The handler's own note about this connection, such as whose session it carries. Starts as zero.
+  std::uint64_t note = 0;
+};
+
+// The right to answer one request, at once or later, on the loop that received it.
+class Responder {
+ public:
+  Responder(std::shared_ptr<ReplySink> sink, std::uint64_t ticket)
+      : sink_(std::move(sink)), ticket_(ticket) {}
+
+  // Call once. Does nothing if the client has gone.
+  void send(Response response) const { sink_->reply(ticket_, std::move(response)); }
+  bool client_gone() const { return !sink_->wants(ticket_); }
+  std::uint64_t& connection_note() const { return sink_->note; }
+
+ private:
+  std::shared_ptr<ReplySink> sink_;
+  std::uint64_t ticket_;
+};
+
+// Requests of one HTTP/1.1 connection arrive in order, each after the last was answered. One that was sent
+// whole is delivered even if the client has since closed or reset the connection.
+class Handler {
+ public:
+  virtual ~Handler() = default;
+
+  // Sees the head of a request that has a body, before the body is read. A reply refuses the request.
+  virtual std::optional<Response> screen(const Request& /*head*/) { return std::nullopt; }
+  virtual void handle(const Request& request, Responder responder) = 0;
+};
+
+}  // namespace tidewave::http

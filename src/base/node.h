@@ -1,0 +1,50 @@
+// What an operator can ask of a node of any role, through its admin port.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tidewave {
+
+struct Problem {
+  enum class Severity : std::uint8_t { kNotice, kWarning, kCritical };
+
+  Severity severity = Severity::kWarning;
+  std::string text;
+};
+
+struct NodeStatus {
+  using Figures = std::map<std::string, double>;
+
+  Figures figures;
+  std::map<std::string, Figures> channels;
+  std::vector<Problem> problems;
+};
+
+// An order whose sender has shown the admin credential.
+struct Command {
+  std::string name;
+  std::map<std::string, std::string> arguments;
+};
+
+// Called on the node's first loop.
+class Node {
+ public:
+  using CommandDone = std::function<void(Result<std::string>)>;
+
+  virtual ~Node() = default;
+
+  // Succeeds once the node can do its job. The error says what it is waiting for.
+  virtual Result<> ready() const = 0;
+  virtual NodeStatus status() const = 0;
+  virtual void command(const Command& command, CommandDone done) {
+    done(fail("this node's role has no command \"{}\"", command.name));
+  }
+};
+
+}  // namespace tidewave
