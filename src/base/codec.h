@@ -1,149 +1,203 @@
-// MessagePack for messages between nodes and for stored records. Slow to compile: include from .cc files.
+// Encodes plain structs in the Protocol Buffers wire format, for messages between nodes and stored records.
 //
-// A plain struct is the array of its fields, so a field may be added at the end: readers ignore fields they
-// do not know, and leave missing ones at their defaults. A variant is [index, value], so its alternatives may
-// be added at the end too. Never reorder either.
+// A struct's fields are numbered from 1 in their order, so a field may be added at the end: readers skip
+// fields they do not know, and leave missing ones at their defaults. A variant is a message with one field,
+// numbered by the alternative, so alternatives may be added at the end too. Never reorder either. A
+// container, an optional or a pointer is a message that holds each element as field 1.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 #include <chrono>
-#include <msgpack.hpp>
+#include <optional>
+#include <protozero/pbf_reader.hpp>
+#include <protozero/pbf_writer.hpp>
+#include <utility>
 #include <variant>
 
 #include "base/bytes.h"
 #include "base/result.h"
 
 namespace tidewave::codec {
+namespace detail {
+
+using Wire = protozero::pbf_wire_type;
+
+template <class T, template <class...> class Template>
+constexpr bool kIs = false;
+template <template <class...> class Template, class... Args>
+constexpr bool kIs<Template<Args...>, Template> = true;
 
 template <class T>
-concept Record = std::is_class_v<T> && std::is_aggregate_v<T> && !requires(T value) {
+constexpr bool kIsByteArray = false;
+template <std::size_t Size>
+constexpr bool kIsByteArray<std::array<unsigned char, Size>> = true;
+
+template <class T>
+concept Container = requires(T value) {
   value.begin();
 };
 
-template <class T>
-std::string encode(const T& value) {
-  struct Output {
-    std::string text;
-    void write(const char* data, std::size_t size) { text.append(data, size); }
-  } output;
-  msgpack::pack(output, value);
-  return std::move(output.text);
+struct Malformed : protozero::exception {
+  const char* what() const noexcept override { return "a field has the wrong type or range"; }
+};
+
+inline void require(bool condition) {
+  if (!condition) throw Malformed();
 }
 
-// Parses the framing, refusing any that claims more elements than `bytes` could hold. The result refers to
-// `bytes`.
-Result<msgpack::object_handle> unpack(std::string_view bytes);
+template <class T>
+std::string write_message(const T& value);
+template <class T>
+void read_message(protozero::pbf_reader in, T& value);
 
 template <class T>
-Result<T> decode(std::string_view bytes) try {
-  const auto unpacked = unpack(bytes);
-  if (!unpacked) return fail(unpacked.error());
+void write_field(protozero::pbf_writer& out, std::size_t tag, const T& value) {
+  if constexpr (std::is_enum_v<T>) {
+    write_field(out, tag, static_cast<std::underlying_type_t<T>>(value));
+  } else if constexpr (kIs<T, std::chrono::duration>) {
+    write_field(out, tag, value.count());
+  } else if constexpr (kIs<T, std::chrono::time_point>) {
+    write_field(out, tag, value.time_since_epoch());
+  } else if constexpr (std::is_floating_point_v<T>) {
+    out.add_double(tag, value);
+  } else if constexpr (std::is_signed_v<T>) {
+    out.add_sint64(tag, value);
+  } else if constexpr (std::is_unsigned_v<T>) {
+    out.add_uint64(tag, value);
+  } else if constexpr (kIsByteArray<T> || std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>) {
+    out.add_bytes(tag, reinterpret_cast<const char*>(value.data()), value.size());
+  } else {
+    out.add_bytes(tag, write_message(value));
+  }
+}
+
+template <class T>
+std::string write_message(const T& value) {
+  std::string bytes;
+  protozero::pbf_writer out(bytes);
+  if constexpr (kIs<T, std::variant>) {
+    std::visit([&](const auto& held) { write_field(out, value.index() + 1, held); }, value);
+  } else if constexpr (kIs<T, std::optional> || kIs<T, std::shared_ptr>) {
+    if (value) write_field(out, 1, *value);
+  } else if constexpr (kIs<T, std::pair>) {
+    write_field(out, 1, value.first);
+    write_field(out, 2, value.second);
+  } else if constexpr (Container<T>) {
+    for (const auto& element : value) write_field(out, 1, element);
+  } else {
+    boost::pfr::for_each_field(value,
+                               [&](const auto& field, std::size_t at) { write_field(out, at + 1, field); });
+  }
+  return bytes;
+}
+
+template <class T>
+void read_field(protozero::pbf_reader& in, T& value);
+
+template <class T>
+T read_new(protozero::pbf_reader& in) {
   T value{};
-  unpacked->get().convert(value);
+  read_field(in, value);
   return value;
-} catch (const msgpack::type_error&) {
-  return fail("malformed record: a field has the wrong type");
+}
+
+template <class T>
+void read_field(protozero::pbf_reader& in, T& value) {
+  if constexpr (std::is_enum_v<T>) {
+    value = static_cast<T>(read_new<std::underlying_type_t<T>>(in));
+  } else if constexpr (kIs<T, std::chrono::duration>) {
+    value = T(read_new<typename T::rep>(in));
+  } else if constexpr (kIs<T, std::chrono::time_point>) {
+    value = T(read_new<typename T::duration>(in));
+  } else if constexpr (std::is_floating_point_v<T>) {
+    require(in.wire_type() == Wire::fixed64);
+    value = static_cast<T>(in.get_double());
+  } else if constexpr (std::is_integral_v<T>) {
+    require(in.wire_type() == Wire::varint);
+    using Widest = std::conditional_t<std::is_signed_v<T>, std::int64_t, std::uint64_t>;
+    const Widest number = std::is_signed_v<T> ? Widest(in.get_sint64()) : Widest(in.get_uint64());
+    value = static_cast<T>(number);
+    require(static_cast<Widest>(value) == number);
+  } else {
+    require(in.wire_type() == Wire::length_delimited);
+    const protozero::data_view bytes = in.get_view();
+    if constexpr (kIsByteArray<T>) {
+      require(bytes.size() == value.size());
+      std::copy_n(bytes.data(), bytes.size(), value.begin());
+    } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>) {
+      value = T(bytes.to_string());
+    } else {
+      read_message(protozero::pbf_reader(bytes), value);
+    }
+  }
+}
+
+template <class T>
+void read_elements(protozero::pbf_reader in, T& value) {
+  if constexpr (requires { typename T::mapped_type; }) {
+    value.clear();
+    while (in.next(1)) value.insert(read_new<std::pair<typename T::key_type, typename T::mapped_type>>(in));
+  } else if constexpr (requires { value.clear(); }) {
+    value.clear();
+    while (in.next(1)) value.insert(value.end(), read_new<typename T::value_type>(in));
+  } else {
+    for (auto& element : value) {
+      require(in.next(1));
+      read_field(in, element);
+    }
+  }
+}
+
+template <class T>
+void read_message(protozero::pbf_reader in, T& value) {
+  if constexpr (kIs<T, std::variant>) {
+    require(in.next() && in.tag() <= std::variant_size_v<T>);
+    boost::mp11::mp_with_index<std::variant_size_v<T>>(
+        in.tag() - 1, [&](auto at) { read_field(in, value.template emplace<decltype(at)::value>()); });
+  } else if constexpr (kIs<T, std::optional>) {
+    value.reset();
+    if (in.next(1)) value = read_new<typename T::value_type>(in);
+  } else if constexpr (kIs<T, std::shared_ptr>) {
+    using Element = std::remove_const_t<typename T::element_type>;
+    value = in.next(1) ? std::make_shared<Element>(read_new<Element>(in)) : nullptr;
+  } else if constexpr (kIs<T, std::pair>) {
+    if (in.next(1)) read_field(in, value.first);
+    if (in.next(2)) read_field(in, value.second);
+  } else if constexpr (Container<T>) {
+    read_elements(in, value);
+  } else {
+    bool more = in.next();
+    boost::pfr::for_each_field(value, [&](auto& field, std::size_t at) {
+      if (!more || in.tag() != at + 1) return;
+      read_field(in, field);
+      more = in.next();
+    });
+    for (; more; more = in.next()) {
+      require(in.tag() > boost::pfr::tuple_size_v<T>);
+      in.skip();
+    }
+  }
+}
+
+}  // namespace detail
+
+// `T` is a struct, variant or container.
+template <class T>
+std::string encode(const T& value) {
+  return detail::write_message(value);
+}
+
+// Bytes cut between two fields still decode, so whoever stores them adds a length or a checksum.
+template <class T>
+Result<T> decode(std::string_view bytes) try {
+  T value{};
+  detail::read_message(protozero::pbf_reader(bytes.data(), bytes.size()), value);
+  return value;
+} catch (const protozero::exception& error) {
+  return fail("malformed record: {}", error.what());
 }
 
 }  // namespace tidewave::codec
-
-namespace msgpack {
-MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
-  namespace adaptor {
-
-  template <class T>
-  struct pack<T, std::enable_if_t<tidewave::codec::Record<T>>> {
-    template <class Stream>
-    packer<Stream>& operator()(packer<Stream>& out, const T& value) const {
-      out.pack_array(boost::pfr::tuple_size_v<T>);
-      boost::pfr::for_each_field(value, [&](const auto& field) { out.pack(field); });
-      return out;
-    }
-  };
-
-  template <class T>
-  struct convert<T, std::enable_if_t<tidewave::codec::Record<T>>> {
-    const msgpack::object& operator()(const msgpack::object& in, T& value) const {
-      if (in.type != msgpack::type::ARRAY) throw msgpack::type_error();
-      boost::pfr::for_each_field(value, [&](auto& field, std::size_t index) {
-        if (index < in.via.array.size) in.via.array.ptr[index].convert(field);
-      });
-      return in;
-    }
-  };
-
-  template <class... Ts>
-  struct pack<std::variant<Ts...>> {
-    template <class Stream>
-    packer<Stream>& operator()(packer<Stream>& out, const std::variant<Ts...>& value) const {
-      out.pack_array(2).pack(value.index());
-      std::visit([&](const auto& held) { out.pack(held); }, value);
-      return out;
-    }
-  };
-
-  template <class... Ts>
-  struct convert<std::variant<Ts...>> {
-    const msgpack::object& operator()(const msgpack::object& in, std::variant<Ts...>& value) const {
-      if (in.type != msgpack::type::ARRAY || in.via.array.size != 2) throw msgpack::type_error();
-      const auto index = in.via.array.ptr[0].as<std::size_t>();
-      if (index >= sizeof...(Ts)) throw msgpack::type_error();
-      boost::mp11::mp_with_index<sizeof...(Ts)>(index, [&](auto at) {
-        in.via.array.ptr[1].convert(value.template emplace<decltype(at)::value>());
-      });
-      return in;
-    }
-  };
-
-  // Types that travel as a simpler one: enums, durations and shared bytes.
-  template <class T, class = void>
-  struct StandIn;
-
-  template <class T>
-  struct StandIn<T, std::enable_if_t<std::is_enum_v<T>>> {
-    using Wire = std::underlying_type_t<T>;
-    static Wire to_wire(T value) { return static_cast<Wire>(value); }
-  };
-
-  template <class Rep, class Period>
-  struct StandIn<std::chrono::duration<Rep, Period>> {
-    using Wire = Rep;
-    static Wire to_wire(std::chrono::duration<Rep, Period> value) { return value.count(); }
-  };
-
-  template <>
-  struct StandIn<tidewave::Bytes> {
-    using Wire = std::string;
-    static std::string_view to_wire(const tidewave::Bytes& value) { return value.view(); }
-  };
-
-  template <class T>
-  struct pack<T, std::void_t<typename StandIn<T>::Wire>> {
-    template <class Stream>
-    packer<Stream>& operator()(packer<Stream>& out, const T& value) const {
-      return out.pack(StandIn<T>::to_wire(value));
-    }
-  };
-
-  template <class T>
-  struct convert<T, std::void_t<typename StandIn<T>::Wire>> {
-    const msgpack::object& operator()(const msgpack::object& in, T& value) const {
-      value = static_cast<T>(in.as<typename StandIn<T>::Wire>());
-      return in;
-    }
-  };
-
-  template <class T>
-  struct convert<std::shared_ptr<const T>> {
-    const msgpack::object& operator()(const msgpack::object& in, std::shared_ptr<const T>& value) const {
-      std::shared_ptr<T> made;
-      if (!in.is_nil()) in.convert(*(made = std::make_shared<T>()));
-      value = std::move(made);
-      return in;
-    }
-  };
-
-  }  // namespace adaptor
-}
-}  // namespace msgpack

@@ -48,11 +48,17 @@ TEST(Codec, AddedFieldsAreReadByOldAndNewPrograms) {
 }
 
 TEST(Codec, RefusesMalformedBytes) {
-  EXPECT_FALSE(decode<Old>(""));
-  EXPECT_FALSE(decode<Old>("\xdd\xff\xff\xff\xff"));
+  struct Wide {
+    std::uint64_t value;
+  };
+  struct Narrow {
+    std::uint8_t value;
+  };
+  EXPECT_FALSE(decode<Old>("\x0a\xff\xff\xff\x7f"));
   EXPECT_FALSE(decode<Old>(encode(Old{"a"}) + "x"));
-  EXPECT_FALSE(decode<Old>(encode(5)));
-  EXPECT_FALSE(decode<Old>(std::string(100, '\x91')));
+  EXPECT_FALSE(decode<Old>(encode(Wide{5})));
+  EXPECT_FALSE(decode<Narrow>(encode(Wide{256})));
+  EXPECT_FALSE(decode<std::variant<Old>>(encode(std::variant<Old, New>(New{}))));
 }
 
 }  // namespace

@@ -1,0 +1,190 @@
+// What the origins decide: the entries of the one timeline that all channels share.
+//
+// These structs are stored and sent as they are (base/codec.h), so fields and alternatives are only ever
+// added at the end. Text in them is public, and fit to stand in a playlist: ingest has removed hosts and
+// passwords.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/digest.h"
+#include "base/time.h"
+
+namespace tidewave::timeline {
+
+// An entry's place in the timeline. The first is 1, and 0 is the empty timeline.
+using Position = std::uint64_t;
+// One broadcast on a channel, named by the position of the entry that opened it.
+using EventId = std::uint64_t;
+// One media playlist of an event: a video, audio or subtitle rendition. Counted from 0.
+using TrackId = std::uint16_t;
+// A media sequence number. Equal numbers in an event's tracks cover the same stretch of the broadcast.
+using Number = std::uint64_t;
+// The time that proposers have seen pass since the cluster formed. It never runs faster than real time.
+using StreamClock = Duration;
+
+inline constexpr std::size_t kMaxTracks = 64;
+
+// kInit is an init segment in fMP4; a TS or WebVTT track's init segment has its track's format.
+enum class Format : std::uint8_t { kTs, kMp4, kAac, kAc3, kEc3, kMp3, kVtt, kKey, kInit };
+
+// Stored bytes: a segment, an init segment or a key.
+struct Object {
+  Digest digest;
+  std::uint32_t size = 0;
+  Format format = Format::kTs;
+  std::uint8_t holders = 0;  // Bit i: origin i had synced the bytes when they were published.
+
+  // Where the bytes were first stored is no part of what they are.
+  bool operator==(const Object& other) const { return digest == other.digest && format == other.format; }
+};
+
+// One EXT-X-KEY line.
+struct Key {
+  std::string attributes;        // With an explicit IV where the method has one. Has URI only if no `stored`.
+  std::optional<Object> stored;  // The key itself, if the packager uploaded it.
+
+  bool operator==(const Key&) const = default;
+};
+
+// What a player needs beside a segment's bytes.
+struct Decoding {
+  std::optional<Object> init;
+  std::vector<Key> init_keys;  // In force at the EXT-X-MAP line.
+  std::vector<Key> keys;       // In force at the segment. None: it is not encrypted.
+
+  bool operator==(const Decoding&) const = default;
+};
+
+// A tag line passed on before a segment: EXT-X-DATERANGE, EXT-X-CUE-OUT and the like.
+struct Marker {
+  std::string line;
+  // Date ranges only. The line stays in a playlist while its first segment begins before this, even when
+  // its own segment has slid out. A later line with the same `id` replaces this time.
+  std::optional<WallTime> until;
+  std::string id;
+};
+
+// Fixed for an event's life. All events of a channel have the same delta.
+struct Policy {
+  Duration delta = 300ms;  // The bound on a playlist's staleness.
+  std::uint32_t target_duration = 2;
+  Duration live_window = 30s;
+  Duration rewind_window = 600s;  // Zero: there is no rewind playlist.
+  Duration retention = 600s;      // The least time for which a segment stays after it was published.
+};
+
+// An EXT-X-STREAM-INF line and its URI.
+struct Variant {
+  TrackId track = 0;
+  std::uint64_t bandwidth = 0;
+  std::string attributes;  // All of them, BANDWIDTH too.
+  // Variants with equal text here can stand in for each other: the same groups and kinds of codec.
+  std::string family;
+
+  bool operator==(const Variant&) const = default;
+};
+
+// An EXT-X-MEDIA line.
+struct Alternative {
+  std::optional<TrackId> track;  // None: it has no URI, as with closed captions.
+  std::string attributes;        // All but URI.
+
+  bool operator==(const Alternative&) const = default;
+};
+
+struct Master {
+  std::vector<std::string> lines;  // Passed on, such as EXT-X-INDEPENDENT-SEGMENTS.
+  std::vector<Alternative> alternatives;
+  std::vector<Variant> variants;
+
+  bool operator==(const Master&) const = default;
+};
+
+// Begins a new event, whose id is this entry's position. The channel's last event, if any, must have ended.
+struct OpenEvent {
+  Policy policy;
+};
+
+// Adds the next track, which will list from `first` on.
+struct AddTrack {
+  TrackId track = 0;
+  Number first = 0;
+};
+
+// Sets or replaces what new sessions are offered. Until then the event admits nobody. Each track that it
+// names must list something.
+struct SetMaster {
+  Master master;
+};
+
+// Publishes a track's next segment.
+struct AddSegment {
+  TrackId track = 0;
+  Number number = 0;
+  Object object;
+  Duration duration{};
+  std::optional<WallTime> date;
+  Decoding decoding;
+  std::vector<Marker> markers;
+};
+
+// Fills a track's next number when its own bytes never came.
+struct AddStandIn {
+  TrackId track = 0;
+  Number number = 0;
+  // The track whose segment of this number is listed instead. None: the entry is an EXT-X-GAP.
+  std::optional<TrackId> source;
+  Duration duration{};  // Of a gap.
+};
+
+// Puts a discontinuity before `number` in every track. No track may have reached that number.
+struct AddDiscontinuity {
+  Number number = 0;
+};
+
+struct EndEvent {};
+
+// Forgets an event's numbers below `first`. Made by due_expiry().
+struct Trim {
+  EventId event = 0;
+  Number first = 0;
+};
+
+// Forgets an event. Made by due_expiry().
+struct ForgetEvent {
+  EventId event = 0;
+};
+
+// Forgets all of a channel's events at once.
+struct TakeDown {};
+
+// Limits a site's playing viewers to variants of at most `bandwidth` (or else the lowest), on every channel,
+// from the first number that no track has reached. The lower of the two kinds of ceiling holds.
+struct SetCeiling {
+  std::string site;
+  std::uint64_t bandwidth = 0;  // In bit/s. Zero lifts it.
+  bool by_operator = false;
+};
+
+struct Change {
+  // Changes apply to this channel's newest event, unless they name another. SetCeiling has no channel.
+  std::string channel;
+  std::variant<OpenEvent, AddTrack, SetMaster, AddSegment, AddStandIn, AddDiscontinuity, EndEvent, Trim,
+               ForgetEvent, TakeDown, SetCeiling>
+      what;
+};
+
+struct Entry {
+  Position position = 0;
+  Digest previous;  // SHA-256 of the previous entry as encoded. All zero before the first.
+  StreamClock clock{};
+  WallTime wall_time{};         // The proposer's. For dashboards only.
+  std::vector<Change> changes;  // May be empty.
+};
+
+}  // namespace tidewave::timeline

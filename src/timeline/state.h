@@ -1,0 +1,73 @@
+// The timeline up to some position: every node that has applied the same entries holds the same state.
+//
+// An immutable value. Copying it copies one pointer, and copies may be read on any thread. Successive states
+// share what did not change, so an unchanged Channel, Event or Track keeps its address.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "timeline/event.h"
+
+namespace tidewave::timeline {
+
+struct Ceiling {
+  std::uint64_t automatic = 0;  // In bit/s. Zero: none.
+  std::uint64_t by_operator = 0;
+
+  std::uint64_t in_force() const;
+};
+
+class State {
+ public:
+  using Channels = std::map<std::string, std::shared_ptr<const Channel>, std::less<>>;
+  using Ceilings = std::map<std::string, Ceiling, std::less<>>;
+  struct Data {
+    Position position = 0;
+    Digest chain;
+    StreamClock clock{};
+    Channels channels;
+    Ceilings ceilings;
+  };
+
+  State();
+
+  Position position() const { return data_->position; }
+  // SHA-256 of the last entry as encoded, which vouches for all before it.
+  const Digest& chain() const { return data_->chain; }
+  StreamClock clock() const { return data_->clock; }
+  const Channels& channels() const { return data_->channels; }
+  const Ceilings& ceilings() const { return data_->ceilings; }
+
+  // Null if there is none. Valid while any copy of this state lives.
+  const Channel* channel(std::string_view name) const;
+  const Event* event(std::string_view channel, EventId id) const;
+
+  // The encoded entry that would follow this state.
+  std::string next_entry(StreamClock clock, WallTime wall_time, std::vector<Change> changes) const;
+  // The state after an encoded entry. Refuses one that is out of place, forked or breaks a rule in entry.h.
+  Result<State> apply(std::string_view encoded_entry) const;
+  // This state as it will be once the next entry has made `change`, for deciding on further changes.
+  Result<State> preview(StreamClock clock, const Change& change) const;
+
+  // The whole state, for a node that is too far behind for entries. Carries its own checksum.
+  std::string snapshot() const;
+  static Result<State> from_snapshot(std::string_view snapshot);
+
+  // Calls `visit` for every object that can be fetched, perhaps more than once.
+  void for_each_object(const std::function<void(const Object&)>& visit) const;
+
+ private:
+  explicit State(Data data);
+
+  std::shared_ptr<const Data> data_;
+};
+
+// Reads an entry without applying it, to see what is new.
+Result<Entry> decode_entry(std::string_view encoded_entry);
+
+}  // namespace tidewave::timeline
