@@ -1,0 +1,80 @@
+// cluster.toml as a value: who is in the cluster, and the settings that differ from their defaults.
+// It holds no secret, so every machine can have the same file.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/fleet.h"
+#include "base/result.h"
+
+namespace tidewave::config {
+
+enum class Role : std::uint8_t { kOrigin, kShield, kEdge };
+inline constexpr Role kRoles[] = {Role::kOrigin, Role::kShield, Role::kEdge};
+
+std::string_view to_string(Role role);
+std::optional<Role> role_named(std::string_view name);
+
+// Settings by name, as the file has them: sizes and durations are text. config/settings.h gives them types.
+using Value = std::variant<bool, std::int64_t, std::string>;
+using Values = std::map<std::string, Value, std::less<>>;
+
+// One process. A port of 0 is not opened.
+struct NodeConfig {
+  std::string name;
+  Role role = Role::kEdge;
+  std::string host = "127.0.0.1";  // Its machine, as others call it.
+  std::string site;                // Edges only.
+
+  std::uint16_t port = 0;          // Viewers at an edge, packagers at an origin, other nodes at a shield.
+  std::uint16_t tls_port = 0;      // The same over HTTPS, at an edge or an origin.
+  std::uint16_t peer_port = 0;     // Other nodes at an origin.
+  std::uint16_t admin_port = 0;    // Plain HTTP, on loopback unless told otherwise.
+  std::uint16_t control_port = 0;  // The admin routes under mutual TLS, for operators on other machines.
+
+  std::optional<Address> advertise;  // Replaces address(), when a relay or NAT stands in between.
+  std::filesystem::path data_dir;    // Origins only. Give it to Cluster::resolve().
+  Values settings;                   // These override the role's.
+
+  // Where this node is called in its role: by other nodes, or by viewers if it is an edge.
+  Address address() const;
+  // The port on which it takes those calls.
+  std::uint16_t role_port() const { return role == Role::kOrigin ? peer_port : port; }
+
+  bool operator==(const NodeConfig&) const = default;
+};
+
+struct Cluster {
+  std::filesystem::path file;  // Absolute. Other paths are relative to its folder, which can thus be moved.
+  std::string id;
+  bool mutual_tls = false;  // Whether calls between nodes use it.
+
+  std::map<Role, TokenCheck> node_tokens;   // Recognise calls made by nodes of a role.
+  std::map<Role, TokenCheck> admin_tokens;  // Recognise an operator's orders to nodes of a role.
+  TokenCheck ingest_token;
+
+  std::map<Role, Values> settings;
+  Values channel_defaults;
+  std::map<std::string, Values> channels;
+  std::vector<NodeConfig> nodes;
+
+  Fleet fleet() const;
+  Result<const NodeConfig*> find(std::string_view name) const;
+  std::vector<const NodeConfig*> with_role(Role role) const;
+  std::filesystem::path resolve(const std::filesystem::path& path) const { return file.parent_path() / path; }
+};
+
+// Reads and checks a file. An error names the file, the setting and the cure.
+Result<Cluster> load(const std::filesystem::path& file);
+
+// Writes `cluster.file` in one step. A copy under another name in the same folder shares the secrets.
+Result<> save(const Cluster& cluster);
+
+}  // namespace tidewave::config

@@ -1,0 +1,34 @@
+// Settings that nodes of every role have.
+#pragma once
+
+#include <string>
+
+#include "base/settings.h"
+
+namespace tidewave::config {
+
+struct HostSettings {
+  std::string listen = "127.0.0.1";
+  std::string admin_listen = "127.0.0.1";
+
+  void describe(SettingVisitor& visit) {
+    visit.text("listen", listen,
+               "The IP address on which all ports but `admin_port` listen. A change needs a restart.");
+    visit.text("admin_listen", admin_listen,
+               "The IP address on which `admin_port` listens. A change needs a restart.");
+  }
+};
+
+// For the `tls_port` of an edge or an origin. Give the paths to Cluster::resolve().
+struct HttpsSettings {
+  std::string certificate = "secrets/https.pem";
+  std::string key = "secrets/https.key";
+
+  void describe(SettingVisitor& visit) {
+    visit.text("tls_certificate", certificate,
+               "The PEM certificate chain for `tls_port`. A reload rereads it.");
+    visit.text("tls_key", key, "The PEM private key for `tls_port`.");
+  }
+};
+
+}  // namespace tidewave::config

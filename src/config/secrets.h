@@ -1,0 +1,49 @@
+// The folder secrets/ beside cluster.toml. A machine has only the files that its own roles read.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "config/cluster.h"
+
+namespace tidewave::config {
+
+namespace secret {
+
+// Operators only.
+inline constexpr std::string_view kAdminToken = "admin.token";
+inline constexpr std::string_view kIngestToken = "ingest.token";
+
+// Edges. Each file has a key a line: the first signs, and all verify.
+inline constexpr std::string_view kSessionKeys = "session.keys";
+inline constexpr std::string_view kEntryKeys = "entry.keys";
+inline constexpr std::string_view kTicketKeys = "ticket.keys";
+
+// PEM, for mutual TLS: the cluster's authority, and this machine's certificate.
+inline constexpr std::string_view kAuthority = "authority.pem";
+inline constexpr std::string_view kAuthorityKey = "authority.key";  // Operators only.
+inline constexpr std::string_view kMachineCertificate = "machine.pem";
+inline constexpr std::string_view kMachineKey = "machine.key";
+
+// What nodes of `role` present to other nodes.
+std::string node_token(Role role);
+
+}  // namespace secret
+
+std::filesystem::path secret_path(const Cluster& cluster, std::string_view name);
+
+// The file's lines, without blank ones and comments. There is at least one.
+Result<std::vector<std::string>> read_keys(const Cluster& cluster, std::string_view name);
+// The first of them.
+Result<std::string> read_secret(const Cluster& cluster, std::string_view name);
+
+// 256 random bits, as 64 hex digits.
+std::string make_secret();
+
+// What an operator presents to nodes of one role. It is derived, so that an edge that is given an order
+// learns nothing with which to command an origin.
+std::string admin_token_for(Role role, std::string_view admin_token);
+
+}  // namespace tidewave::config

@@ -1,0 +1,48 @@
+// Fills settings structs (base/settings.h) from a loaded cluster. Loading has checked every value against the
+// structs listed in config/schema.cc, so none of this fails.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "base/settings.h"
+#include "config/cluster.h"
+
+namespace tidewave::config {
+
+// Calls describe() on one or more settings structs.
+using Describe = std::function<void(SettingVisitor&)>;
+
+// Sets the described fields that `values` names, and ignores other names. Fails on the first bad value.
+Result<> assign(const Values& values, const Describe& describe);
+
+template <class Settings>
+Settings overridden(Settings settings, const Values& values) {
+  assign(values, [&](SettingVisitor& visitor) { settings.describe(visitor); });
+  return settings;
+}
+
+// The defaults, then the role's table, then the node's own.
+template <class Settings>
+Settings settings_of(const Cluster& cluster, const NodeConfig& node) {
+  return overridden(overridden(Settings{}, cluster.settings.at(node.role)), node.settings);
+}
+
+// For channels without a table of their own: the keys directly under [channels].
+template <class Settings>
+Settings channel_defaults(const Cluster& cluster) {
+  return overridden(Settings{}, cluster.channel_defaults);
+}
+
+// One for each [channels.NAME] table.
+template <class Settings, class Map = std::map<std::string, Settings>>
+Map channel_settings(const Cluster& cluster) {
+  Map all;
+  for (const auto& [name, values] : cluster.channels) {
+    all.emplace(name, overridden(channel_defaults<Settings>(cluster), values));
+  }
+  return all;
+}
+
+}  // namespace tidewave::config

@@ -1,0 +1,74 @@
+// What a node's process is made of, whatever its role: the first loop, metrics, logs, signals, reloading, the
+// admin ports, and links to other nodes. Each <role>_node.cc wires one tier to it.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string_view>
+
+#include "base/metrics.h"
+#include "base/node.h"
+#include "base/ports.h"
+#include "config/host_settings.h"
+#include "config/settings.h"
+
+namespace tidewave::net {
+class Loop;
+}
+
+namespace tidewave::node {
+
+// The configuration, as one node sees it. Valid only during the call that receives it, so that no node keeps
+// a large fleet's file in memory.
+struct Setup {
+  const config::Cluster& cluster;
+  const config::NodeConfig& self;
+
+  template <class Settings>
+  Settings settings() const {
+    return config::settings_of<Settings>(cluster, self);
+  }
+  // The address to listen on for one of this node's ports.
+  Address listen_address(std::uint16_t port) const { return {settings<config::HostSettings>().listen, port}; }
+};
+
+// Outlives the role's Service. Belongs to the first loop.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual net::Loop& loop() = 0;
+  virtual metrics::Registry& metrics() = 0;
+  // Calls other nodes with this role's token, under mutual TLS if the cluster uses it.
+  virtual Transport& transport() = 0;
+  // Opens the port on which other nodes call this origin or shield, likewise. The handler checks tokens.
+  virtual Result<> serve_peers(http::Handler& handler) = 0;
+  // The process's limit, which has been raised as far as it goes.
+  virtual std::uint64_t descriptor_limit() const = 0;
+};
+
+// One role, running. Called on the first loop, and destroyed after that has stopped.
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  virtual Node& node() = 0;
+  // Takes a new configuration: all of it, or on failure none. The node's name and ports are unchanged.
+  virtual Result<> reload(const Setup& setup) = 0;
+  // Brings metrics up to date, just before they are read.
+  virtual void collect_metrics() {}
+  // On SIGINT or SIGTERM. The process ends when `done` is called, or on a second signal.
+  virtual void stop(std::function<void()> done) { done(); }
+};
+
+using Started = Result<std::unique_ptr<Service>>;
+
+// Called before the first loop runs, on its thread.
+Started start_origin(Host& host, const Setup& setup);
+Started start_shield(Host& host, const Setup& setup);
+Started start_edge(Host& host, const Setup& setup);
+
+// Runs one node until it is told to stop.
+Result<> run(config::Role role, const std::filesystem::path& file, std::string_view name);
+
+}  // namespace tidewave::node

@@ -1,0 +1,32 @@
+// Calls nodes' admin routes: at the control port under mutual TLS if the node has one, else at the admin
+// port. Calls block, and run on event loops of their own. Use a client from one thread at a time.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/node.h"
+#include "base/time.h"
+#include "config/cluster.h"
+
+namespace tidewave::ops {
+
+class AdminClient {
+ public:
+  using Nodes = std::span<const config::NodeConfig* const>;
+  // For each node in order, the body of its 200 reply, or what went wrong.
+  using Replies = std::vector<Result<std::string>>;
+
+  // `cluster` must outlive the client.
+  static Result<std::unique_ptr<AdminClient>> open(const config::Cluster& cluster);
+  virtual ~AdminClient() = default;
+
+  // Asks all at once: "/readyz", "/metrics" or "/status".
+  virtual Replies get(Nodes nodes, const std::string& path, Duration timeout) = 0;
+  // Needs the admin credential. Every node knows "reload" and "stop"; the rest are its role's.
+  virtual Replies order(Nodes nodes, const Command& command, Duration timeout) = 0;
+};
+
+}  // namespace tidewave::ops

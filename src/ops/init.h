@@ -1,0 +1,32 @@
+// Makes a new cluster on one machine: its configuration, secrets and nodes.json.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "config/cluster.h"
+
+namespace tidewave::ops {
+
+struct InitOptions {
+  std::filesystem::path dir;  // May exist, empty.
+  int shields = 2;
+  int edges = 2;
+  int sites = 1;                // Edges are split into equal runs, named site-0, site-1 and so on.
+  std::uint16_t base_port = 0;  // 0 picks a run of ports that is free now.
+  bool tls = false;             // Edges and origins also serve HTTPS.
+
+  // As in the file. They are checked.
+  std::map<config::Role, config::Values> settings;
+  config::Values channel_defaults;
+  std::map<std::string, config::Values> channels;
+};
+
+// Nodes are named origin-0, shield-0, edge-0 and so on.
+Result<config::Cluster> init(const InitOptions& options);
+
+// The command that runs one node.
+std::vector<std::string> node_command(const config::Cluster& cluster, const config::NodeConfig& node);
+
+}  // namespace tidewave::ops
