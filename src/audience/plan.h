@@ -1,0 +1,99 @@
+// Who watches what, where and when. Times are counted from `Plan::start`.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/fleet.h"
+#include "base/time.h"
+
+namespace tidewave::audience {
+
+struct Rung {
+  std::uint64_t bits_per_second = 0;  // As BANDWIDTH in the master playlist: never scaled.
+  double share = 0;                   // Of the viewers.
+};
+
+inline std::vector<Rung> standard_ladder() {
+  return {{400'000, 0.05},   {800'000, 0.10},   {1'600'000, 0.15},
+          {3'000'000, 0.25}, {5'000'000, 0.30}, {8'000'000, 0.15}};
+}
+
+struct Period {
+  Duration from{};
+  Duration until{};
+
+  bool holds(Duration time) const { return from <= time && time < until; }
+  bool overlaps(const Period& other) const { return from <= other.until && other.from <= until; }
+};
+
+struct Edge {
+  std::string name;
+  Address address;
+  std::string site;    // Viewers fail over and hop within a site.
+  double weight = 1;   // Its share of the arrivals. With 0 it gets only viewers who fail over or hop.
+  bool probed = true;  // A probe holds one session on the first channel, and one on a side channel if any.
+  // When it is stopped or cut off, until it is ready again. It is not probed then, and its viewers' waits are
+  // counted apart. The same goes, with no entry here, for an edge that refuses or breaks connections.
+  std::vector<Period> outages;
+};
+
+struct Channel {
+  std::string name;
+  double weight = 1;               // Its share of the arrivals at the sites that carry it.
+  std::vector<std::string> sites;  // All if empty.
+  std::string master_path;         // /live/<name>/master.m3u8 if empty.
+};
+
+// Shares of a crowd. The rest are plain reference players.
+struct Habits {
+  double hoppers = 0;       // Reload on another edge every 250 ms.
+  double rewinders = 0;     // Fetch an old segment after each live one.
+  double stormers = 0;      // Send three copies of a failed request at once.
+  double slow_readers = 0;  // Read segments at 80 kbit/s, scaled. Exempt from stalls and the guards.
+  double idlers = 0;        // Connect and send nothing. Not counted as viewers.
+};
+
+struct CurvePoint {
+  Duration at{};
+  std::uint64_t viewers = 0;
+};
+
+struct Crowd {
+  // Straight lines between points in order of time, with nobody before the first. Where the curve falls, the
+  // latest to come leave. A refused viewer keeps its place on the curve, and tries again as Retry-After says.
+  std::vector<CurvePoint> curve;
+  Habits habits;
+  std::vector<std::string> sites;  // All if empty.
+};
+
+// Something that a share of all viewers does for a time.
+struct Surge {
+  enum class Kind : std::uint8_t {
+    kRestart,  // At the period's beginning they drop session and connection, and start at the master again.
+    kStorm,    // They send every request three times.
+    kRewind,   // They act as rewinders.
+  };
+  Kind kind = Kind::kRestart;
+  Period period;
+  double share = 1;
+};
+
+struct Plan {
+  WallTime start{};  // The same for every process. Each channel should list three segments by then.
+  Duration length{};
+  std::uint64_t seed = 1;
+  double byte_scale = 0.01;
+  std::vector<Rung> ladder = standard_ladder();  // Lowest first.
+  std::vector<Edge> edges;
+  std::vector<Channel> channels;  // The first is the match.
+  std::vector<Crowd> crowds;
+  std::vector<Surge> surges;
+  std::string tls_authority;  // A PEM file to trust. With one, every edge's address speaks HTTPS.
+  // True for a Tidewave tree, where a segment's URL holds a piece of its SHA-256 and a playlist may list
+  // another rendition's segment. Otherwise a segment must be of the rendition that lists it.
+  bool urls_hold_checksums = true;
+};
+
+}  // namespace tidewave::audience

@@ -1,0 +1,92 @@
+// What an audience saw: all that one of its processes passes on. Tallies of one run merge in any order.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "audience/histogram.h"
+#include "audience/plan.h"
+#include "base/result.h"
+
+namespace tidewave::audience {
+
+// What happened in one second of the run, or in several added together.
+struct Figures {
+  std::uint64_t viewers = 0;        // Holding a session when the second ended. Sums to viewer-seconds.
+  std::uint64_t demand = 0;         // Likewise, with those still waiting for one.
+  std::uint64_t arrivals = 0;       // Viewers who began, or restarted.
+  std::uint64_t admissions = 0;     // Master playlists received.
+  std::uint64_t turned_away = 0;    // Arrivals that were refused at least once.
+  std::uint64_t refusals = 0;       // 503s to a master playlist, repeats included.
+  std::uint64_t requests = 0;       // Of every kind, copies and probes included.
+  std::uint64_t errors = 0;         // Other replies than 200, refusals aside.
+  std::uint64_t failovers = 0;      // Changes of edge after a failure.
+  std::uint64_t segments = 0;       // Verified, rewinds and probes included.
+  std::uint64_t bytes = 0;          // Of those segments.
+  std::uint64_t rewinds = 0;        // Old segments verified.
+  std::uint64_t substitutes = 0;    // Live segments of another rendition than the playlist's.
+  std::uint64_t wanted_kbit = 0;    // Over live segments: the rate of the viewer's place in the mix, summed.
+  std::uint64_t received_kbit = 0;  // Likewise, the rate of the rendition that came.
+  std::uint64_t ends = 0;           // Viewers who played to an end marker.
+  std::uint64_t unprobed = 0;       // Segments that a probe did not time, as its edge was not live.
+
+  // Violations.
+  std::uint64_t wrong_segments = 0;  // Promise 1: bytes, channel, rendition or number.
+  std::uint64_t lost_segments = 0;   // Promise 2: 404 or 410 for a segment listed in the last 10 minutes.
+  std::uint64_t bad_playlists = 0;   // Promise 3: backwards, changed, end marker gone, or unreadable.
+  std::uint64_t stalls = 0;          // Promise 5: an empty buffer, a skipped segment, or no start.
+
+  // The audience's own health.
+  std::uint64_t local_failures = 0;  // It had no descriptor or port for a connection.
+  Histogram lateness;                // How late its timers ran, a value for each that fired.
+
+  Histogram start_up;           // From the request that was admitted to the first whole segment.
+  Histogram segment_wait;       // From listed and room in the buffer to the last verified byte.
+  Histogram stopped_edge_wait;  // The same for viewers whose edge stopped, who are not in segment_wait.
+  Histogram playlist_wait;      // From a reload's request to its reply.
+  Histogram retry_after;        // What refusals asked for.
+
+  void merge(const Figures& other);
+};
+
+struct Violation {
+  Duration at{};
+  std::string kind;  // The name of its count in Figures, such as "stalls".
+  std::string edge;
+  std::string detail;
+};
+
+// How long one segment took to be listed and fetched: a value for each probe, counted from Label::sent. For
+// the time since it was published, take off how long the packager waited for its reply (Histogram::merge).
+// A probe that ends the run long overdue adds its wait so far to the next number, published or not.
+struct Spread {
+  Duration sent{};  // Since the run's start.
+  Histogram delay;
+  std::string slowest_edge;
+};
+
+struct Tally {
+  static constexpr std::size_t kViolationsKept = 10;  // Of each kind: the earliest.
+
+  std::vector<Figures> seconds;
+  std::vector<Violation> violations;
+  std::map<std::pair<std::string, std::uint64_t>, Spread> spreads;  // By channel and Label::number.
+
+  void merge(const Tally& other);
+
+  Figures total() const;
+  // The seconds that overlap `period`.
+  Figures during(const Period& period) const;
+
+  // Why the run is void because the audience itself fell behind; empty if it kept up.
+  std::string why_void() const;
+
+  std::string to_json() const;
+  static Result<Tally> from_json(std::string_view text);
+};
+
+}  // namespace tidewave::audience
