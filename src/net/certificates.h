@@ -1,0 +1,24 @@
+// Makes the certificates of a new cluster: ECDSA P-256, valid for ten years.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tidewave::net {
+
+// PEM text.
+struct Credential {
+  std::string certificate;
+  std::string key;
+};
+
+Result<Credential> make_authority(const std::string& name);
+
+// Its holder can be a client, and a server for `hosts` (names or IP addresses). With no hosts it can only be
+// a client, so that it cannot pose as another node.
+Result<Credential> make_certificate(const Credential& authority, const std::string& name,
+                                    const std::vector<std::string>& hosts);
+
+}  // namespace tidewave::net

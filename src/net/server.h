@@ -1,0 +1,96 @@
+// The HTTP server of every role: one listening address on one loop.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/fleet.h"
+#include "base/http.h"
+#include "base/result.h"
+#include "net/loop.h"
+
+namespace tidewave::net {
+
+class TlsServer;
+
+struct ServerLimits {
+  std::size_t head_size = 16 << 10;  // The request line and all headers.
+  std::size_t header_count = 100;
+  std::size_t body_size = 64 << 10;  // Raise it on a port that takes uploads.
+  std::size_t streams = 100;         // Open requests on one HTTP/2 connection.
+
+  Duration head_time = 10s;     // For a TLS handshake, and for a whole head.
+  Duration body_silence = 60s;  // Between two pieces of a body.
+  Duration answer_time = 120s;  // For the handler.
+  Duration send_silence = 30s;  // For the client to take any of its reply.
+  Duration idle_time = 75s;     // Between requests.
+};
+
+// One answered request. The target may hold a session token or a key.
+struct Access {
+  std::string_view client;  // Its IP address.
+  http::Method method = http::Method::kGet;
+  std::string_view target;
+  int status = 0;
+  std::size_t body_size = 0;
+  Duration wait{};  // From the whole request to the handler's answer.
+};
+
+struct ServerOptions {
+  Address address;  // Port 0 takes a free one.
+  // Lets the servers of several loops listen on the same port. The kernel spreads connections over them.
+  bool share_port = false;
+  // Accepts connections even when the other servers have used up their descriptors. For an admin port.
+  bool use_reserve = false;
+  std::shared_ptr<const TlsServer> tls;  // Plain HTTP without it.
+  ServerLimits limits;
+  std::string error_headers;  // Whole lines, added to the refusals that the server makes by itself.
+  std::function<void(const Access&)> on_access;
+  // Told of each request that the server refuses by itself, or that ends before its body does (status 400).
+  std::function<void(int status, std::string_view reason)> on_refusal;
+};
+
+// All but `connections` only grow.
+struct ServerStats {
+  std::uint64_t connections = 0;
+  std::uint64_t accepted = 0;
+  std::uint64_t requests = 0;
+  std::uint64_t bytes_sent = 0;  // Given to the kernel, before encryption.
+  std::uint64_t refused = 0;     // Malformed, oversized or cut requests.
+  std::uint64_t timeouts = 0;
+  std::uint64_t handshakes = 0;
+  std::uint64_t handshakes_resumed = 0;
+  std::uint64_t handshakes_failed = 0;
+};
+
+// Replies that clients have not acknowledged yet, in this process or in the kernel. Estimated from a sample.
+struct Backlog {
+  std::uint64_t connections = 0;  // Those that have any.
+  std::uint64_t bytes = 0;
+};
+
+// Belongs to its loop's thread, but may be made before the loop runs and destroyed after it has stopped.
+// Destroying it closes its connections. Do not do that from inside its handler.
+class Server {
+ public:
+  static Result<std::unique_ptr<Server>> listen(Loop& loop, http::Handler& handler, ServerOptions options);
+  virtual ~Server() = default;
+
+  virtual std::uint16_t port() const = 0;
+  virtual const ServerStats& stats() const = 0;
+  // Asks the kernel about 128 connections at most, other ones each time.
+  virtual Backlog backlog() = 0;
+
+  // Stops listening and closes idle connections. The others close once they are answered.
+  virtual void close_port() = 0;
+  // Does nothing if the port is open.
+  virtual Result<> reopen_port() = 0;
+};
+
+// How many connections this process's servers hold, as a share of what its descriptor limit allows them. A
+// quarter of the limit, 1,000 at most, is kept for files and outgoing calls. From 0.9 quiet connections are
+// closed early, and at 1 new ones wait in the kernel. Safe on any thread.
+double descriptor_use();
+
+}  // namespace tidewave::net

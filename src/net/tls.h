@@ -1,0 +1,63 @@
+// TLS 1.2 and 1.3 configuration, from ordinary PEM files.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/result.h"
+
+struct ssl_ctx_st;
+struct ssl_st;
+
+namespace tidewave::net {
+
+// Paths. The certificate and the key may be in one file.
+struct TlsFiles {
+  std::string certificate;  // Followed by its chain. A client needs one only for mutual TLS.
+  std::string key;
+  // Who must have signed the other side's certificate. If empty, a server asks for no certificate, and a
+  // client trusts the system's authorities.
+  std::string authority;
+};
+
+struct SslDeleter {
+  void operator()(ssl_st* ssl) const;
+};
+using Ssl = std::unique_ptr<ssl_st, SslDeleter>;
+
+struct TlsServerOptions {
+  TlsFiles files;
+  // Servers with the same secret resume each other's sessions. If empty, only this one resumes its own.
+  std::string ticket_secret;
+  bool http2 = true;  // Offered by ALPN.
+};
+
+// Safe on any thread, so the servers of all loops share one.
+class TlsServer {
+ public:
+  static Result<std::shared_ptr<TlsServer>> load(const TlsServerOptions& options);
+
+  // Reads the files again, for new connections. A failure leaves the old ones in force.
+  Result<> reload(const TlsServerOptions& options);
+  Ssl new_connection() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+// Safe on any thread.
+class TlsClient {
+ public:
+  static Result<std::shared_ptr<TlsClient>> load(const TlsFiles& files);
+
+  // In the connecting state, with no BIO. Its handshake fails unless the server's certificate is valid for
+  // `host`, a name or an IP address. asio::ssl::stream takes it over as `stream(socket, ssl.release())`.
+  Ssl new_connection(const std::string& host) const;
+
+ private:
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+}  // namespace tidewave::net
