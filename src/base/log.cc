@@ -27,7 +27,7 @@ void write(spdlog::level::level_enum level, std::string_view message, Fields fie
 
 void start(std::string_view node_name) {
   spdlog::init_thread_pool(kQueuedLines, 1);
-  logger = spdlog::stderr_logger_mt<spdlog::async_factory_nonblock>(quote(node_name));
+  logger = spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(quote(node_name));
   logger->set_pattern(R"({"time":"%Y-%m-%dT%T.%eZ","level":"%l","node":%n,%v})",
                       spdlog::pattern_time_type::utc);
 }
