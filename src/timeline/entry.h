@@ -57,6 +57,16 @@ struct Decoding {
   std::vector<Key> init_keys;  // In force at the EXT-X-MAP line.
   std::vector<Key> keys;       // In force at the segment. None: it is not encrypted.
 
+  template <class Visit>
+  void for_each_object(const Visit& visit) const {
+    if (init) visit(*init);
+    for (const auto* list : {&init_keys, &keys}) {
+      for (const Key& key : *list) {
+        if (key.stored) visit(*key.stored);
+      }
+    }
+  }
+
   bool operator==(const Decoding&) const = default;
 };
 
@@ -76,6 +86,11 @@ struct Policy {
   Duration live_window = 30s;
   Duration rewind_window = 600s;  // Zero: there is no rewind playlist.
   Duration retention = 600s;      // The least time for which a segment stays after it was published.
+  Duration hold_back{};  // How far behind live players should stay. Never less than three target durations.
+
+  // How much a playlist lists: never less than players need in order to start.
+  Duration listed_span(bool rewind) const;
+  Duration effective_hold_back() const;
 };
 
 // An EXT-X-STREAM-INF line and its URI.
@@ -102,6 +117,9 @@ struct Master {
   std::vector<Alternative> alternatives;
   std::vector<Variant> variants;
 
+  // `variant` if it fits under the ceiling (zero: none), else its family's best that does, else their lowest.
+  const Variant& within(const Variant& variant, std::uint64_t ceiling) const;
+
   bool operator==(const Master&) const = default;
 };
 
@@ -110,7 +128,8 @@ struct OpenEvent {
   Policy policy;
 };
 
-// Adds the next track, which will list from `first` on.
+// Adds the next track, which will list from `first` on. It must then keep up with the others, by stand-ins if
+// need be: nothing expires past the slowest track.
 struct AddTrack {
   TrackId track = 0;
   Number first = 0;

@@ -48,6 +48,12 @@ struct LoweringStep {
   std::map<TrackId, TrackId> sources;  // Only the tracks that are lowered.
 };
 
+// A marker with an `until`, and the first number that carried it.
+struct DateRange {
+  Number number = 0;
+  Marker marker;
+};
+
 struct Event {
   EventId id = 0;
   Policy policy;
@@ -56,6 +62,7 @@ struct Event {
   std::vector<Number> discontinuities;  // Rising. Each stands before its number.
   std::uint64_t forgotten_discontinuities = 0;
   std::map<std::string, std::vector<LoweringStep>, std::less<>> lowering;  // By site.
+  std::shared_ptr<const std::vector<DateRange>> date_ranges;               // Null: none.
   std::optional<StreamClock> ended;
   WallTime last_published{};  // By the proposer's clock. For dashboards only.
 
@@ -63,6 +70,8 @@ struct Event {
   Number frontier() const;
   // Whose segment the site's playlist for `track` lists at `number`, before stand-ins are followed.
   TrackId lowered(std::string_view site, TrackId track, Number number) const;
+  // Whether a player of a playlist from slot `first` up to number `next` may still need the range.
+  bool in_force(const DateRange& range, const Slot& first, Number next) const;
 };
 
 struct Channel {

@@ -1,0 +1,319 @@
+#include "timeline/edit.h"
+
+#include <algorithm>
+
+#include "timeline/names.h"
+
+namespace tidewave::timeline {
+namespace {
+
+constexpr std::size_t kMaxDateRanges = 256;
+constexpr Number kMaxNumber = Number{1} << 53;  // What a JavaScript player can count to.
+constexpr Duration kMaxSpan = 24h * 30;
+
+// Replaces a shared value by a copy that may be changed.
+template <class T>
+T& own(std::shared_ptr<const T>& shared) {
+  auto copy = shared ? std::make_shared<T>(*shared) : std::make_shared<T>();
+  shared = copy;
+  return *copy;
+}
+
+bool sane(Duration span) {
+  return span >= Duration::zero() && span <= kMaxSpan;
+}
+
+bool sane(const Policy& policy) {
+  return policy.target_duration > 0 && sane(std::chrono::seconds(policy.target_duration)) &&
+         sane(policy.delta) && sane(policy.live_window) && sane(policy.rewind_window) &&
+         sane(policy.retention) && sane(policy.hold_back);
+}
+
+bool names_only_playing_tracks(const Master& master, const Event& event) {
+  const auto plays = [&](TrackId id) {
+    return id < event.tracks.size() && !event.tracks[id]->blocks.empty();
+  };
+  return std::ranges::all_of(master.variants, plays, &Variant::track) &&
+         std::ranges::all_of(master.alternatives,
+                             [&](const auto& line) { return !line.track || plays(*line.track); });
+}
+
+// Brings a site's newest lowering step in line with its ceiling. What is already listed stays.
+void lower(Event& event, const std::string& site, std::uint64_t ceiling) {
+  if (!event.master) return;
+  LoweringStep step{.from = event.frontier()};
+  for (const Variant& variant : event.master->variants) {
+    const TrackId source = event.master->within(variant, ceiling).track;
+    if (source != variant.track) step.sources[variant.track] = source;
+  }
+  auto& steps = event.lowering[site];
+  if (!steps.empty() && steps.back().from == step.from) steps.pop_back();
+  if (steps.empty() ? !step.sources.empty() : steps.back().sources != step.sources)
+    steps.push_back(std::move(step));
+  if (steps.empty()) event.lowering.erase(site);
+}
+
+void note_date_range(Event& event, Number number, const Marker& marker) {
+  const auto same = [&](const DateRange& known) { return known.marker.line == marker.line; };
+  if (event.date_ranges && std::ranges::any_of(*event.date_ranges, same)) return;
+  auto& ranges = own(event.date_ranges);
+  if (ranges.size() == kMaxDateRanges) ranges.erase(ranges.begin());
+  ranges.push_back({number, marker});
+}
+
+void drop_below(Event& event, Number first) {
+  for (auto& shared : event.tracks) {
+    if (first <= shared->first) continue;
+    Track& track = own(shared);
+    track.first = first;
+    const Number whole_blocks = (first - track.first_of_blocks) / Track::kBlockSize;
+    track.blocks.erase(track.blocks.begin(), track.blocks.begin() + whole_blocks);
+    track.first_of_blocks += whole_blocks * Track::kBlockSize;
+  }
+  event.forgotten_discontinuities +=
+      std::erase_if(event.discontinuities, [&](Number at) { return at < first; });
+  for (auto& [site, steps] : event.lowering) {
+    while (steps.size() > 1 && steps[1].from <= first) steps.erase(steps.begin());
+    if (steps.front().sources.empty()) steps.erase(steps.begin());
+  }
+  std::erase_if(event.lowering, [](const auto& site) { return site.second.empty(); });
+  if (event.date_ranges && event.tracks.front()->has(first)) {
+    std::vector<DateRange> kept;
+    std::ranges::copy_if(*event.date_ranges, std::back_inserter(kept), [&](const DateRange& range) {
+      return range.number >= first || event.in_force(range, event.tracks.front()->at(first), first);
+    });
+    own(event.date_ranges) = std::move(kept);
+  }
+}
+
+// The changes to a channel's live event.
+class EventEditor {
+ public:
+  EventEditor(Event& event, const Stamp& stamp, const State::Ceilings& ceilings)
+      : event_(event), stamp_(stamp), ceilings_(ceilings) {}
+
+  Result<> apply(const AddTrack& change) {
+    if (change.track != event_.tracks.size() || change.track >= kMaxTracks || change.first > kMaxNumber) {
+      return fail("track {} cannot be added", change.track);
+    }
+    event_.tracks.push_back(std::make_shared<Track>(Track{change.first, change.first, change.first}));
+    return {};
+  }
+
+  Result<> apply(const SetMaster& change) {
+    if (!names_only_playing_tracks(change.master, event_))
+      return fail("the master names a track with no segment");
+    event_.master = std::make_shared<Master>(change.master);
+    for (const auto& [site, ceiling] : ceilings_) lower(event_, site, ceiling.in_force());
+    return {};
+  }
+
+  Result<> apply(const AddSegment& change) {
+    Slot slot{
+        .object = change.object, .duration = change.duration, .date = change.date, .source = change.track};
+    if (change.decoding != Decoding{}) {
+      const Slot* last = find(change.track, change.number - 1);
+      const bool same = last != nullptr && last->decoding && *last->decoding == change.decoding;
+      slot.decoding = same ? last->decoding : std::make_shared<Decoding>(change.decoding);
+    }
+    if (!change.markers.empty()) slot.markers = std::make_shared<std::vector<Marker>>(change.markers);
+    for (const Marker& marker : change.markers) {
+      if (marker.until) note_date_range(event_, change.number, marker);
+    }
+    event_.last_published = stamp_.wall_time;
+    return append(change.track, change.number, std::move(slot));
+  }
+
+  Result<> apply(const AddStandIn& change) {
+    if (!change.source) return append(change.track, change.number, gap(change));
+    const Slot* source = find(*change.source, change.number);
+    if (source == nullptr || source->kind == Slot::Kind::kGap) {
+      return fail("track {} has no segment {} to lend", *change.source, change.number);
+    }
+    Slot slot = *source;
+    slot.kind = Slot::Kind::kStandIn;
+    return append(change.track, change.number, std::move(slot));
+  }
+
+  Result<> apply(const AddDiscontinuity& change) {
+    auto& all = event_.discontinuities;
+    if (change.number < event_.frontier()) return fail("number {} is already listed", change.number);
+    const auto place = std::ranges::lower_bound(all, change.number);
+    if (place == all.end() || *place != change.number) all.insert(place, change.number);
+    return {};
+  }
+
+  Result<> apply(const EndEvent& /*change*/) {
+    event_.ended = stamp_.clock;
+    return {};
+  }
+
+ private:
+  const Slot* find(TrackId track, Number number) const {
+    const bool held = track < event_.tracks.size() && event_.tracks[track]->has(number);
+    return held ? &event_.tracks[track]->at(number) : nullptr;
+  }
+
+  // A gap carries on the last slot's dates and decoding, so that it changes nothing for later entries.
+  Slot gap(const AddStandIn& change) const {
+    Slot slot{.duration = change.duration, .kind = Slot::Kind::kGap, .source = change.track};
+    if (const Slot* last = find(change.track, change.number - 1)) {
+      slot.object.format = last->object.format;
+      slot.decoding = last->decoding;
+      if (last->date && *last->date < WallTime::max() - kMaxSpan) slot.date = *last->date + last->duration;
+    }
+    return slot;
+  }
+
+  Result<> append(TrackId id, Number number, Slot slot) {
+    if (id >= event_.tracks.size() || event_.tracks[id]->next != number) {
+      return fail("number {} is not the next of track {}", number, id);
+    }
+    if (!sane(slot.duration)) return fail("segment {} of track {} has no sensible duration", number, id);
+    slot.position = stamp_.position;
+    slot.added = stamp_.clock;
+    Track& track = own(event_.tracks[id]);
+    if ((number - track.first_of_blocks) % Track::kBlockSize == 0) track.blocks.emplace_back();
+    auto block = std::make_shared<Track::Block>();
+    block->reserve((number - track.first_of_blocks) % Track::kBlockSize + 1);
+    if (track.blocks.back()) block->assign(track.blocks.back()->begin(), track.blocks.back()->end());
+    block->push_back(std::move(slot));
+    track.blocks.back() = std::move(block);
+    ++track.next;
+    return {};
+  }
+
+  Event& event_;
+  const Stamp& stamp_;
+  const State::Ceilings& ceilings_;
+};
+
+// The changes to the set of channels and events. It hands the others to EventEditor.
+class StateEditor {
+ public:
+  StateEditor(State::Data& data, const Stamp& stamp, const std::string& channel)
+      : data_(data), stamp_(stamp), name_(channel) {}
+
+  template <class EventChange>
+  Result<> operator()(const EventChange& change) {
+    const auto channel = data_.channels.find(name_);
+    if (channel == data_.channels.end() || channel->second->newest().ended) return fail("no event is live");
+    return EventEditor(own(own(channel->second).events.back()), stamp_, data_.ceilings).apply(change);
+  }
+
+  Result<> operator()(const OpenEvent& change) {
+    if (!is_channel_name(name_) || !sane(change.policy)) return fail("the name or the policy is not valid");
+    auto& events = own(data_.channels[name_]).events;
+    if (!events.empty()) {
+      const Event& last = *events.back();
+      if (!last.ended || last.id == stamp_.position) return fail("the last event has not ended");
+      if (last.policy.delta != change.policy.delta) return fail("delta is fixed for a channel's life");
+    }
+    events.push_back(std::make_shared<Event>(Event{.id = stamp_.position, .policy = change.policy}));
+    return {};
+  }
+
+  Result<> operator()(const Trim& change) {
+    return with_event(change.event, [&](auto& /*events*/, auto event) -> Result<> {
+      const auto keeps_a_slot = [&](const auto& track) {
+        return change.first <= track->first || track->has(change.first);
+      };
+      const auto& tracks = (*event)->tracks;
+      if (tracks.empty() || !std::ranges::all_of(tracks, keeps_a_slot))
+        return fail("the trim would empty a track");
+      drop_below(own(*event), change.first);
+      return {};
+    });
+  }
+
+  Result<> operator()(const ForgetEvent& change) {
+    return with_event(change.event, [&](auto& events, auto event) -> Result<> {
+      if (!(*event)->ended) return fail("event {} has not ended", change.event);
+      events.erase(event);
+      if (events.empty()) data_.channels.erase(name_);
+      return {};
+    });
+  }
+
+  Result<> operator()(const TakeDown& /*change*/) {
+    data_.channels.erase(name_);
+    return {};
+  }
+
+  Result<> operator()(const SetCeiling& change) {
+    if (!is_channel_name(change.site)) return fail("\"{}\" is not a site's name", change.site);
+    Ceiling& ceiling = data_.ceilings[change.site];
+    (change.by_operator ? ceiling.by_operator : ceiling.automatic) = change.bandwidth;
+    const std::uint64_t in_force = ceiling.in_force();
+    if (in_force == 0) data_.ceilings.erase(change.site);
+    for (auto& [name, channel] : data_.channels) {
+      if (!channel->newest().ended) lower(own(own(channel).events.back()), change.site, in_force);
+    }
+    return {};
+  }
+
+ private:
+  template <class Edit>
+  Result<> with_event(EventId id, Edit edit) {
+    const auto channel = data_.channels.find(name_);
+    if (channel == data_.channels.end() || !channel->second->event(id))
+      return fail("there is no event {}", id);
+    auto& events = own(channel->second).events;
+    return edit(events, std::ranges::find(events, id, &Event::id));
+  }
+
+  State::Data& data_;
+  const Stamp& stamp_;
+  const std::string& name_;
+};
+
+bool well_formed(const Track& track, std::size_t track_count) {
+  if (track.first_of_blocks > track.first || track.first > track.next) return false;
+  Number end = track.first_of_blocks;
+  for (const auto& block : track.blocks) {
+    if (!block || block->empty() || block->size() > Track::kBlockSize) return false;
+    if ((end - track.first_of_blocks) % Track::kBlockSize != 0) return false;
+    end += block->size();
+    const auto valid = [&](const Slot& slot) { return slot.source < track_count && sane(slot.duration); };
+    if (!std::ranges::all_of(*block, valid)) return false;
+  }
+  return end == track.next && end <= kMaxNumber * 2;
+}
+
+bool well_formed(const Event& event) {
+  const std::size_t count = event.tracks.size();
+  if (!sane(event.policy) || count > kMaxTracks) return false;
+  if (!std::ranges::all_of(event.tracks,
+                           [&](const auto& track) { return track && well_formed(*track, count); })) {
+    return false;
+  }
+  for (const auto& [site, steps] : event.lowering) {
+    if (steps.empty() || !std::ranges::is_sorted(steps, {}, &LoweringStep::from)) return false;
+    for (const LoweringStep& step : steps) {
+      for (const auto& [track, source] : step.sources) {
+        if (track >= count || source >= count) return false;
+        if (event.tracks[source]->first > std::max(step.from, event.tracks[track]->first)) return false;
+      }
+    }
+  }
+  return !event.master || names_only_playing_tracks(*event.master, event);
+}
+
+}  // namespace
+
+Result<> apply_change(State::Data& data, const Stamp& stamp, const Change& change) {
+  const Result<> applied = std::visit(StateEditor(data, stamp, change.channel), change.what);
+  if (!applied) return fail("channel \"{}\": {}", change.channel, applied.error().message);
+  return {};
+}
+
+bool well_formed(const State::Data& data) {
+  return std::ranges::all_of(data.channels, [](const auto& named) {
+    const auto& channel = named.second;
+    return channel && !channel->events.empty() && std::ranges::all_of(channel->events, [](const auto& event) {
+             return event && well_formed(*event);
+           });
+  });
+}
+
+}  // namespace tidewave::timeline

@@ -1,0 +1,22 @@
+// Applies one change to a state's data. The rules that entry.h states are checked here. Used by State alone.
+#pragma once
+
+#include "timeline/state.h"
+
+namespace tidewave::timeline {
+
+// Where and when the entry that holds a change was made.
+struct Stamp {
+  Position position = 0;
+  StreamClock clock{};
+  WallTime wall_time{};
+};
+
+// Copies what it alters, so that states which share parts with `data` stay as they are. After a failure
+// `data` is fit only to be thrown away.
+Result<> apply_change(State::Data& data, const Stamp& stamp, const Change& change);
+
+// Whether readers can rely on the shape of data that did not come from apply_change().
+bool well_formed(const State::Data& data);
+
+}  // namespace tidewave::timeline

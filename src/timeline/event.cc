@@ -1,0 +1,59 @@
+#include "timeline/event.h"
+
+#include <algorithm>
+
+namespace tidewave::timeline {
+
+Duration Policy::effective_hold_back() const {
+  return std::max<Duration>(hold_back, 3 * std::chrono::seconds(target_duration));
+}
+
+Duration Policy::listed_span(bool rewind) const {
+  return std::max({live_window, rewind ? rewind_window : Duration::zero(), effective_hold_back()});
+}
+
+const Variant& Master::within(const Variant& variant, std::uint64_t ceiling) const {
+  const auto fits = [&](const Variant& candidate) { return ceiling == 0 || candidate.bandwidth <= ceiling; };
+  if (fits(variant)) return variant;
+  const Variant* best = &variant;
+  for (const Variant& other : variants) {
+    if (other.family != variant.family) continue;
+    const bool better =
+        fits(*best) ? fits(other) && other.bandwidth > best->bandwidth : other.bandwidth < best->bandwidth;
+    if (better) best = &other;
+  }
+  return *best;
+}
+
+Number Event::frontier() const {
+  Number frontier = 0;
+  for (const auto& track : tracks) frontier = std::max(frontier, track->next);
+  return frontier;
+}
+
+TrackId Event::lowered(std::string_view site, TrackId track, Number number) const {
+  const auto steps = lowering.find(site);
+  if (steps == lowering.end()) return track;
+  const auto later = std::ranges::upper_bound(steps->second, number, {}, &LoweringStep::from);
+  if (later == steps->second.begin()) return track;
+  const auto& sources = std::prev(later)->sources;
+  const auto source = sources.find(track);
+  return source == sources.end() ? track : source->second;
+}
+
+bool Event::in_force(const DateRange& range, const Slot& first, Number next) const {
+  std::optional<WallTime> until = range.marker.until;
+  for (const DateRange& other : *date_ranges) {
+    const bool replaces =
+        other.number >= range.number && other.number < next && other.marker.id == range.marker.id;
+    if (replaces) until = other.marker.until;
+  }
+  return first.date && first.date < until;
+}
+
+const Event* Channel::event(EventId id) const {
+  const auto found = std::ranges::find(events, id, &Event::id);
+  return found == events.end() ? nullptr : found->get();
+}
+
+}  // namespace tidewave::timeline

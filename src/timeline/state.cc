@@ -1,0 +1,90 @@
+#include "timeline/state.h"
+
+#include "base/codec.h"
+#include "timeline/edit.h"
+
+namespace tidewave::timeline {
+
+std::uint64_t Ceiling::in_force() const {
+  if (automatic == 0 || by_operator == 0) return std::max(automatic, by_operator);
+  return std::min(automatic, by_operator);
+}
+
+State::State() : State(Data{}) {}
+
+State::State(Data data) : data_(std::make_shared<Data>(std::move(data))) {}
+
+const Channel* State::channel(std::string_view name) const {
+  const auto found = channels().find(name);
+  return found == channels().end() ? nullptr : found->second.get();
+}
+
+const Event* State::event(std::string_view channel_name, EventId id) const {
+  const Channel* found = channel(channel_name);
+  return found == nullptr ? nullptr : found->event(id);
+}
+
+std::string State::next_entry(StreamClock clock, WallTime wall_time, std::vector<Change> changes) const {
+  return codec::encode(Entry{position() + 1, chain(), clock, wall_time, std::move(changes)});
+}
+
+Result<State> State::apply(std::string_view encoded_entry) const {
+  const auto entry = decode_entry(encoded_entry);
+  if (!entry) return fail(entry.error());
+  if (entry->position != position() + 1)
+    return fail("entry {} cannot follow {}", entry->position, position());
+  if (entry->previous != chain()) return fail("entry {} belongs to a fork of this timeline", entry->position);
+  if (entry->clock < clock()) return fail("entry {} sets the stream clock back", entry->position);
+
+  Data data = *data_;
+  data.position = entry->position;
+  data.chain = Digest::of(encoded_entry);
+  data.clock = entry->clock;
+  for (const Change& change : entry->changes) {
+    const Result<> applied = apply_change(data, {entry->position, entry->clock, entry->wall_time}, change);
+    if (!applied) return fail("entry {}: {}", entry->position, applied.error().message);
+  }
+  return State(std::move(data));
+}
+
+Result<State> State::preview(StreamClock clock, const Change& change) const {
+  Data data = *data_;
+  return apply_change(data, {position() + 1, clock}, change).map([&] { return State(std::move(data)); });
+}
+
+std::string State::snapshot() const {
+  std::string bytes = codec::encode(*data_);
+  return bytes.append(Digest::of(bytes).view());
+}
+
+Result<State> State::from_snapshot(std::string_view snapshot) {
+  const std::string_view body =
+      snapshot.substr(0, snapshot.size() - std::min(snapshot.size(), sizeof(Digest)));
+  if (Digest::of(body).view() != snapshot.substr(body.size())) return fail("the snapshot fails its checksum");
+  auto data = codec::decode<Data>(body);
+  if (!data) return fail(data.error());
+  if (!well_formed(*data)) return fail("the snapshot contradicts itself");
+  return State(std::move(*data));
+}
+
+void State::for_each_object(const std::function<void(const Object&)>& visit) const {
+  for (const auto& [name, channel] : channels()) {
+    for (const auto& event : channel->events) {
+      for (const auto& track : event->tracks) {
+        const Decoding* visited = nullptr;
+        for (Number number = track->first; number < track->next; ++number) {
+          const Slot& slot = track->at(number);
+          if (slot.kind == Slot::Kind::kSegment) visit(slot.object);
+          if (slot.decoding && slot.decoding.get() != visited) slot.decoding->for_each_object(visit);
+          visited = slot.decoding.get();
+        }
+      }
+    }
+  }
+}
+
+Result<Entry> decode_entry(std::string_view encoded_entry) {
+  return codec::decode<Entry>(encoded_entry);
+}
+
+}  // namespace tidewave::timeline
