@@ -54,6 +54,8 @@ class ReplySink {
   virtual ~ReplySink() = default;
   virtual void reply(std::uint64_t ticket, Response response) = 0;
   virtual bool wants(std::uint64_t ticket) const = 0;
+  // Bytes of earlier replies that the client has not acknowledged. Costs a system call.
+  virtual std::size_t undelivered() const { return 0; }
 
   // The handler's own note about this connection, such as whose session it carries. Starts as zero.
   std::uint64_t note = 0;
@@ -68,6 +70,7 @@ class Responder {
   // Call once. Does nothing if the client has gone.
   void send(Response response) const { sink_->reply(ticket_, std::move(response)); }
   bool client_gone() const { return !sink_->wants(ticket_); }
+  std::size_t undelivered() const { return sink_->undelivered(); }
   std::uint64_t& connection_note() const { return sink_->note; }
 
  private:

@@ -1,0 +1,138 @@
+#include "sim/world/exchange.h"
+
+#include "base/text.h"
+#include "sim/world/world.h"
+
+namespace tidewave::sim {
+namespace {
+
+constexpr std::size_t kBurst = 64 * 1024;
+// How long the kernel goes on sending what a closed socket had accepted.
+constexpr Duration kLinger = 10s;
+
+}  // namespace
+
+class Exchange::Canceller : public Pending {
+ public:
+  explicit Canceller(std::shared_ptr<Exchange> exchange) : exchange_(std::move(exchange)) {}
+  ~Canceller() override {
+    exchange_->done_ = nullptr;
+    exchange_->timeout_ = nullptr;
+  }
+
+ private:
+  std::shared_ptr<Exchange> exchange_;
+};
+
+Handle Exchange::begin(Host& caller, const Address& to, Call call, Transport::Done done) {
+  auto exchange = std::make_shared<Exchange>(caller, to, std::move(call), std::move(done));
+  exchange->timeout_ =
+      caller.after(exchange->call_.timeout, [raw = exchange.get()] { raw->finish(fail("timed out")); });
+  if (exchange->server_ != nullptr)
+    exchange->cross(caller, *exchange->server_, [exchange] { exchange->arrive(); });
+  return std::make_unique<Canceller>(exchange);
+}
+
+Exchange::Exchange(Host& caller, const Address& to, Call call, Transport::Done done)
+    : caller_(caller),
+      callers_process_(caller.process_),
+      server_(caller.world().find_host(to.host)),
+      port_(to.port),
+      call_(std::move(call)),
+      done_(std::move(done)),
+      gives_up_at_(caller.world().elapsed() + call_.timeout + kLinger) {}
+
+void Exchange::cross(Host& from, Host& to, std::function<void()> arrived, Duration retry) {
+  World& world = caller_.world();
+  const Link& link = world.conditions(from, to);
+  if (!link.cut && from.powered_ && to.powered_ && (link.loss == 0 || !world.chance(link.loss))) {
+    return world.schedule(link.delay + world.between(0s, link.jitter), std::move(arrived));
+  }
+  // Most abandoned calls never connected. A few arrive long after their caller gave up.
+  if (world.elapsed() > gives_up_at_ || (!done_ && world.chance(0.5))) return;
+  world.schedule(retry, [self = shared_from_this(), &from, &to, arrived = std::move(arrived),
+                         retry]() mutable { self->cross(from, to, std::move(arrived), retry * 2); });
+}
+
+void Exchange::arrive() {
+  if (!server_->handlers_.contains(port_)) return fail_from_server("connection refused");
+  arrival_ = ++server_->arrivals_;
+  server_->serving_[arrival_] = weak_from_this();
+  if (arrival_ % 1024 == 0)
+    std::erase_if(server_->serving_, [](const auto& call) { return call.second.expired(); });
+  server_->run(server_->process_, [self = shared_from_this()] { self->deliver(); });
+}
+
+void Exchange::deliver() {
+  const auto handler = server_->handlers_.find(port_);
+  if (handler == server_->handlers_.end()) return reset();
+  std::vector<http::Header> headers;
+  for (std::string_view rest = call_.headers; !rest.empty();) {
+    std::string_view value = take_until(rest, '\n');
+    const std::string_view name = take_until(value, ':');
+    headers.push_back({name, trim(value)});
+  }
+  http::Request request{call_.method, call_.target, headers};
+  if (!call_.body.empty()) {
+    if (auto refusal = handler->second->screen(request)) return reply(0, std::move(*refusal));
+  }
+  request.body = call_.body;
+  if (const auto& watcher = caller_.world().on_request) watcher(caller_, *server_, request);
+  handler->second->handle(request, http::Responder(shared_from_this(), 0));
+}
+
+void Exchange::reply(std::uint64_t /*ticket*/, http::Response response) {
+  if (!done_ || broken_) return;
+  response_ = std::move(response);
+  if (call_.method == http::Method::kHead) response_.body = {};
+  if (response_.body.size() > call_.max_reply_size) return fail_from_server("the reply is too large");
+  if (server_->egress_bytes_per_second > 0) return send_body(0);
+  server_->serving_.erase(arrival_);
+  tell_caller([this] {
+    if (call_.on_progress) call_.on_progress(0);
+    finish(std::move(response_));
+  });
+}
+
+// Replies take turns on the server's link, a burst at a time.
+void Exchange::send_body(std::size_t sent) {
+  if (!done_ || broken_) return;
+  if (sent == response_.body.size()) {
+    server_->serving_.erase(arrival_);
+    return tell_caller([this] { finish(std::move(response_)); });
+  }
+  if (call_.on_progress) tell_caller([this, sent] { call_.on_progress(sent); });
+  World& world = caller_.world();
+  const std::size_t burst = std::min(kBurst, response_.body.size() - sent);
+  const double rate = server_->egress_bytes_per_second;
+  Duration& free_at = server_->egress_free_at_;
+  free_at =
+      std::max(free_at, world.elapsed()) + from_seconds(rate > 0 ? static_cast<double>(burst) / rate : 0);
+  world.schedule(free_at - world.elapsed(),
+                 [self = shared_from_this(), sent, burst] { self->send_body(sent + burst); });
+}
+
+void Exchange::reset() {
+  broken_ = true;
+  fail_from_server("connection reset");
+}
+
+void Exchange::fail_from_server(const char* reason) {
+  tell_caller([this, reason] { finish(fail("{}", reason)); });
+}
+
+void Exchange::tell_caller(std::function<void()> news) {
+  cross(*server_, caller_, [self = shared_from_this(), news = std::move(news)] {
+    self->caller_.run(self->callers_process_, [self, news] {
+      if (self->done_) news();
+    });
+  });
+}
+
+void Exchange::finish(Result<http::Response> result) {
+  const auto keep_alive = shared_from_this();
+  timeout_ = nullptr;
+  if (const auto done = std::exchange(done_, nullptr)) done(std::move(result));
+}
+
+}  // namespace tidewave::sim

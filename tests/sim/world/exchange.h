@@ -1,0 +1,47 @@
+// One call's way over the simulated network and back.
+#pragma once
+
+#include <memory>
+
+#include "sim/world/host.h"
+
+namespace tidewave::sim {
+
+class Exchange : public http::ReplySink, public std::enable_shared_from_this<Exchange> {
+ public:
+  static Handle begin(Host& caller, const Address& to, Call call, Transport::Done done);
+
+  Exchange(Host& caller, const Address& to, Call call, Transport::Done done);
+
+  void reply(std::uint64_t ticket, http::Response response) override;
+  bool wants(std::uint64_t /*ticket*/) const override { return done_ != nullptr; }
+
+  // The server's process has died.
+  void reset();
+
+ private:
+  class Canceller;
+
+  // Calls `arrived` once a packet has crossed, sending it again while the link is cut or loses it.
+  void cross(Host& from, Host& to, std::function<void()> arrived, Duration retry = 200ms);
+  void arrive();
+  void deliver();
+  void send_body(std::size_t sent);
+  void fail_from_server(const char* reason);
+  void tell_caller(std::function<void()> news);
+  void finish(Result<http::Response> result);
+
+  Host& caller_;
+  std::uint64_t callers_process_;
+  Host* server_;
+  std::uint16_t port_;
+  Call call_;
+  Transport::Done done_;  // Null once the call has ended or was cancelled.
+  Handle timeout_;
+  Duration gives_up_at_;
+  http::Response response_;
+  std::uint64_t arrival_ = 0;
+  bool broken_ = false;
+};
+
+}  // namespace tidewave::sim

@@ -1,0 +1,108 @@
+#include "sim/world/host.h"
+
+#include <cmath>
+
+#include "sim/world/exchange.h"
+#include "sim/world/world.h"
+
+namespace tidewave::sim {
+namespace {
+
+constexpr WallTime kCalendarStart = std::chrono::sys_days(std::chrono::year(2027) / 1 / 1);
+
+class Timer : public Pending {
+ public:
+  explicit Timer(std::function<void()> task)
+      : task(std::make_shared<std::function<void()>>(std::move(task))) {}
+
+  std::shared_ptr<std::function<void()>> task;
+};
+
+}  // namespace
+
+Host::Host(World& world, std::string name) : world_(world), name_(std::move(name)), disk_(*this) {
+  start();
+}
+
+Instant Host::now() const {
+  return Instant(clock_base_ +
+                 Duration(std::llround(static_cast<double>(world_.elapsed().count()) * clock_rate)));
+}
+
+WallTime Host::wall_time() const {
+  return kCalendarStart + world_.elapsed() + wall_offset;
+}
+
+std::uint64_t Host::random() {
+  return world_.random();
+}
+
+Handle Host::after(Duration delay, std::function<void()> task) {
+  auto timer = std::make_unique<Timer>(std::move(task));
+  // Never early by this host's clock, and never in no time, so that a loop of timers lets time pass.
+  const Duration true_delay(
+      std::llround(static_cast<double>(std::clamp<Duration>(delay, 0s, 24h * 365).count()) / clock_rate) + 2);
+  world_.schedule(true_delay, [this, process = process_, weak = std::weak_ptr(timer->task)] {
+    if (weak.expired()) return;
+    run(process, [weak] {
+      if (const auto alive = weak.lock()) (*alive)();
+    });
+  });
+  return timer;
+}
+
+void Host::post(std::function<void()> task) {
+  world_.schedule(Duration::zero(), in_process(std::move(task)));
+}
+
+Handle Host::send(const Address& to, Call call, Done done) {
+  if (!token.empty()) call.headers += bearer_header(token);
+  return Exchange::begin(*this, to, std::move(call), std::move(done));
+}
+
+std::function<void()> Host::in_process(std::function<void()> task) {
+  return [this, process = process_, task = std::move(task)]() mutable { run(process, std::move(task)); };
+}
+
+void Host::run(std::uint64_t process, std::function<void()> task) {
+  if (process != process_ || !running_) return;
+  if (paused_ || !waiting_.empty()) return waiting_.push_back(std::move(task));
+  task();
+}
+
+void Host::resume() {
+  paused_ = false;
+  world_.schedule(Duration::zero(), [this] {
+    while (!paused_ && !waiting_.empty()) {
+      const auto task = std::move(waiting_.front());
+      waiting_.pop_front();
+      task();
+    }
+  });
+}
+
+void Host::kill() {
+  running_ = false;
+  paused_ = false;
+  ++process_;
+  handlers_.clear();
+  for (const auto& [arrival, weak] : std::exchange(serving_, {})) {
+    if (const auto exchange = weak.lock()) exchange->reset();
+  }
+  waiting_.clear();
+}
+
+void Host::cut_power() {
+  powered_ = false;
+  kill();
+  disk_.lose_power();
+}
+
+void Host::start() {
+  running_ = true;
+  powered_ = true;
+  ++process_;
+  clock_base_ = world_.between(1min, 24h);
+}
+
+}  // namespace tidewave::sim
