@@ -1,0 +1,122 @@
+// What origins tell the proposer: what packagers sent, and what operators ordered.
+//
+// Facts travel between origins (base/codec.h), and parts of them are stored, so fields and alternatives are
+// only ever added at the end. A fact may be decided on any number of times, at any later time, with no
+// further effect. Paths are relative to the channel.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "timeline/entry.h"
+
+namespace tidewave::ingest {
+
+using OriginIndex = std::uint8_t;
+inline constexpr OriginIndex kOrigins = 3;
+
+// The packager's media sequence number. Viewers never see it.
+using Sequence = std::uint64_t;
+
+// Which gateway made a fact, and in what order.
+struct Stamp {
+  OriginIndex origin = 0;
+  std::uint64_t boot = 0;  // Random, for each start of the process.
+  std::uint64_t serial = 0;
+
+  bool precedes(const Stamp& other) const { return boot == other.boot && serial < other.serial; }
+  bool operator==(const Stamp&) const = default;
+};
+
+// A segment, an init segment or a key is on two disks. Only a playlist can tell which it is.
+struct Uploaded {
+  std::string path;
+  timeline::Object object;
+};
+
+struct ListedKey {
+  std::string attributes;  // As in timeline::Key.
+  std::string path;        // Empty: a key server has it.
+
+  bool operator==(const ListedKey&) const = default;
+};
+
+struct ListedSegment {
+  std::string path;
+  timeline::Format format = timeline::Format::kTs;
+  Duration duration{};
+  std::optional<WallTime> date;
+  bool discontinuity = false;
+  std::string init_path;
+  std::vector<ListedKey> init_keys;
+  std::vector<ListedKey> keys;
+  std::vector<timeline::Marker> markers;
+};
+
+// A media playlist, or its newer part.
+struct Listing {
+  std::string path;
+  Sequence first = 0;
+  std::vector<ListedSegment> segments;
+  bool ended = false;
+  timeline::Policy policy;  // For an event that this listing begins.
+  bool operator_ends = false;
+
+  Sequence next() const { return first + segments.size(); }
+};
+
+// An EXT-X-STREAM-INF or EXT-X-MEDIA line.
+struct OfferedRendition {
+  std::string path;  // Empty: an EXT-X-MEDIA line with no URI.
+  std::string attributes;
+  std::uint64_t bandwidth = 0;  // Variants only.
+  std::string family;           // Variants only. As in timeline::Variant.
+  std::string group;            // Alternatives only. As a variant names it, such as AUDIO="main".
+
+  bool operator==(const OfferedRendition&) const = default;
+};
+
+// A master playlist.
+struct Offering {
+  std::vector<std::string> lines;
+  std::vector<OfferedRendition> alternatives;
+  std::vector<OfferedRendition> variants;
+
+  bool operator==(const Offering&) const = default;
+};
+
+enum class Order : std::uint8_t {
+  kEnd,       // End the event now. Later uploads begin another.
+  kTakeDown,  // Forget the channel's events, and refuse its uploads.
+  kAllow,     // Take its uploads again.
+};
+
+struct Fact {
+  std::string channel;  // Empty for a ceiling.
+  std::variant<Uploaded, Listing, Offering, Order, timeline::SetCeiling> what;
+  Stamp stamp;  // A ceiling needs none.
+};
+
+// What became of a fact. It holds once the decision's record, and every record before it, is committed.
+struct Verdict {
+  enum class Kind : std::uint8_t {
+    kDone,
+    kAwaitingBytes,  // Part of a listing has not been uploaded yet. It is published when it has.
+    kUndecided,      // Time will tell: ask again.
+    kDiverged,
+    kLate,
+    kIncomplete,  // An init segment or a key has not come in time.
+    kTakenDown,
+    kOverLimit,
+    kNoSuchEvent,
+    kFailed,
+  };
+
+  Kind kind = Kind::kDone;
+  std::string message;
+};
+
+}  // namespace tidewave::ingest

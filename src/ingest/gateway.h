@@ -1,0 +1,46 @@
+// An origin's door for packagers (/ingest/<channel>/<path>) and for operators' orders about channels.
+//
+// Belongs to one event loop. It keeps nothing that a reply has vouched for: that is all in the ledger.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "base/http.h"
+#include "base/metrics.h"
+#include "base/node.h"
+#include "base/ports.h"
+#include "ingest/decide.h"
+#include "ingest/publisher.h"
+#include "ingest/settings.h"
+
+namespace tidewave::ingest {
+
+inline constexpr std::string_view kPathPrefix = "/ingest/";
+
+class Gateway : public http::Handler {
+ public:
+  // Does not call `publisher` before the first request.
+  Gateway(OriginIndex origin, Settings settings, Scheduler& scheduler, Publisher& publisher,
+          metrics::Registry& metrics);
+  ~Gateway() override;
+
+  std::optional<http::Response> screen(const http::Request& head) override;
+  void handle(const http::Request& request, http::Responder responder) override;
+
+  // "end", "take-down" and "allow" take `channel`. "ceiling" takes `site`, and `bandwidth` in bit/s, where 0
+  // lifts it. Any other name fails.
+  void command(const Command& command, Node::CommandDone done);
+  // Adds what is wrong with the packagers' streams.
+  void add_problems(NodeStatus& status) const;
+  // Logs and counts.
+  void report(std::span<const Notice> notices);
+  void reconfigure(Settings settings);
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidewave::ingest

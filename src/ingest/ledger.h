@@ -1,0 +1,56 @@
+// The replicated state of the origins: the public timeline, and the private notes that ingest keeps beside
+// it.
+//
+// Origins that have applied the same records hold equal ledgers. Does no I/O and reads no clock.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "timeline/state.h"
+
+namespace tidewave::ingest {
+
+struct Notes;
+
+// One step of the origins' log.
+struct Record {
+  std::string entry;  // An encoded timeline::Entry, for the caches.
+  std::string notes;  // The notes that change with it. They never leave the origins.
+
+  bool operator==(const Record&) const = default;
+};
+
+class Ledger {
+ public:
+  Ledger();
+  Ledger(Ledger&&) noexcept;
+  Ledger& operator=(Ledger&&) noexcept;
+  ~Ledger();
+
+  const timeline::State& state() const { return state_; }
+  const Notes& notes() const { return *notes_; }
+
+  // Changes nothing if it fails.
+  Result<> apply(const Record& record);
+
+  // When decide() has work to do even without facts.
+  std::optional<timeline::StreamClock> next_deadline() const;
+
+  // Calls `visit`, perhaps more than once, for every object that is published or still may be. An object is
+  // stored before its fact is committed, so keep a new one for a minute even if it is not visited.
+  void for_each_object(const std::function<void(const timeline::Object&)>& visit) const;
+
+  std::string snapshot() const;
+  static Result<Ledger> from_snapshot(std::string_view snapshot);
+
+ private:
+  timeline::State state_;
+  std::unique_ptr<Notes> notes_;
+};
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,28 @@
+// What the gateway needs from its origin.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "base/digest.h"
+#include "base/result.h"
+#include "ingest/fact.h"
+#include "ingest/ledger.h"
+
+namespace tidewave::ingest {
+
+// Each callback runs exactly once, within a few seconds, and never from inside the call. After a failure,
+// which may still have had its effect, the gateway tries again.
+class Publisher {
+ public:
+  virtual ~Publisher() = default;
+
+  // Succeeds once two origins have synced the bytes. Gives timeline::Object::holders.
+  virtual void store(VerifiedBody body, std::function<void(Result<std::uint8_t>)> done) = 0;
+  // Succeeds once the fact has been decided on, and the verdict holds.
+  virtual void submit(Fact fact, std::function<void(Result<Verdict>)> done) = 0;
+  // What this origin knows to be committed. It may be behind.
+  virtual const Ledger& ledger() const = 0;
+};
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,35 @@
+#include "ingest/settings.h"
+
+namespace tidewave::ingest {
+
+void ChannelSettings::describe(SettingVisitor& visitor) {
+  visitor.duration("delta", delta, {0s, 2s},
+                   "How stale a playlist may be. A segment is listed 1.2 times this long after it is "
+                   "published. Fixed while the channel has any event.");
+  visitor.duration("live_window", live_window, {1s, 1h}, "How much a live playlist lists.");
+  visitor.duration("rewind_window", rewind_window, {0s, 6h},
+                   "How much a rewind playlist lists. Zero: the channel has none.");
+  visitor.duration("retention", retention, {1s, 24h},
+                   "The least time for which a published segment can be fetched.");
+  visitor.duration("target_duration", target_duration, {0s, 60s},
+                   "The EXT-X-TARGETDURATION that viewers get. Zero: that of the packager's first playlist.");
+  visitor.flag("operator_ends", operator_ends,
+               "Ignore the packager's EXT-X-ENDLIST, so that only an operator ends the event.");
+  visitor.text("ingest_key", ingest_key,
+               "The credential for uploads to this channel, in place of the cluster's ingest token.");
+}
+
+void Settings::describe(SettingVisitor& visitor) {
+  visitor.size("max_upload", max_upload, {std::uint64_t{1} << 10, std::uint64_t{256} << 20},
+               "The largest segment that a packager may upload.");
+  visitor.size("max_buffered", max_buffered, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
+               "Memory for uploads that are not yet on two origins. One channel may fill half of it.");
+  defaults.describe(visitor);
+}
+
+const ChannelSettings& Settings::of(std::string_view channel) const {
+  const auto own = channels.find(channel);
+  return own == channels.end() ? defaults : own->second;
+}
+
+}  // namespace tidewave::ingest
