@@ -53,6 +53,12 @@ struct Figures {
   void merge(const Figures& other);
 };
 
+// The members of Figures by name.
+template <class Value>
+using FigureNames = std::vector<std::pair<std::string_view, Value Figures::*>>;
+const FigureNames<std::uint64_t>& count_names();
+const FigureNames<Histogram>& histogram_names();
+
 struct Violation {
   Duration at{};
   std::string kind;  // The name of its count in Figures, such as "stalls".
@@ -69,12 +75,24 @@ struct Spread {
   std::string slowest_edge;
 };
 
+struct SiteFigures {
+  std::uint64_t arrivals = 0;
+  std::uint64_t admissions = 0;
+  std::uint64_t turned_away = 0;
+};
+
 struct Tally {
   static constexpr std::size_t kViolationsKept = 10;  // Of each kind: the earliest.
 
   std::vector<Figures> seconds;
-  std::vector<Violation> violations;
+  std::vector<Violation> violations;  // In order of time.
+  std::map<std::string, SiteFigures> sites;
   std::map<std::pair<std::string, std::uint64_t>, Spread> spreads;  // By channel and Label::number.
+
+  // The second that holds `time`, which is added if need be.
+  Figures& at(Duration time);
+  // Counts a violation, and keeps its story if it is among the earliest.
+  void report(std::uint64_t Figures::*kind, Duration time, std::string_view edge, std::string detail);
 
   void merge(const Tally& other);
 

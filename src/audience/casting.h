@@ -1,0 +1,30 @@
+// Turns a crowd's description into viewers.
+#pragma once
+
+#include <random>
+#include <vector>
+
+#include "audience/player.h"
+#include "base/result.h"
+
+namespace tidewave::audience {
+
+std::uint64_t viewers_at(const std::vector<CurvePoint>& curve, Duration time);
+
+class Casting {
+ public:
+  // Fails if the crowd has no edge, or one of its edges has no channel.
+  static Result<Casting> make(const Plan& plan, const Crowd& crowd);
+
+  Viewer draw(std::mt19937_64& random);
+
+ private:
+  using Choice = std::discrete_distribution<std::size_t>;
+
+  Choice edge_;
+  std::vector<Choice> channel_by_edge_;
+  Choice rendition_;
+  Choice habit_;
+};
+
+}  // namespace tidewave::audience

@@ -1,0 +1,113 @@
+#include "audience/catalog.h"
+
+#include <algorithm>
+
+#include "base/digest.h"
+#include "hls/parse.h"
+
+namespace tidewave::audience {
+namespace {
+
+// Sites whose viewers are lowered each have texts of their own.
+constexpr std::size_t kListingsKept = 64;
+constexpr std::size_t kChecksumDigits = 8;
+// Allows for the error in Entry::published.
+constexpr Duration kOldestRewind = kWindow - 15s;
+
+bool same_segment(const Entry& a, const Entry& b) {
+  return &a == &b || (a.uri == b.uri && a.number == b.number && a.duration == b.duration &&
+                      a.discontinuity_number == b.discontinuity_number);
+}
+
+}  // namespace
+
+Result<> check_order(const Listing& earlier, const Listing& later) {
+  if (later.first < earlier.first || later.next() < earlier.next()) {
+    return fail("the playlist went back from {} entries at number {} to {} at number {}",
+                earlier.entries.size(), earlier.first, later.entries.size(), later.first);
+  }
+  if (earlier.ended && (!later.ended || later.next() != earlier.next())) {
+    return fail("the end marker before number {} went away", earlier.next());
+  }
+  for (std::uint64_t number = later.first; number < earlier.next(); ++number) {
+    if (!same_segment(*earlier.at(number), *later.at(number))) {
+      return fail("entry {} changed: it was {} and is {}", number, earlier.at(number)->uri,
+                  later.at(number)->uri);
+    }
+  }
+  return {};
+}
+
+Catalog::Catalog(std::string_view channel, std::size_t rendition, bool urls_hold_checksums)
+    : channel_(channel_id(channel)), rendition_(rendition), urls_hold_checksums_(urls_hold_checksums) {}
+
+Result<std::shared_ptr<const Listing>> Catalog::read(std::string_view text, Duration now) {
+  for (const auto& known : recent_) {
+    if (known->text == text) return known;
+  }
+  const auto playlist = hls::parse_media(text);
+  if (!playlist) return fail("the playlist is unreadable: {}", playlist.error().message);
+
+  auto listing = std::make_shared<Listing>();
+  listing->text = text;
+  listing->first = playlist->media_sequence;
+  listing->ended = playlist->ended;
+  Duration published = now;
+  for (const hls::Segment& segment : playlist->segments) published -= segment.duration;
+  for (const hls::Segment& segment : playlist->segments) {
+    published += segment.duration;
+    listing->entries.push_back(intern(
+        {std::string(segment.uri), segment.number, segment.discontinuity_number, segment.duration, published},
+        listing->entries.empty() ? nullptr : listing->entries.back().get()));
+  }
+  forget_before(now - kOldestRewind);
+  if (recent_.size() == kListingsKept) recent_.pop_back();
+  return recent_.emplace_front(std::move(listing));
+}
+
+std::shared_ptr<Entry> Catalog::intern(Entry entry, const Entry* previous) {
+  std::shared_ptr<Entry>& known = by_uri_[entry.uri];
+  if (!known || !same_segment(*known, entry)) {
+    entry.lineage = previous ? previous->lineage : ++lineages_;
+    known = history_.emplace_back(std::make_shared<Entry>(std::move(entry)));
+  }
+  return known;
+}
+
+void Catalog::forget_before(Duration time) {
+  while (!history_.empty() && history_.front()->published < time) {
+    by_uri_.erase(history_.front()->uri);
+    history_.pop_front();
+  }
+}
+
+Result<> Catalog::accept(Entry& entry, const Label& label) {
+  if (entry.label == label) return {};
+  if (entry.label.size != 0) return fail("its bytes changed");
+  if (label.channel != channel_) return fail("it is of another channel");
+  if (urls_hold_checksums_) {
+    const std::string checksum = Digest::of(make_segment(label)).hex().substr(0, kChecksumDigits);
+    if (entry.uri.find(checksum) == std::string::npos) return fail("its checksum begins {}", checksum);
+  } else if (label.rendition != rendition_) {
+    return fail("it is of rendition {}, not {}", label.rendition, rendition_);
+  }
+  const std::uint64_t offset =
+      number_offsets_.try_emplace({entry.lineage, entry.discontinuity_number}, label.number - entry.number)
+          .first->second;
+  if (label.number != entry.number + offset) {
+    return fail("it is the packager's number {}, not {}", label.number, entry.number + offset);
+  }
+  entry.label = label;
+  return {};
+}
+
+std::shared_ptr<Entry> Catalog::old_entry(const Listing& current, std::uint64_t lot, Duration now) const {
+  if (history_.empty() || current.entries.empty()) return nullptr;
+  const auto& entry = history_[lot % history_.size()];
+  const Entry& newest = *current.entries.back();
+  const bool fits = entry->lineage == newest.lineage && entry->number < newest.number &&
+                    entry->published > now - kOldestRewind;
+  return fits ? entry : nullptr;
+}
+
+}  // namespace tidewave::audience

@@ -1,0 +1,76 @@
+// What one process has seen of one rendition. Its viewers share this, so that a playlist is parsed once for
+// each distinct text, and a segment is matched with its place once.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "audience/synthetic.h"
+#include "base/result.h"
+
+namespace tidewave::audience {
+
+// How long a published segment must stay fetchable.
+inline constexpr Duration kWindow = 600s;
+
+// A listed segment.
+struct Entry {
+  std::string uri;
+  std::uint64_t number = 0;
+  std::uint64_t discontinuity_number = 0;
+  Duration duration{};
+
+  Duration published{};       // An estimate, from where it stood in the first playlist that listed it.
+  std::uint64_t lineage = 0;  // Shared by entries that followed each other, and so belong to one event.
+  Label label;                // Of size 0 until its bytes have been accepted.
+};
+
+// One version of a media playlist.
+struct Listing {
+  std::string text;
+  std::uint64_t first = 0;
+  std::vector<std::shared_ptr<Entry>> entries;
+  bool ended = false;
+
+  std::uint64_t next() const { return first + entries.size(); }
+  const std::shared_ptr<Entry>& at(std::uint64_t number) const { return entries.at(number - first); }
+};
+
+// Fails, and says how, if a session that was given `earlier` must not be given `later`.
+Result<> check_order(const Listing& earlier, const Listing& later);
+
+class Catalog {
+ public:
+  // See Plan::urls_hold_checksums.
+  Catalog(std::string_view channel, std::size_t rendition, bool urls_hold_checksums);
+
+  // Equal texts give the same listing.
+  Result<std::shared_ptr<const Listing>> read(std::string_view text, Duration now);
+
+  // Fails, and says why, if the intact segment with this label is not the one that `entry` lists.
+  Result<> accept(Entry& entry, const Label& label);
+
+  // An entry from before `current` that must still be fetchable, chosen by `lot`. There may be none.
+  std::shared_ptr<Entry> old_entry(const Listing& current, std::uint64_t lot, Duration now) const;
+
+ private:
+  std::shared_ptr<Entry> intern(Entry entry, const Entry* previous);
+  void forget_before(Duration time);
+
+  std::uint64_t channel_;
+  std::size_t rendition_;
+  bool urls_hold_checksums_;
+
+  std::deque<std::shared_ptr<const Listing>> recent_;  // Newest first.
+  std::deque<std::shared_ptr<Entry>> history_;         // Oldest first.
+  std::unordered_map<std::string, std::shared_ptr<Entry>> by_uri_;
+  std::uint64_t lineages_ = 0;
+  // The packager's number less the playlist's, by lineage and discontinuity: only a discontinuity changes it.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::uint64_t> number_offsets_;
+};
+
+}  // namespace tidewave::audience

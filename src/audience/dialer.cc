@@ -1,0 +1,34 @@
+#include "audience/dialer.h"
+
+#include "net/tls.h"
+
+namespace tidewave::audience {
+namespace {
+
+// The kernel's search for a free port slows sharply once half of them are in use between two endpoints. On
+// loopback any 127.x address will do as a source, so the connections are spread over several.
+constexpr std::size_t kSourcesPerProcess = 16;
+constexpr int kSlowReceiveBuffer = 4096;
+
+}  // namespace
+
+Result<Dialer> Dialer::make(net::Loop& loop, const std::string& tls_authority, std::size_t process) {
+  Dialer dialer(loop, process);
+  if (!tls_authority.empty()) {
+    auto tls = net::TlsClient::load({.authority = tls_authority});
+    if (!tls) return fail(tls.error());
+    dialer.tls_ = std::move(*tls);
+  }
+  return dialer;
+}
+
+std::unique_ptr<net::ClientConnection> Dialer::dial(const Address& to, bool slow) {
+  net::ClientOptions options{
+      .tls = tls_.get(), .receive_buffer = slow ? kSlowReceiveBuffer : 0, .reset_on_close = true};
+  if (to.host.starts_with("127.")) {
+    options.source_ip = fmt::format("127.1.{}.{}", process_ % 256, 1 + dialed_++ % kSourcesPerProcess);
+  }
+  return std::make_unique<net::ClientConnection>(loop_, to, options);
+}
+
+}  // namespace tidewave::audience

@@ -1,0 +1,28 @@
+// Opens an audience's connections.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "net/client.h"
+
+namespace tidewave::audience {
+
+class Dialer {
+ public:
+  // With no `tls_authority`, a PEM file, it speaks plain HTTP. Processes should differ in `process`.
+  static Result<Dialer> make(net::Loop& loop, const std::string& tls_authority, std::size_t process);
+
+  // A `slow` connection has a small receive buffer, so that the server feels how slowly it is read.
+  std::unique_ptr<net::ClientConnection> dial(const Address& to, bool slow = false);
+
+ private:
+  Dialer(net::Loop& loop, std::size_t process) : loop_(loop), process_(process) {}
+
+  net::Loop& loop_;
+  std::size_t process_;
+  std::shared_ptr<net::TlsClient> tls_;
+  std::size_t dialed_ = 0;
+};
+
+}  // namespace tidewave::audience

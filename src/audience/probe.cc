@@ -1,0 +1,93 @@
+#include "audience/probe.h"
+
+#include <algorithm>
+
+namespace tidewave::audience {
+namespace {
+
+// Adds half of this to the mean delay. It is no divisor of a segment's length, so the phase keeps moving.
+constexpr Duration kPoll = 47ms;
+constexpr Duration kRejoin = 1s;
+// A segment that is less late than this when the run ends is simply on its way.
+constexpr Duration kOverdue = 4s;
+
+}  // namespace
+
+Probe::Probe(Venue& venue, Link& link, std::size_t edge, std::size_t channel, std::size_t rendition)
+    : venue_(venue), session_(venue, link, channel, rendition, edge) {}
+
+Duration Probe::step(Duration now) {
+  if (session_.busy() && now >= session_.deadline()) settle(now, Outcome::kBroken);
+  if (session_.busy()) return session_.deadline();
+  if (now < poll_at_) return poll_at_;
+
+  if (!session_.admitted()) {
+    session_.ask_for_master(now);
+  } else if (positioned_ && next_ < session_.listing()->next()) {
+    session_.ask_for_segment(now, session_.listing()->at(next_));
+  } else {
+    session_.ask_for_playlist(now);
+  }
+  return session_.deadline();
+}
+
+void Probe::settle(Duration now, Outcome outcome) {
+  if (outcome == Outcome::kAdmitted) return;
+  if (outcome == Outcome::kListed) {
+    on_listed();
+  } else if (outcome == Outcome::kFetched) {
+    on_fetched(now);
+  } else {
+    if (outcome == Outcome::kEdgeGone) edge_gone_at_ = now;
+    if (outcome != Outcome::kError) session_.hang_up();
+    poll_at_ = now + (outcome == Outcome::kRefused ? kRejoin : kPoll);
+    return;
+  }
+  if (next_ < session_.listing()->next()) return;
+  poll_at_ = session_.asked_at() + kPoll;
+  if (session_.listing()->ended) {
+    // The channel may begin a new event, which needs a new session.
+    session_.reset();
+    positioned_ = false;
+    expected_at_ = kNever;
+    poll_at_ = now + kRejoin;
+  }
+}
+
+void Probe::on_listed() {
+  const Listing& listing = *session_.listing();
+  if (!positioned_) {
+    positioned_ = true;
+    first_timed_ = listing.next();
+    next_ = listing.next() - std::min<std::size_t>(listing.entries.size(), 1);
+  }
+  next_ = std::max(next_, listing.first);
+}
+
+void Probe::on_fetched(Duration now) {
+  const Entry& entry = session_.entry();
+  const Duration sent = entry.label.sent - venue_.plan.start;
+  if (next_++ >= first_timed_) record(entry.label.number, {sent, now});
+  expected_ = entry.label.number + 1;
+  expected_at_ = sent + entry.duration;
+}
+
+void Probe::finish(Duration now) {
+  if (!positioned_) ++venue_.tally.at(now).unprobed;
+  if (expected_at_ < now - kOverdue) record(expected_, {expected_at_, now});
+}
+
+void Probe::record(std::uint64_t number, const Period& delay) {
+  if (edge_gone_at_ >= delay.from || venue_.is_out(session_.edge(), delay)) {
+    ++venue_.tally.at(delay.until).unprobed;
+    return;
+  }
+  Spread& spread = venue_.tally.spreads[{venue_.plan.channels[session_.channel()].name, number}];
+  if (spread.delay.count() == 0 || delay.until - delay.from > spread.delay.max()) {
+    spread.sent = delay.from;
+    spread.slowest_edge = venue_.plan.edges[session_.edge()].name;
+  }
+  spread.delay.add(delay.until - delay.from);
+}
+
+}  // namespace tidewave::audience

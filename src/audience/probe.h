@@ -1,0 +1,34 @@
+// Times how long each new segment takes to be listed and fetched on one edge. It never changes edge.
+#pragma once
+
+#include "audience/session.h"
+
+namespace tidewave::audience {
+
+class Probe final : public Client {
+ public:
+  Probe(Venue& venue, Link& link, std::size_t edge, std::size_t channel, std::size_t rendition);
+
+  Session& session() override { return session_; }
+  Duration step(Duration now) override;
+  void settle(Duration now, Outcome outcome) override;
+  void finish(Duration now) override;
+
+ private:
+  void on_listed();
+  void on_fetched(Duration now);
+  void record(std::uint64_t number, const Period& delay);
+
+  Venue& venue_;
+  Session session_;
+  Duration poll_at_{};
+  Duration edge_gone_at_ = Duration::min();
+  bool positioned_ = false;
+  std::uint64_t next_ = 0;
+  std::uint64_t first_timed_ = 0;  // Lower numbers were listed before the probe came.
+  // The packager's number of the segment that should come next, and when it should be sent.
+  std::uint64_t expected_ = 0;
+  Duration expected_at_ = kNever;
+};
+
+}  // namespace tidewave::audience

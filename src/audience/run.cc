@@ -1,0 +1,173 @@
+#include "audience/run.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "audience/casting.h"
+#include "audience/seat.h"
+#include "net/descriptor_limit.h"
+#include "net/loop.h"
+
+namespace tidewave::audience {
+namespace {
+
+constexpr double kMostConnections = 15'000;
+// The rest of the descriptors are for the copies of a storm that are in progress.
+constexpr double kDescriptorsForViewers = 0.75;
+
+// Brings the viewers and takes them away as the plan says, and turns the wheel.
+class Director {
+ public:
+  Director(Stand& stand, Part part, std::vector<Casting> castings, const Progress& progress)
+      : stand_(stand), plan_(stand.venue.plan), tally_(stand.venue.tally), part_(part), progress_(progress) {
+    for (Casting& casting : castings) crowds_.push_back({std::move(casting)});
+  }
+
+  void play(net::Loop& loop) {
+    timer_ = loop.after(-stand_.now(), [this, &loop] {
+      seat_probes();
+      tick(loop);
+    });
+    loop.run();
+    const Duration end = std::min(stand_.now(), plan_.length - 1us);
+    for (const auto& seat : seats_) {
+      if (seat) seat->finish(end);
+    }
+    // Replies may have come between the end and the last tick.
+    while (tally_.seconds.size() > std::max<std::size_t>(1, (plan_.length + 1s - 1us) / 1s)) {
+      const Figures extra = tally_.seconds.back();
+      tally_.seconds.pop_back();
+      tally_.seconds.back().merge(extra);
+    }
+  }
+
+ private:
+  struct Present {
+    Casting casting;
+    std::vector<std::size_t> seats;  // In order of arrival.
+  };
+
+  void tick(net::Loop& loop) {
+    const Duration now = stand_.now();
+    if (!close_seconds(std::min(now, plan_.length)) || now >= plan_.length) return loop.stop();
+    stand_.wheel.turn(now, [this](std::size_t id, Duration due) {
+      if (!seats_[id]) return;
+      const Duration rang = stand_.now();
+      tally_.at(rang).lateness.add(rang - due);
+      seats_[id]->step(rang);
+    });
+    for (std::size_t i = 0; i < crowds_.size(); ++i) follow_curve(crowds_[i], plan_.crowds[i].curve, now);
+    for (const Surge& surge : plan_.surges) {
+      const bool begins = last_tick_ < surge.period.from && surge.period.from <= now;
+      if (begins && surge.kind == Surge::Kind::kRestart) restart(surge.share);
+    }
+    last_tick_ = now;
+    timer_ = loop.after(stand_.wheel.next_tick() - stand_.now(), [this, &loop] { tick(loop); });
+  }
+
+  Seat& add_seat() { return *seats_.emplace_back(std::make_unique<Seat>(stand_, seats_.size())); }
+
+  void seat_probes() {
+    const std::size_t side_channels = plan_.channels.size() - 1;
+    std::size_t probed = 0;
+    for (std::size_t edge = 0; edge < plan_.edges.size(); ++edge) {
+      if (!plan_.edges[edge].probed || probed++ % part_.count != part_.index) continue;
+      add_seat().seat_probe(edge, 0, edge % plan_.ladder.size());
+      if (side_channels > 0) add_seat().seat_probe(edge, 1 + edge % side_channels, 0);
+    }
+  }
+
+  void follow_curve(Present& crowd, const std::vector<CurvePoint>& curve, Duration now) {
+    const std::size_t ours = (viewers_at(curve, now) + part_.count - 1 - part_.index) / part_.count;
+    while (crowd.seats.size() < ours) {
+      crowd.seats.push_back(seats_.size());
+      add_seat().seat_viewer(crowd.casting.draw(stand_.venue.random));
+    }
+    for (; crowd.seats.size() > ours; crowd.seats.pop_back()) {
+      seats_[crowd.seats.back()]->finish(now);
+      seats_[crowd.seats.back()].reset();
+    }
+  }
+
+  void restart(double share) {
+    for (const auto& seat : seats_) {
+      if (!seat || !seat->player() || seat->player()->lot() >= share) continue;
+      const Duration now = stand_.now();
+      seat->player()->restart(now);
+      seat->step(now);
+    }
+  }
+
+  // Says whether to go on.
+  bool close_seconds(Duration now) {
+    for (; closed_ + 1s <= now; closed_ += 1s) {
+      Figures& figures = tally_.at(closed_);
+      for (const auto& seat : seats_) {
+        if (!seat || !seat->player() || seat->player()->ended()) continue;
+        ++figures.demand;
+        figures.viewers += seat->player()->session().admitted() ? 1 : 0;
+      }
+      if (progress_ && !progress_(closed_ / 1s, figures)) return false;
+    }
+    return true;
+  }
+
+  Stand& stand_;
+  const Plan& plan_;
+  Tally& tally_;
+  Part part_;
+  const Progress& progress_;
+  std::vector<Present> crowds_;
+  std::vector<std::unique_ptr<Seat>> seats_;  // By id; empty where a viewer has left.
+  Duration last_tick_ = Duration::min();
+  Duration closed_{};
+  Handle timer_;
+};
+
+// At most, on average, if the edges hold every reply.
+double connections_per_viewer(const Plan& plan, const Crowd& crowd) {
+  double storming = crowd.habits.stormers;
+  for (const Surge& surge : plan.surges) {
+    if (surge.kind == Surge::Kind::kStorm) storming = std::max(storming, surge.share);
+  }
+  return std::max(1.0, (1 + 2 * storming) * kDescriptorsForViewers);
+}
+
+}  // namespace
+
+std::size_t processes_needed(const Plan& plan) {
+  double connections = 0;
+  for (const Crowd& crowd : plan.crowds) {
+    if (crowd.curve.empty()) continue;
+    const CurvePoint peak = std::ranges::max(crowd.curve, {}, &CurvePoint::viewers);
+    connections += static_cast<double>(peak.viewers) * connections_per_viewer(plan, crowd);
+  }
+  const double each =
+      std::min(kMostConnections, static_cast<double>(net::raise_descriptor_limit()) * kDescriptorsForViewers);
+  return static_cast<std::size_t>(std::max(1.0, std::ceil(connections / each)));
+}
+
+Result<Tally> run(const Plan& plan, Part part, const Progress& progress) {
+  if (plan.channels.empty() || plan.ladder.empty()) return fail("an audience needs a channel and a ladder");
+  if (part.index >= part.count)
+    return fail("there is no part {} of {}: they count from 0", part.index, part.count);
+  std::vector<Casting> castings;
+  for (const Crowd& crowd : plan.crowds) {
+    Result<Casting> casting = Casting::make(plan, crowd);
+    if (!casting) return fail(casting.error());
+    castings.push_back(std::move(*casting));
+  }
+  net::raise_descriptor_limit();
+  net::Loop loop;
+  Result<Dialer> dialer = Dialer::make(loop, plan.tls_authority, part.index);
+  if (!dialer) return fail(dialer.error());
+
+  Venue venue(plan, plan.seed * part.count + part.index);
+  const Instant start = loop.now() + (plan.start - loop.wall_time());
+  Copies copies(loop, *dialer, [&] { ++venue.tally.at(loop.now() - start).local_failures; });
+  Stand stand{loop, start, venue, *dialer, copies};
+  Director(stand, part, std::move(castings), progress).play(loop);
+  return std::move(venue.tally);
+}
+
+}  // namespace tidewave::audience

@@ -1,0 +1,80 @@
+#include "audience/seat.h"
+
+#include "audience/probe.h"
+
+namespace tidewave::audience {
+namespace {
+
+// How soon an idler whom the edge has dropped comes back.
+constexpr Duration kIdlerCheck = 4s;
+
+}  // namespace
+
+void Seat::seat_viewer(const Viewer& viewer) {
+  const Duration now = stand_.now();
+  edge_ = viewer.edge;
+  slow_ = viewer.habit == Habit::kSlowReader;
+  if (viewer.habit != Habit::kIdler) {
+    auto player = std::make_unique<Player>(stand_.venue, *this, viewer, now);
+    player_ = player.get();
+    client_ = std::move(player);
+  }
+  step(now);
+}
+
+void Seat::seat_probe(std::size_t edge, std::size_t channel, std::size_t rendition) {
+  client_ = std::make_unique<Probe>(stand_.venue, *this, edge, channel, rendition);
+  step(stand_.now());
+}
+
+void Seat::step(Duration now) {
+  if (!client_ && !(connection_ && connection_->usable())) connect(edge_);
+  const Duration next = client_ ? client_->step(now) : now + kIdlerCheck;
+  if (next != Client::kNever) stand_.wheel.ring_by(id_, next);
+}
+
+void Seat::finish(Duration now) {
+  if (client_) client_->finish(now);
+}
+
+void Seat::connect(std::size_t edge) {
+  edge_ = edge;
+  connection_.reset();
+  connection_ = stand_.dialer.dial(stand_.venue.plan.edges[edge].address, slow_);
+}
+
+void Seat::get(std::size_t edge, std::string_view target, std::size_t bytes_per_second) {
+  if (!connection_ || edge != edge_) connect(edge);
+  connection_->send({.target = target, .read_bytes_per_second = bytes_per_second}, *this);
+}
+
+void Seat::send_copy(std::size_t edge, std::string_view target) {
+  stand_.copies.send(stand_.venue.plan.edges[edge].address, target);
+}
+
+void Seat::on_head(const net::ReplyHead& head) {
+  client_->session().on_head(stand_.now(), head.status, head.headers);
+}
+
+void Seat::on_body(std::string_view piece) {
+  client_->session().on_body(stand_.now(), piece);
+}
+
+void Seat::on_complete() {
+  // A close that the reply announced is no failure.
+  if (!connection_->usable()) connection_.reset();
+  const Duration now = stand_.now();
+  client_->settle(now, client_->session().on_complete(now));
+  step(now);
+}
+
+void Seat::on_failure(const net::ClientFailure& failure) {
+  using Kind = net::ClientFailure::Kind;
+  const Duration now = stand_.now();
+  if (failure.kind == Kind::kLocal) ++stand_.venue.tally.at(now).local_failures;
+  const bool gone = failure.kind == Kind::kUnreachable || failure.kind == Kind::kStale;
+  client_->settle(now, gone ? Outcome::kEdgeGone : Outcome::kBroken);
+  step(now);
+}
+
+}  // namespace tidewave::audience

@@ -1,0 +1,59 @@
+// Joins one client to a real connection and a real clock.
+#pragma once
+
+#include <memory>
+
+#include "audience/copies.h"
+#include "audience/dialer.h"
+#include "audience/player.h"
+#include "audience/wheel.h"
+
+namespace tidewave::audience {
+
+// What the seats of one process share.
+struct Stand {
+  Duration now() const { return scheduler.now() - start; }
+
+  Scheduler& scheduler;
+  Instant start;
+  Venue& venue;
+  Dialer& dialer;
+  Copies& copies;
+  Wheel wheel;
+};
+
+class Seat final : public Link, private net::ReplyReader {
+ public:
+  // `id` is its alarm in the stand's wheel.
+  Seat(Stand& stand, std::size_t id) : stand_(stand), id_(id) {}
+
+  // Call one of these, once.
+  void seat_viewer(const Viewer& viewer);
+  void seat_probe(std::size_t edge, std::size_t channel, std::size_t rendition);
+
+  void step(Duration now);
+  void finish(Duration now);
+  // None for a probe or an idler.
+  Player* player() const { return player_; }
+
+  void get(std::size_t edge, std::string_view target, std::size_t bytes_per_second) override;
+  void send_copy(std::size_t edge, std::string_view target) override;
+  void hang_up() override { connection_.reset(); }
+
+ private:
+  void on_head(const net::ReplyHead& head) override;
+  void on_body(std::string_view piece) override;
+  void on_complete() override;
+  void on_failure(const net::ClientFailure& failure) override;
+  void connect(std::size_t edge);
+
+  Stand& stand_;
+  std::size_t id_;
+  std::unique_ptr<Client> client_;  // None for an idler.
+  Player* player_ = nullptr;
+  std::unique_ptr<net::ClientConnection> connection_;
+  std::size_t edge_ = 0;  // Where the connection goes.
+  bool slow_ = false;
+};
+
+}  // namespace tidewave::audience
