@@ -1,0 +1,39 @@
+#include "cache/feed.h"
+
+#include <cassert>
+
+namespace tidewave::cache {
+
+void Feed::reset(timeline::State state) {
+  *this = Feed();
+  state_ = std::move(state);
+}
+
+void Feed::append(Bytes encoded_entry, timeline::State after) {
+  assert(after.position() == state_.position() + 1);
+  state_ = std::move(after);
+  entry_bytes_ += encoded_entry.size();
+  entries_.push_back(std::move(encoded_entry));
+  while (entries_.size() > kMaxEntries || (entry_bytes_ > kMaxBytes && entries_.size() > 1)) {
+    entry_bytes_ -= entries_.front().size();
+    entries_.pop_front();
+  }
+  // The other half of the entries is the time that a cache has to download it.
+  if (snapshot_ && state_.position() - snapshot_->position > entries_.size() / 2) snapshot_.reset();
+}
+
+Update Feed::since(timeline::Position known) const {
+  Update update{state_.position(), state_.chain()};
+  if (known < update.position && update.position - known <= entries_.size()) {
+    update.entries.assign(entries_.end() - static_cast<std::ptrdiff_t>(update.position - known),
+                          entries_.end());
+  }
+  return update;
+}
+
+http::Response Feed::snapshot() {
+  if (!snapshot_) snapshot_ = {state_.position(), Bytes(state_.snapshot())};
+  return {.body = snapshot_->bytes};
+}
+
+}  // namespace tidewave::cache

@@ -1,0 +1,41 @@
+// The committed timeline as an origin or a shield offers it to the tier below: the newest entries for caches
+// that keep up, and a snapshot for those that do not. Belongs to one loop.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "cache/refresh.h"
+#include "timeline/state.h"
+
+namespace tidewave::cache {
+
+class Feed {
+ public:
+  static constexpr std::size_t kMaxEntries = 1024;
+  static constexpr std::size_t kMaxBytes = std::size_t{1} << 20;
+
+  const timeline::State& state() const { return state_; }
+
+  // Starts again from `state`, with no entries before it.
+  void reset(timeline::State state);
+  // `after` is what applying the encoded public entry to state() gave.
+  void append(Bytes encoded_entry, timeline::State after);
+
+  Update since(timeline::Position known) const;
+  // The answer to a GET of kSnapshotPath. It may be a little old: since() leads on from it.
+  http::Response snapshot();
+
+ private:
+  struct Snapshot {
+    timeline::Position position = 0;
+    Bytes bytes;
+  };
+
+  timeline::State state_;
+  std::deque<Bytes> entries_;  // The last is at state_'s position.
+  std::size_t entry_bytes_ = 0;
+  std::optional<Snapshot> snapshot_;
+};
+
+}  // namespace tidewave::cache

@@ -1,0 +1,165 @@
+#include "cache/filler.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace tidewave::cache {
+namespace {
+
+constexpr Duration kLongestPause = 800ms;
+constexpr Duration kSweepInterval = 10s;
+// Rewinds under way share the link with the live end, so they may add up to no more than this, plus one.
+constexpr std::uint64_t kRewindBytes = 8 << 20;
+
+const metrics::CounterDef kLookups{
+    "tidewave_cache_requests_total",
+    "Requests for segments, by result: hit, miss (began a fill) or collapsed (joined one under way)."};
+const metrics::CounterDef kFills{"tidewave_cache_fills_total", "Fetches begun, prefetches included."};
+const metrics::CounterDef kFailures{"tidewave_cache_fill_failures_total",
+                                    "Fetches given up because no parent had the segment."};
+const metrics::CounterDef kRewindsRefused{"tidewave_cache_rewinds_refused_total",
+                                          "Requests for old segments refused because too many were queued."};
+const metrics::HistogramDef kFillTime{"tidewave_cache_fill_seconds",
+                                      "From the start of a fetch to its verified body, queueing included."};
+
+}  // namespace
+
+Filler::Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, FillPolicy policy,
+               Planner planner, std::uint64_t memory_limit)
+    : track_(scheduler, transport, metrics),
+      policy_(policy),
+      planner_(std::move(planner)),
+      store_(metrics, memory_limit),
+      lookups_{&metrics.counter(kLookups, {{"result", "hit"}}),
+               &metrics.counter(kLookups, {{"result", "miss"}}),
+               &metrics.counter(kLookups, {{"result", "collapsed"}})},
+      fills_(metrics.counter(kFills)),
+      failures_(metrics.counter(kFailures)),
+      rewinds_refused_(metrics.counter(kRewindsRefused)),
+      fill_time_(metrics.histogram(kFillTime)),
+      next_sweep_(scheduler.now() + kSweepInterval) {}
+
+void Filler::get(const Wanted& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done) {
+  auto stored = store_.find(wanted.digest(), {wanted.live(), track_.scheduler.now()});
+  const Lookup lookup = stored                               ? Lookup::kHit
+                        : fetches_.contains(wanted.digest()) ? Lookup::kCollapsed
+                                                             : Lookup::kMiss;
+  lookups_[static_cast<std::size_t>(lookup)]->Increment();
+  if (stored) return done(*std::move(stored), lookup);
+  join(wanted,
+       [lookup, done = std::move(done)](Result<VerifiedBody> body) { done(std::move(body), lookup); });
+}
+
+void Filler::prefetch(const Wanted& wanted) {
+  if (!store_.find(wanted.digest(), {wanted.live(), track_.scheduler.now()})) join(wanted, nullptr);
+}
+
+void Filler::follow(const timeline::State& state) {
+  const Instant now = track_.scheduler.now();
+  if (now < next_sweep_) return;
+  next_sweep_ = now + kSweepInterval;
+  store_.sweep(state, now);
+}
+
+void Filler::join(const Wanted& wanted, Done waiter) {
+  const auto refuse = [&](const Error& error) {
+    if (waiter) waiter(fail(error));
+  };
+  const bool is_new = !fetches_.contains(wanted.digest());
+  if (is_new && !wanted.live() && rewind_queue_.size() >= kMaxQueuedRewinds) {
+    rewinds_refused_.Increment();
+    return refuse({"too many old segments are being fetched"});
+  }
+  Fetch& fetch = fetches_[wanted.digest()];
+  if (fetch.failure) return refuse(*fetch.failure);
+  if (waiter) fetch.waiters.push_back(std::move(waiter));
+
+  if (is_new) {
+    fetch.wanted = wanted;
+    fetch.began = track_.scheduler.now();
+    fetch.pause = policy_.pause;
+    fetch.queued = true;
+    fills_.Increment();
+    track_.budget.count_fetch();
+    if (!wanted.live()) rewind_queue_.push_back(wanted.digest());
+  }
+  if (wanted.live()) {
+    fetch.wanted = wanted;
+    if (fetch.queued) start_race(fetch);
+  }
+  if (fetch.race) fetch.race->set_patience(patience_for(fetch));
+  start_queued_rewinds();
+}
+
+void Filler::start_race(Fetch& fetch) {
+  fetch.queued = false;
+  Plan plan = planner_(fetch.wanted);
+  fetch.race =
+      std::make_unique<Race>(track_, fetch.wanted, std::move(plan.route), patience_for(fetch),
+                             [this, &fetch, spare = plan.spare](const Result<VerifiedBody>& body) {
+                               fetch.race.reset();
+                               leave_rewind_place(fetch);
+                               body ? on_success(fetch, *body, spare) : on_failure(fetch, body.error());
+                               start_queued_rewinds();
+                             });
+}
+
+void Filler::start_queued_rewinds() {
+  while (!rewind_queue_.empty() && rewinds_running_ < policy_.rewind_places &&
+         rewind_bytes_running_ < kRewindBytes) {
+    const auto found = fetches_.find(rewind_queue_.front());
+    rewind_queue_.pop_front();
+    if (found == fetches_.end() || !found->second.queued) continue;
+    Fetch& fetch = found->second;
+    fetch.has_rewind_place = true;
+    ++rewinds_running_;
+    rewind_bytes_running_ += fetch.wanted.located.object.size;
+    start_race(fetch);
+  }
+}
+
+void Filler::leave_rewind_place(Fetch& fetch) {
+  if (!std::exchange(fetch.has_rewind_place, false)) return;
+  --rewinds_running_;
+  rewind_bytes_running_ -= fetch.wanted.located.object.size;
+}
+
+void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) {
+  const Instant now = track_.scheduler.now();
+  const VerifiedBody body = verified.for_sending();
+  store_.put(body, {fetch.wanted.live(), now}, spare);
+  fill_time_.Observe(to_seconds(now - fetch.began));
+  const std::vector<Done> waiters = std::move(fetch.waiters);
+  fetches_.erase(body.digest());
+  for (const Done& waiter : waiters) waiter(body);
+}
+
+void Filler::on_failure(Fetch& fetch, const Error& error) {
+  const Duration pause = std::exchange(fetch.pause, std::min(2 * fetch.pause, kLongestPause));
+  if (track_.scheduler.now() - fetch.began < policy_.keep_trying) {
+    // Jittered, so that a fleet which failed together does not come back together.
+    const Duration jitter(track_.scheduler.random() % (pause.count() / 2 + 1));
+    fetch.timer = track_.scheduler.after(pause + jitter, [this, &fetch] {
+      if (fetch.wanted.live()) return start_race(fetch);
+      fetch.queued = true;
+      rewind_queue_.push_back(fetch.wanted.digest());
+      start_queued_rewinds();
+    });
+    return;
+  }
+  failures_.Increment();
+  log::warn(
+      "a segment could not be fetched",
+      {{"channel", fetch.wanted.channel}, {"name", fetch.wanted.name.text()}, {"reason", error.message}});
+  fetch.failure = error;
+  fetch.timer =
+      track_.scheduler.after(pause, [this, digest = fetch.wanted.digest()] { fetches_.erase(digest); });
+  for (const Done& waiter : std::exchange(fetch.waiters, {})) waiter(fail(error));
+}
+
+Duration Filler::patience_for(const Fetch& fetch) const {
+  return fetch.waiters.empty() ? policy_.prefetch_patience : policy_.patience;
+}
+
+}  // namespace tidewave::cache

@@ -1,0 +1,100 @@
+// Turns any number of requests for an object into one fetch, and keeps the result. Shields and edges differ
+// only in the route and the policy that they give it.
+//
+// Invariants: an object has at most one fetch, which belongs to the cache and not to a request. Every waiter
+// is answered exactly once, by that fetch. Rewinds queue for a few places, and live fetches never queue.
+// Belongs to one loop.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cache/race.h"
+#include "cache/store.h"
+
+namespace tidewave::cache {
+
+enum class Lookup : std::uint8_t { kHit, kMiss, kCollapsed };
+
+struct FillPolicy {
+  // How long a source may be silent on a quick network, while a request waits and while none does.
+  Duration patience{};
+  Duration prefetch_patience{};
+  // After a race in which every source failed, the next starts no sooner than this. It doubles each time.
+  Duration pause{};
+  // Waiters sit through failed races for this long. If zero, they are refused during the pause too.
+  Duration keep_trying{};
+  std::size_t rewind_places = 0;
+};
+
+class Filler {
+ public:
+  using Done = std::function<void(Result<VerifiedBody>)>;
+  struct Plan {
+    Route route;
+    bool spare = false;  // As in Store::put.
+  };
+  using Planner = std::function<Plan(const Wanted&)>;
+
+  static constexpr std::size_t kMaxQueuedRewinds = 8192;
+
+  Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, FillPolicy policy,
+         Planner planner, std::uint64_t memory_limit);
+
+  // Calls `done` before it returns on a hit, and on a refusal. Otherwise later.
+  void get(const Wanted& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done);
+  void prefetch(const Wanted& wanted);
+
+  // Call with each new state. Now and then it frees what the timeline no longer lists.
+  void follow(const timeline::State& state);
+  void set_memory_limit(std::uint64_t limit) { store_.set_limit(limit); }
+
+  // Cumulative.
+  double lookups(Lookup kind) const { return lookups_[static_cast<std::size_t>(kind)]->Value(); }
+  double requests_to(Source::Tier tier) const {
+    return track_.tiers[static_cast<std::size_t>(tier)].requests.Value();
+  }
+  const Store& store() const { return store_; }
+
+ private:
+  struct Fetch {
+    Wanted wanted;
+    Instant began;
+    Duration pause{};
+    std::vector<Done> waiters;
+    bool queued = false;
+    bool has_rewind_place = false;
+    std::optional<Error> failure;  // Set while it is kept only to refuse requests.
+    std::unique_ptr<Race> race;
+    Handle timer;
+  };
+
+  void join(const Wanted& wanted, Done waiter);
+  void start_race(Fetch& fetch);
+  void start_queued_rewinds();
+  void leave_rewind_place(Fetch& fetch);
+  void on_success(Fetch& fetch, const VerifiedBody& verified, bool spare);
+  void on_failure(Fetch& fetch, const Error& error);
+  Duration patience_for(const Fetch& fetch) const;
+
+  RaceTrack track_;
+  FillPolicy policy_;
+  Planner planner_;
+  Store store_;
+  std::array<metrics::Counter*, 3> lookups_;
+  metrics::Counter& fills_;
+  metrics::Counter& failures_;
+  metrics::Counter& rewinds_refused_;
+  metrics::Histogram& fill_time_;
+
+  std::map<Digest, Fetch> fetches_;
+  std::deque<Digest> rewind_queue_;  // May name fetches that have since left it.
+  std::size_t rewinds_running_ = 0;
+  std::uint64_t rewind_bytes_running_ = 0;
+  Instant next_sweep_;
+};
+
+}  // namespace tidewave::cache

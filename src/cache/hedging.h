@@ -1,0 +1,57 @@
+// When a fetch counts as slow, and whether the cache can afford to ask somebody else. Reads no clock.
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "base/time.h"
+
+namespace tidewave::cache {
+
+// How long parents have lately taken to begin a reply. The median, so a few slow parents do not move it.
+class UsualDelay {
+ public:
+  void add(Duration sample);
+  // How long to wait for a parent: `least` on a quick network, and more with distance or load.
+  Duration patience(Duration least) const;
+
+ private:
+  std::array<Duration, 15> samples_{};
+  std::size_t added_ = 0;
+  Duration median_{};
+};
+
+// One request's course so far.
+struct Progress {
+  Instant began;
+  Instant last_heard;
+  double share_received = 0;  // Of the body, from 0 to 1.
+
+  // The time from which it is slow: it has gone silent, or its body is coming too slowly to be worth the
+  // wait.
+  Instant slow_at(Duration patience) const;
+};
+
+// Hedges and retries draw on one allowance, which fills with the number of fetches and with time.
+//
+// One that wins is refunded. So working around a few bad parents is free however many fetches they own, while
+// extra requests that help nobody, as when every parent is slow, stay near a tenth of the fetches.
+class HedgeBudget {
+ public:
+  static constexpr double kFull = 16;
+  static constexpr double kPerFetch = 0.1;
+  static constexpr double kPerSecond = 0.2;
+
+  explicit HedgeBudget(Instant now) : refilled_(now) {}
+
+  void count_fetch() { credit(kPerFetch); }
+  // Rewinds may use only the upper half.
+  bool spend(bool live, Instant now);
+  void credit(double requests);
+
+ private:
+  double allowance_ = kFull;
+  Instant refilled_;
+};
+
+}  // namespace tidewave::cache

@@ -1,0 +1,38 @@
+// The refresh queries that a cache has open at one parent.
+//
+// Queries overlap, so a lost or slow one does not hold up the next. A parent that has stopped answering is
+// asked less often, which bounds the connections spent on it. Belongs to one loop.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cache/refresh.h"
+
+namespace tidewave::cache {
+
+class PollLine {
+ public:
+  // `sent` was read before the query left.
+  using Done = std::function<void(Result<Reply> reply, Instant sent)>;
+
+  PollLine(Scheduler& scheduler, Transport& transport, Member parent)
+      : scheduler_(scheduler), transport_(transport), parent_(std::move(parent)) {}
+  PollLine(const PollLine&) = delete;
+  PollLine& operator=(const PollLine&) = delete;
+
+  const Member& parent() const { return parent_; }
+
+  // Sends `query`, made by to_call(), unless too many are open. `done` is called only if it is sent.
+  void ask(Call query, Done done);
+
+ private:
+  Scheduler& scheduler_;
+  Transport& transport_;
+  Member parent_;
+  std::map<std::uint64_t, Handle> open_;
+  std::uint64_t asked_ = 0;
+  Instant last_sent_;
+};
+
+}  // namespace tidewave::cache

@@ -1,0 +1,98 @@
+// One try at getting an object: asks the sources of a route in order, each when the last is slow or has
+// failed, and takes the first body that matches the published checksum.
+//
+// Invariant: no source is asked twice. Destroying a race cancels its requests. Belongs to one loop.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/ports.h"
+#include "cache/hedging.h"
+#include "cache/wanted.h"
+
+namespace tidewave::cache {
+
+struct Source {
+  enum class Tier : std::uint8_t { kShield, kOrigin };
+  // What must be true of all the sources before it.
+  enum class When : std::uint8_t { kSlow, kFailed, kUnreachable };
+
+  Address address;
+  Tier tier = Tier::kShield;
+  When when = When::kSlow;
+};
+using Route = std::vector<Source>;
+
+// A shield answers a fill within this time, if only to say that it has nothing yet. Silence means it is gone.
+inline constexpr Duration kLongestHold = 2s;
+
+// What all the races of one cache share.
+struct RaceTrack {
+  struct Parents {
+    metrics::Counter& requests;
+    UsualDelay usual;
+  };
+
+  RaceTrack(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics);
+  Parents& parents(Source::Tier tier) { return tiers[static_cast<std::size_t>(tier)]; }
+
+  Scheduler& scheduler;
+  Transport& transport;
+  HedgeBudget budget;
+  std::array<Parents, 2> tiers;
+  metrics::Counter& hedges;
+  metrics::Counter& retries;
+  metrics::Counter& rescues;
+  metrics::Counter& over_budget;
+  metrics::Counter& corrupt;
+};
+
+class Race {
+ public:
+  // Called once, never from the constructor. It may destroy the race.
+  using Done = std::function<void(Result<VerifiedBody>)>;
+
+  // `patience` is how long a source may keep us waiting on a quick network. `wanted` must outlive the race.
+  Race(RaceTrack& track, const Wanted& wanted, Route route, Duration patience, Done done);
+  Race(const Race&) = delete;
+  Race& operator=(const Race&) = delete;
+
+  void set_patience(Duration patience);
+
+ private:
+  struct Attempt {
+    Source::Tier tier;
+    Progress progress;
+    Handle call;  // Null once it has failed.
+    bool head_seen = false;
+    bool unreachable = false;
+  };
+
+  void ask_next();
+  void on_progress(Attempt& attempt, std::size_t received);
+  void on_response(Attempt& attempt, const Result<http::Response>& response);
+  void advance();
+  void consider_next(Instant now);
+  void set_timer(Instant now);
+  bool running() const;
+  std::optional<Instant> next_source_due() const;
+  Duration patience_with(const Attempt& attempt) const;
+
+  RaceTrack& track_;
+  const Wanted& wanted_;
+  Route route_;
+  Duration patience_;
+  Done done_;
+  std::deque<Attempt> attempts_;  // One for each source asked so far.
+  int spent_ = 0;
+  Instant budget_retry_at_ = Instant::min();
+  bool excused_ = false;
+  Error last_error_{"there is no shield to ask"};
+  Handle timer_;
+};
+
+}  // namespace tidewave::cache

@@ -1,0 +1,44 @@
+#include "cache/ranking.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidewave::cache {
+
+std::uint64_t hash_name(std::string_view name) {
+  return XXH3_64bits(name.data(), name.size());
+}
+
+std::uint64_t score(std::uint64_t name_hash, std::uint64_t key) {
+  return XXH3_64bits_withSeed(&key, sizeof key, name_hash);
+}
+
+Ranking::Ranking(std::vector<Member> members) : members_(std::move(members)) {
+  for (const Member& member : members_) hashes_.push_back(hash_name(member.name));
+}
+
+std::vector<const Member*> Ranking::order(std::uint64_t key) const {
+  std::vector<std::pair<std::uint64_t, const Member*>> scored;
+  scored.reserve(members_.size());
+  for (std::size_t i = 0; i < members_.size(); ++i) scored.emplace_back(score(hashes_[i], key), &members_[i]);
+  std::ranges::sort(scored, std::greater());
+  std::vector<const Member*> ordered(scored.size());
+  std::ranges::transform(scored, ordered.begin(), [](const auto& pair) { return pair.second; });
+  return ordered;
+}
+
+std::size_t spread_width(std::size_t edges, std::size_t shields, std::uint64_t segment_size) {
+  // Answering a request costs a shield about as much as sending this many bytes.
+  constexpr double kRequestCost = 32 << 10;
+  // A burst of this size leaves one shield within a few milliseconds, so splitting it would gain nothing.
+  constexpr double kEasyBurst = 8 << 20;
+  const auto fleet = static_cast<double>(edges);
+  const double needed = fleet * (static_cast<double>(segment_size) + kRequestCost) / kEasyBurst;
+  // k shields take k copies to fill and then edges / k each to serve, which is least at the square root.
+  const double width = std::min({needed, std::sqrt(fleet), static_cast<double>(shields)});
+  return std::max<std::size_t>(1, static_cast<std::size_t>(std::ceil(width)));
+}
+
+}  // namespace tidewave::cache

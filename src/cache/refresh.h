@@ -1,0 +1,54 @@
+// The messages by which the timeline flows from origins to shields, and from shields to edges.
+//
+// A cache POSTs a Query to kRefreshPath and gets a Reply at once. If the reply's entries do not reach back to
+// what it knows, it GETs kSnapshotPath. Both tiers use the same messages (base/codec.h: add fields last).
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ports.h"
+#include "steering/report.h"
+#include "timeline/entry.h"
+
+namespace tidewave::cache {
+
+inline constexpr std::string_view kRefreshPath = "/refresh";
+inline constexpr std::string_view kSnapshotPath = "/snapshot";
+inline constexpr Duration kRefreshInterval = 50ms;
+
+struct Query {
+  std::string cluster_id;
+  std::string from;              // The asking node's name.
+  timeline::Position known = 0;  // It has seen this much committed.
+  Digest chain;                  // Its chain at that position.
+  std::vector<steering::Report> reports;
+};
+
+// What is committed, as far as the answering node knows.
+struct Update {
+  timeline::Position position = 0;
+  Digest chain;
+  std::vector<Bytes> entries;  // Encoded, from `known` + 1 to `position`. None if they are no longer kept.
+};
+
+struct Reply {
+  Update update;
+  // From an origin: the highest entry that it had synced, committed or not, after the query arrived.
+  timeline::Position accepted = 0;
+  // From a shield: the update holds everything that was committed this long before the reply was made.
+  Duration age{};
+};
+
+Call to_call(const Query& query);
+// Refuses a malformed query, or one from another cluster. Answer either with 400. Checks no token.
+Result<Query> read_query(const http::Request& request, std::string_view cluster_id);
+
+http::Response to_response(const Reply& reply);
+Result<Reply> read_reply(const Result<http::Response>& response);
+
+// The body of a 200, or else an error that gives the status and the peer's reason.
+Result<Bytes> body_of(const Result<http::Response>& response);
+
+}  // namespace tidewave::cache

@@ -1,0 +1,64 @@
+#include "cache/segment_cache.h"
+
+#include <algorithm>
+
+namespace tidewave::cache {
+namespace {
+
+// A hedge costs the origins nothing, so an edge can afford an early one. A prefetch has the time before the
+// segment is listed in which to be patient.
+constexpr FillPolicy kPolicy{.patience = 30ms,
+                             .prefetch_patience = 150ms,
+                             .pause = 100ms,
+                             .keep_trying = SegmentCache::kKeepTrying,
+                             .rewind_places = 32};
+
+constexpr std::size_t kRankedHedges = 2;
+constexpr std::size_t kLongestRoute = 6;
+
+}  // namespace
+
+SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics,
+                           const Fleet& fleet, std::string_view edge_name, const Follower& follower,
+                           std::uint64_t memory_limit)
+    : follower_(follower),
+      name_hash_(hash_name(edge_name)),
+      shields_(fleet.shields),
+      edge_count_(fleet.edges.size()),
+      filler_(
+          scheduler, transport, metrics, kPolicy,
+          [this](const Wanted& wanted) { return Filler::Plan{route(wanted)}; }, memory_limit) {}
+
+void SegmentCache::reconfigure(const Fleet& fleet, std::uint64_t memory_limit) {
+  shields_ = Ranking(fleet.shields);
+  edge_count_ = fleet.edges.size();
+  filler_.set_memory_limit(memory_limit);
+}
+
+Route SegmentCache::route(const Wanted& wanted) const {
+  const std::uint64_t key = wanted.digest().prefix();
+  std::vector<const Member*> order = shields_.order(key);
+  if (order.empty()) return {};
+
+  // Only the live end is wanted by every edge at once. Each group of edges starts at its own of the top
+  // shields.
+  if (wanted.live()) {
+    const std::size_t width = spread_width(edge_count_, order.size(), wanted.located.object.size);
+    const std::size_t group = score(name_hash_, key) % width;
+    std::rotate(order.begin(), order.begin() + group, order.begin() + width);
+  }
+  // An edge that can reach only a few shields must not search the whole ranking for one.
+  const auto heard = std::ranges::find(order, follower_.last_heard(), &Member::name);
+  if (heard != order.end() && heard - order.begin() > std::ptrdiff_t{kRankedHedges}) {
+    std::rotate(order.begin() + kRankedHedges, heard, heard + 1);
+  }
+
+  Route route;
+  for (std::size_t i = 0; i < std::min(order.size(), kLongestRoute); ++i) {
+    route.push_back({order[i]->address, Source::Tier::kShield,
+                     i <= kRankedHedges ? Source::When::kSlow : Source::When::kFailed});
+  }
+  return route;
+}
+
+}  // namespace tidewave::cache

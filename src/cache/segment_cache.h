@@ -1,0 +1,45 @@
+// An edge's segments: held in memory, and fetched from the shields. An edge never contacts an origin.
+// Belongs to one loop.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cache/filler.h"
+#include "cache/follower.h"
+#include "cache/ranking.h"
+
+namespace tidewave::cache {
+
+class SegmentCache {
+ public:
+  using Done = std::function<void(Result<VerifiedBody>, Lookup)>;
+
+  // Failed fetches are repeated for this long before their waiters get an error.
+  static constexpr Duration kKeepTrying = 15s;
+
+  // `follower` must outlive the cache. It says which shield is known to be within reach.
+  SegmentCache(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, const Fleet& fleet,
+               std::string_view edge_name, const Follower& follower, std::uint64_t memory_limit);
+
+  void reconfigure(const Fleet& fleet, std::uint64_t memory_limit);
+  // Call with each refresh's state, so that what has expired is freed.
+  void follow(const timeline::State& state) { filler_.follow(state); }
+
+  // Calls `done` before it returns on a hit, and on a refusal. Wanted::live() decides the priority.
+  void get(const Wanted& wanted, Done done) { filler_.get(wanted, std::move(done)); }
+  void prefetch(const Wanted& wanted) { filler_.prefetch(wanted); }
+
+  const Filler& filler() const { return filler_; }
+
+ private:
+  Route route(const Wanted& wanted) const;
+
+  const Follower& follower_;
+  std::uint64_t name_hash_;
+  Ranking shields_;
+  std::size_t edge_count_;
+  Filler filler_;
+};
+
+}  // namespace tidewave::cache

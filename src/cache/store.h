@@ -1,0 +1,64 @@
+// Verified bodies in memory, by checksum.
+//
+// Invariants: what is stored never costs more than the limit, and making room for a rewind never evicts the
+// live end. A body belongs to the live end for kLiveFor after its last live use. Belongs to one loop.
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <unordered_map>
+
+#include "base/digest.h"
+#include "base/metrics.h"
+#include "base/time.h"
+#include "timeline/state.h"
+
+namespace tidewave::cache {
+
+class Store {
+ public:
+  static constexpr Duration kLiveFor = 20s;
+  static constexpr std::uint64_t kOverheadPerBody = 256;
+
+  struct Use {
+    bool live = false;
+    Instant now;
+  };
+
+  Store(metrics::Registry& metrics, std::uint64_t limit);
+
+  std::optional<VerifiedBody> find(const Digest& digest, Use use);
+  // Does nothing if there is no room. A `spare` copy is dropped when it leaves the live end.
+  void put(const VerifiedBody& body, Use use, bool spare = false);
+
+  void set_limit(std::uint64_t limit);
+  // Drops spare copies that are no longer live, and whatever `state` does not list.
+  void sweep(const timeline::State& state, Instant now);
+
+  std::uint64_t bytes() const { return bytes_; }
+
+ private:
+  struct Item {
+    VerifiedBody body;
+    std::optional<Instant> live_until;  // Set exactly while the item is in live_.
+    bool spare = false;
+    bool listed = false;  // Scratch for sweep().
+  };
+  using Items = std::list<Item>;  // The next to be evicted comes first.
+
+  void touch(Items::iterator item, Use use);
+  void age_live_end(Instant now);
+  void evict_from(Items& items, std::uint64_t room);
+  void erase(Items::iterator item);
+
+  std::uint64_t limit_;
+  std::uint64_t bytes_ = 0;
+  Items live_;
+  Items old_;
+  std::unordered_map<Digest, Items::iterator> index_;
+  metrics::Gauge& bytes_gauge_;
+  metrics::Counter& evictions_;
+};
+
+}  // namespace tidewave::cache

@@ -1,0 +1,36 @@
+// Wires a Shield to its process.
+#include "net/loop.h"
+#include "node/host.h"
+#include "shield/shield.h"
+
+namespace tidewave::node {
+namespace {
+
+class ShieldService final : public Service {
+ public:
+  ShieldService(Host& host, const Setup& setup)
+      : shield_(host.loop(), host.transport(), host.metrics(), setup.cluster.fleet(), setup.self.name,
+                setup.settings<shield::Settings>()) {}
+
+  shield::Shield& node() override { return shield_; }
+
+  Result<> reload(const Setup& setup) override {
+    shield_.reconfigure(setup.cluster.fleet(), setup.settings<shield::Settings>());
+    return {};
+  }
+
+  void collect_metrics() override { shield_.collect_metrics(); }
+
+ private:
+  shield::Shield shield_;
+};
+
+}  // namespace
+
+Started start_shield(Host& host, const Setup& setup) {
+  auto service = std::make_unique<ShieldService>(host, setup);
+  if (const Result<> serving = host.serve_peers(service->node()); !serving) return fail(serving.error());
+  return service;
+}
+
+}  // namespace tidewave::node

@@ -1,0 +1,187 @@
+#include "shield/shield.h"
+
+#include <fmt/ranges.h>
+
+namespace tidewave::shield {
+namespace {
+
+// A shield's hedge costs an origin fetch, so it waits for as long as it can: edges list a segment 360 ms
+// after they hear of it.
+constexpr cache::FillPolicy kPolicy{
+    .patience = 300ms, .prefetch_patience = 300ms, .pause = 500ms, .rewind_places = 8};
+// A shield whose newest refresh is older than this says that it cannot do its job.
+constexpr Duration kCutOffAge = 2s;
+// A shield that catches up does not prefetch what the edges have long had.
+constexpr Duration kPrefetchHorizon = 2s;
+
+const metrics::CounterDef kRefreshes{"tidewave_shield_refreshes_served_total", "Polls by edges answered."};
+const metrics::CounterDef kUnauthorized{"tidewave_shield_unauthorized_total",
+                                        "Requests refused for lack of an edge's or a shield's token."};
+const metrics::GaugeDef kRefreshAge{"tidewave_shield_refresh_age_seconds",
+                                    "How long ago the newest complete refresh began. Normally under 0.1."};
+
+http::Response not_following() {
+  return http::text_response(cache::kStatusCutOff, "this shield cannot reach two origins");
+}
+
+}  // namespace
+
+Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, const Fleet& fleet,
+               std::string name, const Settings& settings)
+    : scheduler_(scheduler),
+      name_(std::move(name)),
+      refreshes_(metrics.counter(kRefreshes)),
+      unauthorized_(metrics.counter(kUnauthorized)),
+      refresh_age_(metrics.gauge(kRefreshAge)),
+      refresher_(scheduler, transport, metrics, fleet, name_, std::bind_front(&Shield::on_advanced, this)),
+      routes_(routes_for(fleet)),
+      filler_(
+          scheduler, transport, metrics, kPolicy,
+          [this](const cache::Wanted& wanted) { return routes_.plan(wanted); }, settings.cache_size.bytes) {
+  reconfigure(fleet, settings);
+}
+
+void Shield::reconfigure(const Fleet& fleet, const Settings& settings) {
+  cluster_id_ = fleet.cluster_id;
+  edge_token_ = fleet.edge_token;
+  shield_token_ = fleet.shield_token;
+  refresher_.reconfigure(fleet);
+  routes_ = routes_for(fleet);
+  filler_.set_memory_limit(settings.cache_size.bytes);
+}
+
+Routes Shield::routes_for(const Fleet& fleet) {
+  return {fleet, name_, [this](std::size_t origin) { return refresher_.suspect(origin); }};
+}
+
+std::optional<http::Response> Shield::screen(const http::Request& head) {
+  if (edge_token_.accepts(head) || shield_token_.accepts(head)) return std::nullopt;
+  unauthorized_.Increment();
+  return http::text_response(401, "only this cluster's edges and shields may call a shield",
+                             "WWW-Authenticate: Bearer\r\n");
+}
+
+void Shield::handle(const http::Request& request, http::Responder responder) {
+  if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
+  if (request.path() == cache::kRefreshPath) return responder.send(answer_refresh(request));
+  if (request.path() == cache::kSnapshotPath) return responder.send(refresher_.feed().snapshot());
+  if (auto fill = cache::ShieldFill::parse(request)) return take_fill(*std::move(fill), std::move(responder));
+  responder.send(http::text_response(404, "a shield serves refreshes, snapshots and fills"));
+}
+
+http::Response Shield::answer_refresh(const http::Request& request) {
+  auto query = cache::read_query(request, cluster_id_);
+  if (!query) return http::text_response(400, query.error().message);
+  for (steering::Report& report : query->reports) refresher_.pass_on(std::move(report));
+  const std::optional<Duration> age = refresher_.age();
+  if (!age) return not_following();
+  refreshes_.Increment();
+  return cache::to_response({.update = refresher_.feed().since(query->known), .age = *age});
+}
+
+void Shield::take_fill(cache::ShieldFill fill, http::Responder responder) {
+  const timeline::Position position = fill.position;
+  const bool ahead = position > refresher_.state().position();
+
+  const HeldId id = ++last_held_;
+  held_.emplace(id, Held{std::move(fill), std::move(responder), scheduler_.now() + cache::kLongestHold});
+  if (ahead) {
+    if (ahead_.empty()) refresher_.hurry();
+    ahead_.emplace(position, id);
+  } else {
+    serve(id);
+  }
+  if (!expiry_timer_) expire_held();
+}
+
+void Shield::serve(HeldId id) {
+  const auto held = held_.find(id);
+  if (held == held_.end()) return;
+  const cache::ShieldFill& fill = held->second.fill;
+  const auto wanted = cache::Wanted::find(refresher_.state(), fill.channel, fill.event, fill.name);
+  if (!wanted) return answer(id, http::text_response(404, "the timeline does not list this object"));
+  filler_.get(*wanted, [this, id](const Result<VerifiedBody>& body, cache::Lookup) {
+    answer(id, body ? http::Response{.body = body->bytes()} : http::text_response(503, body.error().message));
+  });
+}
+
+void Shield::answer(HeldId id, http::Response response) {
+  if (const auto held = held_.extract(id)) held.mapped().responder.send(std::move(response));
+}
+
+// The fetch goes on. The answer tells the asker that this shield is alive, so it must not take its place.
+void Shield::expire_held() {
+  const Instant now = scheduler_.now();
+  while (!held_.empty() && held_.begin()->second.deadline <= now) {
+    answer(held_.begin()->first,
+           cut_off() ? not_following() : http::text_response(503, "the object has not arrived yet"));
+  }
+  std::erase_if(ahead_, [&](const auto& waiting) { return !held_.contains(waiting.second); });
+  if (held_.empty()) return expiry_timer_.reset();
+  // Deadlines close together share one pass.
+  const Duration wait = std::max<Duration>(held_.begin()->second.deadline - now, 50ms);
+  expiry_timer_ = scheduler_.after(wait, [this] { expire_held(); });
+}
+
+void Shield::on_advanced(const std::vector<Bytes>& entries) {
+  const timeline::State& state = refresher_.state();
+  filler_.follow(state);
+  for (auto encoded = entries.rbegin(); encoded != entries.rend(); ++encoded) {
+    const auto entry = timeline::decode_entry(encoded->view());
+    if (!entry || state.clock() - entry->clock > kPrefetchHorizon) break;
+    prefetch_new_segments(*entry);
+  }
+  while (!ahead_.empty() && ahead_.begin()->first <= state.position()) {
+    serve(ahead_.extract(ahead_.begin()).mapped());
+  }
+}
+
+void Shield::prefetch_new_segments(const timeline::Entry& entry) {
+  const timeline::State& state = refresher_.state();
+  for (const timeline::Change& change : entry.changes) {
+    const auto* added = std::get_if<timeline::AddSegment>(&change.what);
+    const timeline::Channel* channel = state.channel(change.channel);
+    if (added == nullptr || channel == nullptr || !routes_.keeps(added->object.digest)) continue;
+    const auto name = timeline::ObjectName::of(added->track, added->number, added->object);
+    if (const auto wanted = cache::Wanted::find(state, change.channel, channel->newest().id, name)) {
+      filler_.prefetch(*wanted);
+    }
+  }
+}
+
+bool Shield::cut_off() const {
+  return refresher_.age().value_or(Duration::max()) > kCutOffAge;
+}
+
+Result<> Shield::ready() const {
+  if (!cut_off()) return {};
+  return fail("waiting for a refresh from two origins ({})", fmt::join(refresher_.errors(), "; "));
+}
+
+NodeStatus Shield::status() const {
+  using cache::Lookup;
+  const double hits = filler_.lookups(Lookup::kHit) + filler_.lookups(Lookup::kCollapsed);
+  const double misses = filler_.lookups(Lookup::kMiss);
+  NodeStatus status{.figures = {{"requests", hits + misses},
+                                {"hits", hits},
+                                {"misses", misses},
+                                {"origin_fetches", filler_.requests_to(cache::Source::Tier::kOrigin)},
+                                {"cache_bytes", static_cast<double>(filler_.store().bytes())},
+                                {"position", static_cast<double>(refresher_.state().position())}}};
+  if (const auto age = refresher_.age()) status.figures["refresh_age_seconds"] = to_seconds(*age);
+  if (const Result<> fit = ready(); !fit) {
+    status.problems.push_back({Problem::Severity::kCritical, fit.error().message});
+    return status;
+  }
+  for (const std::string& error : refresher_.errors()) {
+    status.problems.push_back({Problem::Severity::kNotice, "no refresh from " + error});
+  }
+  return status;
+}
+
+void Shield::collect_metrics() {
+  const auto age = refresher_.age();
+  refresh_age_.Set(age ? to_seconds(*age) : std::numeric_limits<double>::infinity());
+}
+
+}  // namespace tidewave::shield

@@ -1,0 +1,72 @@
+// The middle tier: passes the timeline on to edges, and stands between all of them and the origins.
+//
+// An object's top two shields fetch it as soon as it is published, the second from the first. So an edge that
+// gives up on one finds the other warm, and however many edges do so, no origin notices.
+// Starts at once. Does no I/O of its own. Belongs to one loop.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/node.h"
+#include "cache/filler.h"
+#include "shield/refresher.h"
+#include "shield/routes.h"
+#include "shield/settings.h"
+
+namespace tidewave::shield {
+
+class Shield final : public http::Handler, public Node {
+ public:
+  Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, const Fleet& fleet,
+         std::string name, const Settings& settings);
+
+  void reconfigure(const Fleet& fleet, const Settings& settings);
+
+  std::optional<http::Response> screen(const http::Request& head) override;
+  void handle(const http::Request& request, http::Responder responder) override;
+
+  Result<> ready() const override;
+  NodeStatus status() const override;
+  // Brings the gauges up to date.
+  void collect_metrics();
+
+ private:
+  // A fill that has not been answered yet.
+  struct Held {
+    cache::ShieldFill fill;
+    http::Responder responder;
+    Instant deadline;
+  };
+  using HeldId = std::uint64_t;
+
+  Routes routes_for(const Fleet& fleet);
+  http::Response answer_refresh(const http::Request& request);
+  void take_fill(cache::ShieldFill fill, http::Responder responder);
+  void serve(HeldId id);
+  void answer(HeldId id, http::Response response);
+  void expire_held();
+  void on_advanced(const std::vector<Bytes>& entries);
+  void prefetch_new_segments(const timeline::Entry& entry);
+  bool cut_off() const;
+
+  Scheduler& scheduler_;
+  std::string name_;
+  std::string cluster_id_;
+  TokenCheck edge_token_;
+  TokenCheck shield_token_;
+  metrics::Counter& refreshes_;
+  metrics::Counter& unauthorized_;
+  metrics::Gauge& refresh_age_;
+
+  Refresher refresher_;
+  Routes routes_;
+  cache::Filler filler_;
+
+  std::map<HeldId, Held> held_;  // Deadlines rise with ids.
+  HeldId last_held_ = 0;
+  std::multimap<timeline::Position, HeldId> ahead_;  // Fills that name a position not reached yet.
+  Handle expiry_timer_;
+};
+
+}  // namespace tidewave::shield
