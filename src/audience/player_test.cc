@@ -1,0 +1,322 @@
+// Plays clients against a pretend tree in pretend time, and plants each violation that they must see.
+#include "audience/player.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "audience/probe.h"
+#include "base/digest.h"
+
+namespace tidewave::audience {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr Duration kLatency = 10ms;
+constexpr int kNoReply = 0;
+constexpr int kConnectionRefused = -1;
+
+// Number 9 is sent at time 0, and another every 2 s. Each is listed 300 ms later.
+Label label(std::uint64_t rendition, std::uint64_t number) {
+  return {channel_id("match"), rendition, number, 500,
+          WallTime((static_cast<std::int64_t>(number) - 9) * 2s)};
+}
+
+std::uint64_t newest_at(Duration time) {
+  return (time + 18s - 300ms) / 2s;
+}
+
+std::string name_of(const Label& label) {
+  return fmt::format("{}-{}-{}.ts", label.rendition, label.number, Digest::of(make_segment(label)).hex());
+}
+
+std::string playlist(std::uint64_t rendition, std::uint64_t last) {
+  std::string text = fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n", last - 5);
+  for (std::uint64_t number = last - 5; number <= last; ++number) {
+    text += fmt::format("#EXTINF:2.000,\n{}\n", name_of(label(rendition, number)));
+  }
+  return text;
+}
+
+struct Exchange {
+  Duration at{};
+  std::size_t edge = 0;
+  std::string target;
+  std::size_t pace = 0;
+  enum class For : std::uint8_t { kMaster, kPlaylist, kSegment } what = For::kMaster;
+  std::uint64_t rendition = 0;
+  std::uint64_t number = 0;
+
+  int status = 200;
+  std::string body;
+
+  bool is_playlist() const { return what == For::kPlaylist; }
+  bool is_segment() const { return what == For::kSegment; }
+};
+
+void answer_rightly(Exchange& exchange) {
+  const char* target = exchange.target.c_str();
+  if (sscanf(target, "/live/match/s/token/%lu-%lu", &exchange.rendition, &exchange.number) == 2) {
+    exchange.what = Exchange::For::kSegment;
+    exchange.body = make_segment(label(exchange.rendition, exchange.number));
+  } else if (sscanf(target, "/live/match/s/token/%lu.m3u8", &exchange.rendition) == 1) {
+    exchange.what = Exchange::For::kPlaylist;
+    exchange.body = playlist(exchange.rendition, newest_at(exchange.at));
+  } else {
+    ASSERT_EQ(exchange.target, "/live/match/master.m3u8");
+    exchange.body =
+        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=800000\ns/token/1.m3u8\n"
+        "#EXT-X-STREAM-INF:BANDWIDTH=400000\ns/token/0.m3u8\n";
+  }
+}
+
+class Play : public testing::Test, public Link {
+ protected:
+  using Fault = std::function<void(Exchange&)>;
+
+  Figures watch(Duration length, const Fault& fault = {}, Viewer viewer = {.rendition = 1}) {
+    Player player(venue_.emplace(plan_, 1), *this, viewer, 0s);
+    return play(player, length, fault);
+  }
+
+  Figures probe(Duration length, const Fault& fault = {}) {
+    Probe probe(venue_.emplace(plan_, 1), *this, 0, 0, 1);
+    return play(probe, length, fault);
+  }
+
+  Figures play(Client& client, Duration length, const Fault& fault) {
+    log_.clear();
+    for (now_ = 0s; now_ < length;) {
+      const Duration next = client.step(now_);
+      if (std::exchange(asked_, false)) {
+        answer_rightly(log_.back());
+        if (fault) fault(log_.back());
+        if (log_.back().status != kNoReply) deliver(client, log_.back());
+      } else {
+        now_ = next;
+      }
+    }
+    client.finish(length);
+    return tally().total();
+  }
+
+  void deliver(Client& client, const Exchange& exchange) {
+    now_ += kLatency;
+    if (exchange.status == kConnectionRefused) return client.settle(now_, Outcome::kEdgeGone);
+    client.session().on_head(now_, exchange.status, "Retry-After: 3\r\n");
+    client.session().on_body(now_, exchange.body);
+    client.settle(now_, client.session().on_complete(now_));
+  }
+
+  void get(std::size_t edge, std::string_view target, std::size_t pace) override {
+    log_.push_back({now_, edge, std::string(target), pace});
+    asked_ = true;
+  }
+  void send_copy(std::size_t /*edge*/, std::string_view /*target*/) override { ++copies_; }
+  void hang_up() override {}
+
+  Tally& tally() { return venue_.value().tally; }  // NOLINT(bugprone-unchecked-optional-access)
+  std::string first_violation() { return tally().violations.empty() ? "none" : tally().violations[0].detail; }
+
+  std::vector<std::int64_t> times_in_ms(Exchange::For what) const {
+    std::vector<std::int64_t> times;
+    for (const Exchange& exchange : log_) {
+      if (exchange.what == what) times.push_back(exchange.at / 1ms);
+    }
+    return times;
+  }
+
+  Plan plan_{.edges = {{.name = "a"}, {.name = "b"}, {.name = "far", .site = "other"}},
+             .channels = {{"match"}}};
+  std::optional<Venue> venue_;
+  std::vector<Exchange> log_;
+  Duration now_{};
+  bool asked_ = false;
+  int copies_ = 0;
+};
+
+TEST_F(Play, StartsThreeBehindLiveAndBuffersSixSeconds) {
+  const Figures seen = watch(7s);
+  EXPECT_EQ(log_[2].number, newest_at(0s) - 2);
+  EXPECT_THAT(times_in_ms(Exchange::For::kSegment), ElementsAre(20, 30, 40, 2030, 4030, 6030));
+  EXPECT_THAT(times_in_ms(Exchange::For::kPlaylist), ElementsAre(10, 2010, 4010, 6010));
+  EXPECT_EQ(seen.start_up.max(), 30ms);
+  EXPECT_EQ(tally().during({1s, 7s}).segment_wait.max(), kLatency);
+  EXPECT_EQ(first_violation(), "none");
+}
+
+TEST_F(Play, ReloadsSoonerIfNothingWasNewAndStallsWhenTheBufferIsEmpty) {
+  const Figures seen = watch(6500ms, [](Exchange& it) {
+    if (it.is_playlist()) it.body = playlist(1, 8);
+  });
+  EXPECT_THAT(times_in_ms(Exchange::For::kPlaylist), ElementsAre(10, 2010, 3010, 4010, 5010, 6010));
+  ASSERT_EQ(seen.stalls, 1);
+  EXPECT_EQ(tally().violations[0].at, 6030ms);
+}
+
+TEST_F(Play, ASkippedSegmentIsAStall) {
+  watch(5s, [](Exchange& it) {
+    if (it.is_playlist() && it.at > 1s) it.body = playlist(1, 30);
+  });
+  EXPECT_THAT(first_violation(), HasSubstr("left the playlist"));
+}
+
+TEST_F(Play, ASessionThatNeverStartsIsAStall) {
+  EXPECT_EQ(watch(15s, [](Exchange& it) { it.status = it.is_segment() ? 500 : 200; }).stalls, 1);
+}
+
+TEST_F(Play, ChangesEdgeWithinTheSiteAndKeepsThePath) {
+  for (const auto& [status, failed_requests] : {std::pair{kNoReply, 1}, {kConnectionRefused, 1}, {502, 2}}) {
+    const Figures seen = watch(20s, [bad = status](Exchange& it) {
+      if (it.edge == 0 && it.at > 1s) it.status = bad;
+    });
+    const Exchange& failed = log_[5];
+    const Exchange& moved = log_[5 + failed_requests];
+    EXPECT_EQ(log_[4 + failed_requests].edge, 0);
+    EXPECT_EQ(moved.edge, 1);
+    EXPECT_EQ(moved.target, failed.target);
+    EXPECT_EQ(moved.at - failed.at == 2s, status == kNoReply);
+    EXPECT_EQ(seen.failovers, 1);
+    EXPECT_EQ(seen.stalls, 0);
+  }
+}
+
+TEST_F(Play, CountsWaitsApartOnlyForAnEdgeThatIsOut) {
+  const Fault freeze = [](Exchange& it) {
+    if (it.edge == 0 && it.at > 1s && it.is_segment()) it.status = kNoReply;
+  };
+  EXPECT_GT(watch(10s, freeze).segment_wait.max(), 2s);
+  plan_.edges[0].outages = {{1s, 10s}};
+  const Figures seen = watch(10s, freeze);
+  EXPECT_LT(seen.segment_wait.max(), 100ms);
+  EXPECT_GT(seen.stopped_edge_wait.max(), 2s);
+}
+
+TEST_F(Play, WaitsAsARefusalSaysAndTakesAShorterLadder) {
+  const Figures seen = watch(10s, [](Exchange& it) { it.status = it.at < 5s ? 503 : 200; }, {.rendition = 2});
+  EXPECT_THAT(times_in_ms(Exchange::For::kMaster), ElementsAre(0, 3010, 6020));
+  EXPECT_EQ(seen.refusals, 2);
+  EXPECT_EQ(seen.turned_away, 1);
+  EXPECT_EQ(seen.start_up.max(), 30ms);
+  EXPECT_EQ(seen.received_kbit * 2, seen.wanted_kbit);
+}
+
+TEST_F(Play, SeesEveryKindOfWrongSegment) {
+  Label other_channel = label(1, 9);
+  other_channel.channel = channel_id("side");
+  std::string flipped = make_segment(label(1, 9));
+  flipped[400] ^= 1;
+  for (const bool checksums : {true, false}) {
+    plan_.urls_hold_checksums = checksums;
+    for (const std::string& bytes : {flipped, flipped.substr(0, 300), make_segment(other_channel),
+                                     make_segment(label(0, 9)), make_segment(label(1, 8))}) {
+      const Figures seen = watch(5s, [&](Exchange& it) {
+        if (it.number == 9 && it.at < 2035ms) it.body = bytes;
+      });
+      EXPECT_EQ(seen.wrong_segments, 1) << first_violation();
+    }
+  }
+}
+
+TEST_F(Play, AcceptsALowerRenditionThatIsListedAsSuch) {
+  const Figures seen = watch(3s, [](Exchange& it) {
+    if (it.is_playlist()) it.body = playlist(0, newest_at(it.at));
+  });
+  EXPECT_EQ(first_violation(), "none");
+  EXPECT_EQ(seen.substitutes, 4);
+}
+
+TEST_F(Play, SeesEveryKindOfBadPlaylist) {
+  const auto replaced = [](std::string text, const std::string& from, const std::string& to) {
+    return text.replace(text.rfind(from), from.size(), to);
+  };
+  const std::string good = playlist(1, 8);
+  const std::string last_entry = "#EXTINF:2.000,\n" + name_of(label(1, 8)) + "\n";
+  const std::vector<std::array<std::string, 3>> cases{
+      {good, playlist(1, 7), "went back"},
+      {good, replaced(good, last_entry, ""), "went back"},
+      {good, playlist(0, 9), "changed"},
+      {good, replaced(good, "2.000", "1.900"), "changed"},
+      {good, replaced(good, last_entry, "#EXT-X-DISCONTINUITY\n" + last_entry), "changed"},
+      {good + "#EXT-X-ENDLIST\n", good, "end marker"},
+      {good, "<html>", "unreadable"}};
+  for (const auto& texts : cases) {
+    watch(3s, [&](Exchange& it) {
+      if (it.is_playlist()) it.body = texts[it.at < 1s ? 0 : 1];
+      if (it.number == 8) it.status = 500;  // Keeps the player from reaching an end marker.
+    });
+    EXPECT_THAT(first_violation(), HasSubstr(texts[2]));
+    EXPECT_GT(tally().total().bad_playlists, 0);
+  }
+}
+
+TEST_F(Play, PlaysToAnEndMarkerWithoutAStall) {
+  const Figures seen = watch(30s, [](Exchange& it) {
+    if (it.is_playlist() && it.at > 1s) it.body += "#EXT-X-ENDLIST\n";
+  });
+  EXPECT_EQ(seen.ends, 1);
+  EXPECT_EQ(first_violation(), "none");
+}
+
+TEST_F(Play, ARewinderFindsLossesInsideTheWindowOnly) {
+  const auto keep_for = [](Duration kept) {
+    return [kept](Exchange& it) {
+      if (it.is_segment() && it.at - label(1, it.number).sent.time_since_epoch() > kept) it.status = 404;
+    };
+  };
+  const Viewer rewinder{.rendition = 1, .habit = Habit::kRewinder};
+  const Figures seen = watch(1500s, keep_for(600s), rewinder);
+  EXPECT_GT(seen.rewinds, 700);
+  EXPECT_EQ(seen.errors, 0);
+  EXPECT_GT(watch(1500s, keep_for(540s), rewinder).lost_segments, 0);
+}
+
+TEST_F(Play, AHopperReloadsOnAnotherEdgeAndSeesOneThatLags) {
+  const Fault lag = [](Exchange& it) {
+    if (it.is_playlist() && it.edge == 1) it.body = playlist(1, newest_at(it.at - 600ms));
+  };
+  EXPECT_EQ(watch(10s, lag).bad_playlists, 0);
+  EXPECT_GT(watch(10s, lag, {.rendition = 1, .habit = Habit::kHopper}).bad_playlists, 0);
+  EXPECT_NEAR(times_in_ms(Exchange::For::kPlaylist).size(), 40, 1);
+}
+
+TEST_F(Play, StormersTripleFailedRequestsAndAStormTriplesAll) {
+  watch(3s, [&](Exchange& it) { it.status = log_.size() == 2 ? 500 : 200; }, {.habit = Habit::kStormer});
+  EXPECT_EQ(std::exchange(copies_, 0), 2);
+  plan_.surges = {{Surge::Kind::kStorm, {1s, 3s}}};
+  watch(5s);
+  EXPECT_EQ(copies_, 4);
+}
+
+TEST_F(Play, ASlowReaderIsPacedAndExempt) {
+  const Figures seen = watch(30s, [](Exchange& it) { it.status = it.number > 8 ? kNoReply : 200; },
+                             {.habit = Habit::kSlowReader});
+  EXPECT_EQ(log_[2].pace, 100);
+  EXPECT_EQ(seen.stalls, 0);
+  EXPECT_EQ(seen.segment_wait.count(), 0);
+}
+
+TEST_F(Play, AProbeTimesEachNewSegment) {
+  probe(5s);
+  ASSERT_EQ(tally().spreads.size(), 3);
+  for (const auto& [segment, spread] : tally().spreads) {
+    EXPECT_GT(spread.delay.max(), 300ms);
+    EXPECT_LT(spread.delay.max(), 370ms);
+  }
+}
+
+TEST_F(Play, AProbeReportsASegmentThatNeverComesUnlessItsEdgeIsOut) {
+  const Fault stuck = [](Exchange& it) {
+    if (it.is_playlist()) it.body = playlist(1, 8);
+  };
+  probe(10s, stuck);
+  EXPECT_EQ((tally().spreads[{"match", 9}].delay.max()), 10s);
+  plan_.edges[0].outages = {{0s, 10s}};
+  EXPECT_EQ(probe(10s, stuck).unprobed, 1);
+  EXPECT_TRUE(tally().spreads.empty());
+}
+
+}  // namespace
+}  // namespace tidewave::audience
