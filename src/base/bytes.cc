@@ -1,5 +1,9 @@
 #include "base/bytes.h"
 
+#include <cstring>
+
+#include "base/pages.h"
+
 namespace tidewave {
 
 Bytes::Bytes(std::string content) {
@@ -21,7 +25,15 @@ Bytes Bytes::for_this_thread() const {
 }
 
 Bytes Bytes::for_sending() const {
-  return *this;
+  // A smaller body is cheaper to copy into a socket, and would waste much of its last page.
+  constexpr std::size_t kSmallestLent = 64 << 10;
+  if (can_be_lent_ || size() < kSmallestLent) return *this;
+  const std::shared_ptr<char> pages = allocate_pages(size());
+  if (!pages) return *this;
+  std::memcpy(pages.get(), data(), size());
+  Bytes copy(pages, {pages.get(), size()});
+  copy.can_be_lent_ = true;
+  return copy;
 }
 
 }  // namespace tidewave

@@ -27,10 +27,13 @@ class Bytes {
 
   // The same content, in the form that is cheapest to send many times. Call once, before caching.
   Bytes for_sending() const;
+  // Whether the kernel may go on reading the content's pages after the last owner has let go of them.
+  bool can_be_lent() const { return can_be_lent_; }
 
  private:
   std::shared_ptr<const void> owner_;
   std::string_view view_;
+  bool can_be_lent_ = false;
 };
 
 }  // namespace tidewave

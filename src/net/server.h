@@ -70,8 +70,12 @@ struct Backlog {
   std::uint64_t bytes = 0;
 };
 
+// What becomes of requests that the handler still holds.
+enum class Unanswered : std::uint8_t { kFinish, kDrop };
+
 // Belongs to its loop's thread, but may be made before the loop runs and destroyed after it has stopped.
 // Destroying it closes its connections. Do not do that from inside its handler.
+// An error reply with "Connection: close" ends its connection.
 class Server {
  public:
   static Result<std::unique_ptr<Server>> listen(Loop& loop, http::Handler& handler, ServerOptions options);
@@ -82,8 +86,9 @@ class Server {
   // Asks the kernel about 128 connections at most, other ones each time.
   virtual Backlog backlog() = 0;
 
-  // Stops listening and closes idle connections. The others close once they are answered.
-  virtual void close_port() = 0;
+  // Stops listening and closes idle connections. A reply that is being sent is always finished.
+  virtual void close_port(Unanswered unanswered) = 0;
+  void close_port() { close_port(Unanswered::kFinish); }
   // Does nothing if the port is open.
   virtual Result<> reopen_port() = 0;
 };

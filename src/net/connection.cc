@@ -1,0 +1,182 @@
+#include "net/connection.h"
+
+#include <sys/epoll.h>
+
+namespace tidewave::net {
+namespace {
+
+// Reads or pipelined requests before other connections get their turn.
+constexpr int kStepsPerTurn = 8;
+// Closing over unread input sends a reset, which can destroy the last reply. So the client gets to close
+// first.
+constexpr Duration kLingerTime = 2s;
+// Players come back every segment, so this spares them.
+constexpr Duration kCrowdedPatience = 4s;
+
+}  // namespace
+
+Connection::Connection(Owner& owner, Service& service, Socket socket)
+    : owner_(owner), service_(service), socket_(std::move(socket)) {
+  if (service.options.tls) {
+    stream_ = make_tls_stream(*service.options.tls, service.stats);
+  } else {
+    stream_ = make_plain_stream();
+    protocol_ = make_http1(service, *this);
+  }
+}
+
+Connection::~Connection() {
+  if (protocol_) protocol_->detach();
+  if (!output_ended_) stream_->say_goodbye(socket_);
+}
+
+void Connection::note_events(std::uint32_t epoll_events) {
+  hung_up_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  readable_ |= hung_up_ || (epoll_events & EPOLLIN) != 0;
+  writable_ |= (epoll_events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
+}
+
+void Connection::wake() {
+  if (!advancing_) owner_.schedule(*this);
+}
+
+void Connection::wind_down(Unanswered unanswered) {
+  drop_unanswered_ = unanswered == Unanswered::kDrop;
+  if (protocol_) protocol_->wind_down();
+  if (handshaking() || (phase_ == Phase::kIdle && !advancing_)) input_ended_ = true;
+  owner_.schedule(*this);
+}
+
+bool Connection::advance() {
+  advancing_ = true;
+  bool moved = true;
+  for (int step = 0; moved && step < kStepsPerTurn; ++step) {
+    moved = offer_held_input();
+    moved |= read();
+    moved |= write();
+  }
+  advancing_ = false;
+  if (!moved) return settle();
+  owner_.schedule(*this);
+  return true;
+}
+
+// Reads ahead of the protocol by up to a whole request. A packager that pipelines and never reads its replies
+// resets the connection when it closes, and with that goes whatever it had not been able to send.
+bool Connection::read() {
+  const ServerLimits& limits = service_.options.limits;
+  if (!readable_ || input_ended_ || held_.size() > limits.head_size + limits.body_size) return false;
+  Stream::Received received = stream_->receive(socket_);
+  readable_ = received.more || hung_up_;
+  input_ended_ = received.ended;
+  if (handshaking()) {
+    if (stream_->handshaking()) return true;
+    protocol_ = stream_->chose_http2() ? make_http2(service_, *this) : make_http1(service_, *this);
+  }
+  if (held_.empty()) received.data.remove_prefix(offer(received.data));
+  held_.append(received.data);
+  return true;
+}
+
+bool Connection::offer_held_input() {
+  if (held_.empty()) return false;
+  const std::size_t taken = offer(held_.view());
+  held_.consume(taken);
+  return taken > 0;
+}
+
+// A client that does not take its replies gets no further ones.
+std::size_t Connection::offer(std::string_view input) {
+  if (protocol_->phase() == Phase::kClose) return input.size();
+  return input.empty() || unsent() > 0 ? 0 : protocol_->receive(input);
+}
+
+bool Connection::write() {
+  SendQueue nothing;
+  SendQueue& queue = protocol_ ? protocol_->output() : nothing;
+  if (protocol_ && queue.empty()) protocol_->produce();
+  const std::size_t queued = queue.size();
+  const std::size_t before = unsent();
+  if (before == 0 || !(writable_ || output_ended_)) return false;
+
+  if (!output_ended_) {
+    const Stream::Sent sent = stream_->send(socket_, queue);
+    service_.stats.bytes_sent += queued - queue.size();
+    writable_ = sent == Stream::Sent::kAll;
+    output_ended_ = sent == Stream::Sent::kBroken;
+  }
+  // Requests that came whole are still delivered when their replies have nowhere to go.
+  if (output_ended_) queue.consume(queue.size());
+  if (phase_ == Phase::kSend && unsent() < before) waited_ = {};
+  return unsent() == 0;
+}
+
+std::size_t Connection::unsent() const {
+  return (protocol_ ? protocol_->output().size() : 0) + (output_ended_ ? 0 : stream_->unsent());
+}
+
+std::size_t Connection::backlog() const {
+  return unsent() + socket_.undelivered();
+}
+
+Phase Connection::current_phase() const {
+  if (handshaking()) return Phase::kHead;
+  if (unsent() > 0) return Phase::kSend;
+  const Phase phase = protocol_->phase();
+  return phase == Phase::kIdle && !held_.empty() ? Phase::kHead : phase;
+}
+
+// Nothing more can be done for now.
+bool Connection::settle() {
+  const Phase previous = std::exchange(phase_, current_phase());
+  if ((protocol_ && protocol_->take_progress()) || phase_ != previous) waited_ = {};
+  if (phase_ == Phase::kClose && !output_ended_) {
+    output_ended_ = true;
+    stream_->say_goodbye(socket_);
+    socket_.close_output();
+  }
+  if (phase_ == Phase::kAnswer && drop_unanswered_) return false;
+  if (!input_ended_) return true;
+  if (phase_ == Phase::kAnswer) return !held_.empty() || protocol_->answer_outlasts_input();
+  return phase_ == Phase::kSend && unsent() > 0;
+}
+
+Duration Connection::patience() const {
+  const ServerLimits& limits = service_.options.limits;
+  const Duration cap = service_.crowded ? kCrowdedPatience : Duration::max();
+  switch (phase_) {
+    case Phase::kIdle:
+      return std::min(limits.idle_time, cap);
+    case Phase::kHead:
+      return std::min(limits.head_time, cap);
+    case Phase::kBody:
+      return std::min(limits.body_silence, cap);
+    case Phase::kAnswer:
+      return limits.answer_time;
+    case Phase::kSend:
+      return limits.send_silence;
+    case Phase::kClose:
+      break;
+  }
+  return kLingerTime;
+}
+
+bool Connection::age(Duration elapsed) {
+  if (protocol_ && protocol_->take_progress()) waited_ = {};
+  const bool within_limit = waited_ < patience();
+  waited_ += elapsed;
+  if (within_limit) return true;
+
+  // A slow reader can take minutes to make room in the socket, so only the kernel sees its progress.
+  const std::size_t undelivered = socket_.undelivered();
+  if (undelivered > 0 && phase_ != Phase::kHead &&
+      undelivered != std::exchange(last_undelivered_, undelivered)) {
+    waited_ = {};
+    return true;
+  }
+  if (undelivered > 0) socket_.discard_on_close();
+  if (phase_ != Phase::kClose) ++service_.stats.timeouts;
+  return false;
+}
+
+}  // namespace tidewave::net

@@ -1,0 +1,76 @@
+// One client of a server: moves bytes between its stream and its protocol, and knows how long it may wait.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <memory>
+
+#include "net/protocol.h"
+#include "net/stream.h"
+
+namespace tidewave::net {
+
+// Readiness is edge-triggered: a direction counts as ready until a call finds that it is not.
+class Connection final : private Protocol::Carrier {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Has advance() called soon, but not from inside this call.
+    virtual void schedule(Connection& connection) = 0;
+  };
+
+  Connection(Owner& owner, Service& service, Socket socket);
+  Connection(const Connection&) = delete;
+  ~Connection() override;
+
+  void note_events(std::uint32_t epoll_events);
+  // Does a fair share of what can be done now. Gives false when the connection is over.
+  [[nodiscard]] bool advance();
+  // Adds to the time waited. Gives false if that is now too long.
+  [[nodiscard]] bool age(Duration elapsed);
+  // Takes no further requests.
+  void wind_down(Unanswered unanswered);
+
+  const Socket& socket() const { return socket_; }
+  bool handshaking() const { return !protocol_; }
+  // Bytes of replies that the client has not acknowledged.
+  std::size_t backlog() const;
+
+  // The owner's.
+  boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> queue_hook;
+  std::size_t index = 0;
+
+ private:
+  void wake() override;
+  std::string client_host() const override { return socket_.remote_host(); }
+
+  // Each says whether it got anywhere.
+  bool read();
+  bool offer_held_input();
+  bool write();
+
+  std::size_t offer(std::string_view input);
+  std::size_t unsent() const;
+  Phase current_phase() const;
+  bool settle();
+  Duration patience() const;
+
+  Owner& owner_;
+  Service& service_;
+  Socket socket_;
+  std::unique_ptr<Stream> stream_;
+  std::shared_ptr<Protocol> protocol_;  // None before the end of a handshake.
+  Buffer held_;                         // Input that the protocol has not taken.
+  Duration waited_{};
+  std::size_t last_undelivered_ = 0;
+  Phase phase_ = Phase::kHead;
+  bool readable_ = false;
+  bool writable_ = true;
+  bool hung_up_ = false;  // The end of the input is in the socket, perhaps behind data.
+  bool input_ended_ = false;
+  bool output_ended_ = false;
+  bool advancing_ = false;
+  bool drop_unanswered_ = false;
+};
+
+}  // namespace tidewave::net

@@ -1,0 +1,52 @@
+#include "net/loop.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace tidewave::net {
+namespace {
+
+TEST(Loop, RunsTimersInOrderAndNeverEarly) {
+  Loop loop;
+  std::vector<int> order;
+  const Instant start = loop.now();
+  const Handle early = loop.after(1ms, [&] { order.push_back(1); });
+  const Handle late = loop.after(20ms, [&] { order.push_back(2); });
+  ASSERT_TRUE(loop.run_until([&] { return order.size() == 2; }, 30s));
+  EXPECT_EQ(order, std::vector({1, 2}));
+  EXPECT_GE(loop.now() - start, 20ms);
+}
+
+TEST(Loop, ATimerThatIsAlreadyDueCanStillBeCancelled) {
+  Loop loop;
+  int runs = 0;
+  std::array<Handle, 2> timers;
+  for (Handle& timer : timers) {
+    timer = loop.after(0s, [&] {
+      timers = {};
+      ++runs;
+    });
+  }
+  const Handle end = loop.after(10ms, [&] { loop.stop(); });
+  std::this_thread::sleep_for(2ms);
+  loop.run();
+  EXPECT_EQ(runs, 1);
+}
+
+TEST(Loop, WaitsForWorkFromAnotherThread) {
+  Loop loop;
+  bool ran = false;
+  const std::jthread other([&] {
+    std::this_thread::sleep_for(10ms);
+    loop.post([&] {
+      ran = true;
+      loop.stop();
+    });
+  });
+  loop.run();
+  EXPECT_TRUE(ran);
+}
+
+}  // namespace
+}  // namespace tidewave::net

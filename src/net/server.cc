@@ -1,0 +1,236 @@
+// Connections sit in an epoll set of the server's own, which the loop watches as one descriptor. That costs
+// an idle connection no operation in Asio, and lets the server choose whom to serve first.
+#include "net/server.h"
+
+#include <sys/epoll.h>
+#include <sys/resource.h>
+
+#include <array>
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/basic_stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
+
+#include "net/connection.h"
+
+namespace tidewave::net {
+namespace {
+
+namespace asio = boost::asio;
+
+// How long connections are served before the loop's timers and other sockets get a turn.
+constexpr Duration kSlice = 2ms;
+constexpr int kAcceptsPerRound = 32;
+constexpr std::size_t kBacklogSample = 128;
+constexpr double kCrowded = 0.9;
+
+std::atomic<std::size_t> connections_in_process{0};
+
+double connections_allowed() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return static_cast<double>(limit.rlim_cur - std::min<rlim_t>(limit.rlim_cur / 4, 1000));
+}
+
+class EpollServer final : public Server, private Connection::Owner {
+ public:
+  EpollServer(Loop& loop, http::Handler& handler, ServerOptions options, int epoll)
+      : loop_(loop), service_{loop, handler, std::move(options)}, epoll_(loop.context(), epoll) {
+    await_events();
+    sweep();
+  }
+
+  ~EpollServer() override {
+    service_.options.on_refusal = nullptr;
+    while (!connections_.empty()) remove(*connections_.back());
+  }
+
+  std::uint16_t port() const override { return service_.options.address.port; }
+  const ServerStats& stats() const override { return service_.stats; }
+
+  Backlog backlog() override {
+    const std::size_t sample = std::min(connections_.size(), kBacklogSample);
+    if (sample == 0) return {};
+    Backlog found;
+    const std::size_t offset = loop_.random() % connections_.size();
+    for (std::size_t i = 0; i < sample; ++i) {
+      const std::size_t index = (offset + i * connections_.size() / sample) % connections_.size();
+      const std::size_t bytes = connections_[index]->backlog();
+      found.connections += bytes > 0 ? 1 : 0;
+      found.bytes += bytes;
+    }
+    return {found.connections * connections_.size() / sample, found.bytes * connections_.size() / sample};
+  }
+
+  void close_port(Unanswered unanswered) override {
+    if (listener_.is_open()) watch(EPOLL_CTL_DEL, listener_, nullptr);
+    listener_ = Socket();
+    may_accept_ = false;
+    for (const auto& connection : connections_) connection->wind_down(unanswered);
+  }
+
+  Result<> reopen_port() override {
+    if (listener_.is_open()) return {};
+    Result<Socket> socket = Socket::listen(service_.options.address, service_.options.share_port);
+    if (!socket) return fail(socket.error());
+    if (!watch(EPOLL_CTL_ADD, *socket, nullptr))
+      return fail("the kernel has no room to watch another socket");
+    listener_ = std::move(*socket);
+    service_.options.address.port = listener_.local_port();
+    return {};
+  }
+
+ private:
+  using Queue = boost::intrusive::list<
+      Connection,
+      boost::intrusive::member_hook<Connection, decltype(Connection::queue_hook), &Connection::queue_hook>,
+      boost::intrusive::constant_time_size<false>>;
+
+  // The listener has no `connection`.
+  bool watch(int operation, const Socket& socket, Connection* connection) {
+    epoll_event event{EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, {.ptr = connection}};
+    return epoll_ctl(epoll_.native_handle(), operation, socket.descriptor(), &event) == 0;
+  }
+
+  void await_events() {
+    if (std::exchange(awaiting_, true)) return;
+    epoll_.async_wait(asio::posix::descriptor_base::wait_read,
+                      [this, alive = std::weak_ptr(alive_)](boost::system::error_code) {
+                        if (alive.expired()) return;
+                        awaiting_ = false;
+                        if (!round_due_) serve();
+                      });
+  }
+
+  void serve_soon() {
+    if (std::exchange(round_due_, true)) return;
+    asio::post(loop_.context(), [this, alive = std::weak_ptr(alive_)] {
+      if (!alive.expired()) serve();
+    });
+  }
+
+  void schedule(Connection& connection) override {
+    if (!connection.queue_hook.is_linked()) {
+      (connection.handshaking() ? handshakes_ : ready_).push_back(connection);
+    }
+    serve_soon();
+  }
+
+  // One round. A handshake costs as much as a hundred small replies, so a round does one step of one: a burst
+  // of them gets the time that playing viewers leave, and is never starved.
+  void serve() {
+    round_due_ = true;
+    collect_events();
+    const Instant end = loop_.now() + kSlice;
+    while (!ready_.empty() && loop_.now() < end) advance_first(ready_);
+    if (!handshakes_.empty()) advance_first(handshakes_);
+    const bool more_to_accept = may_accept_ && accept_some();
+    round_due_ = false;
+    if (more_to_accept || !ready_.empty() || !handshakes_.empty()) {
+      serve_soon();
+    } else {
+      await_events();
+    }
+  }
+
+  void collect_events() {
+    std::array<epoll_event, 256> events;
+    const int count = epoll_wait(epoll_.native_handle(), events.data(), events.size(), 0);
+    for (int i = 0; i < count; ++i) {
+      if (auto* connection = static_cast<Connection*>(events[i].data.ptr)) {
+        connection->note_events(events[i].events);
+        schedule(*connection);
+      } else {
+        may_accept_ = true;
+      }
+    }
+  }
+
+  void advance_first(Queue& queue) {
+    Connection& connection = queue.front();
+    queue.pop_front();
+    if (!connection.advance()) remove(connection);
+  }
+
+  // Says whether to go on at once. With no descriptor to spare, a later round or sweep tries again.
+  bool accept_some() {
+    const double allowed = connections_allowed();
+    for (int i = 0; i < kAcceptsPerRound; ++i) {
+      const double use = service_.options.use_reserve ? 0 : connections_in_process / allowed;
+      service_.crowded = use >= kCrowded;
+      if (use >= 1) return false;
+      Socket socket = listener_.accept();
+      if (socket.is_open()) {
+        add(std::move(socket));
+      } else if (errno != ECONNABORTED) {
+        may_accept_ = errno != EAGAIN;
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void add(Socket socket) {
+    Owner& owner = *this;
+    Connection& connection =
+        *connections_.emplace_back(std::make_unique<Connection>(owner, service_, std::move(socket)));
+    connection.index = connections_.size() - 1;
+    ++connections_in_process;
+    ++service_.stats.connections;
+    ++service_.stats.accepted;
+    if (!watch(EPOLL_CTL_ADD, connection.socket(), &connection)) remove(connection);
+  }
+
+  void remove(Connection& connection) {
+    // Closing alone would leave it in the set while a child process, between fork and exec, holds a copy.
+    watch(EPOLL_CTL_DEL, connection.socket(), nullptr);
+    connections_.back()->index = connection.index;
+    std::swap(connections_[connection.index], connections_.back());
+    connections_.pop_back();
+    --connections_in_process;
+    --service_.stats.connections;
+  }
+
+  // Time is counted in sweeps, so a pause of this process makes no client look slow.
+  void sweep() {
+    const ServerLimits& limits = service_.options.limits;
+    const Duration shortest = std::min(
+        {limits.head_time, limits.body_silence, limits.answer_time, limits.send_silence, limits.idle_time});
+    const Duration period = std::min<Duration>(shortest / 4, 1s);
+    service_.crowded = !service_.options.use_reserve && descriptor_use() >= kCrowded;
+    for (std::size_t i = connections_.size(); i-- > 0;) {
+      if (!connections_[i]->age(period)) remove(*connections_[i]);
+    }
+    if (may_accept_) serve_soon();
+    sweep_timer_ = loop_.after(period, [this] { sweep(); });
+  }
+
+  Loop& loop_;
+  Service service_;
+  asio::posix::basic_stream_descriptor<asio::io_context::executor_type> epoll_;
+  Socket listener_;
+  std::vector<std::unique_ptr<Connection>> connections_;
+  Queue ready_;
+  Queue handshakes_;
+  Handle sweep_timer_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // For callbacks that Asio has already queued.
+  bool may_accept_ = false;
+  bool awaiting_ = false;
+  bool round_due_ = false;  // Or running.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> Server::listen(Loop& loop, http::Handler& handler, ServerOptions options) {
+  const int epoll = epoll_create1(EPOLL_CLOEXEC);
+  if (epoll < 0) return fail("cannot start a server: {}", std::generic_category().message(errno));
+  std::unique_ptr<Server> server = std::make_unique<EpollServer>(loop, handler, std::move(options), epoll);
+  if (const Result<> opened = server->reopen_port(); !opened) return fail(opened.error());
+  return server;
+}
+
+double descriptor_use() {
+  return connections_in_process / connections_allowed();
+}
+
+}  // namespace tidewave::net

@@ -1,0 +1,124 @@
+#include "net/socket.h"
+
+#include <linux/sock_diag.h>
+#include <linux/sockios.h>
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <cassert>
+#include <memory>
+#include <system_error>
+
+namespace tidewave::net {
+namespace {
+
+template <class Value>
+void set_option(int descriptor, int level, int name, const Value& value) {
+  setsockopt(descriptor, level, name, &value, sizeof value);
+}
+
+// `query` is getsockname or getpeername.
+Address address_of(int descriptor, int (*query)(int, sockaddr*, socklen_t*)) {
+  sockaddr_in6 storage{};
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t size = sizeof storage;
+  std::array<char, NI_MAXHOST> host{};
+  if (query(descriptor, address, &size) != 0) return {};
+  getnameinfo(address, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return {host.data(), ntohs(storage.sin6_port)};  // Both families keep the port in the same place.
+}
+
+}  // namespace
+
+Transfer Transfer::from_return_value(long value) {
+  if (value > 0) return {.bytes = static_cast<std::size_t>(value)};
+  return {.ended = value == 0 || errno != EAGAIN};
+}
+
+Result<Socket> Socket::listen(const Address& address, bool share_port) {
+  const addrinfo hints{.ai_flags = AI_PASSIVE | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  const int status = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
+  if (status != 0) return fail("cannot listen on \"{}\": {}", address.host, gai_strerror(status));
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owned(found, freeaddrinfo);
+
+  Socket socket(::socket(found->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (socket.is_open()) {
+    set_option(socket.descriptor_, SOL_SOCKET, SO_REUSEADDR, 1);
+    set_option(socket.descriptor_, SOL_SOCKET, SO_REUSEPORT, int{share_port});
+    set_option(socket.descriptor_, IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
+    constexpr int kLongestQueue = 65535;                          // The kernel lowers it to somaxconn.
+    if (bind(socket.descriptor_, found->ai_addr, found->ai_addrlen) == 0 &&
+        ::listen(socket.descriptor_, kLongestQueue) == 0) {
+      return socket;
+    }
+  }
+  return fail("cannot listen on {}:{}: {}", address.host, address.port,
+              std::generic_category().message(errno));
+}
+
+Socket::~Socket() {
+  if (is_open()) close(descriptor_);
+}
+
+std::uint16_t Socket::local_port() const {
+  return address_of(descriptor_, getsockname).port;
+}
+
+std::string Socket::remote_host() const {
+  return address_of(descriptor_, getpeername).host;
+}
+
+Socket Socket::accept() const {
+  return Socket(accept4(descriptor_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+Transfer Socket::receive(std::span<char> into) const {
+  return Transfer::from_return_value(recv(descriptor_, into.data(), into.size(), 0));
+}
+
+Transfer Socket::send(std::string_view bytes) const {
+  return Transfer::from_return_value(::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
+}
+
+Transfer Socket::send(std::span<const std::string_view> pieces) const {
+  assert(pieces.size() <= kMostPieces);
+  std::array<iovec, kMostPieces> vectors;
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    vectors[i] = {const_cast<char*>(pieces[i].data()), pieces[i].size()};
+  }
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = pieces.size()};
+  return Transfer::from_return_value(sendmsg(descriptor_, &message, MSG_NOSIGNAL));
+}
+
+void Socket::cork(bool on) const {
+  set_option(descriptor_, IPPROTO_TCP, TCP_CORK, int{on});
+}
+
+void Socket::close_output() const {
+  shutdown(descriptor_, SHUT_WR);
+}
+
+void Socket::discard_on_close() const {
+  set_option(descriptor_, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+}
+
+std::size_t Socket::undelivered() const {
+  int bytes = 0;
+  ioctl(descriptor_, SIOCOUTQ, &bytes);
+  return bytes;
+}
+
+std::size_t Socket::room() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  getsockopt(descriptor_, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return memory[SK_MEMINFO_SNDBUF] - std::min(memory[SK_MEMINFO_SNDBUF], memory[SK_MEMINFO_WMEM_QUEUED]);
+}
+
+}  // namespace tidewave::net

@@ -1,0 +1,61 @@
+// The system calls of a server's non-blocking TCP sockets.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/fleet.h"
+#include "base/result.h"
+
+namespace tidewave::net {
+
+// What one read or write did. With no bytes and no failure, it would have blocked.
+struct Transfer {
+  std::size_t bytes = 0;
+  bool ended = false;  // This direction is closed or broken.
+
+  static Transfer from_return_value(long value);
+};
+
+class Socket {
+ public:
+  static Result<Socket> listen(const Address& address, bool share_port);
+
+  explicit Socket(int descriptor = -1) : descriptor_(descriptor) {}
+  Socket(Socket&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  Socket& operator=(Socket&& other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~Socket();
+
+  int descriptor() const { return descriptor_; }
+  bool is_open() const { return descriptor_ >= 0; }
+  std::uint16_t local_port() const;
+  std::string remote_host() const;
+
+  // Gives a closed socket, and leaves the cause in errno, if there is no connection to take.
+  Socket accept() const;
+  Transfer receive(std::span<char> into) const;
+  Transfer send(std::string_view bytes) const;
+  static constexpr std::size_t kMostPieces = 16;
+  Transfer send(std::span<const std::string_view> pieces) const;
+
+  // While corked, only full packets leave.
+  void cork(bool on) const;
+  void close_output() const;
+  // Makes closing drop what the kernel still holds, instead of trying to deliver it.
+  void discard_on_close() const;
+  // Bytes that the kernel holds because the client has not acknowledged them.
+  std::size_t undelivered() const;
+  // About how many bytes the kernel would take now.
+  std::size_t room() const;
+
+ private:
+  int descriptor_;
+};
+
+}  // namespace tidewave::net

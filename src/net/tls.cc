@@ -1,0 +1,143 @@
+#include "net/tls.h"
+
+#include <openssl/ssl.h>
+
+#include <array>
+
+#include "base/digest.h"
+#include "net/openssl.h"
+#include "net/tls_engine.h"
+
+namespace tidewave::net {
+namespace {
+
+using Context = std::shared_ptr<SSL_CTX>;
+
+// AES-128 comes first because it is the cheapest to send. A client that puts ChaCha20 first still gets that.
+constexpr const char* kTls13Ciphers =
+    "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
+constexpr const char* kTls12Ciphers = "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20";
+// Longer than a match, so that a viewer who fails over near its end still resumes.
+constexpr long kTicketSeconds = 6 * 60 * 60;
+
+Result<> load_identity(SSL_CTX* context, const TlsFiles& files) {
+  // Without this, an encrypted key makes OpenSSL wait for a password on the terminal.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
+  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
+    return fail("cannot read a PEM certificate from {}: {}", files.certificate, take_openssl_error());
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return fail("{} must hold the unencrypted PEM key of the certificate in {}: {}", files.key,
+                files.certificate, take_openssl_error());
+  }
+  return {};
+}
+
+Result<Context> make_context(const SSL_METHOD* method, const TlsFiles& files, bool needs_identity) {
+  ERR_clear_error();
+  const Context context(SSL_CTX_new(method), SSL_CTX_free);
+  if (!context) return fail("cannot start TLS: {}", take_openssl_error());
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_ciphersuites(context.get(), kTls13Ciphers);
+  SSL_CTX_set_cipher_list(context.get(), kTls12Ciphers);
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  if (needs_identity) {
+    if (const Result<> loaded = load_identity(context.get(), files); !loaded) return fail(loaded.error());
+  }
+  if (!files.authority.empty() && SSL_CTX_load_verify_file(context.get(), files.authority.c_str()) != 1) {
+    return fail("cannot read a PEM certificate from {}: {}", files.authority, take_openssl_error());
+  }
+  return context;
+}
+
+void share_tickets(SSL_CTX* context, std::string_view secret) {
+  std::string keys;
+  for (const char* use : {"name", "authentication", "encryption"}) {
+    keys += Digest::of(fmt::format("tidewave ticket {}: {}", use, secret)).view();
+  }
+  constexpr long kKeysSize = 16 + 32 + 32;
+  SSL_CTX_set_tlsext_ticket_keys(context, keys.data() + keys.size() - kKeysSize, kKeysSize);
+}
+
+// `ours` is in ALPN's wire form, best first.
+int choose_protocol(SSL*, const unsigned char** chosen, unsigned char* chosen_size,
+                    const unsigned char* theirs, unsigned their_size, void* ours) {
+  const std::string_view list = static_cast<const char*>(ours);
+  const int match = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size,
+                                          as_octets(list.data()), list.size(), theirs, their_size);
+  return match == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+Ssl make_ssl(SSL_CTX* context) {
+  Ssl ssl(SSL_new(context));
+  if (!ssl) throw std::bad_alloc();
+  return ssl;
+}
+
+}  // namespace
+
+void SslDeleter::operator()(SSL* ssl) const {
+  SSL_free(ssl);
+}
+
+Result<std::shared_ptr<TlsServer>> TlsServer::load(const TlsServerOptions& options) {
+  auto server = std::make_shared<TlsServer>();
+  if (const Result<> loaded = server->reload(options); !loaded) return fail(loaded.error());
+  return server;
+}
+
+Result<> TlsServer::reload(const TlsServerOptions& options) {
+  Result<Context> made = make_context(TLS_server_method(), options.files, true);
+  if (!made) return fail(made.error());
+  SSL_CTX* context = made->get();
+  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
+
+  // Resumption is by ticket alone. One from a port that asks for no certificate is no good on one that does.
+  const bool mutual = !options.files.authority.empty();
+  const std::string_view scope = mutual ? "tidewave mutual" : "tidewave";
+  if (mutual) SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_session_id_context(context, as_octets(scope.data()), scope.size());
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 1);
+  SSL_CTX_set_timeout(context, kTicketSeconds);
+  if (!options.ticket_secret.empty()) share_tickets(context, options.ticket_secret);
+
+  const char* protocols = options.http2 ? "\2h2\10http/1.1\10http/1.0" : "\10http/1.1\10http/1.0";
+  SSL_CTX_set_alpn_select_cb(context, choose_protocol, const_cast<char*>(protocols));
+  OpenSslEngine::prepare(context);
+
+  const std::lock_guard lock(mutex_);
+  context_ = std::move(*made);
+  return {};
+}
+
+Ssl TlsServer::new_connection() const {
+  const std::lock_guard lock(mutex_);
+  Ssl ssl = make_ssl(context_.get());
+  SSL_set_accept_state(ssl.get());
+  return ssl;
+}
+
+Result<std::shared_ptr<TlsClient>> TlsClient::load(const TlsFiles& files) {
+  Result<Context> made = make_context(TLS_client_method(), files, !files.certificate.empty());
+  if (!made) return fail(made.error());
+  if (files.authority.empty()) SSL_CTX_set_default_verify_paths(made->get());
+  SSL_CTX_set_verify(made->get(), SSL_VERIFY_PEER, nullptr);
+  auto client = std::make_shared<TlsClient>();
+  client->context_ = std::move(*made);
+  return client;
+}
+
+Ssl TlsClient::new_connection(const std::string& host) const {
+  Ssl ssl = make_ssl(context_.get());
+  SSL_set_connect_state(ssl.get());
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl.get()), host.c_str()) != 1) {
+    SSL_set1_host(ssl.get(), host.c_str());
+    SSL_set_tlsext_host_name(ssl.get(), host.c_str());
+  }
+  return ssl;
+}
+
+}  // namespace tidewave::net
