@@ -1,0 +1,149 @@
+#include "origin/agreement.h"
+
+#include <algorithm>
+#include <cassert>
+
+namespace tidewave::origin {
+namespace {
+
+// More rounds than a silent peer can have gone through unseen.
+constexpr std::uint64_t kLeap = 1 << 20;
+
+template <class Predicate>
+bool quorum(const Stances& stances, Predicate holds) {
+  const auto counts = [&](const std::optional<Stance>& stance) {
+    return stance && stance->phase == Phase::kVoting && holds(*stance);
+  };
+  return static_cast<std::size_t>(std::ranges::count_if(stances, counts)) >= kQuorum;
+}
+
+}  // namespace
+
+Agreement::Agreement(std::size_t self, Incarnation incarnation, Stance stored)
+    : self_(self), incarnation_(incarnation) {
+  stances_[self] = std::move(stored);
+  learn(mine().committed);
+}
+
+Position Agreement::accepted_position() const {
+  return std::max(mine().committed, mine().standing.vote.accepted);
+}
+
+void Agreement::hear(std::size_t peer, Stance stance) {
+  for (std::size_t other = 0; other < kOrigins; ++other) {
+    std::uint64_t& known = own().standing.generations[other];
+    const std::uint64_t told = stance.standing.generations[other];
+    if (other != self_) {
+      known = std::max(known, told);
+    } else if (!voting() && told > known) {
+      own().phase = Phase::kBlank;
+      known = told;
+    }
+  }
+  stances_[peer] = std::move(stance);
+  follow_peers();
+}
+
+void Agreement::learn(Position position) {
+  own().committed = position;
+  if (mine().standing.vote.accepted <= position) own().standing.proposal = {};
+  follow_peers();
+}
+
+std::optional<Bytes> Agreement::chosen() const {
+  const Standing* best = best_proposal();
+  if (best == nullptr) return std::nullopt;
+  for (const auto& candidate : stances_) {
+    if (!candidate) continue;
+    // An entry under a higher promise may have been taken over in rejoin(), against that promise.
+    const Ballot ballot = candidate->synced.accepted_in;
+    const Vote wanted{.promised = ballot, .accepted_in = ballot, .accepted = mine().committed + 1};
+    const auto agrees = [&](const Stance& stance) { return stance.synced == wanted; };
+    // Every ballot after the one that chose an entry proposes the same entry.
+    if (best->vote.accepted_in >= ballot && quorum(stances_, agrees)) return best->proposal;
+  }
+  return std::nullopt;
+}
+
+void Agreement::rejoin() {
+  Ballot& promised = own().standing.vote.promised = highest_promise();
+  if (const Standing* best = best_proposal()) accept(best->vote.accepted_in, best->proposal);
+  // A silent peer may hold a promise that this disk has lost. Outbid it.
+  if (!std::ranges::all_of(stances_, &std::optional<Stance>::has_value))
+    promised = {promised.round + kLeap, 0};
+  own().phase = Phase::kVoting;
+}
+
+Standing Agreement::to_store() const {
+  assert(voting());
+  Standing standing = mine().standing;
+  ++standing.generations[self_];
+  return standing;
+}
+
+void Agreement::synced(const Standing& standing) {
+  own().synced = standing.vote;
+  own().standing.generations[self_] = standing.generations[self_];
+  follow_peers();
+}
+
+void Agreement::campaign() {
+  assert(voting());
+  Ballot& promised = own().standing.vote.promised;
+  promised = {promised.round + 1, incarnation_};
+}
+
+bool Agreement::may_propose() const {
+  return voting() && owns_ballot() && promised_by_quorum() && best_proposal() == nullptr;
+}
+
+void Agreement::propose(Bytes entry) {
+  assert(may_propose() && !entry.empty());
+  accept(mine().standing.vote.promised, std::move(entry));
+}
+
+Ballot Agreement::highest_promise() const {
+  Ballot highest;
+  for (const auto& stance : stances_) {
+    if (stance) highest = std::max(highest, stance->standing.vote.promised);
+  }
+  return highest;
+}
+
+const Standing* Agreement::best_proposal() const {
+  const Standing* best = nullptr;
+  for (const auto& stance : stances_) {
+    if (!stance || stance->standing.proposal.empty()) continue;
+    const Vote& vote = stance->standing.vote;
+    if (vote.accepted != mine().committed + 1) continue;
+    if (best == nullptr || vote.accepted_in > best->vote.accepted_in) best = &stance->standing;
+  }
+  return best;
+}
+
+// An origin accepts only the entry after its committed ones, so one that is not ahead hides nothing.
+bool Agreement::promised_by_quorum() const {
+  return quorum(stances_, [&](const Stance& stance) {
+    return stance.synced.promised == mine().standing.vote.promised && stance.committed <= mine().committed;
+  });
+}
+
+void Agreement::accept(Ballot ballot, Bytes entry) {
+  Standing& standing = own().standing;
+  standing.vote.accepted_in = ballot;
+  standing.vote.accepted = mine().committed + 1;
+  standing.proposal = std::move(entry);
+}
+
+void Agreement::follow_peers() {
+  if (!voting()) return;
+  const Ballot promised = own().standing.vote.promised = highest_promise();
+  const Standing* best = best_proposal();
+  if (best == nullptr) return;
+  // A follower accepts what was proposed in this ballot. Its leader first finishes what an earlier one began.
+  if (best->vote.accepted_in == promised || (owns_ballot() && promised_by_quorum())) {
+    accept(promised, best->proposal);
+  }
+}
+
+}  // namespace tidewave::origin

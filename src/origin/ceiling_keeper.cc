@@ -1,0 +1,31 @@
+#include "origin/ceiling_keeper.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace tidewave::origin {
+
+void CeilingKeeper::hear(std::span<const steering::Report> reports) {
+  for (const steering::Report& report : reports) governor_.hear(report, scheduler_.now());
+  if (std::ranges::any_of(reports, &steering::Report::strained)) submit_changes();
+}
+
+void CeilingKeeper::tick() {
+  tick_ = scheduler_.after(500ms, [this] { tick(); });
+  submit_changes();
+}
+
+void CeilingKeeper::submit_changes() {
+  if (!replica_.leads() || unanswered_ > 0) return;
+  steering::Ceilings in_force;
+  for (const auto& [site, ceiling] : log_.state().ceilings()) in_force[site] = ceiling.automatic;
+  for (const auto& [site, bandwidth] : governor_.changes(in_force, scheduler_.now())) {
+    log::info("changing a site's ceiling", {{"site", site}, {"bandwidth", bandwidth}});
+    ++unanswered_;
+    replica_.submit(ingest::Fact{.what = timeline::SetCeiling{.site = site, .bandwidth = bandwidth}},
+                    [this](const Result<ingest::Verdict>&) { --unanswered_; });
+  }
+}
+
+}  // namespace tidewave::origin

@@ -1,0 +1,37 @@
+#include "origin/election.h"
+
+#include <algorithm>
+
+namespace tidewave::origin {
+namespace {
+
+// An origin that has just woken regains its two links at slightly different times.
+constexpr Duration kSteadyContact = 2 * kHeartbeat;
+
+}  // namespace
+
+std::optional<std::size_t> Election::leader() const {
+  if (agreement_.owns_ballot()) return peers_.self();
+  const Incarnation owner = agreement_.mine().standing.vote.promised.owner;
+  for (const std::size_t peer : peers_.others()) {
+    if (peers_.incarnation(peer) == owner && peers_.contact(peer)) return peer;
+  }
+  return std::nullopt;
+}
+
+bool Election::leaderless() const {
+  const auto steady = [&](std::size_t peer) { return peers_.contact(peer) >= kSteadyContact; };
+  return agreement_.voting() && !leader() && std::ranges::any_of(peers_.others(), steady);
+}
+
+bool Election::should_campaign() const {
+  const Stance& mine = agreement_.mine();
+  const auto complains = [&](std::size_t peer) {
+    const auto& theirs = agreement_.stances()[peer];
+    return complaints_[peer] && theirs && peers_.contact(peer) && theirs->committed <= mine.committed &&
+           theirs->standing.vote.promised == mine.standing.vote.promised;
+  };
+  return agreement_.voting() && !agreement_.owns_ballot() && std::ranges::any_of(peers_.others(), complains);
+}
+
+}  // namespace tidewave::origin

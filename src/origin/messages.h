@@ -1,0 +1,69 @@
+// What origins send each other, and what their log holds. Sent and stored as it is: add fields only at the
+// end.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/digest.h"
+#include "base/time.h"
+#include "ingest/fact.h"
+#include "ingest/ledger.h"
+#include "origin/vote.h"
+
+namespace tidewave::origin {
+
+inline constexpr std::string_view kMessagePath = "/peer/message";    // POST a Message.
+inline constexpr std::string_view kSnapshotPath = "/peer/snapshot";  // GET the ledger.
+inline constexpr std::string_view kCopyPath = "/peer/objects/";      // GET or PUT, with the SHA-256 in hex.
+
+// A fact that waits for the leader's decision.
+struct Submission {
+  std::uint64_t serial = 0;   // Rises within one incarnation.
+  std::optional<Bytes> fact;  // Encoded. None: it only waits for an entry.
+};
+
+// Tells the submitter, and any later leader, that a submission has been decided.
+struct Receipt {
+  std::uint8_t origin = 0;
+  Incarnation incarnation = 0;
+  std::uint64_t serial = 0;
+  ingest::Verdict verdict;
+};
+
+struct LogEntry {
+  ingest::Record record;
+  std::vector<Receipt> receipts;
+};
+
+// Names one message. The time is its sender's own, and only its sender compares it with a clock.
+struct Stamp {
+  Incarnation incarnation = 0;
+  Instant sent;
+};
+
+struct Envelope {
+  std::uint8_t from = 0;
+  Stamp stamp;
+  Stamp echo;             // The last message that came from the addressee.
+  Incarnation knows = 0;  // The run of the addressee that the sender listens to.
+  bool hears = false;     // Whether that run has been heard lately.
+};
+
+// Says all that the addressee needs, so it replaces every earlier message and has no reply.
+struct Message {
+  Envelope envelope;
+  Stance stance;
+  Digest chain;             // The timeline's, at `stance.committed`.
+  bool leaderless = false;  // The sender cannot reach its ballot's owner.
+
+  // Committed entries that the addressee lacked when last heard, or else a hint to fetch a snapshot.
+  Position first_entry = 0;
+  std::vector<Bytes> entries;
+  bool too_far_behind = false;
+
+  std::vector<Submission> submissions;  // The sender's oldest, if the addressee is its leader.
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,154 @@
+#include "origin/object_store.h"
+
+#include "base/log.h"
+
+namespace tidewave::origin {
+namespace {
+
+const metrics::CounterDef kDamaged{
+    "tidewave_origin_copies_damaged_total",
+    "Stored objects found corrupt, unreadable or gone, by a read or the scrub."};
+const metrics::CounterDef kWriteFailures{
+    "tidewave_origin_object_write_failures_total",
+    "Objects that this origin's disk was too full, slow or broken to take."};
+
+constexpr const char* kFolder = "objects";
+// The same upload arrives from all three origins within this time, and is not checked again.
+constexpr Duration kTrustFreshCopy = 10s;
+constexpr std::size_t kMaxWrites = 8192;
+constexpr std::uint64_t kMaxBytesInWrites = std::uint64_t{1} << 30;
+
+std::string path_of(const Digest& digest) {
+  return fmt::format("{}/{}", kFolder, digest.hex());
+}
+
+}  // namespace
+
+ObjectStore::ObjectStore(Scheduler& scheduler, Disk& disk, metrics::Registry& registry)
+    : scheduler_(scheduler),
+      disk_(disk),
+      damaged_(registry.counter(kDamaged)),
+      write_failures_(registry.counter(kWriteFailures)) {}
+
+void ObjectStore::open(Disk::Done done) {
+  const auto take_stock = [this, done = std::move(done)](const Result<std::vector<Disk::File>>& files) {
+    if (!files) return done(fail("the data folder cannot be read: {}", files.error().message));
+    const Instant now = scheduler_.now();
+    for (const Disk::File& file : *files) {
+      const auto digest = Digest::from_hex(file.name);
+      if (!digest) continue;
+      index_.emplace_hint(index_.end(), *digest, Copy{.size = file.size, .touched = now});
+      bytes_ += file.size;
+    }
+    done({});
+  };
+  disk_.list(Disk::Lane::kPublish, kFolder, take_stock);
+}
+
+bool ObjectStore::holds(const Digest& digest) const {
+  const auto copy = index_.find(digest);
+  return copy != index_.end() && copy->second.good;
+}
+
+void ObjectStore::put(const VerifiedBody& body, Disk::Lane lane, Disk::Done done) {
+  const Digest& digest = body.digest();
+  if (const auto write = writes_.find(digest); write != writes_.end()) {
+    return write->second.waiters.push_back(std::move(done));
+  }
+  if (holds(digest)) {
+    Copy& copy = index_.at(digest);
+    copy.touched = scheduler_.now();
+    if (copy.synced && copy.touched - *copy.synced < kTrustFreshCopy) return done({});
+  }
+  if (writes_.size() >= kMaxWrites || bytes_in_writes_ > kMaxBytesInWrites) {
+    write_failures_.Increment();
+    return done(fail("the disk is too slow: {} objects are waiting for it", writes_.size()));
+  }
+  writes_.emplace(digest, Write{body, lane, {std::move(done)}});
+  bytes_in_writes_ += body.bytes().size();
+  if (!removals_.contains(digest)) begin_write(digest);
+}
+
+void ObjectStore::get(const Digest& digest, Disk::Lane lane, Found found) {
+  if (const auto write = writes_.find(digest); write != writes_.end()) return found(write->second.body);
+  if (!index_.contains(digest)) return found(std::nullopt);
+  read(digest, lane, std::move(found));
+}
+
+void ObjectStore::discard(const Digest& digest, Instant untouched_since) {
+  const auto copy = index_.find(digest);
+  if (copy != index_.end() && copy->second.touched < untouched_since && !writing(digest)) remove_file(digest);
+}
+
+void ObjectStore::read(const Digest& digest, Disk::Lane lane, Found found) {
+  const auto synced = index_.at(digest).synced;
+  const auto check = [this, digest, synced, found = std::move(found)](Result<std::optional<Bytes>> file) {
+    auto body = file && *file ? VerifiedBody::check(**file, digest) : std::nullopt;
+    const auto copy = index_.find(digest);
+    // What was read says nothing about a file that has been replaced meanwhile.
+    if (!body && copy != index_.end() && copy->second.synced == synced && copy->second.good) {
+      log::error("a stored object is damaged",
+                 {{"sha256", digest.hex()}, {"cause", file ? "wrong or no bytes" : file.error().message}});
+      copy->second.good = false;
+      damaged_.Increment();
+      on_damage(digest);
+    }
+    found(std::move(body));
+  };
+  disk_.read(lane, path_of(digest), check);
+}
+
+void ObjectStore::begin_write(const Digest& digest) {
+  if (!index_.contains(digest)) return write_file(digest);
+  read(digest, writes_.at(digest).lane, [this, digest](const std::optional<VerifiedBody>& stored) {
+    stored ? sync_file(digest) : write_file(digest);
+  });
+}
+
+void ObjectStore::write_file(const Digest& digest) {
+  forget(digest);
+  const Write& write = writes_.at(digest);
+  disk_.write(write.lane, path_of(digest), write.body.bytes(), [this, digest](const Result<>& result) {
+    result ? sync_file(digest) : finish_write(digest, result);
+  });
+}
+
+void ObjectStore::sync_file(const Digest& digest) {
+  disk_.sync(writes_.at(digest).lane, path_of(digest),
+             [this, digest](const Result<>& result) { finish_write(digest, result); });
+}
+
+void ObjectStore::finish_write(const Digest& digest, const Result<>& result) {
+  const Write write = std::move(writes_.extract(digest).mapped());
+  const std::uint64_t size = write.body.bytes().size();
+  bytes_in_writes_ -= size;
+  if (result) {
+    const Instant now = scheduler_.now();
+    forget(digest);
+    index_.emplace(digest, Copy{.size = size, .touched = now, .synced = now});
+    bytes_ += size;
+    trouble_.reset();
+  } else {
+    if (!trouble_) log::error("objects cannot be stored", {{"cause", result.error().message}});
+    trouble_ = result.error();
+    write_failures_.Increment();
+    if (!index_.contains(digest)) remove_file(digest);
+  }
+  for (const Disk::Done& waiter : write.waiters) waiter(result);
+}
+
+void ObjectStore::remove_file(const Digest& digest) {
+  forget(digest);
+  removals_.insert(digest);
+  disk_.remove(Disk::Lane::kBackground, path_of(digest), [this, digest](const Result<>& result) {
+    if (!result) log::warn("an object cannot be removed", {{"cause", result.error().message}});
+    removals_.erase(digest);
+    if (writing(digest)) begin_write(digest);
+  });
+}
+
+void ObjectStore::forget(const Digest& digest) {
+  if (const auto copy = index_.extract(digest)) bytes_ -= copy.mapped().size;
+}
+
+}  // namespace tidewave::origin

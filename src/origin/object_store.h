@@ -1,0 +1,78 @@
+// This origin's copies of segments, init segments and keys: one file each, named by its SHA-256.
+//
+// Invariants: bytes come out only verified; a put succeeds only once they are synced; a good copy is never
+// overwritten, so a crash during a second put cannot harm it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "base/digest.h"
+#include "base/metrics.h"
+#include "base/ports.h"
+
+namespace tidewave::origin {
+
+// Called with no value if no good copy was found.
+using Found = std::function<void(std::optional<VerifiedBody>)>;
+
+class ObjectStore {
+ public:
+  struct Copy {
+    std::uint64_t size = 0;
+    Instant touched;                // By a put, or else by the start of this process.
+    std::optional<Instant> synced;  // By this process.
+    bool good = true;               // As far as is known.
+  };
+  using Index = std::map<Digest, Copy>;
+
+  ObjectStore(Scheduler& scheduler, Disk& disk, metrics::Registry& registry);
+
+  // Lists the folder. Call nothing else before it succeeds.
+  void open(Disk::Done done);
+
+  // Both may call back at once.
+  void put(const VerifiedBody& body, Disk::Lane lane, Disk::Done done);
+  void get(const Digest& digest, Disk::Lane lane, Found found);
+  // Does nothing to a copy that was put at or after `untouched_since`, or is being put.
+  void discard(const Digest& digest, Instant untouched_since);
+
+  const Index& index() const { return index_; }
+  bool holds(const Digest& digest) const;
+  bool writing(const Digest& digest) const { return writes_.contains(digest); }
+  std::uint64_t bytes() const { return bytes_; }
+  // Of the last write, if it failed.
+  const std::optional<Error>& trouble() const { return trouble_; }
+
+  // Told when a copy turns out to be missing or corrupt.
+  std::function<void(const Digest&)> on_damage = [](const Digest&) {};
+
+ private:
+  struct Write {
+    VerifiedBody body;
+    Disk::Lane lane;
+    std::vector<Disk::Done> waiters;
+  };
+
+  void read(const Digest& digest, Disk::Lane lane, Found found);
+  void begin_write(const Digest& digest);
+  void write_file(const Digest& digest);
+  void sync_file(const Digest& digest);
+  void finish_write(const Digest& digest, const Result<>& result);
+  void remove_file(const Digest& digest);
+  void forget(const Digest& digest);
+
+  Scheduler& scheduler_;
+  Disk& disk_;
+  metrics::Counter& damaged_;
+  metrics::Counter& write_failures_;
+  Index index_;
+  std::uint64_t bytes_ = 0;
+  std::map<Digest, Write> writes_;
+  std::uint64_t bytes_in_writes_ = 0;
+  std::set<Digest> removals_;  // A write of the same object waits for its removal.
+  std::optional<Error> trouble_;
+};
+
+}  // namespace tidewave::origin

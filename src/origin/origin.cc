@@ -1,0 +1,191 @@
+#include "origin/origin.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "cache/feed.h"
+#include "ingest/gateway.h"
+#include "origin/ceiling_keeper.h"
+#include "origin/channel_status.h"
+#include "origin/fetch_counts.h"
+#include "origin/object_server.h"
+#include "origin/replicator.h"
+#include "origin/scrubber.h"
+#include "origin/upkeep.h"
+
+namespace tidewave::origin {
+namespace {
+
+class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Replica::Observer {
+ public:
+  RunningOrigin(const Ports& ports, Fleet fleet, std::size_t index, Settings settings)
+      : ports_(ports), fleet_(std::move(fleet)), index_(index), settings_(std::move(settings)) {
+    journal_.load([this](Result<JournalContent> stored) {
+      if (!stored) return refuse(stored.error());
+      store_.open([this, stored = std::move(*stored)](const Result<>& opened) {
+        opened ? open(stored) : refuse(opened.error());
+      });
+    });
+  }
+
+  http::Handler& ingest_handler() override { return gateway_; }
+  http::Handler& peer_handler() override { return *this; }
+  const timeline::State& state() const override { return log_.state(); }
+
+  Result<> reconfigure(Fleet fleet, Settings settings) override {
+    if (fleet.cluster_id != fleet_.cluster_id ||
+        !std::ranges::equal(fleet.origins, fleet_.origins, {}, &Member::name, &Member::name)) {
+      return fail(
+          "the cluster's id and its origins' names and order cannot change: to replace a machine, keep "
+          "the origin's name and change its host");
+    }
+    fleet_ = std::move(fleet);
+    settings_ = std::move(settings);
+    gateway_.reconfigure(settings_.ingest);
+    return {};
+  }
+
+  Result<> ready() const override { return replica_ ? replica_->joined() : fail(not_open_); }
+
+  NodeStatus status() const override {
+    NodeStatus status;
+    status.figures = {{"copies_missing", upkeep_ ? static_cast<double>(upkeep_->copies_missing()) : 0},
+                      {"stored_bytes", static_cast<double>(store_.bytes())},
+                      {"segment_fetches", fetch_counts_.total()},
+                      {"fetches_per_segment_max", fetch_counts_.most()},
+                      {"uploads_refused", ports_.metrics.total("tidewave_origin_uploads_refused_total")}};
+    if (replica_) replica_->add_status(status);
+    if (const auto& trouble = store_.trouble()) {
+      status.problems.push_back({Problem::Severity::kCritical, "cannot store segments: " + trouble->message});
+    }
+    add_channels(log_.state(), ports_.scheduler.wall_time(), status);
+    gateway_.add_problems(status);
+    return status;
+  }
+
+  void command(const Command& command, CommandDone done) override {
+    if (command.name == "fetch-counts") return done(fetch_counts_.text());
+    gateway_.command(command, std::move(done));
+  }
+
+ private:
+  void refuse(const Error& error) {
+    not_open_ = error;
+    on_refused(error);
+  }
+
+  void open(const JournalContent& stored) {
+    replica_.emplace(Replica::Context{ports_.scheduler, ports_.transport, journal_, log_, fleet_, index_,
+                                      *this, ports_.metrics},
+                     stored);
+    feed_.reset(log_.state());
+    fetcher_.emplace(ports_.scheduler, ports_.transport, replica_->peers());
+    object_server_.emplace(store_, *fetcher_, ports_.metrics);
+    ceilings_.emplace(ports_.scheduler, log_, *replica_);
+    log::info("opened the data folder", {{"position", log_.position()}, {"objects", store_.index().size()}});
+  }
+
+  // Replica::Observer
+  void committed(const ingest::Record& record, std::span<const ingest::Notice> notices) override {
+    feed_.append(Bytes(record.entry), log_.state());
+    gateway_.report(notices);
+  }
+  void jumped() override { feed_.reset(log_.state()); }
+  void joined() override {
+    upkeep_.emplace(
+        Upkeep::Context{ports_.scheduler, log_.ledger(), *replica_, store_, *fetcher_, ports_.metrics});
+    scrubber_.emplace(ports_.scheduler, store_, settings_.scrub_rate);
+  }
+
+  // ingest::Publisher
+  void store(VerifiedBody body, std::function<void(Result<std::uint8_t>)> done) override {
+    if (!replica_) return fail_later(std::move(done));
+    replicator_.replicate(std::move(body), std::move(done));
+  }
+  void submit(ingest::Fact fact, std::function<void(Result<ingest::Verdict>)> done) override {
+    if (!replica_) return fail_later(std::move(done));
+    replica_->submit(std::move(fact), std::move(done));
+  }
+  const ingest::Ledger& ledger() const override { return log_.ledger(); }
+
+  template <class Done>
+  void fail_later(Done done) {
+    ports_.scheduler.post([this, done = std::move(done)] { done(fail(not_open_)); });
+  }
+
+  // http::Handler
+  static bool is_from_origin(const http::Request& request) { return request.path().starts_with("/peer/"); }
+
+  std::optional<http::Response> screen(const http::Request& head) override {
+    const TokenCheck& token = is_from_origin(head) ? fleet_.origin_token : fleet_.shield_token;
+    if (!token.accepts(head))
+      return http::text_response(401, "this needs the token of the calling node's role");
+    if (!replica_) return http::text_response(503, not_open_.message);
+    return std::nullopt;
+  }
+
+  void handle(const http::Request& request, http::Responder responder) override {
+    if (auto refusal = screen(request)) return responder.send(std::move(*refusal));
+    if (request.path().starts_with(kCopyPath)) return object_server_->serve_peer(request, responder);
+    if (is_from_origin(request)) return responder.send(answer_origin(request));
+    if (const auto fill = cache::OriginFill::parse(request)) {
+      fetch_counts_.count(fill->digest, ports_.scheduler.now());
+      return object_server_->serve_shield(*fill, responder);
+    }
+    responder.send(answer_shield(request));
+  }
+
+  http::Response answer_origin(const http::Request& request) {
+    if (request.path() == kSnapshotPath) return {.body = Bytes(log_.ledger().snapshot())};
+    if (request.path() != kMessagePath) return http::text_response(404, "an origin has no such path");
+    const auto received = replica_->receive(request.body.view());
+    return received ? http::Response{} : http::text_response(400, received.error().message);
+  }
+
+  http::Response answer_shield(const http::Request& request) {
+    if (request.path() == cache::kSnapshotPath) return feed_.snapshot();
+    if (request.path() != cache::kRefreshPath) return http::text_response(404, "an origin has no such path");
+    const auto query = cache::read_query(request, fleet_.cluster_id);
+    if (!query) return http::text_response(400, query.error().message);
+    replica_->hear_shield(query->known, query->chain);
+    if (const auto joined = replica_->joined(); !joined)
+      return http::text_response(503, joined.error().message);
+    ceilings_->hear(query->reports);
+    return cache::to_response(
+        {.update = feed_.since(query->known), .accepted = replica_->accepted_position()});
+  }
+
+  Ports ports_;
+  Fleet fleet_;
+  std::size_t index_;
+  Settings settings_;
+  Error not_open_{"this origin is reading its data folder"};
+
+  Journal journal_{ports_.disk,
+                   {.cluster_id = fleet_.cluster_id, .origin = fleet_.origins.at(index_).name},
+                   ports_.metrics};
+  CommittedLog log_{settings_.log_history.bytes};
+  cache::Feed feed_;
+  ObjectStore store_{ports_.scheduler, ports_.disk, ports_.metrics};
+  Replicator replicator_{ports_.scheduler, ports_.transport, fleet_, index_, store_};
+  FetchCounts fetch_counts_{ports_.metrics};
+  ingest::Gateway gateway_{static_cast<ingest::OriginIndex>(index_), settings_.ingest, ports_.scheduler,
+                           *this, ports_.metrics};
+
+  // Once the data folder has been read.
+  std::optional<Replica> replica_;
+  std::optional<PeerFetcher> fetcher_;
+  std::optional<ObjectServer> object_server_;
+  std::optional<CeilingKeeper> ceilings_;
+  // Once the replica has joined.
+  std::optional<Upkeep> upkeep_;
+  std::optional<Scrubber> scrubber_;
+};
+
+}  // namespace
+
+std::unique_ptr<Origin> Origin::start(const Ports& ports, Fleet fleet, std::size_t index, Settings settings) {
+  return std::make_unique<RunningOrigin>(ports, std::move(fleet), index, std::move(settings));
+}
+
+}  // namespace tidewave::origin

@@ -1,0 +1,47 @@
+// An origin: takes uploads, agrees on the timeline with the other two, and serves both to the shields.
+//
+//   gateway --store--> Replicator --> ObjectStore <-- ObjectServer <-- shields' fills
+//      |                                  ^ Upkeep, Scrubber
+//      +----submit---> Replica --> CommittedLog --> Feed <-- shields' refreshes
+//
+// Belongs to one loop, and knows the world only through its ports, which must outlive it.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/metrics.h"
+#include "base/node.h"
+#include "base/ports.h"
+#include "origin/settings.h"
+#include "timeline/state.h"
+
+namespace tidewave::origin {
+
+class Origin : public Node {
+ public:
+  struct Ports {
+    Scheduler& scheduler;
+    Transport& transport;
+    Disk& disk;
+    metrics::Registry& metrics;
+  };
+
+  // `index` is its place in `fleet.origins`. It begins to read its disk at once.
+  static std::unique_ptr<Origin> start(const Ports& ports, Fleet fleet, std::size_t index, Settings settings);
+
+  // For the port that packagers call.
+  virtual http::Handler& ingest_handler() = 0;
+  // For its address in the fleet, which origins and shields call.
+  virtual http::Handler& peer_handler() = 0;
+
+  // The origins must keep their names and order, but may move.
+  virtual Result<> reconfigure(Fleet fleet, Settings settings) = 0;
+  // What it knows to be committed.
+  virtual const timeline::State& state() const = 0;
+
+  // Called if the data folder must not be used. The origin then leaves it untouched, and never gets ready.
+  std::function<void(const Error&)> on_refused = [](const Error&) {};
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,126 @@
+#include "origin/peers.h"
+
+#include "base/codec.h"
+
+namespace tidewave::origin {
+namespace {
+
+constexpr Duration kSilence = 3 * kHeartbeat;
+// A message that answers nothing newer than this has lain in a queue, and shows no contact.
+constexpr Duration kOldestEcho = 2s;
+constexpr Duration kCallTimeout = 1s;
+// Heartbeats go beyond this, so that calls that hang do not hide a link's recovery.
+constexpr std::size_t kMaxCalls = 8;
+
+}  // namespace
+
+Peers::Peers(Scheduler& scheduler, Transport& transport, const Fleet& fleet, std::size_t self,
+             Listener& listener)
+    : scheduler_(scheduler), transport_(transport), fleet_(fleet), self_(self), listener_(listener) {
+  links_[self].current.incarnation = scheduler.random() | 1;
+}
+
+std::optional<Duration> Peers::contact(std::size_t peer) const {
+  const Link& link = links_[peer];
+  const Instant now = scheduler_.now();
+  if (!link.answered_at || now - *link.answered_at > kSilence) return std::nullopt;
+  return now - link.contact_since;
+}
+
+bool Peers::hears(const Link& link) const {
+  return link.heard_at && scheduler_.now() - *link.heard_at <= kSilence;
+}
+
+void Peers::tell(std::size_t peer) {
+  links_[peer].stale = true;
+  if (!std::exchange(flush_posted_, true)) scheduler_.post([this] { flush(); });
+}
+
+void Peers::tell_all() {
+  for (const std::size_t peer : others()) {
+    if (hears(links_[peer])) tell(peer);
+  }
+}
+
+void Peers::beat() {
+  for (const std::size_t peer : others()) {
+    const Link& link = links_[peer];
+    if (scheduler_.now() - link.sent_at >= kHeartbeat / 2 || link.told_heard != hears(link)) send(peer);
+  }
+}
+
+Result<> Peers::receive(std::string_view encoded_message) {
+  auto message = codec::decode<Message>(encoded_message);
+  if (!message) return fail(message.error());
+  const Envelope envelope = message->envelope;
+  const std::size_t peer = envelope.from;
+  if (peer >= kOrigins || peer == self_) return fail("the origins' lists of origins differ");
+  if (!take_as_latest(peer, envelope)) return {};
+
+  Link& link = links_[peer];
+  const Instant now = scheduler_.now();
+  link.heard_at = now;
+  if (!link.told_heard) tell(peer);
+  if (envelope.knows != incarnation(self_)) return {};
+  if (envelope.hears && now - envelope.echo.sent <= kOldestEcho) {
+    if (!contact(peer)) link.contact_since = now;
+    link.answered_at = now;
+  } else {
+    link.answered_at.reset();
+  }
+  listener_.deliver(peer, std::move(*message));
+  return {};
+}
+
+// Incarnations have no order. But one that echoes a message sent after another was adopted has outlived it.
+bool Peers::take_as_latest(std::size_t peer, const Envelope& envelope) {
+  Link& link = links_[peer];
+  const Stamp& stamp = envelope.stamp;
+  const bool stranger = stamp.incarnation != link.received.incarnation;
+  if (stranger || stamp.sent > link.received.sent) link.received = stamp;
+  if (stranger) tell(peer);
+
+  if (envelope.echo.incarnation != incarnation(self_)) return false;
+  if (stamp.incarnation == link.current.incarnation) {
+    if (stamp.sent <= link.current.sent) return false;
+  } else {
+    if (link.current.incarnation != 0 && envelope.echo.sent <= link.adopted_at) return false;
+    link.adopted_at = std::max(scheduler_.now(), link.sent_at);
+    link.answered_at.reset();
+    link.told_heard = false;
+    listener_.restarted(peer);
+  }
+  link.current = stamp;
+  return true;
+}
+
+void Peers::flush() {
+  flush_posted_ = false;
+  for (const std::size_t peer : others()) {
+    if (links_[peer].stale && links_[peer].calls.size() < kMaxCalls) send(peer);
+  }
+}
+
+void Peers::send(std::size_t peer) {
+  Link& link = links_[peer];
+  link.stale = false;
+  link.sent_at = std::max(scheduler_.now(), link.sent_at + 1us);
+  link.told_heard = hears(link);
+  Message message = listener_.compose(peer);
+  message.envelope = {.from = static_cast<std::uint8_t>(self_),
+                      .stamp = {incarnation(self_), link.sent_at},
+                      .echo = link.received,
+                      .knows = link.current.incarnation,
+                      .hears = link.told_heard};
+  Call call{.method = http::Method::kPost,
+            .target = std::string(kMessagePath),
+            .body = Bytes(codec::encode(message)),
+            .timeout = kCallTimeout};
+  const auto finished = [this, peer, sent_at = link.sent_at](const Result<http::Response>&) {
+    if (links_[peer].stale) tell(peer);
+    links_[peer].calls.erase(Instant(sent_at));
+  };
+  link.calls[link.sent_at] = transport_.send(member(peer).address, std::move(call), finished);
+}
+
+}  // namespace tidewave::origin

@@ -1,0 +1,76 @@
+// The links to the other two origins: sends Messages, puts those received in order, and notices silence.
+//
+// Invariant: a delivered message is newer than every message delivered from that origin before, across its
+// restarts too, and was sent after its sender had stopped listening to this origin's earlier runs.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "base/ports.h"
+#include "origin/messages.h"
+
+namespace tidewave::origin {
+
+inline constexpr Duration kHeartbeat = 100ms;
+
+class Peers {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // All but the envelope.
+    virtual Message compose(std::size_t peer) = 0;
+    virtual void deliver(std::size_t peer, Message message) = 0;
+    virtual void restarted(std::size_t peer) = 0;
+  };
+
+  // `fleet` must outlive this. It may change, but the origins keep their order.
+  Peers(Scheduler& scheduler, Transport& transport, const Fleet& fleet, std::size_t self, Listener& listener);
+
+  std::size_t self() const { return self_; }
+  std::array<std::size_t, 2> others() const { return {(self_ + 1) % kOrigins, (self_ + 2) % kOrigins}; }
+  const Member& member(std::size_t origin) const { return fleet_.origins[origin]; }
+  Incarnation incarnation(std::size_t origin) const { return links_[origin].current.incarnation; }
+
+  // Whether messages have lately passed both ways, and if so for how long.
+  std::optional<Duration> contact(std::size_t peer) const;
+
+  // Sends soon, once for many calls.
+  void tell(std::size_t peer);
+  void tell_all();
+  // Call every kHeartbeat.
+  void beat();
+  Result<> receive(std::string_view encoded_message);
+
+ private:
+  struct Link {
+    Stamp received;  // From any run of the peer.
+    Stamp current;   // From the run that is listened to.
+    Instant adopted_at;
+    std::optional<Instant> heard_at;
+    std::optional<Instant> answered_at;  // When it last said that it hears this origin.
+    Instant contact_since;
+
+    Instant sent_at;
+    bool told_heard = false;
+    bool stale = false;  // There is news that it has not been sent.
+    std::map<Instant, Handle> calls;
+  };
+
+  bool hears(const Link& link) const;
+  bool take_as_latest(std::size_t peer, const Envelope& envelope);
+  void flush();
+  void send(std::size_t peer);
+
+  Scheduler& scheduler_;
+  Transport& transport_;
+  const Fleet& fleet_;
+  std::size_t self_;
+  Listener& listener_;
+  std::array<Link, kOrigins> links_;  // Of its own, only the incarnation is used.
+  bool flush_posted_ = false;
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,58 @@
+// Makes the next entry from the origins' submissions. Every origin keeps one up to date, ready to lead.
+//
+// It also keeps the stream clock. Between the commit of one entry and the making of a later one, that clock
+// gains at most half a second on real time, so that no pause or restart can expire a segment early.
+//
+// Does no I/O and reads no clock.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "ingest/decide.h"
+#include "origin/messages.h"
+
+namespace tidewave::origin {
+
+// What one origin has submitted, by rising serial. Some may have been decided already.
+struct Backlog {
+  std::uint8_t origin = 0;
+  Incarnation incarnation = 0;
+  std::span<const Submission> submissions;
+};
+
+class Proposer {
+ public:
+  // `ledger` must outlive this.
+  Proposer(const ingest::Ledger& ledger, Instant now) : ledger_(ledger), clock_set_at_(now) {}
+
+  bool deadline_due(Instant now) const;
+  // An encoded LogEntry. None if nothing is undecided, unless `forced`.
+  std::optional<Bytes> next_entry(std::span<const Backlog> backlogs, bool forced, Instant now,
+                                  WallTime wall_time);
+
+  // Call once the ledger has applied `entry`. Gives its notices, if it was made here.
+  std::vector<ingest::Notice> committed(const LogEntry& entry, Instant now);
+  // Call once the ledger has jumped to a snapshot.
+  void jumped(Instant now) { clock_set_at_ = now; }
+
+ private:
+  struct Made {
+    std::string entry;  // The timeline's.
+    Instant at;
+    std::vector<ingest::Notice> notices;
+  };
+  struct Decided {
+    Incarnation incarnation = 0;
+    std::uint64_t serial = 0;
+  };
+
+  timeline::StreamClock clock(Instant now) const { return ledger_.state().clock() + (now - clock_set_at_); }
+
+  const ingest::Ledger& ledger_;
+  Instant clock_set_at_;
+  std::optional<Made> made_;
+  std::array<Decided, kOrigins> decided_;  // Each origin's submissions are decided in order.
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,20 @@
+// When a starting origin may vote and answer refreshes. It cannot tell from its own disk that the disk is
+// old.
+#pragma once
+
+#include "base/result.h"
+#include "base/time.h"
+#include "origin/agreement.h"
+
+namespace tidewave::origin {
+
+struct StartUp {
+  Duration waited{};         // Since the origin opened its port.
+  bool shields_know_more{};  // A shield holds a committed entry that no origin heard so far has.
+};
+
+// Each of the peers' stances must have been sent after that peer had heard this process. The error says
+// what the origin is waiting for.
+Result<> may_rejoin(const Stances& stances, std::size_t self, const StartUp& start_up);
+
+}  // namespace tidewave::origin

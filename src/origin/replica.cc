@@ -1,0 +1,277 @@
+#include "origin/replica.h"
+
+#include "base/log.h"
+#include "origin/rejoin.h"
+
+namespace tidewave::origin {
+namespace {
+
+const metrics::CounterDef kCampaigns{
+    "tidewave_origin_campaigns_total",
+    "Times that this origin tried to take the lead. Each follows a start, a stall or a broken link."};
+const metrics::CounterDef kSnapshots{
+    "tidewave_origin_snapshots_installed_total",
+    "Times that this origin was so far behind that it copied a peer's ledger."};
+const metrics::GaugeDef kPosition{"tidewave_origin_position", "The last entry known here to be committed."};
+
+constexpr std::size_t kUsualCatchUp = 16 << 10;  // Bytes in any message.
+constexpr std::size_t kBulkCatchUp = 1 << 20;    // Bytes once a heartbeat.
+constexpr Duration kSnapshotTimeout = 60s;
+constexpr Duration kLazyStore = 1s;  // For what no vote depends on, and after a failure.
+constexpr Duration kJournalScrub = 10s;
+
+Stance replay(const JournalContent& stored, CommittedLog& log) {
+  bool whole = !stored.snapshot.empty() && log.install(stored.snapshot.view());
+  for (const Bytes& entry : stored.committed) whole = whole && log.append(entry);
+  if (!whole || !stored.whole) return {.phase = Phase::kBlank, .committed = log.position()};
+  return {.phase = Phase::kStarting, .committed = log.position(), .standing = stored.standing};
+}
+
+}  // namespace
+
+Replica::Replica(const Context& context, const JournalContent& stored)
+    : scheduler_(context.scheduler),
+      transport_(context.transport),
+      journal_(context.journal),
+      log_(context.log),
+      observer_(context.observer),
+      campaigns_(context.registry.counter(kCampaigns)),
+      snapshots_(context.registry.counter(kSnapshots)),
+      position_(context.registry.gauge(kPosition)),
+      peers_(scheduler_, transport_, context.fleet, context.self, *this),
+      agreement_(context.self, peers_.incarnation(context.self), replay(stored, log_)),
+      submissions_(scheduler_),
+      proposer_(log_.ledger(), scheduler_.now()),
+      started_at_(scheduler_.now()),
+      scrubbed_at_(started_at_),
+      tick_(scheduler_.after(0s, [this] { tick(); })) {}
+
+void Replica::submit(const std::optional<ingest::Fact>& fact, Submissions::Done done) {
+  submissions_.add(fact, std::move(done));
+  const auto leader = election_.leader();
+  if (!leader) return;
+  if (*leader != peers_.self()) return peers_.tell(*leader);
+  if (std::exchange(advance_posted_, true)) return;
+  scheduler_.post([this] {
+    advance_posted_ = false;
+    advance();
+  });
+}
+
+void Replica::hear_shield(Position position, const Digest& chain) {
+  if (position > known_to_shields_.first) known_to_shields_ = {position, chain};
+}
+
+Result<> Replica::joined() const {
+  if (agreement_.voting()) return {};
+  return caught_up().and_then([]() -> Result<> { return fail("about to join the other origins"); });
+}
+
+void Replica::add_status(NodeStatus& status) const {
+  using Severity = Problem::Severity;
+  status.figures["position"] = static_cast<double>(log_.position());
+  status.figures["leader"] = leads() ? 1 : 0;
+  status.figures["publish_delay_seconds"] = to_seconds(submissions_.last_delay());
+  const auto report = [&](Severity severity, std::string text) {
+    status.problems.push_back({severity, std::move(text)});
+  };
+  const auto [one, other] = peers_.others();
+  const Severity silence =
+      peers_.contact(one) || peers_.contact(other) ? Severity::kWarning : Severity::kCritical;
+  for (const std::size_t peer : peers_.others()) {
+    const std::string& name = peers_.member(peer).name;
+    if (!peers_.contact(peer)) report(silence, fmt::format("has no contact with {}", name));
+    if (heard_[peer].forked) {
+      report(Severity::kCritical,
+             fmt::format("has another history than {}: empty the data folder of the origin "
+                         "that both others disagree with",
+                         name));
+    }
+  }
+  if (disk_trouble_) report(Severity::kCritical, fmt::format("cannot vote: {}", disk_trouble_->message));
+}
+
+Message Replica::compose(std::size_t peer) {
+  Message message{
+      .stance = agreement_.mine(), .chain = log_.state().chain(), .leaderless = election_.leaderless()};
+  if (peers_.contact(peer)) add_missing_entries(peer, message);
+  if (election_.leader() == peer) message.submissions = submissions_.batch();
+  return message;
+}
+
+void Replica::add_missing_entries(std::size_t peer, Message& message) {
+  const auto& theirs = agreement_.stances()[peer];
+  if (!theirs || theirs->committed >= log_.position()) return;
+  message.too_far_behind = !log_.has_entries_after(theirs->committed);
+  if (message.too_far_behind) return;
+  const bool bulk = scheduler_.now() - heard_[peer].bulk_sent_at >= kHeartbeat / 2;
+  if (bulk) heard_[peer].bulk_sent_at = scheduler_.now();
+  message.first_entry = theirs->committed + 1;
+  message.entries = log_.entries_after(theirs->committed, bulk ? kBulkCatchUp : kUsualCatchUp);
+}
+
+void Replica::deliver(std::size_t peer, Message message) {
+  Heard& heard = heard_[peer];
+  const bool was_forked = std::exchange(heard.forked, !catch_up(message));
+  if (heard.forked && !was_forked)
+    log::error("a peer has another history", {{"peer", peers_.member(peer).name}});
+  if (heard.forked) {
+    // It keeps getting this origin's entries, and so learns of the fork too.
+    message.stance = {.committed = std::min(message.stance.committed, log_.position())};
+    message.submissions.clear();
+  }
+  const bool first_word = !agreement_.stances()[peer];
+  agreement_.hear(peer, std::move(message.stance));
+  election_.hear(peer, message.leaderless);
+  heard.submissions = std::move(message.submissions);
+  if (first_word) peers_.tell(peer);
+  if (message.too_far_behind && !snapshot_call_) fetch_snapshot(peer);
+  advance();
+}
+
+void Replica::restarted(std::size_t peer) {
+  agreement_.forget(peer);
+  heard_[peer] = {};
+}
+
+// False if the sender's entries do not fit this origin's.
+bool Replica::catch_up(const Message& message) {
+  Position position = message.first_entry;
+  for (const Bytes& entry : message.entries) {
+    if (position++ == log_.position() + 1 && !commit(entry)) return false;
+  }
+  return message.stance.committed != log_.position() || message.chain == log_.state().chain();
+}
+
+void Replica::fetch_snapshot(std::size_t peer) {
+  const auto install = [this](const Result<http::Response>& reply) {
+    if (reply && reply->status == 200 && log_.install(reply->body.view())) {
+      log::info("caught up from a snapshot", {{"position", log_.position()}});
+      snapshots_.Increment();
+      agreement_.learn(log_.position());
+      proposer_.jumped(scheduler_.now());
+      submissions_.renumber();
+      observer_.jumped();
+      peers_.tell_all();
+      advance();
+    }
+    snapshot_call_.reset();
+  };
+  snapshot_source_ = peer;
+  Call call{.target = std::string(kSnapshotPath),
+            .timeout = kSnapshotTimeout,
+            .max_reply_size = std::size_t{2} << 30};
+  snapshot_call_ = transport_.send(peers_.member(peer).address, std::move(call), install);
+}
+
+Result<> Replica::commit(const Bytes& entry) {
+  const auto applied = log_.append(entry);
+  if (!applied) return fail(applied.error());
+  agreement_.learn(log_.position());
+  for (const Receipt& receipt : applied->receipts) {
+    if (receipt.incarnation == peers_.incarnation(peers_.self())) submissions_.answer(receipt);
+  }
+  deadline_due_ = false;
+  observer_.committed(applied->record, proposer_.committed(*applied, scheduler_.now()));
+  return {};
+}
+
+void Replica::tick() {
+  tick_ = scheduler_.after(kHeartbeat, [this] { tick(); });
+  const Instant now = scheduler_.now();
+  submissions_.expire();
+  deadline_due_ = leads() && proposer_.deadline_due(now);
+  if (now - scrubbed_at_ >= kJournalScrub) {
+    scrubbed_at_ = now;
+    journal_.scrub();
+  }
+  if (!peers_.contact(snapshot_source_)) snapshot_call_.reset();
+  position_.Set(static_cast<double>(log_.position()));
+  advance();
+  peers_.beat();
+}
+
+void Replica::advance() {
+  while (const auto entry = agreement_.chosen()) {
+    if (const auto committed = commit(*entry); !committed) {
+      log::error("a chosen entry cannot be applied", {{"cause", committed.error().message}});
+      break;
+    }
+  }
+  if (!agreement_.voting()) {
+    if (!caught_up()) return;
+    log::info("joined the other origins", {{"position", log_.position()}});
+    agreement_.rejoin();
+    observer_.joined();
+  }
+  if (election_.should_campaign()) {
+    log::info("taking the lead", {{"position", log_.position()}});
+    campaigns_.Increment();
+    agreement_.campaign();
+  }
+  if (agreement_.may_propose()) propose();
+
+  // A follower's vote is news only once it is stored.
+  const Vote& vote = agreement_.mine().standing.vote;
+  if (leads() && std::exchange(announced_, vote) != vote) peers_.tell_all();
+  const bool leaderless = election_.leaderless();
+  if (std::exchange(announced_leaderless_, leaderless) != leaderless) peers_.tell_all();
+  store();
+}
+
+Result<> Replica::caught_up() const {
+  const StartUp start_up{.waited = scheduler_.now() - started_at_, .shields_know_more = shields_know_more()};
+  return may_rejoin(agreement_.stances(), peers_.self(), start_up);
+}
+
+bool Replica::shields_know_more() const {
+  const auto& [position, chain] = known_to_shields_;
+  if (position <= log_.position()) return position == log_.position() && chain != log_.state().chain();
+  // The last entry that was chosen may be known to nobody here as more than a proposal.
+  const Standing* best = agreement_.best_proposal();
+  return best == nullptr || chain_after(best->proposal.view()).value_or(Digest{}) != chain;
+}
+
+void Replica::propose() {
+  const std::vector<Submission> own = submissions_.batch();
+  std::vector<Backlog> backlogs;
+  for (std::uint8_t origin = 0; origin < kOrigins; ++origin) {
+    if (origin == peers_.self()) {
+      backlogs.push_back({origin, peers_.incarnation(origin), own});
+    } else if (peers_.contact(origin)) {
+      backlogs.push_back({origin, peers_.incarnation(origin), heard_[origin].submissions});
+    }
+  }
+  auto entry = proposer_.next_entry(backlogs, deadline_due_, scheduler_.now(), scheduler_.wall_time());
+  if (entry) agreement_.propose(std::move(*entry));
+}
+
+void Replica::store() {
+  if (journal_.busy()) return;
+  const Stance& mine = agreement_.mine();
+  const bool urgent = !disk_trouble_ && (mine.standing.vote != mine.synced || journal_.needs_checkpoint());
+  const bool wanted = disk_trouble_ || stored_position_ < log_.position();
+  if (!urgent && !(wanted && scheduler_.now() - stored_at_ >= kLazyStore)) return;
+
+  const Standing standing = agreement_.to_store();
+  const auto finish = [this, standing](const Result<>& result) {
+    if (result) {
+      disk_trouble_.reset();
+      agreement_.synced(standing);
+      peers_.tell_all();
+    } else {
+      if (!disk_trouble_) log::error("the journal cannot be written", {{"cause", result.error().message}});
+      disk_trouble_ = result.error();
+    }
+    advance();
+  };
+  const Position from = std::exchange(stored_position_, log_.position());
+  stored_at_ = scheduler_.now();
+  if (journal_.needs_checkpoint() || !log_.has_entries_after(from)) {
+    journal_.write(Checkpoint{Bytes(log_.ledger().snapshot()), standing}, finish);
+  } else {
+    journal_.write(Update{log_.entries_after(from, SIZE_MAX), standing}, finish);
+  }
+}
+
+}  // namespace tidewave::origin

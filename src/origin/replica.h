@@ -1,0 +1,109 @@
+// One origin's copy of the replicated log. Drives the Agreement with the network and the disk: after every
+// event it commits what is chosen, proposes if it leads, stores its vote and tells its peers.
+#pragma once
+
+#include "base/metrics.h"
+#include "base/node.h"
+#include "origin/committed_log.h"
+#include "origin/election.h"
+#include "origin/journal.h"
+#include "origin/proposer.h"
+#include "origin/submissions.h"
+
+namespace tidewave::origin {
+
+class Replica : private Peers::Listener {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // The ledger has applied a record. Only its proposer gets the notices.
+    virtual void committed(const ingest::Record& record, std::span<const ingest::Notice> notices) = 0;
+    // The ledger has been replaced by a later one.
+    virtual void jumped() = 0;
+    virtual void joined() = 0;
+  };
+  struct Context {
+    Scheduler& scheduler;
+    Transport& transport;
+    Journal& journal;
+    CommittedLog& log;
+    const Fleet& fleet;
+    std::size_t self;
+    Observer& observer;
+    metrics::Registry& registry;
+  };
+
+  // `stored` is the journal's content, which `context.log` has not applied yet.
+  Replica(const Context& context, const JournalContent& stored);
+
+  Result<> receive(std::string_view message) { return peers_.receive(message); }
+  void submit(const std::optional<ingest::Fact>& fact, Submissions::Done done);
+  // A shield holds the timeline up to `position`, so it has been committed.
+  void hear_shield(Position position, const Digest& chain);
+
+  // Succeeds once this origin has caught up, and votes.
+  Result<> joined() const;
+  bool leads() const { return agreement_.owns_ballot(); }
+  Position accepted_position() const { return agreement_.accepted_position(); }
+  const Peers& peers() const { return peers_; }
+  void add_status(NodeStatus& status) const;
+
+ private:
+  // The last word from a peer, beside its stance.
+  struct Heard {
+    std::vector<Submission> submissions;
+    bool forked = false;
+    Instant bulk_sent_at;
+  };
+
+  Message compose(std::size_t peer) override;
+  void deliver(std::size_t peer, Message message) override;
+  void restarted(std::size_t peer) override;
+
+  void add_missing_entries(std::size_t peer, Message& message);
+  bool catch_up(const Message& message);
+  void fetch_snapshot(std::size_t peer);
+  Result<> commit(const Bytes& entry);
+
+  void tick();
+  void advance();
+  Result<> caught_up() const;
+  bool shields_know_more() const;
+  void propose();
+  void store();
+
+  Scheduler& scheduler_;
+  Transport& transport_;
+  Journal& journal_;
+  CommittedLog& log_;
+  Observer& observer_;
+  metrics::Counter& campaigns_;
+  metrics::Counter& snapshots_;
+  metrics::Gauge& position_;
+
+  Peers peers_;
+  Agreement agreement_;
+  Election election_{agreement_, peers_};
+  Submissions submissions_;
+  Proposer proposer_;
+  std::array<Heard, kOrigins> heard_;
+
+  Instant started_at_;
+  std::pair<Position, Digest> known_to_shields_;
+  Vote announced_;  // As leader.
+  bool announced_leaderless_ = false;
+  bool deadline_due_ = false;
+  bool advance_posted_ = false;
+
+  Position stored_position_ = 0;
+  Instant stored_at_;
+  Instant scrubbed_at_;
+  std::optional<Error> disk_trouble_;
+
+  Handle snapshot_call_;
+  std::size_t snapshot_source_ = 0;
+  Handle tick_;
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,57 @@
+// Puts an upload on two disks. It goes to all three at once, so no single origin can delay it.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "origin/object_store.h"
+#include "origin/vote.h"
+
+namespace tidewave::origin {
+
+class Replicator {
+ public:
+  // Gives the holders: bit i for origin i.
+  using Done = std::function<void(Result<std::uint8_t>)>;
+
+  // `fleet` must outlive this.
+  Replicator(Scheduler& scheduler, Transport& transport, const Fleet& fleet, std::size_t self,
+             ObjectStore& store)
+      : scheduler_(scheduler), transport_(transport), fleet_(fleet), self_(self), store_(store) {}
+
+  // Calls back once, later, within a few seconds. The third copy goes on after that.
+  void replicate(VerifiedBody body, Done done);
+
+ private:
+  struct Upload {
+    VerifiedBody body;
+    Instant deadline;
+    Done done;  // Empty once called.
+    std::uint8_t holders = 0;
+    std::array<std::string, kOrigins> troubles;
+    std::array<Handle, kOrigins> retries;
+    Handle timeout;
+  };
+  using Shared = std::shared_ptr<Upload>;
+  struct Outbox {
+    std::deque<Shared> waiting;
+    std::map<const Upload*, Handle> calls;
+  };
+
+  void copy_to(std::size_t origin, const Shared& upload);
+  void pump(std::size_t peer);
+  void copied(std::size_t origin, const Shared& upload, const Result<>& result);
+  void time_out(const Shared& upload);
+  void finish(Upload& upload, Result<std::uint8_t> result);
+
+  Scheduler& scheduler_;
+  Transport& transport_;
+  const Fleet& fleet_;
+  std::size_t self_;
+  ObjectStore& store_;
+  std::array<Outbox, kOrigins> outboxes_;
+  std::map<const Upload*, Shared> unfinished_;
+};
+
+}  // namespace tidewave::origin

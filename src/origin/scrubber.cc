@@ -1,0 +1,35 @@
+#include "origin/scrubber.h"
+
+namespace tidewave::origin {
+namespace {
+
+constexpr Duration kTick = 250ms;
+constexpr std::size_t kTicksPerPass = 15s / kTick;
+constexpr std::size_t kMaxFilesPerTick = 250;
+
+}  // namespace
+
+void Scrubber::tick() {
+  tick_ = scheduler_.after(kTick, [this] { tick(); });
+  bytes_allowed_ =
+      std::min<std::int64_t>(bytes_allowed_, 0) + static_cast<std::int64_t>(rate_.bytes / (1s / kTick));
+  files_allowed_ = std::min((store_.index().size() + kTicksPerPass - 1) / kTicksPerPass, kMaxFilesPerTick);
+  check_next();
+}
+
+void Scrubber::check_next() {
+  const ObjectStore::Index& index = store_.index();
+  if (reading_ || files_allowed_ == 0 || bytes_allowed_ <= 0 || index.empty()) return;
+  auto next = index.upper_bound(last_checked_);
+  if (next == index.end()) next = index.begin();
+  last_checked_ = next->first;
+  --files_allowed_;
+  bytes_allowed_ -= static_cast<std::int64_t>(next->second.size);
+  reading_ = true;
+  store_.get(last_checked_, Disk::Lane::kBackground, [this](const std::optional<VerifiedBody>&) {
+    reading_ = false;
+    check_next();
+  });
+}
+
+}  // namespace tidewave::origin

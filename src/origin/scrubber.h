@@ -1,0 +1,32 @@
+// Reads every stored object again and again, so that the store finds a bad copy before anybody needs it.
+#pragma once
+
+#include "base/settings.h"
+#include "origin/object_store.h"
+
+namespace tidewave::origin {
+
+class Scrubber {
+ public:
+  // `rate` is bytes a second. It must outlive this, and may change.
+  Scrubber(Scheduler& scheduler, ObjectStore& store, const ByteSize& rate)
+      : scheduler_(scheduler), store_(store), rate_(rate) {
+    tick();
+  }
+
+ private:
+  void tick();
+  void check_next();
+
+  Scheduler& scheduler_;
+  ObjectStore& store_;
+  const ByteSize& rate_;
+  Digest last_checked_;
+  // What may still be read before the next tick. A large object is paid for over several.
+  std::int64_t bytes_allowed_ = 0;
+  std::size_t files_allowed_ = 0;
+  bool reading_ = false;
+  Handle tick_;
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,64 @@
+// Makes the stored objects match the ledger: fetches the copies that are missing, and deletes the unused.
+//
+// Bytes are stored before the fact that names them is committed, and no clock bounds how long a half-accepted
+// entry may wait. So a copy is deleted only if its last put was a minute before a barrier: an empty
+// submission, whose commit shows that every earlier proposal has been settled.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "origin/peer_fetcher.h"
+#include "origin/replica.h"
+
+namespace tidewave::origin {
+
+class Upkeep {
+ public:
+  struct Context {
+    Scheduler& scheduler;
+    const ingest::Ledger& ledger;
+    Replica& replica;
+    ObjectStore& store;
+    PeerFetcher& fetcher;
+    metrics::Registry& registry;
+  };
+
+  // Make it once the replica has joined: before that, the ledger does not say what is in use.
+  explicit Upkeep(const Context& context);
+
+  std::size_t copies_missing() const { return missing_.size(); }
+
+ private:
+  void tick();
+  // Each takes the objects whose checksums begin with a byte in [first, last].
+  std::vector<Digest> in_use(std::uint8_t first, std::uint8_t last) const;
+  void survey(std::uint8_t first, std::uint8_t last);
+
+  void pass_barrier();
+  void want(const Digest& digest);
+  void start_repairs();
+  void repair(const Digest& digest);
+  void repair_ended(const Digest& digest, bool success);
+
+  Scheduler& scheduler_;
+  const ingest::Ledger& ledger_;
+  Replica& replica_;
+  ObjectStore& store_;
+  PeerFetcher& fetcher_;
+  metrics::Counter& repaired_;
+  metrics::Gauge& missing_gauge_;
+  metrics::Gauge& stored_gauge_;
+
+  std::uint8_t next_slice_ = 0;
+  std::set<Digest> missing_;
+  std::set<Digest> claimed_;  // Queued or being repaired.
+  std::deque<Digest> queue_;
+  std::size_t repairs_ = 0;
+  Instant paused_until_;
+  Instant deletable_before_ = Instant::min();
+  bool barrier_under_way_ = false;
+  Handle tick_;
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,63 @@
+// What an origin promises, accepts and tells the others. Stored and sent as it is: add fields only at the
+// end.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "timeline/entry.h"
+
+namespace tidewave::origin {
+
+inline constexpr std::size_t kOrigins = 3;
+inline constexpr std::size_t kQuorum = 2;
+
+using timeline::Position;
+
+// A random number that names one run of one origin's process. Never zero.
+using Incarnation = std::uint64_t;
+
+// One leader's term. A ballot dies with its owner's process, so no disk has to remember having used it.
+struct Ballot {
+  std::uint64_t round = 0;
+  Incarnation owner = 0;
+
+  auto operator<=>(const Ballot&) const = default;
+};
+
+struct Vote {
+  Ballot promised;
+  Ballot accepted_in;     // Never above `promised`.
+  Position accepted = 0;  // At most one past the origin's committed position.
+
+  bool operator==(const Vote&) const = default;
+};
+
+// For each origin, the most journal writes that it is known to have synced. An origin whose disk shows fewer
+// than its peers remember has lost some.
+using Generations = std::array<std::uint64_t, kOrigins>;
+
+// What an origin's disk holds beside the committed entries.
+struct Standing {
+  Vote vote;
+  Bytes proposal;  // The accepted entry, until it is known to be committed.
+  Generations generations{};
+};
+
+enum class Phase : std::uint8_t {
+  kBlank,     // Starting with an empty or damaged disk, or with one known to be old.
+  kStarting,  // Starting with a disk that may or may not be old.
+  kVoting,
+};
+
+// An origin's whole part in the agreement. A newer one replaces an older, so any may be lost or repeated.
+struct Stance {
+  Phase phase = Phase::kBlank;
+  Position committed = 0;
+  Standing standing;  // As it is in memory.
+  Vote synced;        // As this process has made it durable. Only this counts towards a quorum.
+};
+
+}  // namespace tidewave::origin
