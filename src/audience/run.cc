@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "audience/casting.h"
+#include "audience/probe.h"
 #include "audience/seat.h"
 #include "net/descriptor_limit.h"
 #include "net/loop.h"
@@ -67,13 +68,18 @@ class Director {
 
   Seat& add_seat() { return *seats_.emplace_back(std::make_unique<Seat>(stand_, seats_.size())); }
 
+  void seat_probe(std::size_t edge, std::size_t channel, std::size_t rendition) {
+    Seat& seat = add_seat();
+    seat.seat_client(std::make_unique<Probe>(stand_.venue, seat, edge, channel, rendition));
+  }
+
   void seat_probes() {
     const std::size_t side_channels = plan_.channels.size() - 1;
     std::size_t probed = 0;
     for (std::size_t edge = 0; edge < plan_.edges.size(); ++edge) {
       if (!plan_.edges[edge].probed || probed++ % part_.count != part_.index) continue;
-      add_seat().seat_probe(edge, 0, edge % plan_.ladder.size());
-      if (side_channels > 0) add_seat().seat_probe(edge, 1 + edge % side_channels, 0);
+      seat_probe(edge, 0, edge % plan_.ladder.size());
+      if (side_channels > 0) seat_probe(edge, 1 + edge % side_channels, 0);
     }
   }
 

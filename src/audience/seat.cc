@@ -1,7 +1,5 @@
 #include "audience/seat.h"
 
-#include "audience/probe.h"
-
 namespace tidewave::audience {
 namespace {
 
@@ -22,8 +20,8 @@ void Seat::seat_viewer(const Viewer& viewer) {
   step(now);
 }
 
-void Seat::seat_probe(std::size_t edge, std::size_t channel, std::size_t rendition) {
-  client_ = std::make_unique<Probe>(stand_.venue, *this, edge, channel, rendition);
+void Seat::seat_client(std::unique_ptr<Client> client) {
+  client_ = std::move(client);
   step(stand_.now());
 }
 

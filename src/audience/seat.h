@@ -29,11 +29,12 @@ class Seat final : public Link, private net::ReplyReader {
 
   // Call one of these, once.
   void seat_viewer(const Viewer& viewer);
-  void seat_probe(std::size_t edge, std::size_t channel, std::size_t rendition);
+  // The client's link must be this seat.
+  void seat_client(std::unique_ptr<Client> client);
 
   void step(Duration now);
   void finish(Duration now);
-  // None for a probe or an idler.
+  // None unless a viewer who plays is seated.
   Player* player() const { return player_; }
 
   void get(std::size_t edge, std::string_view target, std::size_t bytes_per_second) override;

@@ -1,0 +1,101 @@
+// The audience on real connections.
+#include "audience/run.h"
+
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+#include "audience/pretend_tree_test.h"
+#include "net/certificates.h"
+#include "net/server.h"
+#include "net/tls.h"
+
+namespace tidewave::audience {
+namespace {
+
+class Run : public testing::Test, public http::Handler {
+ protected:
+  ~Run() override {
+    loop_.stop();
+    if (thread_.joinable()) thread_.join();
+    std::filesystem::remove(pem_file_);
+  }
+
+  void handle(const http::Request& request, http::Responder responder) override {
+    Exchange exchange{.at = loop_.wall_time() - plan_.start, .target = std::string(request.target)};
+    answer_rightly(exchange);
+    if (corrupt_ && exchange.is_segment()) exchange.body.back() ^= 1;
+    responder.send({.body = Bytes(std::move(exchange.body))});
+  }
+
+  void add_edge(std::shared_ptr<const net::TlsServer> tls = {}) {
+    servers_.push_back(
+        net::Server::listen(loop_, *this, {.address = {"127.0.0.1", 0}, .tls = std::move(tls)}).value());
+    plan_.edges.push_back({.name = "edge", .address = {"127.0.0.1", servers_.back()->port()}});
+  }
+
+  // Ends early once `enough` is true of all that has been seen.
+  Figures play_until(const std::function<bool(const Figures&)>& enough, Part part = {}) {
+    plan_.start = loop_.wall_time();
+    thread_ = std::thread([this] { loop_.run(); });
+    Figures seen;
+    const auto progress = [&](std::size_t /*second*/, const Figures& figures) {
+      seen.merge(figures);
+      return !enough(seen);
+    };
+    tally_ = run(plan_, part, progress).value();
+    return tally_.total();
+  }
+
+  const std::string pem_file_ = fmt::format("{}audience-{}.pem", testing::TempDir(), getpid());
+  Plan plan_{.length = 30s, .channels = {{"match"}}, .crowds = {{.curve = {{0s, 41}}}}};
+  Tally tally_;
+  bool corrupt_ = false;
+  net::Loop loop_;
+  std::vector<std::unique_ptr<net::Server>> servers_;
+  std::thread thread_;
+};
+
+TEST_F(Run, PlaysItsPartAndLeavesAnEdgeThatIsGone) {
+  add_edge();
+  add_edge();
+  servers_[0]->close_port();
+  plan_.crowds[0].habits = {.hoppers = 0.2, .rewinders = 0.2, .stormers = 0.2};
+  const Figures seen = play_until([](const Figures& all) { return all.start_up.count() == 20; }, {1, 2});
+  EXPECT_EQ(seen.arrivals, 20);
+  EXPECT_EQ(seen.start_up.count(), 20);
+  EXPECT_GT(seen.failovers, 0);
+  EXPECT_EQ(seen.wrong_segments + seen.bad_playlists + seen.errors, 0);
+}
+
+TEST_F(Run, ViewersRestartStormAndLeave) {
+  add_edge();
+  plan_.edges[0].probed = false;
+  plan_.crowds[0].curve = {{0s, 30}, {1500ms, 30}, {1500ms, 10}};
+  plan_.surges = {{Surge::Kind::kRestart, {0s, 0s}}, {Surge::Kind::kStorm, {0s, 30s}}};
+  int seconds = 0;
+  const Figures seen = play_until([&](const Figures& /*all*/) { return ++seconds == 3; });
+  EXPECT_EQ(seen.arrivals, 60);
+  EXPECT_GE(seen.requests, 3 * (seen.segments + seen.admissions));
+  EXPECT_EQ(tally_.seconds.at(2).demand, 10);
+}
+
+TEST_F(Run, SeesAWrongByteThroughTls) {
+  const net::Credential authority = net::make_authority("test").value();
+  const net::Credential edge = net::make_certificate(authority, "edge", {"127.0.0.1"}).value();
+  std::ofstream(pem_file_) << edge.certificate << authority.certificate << edge.key;
+  add_edge(net::TlsServer::load({.files = {pem_file_, pem_file_}}).value());
+  plan_.tls_authority = pem_file_;
+  corrupt_ = true;
+  const Figures seen = play_until([](const Figures& all) { return all.wrong_segments > 0; });
+  EXPECT_GT(seen.wrong_segments, 0);
+  EXPECT_EQ(seen.segments, 0);
+}
+
+TEST(Plan, ThatCannotBePlayedIsRefused) {
+  EXPECT_FALSE(run({}));
+  EXPECT_FALSE(run({.channels = {{"match"}}, .crowds = {{}}}));
+}
+
+}  // namespace
+}  // namespace tidewave::audience
