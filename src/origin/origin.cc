@@ -30,6 +30,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
 
   http::Handler& ingest_handler() override { return gateway_; }
   http::Handler& peer_handler() override { return *this; }
+  const std::optional<Result<>>& opened() const override { return opened_; }
   const timeline::State& state() const override { return log_.state(); }
 
   Result<> reconfigure(Fleet fleet, Settings settings) override {
@@ -45,7 +46,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
     return {};
   }
 
-  Result<> ready() const override { return replica_ ? replica_->joined() : fail(not_open_); }
+  Result<> ready() const override { return replica_ ? replica_->joined() : fail(why_not_open()); }
 
   NodeStatus status() const override {
     NodeStatus status;
@@ -69,9 +70,9 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   }
 
  private:
-  void refuse(const Error& error) {
-    not_open_ = error;
-    on_refused(error);
+  void refuse(const Error& error) { opened_ = fail(error); }
+  Error why_not_open() const {
+    return opened_ ? opened_->error() : Error{"this origin is reading its data folder"};
   }
 
   void open(const JournalContent& stored) {
@@ -82,6 +83,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
     fetcher_.emplace(ports_.scheduler, ports_.transport, replica_->peers());
     object_server_.emplace(store_, *fetcher_, ports_.metrics);
     ceilings_.emplace(ports_.scheduler, log_, *replica_);
+    opened_ = Result<>();
     log::info("opened the data folder", {{"position", log_.position()}, {"objects", store_.index().size()}});
   }
 
@@ -110,7 +112,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
 
   template <class Done>
   void fail_later(Done done) {
-    ports_.scheduler.post([this, done = std::move(done)] { done(fail(not_open_)); });
+    ports_.scheduler.post([error = why_not_open(), done = std::move(done)] { done(fail(error)); });
   }
 
   // http::Handler
@@ -120,7 +122,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
     const TokenCheck& token = is_from_origin(head) ? fleet_.origin_token : fleet_.shield_token;
     if (!token.accepts(head))
       return http::text_response(401, "this needs the token of the calling node's role");
-    if (!replica_) return http::text_response(503, not_open_.message);
+    if (!replica_) return http::text_response(503, why_not_open().message);
     return std::nullopt;
   }
 
@@ -159,7 +161,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   Fleet fleet_;
   std::size_t index_;
   Settings settings_;
-  Error not_open_{"this origin is reading its data folder"};
+  std::optional<Result<>> opened_;
 
   Journal journal_{ports_.disk,
                    {.cluster_id = fleet_.cluster_id, .origin = fleet_.origins.at(index_).name},

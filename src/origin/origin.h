@@ -7,8 +7,8 @@
 // Belongs to one loop, and knows the world only through its ports, which must outlive it.
 #pragma once
 
-#include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/metrics.h"
 #include "base/node.h"
@@ -40,8 +40,9 @@ class Origin : public Node {
   // What it knows to be committed.
   virtual const timeline::State& state() const = 0;
 
-  // Called if the data folder must not be used. The origin then leaves it untouched, and never gets ready.
-  std::function<void(const Error&)> on_refused = [](const Error&) {};
+  // None until the data folder has been read. After a failure the origin leaves it untouched, and never gets
+  // ready.
+  virtual const std::optional<Result<>>& opened() const = 0;
 };
 
 }  // namespace tidewave::origin

@@ -1,0 +1,108 @@
+// Wires an Origin to its process: a data folder, and the ports for packagers.
+#include <algorithm>
+
+#include "config/secrets.h"
+#include "net/disk.h"
+#include "net/server.h"
+#include "net/tls.h"
+#include "node/host.h"
+#include "origin/origin.h"
+
+namespace tidewave::node {
+namespace {
+
+constexpr std::size_t kLargestUpload = std::size_t{256} << 20;  // The gateway has its own, lower limit.
+
+Result<origin::Settings> read_settings(const Setup& setup) {
+  auto settings = setup.settings<origin::Settings>();
+  ingest::Settings& ingest = settings.ingest;
+  ingest.defaults = config::channel_defaults<ingest::ChannelSettings>(setup.cluster);
+  ingest.channels =
+      config::channel_settings<ingest::ChannelSettings, decltype(ingest.channels)>(setup.cluster);
+  const auto token = config::read_secret(setup.cluster, config::secret::kIngestToken);
+  if (!token) return fail(token.error());
+  ingest.token = *token;
+  return settings;
+}
+
+net::TlsServerOptions tls_options(const Setup& setup) {
+  const auto https = setup.settings<config::HttpsSettings>();
+  // The gateway relies on the order of a connection's requests, which HTTP/2 does not keep.
+  return {.files = {.certificate = setup.cluster.resolve(https.certificate),
+                    .key = setup.cluster.resolve(https.key)},
+          .http2 = false};
+}
+
+class OriginService final : public Service {
+ public:
+  explicit OriginService(Host& host) : host_(host) {}
+
+  Result<> start(const Setup& setup) {
+    return open_folder(setup)
+        .and_then([&] { return host_.serve_peers(origin_->peer_handler()); })
+        .and_then([&] { return serve_packagers(setup.listen_address(setup.self.port), nullptr); })
+        .and_then([&] { return serve_packagers_over_tls(setup); });
+  }
+
+  Node& node() override { return *origin_; }
+
+  Result<> reload(const Setup& setup) override {
+    auto settings = read_settings(setup);
+    if (!settings) return fail(settings.error());
+    const Result<> certificate = tls_ ? tls_->reload(tls_options(setup)) : Result<>();
+    return certificate.and_then(
+        [&] { return origin_->reconfigure(setup.cluster.fleet(), std::move(*settings)); });
+  }
+
+ private:
+  Result<> open_folder(const Setup& setup) {
+    auto settings = read_settings(setup);
+    if (!settings) return fail(settings.error());
+    const std::filesystem::path folder = setup.cluster.resolve(setup.self.data_dir);
+    auto disk = net::open_disk(host_.loop(), folder);
+    if (!disk) return fail(disk.error());
+    disk_ = std::move(*disk);
+
+    const Fleet fleet = setup.cluster.fleet();
+    const auto index =
+        std::ranges::find(fleet.origins, setup.self.name, &Member::name) - fleet.origins.begin();
+    origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics()}, fleet, index,
+                                    std::move(*settings));
+    host_.loop().run_until([&] { return origin_->opened().has_value(); }, 10min);
+    const Result<> opened = origin_->opened().value_or(fail("the data folder was not read to its end"));
+    return opened ? opened : fail("{}: {}", folder.string(), opened.error().message);
+  }
+
+  Result<> serve_packagers(const Address& address, std::shared_ptr<const net::TlsServer> tls) {
+    net::ServerOptions options{
+        .address = address, .tls = std::move(tls), .limits = {.body_size = kLargestUpload}};
+    auto server = net::Server::listen(host_.loop(), origin_->ingest_handler(), std::move(options));
+    if (!server) return fail(server.error());
+    servers_.push_back(std::move(*server));
+    return {};
+  }
+
+  Result<> serve_packagers_over_tls(const Setup& setup) {
+    if (setup.self.tls_port == 0) return {};
+    auto tls = net::TlsServer::load(tls_options(setup));
+    if (!tls) return fail(tls.error());
+    tls_ = std::move(*tls);
+    return serve_packagers(setup.listen_address(setup.self.tls_port), tls_);
+  }
+
+  Host& host_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<origin::Origin> origin_;
+  std::shared_ptr<net::TlsServer> tls_;
+  std::vector<std::unique_ptr<net::Server>> servers_;
+};
+
+}  // namespace
+
+Started start_origin(Host& host, const Setup& setup) {
+  auto service = std::make_unique<OriginService>(host);
+  if (const Result<> started = service->start(setup); !started) return fail(started.error());
+  return service;
+}
+
+}  // namespace tidewave::node
