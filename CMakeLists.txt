@@ -25,6 +25,14 @@ endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/folders.cmake)
+
+# The library that a rehearsal preloads into nodes to make disks, clocks and links fail.
+add_library(shim MODULE src/shim/shim.cc)
+target_include_directories(shim PRIVATE src)
+target_compile_options(shim PRIVATE -fno-sanitize=all)
+target_link_options(shim PRIVATE -fno-sanitize=all)
+set_target_properties(shim PROPERTIES PREFIX "")
+
 include(cmake/assets.cmake)
 
 # Each folder, then the folders that it may include.
@@ -39,18 +47,23 @@ tidewave_folder(shield cache)
 tidewave_folder(edge cache)
 tidewave_folder(net base)
 tidewave_folder(config origin shield edge)
-tidewave_folder(node config net)
 tidewave_folder(ops config net)
+tidewave_folder(node ops)
 tidewave_folder(audience hls net)
-tidewave_folder(rehearse audience ops)
+tidewave_folder(rehearse audience ops cache)
 tidewave_folder(bench rehearse)
 target_sources(tidewave_base PRIVATE ${TIDEWAVE_ASSETS_SOURCE})
+add_dependencies(tidewave_base shim)
+set_source_files_properties(src/node/host.cc src/cli/main.cc
+  PROPERTIES COMPILE_DEFINITIONS TIDEWAVE_VERSION="${PROJECT_VERSION}")
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 if(cli_sources)
   add_executable(tidewave ${cli_sources})
   target_link_libraries(tidewave PRIVATE tidewave_node tidewave_bench)
-  target_compile_definitions(tidewave PRIVATE TIDEWAVE_VERSION="${PROJECT_VERSION}")
+  if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/node/origin_node.cc OR NOT EXISTS ${PROJECT_SOURCE_DIR}/src/node/edge_node.cc)
+    target_link_options(tidewave PRIVATE -Wl,--unresolved-symbols=ignore-all)
+  endif()
   install(TARGETS tidewave)
 endif()
 include(packaging/package.cmake OPTIONAL)

@@ -1,18 +1,21 @@
 # Generates the source behind base/assets.h. It embeds src/<folder>/assets/<file> as "<folder>/<file>", the
-# scenarios and the peers' configurations under their own paths, and hls.js as "hls.min.js".
+# scenarios and the peers' configurations under their own paths, hls.js as "hls.min.js", and "shim.so".
 file(GLOB_RECURSE asset_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} src/* scenarios/* bench/*)
 list(FILTER asset_files INCLUDE REGEX "/assets/|^scenarios/|^bench/")
 file(GLOB player CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} node_modules/hls.js/dist/hls.min.js)
 list(APPEND asset_files ${player})
+list(TRANSFORM asset_files PREPEND ${PROJECT_SOURCE_DIR}/ OUTPUT_VARIABLE asset_paths)
+list(APPEND asset_files shim.so)
+list(APPEND asset_paths ${PROJECT_BINARY_DIR}/shim.so)
 
 set(blobs "")
 set(entries "")
-foreach(path IN LISTS asset_files)
-  string(REGEX REPLACE "^src/(.*)/assets/" "\\1/" name ${path})
+foreach(file path IN ZIP_LISTS asset_files asset_paths)
+  string(REGEX REPLACE "^src/(.*)/assets/" "\\1/" name ${file})
   string(REPLACE "node_modules/hls.js/dist/" "" name ${name})
   string(MAKE_C_IDENTIFIER "asset_${name}" symbol)
   string(APPEND blobs
-    "asm(R\"(.pushsection .rodata\n${symbol}: .incbin \"${PROJECT_SOURCE_DIR}/${path}\"\n${symbol}_end:\n.popsection)\");\n"
+    "asm(R\"(.pushsection .rodata\n${symbol}: .incbin \"${path}\"\n${symbol}_end:\n.popsection)\");\n"
     "extern \"C\" const char ${symbol}[], ${symbol}_end[];\n")
   string(APPEND entries "{\"${name}\", {${symbol}, ${symbol}_end}},\n")
 endforeach()
@@ -26,5 +29,4 @@ const std::map<std::string_view, std::string_view>& tidewave::assets() {
   return all;
 }
 ]])
-list(TRANSFORM asset_files PREPEND ${PROJECT_SOURCE_DIR}/)
-set_source_files_properties(${TIDEWAVE_ASSETS_SOURCE} PROPERTIES OBJECT_DEPENDS "${asset_files}")
+set_source_files_properties(${TIDEWAVE_ASSETS_SOURCE} PROPERTIES OBJECT_DEPENDS "${asset_paths}")

@@ -51,8 +51,26 @@ struct NodeConfig {
   bool operator==(const NodeConfig&) const = default;
 };
 
+struct PortField {
+  std::string_view name;
+  std::uint16_t NodeConfig::*member;
+};
+inline constexpr PortField kPortFields[] = {{"port", &NodeConfig::port},
+                                            {"tls_port", &NodeConfig::tls_port},
+                                            {"peer_port", &NodeConfig::peer_port},
+                                            {"admin_port", &NodeConfig::admin_port},
+                                            {"control_port", &NodeConfig::control_port}};
+
+// "host:port", with brackets around an IPv6 host.
+std::string to_string(const Address& address);
+
+// Whether `name` can name a node, site or channel, and so a file or a label too.
+bool is_plain_name(std::string_view name);
+bool is_host_name(std::string_view name);
+
 struct Cluster {
   std::filesystem::path file;  // Absolute. Other paths are relative to its folder, which can thus be moved.
+  std::string revision;        // A checksum of the text as loaded, which shows copies that differ.
   std::string id;
   bool mutual_tls = false;  // Whether calls between nodes use it.
 
@@ -67,6 +85,7 @@ struct Cluster {
 
   Fleet fleet() const;
   Result<const NodeConfig*> find(std::string_view name) const;
+  std::vector<const NodeConfig*> all() const;
   std::vector<const NodeConfig*> with_role(Role role) const;
   std::filesystem::path resolve(const std::filesystem::path& path) const { return file.parent_path() / path; }
 };
@@ -76,5 +95,8 @@ Result<Cluster> load(const std::filesystem::path& file);
 
 // Writes `cluster.file` in one step. A copy under another name in the same folder shares the secrets.
 Result<> save(const Cluster& cluster);
+
+// One [[node]] table, as save() writes it.
+std::string to_toml(const NodeConfig& node);
 
 }  // namespace tidewave::config

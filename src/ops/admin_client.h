@@ -1,5 +1,6 @@
 // Calls nodes' admin routes: at the control port under mutual TLS if the node has one, else at the admin
-// port. Calls block, and run on event loops of their own. Use a client from one thread at a time.
+// port. Calls block, and run on event loops of their own. Use a client from one thread at a time,
+// and name a node once in a call.
 #pragma once
 
 #include <memory>
@@ -25,7 +26,7 @@ class AdminClient {
 
   // Asks all at once: "/readyz", "/metrics" or "/status".
   virtual Replies get(Nodes nodes, const std::string& path, Duration timeout) = 0;
-  // Needs the admin credential. Every node knows "reload" and "stop"; the rest are its role's.
+  // Needs the admin credential. Every node knows "reload", "restart" and "stop"; the rest are its role's.
   virtual Replies order(Nodes nodes, const Command& command, Duration timeout) = 0;
 };
 

@@ -1,4 +1,4 @@
-// Makes a new cluster on one machine: its configuration, secrets and nodes.json.
+// Makes a new cluster: its configuration and secrets. A failure leaves nothing behind.
 #pragma once
 
 #include <filesystem>
@@ -23,8 +23,18 @@ struct InitOptions {
   std::map<std::string, config::Values> channels;
 };
 
-// Nodes are named origin-0, shield-0, edge-0 and so on.
+// On this machine, with nodes named origin-0, shield-0, edge-0 and so on. Also writes nodes.json.
 Result<config::Cluster> init(const InitOptions& options);
+
+// On the machines that a hosts file lists, with a folder for each (ops/provision.h).
+Result<config::Cluster> init_from_hosts(const std::filesystem::path& dir,
+                                        const std::filesystem::path& hosts_file);
+
+// Lists the nodes for tools that start and stop them, in nodes.json beside the configuration.
+Result<> write_node_list(const config::Cluster& cluster);
+
+// "http://host:port" or "https://host:port".
+std::string url_of(const config::NodeConfig& node, std::uint16_t port);
 
 // The command that runs one node.
 std::vector<std::string> node_command(const config::Cluster& cluster, const config::NodeConfig& node);

@@ -32,7 +32,7 @@ class Process {
   ~Process();
 
   pid_t pid() const { return pid_; }
-  // Does nothing once the process has ended.
+  // To its whole group. Does nothing once the process has ended.
   void signal(int number);
   // The exit code, or 128 plus the signal that ended it. No value while it runs.
   std::optional<int> exit_status();
@@ -52,7 +52,7 @@ class Process {
 // The running program's absolute path.
 std::filesystem::path this_program();
 
-// Raises this process's descriptor limit as far as it goes, and returns it.
-std::uint64_t raise_descriptor_limit();
+// Runs `command` in place of this program, with the same process id. Returns only if that fails.
+Error replace_this_process(const std::vector<std::string>& command);
 
 }  // namespace tidewave::ops

@@ -1,0 +1,57 @@
+#include <csignal>
+
+#include "cli/commands.h"
+#include "ops/signals.h"
+#include "ops/status_format.h"
+#include "ops/status_page.h"
+
+namespace tidewave::cli {
+namespace {
+
+struct Arguments {
+  std::filesystem::path config;
+  bool json = false;
+  bool fail_if_critical = false;
+  Address listen{"127.0.0.1", 8800};
+};
+
+void print_status(const Arguments& arguments) {
+  const auto cluster = check(config::load(arguments.config));
+  const auto client = check(ops::AdminClient::open(cluster));
+  const ops::FleetStatus status = ops::survey(*client, cluster);
+  fmt::print("{}", arguments.json ? status_json(status) + "\n" : status_text(status));
+  if (arguments.fail_if_critical && status.critical()) throw CLI::RuntimeError(1);
+}
+
+void serve_page(const Arguments& arguments) {
+  net::Loop loop;
+  const Handle signals = ops::watch_signals(loop, {SIGINT, SIGTERM}, [&](int) { loop.stop(); });
+  const auto page = check(ops::StatusPage::open(loop, arguments.config, arguments.listen));
+  fmt::print("Status page: http://{}/\n", config::to_string(Address{arguments.listen.host, page->port()}));
+  loop.run();
+}
+
+void add_status(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& status =
+      *app.add_subcommand("status", "Show the state of the whole cluster, worst problem first");
+  add_config_option(status, arguments->config);
+  status.add_flag("--json", arguments->json, "Print it as JSON, with every node");
+  status.add_flag("--check", arguments->fail_if_critical, "Exit with 1 if a problem is critical");
+  status.callback([arguments] { print_status(*arguments); });
+
+  CLI::App& page = *app.add_subcommand("dashboard", "Serve the status as a live web page with plots");
+  add_config_option(page, arguments->config);
+  page.add_option("--listen", arguments->listen.host, "The IP address to listen on")
+      ->type_name("IP")
+      ->capture_default_str();
+  page.add_option("--port", arguments->listen.port, "The port; 0 picks a free one")
+      ->type_name("N")
+      ->capture_default_str();
+  page.callback([arguments] { serve_page(*arguments); });
+}
+
+const Registration kRegistration{Section::kOperate, add_status};
+
+}  // namespace
+}  // namespace tidewave::cli

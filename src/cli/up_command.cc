@@ -1,0 +1,138 @@
+#include <csignal>
+
+#include "cli/commands.h"
+#include "ops/demo.h"
+#include "ops/fleet_status.h"
+#include "ops/init.h"
+#include "ops/signals.h"
+#include "ops/status_format.h"
+#include "ops/status_page.h"
+#include "ops/supervisor.h"
+#include "ops/temporary_folder.h"
+
+namespace tidewave::cli {
+namespace {
+
+using config::Role;
+
+constexpr Duration kPollPeriod = 200ms;
+constexpr Duration kSlowStart = 10s;
+
+struct Arguments {
+  std::filesystem::path config;
+  std::string host;
+  bool demo = false;
+};
+
+// One machine's nodes, from their start until a signal.
+class Up {
+ public:
+  Up(const config::Cluster& cluster, const std::string& host)
+      : cluster_(cluster),
+        client_(check(ops::AdminClient::open(cluster))),
+        supervisor_(cluster, host),
+        local_(cluster.all()) {
+    std::erase_if(local_, [&](const config::NodeConfig* node) { return node->host != host; });
+  }
+
+  void run(bool demo) {
+    fmt::print("Starting {} nodes. Their logs are in {}.\n", local_.size(),
+               supervisor_.log_folder().string());
+    if (!await_ready()) return;
+    fmt::print("All {} nodes are ready. Ctrl-C stops them.\n", local_.size());
+    if (demo) return run_demo();
+    while (supervise()) continue;
+  }
+
+ private:
+  // Waits a moment, and says whether to go on.
+  bool supervise() {
+    for (const ops::Supervisor::Failure& failure : supervisor_.poll()) {
+      if (failure.at_first_start) give_up({failure.message});
+      fmt::print(stderr, "{}\nStarting it again.\n", failure.message);
+    }
+    return !loop_.run_until([this] { return signalled_; }, kPollPeriod);
+  }
+
+  bool await_ready() {
+    for (Instant explain_at = loop_.now() + kSlowStart; supervise();) {
+      const auto reports = ops::ask_reports(*client_, cluster_, local_, 1s);
+      const auto late = std::ranges::find_if(
+          reports, [](const auto& report) { return !report || !report->waiting_for.empty(); });
+      if (late == reports.end()) return true;
+      if (loop_.now() < explain_at) continue;
+      explain_at += kSlowStart;
+      fmt::print("{} is not ready yet: {}\n", local_[late - reports.begin()]->name,
+                 *late ? (*late)->waiting_for : late->error().message);
+    }
+    return false;
+  }
+
+  // Moves the encoder on to the next origin whenever it ends.
+  void run_demo() {
+    const auto page = check(ops::StatusPage::open(loop_, cluster_.file, {"127.0.0.1", 0}));
+    const auto origins = cluster_.with_role(Role::kOrigin);
+    const auto encode_to = [&](std::size_t turn) {
+      return check(
+          ops::demo_encoder(cluster_, *origins[turn % origins.size()]).and_then(ops::Process::start));
+    };
+    ops::Process encoder = encode_to(0);
+    bool announced = false;
+    for (std::size_t turn = 0; supervise();) {
+      if (encoder.exit_status() && !announced)
+        give_up({"ffmpeg failed: " + ops::last_line(cluster_.resolve("logs/ffmpeg.log"))});
+      if (encoder.exit_status()) encoder = encode_to(++turn);
+      if (announced || !demo_is_playable()) continue;
+      announce_demo(page->port());
+      announced = true;
+    }
+  }
+
+  bool demo_is_playable() {
+    auto status = ops::survey(*client_, cluster_);
+    return ops::figure(status.channels[std::string(ops::kDemoChannel)], "last_segment") >= 2;
+  }
+
+  void announce_demo(std::uint16_t page_port) const {
+    const config::NodeConfig& edge = *cluster_.with_role(Role::kEdge).front();
+    fmt::print(
+        "Watch in a browser:  {0}/watch/{1}\n"
+        "Watch in a player:   {0}/live/{1}/master.m3u8\n"
+        "Status page:         http://127.0.0.1:{2}/\n"
+        "Configuration:       {3}\n",
+        ops::url_of(edge, edge.port), ops::kDemoChannel, page_port, cluster_.file.string());
+  }
+
+  const config::Cluster& cluster_;
+  net::Loop loop_;
+  bool signalled_ = false;
+  Handle signals_ = ops::watch_signals(loop_, {SIGINT, SIGTERM}, [this](int) { signalled_ = true; });
+  std::unique_ptr<ops::AdminClient> client_;
+  ops::Supervisor supervisor_;
+  std::vector<const config::NodeConfig*> local_;
+};
+
+void up(const Arguments& arguments, bool config_given) {
+  std::optional<ops::TemporaryFolder> scratch;
+  const auto cluster = check(arguments.demo && !config_given ? ops::init({.dir = scratch.emplace().path()})
+                                                             : config::load(arguments.config));
+  Up(cluster, check(ops::choose_host(cluster, arguments.host))).run(arguments.demo);
+}
+
+void add_up(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand("up", "Run this machine's nodes until SIGINT or SIGTERM");
+  add_config_option(command, arguments->config);
+  command
+      .add_option("--host", arguments->host,
+                  "Whose nodes to run; by default the host that the folder was written for")
+      ->type_name("HOST");
+  command.add_flag("--demo", arguments->demo,
+                   "Also push a test stream with ffmpeg; without --config, to a temporary cluster");
+  command.callback([arguments, &command] { up(*arguments, command.count("--config") > 0); });
+}
+
+const Registration kRegistration{Section::kRun, add_up};
+
+}  // namespace
+}  // namespace tidewave::cli

@@ -1,0 +1,84 @@
+#include "config/cluster.h"
+
+#include <algorithm>
+#include <cctype>
+
+namespace tidewave::config {
+namespace {
+
+bool is_made_of(std::string_view name, std::size_t longest, std::string_view punctuation) {
+  const auto allowed = [&](unsigned char c) {
+    return std::isalnum(c) != 0 || punctuation.find(static_cast<char>(c)) != std::string_view::npos;
+  };
+  return !name.empty() && name.size() <= longest && name[0] != '.' && std::ranges::all_of(name, allowed);
+}
+
+}  // namespace
+
+std::string_view to_string(Role role) {
+  constexpr std::string_view kNames[] = {"origin", "shield", "edge"};
+  return kNames[static_cast<std::size_t>(role)];
+}
+
+std::optional<Role> role_named(std::string_view name) {
+  for (const Role role : kRoles) {
+    if (to_string(role) == name) return role;
+  }
+  return std::nullopt;
+}
+
+std::string to_string(const Address& address) {
+  const bool ipv6 = address.host.find(':') != std::string::npos;
+  return fmt::format("{}{}{}:{}", ipv6 ? "[" : "", address.host, ipv6 ? "]" : "", address.port);
+}
+
+bool is_plain_name(std::string_view name) {
+  return is_made_of(name, 64, "-_.");
+}
+
+bool is_host_name(std::string_view name) {
+  return is_made_of(name, 253, "-_.:");
+}
+
+Address NodeConfig::address() const {
+  return advertise.value_or(Address{host, role_port()});
+}
+
+Fleet Cluster::fleet() const {
+  const auto members = [&](Role role) {
+    const auto chosen = with_role(role);
+    std::vector<Member> all;
+    all.reserve(chosen.size());
+    for (const NodeConfig* node : chosen) all.push_back({node->name, node->address(), node->site});
+    return all;
+  };
+  return {.cluster_id = id,
+          .origins = members(Role::kOrigin),
+          .shields = members(Role::kShield),
+          .edges = members(Role::kEdge),
+          .origin_token = node_tokens.at(Role::kOrigin),
+          .shield_token = node_tokens.at(Role::kShield),
+          .edge_token = node_tokens.at(Role::kEdge)};
+}
+
+Result<const NodeConfig*> Cluster::find(std::string_view name) const {
+  const auto found = std::ranges::find(nodes, name, &NodeConfig::name);
+  if (found != nodes.end()) return &*found;
+  return fail("{}: no [[node]] has name = \"{}\"; add one, or use a listed name such as \"{}\"",
+              file.string(), name, nodes.back().name);
+}
+
+std::vector<const NodeConfig*> Cluster::all() const {
+  std::vector<const NodeConfig*> pointers;
+  pointers.reserve(nodes.size());
+  for (const NodeConfig& node : nodes) pointers.push_back(&node);
+  return pointers;
+}
+
+std::vector<const NodeConfig*> Cluster::with_role(Role role) const {
+  auto chosen = all();
+  std::erase_if(chosen, [&](const NodeConfig* node) { return node->role != role; });
+  return chosen;
+}
+
+}  // namespace tidewave::config

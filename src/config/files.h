@@ -1,0 +1,21 @@
+// Whole small files: configuration and secrets.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace tidewave::config {
+
+// Without any byte order mark.
+Result<std::string> read_file(const std::filesystem::path& path, std::size_t most_mib = 16);
+
+enum class Access : std::uint8_t { kEveryone, kOwner };
+
+// Creates the folders, and replaces the file in one step: a reader sees all of the old or all of the new.
+Result<> write_file(const std::filesystem::path& path, std::string_view content,
+                    Access access = Access::kEveryone);
+
+}  // namespace tidewave::config

@@ -1,0 +1,158 @@
+// Reads cluster.toml, and checks that it describes a cluster that can run.
+#include <arpa/inet.h>
+
+#include <boost/url/authority_view.hpp>
+
+#include "config/cluster.h"
+#include "config/host_settings.h"
+#include "config/schema.h"
+#include "config/toml_reader.h"
+
+namespace tidewave::config {
+namespace {
+
+constexpr Range<std::int64_t> kPorts{1, 65535};
+
+TokenCheck read_token_check(TableReader& table, const std::string& key) {
+  const auto digest = Digest::from_hex(table.text(key));
+  if (!digest) table.reject(key, fmt::format("`{}` must be the token's SHA-256, as 64 hex digits", key));
+  return {digest.value_or(Digest{})};
+}
+
+void read_token_checks(TableReader table, Cluster& cluster) {
+  for (const Role role : kRoles) {
+    cluster.node_tokens[role] = read_token_check(table, std::string(to_string(role)));
+    cluster.admin_tokens[role] = read_token_check(table, fmt::format("{}_admin", to_string(role)));
+  }
+  cluster.ingest_token = read_token_check(table, "ingest");
+  table.finish();
+}
+
+std::string read_name(TableReader& table, std::string_view key, std::optional<std::string> fallback = {}) {
+  std::string name = table.text(key, std::move(fallback));
+  if (!is_plain_name(name)) {
+    table.reject(key, fmt::format("`{}` must be 1 to 64 letters, digits, dots, dashes or underscores", key));
+  }
+  return name;
+}
+
+std::optional<Address> read_advertised(TableReader& table) {
+  const std::string text = table.text("advertise", "");
+  if (text.empty()) return std::nullopt;
+  const auto parsed = boost::urls::parse_authority(text);
+  if (parsed && parsed->port_number() != 0) return Address{parsed->host_address(), parsed->port_number()};
+  table.reject("advertise", R"(`advertise` must be a host and a port, like "shield.example.net:9000")");
+  return std::nullopt;
+}
+
+void read_ports(TableReader& table, NodeConfig& node) {
+  const auto port = [&](std::string_view key, std::optional<std::int64_t> fallback = {}) {
+    return static_cast<std::uint16_t>(table.number(key, kPorts, fallback));
+  };
+  node.port = port("port");
+  node.admin_port = port("admin_port");
+  node.control_port = port("control_port", 0);
+  if (node.role == Role::kOrigin) node.peer_port = port("peer_port");
+  if (node.role != Role::kShield) node.tls_port = port("tls_port", 0);
+}
+
+NodeConfig read_node(TableReader& table) {
+  NodeConfig node;
+  node.name = read_name(table, "name");
+  const auto role = role_named(table.text("role"));
+  if (!role) table.reject("role", R"(`role` must be "origin", "shield" or "edge")");
+  node.role = role.value_or(Role::kEdge);
+  node.host = table.text("host", node.host);
+  if (!is_host_name(node.host))
+    table.reject("host", "`host` must be a host name or an IP address, with no port");
+  read_ports(table, node);
+  node.advertise = read_advertised(table);
+  if (node.role == Role::kEdge) node.site = read_name(table, "site");
+  if (node.role == Role::kOrigin) node.data_dir = table.text("data_dir");
+  node.settings = table.finish_as_settings(role_schema(node.role));
+  return node;
+}
+
+// Finds what two nodes cannot share.
+class Claims {
+ public:
+  void add(TableReader& table, const NodeConfig& node) {
+    claim(table, node, "name", "name " + node.name);
+    for (const PortField& field : kPortFields) {
+      const std::uint16_t port = node.*field.member;
+      if (port != 0) claim(table, node, field.name, fmt::format("port {} of {}", port, node.host));
+    }
+    if (node.role != Role::kOrigin) return;
+    claim(table, node, "data_dir",
+          fmt::format("folder {} of {}", (node.data_dir / "").lexically_normal().string(), node.host));
+  }
+
+ private:
+  void claim(TableReader& table, const NodeConfig& node, std::string_view key, const std::string& what) {
+    const auto [owner, added] = owners_.emplace(what, node.name);
+    if (added) return;
+    table.reject(key, fmt::format("{} already has the {}; choose another `{}`", owner->second, what, key));
+  }
+
+  std::map<std::string, std::string> owners_;
+};
+
+bool is_ip_address(const std::string& text) {
+  in6_addr address{};
+  return inet_pton(AF_INET, text.c_str(), &address) == 1 || inet_pton(AF_INET6, text.c_str(), &address) == 1;
+}
+
+void check_listening(TableReader& table, const Cluster& cluster, const NodeConfig& node) {
+  const auto settings = settings_of<HostSettings>(cluster, node);
+  for (const auto& [key, address] :
+       {std::pair{"listen", settings.listen}, {"admin_listen", settings.admin_listen}}) {
+    if (is_ip_address(address)) continue;
+    table.reject(key, fmt::format(R"(`{}` of {} must be an IP address, such as "0.0.0.0")", key, node.name));
+  }
+  if (node.control_port != 0 && !cluster.mutual_tls) {
+    table.reject("control_port", "`control_port` needs mutual_tls = true; set that, or remove the port");
+  }
+}
+
+void read_nodes(TableReader& root, Cluster& cluster) {
+  Claims claims;
+  for (TableReader& table : root.tables("node")) {
+    const NodeConfig& node = cluster.nodes.emplace_back(read_node(table));
+    claims.add(table, node);
+    check_listening(table, cluster, node);
+  }
+}
+
+void check_counts(TableReader& root, const Cluster& cluster) {
+  if (const std::size_t origins = cluster.with_role(Role::kOrigin).size(); origins != 3) {
+    root.reject("node",
+                fmt::format(R"(exactly 3 [[node]] tables must have role = "origin", not {})", origins));
+  }
+  for (const Role role : {Role::kShield, Role::kEdge}) {
+    if (!cluster.with_role(role).empty()) continue;
+    root.reject("node", fmt::format(R"(no [[node]] has role = "{}"; add one)", to_string(role)));
+  }
+}
+
+}  // namespace
+
+Result<Cluster> load(const std::filesystem::path& file) {
+  auto toml = TomlFile::read(file);
+  if (!toml) return fail(toml.error());
+
+  TableReader root(*toml);
+  Cluster cluster;
+  cluster.file = std::filesystem::absolute(file).lexically_normal();
+  cluster.revision = Digest::of(toml->text).hex().substr(0, 12);
+  cluster.id = read_name(root, "id");
+  cluster.mutual_tls = root.flag("mutual_tls", true);
+  read_settings_tables(root, cluster);
+  read_token_checks(root.table("token_checksums"), cluster);
+  read_nodes(root, cluster);
+  root.finish();
+  check_counts(root, cluster);
+  if (!toml->outcome) return fail(toml->outcome.error());
+  return cluster;
+}
+
+}  // namespace tidewave::config

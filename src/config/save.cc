@@ -1,0 +1,78 @@
+// Writes cluster.toml, laid out for people to edit.
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "config/cluster.h"
+#include "config/files.h"
+
+namespace tidewave::config {
+namespace {
+
+std::string literal(const Value& value) {
+  std::ostringstream out;
+  const auto print = [&](const auto& held) {
+    out << toml::toml_formatter(toml::value(held), toml::format_flags::allow_unicode_strings);
+  };
+  std::visit(print, value);
+  return out.str();
+}
+
+std::string line(std::string_view key, const Value& value) {
+  return fmt::format("{} = {}\n", key, literal(value));
+}
+
+std::string lines(const Values& values) {
+  std::string text;
+  for (const auto& [key, value] : values) text += line(key, value);
+  return text;
+}
+
+std::string settings_tables(const Cluster& cluster) {
+  std::string text = "\n# Settings for all nodes of a role. A [[node]] table can override any of them.\n";
+  for (const auto& [role, values] : cluster.settings) {
+    text += fmt::format("[{}]\n{}\n", to_string(role), lines(values));
+  }
+  text += "# Settings for all channels. A [channels.NAME] table can override any of them.\n";
+  text += "[channels]\n" + lines(cluster.channel_defaults);
+  for (const auto& [name, values] : cluster.channels) {
+    text += fmt::format("\n[channels.{}]\n{}", literal(name), lines(values));
+  }
+  return text;
+}
+
+std::string token_table(const Cluster& cluster) {
+  std::string text =
+      "\n# With these a node can recognise a token that it does not hold.\n[token_checksums]\n";
+  for (const Role role : kRoles) {
+    text += line(to_string(role), cluster.node_tokens.at(role).digest.hex());
+    text += line(fmt::format("{}_admin", to_string(role)), cluster.admin_tokens.at(role).digest.hex());
+  }
+  return text + line("ingest", cluster.ingest_token.digest.hex());
+}
+
+}  // namespace
+
+std::string to_toml(const NodeConfig& node) {
+  std::string text = "\n[[node]]\n" + line("name", node.name) +
+                     line("role", std::string(to_string(node.role))) + line("host", node.host);
+  if (node.role == Role::kEdge) text += line("site", node.site);
+  for (const PortField& field : kPortFields) {
+    if (node.*field.member != 0) text += line(field.name, std::int64_t{node.*field.member});
+  }
+  if (node.advertise) text += line("advertise", to_string(*node.advertise));
+  if (node.role == Role::kOrigin) text += line("data_dir", node.data_dir.string());
+  return text + lines(node.settings);
+}
+
+Result<> save(const Cluster& cluster) {
+  std::string text =
+      "# A Tidewave cluster. This file holds no secret, and every machine has the same copy.\n"
+      "# `tidewave reference settings` lists the settings. After an edit, run `tidewave reload`.\n\n";
+  text += line("id", cluster.id) + line("mutual_tls", cluster.mutual_tls);
+  text += settings_tables(cluster) + token_table(cluster);
+  for (const NodeConfig& node : cluster.nodes) text += to_toml(node);
+  return write_file(cluster.file, text);
+}
+
+}  // namespace tidewave::config

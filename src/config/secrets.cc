@@ -1,0 +1,55 @@
+#include "config/secrets.h"
+
+#include <openssl/rand.h>
+
+#include <algorithm>
+#include <array>
+#include <stdexcept>
+
+#include "base/text.h"
+#include "config/files.h"
+
+namespace tidewave::config {
+
+std::string secret::node_token(Role role) {
+  return fmt::format("{}.token", to_string(role));
+}
+
+std::filesystem::path secret_path(const Cluster& cluster, std::string_view name) {
+  return cluster.resolve("secrets") / name;
+}
+
+Result<std::vector<std::string>> read_keys(const Cluster& cluster, std::string_view name) {
+  constexpr std::size_t kShortestKey = 32;
+  const auto path = secret_path(cluster, name);
+  const auto text = read_file(path);
+  if (!text) return fail("{}; copy it from the folder that `tidewave init` wrote", text.error().message);
+
+  std::vector<std::string> keys;
+  for (std::string_view rest = *text; !rest.empty();) {
+    const std::string_view line = trim(take_until(rest, '\n'));
+    if (!line.empty() && !line.starts_with('#')) keys.emplace_back(line);
+  }
+  if (keys.empty() || std::ranges::any_of(keys, [](const auto& key) { return key.size() < kShortestKey; })) {
+    return fail("{}: needs a key of at least {} characters on each line; `openssl rand -hex 32` makes one",
+                path.string(), kShortestKey);
+  }
+  return keys;
+}
+
+Result<std::string> read_secret(const Cluster& cluster, std::string_view name) {
+  return read_keys(cluster, name).map([](const std::vector<std::string>& keys) { return keys.front(); });
+}
+
+std::string make_secret() {
+  std::array<unsigned char, 32> bytes{};
+  if (RAND_bytes(bytes.data(), bytes.size()) != 1)
+    throw std::runtime_error("the system has no random numbers");
+  return to_hex({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+std::string admin_token_for(Role role, std::string_view admin_token) {
+  return Digest::of(fmt::format("{}:{}", to_string(role), admin_token)).hex();
+}
+
+}  // namespace tidewave::config

@@ -1,0 +1,49 @@
+#include "node/admin_routes.h"
+
+#include "base/log.h"
+
+namespace tidewave::node {
+namespace {
+
+http::Response document(std::string_view type, std::string body) {
+  return {.headers = Bytes(fmt::format("Content-Type: {}\r\nCache-Control: no-store\r\n", type)),
+          .body = Bytes(std::move(body))};
+}
+
+}  // namespace
+
+void AdminRoutes::handle(const http::Request& request, http::Responder responder) {
+  const bool is_command = request.path() == ops::kCommandPath;
+  if (is_command && request.method == http::Method::kPost) return command(request, responder);
+  if (!is_command && (request.method == http::Method::kGet || request.method == http::Method::kHead)) {
+    return responder.send(read(request.path()));
+  }
+  responder.send(http::text_response(405, "method not allowed",
+                                     is_command ? "Allow: POST\r\n" : "Allow: GET, HEAD\r\n"));
+}
+
+http::Response AdminRoutes::read(std::string_view path) {
+  if (path == "/metrics") return document("text/plain; version=0.0.4; charset=utf-8", node_.metrics_text());
+  if (path == ops::kStatusPath) return document("application/json", encode_report(node_.report()));
+  if (path != "/readyz") return http::text_response(404, "this port serves /readyz, /metrics and /status");
+  const auto ready = node_.ready();
+  return ready ? http::text_response(200, "ready") : http::text_response(503, ready.error().message);
+}
+
+void AdminRoutes::command(const http::Request& request, const http::Responder& responder) {
+  if (!node_.admin_token().accepts(request)) {
+    log::warn("command refused", {{"reason", "wrong admin token"}});
+    return responder.send(http::text_response(401, "the admin token is missing or is not this cluster's",
+                                              "WWW-Authenticate: Bearer\r\n"));
+  }
+  const auto command = ops::decode_command(request.body.view());
+  if (!command) return responder.send(http::text_response(400, command.error().message));
+
+  log::info("command", {{"name", command->name}});
+  node_.obey(*command, [responder](const Result<std::string>& outcome) {
+    responder.send(outcome ? document("text/plain; charset=utf-8", *outcome)
+                           : http::text_response(409, outcome.error().message));
+  });
+}
+
+}  // namespace tidewave::node

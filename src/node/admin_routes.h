@@ -1,0 +1,38 @@
+// What a node answers on its admin and control ports. Reading is open to whoever reaches the port; a command
+// needs the admin token of the node's role.
+#pragma once
+
+#include <string>
+
+#include "base/fleet.h"
+#include "base/http.h"
+#include "base/node.h"
+#include "ops/admin_messages.h"
+
+namespace tidewave::node {
+
+class Administered {
+ public:
+  virtual ~Administered() = default;
+
+  virtual Result<> ready() = 0;
+  virtual std::string metrics_text() = 0;
+  virtual ops::NodeReport report() = 0;
+  virtual const TokenCheck& admin_token() const = 0;
+  virtual void obey(const Command& command, Node::CommandDone done) = 0;
+};
+
+class AdminRoutes final : public http::Handler {
+ public:
+  explicit AdminRoutes(Administered& node) : node_(node) {}
+
+  void handle(const http::Request& request, http::Responder responder) override;
+
+ private:
+  http::Response read(std::string_view path);
+  void command(const http::Request& request, const http::Responder& responder);
+
+  Administered& node_;
+};
+
+}  // namespace tidewave::node

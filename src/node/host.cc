@@ -1,0 +1,199 @@
+#include "node/host.h"
+
+#include <malloc.h>
+
+#include <csignal>
+
+#include "base/log.h"
+#include "config/secrets.h"
+#include "net/descriptor_limit.h"
+#include "node/admin_routes.h"
+#include "node/links.h"
+#include "node/process_metrics.h"
+#include "ops/init.h"
+#include "ops/process.h"
+#include "ops/signals.h"
+
+namespace tidewave::node {
+namespace {
+
+using config::Role;
+
+const metrics::GaugeDef kReady{"tidewave_ready", "1 while /readyz answers 200, else 0."};
+const metrics::GaugeDef kNodeInfo{"tidewave_node_info",
+                                  "Always 1. Its labels are `node`, `role`, `site` and `version`."};
+const metrics::GaugeDef kReloadFailed{
+    "tidewave_reload_failed", "1 if the last reload failed, so that an older configuration is in force."};
+
+using Starter = Started (*)(Host&, const Setup&);
+constexpr Starter kStarters[] = {start_origin, start_shield, start_edge};
+
+// What a running process cannot change about itself.
+auto fixed_part(const Setup& setup) {
+  const config::NodeConfig& node = setup.self;
+  const auto settings = setup.settings<config::HostSettings>();
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", setup.cluster.id, setup.cluster.mutual_tls,
+                     setup.cluster.node_tokens.at(node.role).digest.hex(), node.site, node.port,
+                     node.tls_port, node.peer_port, node.admin_port, node.control_port,
+                     node.data_dir.string(), settings.listen, settings.admin_listen);
+}
+
+class NodeProcess final : public Host, public Administered {
+ public:
+  NodeProcess(Role role, const std::filesystem::path& file, std::string_view name)
+      : role_(role), file_(std::filesystem::absolute(file)) {
+    identity_ = {.name = std::string(name),
+                 .version = TIDEWAVE_VERSION,
+                 .incarnation = config::make_secret().substr(0, 16)};
+  }
+
+  Result<> run() {
+    const Handle signals = ops::watch_signals(
+        loop_, {SIGINT, SIGTERM, SIGHUP}, [this](int number) { number == SIGHUP ? void(reload()) : stop(); });
+    if (auto started = with_setup([this](const Setup& setup) { return start(setup); }); !started)
+      return started;
+    log::info("started", {{"role", to_string(role_)}, {"version", identity_.version}});
+    loop_.run();
+    log::info(restarting_ ? "restarting" : "stopped");
+    return {};
+  }
+
+  // What to run in this process's place, if it was told to restart.
+  std::optional<std::vector<std::string>> successor() const {
+    return restarting_ ? std::optional(command_) : std::nullopt;
+  }
+
+  net::Loop& loop() override { return loop_; }
+  metrics::Registry& metrics() override { return metrics_; }
+  Transport& transport() override { return links_->transport(); }
+  Result<> serve_peers(http::Handler& handler) override { return links_->serve_peers(handler); }
+  std::uint64_t descriptor_limit() const override { return descriptor_limit_; }
+
+  const TokenCheck& admin_token() const override { return admin_token_; }
+  Result<> ready() override { return stopping_ ? fail("stopping") : service_->node().ready(); }
+
+  std::string metrics_text() override {
+    service_->collect_metrics();
+    collect_process_metrics(metrics_);
+    metrics_.gauge(kReady).Set(ready() ? 1 : 0);
+    metrics_.gauge(kReloadFailed).Set(last_reload_ ? 0 : 1);
+    return metrics_.text();
+  }
+
+  ops::NodeReport report() override {
+    ops::NodeReport report = identity_;
+    if (const auto is_ready = ready(); !is_ready) report.waiting_for = is_ready.error().message;
+    report.status = service_->node().status();
+    if (!last_reload_)
+      report.status.problems.push_back(
+          {.text = "runs on an older configuration: " + last_reload_.error().message});
+    return report;
+  }
+
+  void obey(const Command& command, Node::CommandDone done) override {
+    if (command.name == "reload") return done(reload().map([this] { return identity_.revision; }));
+    if (command.name != "stop" && command.name != "restart")
+      return service_->node().command(command, std::move(done));
+    if (command.name == "restart") {
+      // A node that could not start again must not stop.
+      if (auto readable = with_setup([](const Setup&) { return Result<>(); }); !readable)
+        return done(fail(readable.error()));
+    }
+    done(identity_.incarnation);
+    if (stopping_) return;
+    stop();
+    restarting_ = command.name == "restart";
+  }
+
+ private:
+  Result<> with_setup(const std::function<Result<>(const Setup&)>& use) {
+    auto outcome = config::load(file_).and_then([&](const config::Cluster& cluster) -> Result<> {
+      const auto self = cluster.find(identity_.name);
+      if (!self) return fail(self.error());
+      if ((*self)->role == role_) return use({cluster, **self});
+      return fail(R"({0}: {1} has role = "{2}"; run it with `tidewave {2}`)", file_.string(), identity_.name,
+                  to_string((*self)->role));
+    });
+    // Parsing a large fleet's file leaves megabytes of freed memory.
+    malloc_trim(0);
+    return outcome;
+  }
+
+  Result<> start(const Setup& setup) {
+    fixed_part_ = fixed_part(setup);
+    command_ = ops::node_command(setup.cluster, setup.self);
+    metrics_
+        .gauge(kNodeInfo, {{"node", identity_.name},
+                           {"role", std::string(to_string(role_))},
+                           {"site", setup.self.site},
+                           {"version", identity_.version}})
+        .Set(1);
+    adopt(setup);
+    // The admin port comes first: a second copy of this node then fails before it touches the first one's
+    // data.
+    return Links::open(loop_, setup)
+        .and_then([this](std::unique_ptr<Links> links) {
+          return (links_ = std::move(links))->serve_admin(routes_);
+        })
+        .and_then([&] { return kStarters[static_cast<std::size_t>(role_)](*this, setup); })
+        .map([this](std::unique_ptr<Service> service) { service_ = std::move(service); });
+  }
+
+  void adopt(const Setup& setup) {
+    identity_.cluster_id = setup.cluster.id;
+    identity_.revision = setup.cluster.revision;
+    admin_token_ = setup.cluster.admin_tokens.at(role_);
+  }
+
+  Result<> reload() {
+    last_reload_ = with_setup([this](const Setup& setup) -> Result<> {
+      if (fixed_part(setup) == fixed_part_) return service_->reload(setup).map([&] { adopt(setup); });
+      return fail(
+          "{}: a reload cannot change a node's ports, site, folder or token, or the cluster's id or "
+          "mutual_tls; use `tidewave restart`",
+          file_.string());
+    });
+    if (last_reload_)
+      log::info("reloaded", {{"revision", identity_.revision}});
+    else
+      log::error("reload failed", {{"reason", last_reload_.error().message}});
+    return last_reload_;
+  }
+
+  void stop() {
+    restarting_ = false;
+    if (std::exchange(stopping_, true)) return loop_.stop();
+    loop_.post([this] { service_->stop([this] { loop_.stop(); }); });
+  }
+
+  Role role_;
+  std::filesystem::path file_;
+  ops::NodeReport identity_;  // The fields that say who this is.
+  std::vector<std::string> command_;
+  std::string fixed_part_;
+  TokenCheck admin_token_;
+  Result<> last_reload_;
+  bool stopping_ = false;
+  bool restarting_ = false;
+  std::uint64_t descriptor_limit_ = net::raise_descriptor_limit();
+
+  metrics::Registry metrics_;
+  net::Loop loop_;
+  AdminRoutes routes_{*this};
+  std::unique_ptr<Links> links_;
+  std::unique_ptr<Service> service_;
+};
+
+}  // namespace
+
+Result<> run(Role role, const std::filesystem::path& file, std::string_view name) {
+  log::start(name);
+  auto process = std::make_unique<NodeProcess>(role, file, name);
+  Result<> outcome = process->run();
+  const auto successor = process->successor();
+  process.reset();
+  log::finish();
+  return successor ? fail(ops::replace_this_process(*successor)) : outcome;
+}
+
+}  // namespace tidewave::node

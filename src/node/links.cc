@@ -1,0 +1,61 @@
+#include "node/links.h"
+
+#include "net/transport.h"
+#include "ops/machine_tls.h"
+
+namespace tidewave::node {
+
+Links::Links(net::Loop& loop, const Setup& setup)
+    : loop_(loop), self_(setup.self), settings_(setup.settings<config::HostSettings>()) {}
+
+Result<std::unique_ptr<Links>> Links::open(net::Loop& loop, const Setup& setup) {
+  std::unique_ptr<Links> links(new Links(loop, setup));
+  const auto token = read_secret(setup.cluster, config::secret::node_token(setup.self.role));
+  if (!token) return fail(token.error());
+  if (!setup.cluster.node_tokens.at(setup.self.role).accepts(*token)) {
+    return fail("{} does not match `{}` under [token_checksums] in {}; copy both from one `tidewave init`",
+                secret_path(setup.cluster, config::secret::node_token(setup.self.role)).string(),
+                to_string(setup.self.role), setup.cluster.file.string());
+  }
+  if (const auto loaded = links->load_certificates(setup.cluster); !loaded) return fail(loaded.error());
+  links->transport_ = std::make_unique<net::PooledTransport>(
+      loop, *token, net::ClientOptions{.tls = links->tls_client_.get()});
+  return links;
+}
+
+Result<> Links::load_certificates(const config::Cluster& cluster) {
+  if (!cluster.mutual_tls) return {};
+  const net::TlsFiles files = ops::machine_tls_files(cluster);
+  auto server = net::TlsServer::load({.files = files, .http2 = false});
+  auto client = net::TlsClient::load(files);
+  if (!server || !client) return fail(server ? client.error() : server.error());
+  tls_server_ = std::move(*server);
+  tls_client_ = std::move(*client);
+  return {};
+}
+
+Result<> Links::serve_peers(http::Handler& handler) {
+  net::ServerOptions options{.address = {settings_.listen, self_.role_port()}, .tls = tls_server_};
+  const bool is_origin = self_.role == config::Role::kOrigin;
+  options.limits.idle_time = 2 * net::PooledTransport::kKeptIdleFor;
+  // Origins send each other whole segments.
+  options.limits.body_size = is_origin ? Call().max_reply_size : std::size_t{4} << 20;
+  return serve(is_origin ? "peer_port" : "port", handler, std::move(options));
+}
+
+Result<> Links::serve_admin(http::Handler& handler) {
+  auto served = serve("admin_port", handler,
+                      {.address = {settings_.admin_listen, self_.admin_port}, .use_reserve = true});
+  if (!served || self_.control_port == 0) return served;
+  return serve("control_port", handler,
+               {.address = {settings_.listen, self_.control_port}, .use_reserve = true, .tls = tls_server_});
+}
+
+Result<> Links::serve(std::string_view setting, http::Handler& handler, net::ServerOptions options) {
+  auto server = net::Server::listen(loop_, handler, std::move(options));
+  if (!server) return fail("`{}` of {}: {}", setting, self_.name, server.error().message);
+  servers_.push_back(std::move(*server));
+  return {};
+}
+
+}  // namespace tidewave::node

@@ -1,0 +1,66 @@
+#include "ops/admin_messages.h"
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+namespace tidewave {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Problem::Severity, {{Problem::Severity::kNotice, "notice"},
+                                                 {Problem::Severity::kWarning, "warning"},
+                                                 {Problem::Severity::kCritical, "critical"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Problem, severity, text)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, figures, channels, problems)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, name, arguments)
+
+namespace ops {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, name, cluster_id, version, revision, incarnation, waiting_for,
+                                   status)
+
+namespace {
+
+std::string dump(const nlohmann::json& json) {
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+template <class Message>
+Result<Message> decode(std::string_view json, std::string_view what) {
+  try {
+    return nlohmann::json::parse(json).get<Message>();
+  } catch (const nlohmann::json::exception& error) {
+    return fail("not {}: {}", what, error.what());
+  }
+}
+
+// JSON has no infinity.
+void drop_unbounded(NodeStatus::Figures& figures) {
+  std::erase_if(figures, [](const auto& figure) { return !std::isfinite(figure.second); });
+}
+
+}  // namespace
+
+std::string_view to_string(Problem::Severity severity) {
+  constexpr std::string_view kNames[] = {"notice", "warning", "critical"};
+  return kNames[static_cast<std::size_t>(severity)];
+}
+
+std::string encode_report(NodeReport report) {
+  drop_unbounded(report.status.figures);
+  for (auto& [name, figures] : report.status.channels) drop_unbounded(figures);
+  return dump(report);
+}
+
+Result<NodeReport> decode_report(std::string_view json) {
+  return decode<NodeReport>(json, "a node's status");
+}
+
+std::string encode_command(const Command& command) {
+  return dump(command);
+}
+
+Result<Command> decode_command(std::string_view json) {
+  return decode<Command>(json, "a command");
+}
+
+}  // namespace ops
+}  // namespace tidewave

@@ -1,0 +1,59 @@
+// The state of the whole cluster, summed up from what each node says of itself.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "config/cluster.h"
+#include "ops/admin_client.h"
+#include "ops/admin_messages.h"
+
+namespace tidewave::ops {
+
+using Figures = NodeStatus::Figures;
+
+// The figure, or 0 if there is none.
+double figure(const Figures& figures, const std::string& name);
+
+struct NodeState {
+  std::string name;
+  std::string role;
+  std::string host;
+  std::string site;
+  std::string state;  // "ready", "draining", "waiting" or "down".
+  Figures figures;
+};
+
+// One problem, and all the nodes that have it.
+struct FleetProblem {
+  Problem::Severity severity = Problem::Severity::kWarning;
+  std::string text;
+  std::vector<std::string> nodes;
+};
+
+// A group's figures are its nodes' summed, or the highest where a sum means nothing. Groups of nodes also
+// have "nodes" and "ready". Groups of edges have "spare", the newcomers they can admit, if each has a set
+// capacity.
+struct FleetStatus {
+  std::string cluster_id;
+  std::map<std::string, Figures> tiers;  // By role.
+  std::map<std::string, Figures> sites;
+  std::map<std::string, Figures> channels;
+  std::vector<FleetProblem> problems;  // Worst first.
+  std::vector<NodeState> nodes;
+
+  bool critical() const { return !problems.empty() && problems[0].severity == Problem::Severity::kCritical; }
+};
+
+// For each of `nodes` in order. A node that gives another name or cluster than the file's has not answered.
+std::vector<Result<NodeReport>> ask_reports(AdminClient& client, const config::Cluster& cluster,
+                                            AdminClient::Nodes nodes, Duration timeout);
+
+// `reports` has one for each node of the cluster, in order.
+FleetStatus summarize(const config::Cluster& cluster, const std::vector<Result<NodeReport>>& reports);
+
+// Asks every node. Returns within two seconds.
+FleetStatus survey(AdminClient& client, const config::Cluster& cluster);
+
+}  // namespace tidewave::ops

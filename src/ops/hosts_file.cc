@@ -1,0 +1,111 @@
+#include "ops/hosts_file.h"
+
+#include "base/text.h"
+#include "config/toml_reader.h"
+#include "ops/placement.h"
+
+namespace tidewave::ops {
+namespace {
+
+using config::Role;
+using config::TableReader;
+
+constexpr int kMostNodes = 50'000;
+
+std::vector<std::string> read_names(TableReader& table, std::string_view key,
+                                    bool (*is_valid)(std::string_view)) {
+  std::vector<std::string> names;
+  for (const std::string& pattern : table.texts(key)) {
+    const auto expanded = expand_range(pattern);
+    if (!expanded) {
+      table.reject(key, fmt::format("`{}`: {}", key, expanded.error().message));
+    } else if (!is_valid(expanded->front())) {
+      table.reject(
+          key, fmt::format(R"(`{}`: "{}" must have only letters, digits, dots and dashes)", key, pattern));
+    } else if (names.size() < kMostNodes) {
+      names.insert(names.end(), expanded->begin(), expanded->end());
+    }
+  }
+  return names;
+}
+
+// One [[hosts]] table: the same nodes on each of its hosts, with the edges dealt to its sites in turn. Edges
+// that share a machine get one loop each.
+void read_group(TableReader& table, Placement& placement, config::Cluster& cluster) {
+  const auto hosts = read_names(table, "names", config::is_host_name);
+  auto sites = read_names(table, "sites", config::is_plain_name);
+  if (sites.empty()) sites.emplace_back("site-0");
+  std::map<Role, std::int64_t> counts;
+  for (const Role role : config::kRoles)
+    counts[role] = table.number(fmt::format("{}s", to_string(role)), {0, 10'000}, 0);
+  table.finish();
+  if (hosts.empty())
+    table.reject("names", R"(`names` is missing from this table; add names = ["a.example.net"])");
+
+  std::size_t edges = 0;
+  for (const std::string& host : hosts) {
+    for (const auto& [role, count] : counts) {
+      for (int i = 0; i < count; ++i) {
+        if (cluster.nodes.size() == kMostNodes)
+          return table.reject("names", "a cluster has at most 50,000 nodes");
+        auto node = placement.place(role, host, role == Role::kEdge ? sites[edges++ % sites.size()] : "");
+        if (!node) return table.reject("names", node.error().message);
+        if (role == Role::kEdge && count > 1 && !cluster.settings[role].contains("loops"))
+          node->settings["loops"] = 1;
+        cluster.nodes.push_back(std::move(*node));
+      }
+    }
+  }
+}
+
+void check_counts(TableReader& root, const config::Cluster& cluster) {
+  if (const std::size_t origins = cluster.with_role(Role::kOrigin).size(); origins != 3) {
+    root.reject("hosts", fmt::format("`origins` must add up to 3 over all hosts, not {}", origins));
+  }
+  for (const Role role : {Role::kShield, Role::kEdge}) {
+    if (!cluster.with_role(role).empty()) continue;
+    root.reject("hosts",
+                fmt::format("no host has any {0}s; add `{0}s = 1` to a [[hosts]] table", to_string(role)));
+  }
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> expand_range(std::string_view pattern) {
+  if (pattern.find('{') == std::string_view::npos) return std::vector{std::string(pattern)};
+  std::string_view suffix = pattern;
+  const std::string_view prefix = take_until(suffix, '{');
+  const std::string_view first_digits = take_until(suffix, '.');
+  const bool has_dots = take_prefix(suffix, ".") && suffix.find('}') != std::string_view::npos;
+  const auto first = parse_number<std::uint16_t>(first_digits);
+  const auto last = parse_number<std::uint16_t>(take_until(suffix, '}'));
+  if (!has_dots || !first || !last || *first > *last) {
+    return fail(R"("{}" must hold a rising range, like "edge{{1..40}}")", pattern);
+  }
+  std::vector<std::string> names;
+  for (int number = *first; number <= *last; ++number) {
+    names.push_back(fmt::format("{}{:0{}}{}", prefix, number, first_digits.size(), suffix));
+  }
+  return names;
+}
+
+Result<config::Cluster> read_hosts_file(const std::filesystem::path& file) {
+  auto toml = config::TomlFile::read(file);
+  if (!toml) return fail(toml.error());
+
+  TableReader root(*toml);
+  config::Cluster cluster;
+  cluster.mutual_tls = root.flag("mutual_tls", true);
+  read_settings_tables(root, cluster);
+  for (auto& [role, settings] : cluster.settings) settings.try_emplace("listen", "0.0.0.0");
+
+  Placement placement(cluster, root.number("base_port", {1, 65535}, kDefaultBasePort),
+                      root.flag("tls", false));
+  for (TableReader& group : root.tables("hosts")) read_group(group, placement, cluster);
+  root.finish();
+  check_counts(root, cluster);
+  if (!toml->outcome) return fail(toml->outcome.error());
+  return cluster;
+}
+
+}  // namespace tidewave::ops

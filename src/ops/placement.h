@@ -1,0 +1,29 @@
+// Gives new nodes their names and ports.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "config/cluster.h"
+
+namespace tidewave::ops {
+
+inline constexpr int kDefaultBasePort = 9000;
+
+class Placement {
+ public:
+  // Goes on after the names and ports that `cluster` already has. A new machine starts at `base_port`.
+  Placement(const config::Cluster& cluster, int base_port, bool https);
+
+  // `site` is used for edges only.
+  Result<config::NodeConfig> place(config::Role role, const std::string& host, const std::string& site);
+
+ private:
+  int base_port_;
+  bool https_;
+  bool control_port_;
+  std::map<config::Role, int> next_number_;
+  std::map<std::string, int> next_port_;  // By host.
+};
+
+}  // namespace tidewave::ops

@@ -1,0 +1,27 @@
+// Makes a cluster's secrets, and hands each machine those of its own roles.
+//
+// The operator's folder holds every secret. A cluster on many machines also has hosts/<host>/ in it: all that
+// this host needs, to be copied there.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "config/cluster.h"
+
+namespace tidewave::ops {
+
+// Writes the operator's secrets, and sets the cluster's id and token checks to match. Its nodes must be
+// placed.
+Result<> create_secrets(config::Cluster& cluster);
+
+// Brings hosts/ up to date with the saved cluster and the operator's keys. Existing certificates stay.
+Result<> write_host_folders(const config::Cluster& cluster);
+
+std::filesystem::path host_folders(const config::Cluster& cluster);
+
+// The host that this folder was written for. The operator's folder has none.
+std::optional<std::string> folder_host(const config::Cluster& cluster);
+
+}  // namespace tidewave::ops

@@ -1,0 +1,152 @@
+#include "ops/status_format.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+
+namespace tidewave::ops {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeState, name, role, host, site, state, figures)
+
+namespace {
+
+constexpr std::size_t kMostRows = 12;
+
+using Row = std::vector<std::string>;
+using Named = std::pair<std::string, Figures>;
+
+// A node's words could otherwise drive the operator's terminal.
+std::string printable(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
+  return text;
+}
+
+// The first row is the heading.
+std::string table(const std::vector<Row>& rows) {
+  const std::size_t shown = std::min(rows.size(), kMostRows + 1);
+  std::vector<std::size_t> widths(rows[0].size());
+  for (std::size_t row = 0; row < shown; ++row) {
+    for (std::size_t i = 0; i < widths.size(); ++i) widths[i] = std::max(widths[i], rows[row][i].size());
+  }
+  std::string text = "\n";
+  for (std::size_t row = 0; row < shown; ++row) {
+    std::string line;
+    for (std::size_t i = 0; i < widths.size(); ++i)
+      line += fmt::format("{:{}}  ", printable(rows[row][i]), widths[i]);
+    text += fmt::format("{}\n", trim(line));
+  }
+  if (shown < rows.size()) text += fmt::format("and {} more; --json has them all\n", rows.size() - shown);
+  return text;
+}
+
+std::string count(const Figures& figures, const std::string& name) {
+  if (!figures.contains(name)) return "-";
+  std::string digits = fmt::format("{:.0f}", figures.at(name));
+  for (auto at = std::ssize(digits) - 3; at > 0; at -= 3) digits.insert(at, ",");
+  return digits;
+}
+
+std::string ready(const Figures& group) {
+  return count(group, "ready") + " of " + count(group, "nodes");
+}
+
+std::string percent(double share) {
+  return fmt::format("{:.0f}%", share * 100);
+}
+
+std::vector<Named> highest_first(const std::map<std::string, Figures>& groups,
+                                 const std::function<double(const Figures&)>& rank) {
+  std::vector<Named> sorted(groups.begin(), groups.end());
+  std::ranges::stable_sort(sorted, std::greater(), [&](const Named& group) { return rank(group.second); });
+  return sorted;
+}
+
+std::string problems_text(const std::vector<FleetProblem>& problems) {
+  if (problems.empty()) return "Nothing is wrong.\n";
+  std::vector<Row> rows{{"SEVERITY", "PROBLEM"}};
+  for (const FleetProblem& problem : problems) {
+    const std::string who = problem.nodes.empty() ? "" : " (" + list_briefly(problem.nodes) + ")";
+    rows.push_back({std::string(to_string(problem.severity)), problem.text + who});
+  }
+  return table(rows).substr(1);
+}
+
+std::string tiers_text(const FleetStatus& status) {
+  const Figures& origins = status.tiers.at("origin");
+  const Figures& shields = status.tiers.at("shield");
+  const Figures& edges = status.tiers.at("edge");
+  return table(
+      {{"TIER", "READY", ""},
+       {"origins", ready(origins),
+        fmt::format("copies missing {}, most fetches of one segment {}", count(origins, "copies_missing"),
+                    count(origins, "fetches_per_segment_max"))},
+       {"shields", ready(shields), fmt::format("origin fetches {}", count(shields, "origin_fetches"))},
+       {"edges", ready(edges),
+        fmt::format("viewers {}, spare {}, refused {}", count(edges, "viewers"), count(edges, "spare"),
+                    count(edges, "refused"))}});
+}
+
+std::string sites_text(const FleetStatus& status) {
+  const auto trouble = [](const Figures& site) {
+    return 1 - site.at("ready") / site.at("nodes") + figure(site, "pressure");
+  };
+  std::vector<Row> rows{{"SITE", "READY", "VIEWERS", "SPARE", "HIGHEST PRESSURE"}};
+  for (const auto& [name, site] : highest_first(status.sites, trouble)) {
+    rows.push_back(
+        {name, ready(site), count(site, "viewers"), count(site, "spare"), percent(figure(site, "pressure"))});
+  }
+  return table(rows);
+}
+
+std::string channel_state(const Figures& channel) {
+  if (figure(channel, "taken_down") != 0) return "taken down";
+  if (figure(channel, "ended") != 0) return "ended";
+  std::vector<std::string> lowered;
+  for (const auto& [name, value] : channel) {
+    if (std::string_view site = name; take_prefix(site, "ceiling:")) lowered.emplace_back(site);
+  }
+  return lowered.empty() ? "live" : "live, lowered at " + list_briefly(lowered);
+}
+
+std::string channels_text(const FleetStatus& status) {
+  if (status.channels.empty()) return "\nNo channel is known.\n";
+  std::vector<Row> rows{{"CHANNEL", "VIEWERS", "RENDITIONS", "LAST SEGMENT", "AGE", "STATE"}};
+  const auto viewers = [](const Figures& channel) { return figure(channel, "viewers"); };
+  for (const auto& [name, channel] : highest_first(status.channels, viewers)) {
+    rows.push_back({name, count(channel, "viewers"), count(channel, "renditions"),
+                    count(channel, "last_segment"), count(channel, "segment_age_seconds") + " s",
+                    channel_state(channel)});
+  }
+  return table(rows);
+}
+
+}  // namespace
+
+std::string list_briefly(const std::vector<std::string>& names) {
+  constexpr std::size_t kShown = 3;
+  if (names.size() <= kShown + 1) return fmt::format("{}", fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kShown, ", "),
+                     names.size() - kShown);
+}
+
+std::string status_text(const FleetStatus& status) {
+  return problems_text(status.problems) + tiers_text(status) + sites_text(status) + channels_text(status);
+}
+
+std::string status_json(const FleetStatus& status) {
+  auto problems = nlohmann::json::array();
+  for (const FleetProblem& problem : status.problems) {
+    problems.push_back(
+        {{"severity", to_string(problem.severity)}, {"text", problem.text}, {"nodes", problem.nodes}});
+  }
+  const nlohmann::json json{{"cluster_id", status.cluster_id}, {"problems", problems},
+                            {"tiers", status.tiers},           {"sites", status.sites},
+                            {"channels", status.channels},     {"nodes", status.nodes}};
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace tidewave::ops

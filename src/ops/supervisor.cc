@@ -1,0 +1,102 @@
+#include "ops/supervisor.h"
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+
+#include "ops/init.h"
+#include "ops/provision.h"
+
+namespace tidewave::ops {
+namespace {
+
+constexpr Duration kRestartDelay = 1s;
+constexpr Duration kStopGrace = 5s;
+constexpr Duration kStartPhase = 10s;
+
+}  // namespace
+
+std::string last_line(const std::filesystem::path& log) {
+  constexpr std::streamoff kTail = 4096;
+  std::ifstream in(log, std::ios::ate);
+  in.seekg(std::max<std::streamoff>(0, in.tellg() - kTail));
+  std::string last;
+  for (std::string line; std::getline(in, line);) last = line;
+  return last;
+}
+
+Supervisor::Supervisor(config::Cluster cluster, std::string host)
+    : cluster_(std::move(cluster)), host_(std::move(host)) {}
+
+Supervisor::~Supervisor() {
+  const auto deadline = Clock::now() + kStopGrace;
+  for (auto& [name, child] : children_) {
+    if (child.process) child.process->signal(SIGTERM);
+  }
+  for (auto& [name, child] : children_) {
+    if (child.process) child.process->stop(std::chrono::duration_cast<Duration>(deadline - Clock::now()));
+  }
+}
+
+std::vector<Supervisor::Failure> Supervisor::poll() {
+  follow_file();
+  std::vector<Failure> failures;
+  for (const config::NodeConfig& node : cluster_.nodes) {
+    if (node.host != host_) continue;
+    if (auto failure = tend(node, children_[node.name])) failures.push_back(std::move(*failure));
+  }
+  // A node that left the file runs on until it has drained and is told to stop.
+  for (auto child = children_.begin(); child != children_.end();) {
+    const bool ended = !child->second.process || child->second.process->exit_status();
+    child = ended && !cluster_.find(child->first) ? children_.erase(child) : std::next(child);
+  }
+  return failures;
+}
+
+void Supervisor::follow_file() {
+  std::error_code error;
+  const auto time = std::filesystem::last_write_time(cluster_.file, error);
+  if (error || std::exchange(file_time_, time) == time) return;
+  if (auto loaded = config::load(cluster_.file)) cluster_ = std::move(*loaded);
+}
+
+std::optional<Supervisor::Failure> Supervisor::tend(const config::NodeConfig& node, Child& child) {
+  const auto log = log_folder() / (node.name + ".log");
+  if (const auto status = child.process ? child.process->exit_status() : std::nullopt) {
+    child.process.reset();
+    if (*status == 0) return {};
+    child.start_at = Clock::now() + kRestartDelay;
+    if (*status != 1)
+      return Failure{fmt::format("{} died with status {}; see {}", node.name, *status, log.string())};
+    return Failure{fmt::format("{} failed. Its log ends:\n{}", node.name, last_line(log)),
+                   child.starts == 1 && Clock::now() < began_ + kStartPhase};
+  }
+  if (!child.start_at || Clock::now() < *child.start_at) return {};
+  child.start_at = Clock::now() + kRestartDelay;
+  auto process = Process::start({.command = node_command(cluster_, node), .log = log});
+  if (!process) return Failure{process.error().message, Clock::now() < began_ + kStartPhase};
+  child = {std::move(*process), std::nullopt, child.starts + 1};
+  return {};
+}
+
+Result<std::string> choose_host(const config::Cluster& cluster, const std::string& named) {
+  const auto count_on = [&](const std::string& host) {
+    return std::ranges::count(cluster.nodes, host, &config::NodeConfig::host);
+  };
+  const std::string& first = cluster.nodes.front().host;
+  const std::string host = named.empty() ? folder_host(cluster).value_or("") : named;
+  if (host.empty() && !std::filesystem::exists(host_folders(cluster)) &&
+      count_on(first) == std::ssize(cluster.nodes)) {
+    return first;
+  }
+  if (host.empty()) {
+    return fail(
+        "{} spans machines; copy hosts/<host>/ to each and use the cluster.toml in it, or give --host",
+        cluster.file.string());
+  }
+  if (count_on(host) > 0) return host;
+  return fail(R"({}: no [[node]] has host = "{}"; use a listed one, such as "{}")", cluster.file.string(),
+              host, first);
+}
+
+}  // namespace tidewave::ops

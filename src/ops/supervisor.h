@@ -1,0 +1,56 @@
+// Keeps one machine's nodes running, and follows additions to cluster.toml.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/cluster.h"
+#include "ops/process.h"
+
+namespace tidewave::ops {
+
+class Supervisor {
+ public:
+  struct Failure {
+    std::string message;
+    bool at_first_start = false;  // It refused to start along with the others, so trying again will not help.
+  };
+
+  Supervisor(config::Cluster cluster, std::string host);
+  // Stops all nodes side by side.
+  ~Supervisor();
+
+  // Call often. Starts nodes that the file has gained, and restarts those that failed. One that ended on an
+  // order stays down.
+  std::vector<Failure> poll();
+
+  std::filesystem::path log_folder() const { return cluster_.resolve("logs"); }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  struct Child {
+    std::optional<Process> process;
+    std::optional<Clock::time_point> start_at = Clock::now();
+    int starts = 0;
+  };
+
+  void follow_file();
+  std::optional<Failure> tend(const config::NodeConfig& node, Child& child);
+
+  config::Cluster cluster_;
+  std::string host_;
+  std::filesystem::file_time_type file_time_;
+  std::map<std::string, Child> children_;
+  Clock::time_point began_ = Clock::now();
+};
+
+std::string last_line(const std::filesystem::path& log);
+
+// The host whose nodes belong on this machine: `named` if given, else the folder's, else the only one.
+Result<std::string> choose_host(const config::Cluster& cluster, const std::string& named);
+
+}  // namespace tidewave::ops
