@@ -102,12 +102,12 @@ bool Connection::write() {
   if (!output_ended_) {
     const Stream::Sent sent = stream_->send(socket_, queue);
     service_.stats.bytes_sent += queued - queue.size();
+    if (std::exchange(blocked_, sent == Stream::Sent::kBlocked) && unsent() < before) restart_wait();
     writable_ = sent == Stream::Sent::kAll;
     output_ended_ = sent == Stream::Sent::kBroken;
   }
   // Requests that came whole are still delivered when their replies have nowhere to go.
   if (output_ended_) queue.consume(queue.size());
-  if (phase_ == Phase::kSend && unsent() < before) waited_ = {};
   return unsent() == 0;
 }
 
@@ -129,7 +129,7 @@ Phase Connection::current_phase() const {
 // Nothing more can be done for now.
 bool Connection::settle() {
   const Phase previous = std::exchange(phase_, current_phase());
-  if ((protocol_ && protocol_->take_progress()) || phase_ != previous) waited_ = {};
+  if ((protocol_ && protocol_->take_progress()) || phase_ != previous) restart_wait();
   if (phase_ == Phase::kClose && !output_ended_) {
     output_ended_ = true;
     stream_->say_goodbye(socket_);
@@ -139,6 +139,11 @@ bool Connection::settle() {
   if (!input_ended_) return true;
   if (phase_ == Phase::kAnswer) return !held_.empty() || protocol_->answer_outlasts_input();
   return phase_ == Phase::kSend && unsent() > 0;
+}
+
+void Connection::restart_wait() {
+  waited_ = {};
+  last_undelivered_ = SIZE_MAX;
 }
 
 Duration Connection::patience() const {
@@ -162,7 +167,7 @@ Duration Connection::patience() const {
 }
 
 bool Connection::age(Duration elapsed) {
-  if (protocol_ && protocol_->take_progress()) waited_ = {};
+  if (protocol_ && protocol_->take_progress()) restart_wait();
   const bool within_limit = waited_ < patience();
   waited_ += elapsed;
   if (within_limit) return true;
@@ -170,7 +175,7 @@ bool Connection::age(Duration elapsed) {
   // A slow reader can take minutes to make room in the socket, so only the kernel sees its progress.
   const std::size_t undelivered = socket_.undelivered();
   if (undelivered > 0 && phase_ != Phase::kHead &&
-      undelivered != std::exchange(last_undelivered_, undelivered)) {
+      undelivered < std::exchange(last_undelivered_, undelivered)) {
     waited_ = {};
     return true;
   }

@@ -53,6 +53,7 @@ class Connection final : private Protocol::Carrier {
   std::size_t unsent() const;
   Phase current_phase() const;
   bool settle();
+  void restart_wait();
   Duration patience() const;
 
   Owner& owner_;
@@ -62,10 +63,11 @@ class Connection final : private Protocol::Carrier {
   std::shared_ptr<Protocol> protocol_;  // None before the end of a handshake.
   Buffer held_;                         // Input that the protocol has not taken.
   Duration waited_{};
-  std::size_t last_undelivered_ = 0;
+  std::size_t last_undelivered_ = SIZE_MAX;
   Phase phase_ = Phase::kHead;
   bool readable_ = false;
   bool writable_ = true;
+  bool blocked_ = false;  // The last write filled the socket.
   bool hung_up_ = false;  // The end of the input is in the socket, perhaps behind data.
   bool input_ended_ = false;
   bool output_ended_ = false;

@@ -1,0 +1,200 @@
+#include <malloc.h>
+
+#include <list>
+
+#include "net/tls_fixture.h"
+
+namespace tidewave::net {
+namespace {
+
+using testing::HasSubstr;
+using TlsTest = TlsFixture;
+using Session = Owned<SSL_SESSION, SSL_SESSION_free>;
+
+struct Suite {
+  int version;
+  const char* cipher;
+};
+constexpr std::array<Suite, 5> kSuites{{{TLS1_3_VERSION, "TLS_AES_128_GCM_SHA256"},
+                                        {TLS1_3_VERSION, "TLS_AES_256_GCM_SHA384"},
+                                        {TLS1_3_VERSION, "TLS_CHACHA20_POLY1305_SHA256"},
+                                        {TLS1_2_VERSION, "ECDHE-ECDSA-AES128-GCM-SHA256"},
+                                        {TLS1_2_VERSION, "ECDHE-ECDSA-CHACHA20-POLY1305"}}};
+
+void insist_on(SSL* ssl, const Suite& suite) {
+  SSL_set_max_proto_version(ssl, suite.version);
+  (suite.version == TLS1_3_VERSION ? SSL_set_ciphersuites : SSL_set_cipher_list)(ssl, suite.cipher);
+}
+
+TEST_F(TlsTest, CarriesBodiesBothWaysUnderEveryCipherAndClosesCleanly) {
+  options.limits.body_size = 1 << 20;
+  start_tls();
+  for (const Suite& suite : kSuites) {
+    SCOPED_TRACE(suite.cipher);
+    SecureClient client = connect();
+    insist_on(client.ssl(), suite);
+    for (const std::size_t size : {0, 1, 16'300, 16'384, 262'144, 12'000'001}) {
+      EXPECT_TRUE(client.ask(get(fmt::format("/bytes/{}", size))).body.view() == random_bytes(size)) << size;
+    }
+    EXPECT_STREQ(SSL_get_cipher_name(client.ssl()), suite.cipher);
+    const std::string upload = random_bytes(300'000);
+    const std::string request = get("/up", "Content-Length: 300000\r\nConnection: close\r\n") + upload;
+    EXPECT_TRUE(client.ask(request).body.view() == "/up " + upload);
+    EXPECT_TRUE(client.is_closed());
+    EXPECT_EQ(client.last_error, SSL_ERROR_ZERO_RETURN);
+  }
+}
+
+TEST_F(TlsTest, FollowsAClientsKeyUpdatesPaddingAndRecordSize) {
+  start_tls();
+  for (const int fragment : {TLSEXT_max_fragment_length_DISABLED, TLSEXT_max_fragment_length_512}) {
+    SecureClient client = connect();
+    SSL_set_tlsext_max_fragment_length(client.ssl(), fragment);
+    SSL_set_block_padding(client.ssl(), 256);
+    for (int i = 0; i < 50; ++i) {
+      ASSERT_TRUE(client.ask(get("/bytes/40000")).body.view() == random_bytes(40'000));
+      SSL_key_update(client.ssl(), i % 2 == 0 ? SSL_KEY_UPDATE_REQUESTED : SSL_KEY_UPDATE_NOT_REQUESTED);
+    }
+  }
+}
+
+TEST_F(TlsTest, AnswersAForgedRecordWithAnAlert) {
+  start_tls();
+  SecureClient client = connect();
+  client.ask(get("/"));
+  client.socket().send(std::string("\x17\3\3\0\x20", 5) + random_bytes(32));
+  EXPECT_TRUE(client.is_closed());
+  EXPECT_THAT(client.last_reason, HasSubstr("bad record mac"));
+}
+
+TEST_F(TlsTest, RefusesPlainTextAndOldVersions) {
+  start_tls();
+  RawClient plain(loop, server->port());
+  plain.send(get("/"));
+  EXPECT_THAT(plain.read(100), testing::Not(HasSubstr("HTTP")));
+  SecureClient old = connect();
+  SSL_set_cipher_list(old.ssl(), "DEFAULT:@SECLEVEL=0");
+  SSL_set_min_proto_version(old.ssl(), TLS1_1_VERSION);
+  SSL_set_max_proto_version(old.ssl(), TLS1_1_VERSION);
+  EXPECT_EQ(old.ask(get("/")).status, 0);
+  EXPECT_EQ(server->stats().handshakes_failed, 2);
+}
+
+TEST_F(TlsTest, ResumesOnAnotherServerOnlyWithTheSameSecret) {
+  for (const Suite& suite : {kSuites.front(), kSuites.back()}) {
+    for (const std::string second_secret : {"site a", "site b", ""}) {
+      tls_options.ticket_secret = "site a";
+      start_tls();
+      SecureClient first = connect();
+      insist_on(first.ssl(), suite);
+      first.ask(get("/"));
+      const Session session(SSL_get1_session(first.ssl()));
+
+      tls_options.ticket_secret = second_secret;
+      start_tls();
+      SecureClient second = connect();
+      insist_on(second.ssl(), suite);
+      SSL_set_session(second.ssl(), session.get());
+      EXPECT_EQ(second.ask(get("/")).status, 200);
+      EXPECT_EQ(server->stats().handshakes_resumed, second_secret == "site a" ? 1 : 0) << suite.cipher;
+    }
+  }
+}
+
+TEST_F(TlsTest, ANewCertificateDropsNobodyAndABadOneChangesNothing) {
+  start_tls();
+  SecureClient playing = connect();
+  playing.ask(get("/"));
+  const auto reaches = [&](const std::string& name) {
+    return SecureClient(loop, server->port(), trusting->new_connection(name)).ask(get("/")).status == 200;
+  };
+  EXPECT_FALSE(reaches("new.test"));
+  const Credential renewed = *make_certificate(authority, "new", {"new.test"});
+  save("server", renewed);
+  ASSERT_TRUE(tls->reload(tls_options));
+  EXPECT_TRUE(reaches("new.test"));
+
+  save("server", {renewed.certificate, authority.key});
+  EXPECT_THAT(tls->reload(tls_options).error().message, HasSubstr("server.key"));
+  tls_options.files.certificate += ".missing";
+  EXPECT_THAT(tls->reload(tls_options).error().message, HasSubstr("No such file"));
+  EXPECT_TRUE(reaches("new.test"));
+  EXPECT_EQ(playing.ask(get("/")).status, 200);
+}
+
+TEST_F(TlsTest, MutualTlsAdmitsOnlyTheClustersOwnCertificates) {
+  tls_options.files.authority = authority_file;
+  const auto admits = [&](TlsFiles files) {
+    files.authority = authority_file;
+    Ssl ssl = (*TlsClient::load(files))->new_connection("127.0.0.1");
+    return SecureClient(loop, server->port(), std::move(ssl)).ask(get("/")).status == 200;
+  };
+  start_tls();
+  const TlsFiles member = save("member", *make_certificate(authority, "member", {}));
+  EXPECT_TRUE(admits(member));
+  EXPECT_FALSE(admits({}));
+  EXPECT_FALSE(admits(save("stranger", *make_certificate(*make_authority("test authority"), "member", {}))));
+
+  tls_options.files = member;
+  start_tls();
+  EXPECT_FALSE(admits(member)) << "a client's certificate served as a server's";
+}
+
+TEST_F(TlsTest, PlayingViewersGoBeforeABurstOfHandshakes) {
+  start_tls();
+  SecureClient playing = connect();
+  playing.ask(get("/"));
+  std::list<SecureClient> newcomers;
+  for (int i = 0; i < 200; ++i)
+    newcomers.emplace_back(loop, server->port(), trusting->new_connection("localhost"));
+  ASSERT_TRUE(eventually([&] { return server->stats().connections == 201; }));
+  for (SecureClient& client : newcomers) SSL_do_handshake(client.ssl());
+  EXPECT_EQ(playing.ask(get("/")).status, 200);
+  const auto answered = std::count_if(newcomers.begin(), newcomers.end(), [](SecureClient& client) {
+    return SSL_do_handshake(client.ssl()) == 1;
+  });
+  EXPECT_LT(answered, 10);
+  for (SecureClient& client : newcomers) EXPECT_EQ(client.ask(get("/")).status, 200);
+}
+
+TEST_F(TlsTest, IdleAndStuckClientsHoldLittleMemory) {
+  start_tls();
+  constexpr std::size_t kClients = 20;
+  const Bytes body(std::string(30'000'000, 'a'));
+  for (const auto& [target, most] : {std::pair("/bytes/100000", 5 << 10), std::pair("/hold", 48 << 10)}) {
+    start_tls();
+    std::list<SecureClient> clients;
+    for (std::size_t i = 0; i < kClients; ++i) {
+      clients.emplace_back(loop, server->port(), trusting->new_connection("localhost")).send(get(target));
+    }
+    ASSERT_TRUE(eventually([&] { return server->stats().requests == kClients; }));
+    for (const http::Responder& responder : std::exchange(handler.held, {})) responder.send({.body = body});
+    idle_for(200ms);
+    const std::size_t before = mallinfo2().uordblks;
+    server.reset();
+    EXPECT_LT(before - mallinfo2().uordblks, kClients * most) << target;
+  }
+}
+
+TEST_F(TlsTest, CurlAndGnuTlsReadIt) {
+  start_tls();
+  const std::string body = random_bytes(3'000'000);
+  for (const char* flags : {"--http1.1", "--http1.1 --tls-max 1.2", "--http2", "--http2 --tls-max 1.2"}) {
+    EXPECT_TRUE(output_of(fmt::format("curl -sSf --noproxy '*' --cacert {} {} {}", authority_file, flags,
+                                      url("/bytes/3000000"))) == body)
+        << flags;
+  }
+  std::ofstream(folder / "script") << get("/first") << "^rekey^\n"
+                                   << get("/bytes/3000000", "Connection: close\r\n");
+  for (const char* cipher : {"AES-128-GCM", "AES-256-GCM", "CHACHA20-POLY1305"}) {
+    const std::string output = output_of(fmt::format(
+        "gnutls-cli --logfile log --inline-commands --x509cafile {} --priority NORMAL:-CIPHER-ALL:+{} "
+        "-p {} 127.0.0.1 < script",
+        authority_file, cipher, server->port()));
+    EXPECT_TRUE(output.ends_with(body)) << cipher;
+    EXPECT_THAT(output_of("cat log"), testing::AllOf(HasSubstr("TLS1.3"), HasSubstr("Rekey was completed")));
+  }
+}
+
+}  // namespace
+}  // namespace tidewave::net
