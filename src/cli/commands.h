@@ -15,7 +15,7 @@
 namespace tidewave::cli {
 
 // The order in --help.
-enum class Section : std::uint8_t { kSetUp, kRun, kOperate, kRehearse };
+enum class Section : std::uint8_t { kSetUp, kRun, kOperate, kChange, kChannels, kRehearse, kLearn };
 
 // Has static storage.
 struct Registration {

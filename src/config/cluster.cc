@@ -49,7 +49,9 @@ Fleet Cluster::fleet() const {
     const auto chosen = with_role(role);
     std::vector<Member> all;
     all.reserve(chosen.size());
-    for (const NodeConfig* node : chosen) all.push_back({node->name, node->address(), node->site});
+    for (const NodeConfig* node : chosen) {
+      if (!node->drained) all.push_back({node->name, node->address(), node->site});
+    }
     return all;
   };
   return {.cluster_id = id,

@@ -31,6 +31,7 @@ struct NodeConfig {
   std::string name;
   Role role = Role::kEdge;
   std::string host = "127.0.0.1";  // Its machine, as others call it.
+  bool drained = false;            // Shields only. Other nodes then do not use it.
   std::string site;                // Edges only.
 
   std::uint16_t port = 0;          // Viewers at an edge, packagers at an origin, other nodes at a shield.
@@ -92,6 +93,8 @@ struct Cluster {
 
 // Reads and checks a file. An error names the file, the setting and the cure.
 Result<Cluster> load(const std::filesystem::path& file);
+Result<Cluster> parse(const std::filesystem::path& file, std::string text);
+std::string revision_of(std::string_view text);
 
 // Writes `cluster.file` in one step. A copy under another name in the same folder shares the secrets.
 Result<> save(const Cluster& cluster);

@@ -1,9 +1,11 @@
 // Reads cluster.toml, and checks that it describes a cluster that can run.
 #include <arpa/inet.h>
 
+#include <algorithm>
 #include <boost/url/authority_view.hpp>
 
 #include "config/cluster.h"
+#include "config/files.h"
 #include "config/host_settings.h"
 #include "config/schema.h"
 #include "config/toml_reader.h"
@@ -68,6 +70,7 @@ NodeConfig read_node(TableReader& table) {
   read_ports(table, node);
   node.advertise = read_advertised(table);
   if (node.role == Role::kEdge) node.site = read_name(table, "site");
+  if (node.role == Role::kShield) node.drained = table.flag("drained", false);
   if (node.role == Role::kOrigin) node.data_dir = table.text("data_dir");
   node.settings = table.finish_as_settings(role_schema(node.role));
   return node;
@@ -129,21 +132,35 @@ void check_counts(TableReader& root, const Cluster& cluster) {
                 fmt::format(R"(exactly 3 [[node]] tables must have role = "origin", not {})", origins));
   }
   for (const Role role : {Role::kShield, Role::kEdge}) {
-    if (!cluster.with_role(role).empty()) continue;
-    root.reject("node", fmt::format(R"(no [[node]] has role = "{}"; add one)", to_string(role)));
+    if (std::ranges::any_of(cluster.nodes,
+                            [&](const NodeConfig& node) { return node.role == role && !node.drained; }))
+      continue;
+    root.reject("node", fmt::format(R"(no [[node]] in service has role = "{}"; add one)", to_string(role)));
   }
 }
 
 }  // namespace
 
+std::string revision_of(std::string_view text) {
+  return Digest::of(text).hex().substr(0, 12);
+}
+
 Result<Cluster> load(const std::filesystem::path& file) {
-  auto toml = TomlFile::read(file);
+  const auto text = read_file(file);
+  if (!text)
+    return fail("{}; name the cluster's file with --config, or make one with `tidewave init`",
+                text.error().message);
+  return parse(file, *text);
+}
+
+Result<Cluster> parse(const std::filesystem::path& file, std::string text) {
+  auto toml = TomlFile::parse(file, std::move(text));
   if (!toml) return fail(toml.error());
 
   TableReader root(*toml);
   Cluster cluster;
   cluster.file = std::filesystem::absolute(file).lexically_normal();
-  cluster.revision = Digest::of(toml->text).hex().substr(0, 12);
+  cluster.revision = revision_of(toml->text);
   cluster.id = read_name(root, "id");
   cluster.mutual_tls = root.flag("mutual_tls", true);
   read_settings_tables(root, cluster);

@@ -60,6 +60,7 @@ std::string to_toml(const NodeConfig& node) {
   for (const PortField& field : kPortFields) {
     if (node.*field.member != 0) text += line(field.name, std::int64_t{node.*field.member});
   }
+  if (node.drained) text += line("drained", true);
   if (node.advertise) text += line("advertise", to_string(*node.advertise));
   if (node.role == Role::kOrigin) text += line("data_dir", node.data_dir.string());
   return text + lines(node.settings);

@@ -10,6 +10,7 @@
 #include "node/admin_routes.h"
 #include "node/links.h"
 #include "node/process_metrics.h"
+#include "ops/check.h"
 #include "ops/init.h"
 #include "ops/process.h"
 #include "ops/signals.h"
@@ -96,7 +97,8 @@ class NodeProcess final : public Host, public Administered {
       return service_->node().command(command, std::move(done));
     if (command.name == "restart") {
       // A node that could not start again must not stop.
-      if (auto readable = with_setup([](const Setup&) { return Result<>(); }); !readable)
+      if (auto readable = with_setup([](const Setup& setup) { return ops::check_secrets(setup.cluster); });
+          !readable)
         return done(fail(readable.error()));
     }
     done(identity_.incarnation);

@@ -1,6 +1,7 @@
 #include "node/links.h"
 
 #include "net/transport.h"
+#include "ops/check.h"
 #include "ops/machine_tls.h"
 
 namespace tidewave::node {
@@ -10,13 +11,8 @@ Links::Links(net::Loop& loop, const Setup& setup)
 
 Result<std::unique_ptr<Links>> Links::open(net::Loop& loop, const Setup& setup) {
   std::unique_ptr<Links> links(new Links(loop, setup));
-  const auto token = read_secret(setup.cluster, config::secret::node_token(setup.self.role));
+  const auto token = ops::read_node_token(setup.cluster, setup.self.role);
   if (!token) return fail(token.error());
-  if (!setup.cluster.node_tokens.at(setup.self.role).accepts(*token)) {
-    return fail("{} does not match `{}` under [token_checksums] in {}; copy both from one `tidewave init`",
-                secret_path(setup.cluster, config::secret::node_token(setup.self.role)).string(),
-                to_string(setup.self.role), setup.cluster.file.string());
-  }
   if (const auto loaded = links->load_certificates(setup.cluster); !loaded) return fail(loaded.error());
   links->transport_ = std::make_unique<net::PooledTransport>(
       loop, *token, net::ClientOptions{.tls = links->tls_client_.get()});

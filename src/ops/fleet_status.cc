@@ -55,7 +55,7 @@ NodeState state_of(const NodeConfig& node, const Result<NodeReport>& report) {
   if (!report) return state;
   state.figures = report->status.figures;
   state.state = report->waiting_for.empty() ? "ready" : "waiting";
-  if (figure(state.figures, "draining") != 0) state.state = "draining";
+  if (node.drained || figure(state.figures, "draining") != 0) state.state = "draining";
   return state;
 }
 

@@ -15,6 +15,8 @@ class Placement {
   // Goes on after the names and ports that `cluster` already has. A new machine starts at `base_port`.
   Placement(const config::Cluster& cluster, int base_port, bool https);
 
+  void skip_to(const std::string& host, int port) { next_port_[host] = port; }
+
   // `site` is used for edges only.
   Result<config::NodeConfig> place(config::Role role, const std::string& host, const std::string& site);
 

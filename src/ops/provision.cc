@@ -21,15 +21,6 @@ using config::Role;
 
 constexpr std::string_view kHostFile = "host";
 
-std::vector<std::string> secrets_of(Role role) {
-  std::vector<std::string> names{secret::node_token(role)};
-  if (role == Role::kEdge) {
-    for (const auto name : {secret::kSessionKeys, secret::kEntryKeys, secret::kTicketKeys})
-      names.emplace_back(name);
-  }
-  return names;
-}
-
 Result<> copy_file(const fs::path& from, const fs::path& to, Access access) {
   return config::read_file(from).and_then(
       [&](const std::string& text) { return write_file(to, text, access); });
@@ -122,6 +113,15 @@ Result<> write_host_folder(const Cluster& cluster, const std::string& host, cons
 
 }  // namespace
 
+std::vector<std::string> secrets_of(Role role) {
+  std::vector<std::string> names{secret::node_token(role)};
+  if (role == Role::kEdge) {
+    for (const auto name : {secret::kSessionKeys, secret::kEntryKeys, secret::kTicketKeys})
+      names.emplace_back(name);
+  }
+  return names;
+}
+
 Result<> create_secrets(Cluster& cluster) {
   std::map<std::string, std::string, std::less<>> made;
   for (const auto name : {secret::kAdminToken, secret::kIngestToken})
@@ -151,6 +151,10 @@ Result<> write_host_folders(const Cluster& cluster) {
 
 fs::path host_folders(const Cluster& cluster) {
   return cluster.resolve("hosts");
+}
+
+bool spans_machines(const Cluster& cluster) {
+  return fs::exists(host_folders(cluster)) || folder_host(cluster);
 }
 
 std::optional<std::string> folder_host(const Cluster& cluster) {

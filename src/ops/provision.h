@@ -12,6 +12,9 @@
 
 namespace tidewave::ops {
 
+// The files of keys and tokens that nodes of `role` read.
+std::vector<std::string> secrets_of(config::Role role);
+
 // Writes the operator's secrets, and sets the cluster's id and token checks to match. Its nodes must be
 // placed.
 Result<> create_secrets(config::Cluster& cluster);
@@ -20,6 +23,9 @@ Result<> create_secrets(config::Cluster& cluster);
 Result<> write_host_folders(const config::Cluster& cluster);
 
 std::filesystem::path host_folders(const config::Cluster& cluster);
+
+// Whether `init` wrote this folder from a hosts file.
+bool spans_machines(const config::Cluster& cluster);
 
 // The host that this folder was written for. The operator's folder has none.
 std::optional<std::string> folder_host(const config::Cluster& cluster);

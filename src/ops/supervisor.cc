@@ -71,11 +71,12 @@ std::optional<Supervisor::Failure> Supervisor::tend(const config::NodeConfig& no
     return Failure{fmt::format("{} failed. Its log ends:\n{}", node.name, last_line(log)),
                    child.starts == 1 && Clock::now() < began_ + kStartPhase};
   }
-  if (!child.start_at || Clock::now() < *child.start_at) return {};
+  const bool due = child.start_at ? Clock::now() >= *child.start_at : child.started_as != node;
+  if (child.process || !due) return {};
   child.start_at = Clock::now() + kRestartDelay;
   auto process = Process::start({.command = node_command(cluster_, node), .log = log});
   if (!process) return Failure{process.error().message, Clock::now() < began_ + kStartPhase};
-  child = {std::move(*process), std::nullopt, child.starts + 1};
+  child = {std::move(*process), std::nullopt, child.starts + 1, node};
   return {};
 }
 
@@ -85,8 +86,7 @@ Result<std::string> choose_host(const config::Cluster& cluster, const std::strin
   };
   const std::string& first = cluster.nodes.front().host;
   const std::string host = named.empty() ? folder_host(cluster).value_or("") : named;
-  if (host.empty() && !std::filesystem::exists(host_folders(cluster)) &&
-      count_on(first) == std::ssize(cluster.nodes)) {
+  if (host.empty() && !spans_machines(cluster) && count_on(first) == std::ssize(cluster.nodes)) {
     return first;
   }
   if (host.empty()) {

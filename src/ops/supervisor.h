@@ -36,6 +36,7 @@ class Supervisor {
     std::optional<Process> process;
     std::optional<Clock::time_point> start_at = Clock::now();
     int starts = 0;
+    config::NodeConfig started_as;
   };
 
   void follow_file();

@@ -1,4 +1,6 @@
+// The commands that write and check a cluster's folder.
 #include "cli/commands.h"
+#include "ops/check.h"
 #include "ops/init.h"
 #include "ops/placement.h"
 #include "ops/provision.h"
@@ -63,7 +65,38 @@ void add_init(CLI::App& app) {
       [arguments, hosts] { *hosts ? init_many_machines(*arguments) : init_one_machine(*arguments); });
 }
 
-const Registration kRegistration{Section::kSetUp, add_init};
+void check_folder(const std::filesystem::path& file) {
+  const auto cluster = check(config::load(file));
+  check(ops::check_secrets(cluster));
+  fmt::print("{} is valid: 3 origins, {} shields, {} edges.\n", file.string(),
+             cluster.with_role(config::Role::kShield).size(), cluster.with_role(config::Role::kEdge).size());
+}
+
+void refresh_hosts(const std::filesystem::path& file) {
+  const auto cluster = check(config::load(file));
+  if (!std::filesystem::exists(ops::host_folders(cluster)))
+    give_up({"this folder has no hosts/; it is for `tidewave init --hosts`"});
+  check(ops::write_host_folders(cluster));
+  fmt::print("Copy {}/<host>/ to each host again, and run `tidewave reload`.\n",
+             ops::host_folders(cluster).string());
+}
+
+void add_file_command(CLI::App& app, const std::string& name, const std::string& help,
+                      void (*run)(const std::filesystem::path&)) {
+  const auto file = std::make_shared<std::filesystem::path>();
+  add_config_option(*app.add_subcommand(name, help)->callback([file, run] { run(*file); }), *file);
+}
+
+void add_set_up(CLI::App& app) {
+  add_init(app);
+  add_file_command(app, "check", "Check a configuration, its keys and its certificates, and start nothing",
+                   check_folder);
+  add_file_command(app, "export",
+                   "Bring each host's folder up to date, after an edit of the configuration or keys",
+                   refresh_hosts);
+}
+
+const Registration kRegistration{Section::kSetUp, add_set_up};
 
 }  // namespace
 }  // namespace tidewave::cli

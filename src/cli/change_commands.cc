@@ -1,0 +1,121 @@
+// The commands that change a running cluster's nodes.
+#include "cli/commands.h"
+#include "ops/membership.h"
+
+namespace tidewave::cli {
+namespace {
+
+struct Arguments {
+  std::filesystem::path config;
+  std::vector<std::string> names;
+  std::string role;
+  ops::NewPlace place;
+  int count = 1;
+  int wait_seconds = 30;
+};
+
+using Action = std::function<Result<>(const config::Cluster&, const ops::NodeList&)>;
+
+CLI::App& add_change(CLI::App& app, Arguments& arguments, const std::string& name, const std::string& help,
+                     const Action& action) {
+  CLI::App& command = *app.add_subcommand(name, help);
+  add_config_option(command, arguments.config);
+  command.callback([&arguments, action] {
+    const auto cluster = check(config::load(arguments.config));
+    check(action(cluster, check(ops::select_nodes(cluster, arguments.names))));
+  });
+  return command;
+}
+
+void take_nodes(CLI::App& command, Arguments& arguments, bool required) {
+  const std::string help = "Nodes, or whole roles, sites or hosts";
+  command.add_option("nodes", arguments.names, required ? help : help + "; all if none is named")
+      ->required(required)
+      ->type_name("NAME");
+}
+
+void take_place(CLI::App& command, ops::NewPlace& place) {
+  command.add_option("--host", place.host, "The machine, if the cluster has more than one")
+      ->type_name("HOST");
+  command
+      .add_option("--base-port", place.base_port,
+                  "The first port; by default the one after the host's highest")
+      ->check(CLI::Range(1, 65535).description(""))
+      ->type_name("N");
+}
+
+void add_node_orders(CLI::App& app, Arguments& arguments) {
+  const auto reload = [](const auto& cluster, const auto& nodes) {
+    return check(ops::Orders::open(cluster)).reload(nodes);
+  };
+  take_nodes(add_change(app, arguments, "reload",
+                        "Make nodes read their configuration, keys and certificates again", reload),
+             arguments, false);
+
+  const auto restart = [](const auto& cluster, const auto& nodes) {
+    return check(ops::Orders::open(cluster)).restart_in_turn(nodes);
+  };
+  take_nodes(add_change(app, arguments, "restart",
+                        "Restart nodes in turn, on the program that is installed now", restart),
+             arguments, false);
+
+  const auto drain = [](const auto& cluster, const auto& nodes) {
+    return ops::set_draining(cluster, nodes, true);
+  };
+  take_nodes(add_change(app, arguments, "drain", "Take edges or shields out of service, leaving them running",
+                        drain),
+             arguments, true);
+
+  const auto undrain = [](const auto& cluster, const auto& nodes) {
+    return ops::set_draining(cluster, nodes, false);
+  };
+  take_nodes(add_change(app, arguments, "undrain", "Put drained nodes back in service", undrain), arguments,
+             true);
+}
+
+void add_membership(CLI::App& app, Arguments& arguments) {
+  CLI::App& add =
+      add_change(app, arguments, "add", "Add edges or shields", [&](const auto& cluster, const auto&) {
+        return ops::add_nodes(cluster, *config::role_named(arguments.role), arguments.count, arguments.place);
+      });
+  add.add_option("role", arguments.role, "What to add")
+      ->required()
+      ->check(CLI::IsMember({"edge", "shield"}))
+      ->type_name("");
+  add.add_option("--count", arguments.count, "How many")
+      ->check(CLI::Range(1, 10'000).description(""))
+      ->type_name("N")
+      ->capture_default_str();
+  add.add_option("--site", arguments.place.site, "The edges' site, if the cluster has more than one")
+      ->type_name("SITE");
+  take_place(add, arguments.place);
+
+  CLI::App& remove = add_change(
+      app, arguments, "remove", "Drain and stop edges or shields, and take them out of the configuration",
+      [&](const auto& cluster, const auto& nodes) {
+        return ops::remove_nodes(cluster, nodes, std::chrono::seconds(arguments.wait_seconds));
+      });
+  take_nodes(remove, arguments, true);
+  remove.add_option("--wait", arguments.wait_seconds, "The longest wait for viewers to leave")
+      ->type_name("SECONDS")
+      ->capture_default_str();
+
+  CLI::App& replace = add_change(
+      app, arguments, "replace-origin", "Move an origin to a new machine, where the other two fill it",
+      [&](const config::Cluster& cluster, const auto&) {
+        return ops::replace_origin(cluster, *check(cluster.find(arguments.names.at(0))), arguments.place);
+      });
+  replace.add_option("origin", arguments.names, "Its name")->required()->expected(1)->type_name("NAME");
+  take_place(replace, arguments.place);
+}
+
+void add_changes(CLI::App& app) {
+  static Arguments arguments;
+  add_node_orders(app, arguments);
+  add_membership(app, arguments);
+}
+
+const Registration kRegistration{Section::kChange, add_changes};
+
+}  // namespace
+}  // namespace tidewave::cli

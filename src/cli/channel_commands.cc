@@ -1,0 +1,66 @@
+// The commands that an origin writes into the timeline.
+#include "cli/commands.h"
+#include "ops/orders.h"
+
+namespace tidewave::cli {
+namespace {
+
+struct Arguments {
+  std::filesystem::path config;
+  std::string channel;
+  std::string site;
+  std::int64_t bandwidth = 0;
+};
+
+void commit(const config::Cluster& cluster, const Command& command) {
+  fmt::print("{}\n", check(check(ops::Orders::open(cluster)).order_an_origin(command)));
+}
+
+void add_channel_command(CLI::App& app, const std::string& name, const std::string& help) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand(name, help);
+  add_config_option(command, arguments->config);
+  command.add_option("channel", arguments->channel, "The channel")->required()->type_name("NAME");
+  command.callback([arguments, name] {
+    commit(check(config::load(arguments->config)), {name, {{"channel", arguments->channel}}});
+  });
+}
+
+void set_ceiling(const Arguments& arguments) {
+  const auto cluster = check(config::load(arguments.config));
+  if (std::ranges::count(cluster.with_role(config::Role::kEdge), arguments.site, &config::NodeConfig::site) ==
+      0) {
+    give_up({fmt::format(R"(no edge has site = "{}"; `tidewave status` lists the sites)", arguments.site)});
+  }
+  commit(cluster,
+         {"ceiling", {{"site", arguments.site}, {"bandwidth", std::to_string(arguments.bandwidth)}}});
+}
+
+void add_ceiling(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      *app.add_subcommand("ceiling", "Limit the renditions that a site's viewers get, playing ones too");
+  add_config_option(command, arguments->config);
+  command.add_option("site", arguments->site, "The site")->required()->type_name("NAME");
+  const std::map<std::string, std::int64_t> units{{"k", 1000}, {"m", 1'000'000}};
+  command
+      .add_option("bandwidth", arguments->bandwidth,
+                  "The highest BANDWIDTH to serve, in bit/s, like 3M or 1600k; 0 lifts the ceiling")
+      ->required()
+      ->transform(CLI::AsNumberWithUnit(units).description(""))
+      ->check(CLI::NonNegativeNumber.description(""))
+      ->type_name("RATE");
+  command.callback([arguments] { set_ceiling(*arguments); });
+}
+
+void add_channel_commands(CLI::App& app) {
+  add_channel_command(app, "end", "End a channel's event; viewers play to its end");
+  add_channel_command(app, "take-down", "Stop serving a channel everywhere, and refuse its uploads");
+  add_channel_command(app, "allow", "Take uploads again for a channel that was taken down");
+  add_ceiling(app);
+}
+
+const Registration kRegistration{Section::kChannels, add_channel_commands};
+
+}  // namespace
+}  // namespace tidewave::cli

@@ -1,0 +1,57 @@
+#include "config/edit.h"
+
+#include <fmt/format.h>
+
+#include "base/text.h"
+#include "config/files.h"
+#include "config/toml_reader.h"
+
+namespace tidewave::config {
+namespace {
+
+std::vector<std::string> split_lines(std::string_view text) {
+  std::vector<std::string> lines;
+  while (!text.empty()) lines.push_back(std::string(take_until(text, '\n')) + '\n');
+  return lines;
+}
+
+// Empties the lines of a table, from its heading to its last value. Returns the first of them.
+std::string& blank_out(std::vector<std::string>& lines, const toml::table& table) {
+  const std::size_t first = table.source().begin.line - 1;
+  std::size_t end = first + 1;
+  for (const auto& [key, value] : table) end = std::max<std::size_t>(end, value.source().end.line);
+  for (std::size_t line = first; line < end; ++line) lines.at(line).clear();
+  if (first > 0 && trim(lines[first - 1].substr(0, lines[first - 1].find('\n'))).empty())
+    lines[first - 1].clear();
+  return lines[first];
+}
+
+std::string edited_text(const TomlFile& file, const NodeChanges& changes) {
+  std::map<std::string, const toml::table*> tables;
+  for (const toml::node& node : *file.root["node"].as_array()) {
+    tables[node.at_path("name").value_or(std::string())] = node.as_table();
+  }
+  std::vector<std::string> lines = split_lines(file.text);
+  for (const std::string& name : changes.remove) blank_out(lines, *tables.at(name));
+  for (const NodeConfig& node : changes.put) {
+    (tables.contains(node.name) ? blank_out(lines, *tables[node.name]) : lines.emplace_back()) =
+        to_toml(node);
+  }
+  return fmt::format("{}", fmt::join(lines, ""));
+}
+
+}  // namespace
+
+Result<Cluster> edit_nodes(const Cluster& cluster, const NodeChanges& changes) {
+  const auto file = TomlFile::read(cluster.file);
+  if (!file) return fail(file.error());
+  if (revision_of(file->text) != cluster.revision)
+    return fail("{} has changed meanwhile; run the command again", file->name);
+
+  const std::string text = edited_text(*file, changes);
+  auto edited = parse(cluster.file, text);
+  if (!edited) return fail("nothing was changed, as the result would be invalid: {}", edited.error().message);
+  return write_file(cluster.file, text).map([&] { return std::move(*edited); });
+}
+
+}  // namespace tidewave::config

@@ -1,0 +1,58 @@
+#include "ops/check.h"
+
+#include <set>
+
+#include "config/host_settings.h"
+#include "config/settings.h"
+#include "ops/machine_tls.h"
+#include "ops/provision.h"
+
+namespace tidewave::ops {
+namespace {
+
+using config::Cluster;
+using config::NodeConfig;
+
+Result<> check_tls(const net::TlsFiles& files) {
+  return net::TlsServer::load({.files = files}).map([](const auto&) {});
+}
+
+Result<> check_role(const Cluster& cluster, config::Role role) {
+  for (const std::string& name : secrets_of(role)) {
+    if (const auto keys = read_keys(cluster, name); !keys) return fail(keys.error());
+  }
+  return read_node_token(cluster, role).map([](const auto&) {});
+}
+
+// Reads each file once, however many nodes share it.
+Result<> check_host(const Cluster& cluster, const std::optional<std::string>& host) {
+  Result<> outcome = cluster.mutual_tls ? check_tls(machine_tls_files(cluster)) : Result<>();
+  std::set<config::Role> roles;
+  std::set<std::pair<std::string, std::string>> certificates;
+  for (const NodeConfig& node : cluster.nodes) {
+    if (host && node.host != *host) continue;
+    if (outcome && roles.insert(node.role).second) outcome = check_role(cluster, node.role);
+    const auto https = config::settings_of<config::HttpsSettings>(cluster, node);
+    if (outcome && node.tls_port != 0 && certificates.emplace(https.certificate, https.key).second) {
+      outcome = check_tls({cluster.resolve(https.certificate), cluster.resolve(https.key)});
+    }
+  }
+  return outcome;
+}
+
+}  // namespace
+
+Result<std::string> read_node_token(const Cluster& cluster, config::Role role) {
+  const std::string name = config::secret::node_token(role);
+  auto token = read_secret(cluster, name);
+  if (!token || cluster.node_tokens.at(role).accepts(*token)) return token;
+  return fail("{} does not match `{}` under [token_checksums] in {}; copy both from one `tidewave init`",
+              secret_path(cluster, name).string(), to_string(role), cluster.file.string());
+}
+
+Result<> check_secrets(const Cluster& cluster) {
+  const auto host = folder_host(cluster);
+  return host || !spans_machines(cluster) ? check_host(cluster, host) : Result<>();
+}
+
+}  // namespace tidewave::ops

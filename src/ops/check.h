@@ -1,0 +1,15 @@
+// Finds what would keep a folder's nodes from starting, without starting them.
+#pragma once
+
+#include "config/cluster.h"
+
+namespace tidewave::ops {
+
+// Reads the keys and certificates of the nodes that the folder is for. An operator's folder for many
+// machines is for none.
+Result<> check_secrets(const config::Cluster& cluster);
+
+// The token that nodes of `role` present, if it is the one that the configuration recognises.
+Result<std::string> read_node_token(const config::Cluster& cluster, config::Role role);
+
+}  // namespace tidewave::ops

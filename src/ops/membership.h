@@ -1,0 +1,32 @@
+// Changes who is in a running cluster. These block, and print their progress.
+//
+// Each edits cluster.toml. On one machine it then reloads the nodes. On many it brings hosts/ up to date, and
+// the operator copies that out and reloads.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "ops/orders.h"
+
+namespace tidewave::ops {
+
+struct NewPlace {
+  std::string host;   // May be empty if the cluster has only one.
+  std::string site;   // For edges. May be empty if the cluster has only one.
+  int base_port = 0;  // 0 goes on after the host's highest port.
+};
+
+Result<> add_nodes(const config::Cluster& cluster, config::Role role, int count, const NewPlace& place);
+
+// A draining edge admits nobody and sends its viewers elsewhere. A drained shield is not called.
+Result<> set_draining(const config::Cluster& cluster, const NodeList& nodes, bool draining);
+
+// Drains edges and shields, waits up to `patience` for the viewers to leave, and stops them.
+Result<> remove_nodes(const config::Cluster& cluster, const NodeList& nodes, Duration patience);
+
+// Gives an origin a new machine or new ports, and an empty folder, which the other two fill.
+Result<> replace_origin(const config::Cluster& cluster, const config::NodeConfig& origin,
+                        const NewPlace& place);
+
+}  // namespace tidewave::ops
