@@ -2,6 +2,7 @@
 
 #include "config/host_settings.h"
 #include "config/units.h"
+#include "edge/settings.h"
 #include "ingest/settings.h"
 #include "shield/settings.h"
 
@@ -51,11 +52,11 @@ class Lister final : public SettingVisitor {
 Describe role_schema(Role role) {
   if (role == Role::kOrigin) return describe_all<HostSettings, HttpsSettings>;
   if (role == Role::kShield) return describe_all<HostSettings, shield::Settings>;
-  return describe_all<HostSettings, HttpsSettings>;
+  return describe_all<HostSettings, HttpsSettings, edge::Settings>;
 }
 
 Describe channel_schema() {
-  return describe_all<ingest::ChannelSettings>;
+  return describe_all<ingest::ChannelSettings, edge::ChannelSettings>;
 }
 
 std::vector<SettingInfo> list_settings(const Describe& schema) {

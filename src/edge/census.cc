@@ -1,0 +1,74 @@
+#include "edge/census.h"
+
+#include <algorithm>
+
+namespace tidewave::edge {
+namespace {
+
+constexpr Duration kSweepPeriod = 500ms;
+constexpr double kBurstSeconds = 0.25;
+
+Instant leaving_time(const Sighting& sighting, Instant now) {
+  return now + std::chrono::seconds(sighting.linger_seconds);
+}
+
+}  // namespace
+
+std::uint32_t channel_mark(std::string_view channel) {
+  return static_cast<std::uint32_t>(std::hash<std::string_view>()(channel));
+}
+
+std::optional<Limit> Census::admit(const Sighting& newcomer, Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (viewers_.size() >= allowance_.places) return allowance_.places_limit;
+  if (allowance_.joins_per_second) {
+    if (join_credit_ < 1) return allowance_.pace_limit;
+    --join_credit_;
+  }
+  viewers_[newcomer.session] = {leaving_time(newcomer, now), newcomer.channel, true};
+  ++admitted_;
+  return std::nullopt;
+}
+
+void Census::note(std::span<const Sighting> sightings, Instant now) {
+  const std::lock_guard lock(mutex_);
+  for (const Sighting& sighting : sightings) {
+    const auto known = viewers_.find(sighting.session);
+    if (known == viewers_.end()) {
+      if (sighting.is_segment) viewers_[sighting.session] = {leaving_time(sighting, now), sighting.channel};
+    } else if (sighting.is_segment || known->second.admitted_here) {
+      known->second.leaves = leaving_time(sighting, now);
+    }
+  }
+}
+
+void Census::allow(const Allowance& allowance, Instant now) {
+  const std::lock_guard lock(mutex_);
+  const double pace = allowance.joins_per_second.value_or(0);
+  const double most_credit = pace == 0 ? 0 : 1 + pace * kBurstSeconds;
+  join_credit_ = std::min(most_credit, join_credit_ + pace * to_seconds(now - allowed_at_));
+  allowance_ = allowance;
+  allowed_at_ = now;
+  if (now - swept_at_ < kSweepPeriod) return;
+  swept_at_ = now;
+  boost::unordered::erase_if(viewers_, [&](const auto& viewer) { return viewer.second.leaves <= now; });
+}
+
+std::size_t Census::viewers() const {
+  const std::lock_guard lock(mutex_);
+  return viewers_.size();
+}
+
+std::uint64_t Census::admitted() const {
+  const std::lock_guard lock(mutex_);
+  return admitted_;
+}
+
+std::map<std::uint32_t, std::size_t> Census::viewers_by_channel() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::uint32_t, std::size_t> counts;
+  for (const auto& [session, viewer] : viewers_) ++counts[viewer.channel];
+  return counts;
+}
+
+}  // namespace tidewave::edge

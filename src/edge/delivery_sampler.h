@@ -1,0 +1,44 @@
+// Follows a few of the segments that a loop sends, to see how soon viewers acknowledge them.
+//
+// A slow viewer is late by itself, and a full link makes everybody late. So only viewers who have been
+// keeping up are sampled, and "late" is measured against what is usual for this audience.
+#pragma once
+
+#include <vector>
+
+#include "base/http.h"
+#include "edge/signals.h"
+
+namespace tidewave::edge {
+
+class DeliverySampler {
+ public:
+  // Call just before sending a segment.
+  void sending(const http::Responder& responder, std::size_t size, bool near_live, Instant now);
+  // What has been learnt since the last tick.
+  Deliveries tick(Instant now);
+
+ private:
+  struct Sample {
+    http::Responder responder;
+    Instant sent;
+    std::size_t undelivered = 0;
+    double weight = 0;  // How many bytes of all segments each of its bytes stands for.
+    bool judged = false;
+  };
+
+  void weigh_new_samples();
+  // Says whether the sample is finished with.
+  bool follow(Sample& sample, Instant now, Deliveries& deliveries) const;
+  void adapt(const Deliveries& deliveries);
+
+  std::vector<Sample> samples_;  // The last `new_samples_` were taken in this tick.
+  std::size_t new_samples_ = 0;
+  std::size_t tries_ = 0;
+  double bytes_served_ = 0;
+  double bytes_unrepresented_ = 0;
+  double verdicts_ = 0;
+  double strictness_ = 1;  // Divides the longest time that a prompt delivery may ever take.
+};
+
+}  // namespace tidewave::edge

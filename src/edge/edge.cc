@@ -1,0 +1,263 @@
+#include "edge/edge.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+#include "cache/follower.h"
+#include "cache/segment_cache.h"
+#include "edge/front.h"
+#include "edge/standing.h"
+#include "edge/watch_list.h"
+
+namespace tidewave::edge {
+namespace {
+
+const metrics::HistogramDef kPublishDelay{"tidewave_edge_publish_delay_seconds",
+                                          "From the commit of a channel's newest segment until this edge "
+                                          "lists it. Compares two machines' wall clocks."};
+
+constexpr Duration kSteadyAfter = 2s;
+constexpr Duration kCutOffAfter = 500ms;
+constexpr Duration kReportPeriod = 250ms;
+
+class RunningEdge final : public Edge {
+ public:
+  RunningEdge(Ports ports, const Fleet& fleet, Configuration configuration, metrics::Registry& registry)
+      : ports_(std::move(ports)),
+        loop_(*ports_.loops.front()),
+        registry_(registry),
+        publish_delay_(registry.histogram(kPublishDelay)),
+        configuration_(std::make_shared<const Configuration>(std::move(configuration))),
+        follower_(loop_, ports_.shields, registry, fleet, configuration_->name,
+                  [this](const cache::Refresh& refresh) { on_refresh(refresh); }),
+        segments_(loop_, ports_.shields, registry, fleet, configuration_->name, follower_,
+                  configuration_->settings.cache_memory.bytes),
+        site_(loop_, ports_.neighbours),
+        loops_(ports_.loops.size(), {loop_.now()}) {
+    site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
+    for (std::size_t index = 0; index < ports_.loops.size(); ++index) add_front(index);
+  }
+
+  http::Handler& front(std::size_t loop) override { return *fronts_.at(loop); }
+
+  void reconfigure(const Fleet& fleet, Configuration configuration) override {
+    configuration_ = std::make_shared<const Configuration>(std::move(configuration));
+    follower_.reconfigure(fleet);
+    segments_.reconfigure(fleet, configuration_->settings.cache_memory.bytes);
+    site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
+    tell_fronts([configuration = configuration_](Front& front) { front.reconfigure(configuration); });
+  }
+
+  Result<> ready() const override { return readiness(standing()); }
+  void collect_metrics() override { set_gauges(standing(), registry_); }
+
+  NodeStatus status() const override {
+    NodeStatus status = describe(standing());
+    Meters::add_figures(registry_, status.figures);
+    const auto viewers = census_.viewers_by_channel();
+    for (const auto& [name, channel] : state_.channels()) {
+      const auto count = viewers.find(channel_mark(name));
+      if (count != viewers.end()) status.channels[name]["viewers"] = static_cast<double>(count->second);
+    }
+    return status;
+  }
+
+  void command(const Command& command, CommandDone done) override {
+    if (command.name != "drain" && command.name != "undrain") return Node::command(command, std::move(done));
+    const bool drain = command.name == "drain";
+    draining_since_ = drain ? std::optional(draining_since_.value_or(loop_.now())) : std::nullopt;
+    log::info(drain ? "draining" : "no longer draining");
+    take_stock();
+    done(drain ? "draining" : "taking viewers");
+  }
+
+ private:
+  struct LoopState {
+    Instant heard_at;
+    Duration delay{};
+    std::size_t waiting = 0;
+  };
+
+  void add_front(std::size_t index) {
+    Scheduler& home = *ports_.loops[index];
+    const auto fetch = [this, &home](const cache::Wanted& wanted, const cache::SegmentCache::Done& done) {
+      run_on_first_loop(home, [this, &home, wanted, done] {
+        segments_.get(wanted, [&home, done](const Result<VerifiedBody>& body, cache::Lookup lookup) {
+          home.post([done, body, lookup] { done(body, lookup); });
+        });
+      });
+    };
+    const auto observe = [this, &home, index](Observation observation) {
+      run_on_first_loop(
+          home, [this, index, observation = std::move(observation)] { on_observation(index, observation); });
+    };
+    fronts_.push_back(
+        std::make_unique<Front>(home, registry_, configuration_, Front::Links{census_, fetch, observe}));
+  }
+
+  template <class Task>
+  void run_on_first_loop(const Scheduler& from, Task task) {
+    &from == &loop_ ? task() : loop_.post(std::move(task));
+  }
+
+  template <class Message>
+  void tell_fronts(const Message& message) {
+    for (std::size_t index = 1; index < fronts_.size(); ++index) {
+      fronts_[index]->loop().post([message, &front = *fronts_[index]] { message(front); });
+    }
+    message(*fronts_.front());
+  }
+
+  void on_refresh(const cache::Refresh& refresh) {
+    freshness_.add(refresh.began);
+    if (refresh.state.position() > state_.position()) {
+      time_publishing(refresh.state);
+      state_ = refresh.state;
+      prefetch();
+    }
+    segments_.follow(state_);
+    tell_fronts([refresh](Front& front) { front.refresh(refresh); });
+  }
+
+  void prefetch() {
+    for (const cache::Wanted& wanted : watched_.news(state_, loop_.now())) segments_.prefetch(wanted);
+  }
+
+  void time_publishing(const timeline::State& next) {
+    for (const auto& [name, channel] : next.channels()) {
+      const timeline::Event& event = channel->newest();
+      const timeline::Event* before = state_.event(name, event.id);
+      if (before == nullptr || before->last_published == event.last_published) continue;
+      const Duration travel = std::max<Duration>(0s, loop_.wall_time() - event.last_published);
+      last_publish_delay_ = travel + Gate::settling_time(event.policy.delta);
+      publish_delay_.Observe(to_seconds(*last_publish_delay_));
+    }
+  }
+
+  void on_observation(std::size_t index, const Observation& observation) {
+    const Instant now = loop_.now();
+    loops_[index] = {now, observation.loop_delay, observation.waiting};
+    link_.add(observation.deliveries);
+    bool newly_watched = false;
+    for (const Observation::Demand& demand : observation.demand) newly_watched |= watched_.note(demand, now);
+    if (newly_watched) prefetch();
+    if (index == 0) take_stock();
+  }
+
+  // Once a tick, driven by the first loop's front.
+  void take_stock() {
+    const Instant now = loop_.now();
+    freshness_.update(now);
+    link_.update(now);
+    const bool was_strained = assessment_.strained;
+    assessment_ = pressure_.assess(signs(now), link_, now);
+    census_.allow(assessment_.allowance, now);
+
+    const bool draining = draining_since_.has_value();
+    const Stance stance{assessment_.short_ladder, assessment_.rationing, draining,
+                        !draining && freshness_.fresh_for(kSteadyAfter, now)};
+    if (std::exchange(stance_, stance) != stance)
+      tell_fronts([stance](Front& front) { front.take_stance(stance); });
+
+    if (assessment_.strained && !was_strained) {
+      log::warn("viewers are about to stall", {{"limit", to_string(assessment_.tightest())}});
+      report(now);
+    } else if ((assessment_.strained || ceiling().automatic != 0) && now - reported_at_ >= kReportPeriod) {
+      report(now);
+    }
+    consider_leaving(now);
+  }
+
+  Signs signs(Instant now) const {
+    Duration worst_delay{};
+    for (const LoopState& loop : loops_)
+      worst_delay = std::max({worst_delay, loop.delay, now - loop.heard_at - kTick});
+    return {.vitals = ports_.read_vitals(),
+            .loop_delay = worst_delay,
+            .viewers = census_.viewers(),
+            .admitted = census_.admitted(),
+            .max_viewers = static_cast<std::size_t>(configuration_->settings.max_viewers),
+            .lowered = ceiling().automatic != 0,
+            .draining = draining_since_.has_value()};
+  }
+
+  timeline::Ceiling ceiling() const {
+    const auto found = state_.ceilings().find(configuration_->site);
+    return found == state_.ceilings().end() ? timeline::Ceiling{} : found->second;
+  }
+
+  void report(Instant now) {
+    reported_at_ = now;
+    follower_.report(
+        {configuration_->name, configuration_->site, assessment_.strained, watched_.ladder(state_, now)});
+  }
+
+  void consider_leaving(Instant now) {
+    // Players that follow content steering are given the time to move by themselves.
+    const Duration notice = configuration_->settings.backup_url.empty() ? 0s : 2 * kSteeringPeriod;
+    Departure wish = Departure::kNone;
+    if (draining_since_ && now - *draining_since_ >= notice) wish = Departure::kDrained;
+    if (wish == Departure::kNone && freshness_.stale_for(kCutOffAfter, now)) wish = Departure::kCutOff;
+    const Departure departure = site_.update(wish);
+    if (std::exchange(departure_, departure) == departure) return;
+    if (departure == Departure::kNone) {
+      log::info("opening the viewers' port");
+    } else {
+      log::warn("closing the viewers' port",
+                {{"reason", departure == Departure::kDrained ? "drained" : "cut off"}});
+    }
+    ports_.depart(departure);
+  }
+
+  Standing standing() const {
+    Standing standing{.assessment = assessment_,
+                      .viewers = census_.viewers(),
+                      .max_viewers = configuration_->settings.max_viewers,
+                      .position = state_.position(),
+                      .refresh_error = follower_.last_error(),
+                      .publish_delay = last_publish_delay_,
+                      .ceiling = ceiling().in_force(),
+                      .draining = draining_since_.has_value(),
+                      .departure = departure_};
+    if (const auto began = freshness_.newest_began()) standing.refresh_age = loop_.now() - *began;
+    for (const LoopState& loop : loops_) standing.waiting += loop.waiting;
+    return standing;
+  }
+
+  Ports ports_;
+  Scheduler& loop_;
+  metrics::Registry& registry_;
+  metrics::Histogram& publish_delay_;
+  std::shared_ptr<const Configuration> configuration_;
+
+  cache::Follower follower_;
+  cache::SegmentCache segments_;
+  timeline::State state_;  // The newest.
+  Freshness freshness_;
+  WatchList watched_;
+  std::optional<Duration> last_publish_delay_;
+
+  Census census_;
+  LinkGauge link_;
+  Pressure pressure_;
+  Assessment assessment_;
+  Stance stance_;
+  Instant reported_at_;
+
+  SiteWatch site_;
+  std::optional<Instant> draining_since_;
+  Departure departure_ = Departure::kNone;
+
+  std::vector<LoopState> loops_;
+  std::vector<std::unique_ptr<Front>> fronts_;
+};
+
+}  // namespace
+
+std::unique_ptr<Edge> Edge::start(Ports ports, const Fleet& fleet, Configuration configuration,
+                                  metrics::Registry& registry) {
+  return std::make_unique<RunningEdge>(std::move(ports), fleet, std::move(configuration), registry);
+}
+
+}  // namespace tidewave::edge

@@ -1,0 +1,43 @@
+// The tier that faces players.
+//
+// An edge is a control part on its first loop, and a Front on every loop. The control part follows the
+// timeline, fetches segments, and takes stock of the pressure. It hands the fronts immutable values by
+// posting.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/node.h"
+#include "base/ports.h"
+#include "edge/pressure.h"
+#include "edge/settings.h"
+#include "edge/site_watch.h"
+
+namespace tidewave::edge {
+
+struct Ports {
+  std::vector<Scheduler*> loops;  // The transports and the two functions belong to the first.
+  Transport& shields;
+  Transport& neighbours;  // To the other edges' viewer ports, where it must present no token.
+  std::function<Vitals()> read_vitals = [] { return Vitals{}; };
+  // Told why to close the viewers' ports, or with kNone to open them again.
+  std::function<void(Departure)> depart = [](Departure) {};
+};
+
+// Belongs to the first loop. Make it before the other loops run.
+class Edge : public Node {
+ public:
+  static std::unique_ptr<Edge> start(Ports ports, const Fleet& fleet, Configuration configuration,
+                                     metrics::Registry& registry);
+
+  // For the servers of that loop.
+  virtual http::Handler& front(std::size_t loop) = 0;
+  virtual void reconfigure(const Fleet& fleet, Configuration configuration) = 0;
+  // Brings the gauges up to date.
+  virtual void collect_metrics() = 0;
+};
+
+}  // namespace tidewave::edge

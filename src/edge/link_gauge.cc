@@ -1,0 +1,88 @@
+#include "edge/link_gauge.h"
+
+#include <algorithm>
+
+namespace tidewave::edge {
+namespace {
+
+constexpr Duration kMemory = 4s;
+constexpr Duration kLoadWindow = 2s;
+// The share of late deliveries is taken over the shortest recent stretch that is this long and this well
+// sampled.
+constexpr Duration kShortestWindow = 250ms;
+constexpr double kFewestVerdicts = 12;
+constexpr double kCongestedShare = 0.4;
+constexpr double kClearShare = 0.25;
+
+constexpr Duration kShortestLesson = 400ms;
+// A learnt capacity may be out of date. It is doubted more and more, and dropped once it is plainly wrong or
+// idle.
+constexpr Duration kTrustedFor = 60s;
+constexpr double kDoubtPerSecond = 0.01;
+constexpr double kDisprovingUse = 1.15;
+constexpr double kIdleUse = 0.5;
+
+}  // namespace
+
+void LinkGauge::add(const Deliveries& deliveries) {
+  Deliveries& sum = ticks_.back().deliveries;
+  sum.prompt += deliveries.prompt;
+  sum.late += deliveries.late;
+  sum.bytes_served += deliveries.bytes_served;
+  sum.bytes_delivered += deliveries.bytes_delivered;
+}
+
+void LinkGauge::update(Instant now) {
+  double served = 0;
+  for (const Tick& tick : ticks_) {
+    if (now - tick.began <= kLoadWindow) served += tick.deliveries.bytes_served;
+  }
+  bytes_per_second_ = served / to_seconds(kLoadWindow);
+
+  learn(now, now - ticks_.back().began);
+  const double late = late_share(now).value_or(0);
+  if (late < kClearShare) {
+    congested_since_.reset();
+  } else if (late >= kCongestedShare && !congested_since_) {
+    congested_since_ = now;
+    delivered_while_congested_ = 0;
+  }
+
+  ticks_.push_back({now});
+  while (now - ticks_.front().began > kMemory) ticks_.pop_front();
+}
+
+std::optional<double> LinkGauge::late_share(Instant now) const {
+  double late = 0;
+  double verdicts = 0;
+  for (auto tick = ticks_.rbegin(); tick != ticks_.rend(); ++tick) {
+    late += tick->deliveries.late;
+    verdicts += tick->deliveries.late + tick->deliveries.prompt;
+    if (verdicts >= kFewestVerdicts && now - tick->began >= kShortestWindow) return late / verdicts;
+  }
+  return std::nullopt;
+}
+
+// What a full link delivers is its capacity.
+void LinkGauge::learn(Instant now, Duration elapsed) {
+  if (congested_since_) {
+    congested_at_ = now;
+    delivered_while_congested_ += ticks_.back().deliveries.bytes_delivered;
+    const Duration lesson = now - *congested_since_;
+    if (lesson >= kShortestLesson && delivered_while_congested_ > 0) {
+      capacity_ = delivered_while_congested_ / to_seconds(lesson);
+    }
+    return;
+  }
+  if (!capacity_) return;
+  const Duration calm = now - congested_at_;
+  if (calm > kTrustedFor) *capacity_ *= 1 + kDoubtPerSecond * to_seconds(elapsed);
+  if ((calm > kMemory && *use() > kDisprovingUse) || (calm > kTrustedFor && *use() < kIdleUse))
+    capacity_.reset();
+}
+
+std::optional<double> LinkGauge::use() const {
+  return capacity_ ? std::optional(bytes_per_second_ / *capacity_) : std::nullopt;
+}
+
+}  // namespace tidewave::edge

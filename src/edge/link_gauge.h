@@ -1,0 +1,40 @@
+// Tells from sampled deliveries whether the link to the viewers is full, and learns its capacity when it is.
+// Does no I/O and reads no clock.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "edge/signals.h"
+
+namespace tidewave::edge {
+
+class LinkGauge {
+ public:
+  void add(const Deliveries& deliveries);
+  // Call every tick.
+  void update(Instant now);
+
+  std::optional<Instant> congested_since() const { return congested_since_; }
+  // The load as a share of the capacity. None while the link has not been seen to be full.
+  std::optional<double> use() const;
+  double bytes_per_second() const { return bytes_per_second_; }
+
+ private:
+  struct Tick {
+    Instant began;
+    Deliveries deliveries;
+  };
+
+  std::optional<double> late_share(Instant now) const;
+  void learn(Instant now, Duration elapsed);
+
+  std::deque<Tick> ticks_{1};  // The last is under way.
+  double bytes_per_second_ = 0;
+  std::optional<Instant> congested_since_;
+  Instant congested_at_;
+  double delivered_while_congested_ = 0;
+  std::optional<double> capacity_;  // In bytes a second.
+};
+
+}  // namespace tidewave::edge

@@ -1,0 +1,122 @@
+#include "edge/master_desk.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "edge/replies.h"
+#include "edge/route.h"
+
+namespace tidewave::edge {
+namespace {
+
+// Load comes in spikes, so a newcomer waits a little for room before it is refused.
+constexpr Duration kLongestWaitForRoom = 750ms;
+constexpr std::uint64_t kLeastRetrySeconds = 2;
+constexpr std::uint64_t kRetrySpreadSeconds = 14;
+
+constexpr std::string_view kMainPathway = "main";
+constexpr std::string_view kBackupPathway = "backup";
+
+// The event that newcomers join, if any. While a new one is not ready, they are not sent to the old one's
+// end.
+const timeline::Event* open_event(const timeline::State& state, std::string_view name) {
+  const timeline::Channel* channel = state.channel(name);
+  return channel != nullptr && channel->newest().master ? &channel->newest() : nullptr;
+}
+
+bool passes_soon(Limit limit) {
+  return limit == Limit::kProcessor || limit == Limit::kLoopDelay || limit == Limit::kLink;
+}
+
+bool has_init_segments(const timeline::Event& event) {
+  return std::ranges::any_of(event.tracks, [](const auto& track) {
+    if (track->first == track->next) return false;
+    const auto& decoding = track->at(track->next - 1).decoding;
+    return decoding && decoding->init;
+  });
+}
+
+std::uint64_t short_ladder_bandwidth(const timeline::Master& master) {
+  std::uint64_t top = 0;
+  for (const timeline::Variant& variant : master.variants) top = std::max(top, variant.bandwidth);
+  return top / 2;
+}
+
+}  // namespace
+
+bool keeps_its_init(std::string_view user_agent) {
+  return user_agent.starts_with("Lavf/") || user_agent.starts_with("GStreamer");
+}
+
+void MasterDesk::serve(Visit& visit, Instant now) {
+  const std::string& channel = visit.where.channel;
+  const auto version_of = [&](const timeline::State& state) {
+    const timeline::Event* event = open_event(state, channel);
+    return event == nullptr ? std::nullopt : std::optional(event->id);
+  };
+  const timeline::State* state = hall_.gate.pass(hall_.delta(channel), visit.arrived, now, version_of);
+  if (const timeline::Event* event = state == nullptr ? nullptr : open_event(*state, channel)) {
+    admit(visit, *event, now);
+  } else if (state == nullptr || open_event(hall_.gate.newest(), channel) != nullptr) {
+    hall_.hold(visit, Wait::kGate);
+  } else {
+    hall_.answer(visit, error_reply(404, "this channel is not on the air"));
+  }
+}
+
+void MasterDesk::admit(Visit& visit, const timeline::Event& event, Instant now) {
+  visit.session = hall_.loop.random();
+  // HEAD gets no token, so it takes no place.
+  if (!visit.wishes.head_only) {
+    if (const std::optional<Limit> limit = hall_.census.admit(hall_.sighting(visit, event), now)) {
+      if (passes_soon(*limit) && now - visit.arrived < kLongestWaitForRoom)
+        return hall_.hold(visit, Wait::kAdmission);
+      return refuse(visit, *limit);
+    }
+    hall_.meters.admitted(hall_.stance.short_ladder);
+  }
+  hall_.answer(visit, private_reply(kPlaylistType, master_playlist(visit, event), visit.wishes.gzip));
+}
+
+void MasterDesk::refuse(Visit& visit, Limit limit) {
+  hall_.meters.refused(limit);
+  const std::uint64_t retry_after = kLeastRetrySeconds + hall_.loop.random() % kRetrySpreadSeconds;
+  hall_.answer(visit,
+               error_reply(503, fmt::format("this edge takes no new viewers now ({})", to_string(limit)),
+                           fmt::format("Retry-After: {}\r\nConnection: close\r\n", retry_after)));
+}
+
+std::string MasterDesk::master_playlist(const Visit& visit, const timeline::Event& event) const {
+  const Configuration& configuration = *hall_.configuration;
+  const std::string& channel = visit.where.channel;
+  const WallTime expires = hall_.loop.wall_time() + configuration.channel(channel).session_lifetime;
+  const bool can_be_lowered = !(visit.keeps_its_init && has_init_segments(event));
+  const std::string token =
+      tokens_.write(channel, {.id = visit.session,
+                              .site = can_be_lowered ? configuration.site : "",
+                              .expires = std::chrono::ceil<std::chrono::seconds>(expires),
+                              .entered = visit.entered});
+
+  const Route session{.channel = channel, .token = token, .event = event.id, .rewind = visit.where.rewind};
+  timeline::Offer offer{.pathways = {session_pathway(session)}};
+  if (hall_.stance.short_ladder) offer.max_bandwidth = short_ladder_bandwidth(*event.master);
+  if (!configuration.settings.backup_url.empty()) {
+    offer.pathways.push_back(session_pathway(session, configuration.settings.backup_url));
+    offer.pathways.front().id = kMainPathway;
+    offer.pathways.back().id = kBackupPathway;
+    offer.steering_uri = steering_uri(token);
+  }
+  return timeline::write_master_playlist(*event.master, offer);
+}
+
+http::Response MasterDesk::steering_manifest() const {
+  const bool leave = hall_.stance.draining;
+  return private_reply(
+      "application/json",
+      fmt::format(R"({{"VERSION":1,"TTL":{},"PATHWAY-PRIORITY":["{}","{}"]}})", kSteeringPeriod.count(),
+                  leave ? kBackupPathway : kMainPathway, leave ? kMainPathway : kBackupPathway),
+      false);
+}
+
+}  // namespace tidewave::edge

@@ -1,0 +1,48 @@
+// Serves segments, init segments and keys. Replies for the live end are kept ready on each loop. All else
+// comes from the process's one cache, so there is one fetch however many loops ask.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "cache/segment_cache.h"
+#include "edge/delivery_sampler.h"
+#include "edge/hall.h"
+#include "edge/replies.h"
+
+namespace tidewave::edge {
+
+// Calls `done` on the loop that asked, and never before returning.
+using Fetch = std::function<void(const cache::Wanted&, cache::SegmentCache::Done done)>;
+
+class ObjectDesk {
+ public:
+  ObjectDesk(Hall& hall, Fetch fetch) : hall_(hall), fetch_(std::move(fetch)) {}
+
+  // Answers, holds or keeps the visit.
+  void serve(Visit& visit, Instant now);
+  void tick(Instant now, Observation& observation);
+
+ private:
+  struct Ready {
+    ObjectReplies replies;
+    Instant used_at;
+  };
+
+  void serve_unknown(Visit& visit);
+  bool put_off(Visit& visit, const timeline::Located& located, Instant now);
+  void await(Visit& visit, const timeline::Located& located);
+  void on_fetched(const timeline::Located& located, const Result<VerifiedBody>& body, cache::Lookup lookup);
+  void send(Visit& visit, http::Response response, const timeline::Located& located, Instant now);
+
+  Hall& hall_;
+  Fetch fetch_;
+  DeliverySampler sampler_;
+  boost::unordered_flat_map<Digest, Ready, std::hash<Digest>> ready_;
+  std::map<Digest, std::vector<Visit>> awaited_;
+  std::vector<std::uint64_t> lately_asked_;  // Marks of session and object, kept only while rationing.
+};
+
+}  // namespace tidewave::edge

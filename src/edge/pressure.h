@@ -1,0 +1,72 @@
+// Decides from what an edge measures how many newcomers it takes, and when its viewers need relief.
+//
+// Each resource is measured as the share of it in use. The answers to a rising share, in order: newcomers get
+// a shorter ladder; they are refused, which keeps a reserve for viewers who fail over; repeats and rewinds
+// wait; and playing viewers are lowered. Does no I/O and reads no clock.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+
+#include "edge/census.h"
+#include "edge/link_gauge.h"
+
+namespace tidewave::edge {
+
+// Shares in use, from 0 to 1, as the operating system tells them.
+struct Vitals {
+  double processor = 0;  // Since they were last read, of the cores that the loops can have.
+  double memory = 0;
+  double descriptors = 0;
+};
+
+struct Signs {
+  Vitals vitals;
+  Duration loop_delay{};  // Of the worst loop.
+  std::size_t viewers = 0;
+  std::uint64_t admitted = 0;   // Ever.
+  std::size_t max_viewers = 0;  // Zero: not configured.
+  bool lowered = false;         // The site has an automatic ceiling.
+  bool draining = false;
+};
+
+struct Assessment {
+  std::array<double, kLimitNames.size()> use{};  // By Limit.
+  Allowance allowance;
+  bool short_ladder = false;
+  bool rationing = false;
+  bool strained = false;  // Playing viewers will stall unless they are lowered.
+
+  double& operator[](Limit limit) { return use.at(static_cast<std::size_t>(limit)); }
+  double operator[](Limit limit) const { return use.at(static_cast<std::size_t>(limit)); }
+  Limit tightest() const;
+  // The share in use of the tightest resource, at most 1.
+  double level() const;
+};
+
+class Pressure {
+ public:
+  static constexpr double kAdmissionShare = 0.85;
+
+  // Call every tick.
+  Assessment assess(const Signs& signs, const LinkGauge& link, Instant now);
+
+ private:
+  struct Past {
+    Instant at;
+    std::uint64_t admitted = 0;
+    Duration loop_delay{};
+  };
+
+  void remember(const Signs& signs, Instant now);
+  Duration usual_loop_delay() const;
+  bool link_is_strained(const Signs& signs, const LinkGauge& link, Instant now) const;
+  Allowance allowance(const Signs& signs, const Assessment& assessment) const;
+
+  std::deque<Past> past_;
+  double processor_ = 0;  // Smoothed.
+  std::optional<std::size_t> viewers_when_lowered_;
+};
+
+}  // namespace tidewave::edge

@@ -1,0 +1,110 @@
+#include "edge/replies.h"
+
+#include <fmt/core.h>
+#include <libdeflate.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "timeline/names.h"
+
+namespace tidewave::edge {
+namespace {
+
+constexpr std::string_view kGzipHeader = "Content-Encoding: gzip\r\n";
+constexpr std::string_view kNoStoreHeader = "Cache-Control: no-store\r\n";
+
+std::string gzipped(std::string_view text) {
+  constexpr int kLevel = 2;
+  thread_local const std::shared_ptr<libdeflate_compressor> compressor(libdeflate_alloc_compressor(kLevel),
+                                                                       libdeflate_free_compressor);
+  std::string packed(libdeflate_gzip_compress_bound(compressor.get(), text.size()), '\0');
+  packed.resize(
+      libdeflate_gzip_compress(compressor.get(), text.data(), text.size(), packed.data(), packed.size()));
+  return packed;
+}
+
+// Short enough for a string to hold it without allocating, as when a request repeats it.
+std::string etag_of(const Digest& digest) {
+  return fmt::format("\"{:013x}\"", digest.prefix() >> 12);
+}
+
+std::string content_headers(std::string_view content_type, const Digest& digest) {
+  return fmt::format("Content-Type: {}\r\nRepr-Digest: sha-256=:{}:\r\n", content_type,
+                     to_base64(digest.view()));
+}
+
+}  // namespace
+
+http::Response error_reply(int status, std::string_view message, std::string_view headers) {
+  return http::text_response(status, message, fmt::format("{}{}{}", kCorsHeaders, kNoStoreHeader, headers));
+}
+
+http::Response preflight_reply() {
+  return {204, Bytes(fmt::format("{}Access-Control-Allow-Methods: GET, HEAD, OPTIONS\r\n"
+                                 "Access-Control-Allow-Headers: *, Authorization\r\n"
+                                 "Access-Control-Max-Age: 86400\r\nAllow: GET, HEAD, OPTIONS\r\n",
+                                 kCorsHeaders))};
+}
+
+http::Response private_reply(std::string_view content_type, std::string text, bool gzip,
+                             std::string_view headers) {
+  return {200,
+          Bytes(fmt::format("{}{}Content-Type: {}\r\nVary: Accept-Encoding\r\n{}{}", kCorsHeaders,
+                            kNoStoreHeader, content_type, gzip ? kGzipHeader : "", headers)),
+          Bytes(gzip ? gzipped(text) : std::move(text))};
+}
+
+TextReplies::TextReplies(std::string_view content_type, Bytes text, std::string_view headers)
+    : headers_(
+          fmt::format("{}Cache-Control: no-cache\r\nVary: Accept-Encoding\r\n{}", kCorsHeaders, headers)),
+      content_type_(content_type),
+      plain_(prepare(std::move(text), "")) {}
+
+TextReplies::Coding TextReplies::prepare(Bytes body, std::string_view encoding_header) const {
+  const Digest digest = Digest::of(body.view());
+  std::string etag = etag_of(digest);
+  const std::string validators = fmt::format("{}ETag: {}\r\n", headers_, etag);
+  const Bytes head(
+      fmt::format("{}{}{}", validators, content_headers(content_type_, digest), encoding_header));
+  return {std::move(etag), {200, head, std::move(body)}, {304, head.slice(0, validators.size())}};
+}
+
+http::Response TextReplies::reply(const Wishes& wishes) {
+  if (wishes.gzip && !gzipped_) gzipped_ = prepare(Bytes(gzipped(plain_.whole.body.view())), kGzipHeader);
+  const Coding& coding = wishes.gzip ? *gzipped_ : plain_;
+  return wishes.already_has(coding.etag) ? coding.not_modified : coding.whole;
+}
+
+ObjectReplies::ObjectReplies(const VerifiedBody& body, timeline::Format format, std::string_view cache_status)
+    : etag_(etag_of(body.digest())) {
+  const std::string validators =
+      fmt::format("{}Cache-Control: {}max-age=600, immutable\r\nETag: {}\r\nCache-Status: tidewave; {}\r\n",
+                  kCorsHeaders, format == timeline::Format::kKey ? "private, " : "", etag_, cache_status);
+  whole_.headers = Bytes(fmt::format("{}{}Accept-Ranges: bytes\r\n", validators,
+                                     content_headers(timeline::content_type(format), body.digest())));
+  whole_.body = body.bytes().for_this_thread();
+  validators_ = whole_.headers.slice(0, validators.size());
+}
+
+http::Response ObjectReplies::reply(const Wishes& wishes) const {
+  if (wishes.already_has(etag_)) return {304, validators_};
+  const bool wants_part =
+      wishes.range && !wishes.head_only && (wishes.if_range.empty() || wishes.if_range == etag_);
+  return wants_part ? part(*wishes.range) : whole_;
+}
+
+http::Response ObjectReplies::part(const ByteRange& range) const {
+  const std::uint64_t size = whole_.body.size();
+  const std::uint64_t first = range.first ? *range.first : size - std::min(size, *range.last);
+  if (first >= size) {
+    return error_reply(416, "the range lies beyond the end",
+                       fmt::format("Content-Range: bytes */{}\r\n", size));
+  }
+  const std::uint64_t last = range.first && range.last ? std::min(*range.last, size - 1) : size - 1;
+  return {206,
+          Bytes(fmt::format("{}Content-Range: bytes {}-{}/{}\r\n", whole_.headers.view(), first, last, size)),
+          whole_.body.slice(first, last - first + 1)};
+}
+
+}  // namespace tidewave::edge

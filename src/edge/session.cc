@@ -1,0 +1,53 @@
+#include "edge/session.h"
+
+#include <fmt/compile.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace tidewave::edge {
+namespace {
+
+constexpr std::size_t kIdSize = 16;
+constexpr std::size_t kExpirySize = 9;
+constexpr std::size_t kFieldsSize = kIdSize + kExpirySize + 1;
+constexpr std::int64_t kLatestExpiry = (std::int64_t{1} << (4 * kExpirySize)) - 1;
+
+}  // namespace
+
+std::string SessionTokens::write(std::string_view channel, const Session& session) const {
+  const auto expiry = std::clamp<std::int64_t>(session.expires.time_since_epoch().count(), 0, kLatestExpiry);
+  const std::string claims =
+      fmt::format(FMT_COMPILE("{}.{:016x}{:09x}{:d}"), session.site, session.id, expiry, session.entered);
+  return claims + signer_.sign(channel, claims);
+}
+
+std::optional<Session> SessionTokens::read(std::string_view channel, std::string_view token) const {
+  if (token.size() <= kFieldsSize + Signer::kSignatureSize) return std::nullopt;
+  const std::string_view claims = token.substr(0, token.size() - Signer::kSignatureSize);
+  if (!signer_.verifies(channel, claims, token.substr(claims.size()))) return std::nullopt;
+
+  const std::string_view fields = claims.substr(claims.size() - kFieldsSize);
+  const auto id = parse_number<SessionId>(fields.substr(0, kIdSize), 16);
+  const auto expiry = parse_number<std::int64_t>(fields.substr(kIdSize, kExpirySize), 16);
+  if (!id || !expiry) return std::nullopt;
+  return Session{.id = *id,
+                 .site = std::string(claims.substr(0, claims.size() - kFieldsSize - 1)),
+                 .expires = std::chrono::sys_seconds(std::chrono::seconds(*expiry)),
+                 .entered = fields.back() == '1'};
+}
+
+std::string without_secrets(std::string_view target) {
+  std::string_view path = take_until(target, '?');
+  std::string clean;
+  // A part that is long enough to be a token is treated as one, so that a mangled URL gives nothing away.
+  while (!path.empty()) {
+    std::string_view part = take_until(path, '/');
+    if (part.size() > kFieldsSize + Signer::kSignatureSize) part.remove_suffix(Signer::kSignatureSize);
+    clean.append(part).append(path.empty() ? "" : "/");
+  }
+  return clean;
+}
+
+}  // namespace tidewave::edge

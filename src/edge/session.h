@@ -1,0 +1,45 @@
+// A viewer's session, which lives wholly in a token in its URLs, so that any edge can check it alone.
+//
+// A token is "<site>.<id><expiry><flags><signature>", all in hex after the site. The signature also covers
+// the channel, which stands elsewhere in the URL.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "edge/signer.h"
+
+namespace tidewave::edge {
+
+using SessionId = std::uint64_t;
+
+struct Session {
+  SessionId id = 0;
+  std::string site;  // Whose ceilings lower it. Empty: it is never lowered.
+  std::chrono::sys_seconds expires;
+  bool entered = false;  // It began with a signed entry.
+
+  bool operator==(const Session&) const = default;
+};
+
+// Belongs to one thread.
+class SessionTokens {
+ public:
+  explicit SessionTokens(std::span<const std::string> keys) : signer_(keys, "session") {}
+
+  std::string write(std::string_view channel, const Session& session) const;
+  // Accepts only what write() gave for this channel under one of the keys. Does not look at the expiry.
+  std::optional<Session> read(std::string_view channel, std::string_view token) const;
+
+ private:
+  Signer signer_;
+};
+
+// `target` without its query and without the signature of any token in it, and so fit for a log.
+std::string without_secrets(std::string_view target);
+
+}  // namespace tidewave::edge

@@ -1,0 +1,74 @@
+// What an operator can set on an edge.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/settings.h"
+
+namespace tidewave::edge {
+
+struct Settings {
+  std::int64_t loops = 0;
+  std::int64_t max_viewers = 0;
+  ByteSize cache_memory{std::uint64_t{512} << 20};
+  std::string backup_url;
+  bool access_log = false;
+
+  // What a range cannot say.
+  Result<> check() const;
+
+  void describe(SettingVisitor& visit) {
+    visit.number(
+        "loops", loops, {0, 256},
+        "Event loops, each on a thread of its own. 0 is one for each core. A change needs a restart.");
+    visit.number("max_viewers", max_viewers, {0, 100'000'000},
+                 "The edge's capacity. Newcomers get 85% of it, and the rest is kept for viewers who fail "
+                 "over. 0 leaves the limit to the edge's measured pressure alone.");
+    visit.size("cache_memory", cache_memory, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
+               "The most memory that cached segments take.");
+    visit.text("backup_url", backup_url,
+               "Another edge or site as viewers reach it, like \"https://b.example.net\". Master playlists "
+               "then list each variant there too, and content steering moves players there during a drain.");
+    visit.flag("access_log", access_log,
+               "Logs each viewer's request, without its signature or query. A change needs a restart.");
+  }
+};
+
+struct ChannelSettings {
+  bool require_entry = false;
+  Duration session_lifetime = 24h;
+
+  void describe(SettingVisitor& visit) {
+    visit.flag("require_entry", require_entry,
+               "Admits only viewers who bring a signed entry, as `tidewave entry` makes.");
+    visit.duration("session_lifetime", session_lifetime, {1s, 366 * 24h},
+                   "How long a session works after its master playlist was served.");
+  }
+};
+
+// In each list the first key signs, and all verify. There is at least one session key.
+struct Keys {
+  std::vector<std::string> session;
+  std::vector<std::string> entry;
+};
+
+// All that an edge is configured with, apart from the fleet.
+struct Configuration {
+  std::string name;
+  std::string site;
+  Settings settings;
+  Keys keys;
+  ChannelSettings channel_defaults;
+  std::map<std::string, ChannelSettings, std::less<>> channels;
+
+  const ChannelSettings& channel(std::string_view channel_name) const {
+    const auto found = channels.find(channel_name);
+    return found == channels.end() ? channel_defaults : found->second;
+  }
+};
+
+}  // namespace tidewave::edge

@@ -1,0 +1,87 @@
+#include "edge/site_watch.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "edge/replies.h"
+#include "edge/route.h"
+#include "edge/signer.h"
+
+namespace tidewave::edge {
+namespace {
+
+constexpr std::size_t kMostPeers = 15;
+constexpr Duration kAskingPeriod = 1s;
+constexpr Duration kAnswerLife = 2500ms;
+
+constexpr std::string_view kPurpose = "standing";
+constexpr std::string_view kQuestion = "question";
+constexpr std::string_view kSteady = "steady";
+
+}  // namespace
+
+void Freshness::add(Instant began) {
+  newest_began_ = std::max(began, newest_began_.value_or(began));
+}
+
+void Freshness::update(Instant now) {
+  const bool fresh = newest_began_ && now - *newest_began_ <= kFreshWithin;
+  if (!since_ || fresh != fresh_) since_ = now;
+  fresh_ = fresh;
+}
+
+void SiteWatch::reconfigure(const Fleet& fleet, std::string_view name, std::string_view site,
+                            std::vector<std::string> keys) {
+  keys_ = std::move(keys);
+  std::vector<const Member*> others;
+  for (const Member& edge : fleet.edges) {
+    if (edge.site == site && edge.name != name) others.push_back(&edge);
+  }
+  std::vector<Peer> sample(std::min(others.size(), kMostPeers));
+  for (std::size_t i = 0; i < sample.size(); ++i) {
+    sample[i].address = others[i * others.size() / sample.size()]->address;
+    const auto known = std::ranges::find(peers_, sample[i].address, &Peer::address);
+    if (known != peers_.end()) sample[i].steady_at = known->steady_at;
+  }
+  peers_ = std::move(sample);
+  asked_at_.reset();
+}
+
+Departure SiteWatch::update(Departure wish) {
+  if (wish == Departure::kNone) return wish;
+  const Instant now = loop_.now();
+  if (!asked_at_ || now - *asked_at_ >= kAskingPeriod) {
+    asked_at_ = now;
+    for (Peer& peer : peers_) ask(peer);
+  }
+  const std::size_t steady = std::ranges::count_if(
+      peers_, [&](const Peer& peer) { return peer.steady_at && now - *peer.steady_at <= kAnswerLife; });
+  const std::size_t needed = wish == Departure::kDrained ? 1 : peers_.size() / 2 + 1;
+  return steady >= needed ? wish : Departure::kNone;
+}
+
+void SiteWatch::ask(Peer& peer) {
+  const std::string nonce = fmt::format("{:016x}", loop_.random());
+  const Signer signer(keys_, kPurpose);
+  Call call{
+      .target = fmt::format("{}?nonce={}&signature={}", kStandingPath, nonce, signer.sign(kQuestion, nonce)),
+      .max_reply_size = 1024};
+  peer.call = transport_.send(
+      peer.address, std::move(call), [this, &peer, signer, nonce](const Result<http::Response>& reply) {
+        const bool steady =
+            reply && reply->status == 200 && signer.verifies(kSteady, nonce, reply->body.view());
+        peer.steady_at = steady ? std::optional(loop_.now()) : std::nullopt;
+      });
+}
+
+http::Response standing_reply(const http::Request& request, std::span<const std::string> keys, bool steady) {
+  const Signer signer(keys, kPurpose);
+  const std::string_view nonce = request.query("nonce").value_or("");
+  if (!signer.verifies(kQuestion, nonce, request.query("signature").value_or(""))) {
+    return error_reply(403, "only the cluster's edges may ask this");
+  }
+  return private_reply("text/plain", steady ? signer.sign(kSteady, nonce) : "", false);
+}
+
+}  // namespace tidewave::edge

@@ -1,0 +1,70 @@
+// Decides when an edge closes its port, the one signal that moves every player to another edge.
+//
+// It closes when it cannot refresh although most of its site can, or when it is being drained and some edge
+// of its site can take over. Otherwise it stays open and holds requests: closing would only kill players that
+// could have waited. It asks the other edges on their viewers' port, so questions and answers are signed, and
+// carry no secret.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/ports.h"
+
+namespace tidewave::edge {
+
+// An edge whose newest refresh began longer ago than this is stale.
+inline constexpr Duration kFreshWithin = 1500ms;
+
+// Whether refreshes are arriving. Reads no clock.
+class Freshness {
+ public:
+  void add(Instant began);
+  // Call every tick. Time counts from when a lapse is noticed, so an edge that was paused gets its chance.
+  void update(Instant now);
+
+  bool fresh_for(Duration span, Instant now) const { return fresh_ && now - *since_ >= span; }
+  bool stale_for(Duration span, Instant now) const { return !fresh_ && since_ && now - *since_ >= span; }
+  std::optional<Instant> newest_began() const { return newest_began_; }
+
+ private:
+  std::optional<Instant> newest_began_;
+  std::optional<Instant> since_;
+  bool fresh_ = false;
+};
+
+enum class Departure : std::uint8_t { kNone, kDrained, kCutOff };
+
+// Belongs to one loop.
+class SiteWatch {
+ public:
+  SiteWatch(Scheduler& loop, Transport& transport) : loop_(loop), transport_(transport) {}
+
+  void reconfigure(const Fleet& fleet, std::string_view name, std::string_view site,
+                   std::vector<std::string> keys);
+
+  // Call every tick with the edge's reason to leave, if any. Gives it back if the port should be closed.
+  Departure update(Departure wish);
+
+ private:
+  struct Peer {
+    Address address;
+    std::optional<Instant> steady_at;  // When it last said so.
+    Handle call;
+  };
+
+  void ask(Peer& peer);
+
+  Scheduler& loop_;
+  Transport& transport_;
+  std::vector<std::string> keys_;
+  std::vector<Peer> peers_;  // A sample, spread over the site.
+  std::optional<Instant> asked_at_;
+};
+
+// The answer to another edge's question.
+http::Response standing_reply(const http::Request& request, std::span<const std::string> keys, bool steady);
+
+}  // namespace tidewave::edge

@@ -1,0 +1,86 @@
+#include "edge/watch_list.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidewave::edge {
+namespace {
+
+constexpr Duration kFadeTime = 4s;
+constexpr std::uint32_t kWatchedForTargetDurations = 5;
+constexpr timeline::Number kMostNewSegments = 3;
+
+void add_objects(const timeline::State& state, const PlaylistId& id, const timeline::Slot& slot,
+                 timeline::Number number, std::vector<cache::Wanted>& wanted) {
+  const auto add = [&](std::optional<timeline::Number> own_number, const timeline::Object& object) {
+    const auto name = timeline::ObjectName::of(slot.source, own_number, object);
+    if (auto found = cache::Wanted::find(state, id.channel, id.event, name))
+      wanted.push_back(std::move(*found));
+  };
+  if (slot.kind != timeline::Slot::Kind::kSegment) return;
+  add(number, slot.object);
+  if (!slot.decoding) return;
+  if (slot.decoding->init) add(std::nullopt, *slot.decoding->init);
+  for (const timeline::Key& key : slot.decoding->keys) {
+    if (key.stored) add(std::nullopt, *key.stored);
+  }
+}
+
+}  // namespace
+
+double WatchList::Watch::requests_at(Instant now) const {
+  return requests == 0 ? 0 : requests * std::exp(-to_seconds(now - asked_at) / to_seconds(kFadeTime));
+}
+
+bool WatchList::note(const Observation::Demand& demand, Instant now) {
+  Watch& watch = watches_[demand.playlist];
+  watch.requests = watch.requests_at(now) + demand.requests;
+  watch.asked_at = now;
+  return !watch.next;
+}
+
+std::vector<cache::Wanted> WatchList::news(const timeline::State& state, Instant now) {
+  std::vector<cache::Wanted> wanted;
+  for (auto entry = watches_.begin(); entry != watches_.end();) {
+    auto& [id, watch] = *entry;
+    const timeline::Event* event = state.event(id.channel, id.event);
+    const auto version = event == nullptr ? std::nullopt : timeline::playlist_version(*event, id.view());
+    if (!version || now - watch.asked_at >
+                        std::chrono::seconds(kWatchedForTargetDurations * event->policy.target_duration)) {
+      entry = watches_.erase(entry);
+      continue;
+    }
+    const timeline::Number end = version->next;
+    if (watch.next != end) {
+      const timeline::Number recent = end - std::min(end, watch.next ? kMostNewSegments : 1);
+      const timeline::Number first =
+          std::max({watch.next.value_or(0), recent, timeline::first_listed(*event, id.view())});
+      for (timeline::Number number = first; number < end; ++number) {
+        add_objects(state, id, timeline::listed_slot(*event, id.view(), number), number, wanted);
+      }
+      watch.next = end;
+    }
+    ++entry;
+  }
+  return wanted;
+}
+
+std::vector<steering::Rung> WatchList::ladder(const timeline::State& state, Instant now) const {
+  std::map<std::uint64_t, double> viewers;
+  for (const auto& [id, watch] : watches_) {
+    const timeline::Event* event = state.event(id.channel, id.event);
+    if (event == nullptr || !event->master || id.site.empty()) continue;
+    // A player reloads once in a target duration.
+    const double watching = watch.requests_at(now) * event->policy.target_duration / to_seconds(kFadeTime);
+    for (const timeline::Variant& variant : event->master->variants) {
+      viewers[variant.bandwidth] += variant.track == id.track ? watching : 0;
+    }
+  }
+  std::vector<steering::Rung> ladder;
+  ladder.reserve(viewers.size());
+  for (const auto& [bandwidth, count] : viewers)
+    ladder.push_back({bandwidth, static_cast<std::uint32_t>(std::ceil(count))});
+  return ladder;
+}
+
+}  // namespace tidewave::edge

@@ -1,0 +1,35 @@
+// Which playlists this edge's viewers are watching, and so which new segments to fetch before they are
+// listed. Does no I/O and reads no clock.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cache/wanted.h"
+#include "edge/signals.h"
+#include "steering/report.h"
+
+namespace tidewave::edge {
+
+class WatchList {
+ public:
+  // Says whether the playlist was not watched before.
+  bool note(const Observation::Demand& demand, Instant now);
+  // What the watched playlists have newly come to list. Forgets those that nobody has asked for lately.
+  std::vector<cache::Wanted> news(const timeline::State& state, Instant now);
+  // The variants of the watched events, with an estimate of the viewers who ask for each.
+  std::vector<steering::Rung> ladder(const timeline::State& state, Instant now) const;
+
+ private:
+  struct Watch {
+    Instant asked_at;
+    double requests = 0;  // As of `asked_at`. Each fades with age.
+    std::optional<timeline::Number> next;
+
+    double requests_at(Instant now) const;
+  };
+
+  std::map<PlaylistId, Watch> watches_;
+};
+
+}  // namespace tidewave::edge

@@ -1,0 +1,264 @@
+// Wires an Edge to its process: a thread and a pair of viewers' ports for each loop.
+#include <cmath>
+#include <deque>
+#include <thread>
+
+#include "base/log.h"
+#include "config/secrets.h"
+#include "edge/edge.h"
+#include "edge/replies.h"
+#include "edge/session.h"
+#include "net/server.h"
+#include "net/tls.h"
+#include "net/transport.h"
+#include "node/host.h"
+#include "node/vitals.h"
+
+namespace tidewave::node {
+namespace {
+
+const metrics::GaugeDef kConnections{"tidewave_edge_connections", "Open connections on the viewers' ports."};
+const metrics::CounterDef kBytesSent{"tidewave_edge_sent_bytes_total",
+                                     "Bytes sent to viewers, before encryption."};
+const metrics::CounterDef kMalformed{"tidewave_edge_malformed_requests_total",
+                                     "Requests refused as malformed, oversized or cut short."};
+const metrics::CounterDef kTimeouts{"tidewave_edge_timeouts_total",
+                                    "Connections closed for being idle or too slow."};
+const metrics::CounterDef kHandshakes{"tidewave_edge_tls_handshakes_total", "TLS handshakes completed."};
+const metrics::CounterDef kResumed{"tidewave_edge_tls_resumed_total",
+                                   "TLS handshakes that resumed a session."};
+const metrics::CounterDef kFailedHandshakes{"tidewave_edge_tls_failed_total", "TLS handshakes that failed."};
+
+constexpr Duration kUpkeepPeriod = 500ms;
+// For replies that are under way when the process is told to stop.
+constexpr Duration kLongestFarewell = 1s;
+
+Result<edge::Configuration> read_configuration(const Setup& setup) {
+  auto session_keys = config::read_keys(setup.cluster, config::secret::kSessionKeys);
+  if (!session_keys) return fail(session_keys.error());
+  auto entry_keys = config::read_keys(setup.cluster, config::secret::kEntryKeys);
+  if (!entry_keys) return fail(entry_keys.error());
+
+  edge::Configuration configuration{
+      .name = setup.self.name,
+      .site = setup.self.site,
+      .settings = setup.settings<edge::Settings>(),
+      .keys = {std::move(*session_keys), std::move(*entry_keys)},
+      .channel_defaults = config::channel_defaults<edge::ChannelSettings>(setup.cluster)};
+  configuration.channels =
+      config::channel_settings<edge::ChannelSettings, decltype(configuration.channels)>(setup.cluster);
+  if (const Result<> valid = configuration.settings.check(); !valid) {
+    return fail("{}: {}", setup.cluster.file.string(), valid.error().message);
+  }
+  return configuration;
+}
+
+Result<net::TlsServerOptions> read_tls_options(const Setup& setup) {
+  const auto ticket_key = config::read_secret(setup.cluster, config::secret::kTicketKeys);
+  if (!ticket_key) return fail(ticket_key.error());
+  const auto https = setup.settings<config::HttpsSettings>();
+  return net::TlsServerOptions{
+      .files = {setup.cluster.resolve(https.certificate), setup.cluster.resolve(https.key)},
+      .ticket_secret = fmt::format("{} {}", *ticket_key, setup.self.site)};
+}
+
+void log_access(const net::Access& access) {
+  log::info("request", {{"client", access.client},
+                        {"method", http::to_string(access.method)},
+                        {"path", edge::without_secrets(access.target)},
+                        {"status", access.status},
+                        {"bytes", access.body_size},
+                        {"wait_us", access.wait.count()}});
+}
+
+// The viewers' ports on one loop, to which it belongs.
+class Doorway {
+ public:
+  Doorway(net::Loop& loop, metrics::Registry& registry) : loop_(loop), registry_(registry) { upkeep(); }
+
+  net::Loop& loop() const { return loop_; }
+
+  Result<> listen(http::Handler& front, net::ServerOptions options) {
+    auto server = net::Server::listen(loop_, front, std::move(options));
+    if (!server) return fail(server.error());
+    servers_.push_back({std::move(*server)});
+    return {};
+  }
+
+  void depart(edge::Departure departure) {
+    open_ = departure == edge::Departure::kNone;
+    if (open_) return reopen();
+    const bool can_answer = departure != edge::Departure::kCutOff;
+    for (Port& port : servers_)
+      port.server->close_port(can_answer ? net::Unanswered::kFinish : net::Unanswered::kDrop);
+  }
+
+  void publish_metrics() {
+    for (Port& port : servers_) {
+      const net::ServerStats& stats = port.server->stats();
+      const auto change = [&](std::uint64_t net::ServerStats::*field) {
+        return static_cast<double>(stats.*field) - static_cast<double>(port.published.*field);
+      };
+      registry_.gauge(kConnections).Increment(change(&net::ServerStats::connections));
+      registry_.counter(kBytesSent).Increment(change(&net::ServerStats::bytes_sent));
+      registry_.counter(kMalformed).Increment(change(&net::ServerStats::refused));
+      registry_.counter(kTimeouts).Increment(change(&net::ServerStats::timeouts));
+      registry_.counter(kHandshakes).Increment(change(&net::ServerStats::handshakes));
+      registry_.counter(kResumed).Increment(change(&net::ServerStats::handshakes_resumed));
+      registry_.counter(kFailedHandshakes).Increment(change(&net::ServerStats::handshakes_failed));
+      port.published = stats;
+    }
+  }
+
+ private:
+  struct Port {
+    std::unique_ptr<net::Server> server;
+    net::ServerStats published;
+  };
+
+  void reopen() {
+    for (Port& port : servers_) {
+      if (const Result<> opened = port.server->reopen_port(); !opened) {
+        log::error("cannot reopen a viewers' port", {{"reason", opened.error().message}});
+      }
+    }
+  }
+
+  void upkeep() {
+    if (open_) reopen();
+    publish_metrics();
+    timer_ = loop_.after(kUpkeepPeriod, [this] { upkeep(); });
+  }
+
+  net::Loop& loop_;
+  metrics::Registry& registry_;
+  std::vector<Port> servers_;
+  bool open_ = true;
+  Handle timer_;
+};
+
+class EdgeService final : public Service, public Node {
+ public:
+  EdgeService(Host& host, std::size_t loops)
+      : host_(host), other_loops_(loops - 1), neighbours_(host.loop(), ""), vitals_(host.loop(), loops) {}
+
+  ~EdgeService() override {
+    for (net::Loop& loop : other_loops_) loop.stop();
+    threads_.clear();
+  }
+
+  Result<> start(const Setup& setup, edge::Configuration configuration) {
+    doorways_.emplace_back(host_.loop(), host_.metrics());
+    for (net::Loop& loop : other_loops_) doorways_.emplace_back(loop, host_.metrics());
+
+    edge::Ports ports{.shields = host_.transport(),
+                      .neighbours = neighbours_,
+                      .read_vitals = [this] { return vitals_.read(); },
+                      .depart = [this](edge::Departure departure) { depart(departure); }};
+    for (const Doorway& doorway : doorways_) ports.loops.push_back(&doorway.loop());
+    edge_ =
+        edge::Edge::start(std::move(ports), setup.cluster.fleet(), std::move(configuration), host_.metrics());
+
+    if (Result<> listening = listen(setup, setup.self.port); !listening) return listening;
+    if (setup.self.tls_port != 0) {
+      auto tls = read_tls_options(setup).and_then(net::TlsServer::load);
+      if (!tls) return fail(tls.error());
+      tls_ = std::move(*tls);
+      if (Result<> listening = listen(setup, setup.self.tls_port); !listening) return listening;
+    }
+    for (net::Loop& loop : other_loops_) threads_.emplace_back([&loop] { loop.run(); });
+    return {};
+  }
+
+  Node& node() override { return *this; }
+  Result<> ready() const override { return edge_->ready(); }
+  void command(const Command& command, CommandDone done) override {
+    edge_->command(command, std::move(done));
+  }
+
+  NodeStatus status() const override {
+    NodeStatus status = edge_->status();
+    status.figures["bytes_sent"] = host_.metrics().counter(kBytesSent).Value();
+    status.figures["connections"] = connections();
+    return status;
+  }
+
+  Result<> reload(const Setup& setup) override {
+    auto configuration = read_configuration(setup);
+    if (!configuration) return fail(configuration.error());
+    if (tls_) {
+      const auto reload_tls = [this](const net::TlsServerOptions& options) { return tls_->reload(options); };
+      if (Result<> reloaded = read_tls_options(setup).and_then(reload_tls); !reloaded) return reloaded;
+    }
+    edge_->reconfigure(setup.cluster.fleet(), std::move(*configuration));
+    return {};
+  }
+
+  void collect_metrics() override {
+    doorways_.front().publish_metrics();
+    edge_->collect_metrics();
+  }
+
+  void stop(std::function<void()> done) override {
+    depart(edge::Departure::kDrained);
+    stopping_ = true;
+    await_farewell(host_.loop().now() + kLongestFarewell, std::move(done));
+  }
+
+ private:
+  // With TLS once that has been loaded.
+  Result<> listen(const Setup& setup, std::uint16_t port) {
+    if (port == 0) return {};
+    net::ServerOptions options{.address = setup.listen_address(port),
+                               .share_port = doorways_.size() > 1,
+                               .tls = tls_,
+                               .error_headers = std::string(edge::kCorsHeaders)};
+    if (setup.settings<edge::Settings>().access_log) options.on_access = log_access;
+    for (std::size_t index = 0; index < doorways_.size(); ++index) {
+      if (Result<> listening = doorways_[index].listen(edge_->front(index), options); !listening)
+        return listening;
+    }
+    return {};
+  }
+
+  void depart(edge::Departure departure) {
+    if (stopping_) return;
+    for (Doorway& doorway : doorways_)
+      doorway.loop().post([&doorway, departure] { doorway.depart(departure); });
+  }
+
+  double connections() const { return host_.metrics().gauge(kConnections).Value(); }
+
+  void await_farewell(Instant deadline, std::function<void()> done) {
+    farewell_timer_ = host_.loop().after(edge::kTick, [this, deadline, done = std::move(done)] {
+      doorways_.front().publish_metrics();
+      connections() == 0 || host_.loop().now() >= deadline ? done() : await_farewell(deadline, done);
+    });
+  }
+
+  Host& host_;
+  std::deque<net::Loop> other_loops_;
+  net::PooledTransport neighbours_;
+  VitalsReader vitals_;
+  std::shared_ptr<net::TlsServer> tls_;
+  std::unique_ptr<edge::Edge> edge_;
+  std::deque<Doorway> doorways_;
+  std::vector<std::jthread> threads_;
+  bool stopping_ = false;
+  Handle farewell_timer_;
+};
+
+}  // namespace
+
+Started start_edge(Host& host, const Setup& setup) {
+  auto configuration = read_configuration(setup);
+  if (!configuration) return fail(configuration.error());
+  const std::int64_t asked = configuration->settings.loops;
+  const auto loops = static_cast<std::size_t>(asked != 0 ? asked : std::ceil(Allotment::read().cores));
+  auto service = std::make_unique<EdgeService>(host, loops);
+  if (const Result<> started = service->start(setup, std::move(*configuration)); !started)
+    return fail(started.error());
+  return service;
+}
+
+}  // namespace tidewave::node
