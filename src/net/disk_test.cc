@@ -1,0 +1,59 @@
+#include "net/disk.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "net/loop.h"
+
+namespace tidewave::net {
+namespace {
+
+constexpr auto kLane = Disk::Lane::kPublish;
+
+class DiskTest : public testing::Test {
+ protected:
+  ~DiskTest() override { std::filesystem::remove_all(folder_); }
+
+  template <class Value = void, class Operation, class... Arguments>
+  Result<Value> run(Operation operation, Arguments... arguments) {
+    Result<Value> outcome = fail("no answer");
+    bool done = false;
+    std::invoke(operation, *disk_, kLane, arguments..., [&](Result<Value> result) {
+      outcome = std::move(result);
+      done = true;
+    });
+    loop_.run_until([&] { return done; }, 1min);
+    return outcome;
+  }
+  std::optional<Bytes> read(const char* path) { return run<std::optional<Bytes>>(&Disk::read, path).value(); }
+
+  std::filesystem::path folder_ = testing::TempDir() + fmt::format("tidewave-disk-{}", getpid());
+  Loop loop_;
+  std::unique_ptr<Disk> disk_ = open_disk(loop_, folder_ / "data").value();
+};
+
+TEST_F(DiskTest, WritesAppendsRenamesAndRemoves) {
+  ASSERT_TRUE(run(&Disk::write, "a/draft", Bytes("something longer")));
+  ASSERT_TRUE(run(&Disk::write, "a/draft", Bytes("one")));
+  ASSERT_TRUE(run(&Disk::append, "a/draft", Bytes(" two")));
+  ASSERT_TRUE(run(&Disk::rename, "a/draft", "a/final"));
+  ASSERT_TRUE(run(&Disk::sync, "a/final"));
+  EXPECT_EQ(read("a/final").value_or(Bytes()).view(), "one two");
+  EXPECT_THAT(run<std::vector<Disk::File>>(&Disk::list, "a").value(),
+              testing::ElementsAre(testing::FieldsAre("final", 7U)));
+  ASSERT_TRUE(run(&Disk::remove, "a/final"));
+  EXPECT_FALSE(read("a/final"));
+}
+
+TEST_F(DiskTest, AMissingFileIsAnErrorOnlyForASync) {
+  EXPECT_TRUE(run(&Disk::remove, "none"));
+  EXPECT_TRUE(run<std::vector<Disk::File>>(&Disk::list, "none").value().empty());
+  EXPECT_THAT(run(&Disk::sync, "none").error().message, testing::HasSubstr("none: No such file"));
+}
+
+TEST_F(DiskTest, RefusesAFolderInUse) {
+  EXPECT_THAT(open_disk(loop_, folder_ / "data").error().message, testing::HasSubstr("another process"));
+}
+
+}  // namespace
+}  // namespace tidewave::net

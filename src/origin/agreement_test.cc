@@ -1,0 +1,198 @@
+#include "origin/agreement.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <random>
+
+#include "origin/rejoin.h"
+
+namespace tidewave::origin {
+namespace {
+
+using Log = std::vector<std::string>;
+
+// Three Agreements under an adversary who picks every step, with no timing to protect them.
+class Model {
+ public:
+  explicit Model(std::uint64_t seed) : random_(seed) {
+    for (std::size_t at = 0; at < kOrigins; ++at) restart(at);
+  }
+
+  const Log& chosen() const { return chosen_; }
+
+  void step() {
+    const std::size_t at = random_() % kOrigins;
+    const std::size_t peer = (at + 1 + random_() % 2) % kOrigins;
+    const std::uint64_t dice = random_() % 1000;
+    if (dice < 300) return send(at, peer);
+    if (dice < 600) return deliver(peer, at);
+    if (dice < 780) return write(at);
+    if (dice < 900) return act(at);
+    if (dice < 960) return adopt(at, peer);
+    if (dice < 985) return campaign(at);
+    if (dice < 995) return restart(at);
+    lose_disk(at);
+  }
+
+ private:
+  struct Image {
+    bool whole = false;
+    Standing standing;
+    Log log;
+  };
+  struct Word {
+    Incarnation from;
+    Incarnation knows;
+    Stance stance;
+    Log log;
+  };
+  struct Member {
+    std::unique_ptr<Agreement> agreement;
+    Incarnation incarnation = 0;
+    std::array<Incarnation, kOrigins> knows{};
+    Log log;
+    std::vector<Image> disks{Image{}};  // Every state that its disk has had.
+    std::optional<Image> writing;
+    bool lost_disk = false;
+    std::array<std::deque<Word>, kOrigins> inbox;
+  };
+
+  void restart(std::size_t at) {
+    Member& member = members_[at];
+    if (member.writing && random_() % 2 == 0) member.disks.push_back(*member.writing);
+    member.writing.reset();
+    const Image& disk = member.disks.back();
+    member.incarnation = random_() | 1;
+    member.knows = {};
+    member.log = disk.log;
+    member.agreement = std::make_unique<Agreement>(
+        at, member.incarnation,
+        Stance{disk.whole ? Phase::kStarting : Phase::kBlank, disk.log.size(), disk.standing});
+  }
+
+  void lose_disk(std::size_t at) {
+    if (std::ranges::any_of(members_, &Member::lost_disk)) return;
+    Member& member = members_[at];
+    member.writing.reset();
+    member.disks.push_back(Image(member.disks[random_() % member.disks.size()]));
+    member.lost_disk = true;
+    restart(at);
+  }
+
+  void adopt(std::size_t at, std::size_t peer) {
+    const Incarnation now = members_[peer].incarnation;
+    if (std::exchange(members_[at].knows[peer], now) != now) members_[at].agreement->forget(peer);
+  }
+
+  void send(std::size_t from, std::size_t to) {
+    const Member& sender = members_[from];
+    auto& queue = members_[to].inbox[from];
+    if (queue.size() == 3) queue.pop_back();
+    queue.push_back({sender.incarnation, sender.knows[to], sender.agreement->mine(), sender.log});
+  }
+
+  void deliver(std::size_t from, std::size_t to) {
+    Member& member = members_[to];
+    if (member.inbox[from].empty()) return;
+    const Word word = std::move(member.inbox[from].front());
+    member.inbox[from].pop_front();
+    if (word.from != member.knows[from] || word.knows != member.incarnation) return;
+    if (random_() % 2 == 0 && word.log.size() > member.log.size()) {
+      member.log = word.log;
+      member.agreement->learn(member.log.size());
+    }
+    member.agreement->hear(from, word.stance);
+  }
+
+  void write(std::size_t at) {
+    Member& member = members_[at];
+    if (const auto written = std::exchange(member.writing, std::nullopt)) {
+      member.disks.push_back(*written);
+      member.lost_disk = false;
+      member.agreement->synced(written->standing);
+    } else if (member.agreement->voting()) {
+      member.writing = Image{true, member.agreement->to_store(), member.log};
+    }
+  }
+
+  void campaign(std::size_t at) {
+    if (members_[at].agreement->voting()) members_[at].agreement->campaign();
+  }
+
+  void act(std::size_t at) {
+    Member& member = members_[at];
+    Agreement& agreement = *member.agreement;
+    if (const auto entry = agreement.chosen()) {
+      if (member.log.size() == chosen_.size()) chosen_.emplace_back(entry->view());
+      ASSERT_EQ(chosen_.at(member.log.size()), entry->view());
+      member.log.emplace_back(entry->view());
+      agreement.learn(member.log.size());
+    }
+    // Only an origin with a good disk goes on without a silent peer: anything else is a second fault.
+    const StartUp start_up{.waited = member.lost_disk ? 0s : 1min};
+    if (!agreement.voting() && may_rejoin(agreement.stances(), at, start_up)) agreement.rejoin();
+    if (agreement.may_propose()) agreement.propose(Bytes(std::to_string(random_())));
+  }
+
+  std::mt19937_64 random_;
+  std::array<Member, kOrigins> members_;
+  Log chosen_;
+};
+
+TEST(Agreement, ChoosesOneEntryAPositionThroughDuelsRestartsAndLostDisks) {
+  constexpr std::uint64_t kSeeds = 1500;
+  std::size_t entries = 0;
+  for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Model model(seed);
+    for (int step = 0; step < 5000 && !HasFailure(); ++step) model.step();
+    ASSERT_FALSE(HasFailure()) << "seed " << seed;
+    entries += model.chosen().size();
+  }
+  EXPECT_GT(entries, 5 * kSeeds);
+}
+
+Stance voter(Vote vote, std::string proposal = {}) {
+  return {.phase = Phase::kVoting,
+          .standing = {.vote = vote, .proposal = Bytes(std::move(proposal))},
+          .synced = vote};
+}
+
+TEST(Agreement, DoesNotCountAnEntryTakenOverAgainstAPromise) {
+  const Ballot old{1, 11};
+  const Ballot newer{2, 22};
+  Agreement agreement(0, 7, {.phase = Phase::kStarting, .standing = {.vote = {.promised = newer}}});
+  agreement.hear(1, voter({old, old, 1}, "entry"));
+  agreement.hear(2, voter({}));
+  agreement.rejoin();
+  agreement.synced(agreement.to_store());
+  EXPECT_EQ(agreement.accepted_position(), 1U);
+  EXPECT_FALSE(agreement.chosen());
+}
+
+TEST(Agreement, OutbidsWhatItMayHavePromisedToASilentPeer) {
+  Agreement agreement(0, 7, {.phase = Phase::kStarting});
+  agreement.hear(1, voter({.promised = {3, 11}}));
+  agreement.rejoin();
+  EXPECT_GT(agreement.mine().standing.vote.promised.round, 1000U);
+}
+
+TEST(Rejoin, AnOldDiskNeedsBothPeers) {
+  Agreement agreement(0, 7, {.phase = Phase::kStarting, .standing = {.generations = {5, 0, 0}}});
+  Stance witness = voter({});
+  witness.standing.generations = {5, 9, 0};
+  agreement.hear(1, witness);
+  EXPECT_FALSE(may_rejoin(agreement.stances(), 0, {.waited = 10ms}));
+  EXPECT_FALSE(may_rejoin(agreement.stances(), 0, {.waited = 1min, .shields_know_more = true}));
+  EXPECT_TRUE(may_rejoin(agreement.stances(), 0, {.waited = 1min}));
+
+  witness.standing.generations[0] = 6;
+  agreement.hear(1, witness);
+  EXPECT_FALSE(may_rejoin(agreement.stances(), 0, {.waited = 1min}));
+  agreement.hear(2, voter({}));
+  EXPECT_TRUE(may_rejoin(agreement.stances(), 0, {}));
+}
+
+}  // namespace
+}  // namespace tidewave::origin
