@@ -25,15 +25,15 @@ class Model {
   void step() {
     const std::size_t at = random_() % kOrigins;
     const std::size_t peer = (at + 1 + random_() % 2) % kOrigins;
-    const std::uint64_t dice = random_() % 1000;
-    if (dice < 300) return send(at, peer);
-    if (dice < 600) return deliver(peer, at);
-    if (dice < 780) return write(at);
-    if (dice < 900) return act(at);
-    if (dice < 960) return adopt(at, peer);
-    if (dice < 985) return campaign(at);
-    if (dice < 995) return restart(at);
-    lose_disk(at);
+    if (one_in(60)) change_weather();
+    if (one_in(eagerness_)) campaign(at);
+    if (one_in(300)) restart(at);
+    if (one_in(200)) lose_disk(at);
+    if (one_in(2)) adopt(at, peer);
+    if (one_in(2)) send(at, peer);
+    if (members_[at].hears[peer]) deliver(peer, at);
+    if (members_[at].disk_works) write(at);
+    act(at);
   }
 
  private:
@@ -56,12 +56,25 @@ class Model {
     std::vector<Image> disks{Image{}};  // Every state that its disk has had.
     std::optional<Image> writing;
     bool lost_disk = false;
+    bool disk_works = true;
+    bool catches_up = true;
+    std::array<bool, kOrigins> hears{};
     std::array<std::deque<Word>, kOrigins> inbox;
   };
 
+  bool one_in(std::uint64_t count) { return random_() % count == 0; }
+
+  void change_weather() {
+    for (Member& member : members_) {
+      member.disk_works = !one_in(4);
+      member.catches_up = one_in(2);
+      for (bool& hears : member.hears) hears = !one_in(3);
+    }
+  }
+
   void restart(std::size_t at) {
     Member& member = members_[at];
-    if (member.writing && random_() % 2 == 0) member.disks.push_back(*member.writing);
+    if (member.writing && one_in(2)) member.disks.push_back(*member.writing);
     member.writing.reset();
     const Image& disk = member.disks.back();
     member.incarnation = random_() | 1;
@@ -99,7 +112,7 @@ class Model {
     const Word word = std::move(member.inbox[from].front());
     member.inbox[from].pop_front();
     if (word.from != member.knows[from] || word.knows != member.incarnation) return;
-    if (random_() % 2 == 0 && word.log.size() > member.log.size()) {
+    if (member.catches_up && word.log.size() > member.log.size()) {
       member.log = word.log;
       member.agreement->learn(member.log.size());
     }
@@ -137,6 +150,7 @@ class Model {
   }
 
   std::mt19937_64 random_;
+  std::uint64_t eagerness_ = 20 + random_() % 100;
   std::array<Member, kOrigins> members_;
   Log chosen_;
 };
