@@ -1,0 +1,178 @@
+// tidewave rehearse, and its parts for a fleet of several machines.
+#include <algorithm>
+#include <csignal>
+#include <cstdio>
+
+#include "cli/commands.h"
+#include "rehearse/audience_part.h"
+#include "rehearse/one_machine.h"
+#include "rehearse/packager_part.h"
+#include "rehearse/stage.h"
+
+namespace tidewave::cli {
+namespace {
+
+using namespace rehearse;
+
+constexpr const char* kKickOff = "kick-off";
+// After the scenario's end, on separate machines: the caches are emptied, the sweep begins, the nodes stop.
+constexpr Duration kEmptyCachesAfter = 3s;
+constexpr Duration kSweepAfter = 8s;
+constexpr Duration kStopNodesAfter = 3min;
+
+struct Arguments {
+  std::string scenario;
+  Size size;
+  std::string software = kSoftwareNames[0];
+  std::filesystem::path results;
+  bool list = false;
+
+  std::filesystem::path config;
+  std::string host;
+  std::int64_t start = 0;
+  audience::Part part;
+};
+
+// Whatever goes wrong with a rehearsal leaves it without a verdict.
+template <class T>
+T or_no_verdict(Result<T> result) {
+  if (!result) {
+    fmt::print(stderr, "tidewave rehearse: {}\n", result.error().message);
+    throw CLI::RuntimeError(static_cast<int>(Outcome::kVoid));
+  }
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+void exit_with(Result<Outcome> result) {
+  const Outcome outcome = or_no_verdict(std::move(result));
+  if (outcome != Outcome::kHeld) throw CLI::RuntimeError(static_cast<int>(outcome));
+}
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 2;
+}
+
+Run prepare(const Arguments& arguments) {
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, [](int) { abandon_run(); });
+
+  const bool named = !arguments.scenario.empty();
+  Scenario scenario = or_no_verdict(load_scenario(named ? arguments.scenario : kKickOff));
+  if (!named) scenario = resized(scenario, size_for_cores(usable_cores()));
+  const std::filesystem::path results =
+      arguments.results.empty() ? "rehearsals" / std::filesystem::path(scenario.name) : arguments.results;
+  return {.scenario = resized(scenario, arguments.size),
+          .software =
+              static_cast<Software>(std::ranges::find(kSoftwareNames, arguments.software) - kSoftwareNames),
+          .results = std::filesystem::absolute(results)};
+}
+
+Run prepare_part(const Arguments& arguments) {
+  Run run = prepare(arguments);
+  run.cluster = or_no_verdict(config::load(arguments.config));
+  run.start = WallTime(std::chrono::seconds(arguments.start));
+  if (!arguments.host.empty() && std::ranges::count(run.hosts(), arguments.host) == 0) {
+    or_no_verdict<void>(
+        fail("{} has no node whose host is \"{}\"", arguments.config.string(), arguments.host));
+  }
+  return run;
+}
+
+Run prepare_part_before_start(const Arguments& arguments) {
+  Run run = prepare_part(arguments);
+  if (run.now() > 0s)
+    or_no_verdict<void>(fail("--start was {} s ago; give all parts a later one", run.now() / 1s));
+  return run;
+}
+
+void run_nodes(const Arguments& arguments) {
+  const Run run = prepare_part_before_start(arguments);
+  const Duration end = run.scenario.length;
+  Stage stage(run, arguments.host);
+  or_no_verdict(stage.open(-run.now()));
+  fmt::print("The nodes are ready, {} s before the start.\n", -run.now() / 1s);
+  or_no_verdict(stage.play());
+  stage.supervise_until([&] { return run.now() > end + kEmptyCachesAfter; });
+  stage.empty_caches();
+  stage.supervise_until([&] { return run.now() > end + kStopNodesAfter; });
+}
+
+void run_packager(const Arguments& arguments) {
+  const Run run = prepare_part_before_start(arguments);
+  or_no_verdict(play_packager(run, [&] { run.sleep_until(run.scenario.length + kSweepAfter); }));
+}
+
+void add_scenario_options(CLI::App& command, Arguments& arguments) {
+  command.add_option("--viewers", arguments.size.viewers, "Scale the audience to this peak")
+      ->check(CLI::Range(1, 100'000'000));
+  command.add_flag("--small", arguments.size.small, "Shrink the scenario to 40 s and a few hundred viewers");
+  command.add_option("--out", arguments.results, "The folder for results (default: rehearsals/NAME)");
+}
+
+CLI::App& add_part(CLI::App& parent, const char* name, const char* description, Arguments& arguments) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  command.add_option("scenario", arguments.scenario, "The same scenario for every part")->required();
+  add_config_option(command, arguments.config);
+  command
+      .add_option("--start", arguments.start,
+                  "When the match begins, in Unix seconds: the same for every part")
+      ->required()
+      ->check(CLI::Range(std::int64_t{0}, std::int64_t{1} << 33));
+  add_scenario_options(command, arguments);
+  return command;
+}
+
+void add_parts(CLI::App& command, Arguments& arguments) {
+  const auto add_host = [&](CLI::App& part) -> CLI::App& {
+    part.add_option("--host", arguments.host, "A machine, as the configuration names it")->required();
+    return part;
+  };
+  add_host(
+      add_part(command, "nodes", "Run one machine's nodes, and do the scenario's steps to them", arguments))
+      .callback([&] { run_nodes(arguments); });
+  add_host(add_part(command, "audience", "Play the viewers of one machine's edges", arguments)).callback([&] {
+    or_no_verdict(play_audience(prepare_part_before_start(arguments), arguments.host));
+  });
+  add_part(command, "packager", "Publish the stream, and fetch all of it again at the end", arguments)
+      .callback([&] { run_packager(arguments); });
+  add_part(command, "judge", "Merge the other parts' records into one report", arguments).callback([&] {
+    exit_with(give_judgement(prepare_part(arguments)));
+  });
+
+  CLI::App& viewers = *command.add_subcommand("viewers", "One process of an audience")->group("");
+  viewers.add_option("plan", arguments.config)->required();
+  viewers.add_option("index", arguments.part.index)->required();
+  viewers.add_option("count", arguments.part.count)->required();
+  viewers.callback([&] { or_no_verdict(play_viewers(arguments.config, arguments.part)); });
+}
+
+void add_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand("rehearse",
+                                          "Play a match with a simulated audience and faults. Exit 0: the "
+                                          "promises held; 1: one broke; 2: no verdict");
+  command.add_option("scenario", arguments->scenario,
+                     "A file, or a built-in scenario's name (default: the kick-off, sized to this machine)");
+  command.add_flag("--list", arguments->list, "Name the built-in scenarios");
+  command.add_option("--shields", arguments->size.shields, "Use this many shields")
+      ->check(CLI::Range(1, 1000));
+  command.add_option("--edges", arguments->size.edges, "Use this many edges")->check(CLI::Range(1, 10'000));
+  add_scenario_options(command, *arguments);
+  command.add_option("--against", arguments->software, "What the nodes run")
+      ->check(CLI::IsMember(std::vector<std::string>(std::begin(kSoftwareNames), std::end(kSoftwareNames))));
+  add_parts(command, *arguments);
+  command.require_subcommand(0, 1);
+
+  command.callback([arguments, &command] {
+    if (!command.get_subcommands().empty()) return;
+    if (!arguments->list) return exit_with(rehearse_on_this_machine(prepare(*arguments)));
+    for (const std::string& name : built_in_scenarios()) {
+      fmt::print("{:<26}{}\n", name, or_no_verdict(load_scenario(name)).title);
+    }
+  });
+}
+
+const Registration registration{Section::kRehearse, add_commands};
+
+}  // namespace
+}  // namespace tidewave::cli

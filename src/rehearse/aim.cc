@@ -1,0 +1,166 @@
+#include "rehearse/aim.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <numeric>
+
+#include "cache/ranking.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+using config::NodeConfig;
+using config::Role;
+using Kind = Target::Kind;
+
+constexpr double kLeastWeight = 0.1;
+// The renditions of the standard ladder that most viewers watch.
+constexpr std::uint32_t kMostWatched[] = {3, 4};
+
+template <class Predicate>
+NodeSet nodes_where(const Run& run, Predicate predicate) {
+  NodeSet found;
+  for (std::size_t index = 0; index < run.cluster.nodes.size(); ++index) {
+    if (predicate(run.cluster.nodes[index])) found.push_back(index);
+  }
+  return found;
+}
+
+NodeSet nodes_of(const Run& run, Role role) {
+  return nodes_where(run, [&](const NodeConfig& node) { return node.role == role; });
+}
+
+// Takes from every site in turn, so that each loses the same share.
+NodeSet edges_busiest_first(const Run& run) {
+  const std::vector<double> weights = edge_weights(run);
+  NodeSet edges = nodes_of(run, Role::kEdge);
+  std::ranges::stable_sort(edges, std::greater{}, [&](std::size_t edge) { return weights[edge]; });
+
+  std::map<std::string, double> sizes;
+  std::map<std::string, double> taken;
+  std::vector<double> turn(weights.size());
+  for (const std::size_t edge : edges) ++sizes[run.cluster.nodes[edge].site];
+  for (const std::size_t edge : edges) {
+    const std::string& site = run.cluster.nodes[edge].site;
+    turn[edge] = taken[site]++ / sizes[site];
+  }
+  std::ranges::stable_sort(edges, {}, [&](std::size_t edge) { return turn[edge]; });
+  return edges;
+}
+
+// Successive steps get different shields.
+NodeSet busiest(const Run& run, const Target& target, std::size_t step) {
+  NodeSet nodes = target.role == Role::kEdge ? edges_busiest_first(run) : nodes_of(run, target.role);
+  if (nodes.empty()) return nodes;
+  if (target.role == Role::kShield) std::ranges::rotate(nodes, nodes.begin() + step % nodes.size());
+  nodes.resize(std::max<std::size_t>(1, std::llround(target.share * nodes.size())));
+  return nodes;
+}
+
+NodeSet site(const Run& run, std::string name) {
+  const NodeSet edges = nodes_of(run, Role::kEdge);
+  if (name.empty() && !edges.empty()) name = run.cluster.nodes[edges.back()].site;
+  return nodes_where(run,
+                     [&](const NodeConfig& node) { return node.role == Role::kEdge && node.site == name; });
+}
+
+NodeSet find(const Run& run, const Target& target, const std::vector<Aim>& earlier) {
+  switch (target.kind) {
+    case Kind::kNamed:
+      return nodes_where(run, [&](const NodeConfig& node) { return node.name == target.name; });
+    case Kind::kBusiest:
+      return busiest(run, target, earlier.size());
+    case Kind::kLeader:
+    case Kind::kFollower:
+      return nodes_of(run, Role::kOrigin);
+    case Kind::kSite:
+      return site(run, target.name);
+    case Kind::kSame:
+      return earlier.empty() ? NodeSet{} : earlier.back().on;
+    case Kind::kNone:
+      break;
+  }
+  return {};
+}
+
+Result<> check(const Run& run, const Step& step, const Aim& aim) {
+  if (step.on.kind != Kind::kNone && aim.on.empty()) return fail("the cluster has no such node or site");
+  if (step.is_on_links() && aim.with.empty()) return fail("the cluster has no node or site like its `with`");
+  if ((step.is_local() || step.on.kind == Kind::kFollower) && run.hosts().size() > 1) {
+    return fail(
+        R"(it needs all nodes on one machine; cause it by other means, and mark it with do = "note")");
+  }
+  const auto only = [&](Role role) {
+    return std::ranges::all_of(aim.on,
+                               [&](std::size_t node) { return run.cluster.nodes[node].role == role; });
+  };
+  if ((step.disk != DiskState::kKept || step.action == Action::kFlipBytes) && !only(Role::kOrigin)) {
+    return fail("only an origin has a disk");
+  }
+  if (step.action == Action::kCrowd && !only(Role::kEdge)) return fail("a crowd can only come to a site");
+  const auto has_capacity = [&](std::size_t node) { return run.capacity(run.cluster.nodes[node]) > 0; };
+  if (step.action == Action::kCrowd && step.share > 0 && !std::ranges::all_of(aim.on, has_capacity)) {
+    return fail("`times_capacity` needs edges with a `max_viewers`");
+  }
+  const bool needs_tidewave = step.action == Action::kCommand || step.action == Action::kEditConfig ||
+                              step.action == Action::kForgetShields;
+  if (needs_tidewave && run.software != Software::kTidewave) return fail("it needs a Tidewave tree");
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<Aim>> aim_steps(const Run& run) {
+  std::vector<Aim> aims;
+  for (const Step& step : run.scenario.steps) {
+    Aim aim{find(run, step.on, aims), find(run, step.with, aims)};
+    if (step.is_on_links() && step.with.kind == Kind::kNone) {
+      aim.with = nodes_where(run, [](const NodeConfig&) { return true; });
+    }
+    if (const Result<> valid = check(run, step, aim); !valid) {
+      return fail("{}: step {} ({}): {}", run.scenario.name, aims.size() + 1, step.text,
+                  valid.error().message);
+    }
+    aims.push_back(std::move(aim));
+  }
+  return aims;
+}
+
+std::vector<double> edge_weights(const Run& run) {
+  // A few edges are busy. Steps of the golden ratio scatter them evenly over sites and machines.
+  const NodeSet edges = nodes_of(run, Role::kEdge);
+  std::vector<double> skew(edges.size());
+  for (std::size_t i = 0; i < edges.size(); ++i)
+    skew[i] = std::pow(1 - std::fmod(i * std::numbers::phi, 1), 6);
+  const double mean = std::reduce(skew.begin(), skew.end()) / skew.size();
+
+  std::vector<double> weights(run.cluster.nodes.size());
+  for (std::size_t i = 0; i < edges.size(); ++i) {
+    const double above_mean = edges.size() == 1 ? 0 : (skew[i] - mean) / (1 - mean);
+    weights[edges[i]] = std::max(kLeastWeight, 1 + (run.scenario.busiest_edge - 1) * above_mean);
+  }
+  return weights;
+}
+
+std::function<bool(const Acknowledgement&)> favour_busiest_shield(const Run& run,
+                                                                  const std::vector<Aim>& aims) {
+  std::vector<std::pair<Period, std::string>> owners;
+  for (std::size_t index = 0; index < aims.size(); ++index) {
+    const Step& step = run.scenario.steps[index];
+    if (step.on.kind != Kind::kBusiest || step.on.role != Role::kShield || step.on.share > 0) continue;
+    const Period period{step.period.from - Programme::kSegmentLength, step.period.until};
+    owners.emplace_back(period, run.cluster.nodes[aims[index].on.front()].name);
+  }
+  const auto ranking = std::make_shared<const cache::Ranking>(run.cluster.fleet().shields);
+  return [owners, ranking, programme = run.programme()](const auto& segment) {
+    if (segment.channel != 0 || std::ranges::count(kMostWatched, segment.rendition) == 0) return true;
+    for (const auto& [period, owner] : owners) {
+      if (period.holds(programme.due(0, segment.number)))
+        return ranking->order(segment.digest.prefix()).front()->name == owner;
+    }
+    return true;
+  };
+}
+
+}  // namespace tidewave::rehearse

@@ -1,0 +1,73 @@
+#include "rehearse/aim.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "rehearse/audience_part.h"
+#include "rehearse/test_run.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Aim, TheBusiestEdgeHasTheStatedMultipleOfTheMean) {
+  const rehearse::Run run =
+      test_run(test_scenario("[[step]]\nat = \"1s\"\ndo = \"pause\"\non = \"busiest edge\""));
+  const std::vector<double> weights = edge_weights(run);
+  EXPECT_NEAR(std::reduce(weights.begin(), weights.end()), run.scenario.edges, 1e-6);
+  EXPECT_NEAR(weights[aim_steps(run).value()[0].on.at(0)], 3, 1e-6);
+}
+
+TEST(Aim, AShareOfTheEdgesIsTakenFromEverySiteAlike) {
+  const rehearse::Run run = test_run(load_scenario("night").value(), 40);
+  const std::vector<Aim> aims = aim_steps(run).value();
+  std::map<std::string, int> lost;
+  for (const std::size_t edge : aims[3].on) ++lost[run.cluster.nodes[edge].site];
+  EXPECT_THAT(lost, testing::AllOf(testing::SizeIs(20), testing::Each(testing::Pair(testing::_, 5))));
+  EXPECT_NE(aims[0].on, aims[1].on);
+}
+
+TEST(Aim, RefusesWhatCannotBeDone) {
+  const auto refusal = [](std::string_view step, int hosts) {
+    return aim_steps(test_run(test_scenario(fmt::format("[[step]]\nat = \"1s\"\n{}", step)), hosts))
+        .error()
+        .message;
+  };
+  EXPECT_THAT(refusal("do = \"kill\"\non = \"edge-999\"", 1), HasSubstr("no such node"));
+  EXPECT_THAT(refusal("do = \"flip-bytes\"\non = \"edge-1\"", 1), HasSubstr("only an origin"));
+  EXPECT_THAT(refusal("do = \"drop\"\non = \"shield-1\"", 2), HasSubstr("one machine"));
+}
+
+TEST(AudiencePlan, TheMachinesSharesAddUpToTheWhole) {
+  const rehearse::Run run = test_run(load_scenario("night").value(), 40);
+  const std::vector<Aim> aims = aim_steps(run).value();
+  double viewers = 0;
+  std::map<std::string, double> weights;
+  std::map<std::string, int> probes;
+  for (const std::string& host : run.hosts()) {
+    const audience::Plan plan = audience_plan(run, aims, host);
+    viewers += plan.crowds.at(0).curve.back().viewers;
+    for (const audience::Edge& edge : plan.edges) {
+      weights[edge.name] += edge.weight;
+      probes[edge.name] += edge.probed ? 1 : 0;
+    }
+  }
+  EXPECT_NEAR(viewers, 4e6, 40);
+  EXPECT_NEAR(weights["edge-0"], run.scenario.busiest_edge, 1e-6);
+  EXPECT_THAT(probes, testing::AllOf(testing::SizeIs(2000), testing::Each(testing::Pair(testing::_, 1))));
+}
+
+TEST(AudiencePlan, AnEdgeIsExcusedOnlyWhenCutOffFromEveryShield) {
+  const auto outages = [](std::string_view with) {
+    const rehearse::Run run = test_run(test_scenario(
+        fmt::format("[[step]]\nat = \"1s\"\ndo = \"drop\"\non = \"edge-0\"\nwith = \"{}\"", with)));
+    return audience_plan(run, aim_steps(run).value(), "host-0").edges[0].outages.size();
+  };
+  EXPECT_EQ(outages("all shields"), 1);
+  EXPECT_EQ(outages("90% of shields"), 0);
+}
+
+}  // namespace
+}  // namespace tidewave::rehearse

@@ -1,0 +1,130 @@
+#include "rehearse/audience_part.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdio>
+
+#include "base/codec.h"
+#include "config/files.h"
+#include "ops/process.h"
+#include "rehearse/records.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kSecondsPerLine = 5;
+
+// What a process reports each second. Small enough to pass through a pipe whole.
+struct Pulse {
+  std::size_t second = 0;
+  std::uint64_t viewers = 0;
+  std::uint64_t refusals = 0;
+  std::uint64_t stalls = 0;
+  std::uint64_t wrong_answers = 0;
+  Duration longest_wait{};
+
+  void add(const Pulse& other) {
+    viewers += other.viewers;
+    refusals += other.refusals;
+    stalls += other.stalls;
+    wrong_answers += other.wrong_answers;
+    longest_wait = std::max(longest_wait, other.longest_wait);
+  }
+};
+
+// Prints a line for every few seconds, once all processes have reported them. Returns when all have ended.
+void print_progress(int pipe, std::size_t processes) {
+  std::map<std::size_t, std::pair<Pulse, std::size_t>> lines;
+  Pulse pulse;
+  while (!run_abandoned() && read(pipe, &pulse, sizeof pulse) == sizeof pulse) {
+    const std::size_t end = (pulse.second / kSecondsPerLine + 1) * kSecondsPerLine;
+    if (pulse.second + 1 != end) pulse.viewers = 0;
+    auto& [sum, reports] = lines[end];
+    sum.add(pulse);
+    if (++reports < processes * kSecondsPerLine) continue;
+    fmt::print(
+        "{:>5} s  {:>8} viewers  {:>6} refusals  {:>5} stalls  {:>4} wrong answers  longest wait {:.0f} ms\n",
+        end, sum.viewers, sum.refusals, sum.stalls, sum.wrong_answers, to_seconds(sum.longest_wait) * 1e3);
+  }
+}
+
+fs::path tally_file(const fs::path& plan_file, std::size_t index) {
+  return fmt::format("{}.{}", plan_file.string(), index);
+}
+
+Result<std::vector<ops::Process>> start_players(const fs::path& plan_file, std::size_t count, int pipe) {
+  std::vector<ops::Process> players;
+  for (std::size_t index = 0; index < count; ++index) {
+    auto started = ops::Process::start({.command = {ops::this_program(), "rehearse", "viewers", plan_file,
+                                                    std::to_string(index), std::to_string(count)},
+                                        .output = pipe});
+    if (!started) return fail(started.error());
+    players.push_back(std::move(*started));
+  }
+  return players;
+}
+
+Result<audience::Tally> play(const fs::path& plan_file, std::size_t count) {
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) return fail("cannot make a pipe: {}", std::strerror(errno));
+  auto players = start_players(plan_file, count, ends[1]);
+  close(ends[1]);
+  if (players) print_progress(ends[0], count);
+  close(ends[0]);
+  if (!players) return fail(players.error());
+  if (run_abandoned()) return interrupted();
+
+  audience::Tally sum;
+  for (std::size_t index = 0; index < count; ++index) {
+    const int status = (*players)[index].wait();
+    if (status != 0) return fail("a process of the audience ended with status {}", status);
+    const auto tally = config::read_file(tally_file(plan_file, index), kLargestRecordMib)
+                           .and_then(audience::Tally::from_json);
+    if (!tally) return fail(tally.error());
+    sum.merge(*tally);
+    fs::remove(tally_file(plan_file, index));
+  }
+  return sum;
+}
+
+}  // namespace
+
+Result<> play_audience(const Run& run, const std::string& host) {
+  const auto aims = aim_steps(run);
+  if (!aims) return fail(aims.error());
+  const audience::Plan plan = audience_plan(run, *aims, host);
+  if (std::ranges::none_of(plan.edges, &audience::Edge::probed)) return {};
+
+  const fs::path plan_file = run.results / fmt::format("audience-{}.plan", host);
+  const auto tally = config::write_file(plan_file, codec::encode(plan)).and_then([&] {
+    return play(plan_file, audience::processes_needed(plan));
+  });
+  std::error_code ignored;
+  fs::remove(plan_file, ignored);
+  return tally.and_then([&](const audience::Tally& merged) { return save(run, host, merged); });
+}
+
+Result<> play_viewers(const fs::path& plan_file, audience::Part part) {
+  const auto report = [](std::size_t second, const audience::Figures& figures) {
+    const Pulse pulse{.second = second,
+                      .viewers = figures.viewers,
+                      .refusals = figures.refusals,
+                      .stalls = figures.stalls,
+                      .wrong_answers = figures.wrong_segments + figures.lost_segments + figures.bad_playlists,
+                      .longest_wait = figures.segment_wait.max()};
+    return write(STDOUT_FILENO, &pulse, sizeof pulse) == sizeof pulse;
+  };
+  return config::read_file(plan_file)
+      .and_then(codec::decode<audience::Plan>)
+      .and_then([&](const audience::Plan& plan) { return audience::run(plan, part, report); })
+      .and_then([&](const audience::Tally& tally) {
+        return config::write_file(tally_file(plan_file, part.index), tally.to_json());
+      });
+}
+
+}  // namespace tidewave::rehearse

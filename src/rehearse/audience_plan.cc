@@ -1,0 +1,162 @@
+// Turns a scenario into what the audience library plays.
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <set>
+
+#include "config/host_settings.h"
+#include "config/settings.h"
+#include "rehearse/audience_part.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+using audience::Surge;
+using config::NodeConfig;
+using config::Role;
+
+// What an edge is given to be ready again, once a fault on it has ended.
+constexpr Duration kReturnTime = 3s;
+// Clocks of different machines disagree by less than this about when a fault begins.
+constexpr Duration kClockSlack = 250ms;
+// In a fleet of more sites than this, each side channel is watched at this many.
+constexpr std::size_t kSitesPerSideChannel = 3;
+
+std::string next_host_with_edges(const Run& run, const std::string& host) {
+  const auto edges = run.cluster.with_role(Role::kEdge);
+  std::vector<std::string> hosts = run.hosts();
+  std::erase_if(hosts, [&](auto& name) { return std::ranges::count(edges, name, &NodeConfig::host) == 0; });
+  return hosts[(std::ranges::find(hosts, host) - hosts.begin() + 1) % hosts.size()];
+}
+
+// Whether the step stops an edge that it is on, or cuts it off from every shield.
+bool takes_down(const Run& run, const Step& step, const Aim& aim) {
+  if (step.action != Action::kDrop) {
+    return step.action <= Action::kStutter || step.action == Action::kNote;
+  }
+  const auto is_shield = [&](std::size_t node) { return run.cluster.nodes[node].role == Role::kShield; };
+  return std::ranges::count_if(aim.with, is_shield) == std::ssize(run.cluster.with_role(Role::kShield));
+}
+
+std::vector<Period> outages(const Run& run, const std::vector<Aim>& aims, std::size_t edge) {
+  std::vector<Period> periods;
+  for (std::size_t index = 0; index < aims.size(); ++index) {
+    const Step& step = run.scenario.steps[index];
+    if (std::ranges::count(aims[index].on, edge) == 0 || !takes_down(run, step, aims[index])) continue;
+    periods.push_back({step.period.from - kClockSlack, step.period.until + kReturnTime});
+  }
+  return periods;
+}
+
+std::vector<audience::Channel> channels(const Run& run) {
+  std::set<std::string> site_names;
+  for (const NodeConfig* edge : run.cluster.with_role(Role::kEdge)) site_names.insert(edge->site);
+  const std::vector<std::string> sites(site_names.begin(), site_names.end());
+  const std::size_t carriers = std::min(sites.size(), kSitesPerSideChannel);
+  const Scenario& scenario = run.scenario;
+  const double sides_per_site = std::max(1.0, 1.0 * scenario.side_channels * carriers / sites.size());
+
+  const std::vector<std::string> names = scenario.channels();
+  std::vector<audience::Channel> all{{.name = names.front(), .weight = 1 - scenario.side_share}};
+  for (std::size_t side = 0; side + 1 < names.size(); ++side) {
+    all.push_back({.name = names[side + 1], .weight = scenario.side_share / sides_per_site});
+    for (std::size_t i = 0; i < carriers; ++i)
+      all.back().sites.push_back(sites[(side * carriers + i) % sites.size()]);
+  }
+  return all;
+}
+
+// Cuts a crowd of the whole fleet down to the share that `edges` are weighted with.
+audience::Crowd share_of(audience::Crowd crowd, const Run& run, const std::vector<audience::Edge>& edges) {
+  const auto within = [&](const std::string& site) {
+    return crowd.sites.empty() || std::ranges::count(crowd.sites, site) > 0;
+  };
+  const std::vector<double> weights = edge_weights(run);
+  double whole = 0;
+  double own = 0;
+  for (std::size_t node = 0; node < weights.size(); ++node) {
+    if (within(run.cluster.nodes[node].site)) whole += weights[node];
+  }
+  for (const audience::Edge& edge : edges) own += within(edge.site) ? edge.weight : 0;
+  for (audience::CurvePoint& point : crowd.curve) point.viewers = std::llround(point.viewers * own / whole);
+  return crowd;
+}
+
+// Those who bring the demand on some edges to a multiple of their capacity, when the curve is at its peak.
+std::uint64_t viewers_to_reach(const Run& run, const NodeSet& edges, double times_capacity) {
+  const std::vector<double> weights = edge_weights(run);
+  const double viewers_per_weight = run.scenario.peak_viewers() / std::reduce(weights.begin(), weights.end());
+  double more = 0;
+  for (const std::size_t edge : edges) {
+    more += times_capacity * run.capacity(run.cluster.nodes[edge]) - weights[edge] * viewers_per_weight;
+  }
+  return std::llround(std::max(more, 0.0));
+}
+
+audience::Crowd extra_crowd(const Run& run, const Step& step, const Aim& aim) {
+  const std::uint64_t viewers = step.share > 0 ? viewers_to_reach(run, aim.on, step.share) : step.viewers;
+  const auto [from, until] = step.period;
+  const Duration arrived = std::min(from + step.amount, until);
+  audience::Crowd crowd{.curve = {{from, 0}, {arrived, viewers}, {until, viewers}, {until + 1s, 0}},
+                        .habits = run.scenario.habits};
+  std::set<std::string> sites;
+  for (const std::size_t edge : aim.on) sites.insert(run.cluster.nodes[edge].site);
+  crowd.sites.assign(sites.begin(), sites.end());
+  return crowd;
+}
+
+std::vector<audience::Edge> edges(const Run& run, const std::vector<Aim>& aims, const std::string& host) {
+  const std::vector<double> weights = edge_weights(run);
+  const std::string neighbour = next_host_with_edges(run, host);
+  const double across = run.scenario.across_machines;
+  std::vector<audience::Edge> all;
+  for (std::size_t index = 0; index < weights.size(); ++index) {
+    const NodeConfig& node = run.cluster.nodes[index];
+    if (node.role != Role::kEdge) continue;
+    const double share = (node.host == host ? 1 - across : 0) + (node.host == neighbour ? across : 0);
+    all.push_back({.name = node.name,
+                   .address = run.scenario.tls ? Address{node.host, node.tls_port} : node.address(),
+                   .site = node.site,
+                   .weight = weights[index] * share,
+                   .probed = node.host == host,
+                   .outages = outages(run, aims, index)});
+  }
+  return all;
+}
+
+}  // namespace
+
+audience::Plan audience_plan(const Run& run, const std::vector<Aim>& aims, const std::string& host) {
+  const Scenario& scenario = run.scenario;
+  const std::vector<std::string> hosts = run.hosts();
+  audience::Plan plan{.start = run.start,
+                      .length = scenario.length,
+                      .seed = scenario.seed * hosts.size() + (std::ranges::find(hosts, host) - hosts.begin()),
+                      .byte_scale = scenario.byte_scale,
+                      .edges = edges(run, aims, host),
+                      .channels = channels(run),
+                      .urls_hold_checksums = run.software == Software::kTidewave};
+  if (scenario.tls) {
+    const NodeConfig& edge = *run.cluster.with_role(Role::kEdge).front();
+    plan.tls_authority =
+        run.cluster.resolve(config::settings_of<config::HttpsSettings>(run.cluster, edge).certificate);
+  }
+
+  const auto add_crowd = [&](const audience::Crowd& whole) {
+    audience::Crowd crowd = share_of(whole, run, plan.edges);
+    if (std::ranges::any_of(crowd.curve, &audience::CurvePoint::viewers))
+      plan.crowds.push_back(std::move(crowd));
+  };
+  add_crowd({.curve = scenario.curve, .habits = scenario.habits});
+  for (std::size_t index = 0; index < aims.size(); ++index) {
+    const Step& step = scenario.steps[index];
+    const auto add_surge = [&](Surge::Kind kind) { plan.surges.push_back({kind, step.period, step.share}); };
+    if (step.action == Action::kCrowd) add_crowd(extra_crowd(run, step, aims[index]));
+    if (step.action == Action::kRestartPlayers) add_surge(Surge::Kind::kRestart);
+    if (step.action == Action::kStorm) add_surge(Surge::Kind::kStorm);
+    if (step.action == Action::kRewind) add_surge(Surge::Kind::kRewind);
+  }
+  return plan;
+}
+
+}  // namespace tidewave::rehearse

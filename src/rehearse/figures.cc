@@ -1,0 +1,172 @@
+// The numbers and the plots of a report.
+#include <algorithm>
+#include <numeric>
+
+#include "rehearse/findings.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+using audience::Figures;
+using audience::Histogram;
+using Value = std::optional<double>;
+
+constexpr std::size_t kLastSeconds = 3;
+
+template <class Measure>
+Plot::Line line(std::string name, const Findings& findings, Measure measure) {
+  Plot::Line line{std::move(name)};
+  for (const Figures& second : findings.records.audience.seconds)
+    line.values.push_back(std::invoke(measure, second));
+  return line;
+}
+
+Value quantile(const Histogram& histogram, double fraction) {
+  return histogram.count() == 0 ? Value() : to_milliseconds(histogram.quantile(fraction));
+}
+
+Plot waits(std::string title, const Findings& findings, Histogram Figures::*wait) {
+  const auto at = [&](std::string name, double fraction) {
+    return line(std::move(name), findings,
+                [&](const Figures& second) { return quantile(second.*wait, fraction); });
+  };
+  return {std::move(title), {at("p99.9", 0.999), at("p99", 0.99), at("median", 0.5)}};
+}
+
+Plot bitrate(const Findings& findings) {
+  return {"Bitrate, % of the mix's", {line("delivered", findings, [](const Figures& second) {
+            return second.wanted_kbit == 0 ? Value() : 100 * ratio(second.received_kbit, second.wanted_kbit);
+          })}};
+}
+
+Plot publishing(const Findings& findings) {
+  const std::size_t seconds = findings.run.scenario.length / 1s + 1;
+  Plot plot{"Publish delay, ms", {{"to the last edge"}, {"upload to acknowledgement"}}};
+  for (Plot::Line& line : plot.lines) line.values.resize(seconds);
+  for (const Delivery& delivery : findings.deliveries) {
+    const auto raise = [&](Plot::Line& line, Value value) {
+      line.values[delivery.due / 1s] = std::max(line.values[delivery.due / 1s], value);
+    };
+    raise(plot.lines[0], quantile(delivery.delay, 1));
+    raise(plot.lines[1], to_milliseconds(delivery.publishing));
+  }
+  return plot;
+}
+
+void add_to(Plot::Line& line, const std::vector<double>& values, std::size_t seconds) {
+  line.values.resize(seconds, 0);
+  for (std::size_t second = 0; second < std::min(seconds, values.size()); ++second) {
+    line.values[second] = line.values[second].value_or(0) + values[second];
+  }
+}
+
+Plot origin_fetches(const Findings& findings) {
+  Plot::Line sum{"all origins"};
+  for (const StageRecord& stage : findings.records.stages) {
+    for (const OriginRecord& origin : stage.origins)
+      add_to(sum, origin.fetches_by_second, findings.run.scenario.length / 1s);
+  }
+  return {"Origin fetches a second", {sum}};
+}
+
+Plot cores(const Findings& findings) {
+  Plot plot{"Cores in use"};
+  for (const std::string role : {"edge", "shield", "origin"}) {
+    Plot::Line& sum = plot.lines.emplace_back(Plot::Line{role + "s"});
+    for (const StageRecord& stage : findings.records.stages) {
+      const auto used = stage.cores_by_second.find(role);
+      if (used != stage.cores_by_second.end()) add_to(sum, used->second, findings.run.scenario.length / 1s);
+    }
+  }
+  return plot;
+}
+
+void add_audience(const Findings& findings, std::map<std::string, double>& all) {
+  const Figures& total = findings.total;
+  const std::vector<Figures>& seconds = findings.records.audience.seconds;
+  Figures last;
+  double peak = 0;
+  for (std::size_t second = 0; second < seconds.size(); ++second) {
+    peak = std::max<double>(peak, seconds[second].viewers);
+    all["peak_requests_a_second"] = std::max<double>(all["peak_requests_a_second"], seconds[second].requests);
+    if (second + kLastSeconds >= seconds.size()) last.merge(seconds[second]);
+  }
+  double capacity = 0;
+  for (const config::NodeConfig& node : findings.run.cluster.nodes) capacity += findings.run.capacity(node);
+  if (capacity > 0) all["capacity_used_percent"] = 100 * peak / capacity;
+  all.insert({{"peak_viewers", peak},
+              {"playing_at_end_percent", 100 * ratio(last.viewers, last.demand)},
+              {"segments_in_last_seconds", last.segments},
+              {"requests", total.requests},
+              {"segments_verified", total.segments},
+              {"refusals", total.refusals},
+              {"segments_not_probed", total.unprobed},
+              {"error_replies", total.errors},
+              {"failovers", total.failovers},
+              {"rewinds", total.rewinds},
+              {"substituted_segments", total.substitutes},
+              {"viewers_who_saw_an_end", total.ends},
+              {"stalls", total.stalls},
+              {"wrong_segments", total.wrong_segments},
+              {"bad_playlists", total.bad_playlists},
+              {"bitrate_percent", 100 * ratio(total.received_kbit, total.wanted_kbit)},
+              {"start_up_p99_ms", to_milliseconds(total.start_up.quantile(0.99))},
+              {"segment_wait_p50_ms", to_milliseconds(total.segment_wait.quantile(0.5))},
+              {"segment_wait_p99_ms", to_milliseconds(total.segment_wait.quantile(0.99))},
+              {"segment_wait_p999_ms", to_milliseconds(total.segment_wait.quantile(0.999))},
+              {"stopped_edge_wait_max_ms", to_milliseconds(total.stopped_edge_wait.max())},
+              {"playlist_wait_p99_ms", to_milliseconds(total.playlist_wait.quantile(0.99))},
+              {"playlist_wait_max_ms", to_milliseconds(total.playlist_wait.max())},
+              {"audience_lateness_p99_ms", to_milliseconds(total.lateness.quantile(0.99))}});
+}
+
+void add_usage(const Findings& findings, std::map<std::string, double>& all) {
+  for (const StageRecord& stage : findings.records.stages) {
+    for (const auto& [role, cores] : stage.cores_by_second) {
+      all[role + "_cpu_seconds"] += std::reduce(cores.begin(), cores.end());
+    }
+    for (const auto& [role, bytes] : stage.most_memory) {
+      double& most = all[role + "_most_memory_mb"];
+      most = std::max(most, bytes / 1e6);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<Plot> plots(const Findings& findings) {
+  return {
+      {"Viewers", {line("playing", findings, &Figures::viewers), line("demand", findings, &Figures::demand)}},
+      {"Stalls and refusals a second",
+       {line("refusals", findings, &Figures::refusals), line("stalls", findings, &Figures::stalls)}},
+      waits("Segment wait, ms", findings, &Figures::segment_wait),
+      waits("Playlist wait, ms", findings, &Figures::playlist_wait),
+      bitrate(findings),
+      publishing(findings),
+      origin_fetches(findings),
+      {"Requests a second",
+       {line("all", findings, &Figures::requests), line("errors", findings, &Figures::errors),
+        line("failovers", findings, &Figures::failovers)}},
+      cores(findings),
+      waits("The audience's own lateness, ms", findings, &Figures::lateness)};
+}
+
+std::map<std::string, double> figures(const Findings& findings) {
+  std::map<std::string, double> all{
+      {"publish_to_edge_p50_ms", to_milliseconds(findings.judged_publish_delay.quantile(0.5))},
+      {"publish_to_edge_p99_ms", to_milliseconds(findings.judged_publish_delay.quantile(0.99))},
+      {"publish_to_edge_max_ms", to_milliseconds(findings.judged_publish_delay.max())},
+      {"upload_to_acknowledgement_max_ms", to_milliseconds(findings.longest_publishing)},
+      {"origin_fetches_mean", findings.fetches.mean},
+      {"origin_fetches_max", findings.fetches.most},
+      {"origin_fetches_max_while_healthy", findings.healthy_fetches.most}};
+  if (findings.longest_repair < Duration::max() && findings.longest_repair) {
+    all["origin_repair_max_s"] = to_seconds(*findings.longest_repair);
+  }
+  if (findings.records.packager) all["failed_uploads"] = findings.records.packager->failed_uploads;
+  add_audience(findings, all);
+  add_usage(findings, all);
+  return all;
+}
+
+}  // namespace tidewave::rehearse

@@ -1,0 +1,288 @@
+// The verdicts: the five promises, the guards, and whether the run counts.
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "rehearse/findings.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+using audience::Figures;
+using State = Check::State;
+
+constexpr Duration kEveryEdgeWithin = 4s;
+constexpr Duration kPublishDelayP99 = 1s;
+constexpr Duration kLongestPublishing = 1s;
+constexpr Duration kStartUpP99 = 2s;
+constexpr Duration kSegmentWaitP999 = 500ms;
+constexpr Duration kRepairWithin = 30s;
+constexpr double kLeastAdmitted = 0.999;
+constexpr double kLeastBitrate = 0.95;
+constexpr std::size_t kExamples = 5;
+
+State held_if(bool condition) {
+  return condition ? State::kHeld : State::kBroken;
+}
+
+std::string text_of(Duration span) {
+  return span < 10s ? fmt::format("{:.0f} ms", to_milliseconds(span))
+                    : fmt::format("{:.1f} s", to_seconds(span));
+}
+
+Sweep sweep_of(const Findings& findings) {
+  return findings.records.packager ? findings.records.packager->sweep : Sweep{};
+}
+
+std::vector<std::string> examples(const Findings& findings, std::string_view kind,
+                                  std::vector<std::string> more = {}) {
+  std::vector<std::string> all;
+  for (const audience::Violation& violation : findings.records.audience.violations) {
+    if (violation.kind != kind || all.size() == kExamples) continue;
+    all.push_back(
+        fmt::format("{:.1f} s, {}: {}", to_seconds(violation.at), violation.edge, violation.detail));
+  }
+  all.insert(all.end(), more.begin(), more.end());
+  return all;
+}
+
+Check right_bytes(const Findings& findings) {
+  const Sweep sweep = sweep_of(findings);
+  const std::uint64_t wrong = findings.total.wrong_segments + sweep.wrong;
+  return {
+      .name = "1. Every segment matches its checksum",
+      .state = held_if(wrong == 0),
+      .measured = fmt::format("{} wrong, {} right", wrong, findings.total.segments + sweep.intact),
+      .examples = examples(findings, "wrong_segments", sweep.wrong > 0 ? sweep.examples : Sweep{}.examples)};
+}
+
+Check nothing_lost(const Findings& findings) {
+  const PackagerRecord packager = findings.records.packager.value_or(PackagerRecord{});
+  const Sweep& sweep = packager.sweep;
+  std::vector<std::string> more = sweep.missing > 0 ? sweep.examples : Sweep{}.examples;
+  if (packager.unacknowledged > 0) more.push_back("the last upload that failed, at " + packager.last_failure);
+  return {.name = "2. Published means stored twice, and fetchable for 10 minutes",
+          .state = held_if(findings.total.lost_segments + sweep.missing + packager.unacknowledged == 0),
+          .measured = fmt::format(
+              "{} not found, {} never acknowledged; afterwards {} of {} came through {}caches",
+              findings.total.lost_segments, packager.unacknowledged, sweep.intact,
+              sweep.intact + sweep.wrong + sweep.missing, findings.records.stages.empty() ? "the " : "cold "),
+          .examples = examples(findings, "lost_segments", more)};
+}
+
+Check never_backwards(const Findings& findings) {
+  return {.name = "3. Playlists never go backwards",
+          .state = held_if(findings.total.bad_playlists == 0),
+          .measured =
+              fmt::format("{} of {} did", findings.total.bad_playlists, findings.total.playlist_wait.count()),
+          .examples = examples(findings, "bad_playlists")};
+}
+
+Check on_every_edge(const Findings& findings) {
+  std::vector<std::string> late;
+  for (const Delivery& delivery : findings.deliveries) {
+    if (findings.excused(delivery.due) || (!delivery.unseen && delivery.delay.max() <= kEveryEdgeWithin))
+      continue;
+    late.push_back(fmt::format(
+        "{:.1f} s, {}: {}", to_seconds(delivery.due), delivery.name,
+        delivery.unseen ? "on no edge" : text_of(delivery.delay.max()) + " to " + delivery.slowest_edge));
+  }
+  const audience::Histogram& delay = findings.judged_publish_delay;
+  Check check{.name = "4. Fetchable from every live edge in 4 s",
+              .state = held_if(late.empty()),
+              .measured = fmt::format("{} late; the slowest of {} probes took {}", late.size(), delay.count(),
+                                      text_of(delay.max()))};
+  late.resize(std::min(late.size(), kExamples));
+  check.examples = std::move(late);
+  return check;
+}
+
+Check no_stalls(const Findings& findings) {
+  const std::uint64_t excused = findings.total.stalls - findings.judged.stalls;
+  const bool bounded = findings.fetches.most <= findings.fetch_bound;
+  std::string measured =
+      fmt::format("{} stalls, {} refusals", findings.judged.stalls, findings.total.refusals);
+  if (excused > 0) measured += fmt::format(" ({} more stalls beyond the promises)", excused);
+  if (!bounded) measured += fmt::format("; {} origin fetches of one segment", findings.fetches.most);
+  return {.name = "5. Overload refuses or steers, and never stalls a viewer",
+          .state = held_if(findings.judged.stalls == 0 && bounded),
+          .measured = measured,
+          .examples = examples(findings, "stalls")};
+}
+
+// Those who arrive with an extra crowd may be refused.
+Check admission(const Findings& findings) {
+  Figures counted;
+  const std::vector<Figures>& seconds = findings.records.audience.seconds;
+  for (std::size_t second = 0; second < seconds.size(); ++second) {
+    const Period period{std::chrono::seconds(second), std::chrono::seconds(second + 1)};
+    const auto crowded = [&](const Step& step) {
+      return step.action == Action::kCrowd && step.period.overlaps(period);
+    };
+    if (!findings.excused(period.from) && std::ranges::none_of(findings.run.scenario.steps, crowded))
+      counted.merge(seconds[second]);
+  }
+  const double admitted = 1 - ratio(counted.turned_away, counted.arrivals);
+  return {"Viewers admitted", held_if(admitted >= kLeastAdmitted),
+          fmt::format("{:.2f}% of {}", 100 * admitted, counted.arrivals), "99.9%"};
+}
+
+Check segment_wait(const Findings& findings, const std::vector<StepReport>& steps) {
+  const Duration overall = findings.judged.segment_wait.quantile(0.999);
+  Duration worst{};
+  for (const StepReport& step : steps) {
+    if (!findings.excused(step.period.from)) worst = std::max(worst, step.wait_p999);
+  }
+  std::string measured = "p99.9 " + text_of(overall);
+  if (!steps.empty()) measured += ", in the worst step " + text_of(worst);
+  if (const auto& apart = findings.judged.stopped_edge_wait; apart.count() > 0) {
+    measured += fmt::format("; {} on stopped edges, at most {}", apart.count(), text_of(apart.max()));
+  }
+  return {"Segment wait", held_if(std::max(overall, worst) < kSegmentWaitP999), measured,
+          "p99.9 under 500 ms"};
+}
+
+std::vector<Check> viewers_guards(const Findings& findings, const std::vector<StepReport>& steps) {
+  const double bitrate = ratio(findings.judged.received_kbit, findings.judged.wanted_kbit);
+  const Duration start_up = findings.judged.start_up.quantile(0.99);
+  std::vector<Check> guards{
+      admission(findings),
+      {"Bitrate delivered", held_if(bitrate >= kLeastBitrate),
+       fmt::format("{:.1f}% of the mix's", 100 * bitrate), "95%"},
+      {"Start-up", held_if(start_up < kStartUpP99), "p99 " + text_of(start_up), "p99 under 2 s"},
+      segment_wait(findings, steps)};
+  if (findings.run.scenario.overload) {
+    for (Check& guard : guards) guard.state = State::kUnjudged;
+  }
+  return guards;
+}
+
+Check origin_fetches(const Findings& findings) {
+  const FetchSummary& all = findings.fetches;
+  Check check{.name = "Origin fetches per segment",
+              .measured = "not counted",
+              .limit = fmt::format("1 while healthy, then {}", findings.fetch_bound)};
+  if (all.segments == 0) return check;
+  check.state = held_if(findings.healthy_fetches.most <= 1 && all.most <= findings.fetch_bound);
+  check.measured = fmt::format("at most {} while healthy; over the run {:.3f} on average and at most {}",
+                               findings.healthy_fetches.most, all.mean, all.most);
+  return check;
+}
+
+std::vector<Check> guards(const Findings& findings, const std::vector<StepReport>& steps) {
+  std::vector<Check> all = viewers_guards(findings, steps);
+  const audience::Histogram& delay = findings.judged_publish_delay;
+  all.push_back(
+      {"Publish to listed and fetched", held_if(delay.quantile(0.99) < kPublishDelayP99),
+       fmt::format("median {}, p99 {}", text_of(delay.quantile(0.5)), text_of(delay.quantile(0.99))),
+       "p99 under 1 s"});
+  all.push_back({"Upload to acknowledgement", held_if(findings.longest_publishing < kLongestPublishing),
+                 "at most " + text_of(findings.longest_publishing), "under 1 s"});
+  all.push_back(origin_fetches(findings));
+  if (const auto repair = findings.longest_repair; repair && findings.run.software == Software::kTidewave) {
+    all.push_back({"A returned origin has full copies", held_if(*repair <= kRepairWithin),
+                   *repair == Duration::max() ? "never" : "within " + text_of(*repair), "30 s"});
+  }
+  if (!findings.records.stages.empty()) {
+    all.push_back({"Crashes and failed commands", held_if(findings.mishaps.empty()),
+                   std::to_string(findings.mishaps.size()), "none", findings.mishaps});
+  }
+  return all;
+}
+
+std::vector<StepReport> step_reports(const Findings& findings) {
+  std::vector<StepReport> reports;
+  for (const Step& step : findings.run.scenario.steps) {
+    const Figures during = findings.records.audience.during(step.period);
+    std::string text = step.text;
+    if (const auto hit = findings.nodes_hit.find(reports.size());
+        hit != findings.nodes_hit.end() && !hit->second.empty()) {
+      const std::vector<std::string>& nodes = hit->second;
+      text += nodes.size() <= 3 ? fmt::format(" ({})", fmt::join(nodes, ", "))
+                                : fmt::format(" ({} nodes)", nodes.size());
+    }
+    reports.push_back({text, step.period, during.stalls, during.segment_wait.quantile(0.999),
+                       findings.publish_delay(step.period).max()});
+  }
+  return reports;
+}
+
+std::string why_void(const Findings& findings) {
+  const Records& records = findings.records;
+  if (!records.missing.empty()) {
+    return fmt::format("{} of the records are missing: {}", records.missing.size(), records.missing.front());
+  }
+  const std::vector<Step>& steps = findings.run.scenario.steps;
+  for (const StageRecord& stage : records.stages) {
+    for (const StepRecord& step : stage.steps) {
+      if (!step.failure.empty())
+        return fmt::format("step {} could not be done: {}", step.step + 1, step.failure);
+    }
+  }
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    if (!steps[index].is_staged() || steps[index].on.kind == Target::Kind::kNone) continue;
+    const auto hit = findings.nodes_hit.find(index);
+    if (hit == findings.nodes_hit.end() || hit->second.empty())
+      return fmt::format("step {} found no node", index + 1);
+  }
+  if (std::string why = records.audience.why_void(); !why.empty()) return why;
+  return findings.total.segments == 0 ? "nobody played a segment" : "";
+}
+
+void conclude(const Findings& findings, Report& report) {
+  const auto broken = [](const std::vector<Check>& checks) {
+    return std::ranges::count(checks, State::kBroken, &Check::state);
+  };
+  // A wrong answer is wrong however late the audience was.
+  const bool wrong_answer =
+      report.promises[0].state == State::kBroken || report.promises[2].state == State::kBroken;
+  if (const std::string why = why_void(findings); !why.empty() && !wrong_answer) {
+    report.outcome = Outcome::kVoid;
+    report.summary = fmt::format("No verdict: {}.", why);
+    return;
+  }
+  const auto promises = broken(report.promises);
+  const auto guards = broken(report.guards);
+  report.outcome = promises == 0 ? Outcome::kHeld : Outcome::kBroken;
+  report.summary = fmt::format(
+      "{}, and {}.",
+      promises == 0 ? "All five promises held" : fmt::format("{} of the five promises broke", promises),
+      guards == 0 ? "no guard was missed" : fmt::format("{} of the guards did not hold", guards));
+}
+
+std::string setting(const Run& run, double peak_viewers) {
+  const auto count = [&](config::Role role) { return run.cluster.with_role(role).size(); };
+  const Scenario& scenario = run.scenario;
+  std::string text = fmt::format(
+      "{}: {} origins, {} shields, {} edges; up to {:.0f} viewers{} of {} channels for {:.0f} s; {:g}% of "
+      "the bytes",
+      kSoftwareNames[static_cast<int>(run.software)], count(config::Role::kOrigin),
+      count(config::Role::kShield), count(config::Role::kEdge), peak_viewers, scenario.tls ? " over TLS" : "",
+      scenario.side_channels + 1, to_seconds(scenario.length), 100 * scenario.byte_scale);
+  if (const std::size_t machines = run.hosts().size(); machines > 1) {
+    text += fmt::format("; {} machines, {:g}% of the viewers beginning on another's edge", machines,
+                        100 * scenario.across_machines);
+  }
+  return text;
+}
+
+}  // namespace
+
+Report judge(const Run& run, const Records& records) {
+  const Findings findings(run, records);
+  Report report{.title = run.scenario.title,
+                .promises = {right_bytes(findings), nothing_lost(findings), never_backwards(findings),
+                             on_every_edge(findings), no_stalls(findings)},
+                .steps = step_reports(findings),
+                .plots = plots(findings),
+                .figures = figures(findings)};
+  report.setting = setting(run, report.figures["peak_viewers"]);
+  report.guards = guards(findings, report.steps);
+  for (const StageRecord& stage : records.stages) {
+    for (const auto& [name, value] : stage.counters) report.counters[name] += value;
+  }
+  conclude(findings, report);
+  return report;
+}
+
+}  // namespace tidewave::rehearse

@@ -1,0 +1,141 @@
+#include <gmock/gmock.h>
+
+#include "rehearse/report.h"
+#include "rehearse/test_run.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::uint64_t kNumber = 20;  // Due at 32 s, inside the step.
+
+// The records of a flawless run, in which origin-0 was down from 30 s to 45 s.
+class Judge : public testing::Test {
+ protected:
+  Judge() {
+    audience::Figures second{
+        .viewers = 10, .arrivals = 1, .segments = 5000, .wanted_kbit = 9, .received_kbit = 9};
+    second.segment_wait.add(1ms, 5000);
+    records_.audience.seconds.assign(70, second);
+    spread().sent = 32s;
+    spread().delay.add(400ms, 70);
+    records_.packager = {.publications = {{0, kNumber, 6, 32'010ms, 32'020ms}}, .sweep = {.intact = 6}};
+    records_.stages = {{.steps = {{0, {"origin-0"}}},
+                        .origins = {{.name = "origin-0", .fetches = {{"a", 1}}, .seen_whole = {1s, 47s}},
+                                    {.name = "origin-1", .fetches = {{"b", 1}}}}}};
+  }
+
+  audience::Spread& spread() { return records_.audience.spreads[{"match", kNumber}]; }
+  audience::Figures& at(std::size_t second) { return records_.audience.seconds[second]; }
+  Report report() const { return judge(run_, records_); }
+
+  std::vector<int> broken_promises() const {
+    const Report judged = report();
+    std::vector<int> broken;
+    for (int index = 0; index < std::ssize(judged.promises); ++index) {
+      if (judged.promises[index].state == Check::State::kBroken) broken.push_back(index + 1);
+    }
+    EXPECT_EQ(judged.outcome, broken.empty() ? Outcome::kHeld : Outcome::kBroken);
+    return broken;
+  }
+
+  std::vector<std::string> missed_guards() const {
+    std::vector<std::string> missed;
+    for (const Check& guard : report().guards) {
+      if (guard.state == Check::State::kBroken) missed.push_back(guard.name);
+    }
+    return missed;
+  }
+
+  rehearse::Run run_ =
+      test_run(test_scenario("[[step]]\nat = \"30s\"\ndo = \"kill\"\non = \"origin-0\"\nfor = \"15s\""));
+  Records records_;
+};
+
+TEST_F(Judge, PassesAFlawlessRun) {
+  EXPECT_THAT(broken_promises(), IsEmpty());
+  EXPECT_THAT(missed_guards(), IsEmpty());
+}
+
+TEST_F(Judge, WrongBytesInTheSweepBreakTheFirstPromise) {
+  records_.packager->sweep.wrong = 1;
+  EXPECT_THAT(broken_promises(), ElementsAre(1));
+}
+
+TEST_F(Judge, AnUploadThatIsNeverAcknowledgedBreaksTheSecond) {
+  records_.packager->unacknowledged = 1;
+  EXPECT_THAT(broken_promises(), ElementsAre(2));
+}
+
+TEST_F(Judge, OneSlowEdgeBreaksTheFourth) {
+  spread().delay.add(4100ms);
+  EXPECT_THAT(broken_promises(), ElementsAre(4));
+}
+
+TEST_F(Judge, ASegmentThatNoEdgeListsBreaksTheFourth) {
+  records_.audience.spreads.clear();
+  EXPECT_THAT(broken_promises(), ElementsAre(4));
+}
+
+TEST_F(Judge, PublishDelayCountsFromTheAcknowledgement) {
+  spread().delay.add(4100ms);
+  records_.packager->publications[0].first_acknowledged = 32'500ms;
+  EXPECT_THAT(broken_promises(), IsEmpty());
+}
+
+TEST_F(Judge, OriginFetchesAreSummedOverTheOrigins) {
+  for (OriginRecord& origin : records_.stages[0].origins) origin.fetches["c"] = 3;
+  EXPECT_THAT(broken_promises(), ElementsAre(5));
+  records_.stages[0].shield_returns = 2;
+  EXPECT_THAT(broken_promises(), IsEmpty());
+}
+
+TEST_F(Judge, AStepBeyondThePromisesExcusesStallsButNoWrongAnswer) {
+  run_.scenario.steps[0].beyond_promises = true;
+  at(50).stalls = 1;
+  EXPECT_THAT(broken_promises(), IsEmpty());
+  at(40).bad_playlists = 1;
+  at(56).stalls = 1;
+  EXPECT_THAT(broken_promises(), ElementsAre(3, 5));
+}
+
+TEST_F(Judge, TheWaitIsJudgedInsideEachStep) {
+  at(35).segment_wait.add(600ms, 100);
+  EXPECT_LT(report().figures["segment_wait_p999_ms"], 500);
+  EXPECT_THAT(missed_guards(), ElementsAre("Segment wait"));
+  EXPECT_THAT(broken_promises(), IsEmpty());
+}
+
+TEST_F(Judge, AnOriginThatIsNeverWholeAgainMissesItsGuard) {
+  records_.stages[0].origins[0].seen_whole.pop_back();
+  EXPECT_THAT(missed_guards(), ElementsAre("A returned origin has full copies"));
+}
+
+TEST_F(Judge, ALateAudienceGivesNoVerdictUnlessAnAnswerWasWrong) {
+  at(10).lateness.add(5s);
+  at(11).stalls = 1;
+  EXPECT_EQ(report().outcome, Outcome::kVoid);
+  at(12).wrong_segments = 1;
+  EXPECT_EQ(report().outcome, Outcome::kBroken);
+}
+
+TEST_F(Judge, AFaultThatHitNoNodeGivesNoVerdict) {
+  records_.stages[0].steps[0].nodes.clear();
+  EXPECT_EQ(report().outcome, Outcome::kVoid);
+}
+
+TEST_F(Judge, AMissingRecordGivesNoVerdict) {
+  run_.results = "/nonexistent";
+  EXPECT_THAT(judge(run_, gather(run_)).summary, HasSubstr("No verdict: 3 of the records are missing"));
+}
+
+TEST_F(Judge, TextCannotBreakOutOfThePage) {
+  run_.scenario.title = "</script><b>";
+  EXPECT_THAT(to_html(report()), testing::Not(HasSubstr("</script><b>")));
+}
+
+}  // namespace
+}  // namespace tidewave::rehearse

@@ -1,0 +1,42 @@
+// Asks one origin every second how it is, on a thread of its own, and keeps its counts across its restarts.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "rehearse/servers.h"
+
+namespace tidewave::rehearse {
+
+class OriginWatch {
+ public:
+  // The arguments must outlive it.
+  OriginWatch(const Run& run, const Servers& servers, const config::NodeConfig& origin);
+
+  // Call before killing it, since its counts die with it.
+  void read_counts();
+  void note_restart();
+  // Whether it was whole when last asked.
+  bool whole() const { return whole_; }
+
+  OriginRecord finish();
+
+ private:
+  void watch(const std::stop_token& stop);
+  void read_state(std::size_t second);
+  FetchCounts all_counts() const;
+
+  const Run& run_;
+  const Servers& servers_;
+  const config::NodeConfig& origin_;
+  std::atomic<bool> whole_ = false;
+
+  std::mutex mutex_;
+  OriginRecord record_;  // Its `fetches` are those of earlier processes.
+  FetchCounts current_;
+  double last_total_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace tidewave::rehearse

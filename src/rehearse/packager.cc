@@ -1,0 +1,185 @@
+#include "rehearse/packager.h"
+
+#include <algorithm>
+
+#include "audience/synthetic.h"
+#include "base/text.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+constexpr std::uint64_t kListed = 15;
+// Doubles with each round of the origins, so that a slow disk or link gets its turn.
+constexpr Duration kFirstTimeout = 600ms;
+constexpr Duration kLongestTimeout = 5s;
+constexpr Duration kRestBetweenRounds = 100ms;
+
+std::string master_playlist(const std::vector<audience::Rung>& ladder) {
+  std::string text = "#EXTM3U\n#EXT-X-VERSION:3\n";
+  for (std::size_t rendition = 0; rendition < ladder.size(); ++rendition) {
+    text += fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={},CODECS=\"avc1.640028,mp4a.40.2\"\nr{}.m3u8\n",
+                        ladder[rendition].bits_per_second, rendition);
+  }
+  return text;
+}
+
+std::string media_playlist(std::size_t rendition, std::uint64_t newest) {
+  const std::uint64_t first = newest + 1 - std::min(newest + 1, kListed);
+  std::string text =
+      fmt::format("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n", first);
+  for (std::uint64_t number = first; number <= newest; ++number) {
+    text += fmt::format("#EXTINF:2.000,\n{}\n", Programme::segment_name(rendition, number));
+  }
+  return text;
+}
+
+}  // namespace
+
+Duration Programme::due(std::size_t channel, std::uint64_t number) const {
+  const Duration turn = kSegmentLength * static_cast<std::int64_t>(channel) / std::ssize(channels);
+  return kSegmentLength * static_cast<std::int64_t>(number - kLeadIn) + turn;
+}
+
+std::string Programme::segment(std::size_t channel, std::size_t rendition, std::uint64_t number,
+                               int variation) const {
+  const double bytes = ladder[rendition].bits_per_second / 8.0 * to_seconds(kSegmentLength) *
+                       (channel == 0 ? byte_scale : side_byte_scale);
+  return audience::make_segment({.channel = audience::channel_id(channels[channel]),
+                                 .rendition = rendition,
+                                 .number = number,
+                                 .size = std::max<std::uint64_t>(bytes, audience::kLabelSize),
+                                 .sent = start + due(channel, number) + Duration(variation)});
+}
+
+std::string Programme::segment_name(std::size_t rendition, std::uint64_t number) {
+  return fmt::format("r{}_{}.ts", rendition, number);
+}
+
+// Uploads one rendition in order: the master if this origin has not had it, a segment, then its playlist.
+class Packager::Uploader {
+ public:
+  Uploader(Packager& packager, std::uint32_t channel, std::uint32_t rendition, std::size_t origin)
+      : packager_(packager), options_(packager.options_), origin_(origin), upload_{channel, rendition} {}
+
+  void add_segment() {
+    if (due_++ == upload_.number) send_master();
+  }
+
+ private:
+  using Next = void (Uploader::*)();
+
+  void send_master() {
+    if (master_sent_) return send_segment();
+    put("master.m3u8", master_playlist(options_.programme.ladder), &Uploader::send_segment);
+  }
+
+  void send_segment() {
+    master_sent_ = true;
+    std::string bytes;
+    int variation = 0;
+    do {
+      bytes = options_.programme.segment(upload_.channel, upload_.rendition, upload_.number, variation++);
+      upload_.digest = Digest::of(bytes);
+    } while (options_.suits && !options_.suits(upload_));
+    put(Programme::segment_name(upload_.rendition, upload_.number), std::move(bytes),
+        &Uploader::send_playlist);
+  }
+
+  void send_playlist() {
+    put(fmt::format("r{}.m3u8", upload_.rendition), media_playlist(upload_.rendition, upload_.number),
+        &Uploader::succeed);
+  }
+
+  void succeed() {
+    packager_.count_copy(upload_);
+    next_segment();
+  }
+
+  void next_segment() {
+    failures_ = 0;
+    if (++upload_.number < due_) send_master();
+  }
+
+  void retry(std::string_view why) {
+    ++packager_.failed_uploads_;
+    packager_.last_failure_ = fmt::format("origin {}: {}", origin_, trim(why));
+    master_sent_ = false;
+    if (options_.replicate) return next_segment();
+
+    origin_ = (origin_ + 1) % options_.origins.size();
+    const bool round_over = ++failures_ % options_.origins.size() == 0;
+    pending_ = packager_.scheduler_.after(round_over ? kRestBetweenRounds : 0ms, [this] { send_master(); });
+  }
+
+  void put(const std::string& name, std::string body, Next next) {
+    const auto rounds = std::min<std::size_t>(failures_ / options_.origins.size(), 8);
+    Call call{.method = http::Method::kPut,
+              .target = options_.path + options_.programme.channels[upload_.channel] + "/" + name,
+              .body = Bytes(std::move(body)),
+              .timeout = std::min(kFirstTimeout * (1 << rounds), kLongestTimeout)};
+    pending_ =
+        packager_.transport_.send(options_.origins[origin_], std::move(call), [this, next](auto reply) {
+          if (!reply) return retry(reply.error().message);
+          if (reply->status / 100 != 2) return retry(fmt::format("{} {}", reply->status, reply->body.view()));
+          (this->*next)();
+        });
+  }
+
+  Packager& packager_;
+  const Options& options_;
+  std::size_t origin_;
+  Acknowledgement upload_;  // The segment in progress, or the next.
+  std::uint64_t due_ = 0;
+  std::size_t failures_ = 0;
+  bool master_sent_ = false;
+  Handle pending_;
+};
+
+struct Packager::Channel {
+  std::uint32_t index = 0;
+  std::uint64_t next_number = 0;
+  std::list<Uploader> uploaders;
+  Handle timer;
+};
+
+Packager::Packager(Scheduler& scheduler, Transport& transport, Options options)
+    : scheduler_(scheduler),
+      transport_(transport),
+      options_(std::move(options)),
+      start_(scheduler.now() + (options_.programme.start - scheduler.wall_time())) {
+  const std::size_t origins = options_.origins.size();
+  for (std::uint32_t index = 0; index < options_.programme.channels.size(); ++index) {
+    Channel& channel = channels_.emplace_back();
+    channel.index = index;
+    for (std::uint32_t rendition = 0; rendition < options_.programme.ladder.size(); ++rendition) {
+      for (std::size_t copy = 0; copy < (options_.replicate ? origins : 1); ++copy) {
+        channel.uploaders.emplace_back(*this, index, rendition, (index + copy) % origins);
+      }
+    }
+    schedule(channel);
+  }
+}
+
+Packager::~Packager() = default;
+
+void Packager::schedule(Channel& channel) {
+  Duration due = options_.programme.due(channel.index, channel.next_number);
+  const auto stop = options_.stops.find(options_.programme.channels[channel.index]);
+  if (due >= (stop == options_.stops.end() ? options_.until : stop->second)) return;
+  for (const audience::Period& silence : options_.silences) {
+    if (silence.holds(due)) due = silence.until;
+  }
+  channel.timer = scheduler_.after(std::max(due - elapsed(), Duration{}), [this, &channel] {
+    ++channel.next_number;
+    segments_due_ += options_.programme.ladder.size();
+    for (Uploader& uploader : channel.uploaders) uploader.add_segment();
+    schedule(channel);
+  });
+}
+
+void Packager::count_copy(const Acknowledgement& copy) {
+  if (options_.replicate && ++copies_[copy.digest] != 2) return;
+  acknowledged_.emplace_back(copy).at = elapsed();
+}
+
+}  // namespace tidewave::rehearse

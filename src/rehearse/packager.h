@@ -1,0 +1,92 @@
+// A packager of synthetic segments, which pushes HLS to the origins as a real one does and remembers what
+// they acknowledged. Belongs to one loop, and must not be destroyed while that runs.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "audience/plan.h"
+#include "base/digest.h"
+#include "base/ports.h"
+
+namespace tidewave::rehearse {
+
+// What is published and when.
+struct Programme {
+  static constexpr Duration kSegmentLength = 2s;
+  // The segments that are due before the start, so that the first viewer can begin behind live.
+  static constexpr std::uint64_t kLeadIn = 4;
+
+  WallTime start{};
+  std::vector<std::string> channels;
+  std::vector<audience::Rung> ladder = audience::standard_ladder();
+  double byte_scale = 0.01;
+  double side_byte_scale = 0.01;  // For every channel but the first.
+
+  // Since the start. The channels take turns, evenly over a segment's length.
+  Duration due(std::size_t channel, std::uint64_t number) const;
+  // Each `variation` has another checksum.
+  std::string segment(std::size_t channel, std::size_t rendition, std::uint64_t number,
+                      int variation = 0) const;
+  static std::string segment_name(std::size_t rendition, std::uint64_t number);
+};
+
+struct Acknowledgement {
+  std::uint32_t channel = 0;
+  std::uint32_t rendition = 0;
+  std::uint64_t number = 0;
+  Digest digest;
+  Duration at{};  // Since the start.
+};
+
+class Packager {
+ public:
+  struct Options {
+    Programme programme;
+    std::vector<Address> origins;  // The transport must present the ingest token.
+    std::string path = "/ingest/";
+    // For origins that do not copy to each other: upload to all, and count two replies as acknowledged.
+    // Otherwise upload to one, and move to the next when it fails.
+    bool replicate = false;
+    Duration until = Duration::max();        // No segment is due at or after this.
+    std::map<std::string, Duration> stops;   // The same for single channels.
+    std::vector<audience::Period> silences;  // Segments that fall due in one wait for its end.
+    // Optional. Each segment is varied until this accepts it, which can make a chosen shield its owner.
+    std::function<bool(const Acknowledgement&)> suits;
+  };
+
+  // Begins at once, with any segments that are already due.
+  Packager(Scheduler& scheduler, Transport& transport, Options options);
+  ~Packager();
+
+  // The segments that are due so far, over all channels and renditions.
+  std::uint64_t segments_due() const { return segments_due_; }
+  const std::vector<Acknowledgement>& acknowledged() const { return acknowledged_; }
+  std::uint64_t failed_uploads() const { return failed_uploads_; }
+  const std::string& last_failure() const { return last_failure_; }
+
+ private:
+  class Uploader;
+  struct Channel;
+
+  Duration elapsed() const { return scheduler_.now() - start_; }
+  void schedule(Channel& channel);
+  void count_copy(const Acknowledgement& copy);
+
+  Scheduler& scheduler_;
+  Transport& transport_;
+  Options options_;
+  Instant start_;
+  std::list<Channel> channels_;
+  std::map<Digest, int> copies_;
+  std::vector<Acknowledgement> acknowledged_;
+  std::uint64_t segments_due_ = 0;
+  std::uint64_t failed_uploads_ = 0;
+  std::string last_failure_;
+};
+
+}  // namespace tidewave::rehearse

@@ -1,0 +1,319 @@
+#include "rehearse/performer.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+#include <csignal>
+#include <random>
+
+#include "config/files.h"
+#include "rehearse/disk_faults.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = Target::Kind;
+
+// As in the kernel's own CPU quotas.
+constexpr Duration kQuotaPeriod = 100ms;
+// A cap to a share is one of what the node sent in this time before: two rounds of segments.
+constexpr Duration kMeasuredBeforeCap = 4s;
+constexpr Duration kElectionTime = 2s;
+// How long after the run a command may go on.
+constexpr Duration kCommandOvertime = 60s;
+
+fs::path backup_of(const StagedNode& origin, std::size_t step) {
+  return fmt::format("{}.before-step-{}", origin.data_dir().string(), step + 1);
+}
+
+}  // namespace
+
+std::uint16_t capped_port(const Run& run, const config::NodeConfig& node) {
+  if (node.role == config::Role::kEdge && run.scenario.tls) return node.tls_port;
+  return run.software == Software::kTidewave ? node.role_port() : node.port;
+}
+
+Performer::Performer(Stage& stage, std::size_t index, std::shared_future<Nodes> previous)
+    : stage_(stage),
+      run_(stage.run_),
+      index_(index),
+      step_(run_.scenario.steps[index]),
+      aim_(stage.aims_[index]),
+      previous_(std::move(previous)) {}
+
+void Performer::perform() {
+  const Result<> done = act();
+  StepRecord record{.step = static_cast<std::uint32_t>(index_), .failure = done ? "" : done.error().message};
+  for (const StagedNode* node : nodes_) record.nodes.push_back(node->config().name);
+  const std::lock_guard lock(stage_.record_mutex_);
+  stage_.record_.steps.push_back(std::move(record));
+}
+
+Result<> Performer::act() {
+  // These two have work to do before they begin.
+  if (step_.action == Action::kKill) return kill();
+  if (step_.action == Action::kCap) return cap();
+  begin();
+  if (run_abandoned()) return {};
+  switch (step_.action) {
+    case Action::kFlap:
+      return flap();
+    case Action::kPause:
+      signal_all(SIGSTOP);
+      run_.sleep_until(step_.period.until);
+      signal_all(SIGCONT);
+      return {};
+    case Action::kStutter:
+      return stutter();
+    case Action::kLimitCpu:
+      return limit_cpu();
+    case Action::kFillDisk:
+      return set_control(&shim::Controls::disk_full, true);
+    case Action::kSlowSyncs:
+      return set_control<std::int64_t>(&shim::Controls::sync_delay_us, step_.amount.count());
+    case Action::kShiftClock:
+      return set_control<std::int64_t>(&shim::Controls::wall_clock_offset_s, step_.amount / 1s);
+    case Action::kFlipBytes:
+      for (const StagedNode* node : nodes_) flip_bytes(node->data_dir(), run_.scenario.seed + index_);
+      return {};
+    case Action::kForgetShields:
+      return forget_shields();
+    case Action::kDrop:
+      return spoil_links({.drop = true});
+    case Action::kDelay:
+      return spoil_links({.delay = step_.amount});
+    case Action::kTrickle:
+      return spoil_links({.trickle = static_cast<std::uint64_t>(step_.bits_per_second / 8)});
+    case Action::kCommand:
+      return run_command();
+    case Action::kEditConfig:
+      return edit_configuration();
+    default:
+      return {};
+  }
+}
+
+void Performer::begin() {
+  const bool in_time = run_.sleep_until(step_.period.from);
+  if (step_.on.kind == Kind::kSame) {
+    nodes_ = previous_.get();
+  } else if (step_.on.kind == Kind::kLeader || step_.on.kind == Kind::kFollower) {
+    nodes_ = choose_origin();
+  } else {
+    nodes_ = local(aim_.on);
+  }
+  chosen_.set_value(nodes_);
+  if (!in_time || (nodes_.empty() && step_.on.kind != Kind::kNone)) return;
+  const std::string which =
+      nodes_.size() == 1 ? nodes_[0]->config().name : fmt::format("{} nodes", nodes_.size());
+  fmt::print("{:>5.0f} s  >> {}{}\n", to_seconds(run_.now()), step_.text,
+             nodes_.empty() ? "" : " (" + which + ")");
+}
+
+Performer::Nodes Performer::local(const NodeSet& places) const {
+  Nodes nodes;
+  for (const std::size_t place : places) {
+    if (stage_.by_place_.contains(place)) nodes.push_back(stage_.by_place_.at(place));
+  }
+  return nodes;
+}
+
+Performer::Nodes Performer::choose_origin() const {
+  const Nodes origins = local(aim_.on);
+  const bool all_here = origins.size() == aim_.on.size();
+  // Where other machines have origins too, only the first answers count: a later one may be a successor's.
+  const bool may_wait = all_here && run_.software == Software::kTidewave;
+  Nodes followers;
+  StagedNode* leader = nullptr;
+  do {
+    followers.clear();
+    for (StagedNode* origin : origins) {
+      const Result<OriginState> state = stage_.servers_->state(origin->config());
+      if (state && state->leads) leader = origin;
+      if (state && !state->leads) followers.push_back(origin);
+    }
+  } while (leader == nullptr && may_wait && run_.now() < step_.period.from + kElectionTime &&
+           run_.sleep_until(run_.now() + 50ms));
+
+  if (step_.on.kind == Kind::kLeader && leader != nullptr) return {leader};
+  if (!all_here || followers.empty()) return {};
+  return {step_.on.kind == Kind::kLeader ? followers.front() : followers.back()};
+}
+
+bool Performer::await_end() const {
+  return run_.sleep_until(step_.period.until) && step_.period.until < run_.scenario.length;
+}
+
+void Performer::kill_all() {
+  for (const StagedNode* node : nodes_) {
+    if (const auto watch = stage_.watches_.find(node); watch != stage_.watches_.end())
+      watch->second.read_counts();
+  }
+  // Stopped first, so that all die in the same instant.
+  signal_all(SIGSTOP);
+  for (StagedNode* node : nodes_) node->kill();
+}
+
+void Performer::signal_all(int number) {
+  for (StagedNode* node : nodes_) node->signal(number);
+}
+
+Result<> Performer::kill() {
+  if (step_.disk == DiskState::kOld &&
+      run_.sleep_until(std::max(step_.period.from - step_.amount, Duration{}))) {
+    for (const StagedNode* origin : local(aim_.on))
+      copy_folder(origin->data_dir(), backup_of(*origin, index_));
+  }
+  begin();
+  kill_all();
+  for (const StagedNode* node : nodes_) {
+    if (step_.disk == DiskState::kEmpty) empty_folder(node->data_dir());
+    if (step_.disk == DiskState::kOld) copy_folder(backup_of(*node, index_), node->data_dir());
+    if (step_.disk == DiskState::kFlipped) flip_bytes(node->data_dir(), run_.scenario.seed + index_);
+  }
+  if (!await_end()) return {};
+  for (StagedNode* node : nodes_) node->revive();
+  return {};
+}
+
+Result<> Performer::flap() {
+  const Duration until = step_.period.until;
+  for (Duration down = step_.period.from; down < until && run_.sleep_until(down); down += step_.amount) {
+    kill_all();
+    run_.sleep_until(std::min(down + step_.amount / 2, until));
+    for (StagedNode* node : nodes_) node->revive();
+  }
+  return {};
+}
+
+Result<> Performer::stutter() {
+  const Duration until = step_.period.until;
+  for (Duration stop = step_.period.from; stop < until && run_.sleep_until(stop); stop += 1s) {
+    signal_all(SIGSTOP);
+    run_.sleep_until(std::min<Duration>(stop + 900ms, until));
+    signal_all(SIGCONT);
+  }
+  return {};
+}
+
+// Stops a node that has used its quota until the next period, as a control group would, but without
+// privileges.
+Result<> Performer::limit_cpu() {
+  const Duration quota = from_seconds(step_.share * to_seconds(kQuotaPeriod));
+  std::map<StagedNode*, Duration> allowed;
+  for (StagedNode* node : nodes_) allowed[node] = node->cpu_time();
+  for (Duration period = step_.period.from; period < step_.period.until && !run_abandoned();
+       period += kQuotaPeriod) {
+    Nodes running;
+    for (auto& [node, limit] : allowed) {
+      limit = std::min(limit, node->cpu_time()) + quota;
+      if (node->cpu_time() < limit) running.push_back(node);
+    }
+    for (StagedNode* node : running) node->signal(SIGCONT);
+    while (run_.now() < period + kQuotaPeriod && run_.sleep_until(run_.now() + 1ms)) {
+      std::erase_if(running, [&](StagedNode* node) {
+        const bool spent = node->cpu_time() >= allowed[node];
+        if (spent) node->signal(SIGSTOP);
+        return spent;
+      });
+    }
+  }
+  signal_all(SIGCONT);
+  return {};
+}
+
+template <class Value>
+Result<> Performer::set_control(std::atomic<Value> shim::Controls::*control, Value value) {
+  for (StagedNode* node : nodes_) node->controls().*control = value;
+  run_.sleep_until(step_.period.until);
+  for (StagedNode* node : nodes_) node->controls().*control = Value{};
+  return {};
+}
+
+// Each node forgets a different few.
+Result<> Performer::forget_shields() {
+  std::mt19937_64 random(run_.scenario.seed + index_);
+  const auto shields = run_.cluster.with_role(config::Role::kShield);
+  const std::size_t count =
+      std::min<std::size_t>(std::ceil(step_.share * shields.size()), shields.size() - 1);
+  for (StagedNode* node : nodes_) {
+    std::vector<const config::NodeConfig*> forgotten;
+    std::sample(shields.begin(), shields.end(), std::back_inserter(forgotten), count, random);
+    config::Cluster view = run_.cluster;
+    std::erase_if(view.nodes, [&](const config::NodeConfig& other) {
+      return other.name != node->config().name &&
+             std::ranges::count(forgotten, other.name, &config::NodeConfig::name) > 0;
+    });
+    if (Result<> told = node->reconfigure(std::move(view)); !told) return told;
+  }
+  if (!await_end()) return {};
+  for (StagedNode* node : nodes_) {
+    if (Result<> told = node->reconfigure(run_.cluster); !told) return told;
+  }
+  return {};
+}
+
+Result<> Performer::cap() {
+  const Shaper& shaper = *stage_.shaper_;
+  run_.sleep_until(step_.period.from - kMeasuredBeforeCap);
+  auto before = shaper.bytes_sent();
+  begin();
+  auto after = shaper.bytes_sent();
+  if (!before || !after) return fail((before ? after : before).error());
+
+  std::map<std::uint16_t, double> rates;
+  for (const StagedNode* node : nodes_) {
+    const std::uint16_t port = capped_port(run_, node->config());
+    const double used = ((*after)[port] - (*before)[port]) * 8 / to_seconds(kMeasuredBeforeCap);
+    rates[port] = step_.share > 0 ? step_.share * used : step_.bits_per_second;
+  }
+  if (Result<> capped = shaper.cap(rates); !capped) return capped;
+  run_.sleep_until(step_.period.until);
+  for (auto& rate : rates) rate.second = 0;
+  return shaper.cap(rates);
+}
+
+Result<> Performer::spoil_links(LinkFault fault) {
+  fault.senders.insert(aim_.with.begin(), aim_.with.end());
+  for (const auto& [place, node] : stage_.by_place_) {
+    if (std::ranges::count(nodes_, node) > 0) fault.receivers.insert(place);
+  }
+  const auto inward = step_.direction == Direction::kOut ? nullptr : stage_.relay_.impose(fault);
+  std::swap(fault.senders, fault.receivers);
+  const auto outward = step_.direction == Direction::kIn ? nullptr : stage_.relay_.impose(fault);
+  run_.sleep_until(step_.period.until);
+  return {};
+}
+
+Result<> Performer::run_command() {
+  std::vector<std::string> command{ops::this_program()};
+  for (std::string argument : step_.arguments) {
+    if (!nodes_.empty()) {
+      boost::replace_all(argument, "{node}", nodes_.front()->config().name);
+      boost::replace_all(argument, "{site}", nodes_.front()->config().site);
+    }
+    command.push_back(std::move(argument));
+  }
+  command.insert(command.end(), {"--config", run_.cluster.file});
+  auto process = ops::Process::start({.command = command, .log = run_.results / "logs" / "commands.log"});
+  if (!process) return fail(process.error());
+  while (!process->exit_status() && run_.now() < run_.scenario.length + kCommandOvertime) {
+    if (!run_.sleep_until(run_.now() + 50ms)) return {};
+  }
+  if (const int status = process->stop(); status != step_.exit_code) {
+    stage_.note_mishap(fmt::format("{} gave exit code {}; see logs/commands.log", step_.text, status));
+  }
+  return {};
+}
+
+Result<> Performer::edit_configuration() {
+  const fs::path& file = run_.cluster.file;
+  return config::read_file(file).and_then([&](const std::string& original) {
+    return config::write_file(file, original + "\n" + step_.appended + "\n").and_then([&] {
+      run_.sleep_until(step_.period.until);
+      return config::write_file(file, original);
+    });
+  });
+}
+
+}  // namespace tidewave::rehearse

@@ -1,0 +1,59 @@
+// Does one step to a stage's nodes: waits for its time, begins it, and ends it. Each has a thread to itself.
+#pragma once
+
+#include <future>
+#include <vector>
+
+#include "rehearse/stage.h"
+
+namespace tidewave::rehearse {
+
+// The port whose sending a cap on this node limits.
+std::uint16_t capped_port(const Run& run, const config::NodeConfig& node);
+
+class Performer {
+ public:
+  using Nodes = std::vector<StagedNode*>;
+
+  // `previous` is chosen() of the step before.
+  Performer(Stage& stage, std::size_t index, std::shared_future<Nodes> previous);
+
+  // The nodes of this machine that the step is on. Call once.
+  std::shared_future<Nodes> chosen() { return chosen_.get_future(); }
+  // Returns when the step is over, or the run is abandoned.
+  void perform();
+
+ private:
+  Result<> act();
+  // Waits for the step's beginning, and finds its nodes.
+  void begin();
+  Nodes local(const NodeSet& places) const;
+  Nodes choose_origin() const;
+  // False if the step lasts to the end of the run, and so is never undone.
+  bool await_end() const;
+
+  void kill_all();
+  void signal_all(int number);
+  Result<> kill();
+  Result<> flap();
+  Result<> stutter();
+  Result<> limit_cpu();
+  template <class Value>
+  Result<> set_control(std::atomic<Value> shim::Controls::*control, Value value);
+  Result<> forget_shields();
+  Result<> cap();
+  Result<> spoil_links(LinkFault fault);
+  Result<> run_command();
+  Result<> edit_configuration();
+
+  Stage& stage_;
+  const Run& run_;
+  const std::size_t index_;
+  const Step& step_;
+  const Aim& aim_;
+  std::shared_future<Nodes> previous_;
+  std::promise<Nodes> chosen_;
+  Nodes nodes_;
+};
+
+}  // namespace tidewave::rehearse

@@ -1,0 +1,47 @@
+// What all parts of one rehearsal have in common. They share nothing else, so they can run on any machines
+// whose clocks agree.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "config/cluster.h"
+#include "rehearse/packager.h"
+#include "rehearse/scenario.h"
+
+namespace tidewave::rehearse {
+
+// What the nodes run.
+enum class Software : std::uint8_t { kTidewave, kNginx, kVarnish };
+inline constexpr const char* kSoftwareNames[] = {"tidewave", "nginx", "varnish"};
+
+struct Run {
+  Scenario scenario;
+  config::Cluster cluster;
+  Software software = Software::kTidewave;
+  WallTime start{};
+  std::filesystem::path results;  // The folder in which each part leaves its record.
+
+  Programme programme() const;
+  // In the order of their first nodes.
+  std::vector<std::string> hosts() const;
+
+  // The viewers that a node is configured for. Zero if it is not an edge, or goes by its pressure alone.
+  std::int64_t capacity(const config::NodeConfig& node) const;
+
+  // Since the start.
+  Duration now() const;
+  // False if the run was abandoned first.
+  bool sleep_until(Duration time) const;
+};
+
+WallTime wall_time();
+
+// Tells every part in this process to end early. Safe in a signal handler.
+void abandon_run();
+bool run_abandoned();
+// What a part returns when it ends for that reason.
+tl::unexpected<Error> interrupted();
+
+}  // namespace tidewave::rehearse

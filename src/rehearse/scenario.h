@@ -1,0 +1,143 @@
+// A rehearsal's script: the fleet, the stream, the audience, and what happens when. docs/rehearsal.md
+// describes the file that it is read from. Times are counted from the start of the run.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "audience/plan.h"
+#include "base/result.h"
+#include "config/cluster.h"
+
+namespace tidewave::rehearse {
+
+using audience::Period;
+
+// Which nodes a step hits. aim.h finds them.
+struct Target {
+  enum class Kind : std::uint8_t { kNone, kNamed, kBusiest, kLeader, kFollower, kSite, kSame };
+
+  Kind kind = Kind::kNone;
+  config::Role role = config::Role::kEdge;  // For kBusiest.
+  double share = 0;                         // For kBusiest: of the role's nodes, and at least one.
+  std::string name;                         // Of a node or a site.
+};
+
+// In runs: done to nodes, to links, by the operator, by the audience, and by others.
+enum class Action : std::uint8_t {
+  kKill,
+  kFlap,
+  kPause,
+  kStutter,
+  kLimitCpu,
+  kFillDisk,
+  kSlowSyncs,
+  kFlipBytes,
+  kShiftClock,
+  kForgetShields,
+  kCap,
+
+  kDrop,
+  kDelay,
+  kTrickle,
+
+  kCommand,
+  kEditConfig,
+
+  kCrowd,
+  kRestartPlayers,
+  kStorm,
+  kRewind,
+
+  kPauseStream,
+  kNote,
+};
+
+enum class DiskState : std::uint8_t { kKept, kEmpty, kOld, kFlipped };
+// As seen by the nodes that a step is on.
+enum class Direction : std::uint8_t { kBoth, kIn, kOut };
+
+struct Step {
+  Action action = Action::kNote;
+  Period period;
+  std::string text;  // For people.
+  Target on;
+  // The stream may stop during the step and just after it, though it must still give no wrong answer.
+  bool beyond_promises = false;
+
+  // Each action reads those of the following that it needs.
+  Target with;  // The other end of the links. kNone: every node.
+  Direction direction = Direction::kBoth;
+  DiskState disk = DiskState::kKept;
+  Duration amount{};
+  double share = 0;
+  double bits_per_second = 0;
+  std::uint64_t viewers = 0;
+  std::vector<std::string> arguments;
+  int exit_code = 0;
+  std::string ends_channel;
+  std::string appended;
+
+  bool is_on_links() const { return action >= Action::kDrop && action <= Action::kTrickle; }
+  // Whether the machines of the nodes carry it out.
+  bool is_staged() const { return action <= Action::kEditConfig; }
+  // Whether it needs all nodes on one machine.
+  bool is_local() const { return is_staged() && action >= Action::kCap; }
+};
+
+struct Scenario {
+  std::string name;
+  std::string title;
+  Duration length = 60s;
+  bool overload = false;  // Capacity is short on purpose, so the viewers' guards are only reported.
+  std::uint64_t seed = 1;
+
+  int shields = 4;
+  int edges = 8;
+  int sites = 1;
+  bool tls = false;
+  int edge_descriptors = 0;  // 0: as many as the machine allows.
+  std::map<config::Role, config::Values> settings;
+  config::Values channel_settings;
+
+  int side_channels = 0;
+  double side_share = 0.1;  // Of the viewers, over all side channels.
+  double byte_scale = 0.01;
+
+  std::vector<audience::CurvePoint> curve;
+  audience::Habits habits;
+  double busiest_edge = 1;  // Its viewers, as a multiple of the mean.
+  double across_machines = 0.05;
+
+  std::vector<Step> steps;  // In order of their beginnings.
+
+  // The match first.
+  std::vector<std::string> channels() const;
+  std::uint64_t peak_viewers() const;
+};
+
+// The `max_viewers` among an edge's settings, if it is there.
+std::optional<std::int64_t> capacity_in(const config::Values& settings);
+
+// Reads a file, or else the built-in scenario of that name. An error names the file, the line and the cure.
+Result<Scenario> load_scenario(const std::string& name);
+// `file` is named in errors, and `based_on` is looked for beside it.
+Result<Scenario> parse_scenario(std::string_view text, const std::filesystem::path& file);
+std::vector<std::string> built_in_scenarios();
+
+// What to change in a scenario. Zero leaves a value as it is.
+struct Size {
+  bool small = false;  // A few nodes and a few hundred viewers for at most 40 s, where the rest is zero.
+  int shields = 0;
+  int edges = 0;
+  std::uint64_t viewers = 0;  // At the curve's peak.
+};
+
+// Capacities, crowds and links keep their proportion to the audience.
+Scenario resized(Scenario scenario, Size size);
+// What a machine can play with room to spare.
+Size size_for_cores(unsigned cores);
+
+}  // namespace tidewave::rehearse

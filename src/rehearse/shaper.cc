@@ -1,0 +1,97 @@
+#include "rehearse/shaper.h"
+
+#include <sched.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "config/files.h"
+#include "ops/process.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+constexpr double kUncapped = 100e9;
+// A port's queue holds this much of its rate, and at least a few of loopback's 64 KiB packets.
+constexpr double kQueueSeconds = 0.1;
+constexpr double kLeastQueue = 256 << 10;
+// Apart from the root, which is 1:, a port's class and queue are numbered as the port is.
+constexpr std::string_view kRoot = "qdisc add dev lo root handle 1: htb direct_qlen 100000\n";
+
+// Runs a program of iproute2 on a batch of commands, and returns what it printed.
+Result<std::string> run_batch(const char* program, std::string_view commands) {
+  const int input = memfd_create("commands", MFD_CLOEXEC);
+  const int output = memfd_create("output", MFD_CLOEXEC);
+  const bool written = pwrite(input, commands.data(), commands.size(), 0) == std::ssize(commands);
+  auto process = ops::Process::start(
+      {.command = {program, "-s", "-j", "-batch", "-"}, .input = input, .output = output});
+  const bool succeeded = written && process && process->wait() == 0;
+  auto printed = config::read_file(fmt::format("/proc/self/fd/{}", output));
+  close(input);
+  close(output);
+  if (!succeeded) return fail("{} failed; a cap needs iproute2, and a kernel with htb and u32", program);
+  return printed;
+}
+
+Result<> traffic_control(std::string_view commands) {
+  return run_batch("/sbin/tc", commands).map([](const std::string&) {});
+}
+
+std::string limit(std::string_view verb, std::uint16_t port, double rate) {
+  const double burst = std::max(rate / 8 / 500, 16e3);
+  return fmt::format(
+      "class {0} dev lo parent 1: classid 1:{1:x} htb rate {2:.0f}bit burst {3:.0f} cburst {3:.0f} quantum "
+      "65536\n"
+      "qdisc {0} dev lo parent 1:{1:x} handle {1:x}: bfifo limit {4:.0f}\n",
+      verb, port, rate, burst, std::max(rate / 8 * kQueueSeconds, kLeastQueue));
+}
+
+}  // namespace
+
+Result<Shaper> Shaper::in_private_network() {
+  const uid_t user = geteuid();
+  const gid_t group = getegid();
+  if (unshare(CLONE_NEWNET | (user == 0 ? 0 : CLONE_NEWUSER)) != 0) {
+    return fail("a cap needs a network namespace, which this machine refuses: {}", std::strerror(errno));
+  }
+  if (user != 0) {
+    std::ofstream("/proc/self/uid_map") << "0 " << user << " 1";
+    std::ofstream("/proc/self/setgroups") << "deny";
+    std::ofstream("/proc/self/gid_map") << "0 " << group << " 1";
+  }
+  return run_batch("/sbin/ip", "link set lo up\n").map([](const std::string&) { return Shaper(); });
+}
+
+Result<> Shaper::attach(const std::vector<std::uint16_t>& ports) const {
+  std::string commands(kRoot);
+  for (const std::uint16_t port : ports) {
+    commands += limit("add", port, kUncapped);
+    commands += fmt::format(
+        "filter add dev lo parent 1: protocol ip prio 1 u32 match ip sport {0} 0xffff flowid 1:{0:x}\n",
+        port);
+  }
+  return traffic_control(commands);
+}
+
+Result<std::map<std::uint16_t, double>> Shaper::bytes_sent() const {
+  return run_batch("/sbin/tc", "qdisc show dev lo\n").map([](const std::string& printed) {
+    std::map<std::uint16_t, double> sent;
+    for (const auto& queue : nlohmann::json::parse(printed)) {
+      std::string_view handle = queue.at("handle").get_ref<const std::string&>();
+      sent[parse_number<std::uint16_t>(take_until(handle, ':'), 16).value_or(0)] = queue.at("bytes");
+    }
+    return sent;
+  });
+}
+
+Result<> Shaper::cap(const std::map<std::uint16_t, double>& rates) const {
+  std::string commands;
+  for (const auto& [port, rate] : rates) commands += limit("change", port, rate > 0 ? rate : kUncapped);
+  return traffic_control(commands);
+}
+
+}  // namespace tidewave::rehearse

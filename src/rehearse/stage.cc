@@ -1,0 +1,207 @@
+#include "rehearse/stage.h"
+
+#include <algorithm>
+#include <set>
+#include <thread>
+
+#include "base/assets.h"
+#include "config/files.h"
+#include "net/descriptor_limit.h"
+#include "rehearse/performer.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+namespace fs = std::filesystem;
+using config::Role;
+
+constexpr Duration kSuperviseEvery = 25ms;
+// Origins that return at the very end get the guard's time, and a little more, to be whole.
+constexpr Duration kRepairTime = 33s;
+constexpr std::size_t kMishapsKept = 20;
+
+}  // namespace
+
+Stage::Stage(const Run& run, std::string host, std::optional<Shaper> shaper)
+    : run_(run),
+      host_(std::move(host)),
+      servers_(run.software == Software::kTidewave ? tidewave_servers(run) : peer_servers(run)),
+      shaper_(shaper) {}
+
+Result<> Stage::open(Duration limit) {
+  const WallTime deadline = wall_time() + limit;
+  if (const auto aimed = aim_steps(run_).map([&](auto aims) { aims_ = std::move(aims); }); !aimed)
+    return aimed;
+  for (std::size_t place = 0; place < run_.cluster.nodes.size(); ++place) {
+    const config::NodeConfig& node = run_.cluster.nodes[place];
+    if (node.host == host_) by_place_[place] = &nodes_.emplace_back(run_, *servers_, node);
+  }
+  net::raise_descriptor_limit();
+
+  std::set<std::uint16_t> capped;
+  for (std::size_t index = 0; index < aims_.size(); ++index) {
+    const Step& step = run_.scenario.steps[index];
+    if (Result<> rigged = rig(step, aims_[index]); !rigged) return rigged;
+    if (step.action != Action::kCap) continue;
+    for (const std::size_t place : aims_[index].on)
+      capped.insert(capped_port(run_, run_.cluster.nodes[place]));
+  }
+  if (!capped.empty()) {
+    if (!shaper_) return fail("a cap can be had only in a rehearsal that makes its own cluster");
+    if (Result<> attached = shaper_->attach({capped.begin(), capped.end()}); !attached) return attached;
+  }
+
+  Result<> ready;
+  supervise_until([&] {
+    ready = record_.mishaps.empty() ? servers_->all_ready(configs()) : fail("{}", record_.mishaps.front());
+    return ready || !record_.mishaps.empty() || wall_time() > deadline;
+  });
+  record_ = {};
+  return run_abandoned() ? interrupted() : ready;
+}
+
+// Gives the nodes what they need from their start for the step to be possible.
+Result<> Stage::rig(const Step& step, const Aim& aim) {
+  Result<> rigged;
+  for (const std::size_t place : aim.on) {
+    if (!by_place_.contains(place)) continue;
+    if (step.action == Action::kFillDisk || step.action == Action::kSlowSyncs ||
+        step.action == Action::kShiftClock) {
+      rigged = rigged.and_then([&] { return rig_shim(place); });
+    }
+    if (step.action == Action::kForgetShields) {
+      rigged = rigged.and_then([&] { return by_place_[place]->reconfigure(run_.cluster); });
+    }
+    for (const std::size_t other : aim.with) {
+      rigged = rigged.and_then([&] { return rig_detour(place, other); }).and_then([&] {
+        return rig_detour(other, place);
+      });
+    }
+  }
+  return rigged;
+}
+
+Result<> Stage::rig_shim(std::size_t node) {
+  const fs::path shim = run_.cluster.resolve("shim") / "shim.so";
+  if (!shim_written_) {
+    if (Result<> written = config::write_file(shim, asset("shim.so")); !written) return written;
+    shim_written_ = true;
+  }
+  return by_place_.at(node)->preload(shim);
+}
+
+Result<> Stage::rig_detour(std::size_t caller, std::size_t callee) {
+  const config::NodeConfig& node = run_.cluster.nodes[callee];
+  if (node.role == Role::kEdge || caller == callee) return {};
+  const std::uint16_t port = run_.software == Software::kTidewave ? node.role_port() : node.port;
+  if (!relay_ports_.contains(callee)) relay_ports_[callee] = relay_.open(callee, port);
+  return rig_shim(caller).map([&] {
+    shim::Controls& controls = by_place_[caller]->controls();
+    controls.source_address = Relay::source_address(caller);
+    controls.detours[port] = relay_ports_[callee];
+  });
+}
+
+Result<> Stage::play() {
+  for (const StagedNode& node : nodes_) {
+    if (node.config().role == Role::kOrigin) watches_.try_emplace(&node, run_, *servers_, node.config());
+  }
+  std::atomic<std::size_t> performing = 0;
+  std::vector<std::jthread> performers;
+  std::shared_future<std::vector<StagedNode*>> previous;
+  for (std::size_t index = 0; index < aims_.size(); ++index) {
+    Performer performer(*this, index, previous);
+    previous = performer.chosen();
+    ++performing;
+    performers.emplace_back([&performing, performer = std::move(performer)]() mutable {
+      performer.perform();
+      --performing;
+    });
+  }
+
+  for (Duration second{}; second <= run_.scenario.length; second += 1s) {
+    supervise_until([&] { return run_.now() >= second; });
+    measure_usage();
+  }
+  const auto repaired = [&](const auto& watch) { return watch.second.whole() || !watch.first->wanted(); };
+  supervise_until([&] {
+    const bool waited =
+        run_.software != Software::kTidewave || run_.now() > run_.scenario.length + kRepairTime;
+    return performing == 0 && (waited || std::ranges::all_of(watches_, repaired));
+  });
+  performers.clear();
+  if (run_abandoned()) return interrupted();
+
+  for (auto& watch : watches_) record_.origins.push_back(watch.second.finish());
+  watches_.clear();
+  record_.counters = servers_->counters(configs());
+  return save(run_, host_, record_);
+}
+
+void Stage::empty_caches() {
+  std::vector<StagedNode*> caches;
+  for (StagedNode& node : nodes_) {
+    if (node.config().role != Role::kOrigin && node.wanted()) caches.push_back(&node);
+  }
+  for (StagedNode* cache : caches) cache->kill();
+  for (StagedNode* cache : caches) cache->revive();
+  supervise();
+}
+
+void Stage::supervise_until(const std::function<bool()>& done) {
+  for (supervise(); !run_abandoned() && !done(); supervise()) std::this_thread::sleep_for(kSuperviseEvery);
+}
+
+void Stage::supervise() {
+  follow_configuration();
+  for (StagedNode& node : nodes_) {
+    const Result<bool> started = node.supervise();
+    if (!started) note_mishap(started.error().message);
+    if (!started.value_or(false)) continue;
+    if (node.config().role == Role::kShield) ++record_.shield_returns;
+    if (const auto watch = watches_.find(&node); watch != watches_.end()) watch->second.note_restart();
+  }
+}
+
+// An operator's command may have added or removed nodes.
+void Stage::follow_configuration() {
+  std::error_code ignored;
+  const auto written = fs::last_write_time(run_.cluster.file, ignored);
+  if (std::exchange(configuration_time_, written) == written) return;
+  const Result<config::Cluster> cluster = config::load(run_.cluster.file);
+  if (!cluster) return;
+  for (StagedNode& node : nodes_) node.set_listed(cluster->find(node.config().name).has_value());
+  for (const config::NodeConfig& node : cluster->nodes) {
+    const auto same = [&](const StagedNode& staged) { return staged.config().name == node.name; };
+    if (node.host == host_ && std::ranges::none_of(nodes_, same)) nodes_.emplace_back(run_, *servers_, node);
+  }
+}
+
+void Stage::measure_usage() {
+  // The peers' servers fork, and only the first process would be counted.
+  if (run_.software != Software::kTidewave) return;
+  const bool first = cpu_used_.empty();
+  std::map<std::string, double> cores;
+  for (StagedNode& node : nodes_) {
+    const std::string role(to_string(node.config().role));
+    const Duration used = node.cpu_time();
+    const Duration before = std::exchange(cpu_used_[&node], used);
+    cores[role] += to_seconds(used < before ? used : used - before);
+    record_.most_memory[role] = std::max(record_.most_memory[role], node.resident_bytes());
+  }
+  if (first) return;
+  for (const auto& [role, used] : cores) record_.cores_by_second[role].push_back(used);
+}
+
+void Stage::note_mishap(std::string what) {
+  const std::lock_guard lock(record_mutex_);
+  if (record_.mishaps.size() < kMishapsKept) record_.mishaps.push_back(std::move(what));
+}
+
+std::vector<const config::NodeConfig*> Stage::configs() const {
+  std::vector<const config::NodeConfig*> all;
+  for (const StagedNode& node : nodes_) all.push_back(&node.config());
+  return all;
+}
+
+}  // namespace tidewave::rehearse

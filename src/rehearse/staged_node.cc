@@ -1,0 +1,121 @@
+#include "rehearse/staged_node.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+#include <fstream>
+
+#include "config/files.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+constexpr Duration kRestAfterCrash = 1s;
+
+Result<std::shared_ptr<shim::Controls>> map_controls(const std::filesystem::path& path) {
+  constexpr std::size_t kSize = sizeof(shim::Controls);
+  if (const Result<> written = config::write_file(path, std::string(kSize, '\0')); !written)
+    return fail(written.error());
+  const int file = open(path.c_str(), O_RDWR | O_CLOEXEC);
+  void* mapped = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  close(file);
+  if (mapped == MAP_FAILED) return fail("cannot map {}: {}", path.string(), std::strerror(errno));
+  return std::shared_ptr<shim::Controls>(static_cast<shim::Controls*>(mapped),
+                                         [](void* at) { munmap(at, kSize); });
+}
+
+}  // namespace
+
+StagedNode::StagedNode(const Run& run, const Servers& servers, config::NodeConfig config)
+    : run_(run), servers_(servers), config_(std::move(config)) {}
+
+Result<> StagedNode::preload(const std::filesystem::path& shim) {
+  if (controls_) return {};
+  const std::filesystem::path path = shim.parent_path() / (config_.name + ".controls");
+  environment_ = {"LD_PRELOAD=" + shim.string(), fmt::format("{}={}", shim::kControlsVariable, path.string()),
+                  // AddressSanitizer otherwise insists on being the first library.
+                  "ASAN_OPTIONS=verify_asan_link_order=0"};
+  return map_controls(path).map([&](auto mapped) { controls_ = std::move(mapped); });
+}
+
+Result<> StagedNode::reconfigure(config::Cluster cluster) {
+  cluster.file = cluster.resolve(config_.name + ".toml");
+  const std::lock_guard lock(mutex_);
+  own_cluster_ = std::move(cluster);
+  return config::save(*own_cluster_).map([&] {
+    if (process_) process_->signal(SIGHUP);
+  });
+}
+
+void StagedNode::kill() {
+  const std::lock_guard lock(mutex_);
+  killed_ = true;
+  process_.reset();
+}
+
+void StagedNode::revive() {
+  const std::lock_guard lock(mutex_);
+  killed_ = false;
+}
+
+void StagedNode::signal(int number) {
+  const std::lock_guard lock(mutex_);
+  if (process_) process_->signal(number);
+}
+
+void StagedNode::set_listed(bool listed) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(listed_, listed) && !listed && process_) process_->signal(SIGTERM);
+}
+
+bool StagedNode::wanted() const {
+  const std::lock_guard lock(mutex_);
+  return listed_ && !killed_;
+}
+
+Duration StagedNode::cpu_time() const {
+  const std::lock_guard lock(mutex_);
+  clockid_t clock{};
+  timespec used{};
+  if (process_ && clock_getcpuclockid(process_->pid(), &clock) == 0) clock_gettime(clock, &used);
+  return from_seconds(used.tv_sec + used.tv_nsec * 1e-9);
+}
+
+double StagedNode::resident_bytes() const {
+  const std::lock_guard lock(mutex_);
+  double all_pages = 0;
+  double resident_pages = 0;
+  if (process_) std::ifstream(fmt::format("/proc/{}/statm", process_->pid())) >> all_pages >> resident_pages;
+  return resident_pages * getpagesize();
+}
+
+Result<bool> StagedNode::supervise() {
+  const std::lock_guard lock(mutex_);
+  if (const auto status = process_ ? process_->exit_status() : std::nullopt) {
+    process_.reset();
+    if (*status != 0) {
+      not_before_ = wall_time() + kRestAfterCrash;
+      return fail("{} ended by itself with status {}; see logs/{}.log", config_.name, *status, config_.name);
+    }
+  }
+  if (process_ || killed_ || !listed_ || wall_time() < not_before_) return false;
+  return start().map([] { return true; }).or_else([&](const Error&) {
+    not_before_ = wall_time() + kRestAfterCrash;
+  });
+}
+
+Result<> StagedNode::start() {
+  auto command = servers_.prepare(own_cluster_ ? *own_cluster_ : run_.cluster, config_);
+  if (!command) return fail(command.error());
+  if (const int limit = run_.scenario.edge_descriptors; limit > 0 && config_.role == config::Role::kEdge) {
+    command->insert(command->begin(), {"prlimit", fmt::format("--nofile={}", limit)});
+  }
+  const std::filesystem::path log = run_.results / "logs" / (config_.name + ".log");
+  return ops::Process::start({.command = *command, .log = log, .environment = environment_})
+      .map([&](ops::Process started) { process_ = std::move(started); });
+}
+
+}  // namespace tidewave::rehearse

@@ -1,0 +1,63 @@
+// One node's process, and the handles by which faults are done to it. Safe on any thread.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "ops/process.h"
+#include "rehearse/servers.h"
+#include "shim/controls.h"
+
+namespace tidewave::rehearse {
+
+class StagedNode {
+ public:
+  // The arguments must outlive it.
+  StagedNode(const Run& run, const Servers& servers, config::NodeConfig config);
+
+  const config::NodeConfig& config() const { return config_; }
+  std::filesystem::path data_dir() const { return run_.cluster.resolve(config_.data_dir); }
+
+  // Call before the first start, to be able to use controls().
+  Result<> preload(const std::filesystem::path& shim);
+  shim::Controls& controls() { return *controls_; }
+  // Gives it a configuration file of its own, or reloads that. The first call comes before the first start.
+  Result<> reconfigure(config::Cluster cluster);
+
+  // SIGKILL. It stays down until revive().
+  void kill();
+  void revive();
+  void signal(int number);
+  // A node that the configuration no longer lists is stopped, and not started again.
+  void set_listed(bool listed);
+  // Whether it should be running.
+  bool wanted() const;
+
+  // Of the present process, or zero.
+  Duration cpu_time() const;
+  double resident_bytes() const;
+
+  // Starts the process if it should be running, as systemd would, and says whether it did. Fails if the node
+  // cannot start or has died by itself. Call often, and from one thread, whose end the process does not
+  // outlive.
+  Result<bool> supervise();
+
+ private:
+  Result<> start();
+
+  const Run& run_;
+  const Servers& servers_;
+  const config::NodeConfig config_;
+  std::optional<config::Cluster> own_cluster_;
+  std::vector<std::string> environment_;
+  std::shared_ptr<shim::Controls> controls_;
+
+  mutable std::mutex mutex_;
+  std::optional<ops::Process> process_;
+  bool killed_ = false;
+  bool listed_ = true;
+  WallTime not_before_{};
+};
+
+}  // namespace tidewave::rehearse

@@ -1,0 +1,129 @@
+#include "rehearse/sweep.h"
+
+#include <algorithm>
+
+#include "hls/parse.h"
+#include "timeline/names.h"
+
+namespace tidewave::rehearse {
+namespace {
+
+// Ten minutes, less the time that a fetch may take.
+constexpr Duration kWindow = 595s;
+// The caches have only just been started. For this long, a fetch that finds none ready is tried again.
+constexpr Duration kPatience = 30s;
+constexpr int kTries = 3;
+constexpr Duration kRetryAfter = 250ms;
+constexpr std::size_t kExamples = 5;
+
+std::string folder_of(const std::string& path) {
+  return path.substr(0, path.rfind('/') + 1);
+}
+
+}  // namespace
+
+Sweeper::Sweeper(Scheduler& scheduler, Transport& transport, const Run& run,
+                 std::vector<Acknowledgement> acknowledged)
+    : scheduler_(scheduler),
+      transport_(transport),
+      run_(run),
+      channels_(run.scenario.channels()),
+      edges_(run.cluster.fleet().edges),
+      segments_(std::move(acknowledged)),
+      patient_until_(scheduler.now() + kPatience),
+      unsettled_(segments_.size()) {
+  for (Worker& worker : workers_) take_next(worker);
+}
+
+Sweep Sweeper::result() const {
+  Sweep sweep = result_;
+  sweep.missing += unsettled_;
+  return sweep;
+}
+
+void Sweeper::take_next(Worker& worker) {
+  for (; next_ < segments_.size() && segments_[next_].at + kWindow < run_.now(); ++next_) --unsettled_;
+  if (next_ == segments_.size()) return;
+  const Acknowledgement& segment = segments_[next_++];
+  const auto naming = namings_.find(segment.channel);
+  naming == namings_.end() ? open_channel(worker, segment) : check(worker, segment, naming->second);
+}
+
+void Sweeper::open_channel(Worker& worker, const Acknowledgement& segment) {
+  const auto give_up = [this, &worker, &segment](const Error& error) {
+    settle(worker, segment, result_.missing, error.message);
+  };
+  const std::string master_path = fmt::format("/live/{}/master.m3u8", channels_[segment.channel]);
+  fetch(worker, master_path, kTries, [=, this, &worker, &segment](const Result<Bytes>& text) {
+    const auto master = text.and_then([](const Bytes& bytes) { return hls::parse_master(bytes.view()); });
+    if (!master) return give_up(master.error());
+    const auto lowest = std::ranges::min_element(master->variants, {}, &hls::Variant::bandwidth);
+    if (lowest == master->variants.end()) return give_up({"the master playlist has no variant"});
+    const std::string path = folder_of(master_path) + std::string(lowest->uri);
+    fetch(worker, path, kTries, [=, this, &worker, &segment](const Result<Bytes>& playlist) {
+      const auto naming = playlist.and_then(
+          [&](const Bytes& bytes) { return naming_from(segment.channel, path, bytes.view()); });
+      if (!naming) return give_up(naming.error());
+      check(worker, segment, namings_[segment.channel] = *naming);
+    });
+  });
+}
+
+Result<Sweeper::Naming> Sweeper::naming_from(std::uint32_t channel, const std::string& path,
+                                             std::string_view playlist) const {
+  if (run_.software != Software::kTidewave) return Naming{folder_of(path)};
+  const auto media = hls::parse_media(playlist);
+  if (!media) return fail(media.error());
+  for (const hls::Segment& listed : media->segments) {
+    const auto name = timeline::ObjectName::parse(listed.uri);
+    const auto sent = std::ranges::find_if(segments_, [&](const Acknowledgement& segment) {
+      return name && segment.channel == channel && segment.digest.prefix() == name->checksum_prefix;
+    });
+    if (sent == segments_.end()) continue;
+    return Naming{folder_of(path), static_cast<std::int64_t>(name->number.value_or(0) - sent->number)};
+  }
+  return fail("the playlist lists nothing that the packager sent");
+}
+
+void Sweeper::check(Worker& worker, const Acknowledgement& segment, const Naming& naming) {
+  const timeline::ObjectName object{.track = static_cast<timeline::TrackId>(segment.rendition),
+                                    .number = segment.number + naming.number_offset,
+                                    .checksum_prefix = segment.digest.prefix()};
+  const std::string name = run_.software == Software::kTidewave
+                               ? object.text()
+                               : Programme::segment_name(segment.rendition, segment.number);
+  fetch(worker, naming.folder + name, kTries, [this, &worker, &segment](const Result<Bytes>& body) {
+    if (!body) return settle(worker, segment, result_.missing, body.error().message);
+    if (Digest::of(body->view()) != segment.digest)
+      return settle(worker, segment, result_.wrong, "wrong bytes");
+    settle(worker, segment, result_.intact, {});
+  });
+}
+
+void Sweeper::fetch(Worker& worker, const std::string& path, int tries, Fetched done) {
+  const Address& edge = edges_[worker.edge % edges_.size()].address;
+  worker.pending = transport_.send(edge, {.target = path}, [=, this, &worker](Result<http::Response> reply) {
+    if (reply && reply->status == 200) return done(reply->body);
+    const bool unready = !reply || reply->status >= 500;
+    if (!unready || (tries <= 1 && scheduler_.now() > patient_until_)) {
+      return done(reply ? fail("status {}", reply->status) : fail(reply.error()));
+    }
+    ++worker.edge;
+    worker.pending =
+        scheduler_.after(kRetryAfter, [=, this, &worker] { fetch(worker, path, tries - 1, done); });
+  });
+}
+
+void Sweeper::settle(Worker& worker, const Acknowledgement& segment, std::uint64_t& count,
+                     std::string_view fault) {
+  ++count;
+  --unsettled_;
+  if (!fault.empty() && result_.examples.size() < kExamples) {
+    result_.examples.push_back(fmt::format("after the run: {}, rendition {}, number {}: {}",
+                                           channels_[segment.channel], segment.rendition, segment.number,
+                                           fault));
+  }
+  take_next(worker);
+}
+
+}  // namespace tidewave::rehearse

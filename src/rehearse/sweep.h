@@ -1,0 +1,59 @@
+// Fetches every acknowledged segment of the last ten minutes from an edge, listed or not, and compares it
+// with what the packager sent. Belongs to one loop, and must not be destroyed while that runs.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "base/ports.h"
+#include "rehearse/records.h"
+
+namespace tidewave::rehearse {
+
+class Sweeper {
+ public:
+  // `acknowledged` is in order of time. `run` must outlive the sweeper.
+  Sweeper(Scheduler& scheduler, Transport& transport, const Run& run,
+          std::vector<Acknowledgement> acknowledged);
+
+  bool done() const { return unsettled_ == 0; }
+  // A segment that has not come yet counts as missing.
+  Sweep result() const;
+
+ private:
+  // Where a channel's segments are, as one of its playlists shows.
+  struct Naming {
+    std::string folder;
+    std::int64_t number_offset = 0;  // The playlist's number less the packager's.
+  };
+  // Has one request in progress.
+  struct Worker {
+    std::size_t edge = 0;
+    Handle pending;
+  };
+  using Fetched = std::function<void(Result<Bytes>)>;
+
+  void take_next(Worker& worker);
+  void open_channel(Worker& worker, const Acknowledgement& segment);
+  Result<Naming> naming_from(std::uint32_t channel, const std::string& path, std::string_view playlist) const;
+  void check(Worker& worker, const Acknowledgement& segment, const Naming& naming);
+  void fetch(Worker& worker, const std::string& path, int tries, Fetched done);
+  void settle(Worker& worker, const Acknowledgement& segment, std::uint64_t& count, std::string_view fault);
+
+  Scheduler& scheduler_;
+  Transport& transport_;
+  const Run& run_;
+  const std::vector<std::string> channels_;
+  const std::vector<Member> edges_;
+  const std::vector<Acknowledgement> segments_;
+  const Instant patient_until_;
+  std::size_t next_ = 0;
+  std::size_t unsettled_;
+  std::map<std::uint32_t, Naming> namings_;
+  std::array<Worker, 16> workers_;
+  Sweep result_;
+};
+
+}  // namespace tidewave::rehearse
