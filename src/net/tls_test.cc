@@ -160,7 +160,7 @@ TEST_F(TlsTest, PlayingViewersGoBeforeABurstOfHandshakes) {
 TEST_F(TlsTest, IdleAndStuckClientsHoldLittleMemory) {
   start_tls();
   constexpr std::size_t kClients = 20;
-  const Bytes body(std::string(30'000'000, 'a'));
+  const Bytes body(random_bytes(30'000'000));
   for (const auto& [target, most] : {std::pair("/bytes/100000", 5 << 10), std::pair("/hold", 48 << 10)}) {
     start_tls();
     std::list<SecureClient> clients;
