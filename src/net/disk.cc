@@ -73,6 +73,14 @@ void write_file(const fs::path& path, int mode, const Bytes& content) {
   OpenFile(path, O_WRONLY | O_CREAT | mode).write(content.view());
 }
 
+void check_reserve(const fs::path& root, std::size_t size) {
+  constexpr std::uintmax_t kReserve = 512 << 20;
+  const fs::space_info space = fs::space(root);
+  if (space.available < size + std::min(kReserve, space.capacity / 10)) {
+    throw std::system_error(ENOSPC, std::generic_category(), root.string() + " is down to its reserve");
+  }
+}
+
 std::optional<Bytes> read_file(const fs::path& path) try {
   return OpenFile(path, O_RDONLY).read();
 } catch (const std::system_error& error) {
@@ -112,7 +120,10 @@ class FolderDisk final : public Disk {
   bool try_lock() const { return lock_.try_lock(); }
 
   void write(Lane lane, std::string path, Bytes content, Done done) override {
-    run(lane, std::move(done), [=, this] { write_file(root_ / path, O_TRUNC, content); });
+    run(lane, std::move(done), [=, this] {
+      if (fs::path(path).has_parent_path()) check_reserve(root_, content.size());
+      write_file(root_ / path, O_TRUNC, content);
+    });
   }
   void append(Lane lane, std::string path, Bytes content, Done done) override {
     run(lane, std::move(done), [=, this] { write_file(root_ / path, O_APPEND, content); });

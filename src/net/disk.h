@@ -1,4 +1,7 @@
 // The real Disk: a folder, and worker threads for each lane.
+//
+// Files in subfolders leave the last 512 MiB of the file system, or its last tenth if that is less, to those
+// at the top. An origin that is full of segments can thus still record the decision to delete some.
 #pragma once
 
 #include <filesystem>

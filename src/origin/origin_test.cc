@@ -1,0 +1,223 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cache/wanted.h"
+#include "origin/messages.h"
+#include "support/origin_trio.h"
+
+namespace tidewave::origin {
+namespace {
+
+using testing::HasSubstr;
+
+class Origins : public testing::Test, public Trio {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(form());
+    ASSERT_LT(keep_publishing(0, 1s), 1s);
+    world.run_for(2s);
+  }
+
+  bool gets_ready(std::size_t at) {
+    return world.run_until([&] { return origin(at).ready().has_value(); }, 10s);
+  }
+  bool has_file(std::size_t at, const std::string& path) { return host(at).disk().image().contains(path); }
+
+  http::Response fill(std::size_t at, std::size_t number) {
+    cache::Wanted wanted;
+    wanted.located.object.digest = Digest::of(segment(number));
+    return call(at, kPeerPort, "shield", {.target = cache::OriginFill::target(wanted)});
+  }
+};
+
+TEST_F(Origins, AllLosingPowerLosesNothingAndAnyTwoResume) {
+  for (std::size_t round = 0; round < 30; ++round) {
+    const std::size_t last = round % kOrigins;
+    const std::size_t first = (last + 1) % kOrigins;
+    ASSERT_EQ(publish(world.below(kOrigins)).status / 100, 2);
+    for (std::size_t at = 0; at < kOrigins; ++at) host(at).cut_power();
+    start(first);
+    start((last + 2) % kOrigins);
+    ASSERT_TRUE(gets_ready(first));
+    EXPECT_EQ(fill(first, published - 1).body.view(), segment(published - 1));
+    ASSERT_EQ(publish(first).status / 100, 2);
+    start(last);
+    ASSERT_TRUE(repaired_within(10s)) << "round " << round;
+  }
+}
+
+TEST_F(Origins, OneAloneRefusesUploadsByNameAndResumes) {
+  host(1).kill();
+  host(2).kill();
+  const http::Response refusal = publish(0);
+  EXPECT_EQ(refusal.status, 503);
+  EXPECT_THAT(refusal.body.view(), HasSubstr("two origins"));
+  start(1);
+  EXPECT_EQ(publish(0).status / 100, 2);
+}
+
+TEST_F(Origins, AnEmptyOriginWaitsForBothPeers) {
+  host(1).kill();
+  host(2).kill();
+  host(1).disk().restore({});
+  start(1);
+  EXPECT_FALSE(gets_ready(1));
+  EXPECT_THAT(refresh(1).error().message, HasSubstr("both other origins"));
+  start(2);
+  EXPECT_TRUE(repaired_within(10s));
+}
+
+// Origins 0 and 1 commit without 2. Then 0 dies, and 1 returns with a disk from before.
+class Amnesia : public Origins {
+ protected:
+  void roll_back_behind_a_dead_peer() {
+    ASSERT_LT(keep_publishing(0, 1s), 2s);
+    newest_ = {.known = origin(0).state().position(), .chain = origin(0).state().chain()};
+    host(0).kill();
+    host(1).kill();
+    host(1).disk().restore(old_);
+    start(1);
+  }
+  void SetUp() override {
+    Origins::SetUp();
+    old_ = host(1).disk().image();
+  }
+
+  sim::MemoryDisk::Image old_;
+  cache::Query newest_;
+};
+
+TEST_F(Amnesia, ThePeersRecordExposesAnOldDisk) {
+  roll_back_behind_a_dead_peer();
+  EXPECT_FALSE(gets_ready(1));
+  start(0);
+  EXPECT_TRUE(repaired_within(10s));
+}
+
+TEST_F(Amnesia, AShieldExposesAnOldDiskWhenThePeerLags) {
+  host(2).kill();
+  roll_back_behind_a_dead_peer();
+  start(2);
+  world.run_for(100ms);
+  EXPECT_FALSE(refresh(1, newest_));
+  EXPECT_FALSE(gets_ready(1));
+  EXPECT_THAT(origin(1).ready().error().message, HasSubstr("a shield knows"));
+  start(0);
+  EXPECT_TRUE(repaired_within(10s));
+}
+
+TEST_F(Origins, AHalfAcceptedEntryIsSettledUnprompted) {
+  const std::size_t lead = leader();
+  const std::size_t follower = (lead + 1) % kOrigins;
+  const Position before = origin(lead).state().position();
+  host((lead + 2) % kOrigins).kill();
+  host(lead).disk().sync_time = 1h;
+  origin(lead).command({"ceiling", {{"site", "pier"}, {"bandwidth", "800000"}}}, [](const auto&) {});
+  world.run_for(50ms);
+  host(lead).cut_power();
+  ASSERT_EQ(refresh(follower)->accepted, before + 1);
+  ASSERT_EQ(refresh(follower)->update.position, before);
+
+  start((lead + 2) % kOrigins);
+  world.run_for(3s);
+  EXPECT_GT(refresh(follower)->update.position, before);
+  EXPECT_EQ(origin(follower).state().ceilings().at("pier").by_operator, 800000U);
+}
+
+TEST_F(Origins, ACorruptCopyIsServedFromAPeerAndRepaired) {
+  host(1).disk().corrupt(file_of(0));
+  EXPECT_EQ(fill(1, 0).body.view(), segment(0));
+  EXPECT_TRUE(repaired_within(2s));
+  EXPECT_EQ(fill(1, 0).status, 200);
+  EXPECT_EQ(fill(1, 999).status, 404);
+  EXPECT_EQ(metric(1, "tidewave_origin_segment_fetches_total"), 3);
+  EXPECT_EQ(metric(1, "tidewave_origin_fetches_per_segment_max"), 2);
+}
+
+TEST_F(Origins, ADamagedJournalIsRewrittenWhileRunning) {
+  host(1).disk().corrupt("journal");
+  world.run_for(11s);
+  EXPECT_EQ(metric(1, "tidewave_origin_journal_damage_total"), 1);
+  host(0).kill();
+  host(1).cut_power();
+  start(1);
+  EXPECT_TRUE(gets_ready(1));
+}
+
+TEST_F(Origins, SegmentsStayTenMinutesThroughClockJumpsAndThenFreeTheirSpace) {
+  ASSERT_EQ(upload(0, "never-listed.ts", "orphan").status / 100, 2);
+  for (std::size_t at = 0; at < kOrigins; ++at) host(at).wall_offset = 10min;
+  ASSERT_LT(keep_publishing(0, 595s, 2s), 1s);
+  for (std::size_t at = 0; at < kOrigins; ++at) EXPECT_TRUE(has_file(at, file_of(0)));
+  ASSERT_LT(keep_publishing(0, 20min, 2s), 1s);
+  for (std::size_t at = 0; at < kOrigins; ++at) {
+    EXPECT_FALSE(has_file(at, file_of(0)));
+    EXPECT_FALSE(has_file(at, "objects/" + Digest::of("orphan").hex()));
+    EXPECT_TRUE(has_file(at, file_of(published - 300)));
+    EXPECT_LT(host(at).disk().image()["journal"].size(), 600'000U);
+  }
+}
+
+TEST_F(Origins, BytesOutliveAnEntryThatStaysHalfAcceptedForLong) {
+  const std::size_t lead = leader();
+  world.run_for(2min);
+  // The followers take the bytes, and then hear nothing of the entry that names them.
+  std::size_t copies = 0;
+  world.on_request = [&](const sim::Host&, const sim::Host&, const http::Request& request) {
+    if (!request.path().starts_with(kCopyPath) || ++copies != 2) return;
+    for (const std::size_t step : {1, 2}) world.link(host(lead), host((lead + step) % kOrigins)).cut = true;
+    host((lead + 2) % kOrigins).pause();
+  };
+  EXPECT_EQ(upload(lead, "slow.ts", "slow").status, 503);
+  world.run_for(30min);
+  EXPECT_TRUE(has_file(lead, "objects/" + Digest::of("slow").hex()));
+  EXPECT_TRUE(has_file((lead + 1) % kOrigins, "objects/" + Digest::of("slow").hex()));
+}
+
+TEST_F(Origins, AStrainedSiteGetsACeiling) {
+  const steering::Report report{"edge-0", "pier", true, {{400'000, 10}, {5'000'000, 1000}}};
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(refresh(leader(), {.reports = {report}}));
+    world.run_for(100ms);
+  }
+  EXPECT_LT(origin(0).state().ceilings().at("pier").automatic - 1, 4'999'999U);
+}
+
+TEST_F(Origins, AnotherClustersFolderIsRefusedUntouched) {
+  host(1).kill();
+  const auto before = host(1).disk().image();
+  fleet.cluster_id = "another";
+  start(1);
+  EXPECT_LT(keep_publishing(0, 2min, 2s), 2s);
+  EXPECT_THAT(origin(1).ready().error().message, HasSubstr("belongs to cluster \"harbor\""));
+  EXPECT_EQ(host(1).disk().image(), before);
+}
+
+TEST_F(Origins, OnlyOriginsVoteAndOnlyShieldsRefresh) {
+  const Call message{http::Method::kPost, std::string(kMessagePath), "", Bytes("\xff")};
+  EXPECT_EQ(call(0, kPeerPort, "shield", message).status, 401);
+  EXPECT_EQ(call(0, kPeerPort, "origin", message).status, 400);
+  EXPECT_EQ(call(0, kPeerPort, "shield", {.target = std::string(kSnapshotPath)}).status, 401);
+  EXPECT_EQ(call(0, kPeerPort, "edge", cache::to_call({.cluster_id = "harbor"})).status, 401);
+}
+
+TEST_F(Origins, AReplacedMachineIsFoundAfterAReload) {
+  host(2).cut_power();
+  world.add_host("spare").token = "origin";
+  sim::Host& spare = *world.find_host("spare");
+  fleet.origins[2].address.host = "spare";
+  metrics::Registry registry;
+  const auto replacement = Origin::start({spare, spare, spare.disk(), registry}, fleet, 2, settings);
+  spare.serve(kPeerPort, replacement->peer_handler());
+  ASSERT_TRUE(origin(0).reconfigure(fleet, settings));
+  ASSERT_TRUE(origin(1).reconfigure(fleet, settings));
+  world.run_for(5s);
+  EXPECT_TRUE(replacement->ready());
+  EXPECT_EQ(spare.disk().synced_image()[file_of(0)], segment(0));
+
+  std::swap(fleet.origins[0], fleet.origins[1]);
+  EXPECT_FALSE(origin(0).reconfigure(fleet, settings));
+}
+
+}  // namespace
+}  // namespace tidewave::origin

@@ -1,0 +1,26 @@
+// What an origin reads from its disk and its peers: the journal, and the entries and snapshot inside it.
+#include <cstdint>
+
+#include "base/codec.h"
+#include "origin/committed_log.h"
+#include "origin/journal_format.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace tidewave;
+  using namespace tidewave::origin;
+  const Bytes input(std::string(reinterpret_cast<const char*>(data), size));
+  const JournalHeader header{.cluster_id = "harbor", .origin = "origin-0"};
+
+  frames_intact(input.view());
+  decode_journal(input.view(), header);
+  decode_journal(encode_journal(header, {}) + std::string(input.view()), header);
+
+  // A fuzzer does not find checksums, so the records behind them get the input directly.
+  codec::decode<Checkpoint>(input.view());
+  codec::decode<Update>(input.view());
+  codec::decode<Message>(input.view());
+  CommittedLog log(1 << 10);
+  if (log.append(input) && !log.install(log.ledger().snapshot())) __builtin_trap();
+  log.install(input.view());
+  return 0;
+}
