@@ -11,16 +11,16 @@ constexpr std::size_t kSecondsBetweenCounts = 5;
 
 }  // namespace
 
-OriginWatch::OriginWatch(const Run& run, const Servers& servers, const config::NodeConfig& origin)
+OriginWatch::OriginWatch(const Run& run, const Servers& servers, const StagedNode& origin)
     : run_(run),
       servers_(servers),
       origin_(origin),
-      record_{.name = origin.name},
+      record_{.name = origin.config().name},
       thread_([this](const std::stop_token& stop) { watch(stop); }) {}
 
 void OriginWatch::read_counts() {
   const std::lock_guard lock(mutex_);
-  for (const auto& [segment, count] : servers_.fetch_counts(origin_).value_or(FetchCounts{}))
+  for (const auto& [segment, count] : servers_.fetch_counts(origin_.entry()).value_or(FetchCounts{}))
     current_[segment] = count;
 }
 
@@ -58,7 +58,7 @@ void OriginWatch::watch(const std::stop_token& stop) {
 }
 
 void OriginWatch::read_state(std::size_t second) {
-  const Result<OriginState> state = servers_.state(origin_);
+  const Result<OriginState> state = servers_.state(origin_.entry());
   whole_ = state && state->whole;
   if (!state) return;
   const std::lock_guard lock(mutex_);

@@ -5,14 +5,14 @@
 #include <mutex>
 #include <thread>
 
-#include "rehearse/servers.h"
+#include "rehearse/staged_node.h"
 
 namespace tidewave::rehearse {
 
 class OriginWatch {
  public:
   // The arguments must outlive it.
-  OriginWatch(const Run& run, const Servers& servers, const config::NodeConfig& origin);
+  OriginWatch(const Run& run, const Servers& servers, const StagedNode& origin);
 
   // Call before killing it, since its counts die with it.
   void read_counts();
@@ -29,7 +29,7 @@ class OriginWatch {
 
   const Run& run_;
   const Servers& servers_;
-  const config::NodeConfig& origin_;
+  const StagedNode& origin_;
   std::atomic<bool> whole_ = false;
 
   std::mutex mutex_;

@@ -128,7 +128,7 @@ Performer::Nodes Performer::choose_origin() const {
   do {
     followers.clear();
     for (StagedNode* origin : origins) {
-      const Result<OriginState> state = stage_.servers_->state(origin->config());
+      const Result<OriginState> state = stage_.servers_->state(origin->entry());
       if (state && state->leads) leader = origin;
       if (state && !state->leads) followers.push_back(origin);
     }
@@ -291,6 +291,7 @@ Result<> Performer::run_command() {
     if (!nodes_.empty()) {
       boost::replace_all(argument, "{node}", nodes_.front()->config().name);
       boost::replace_all(argument, "{site}", nodes_.front()->config().site);
+      boost::replace_all(argument, "{port}", std::to_string(nodes_.front()->config().port));
     }
     command.push_back(std::move(argument));
   }

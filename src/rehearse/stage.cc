@@ -104,7 +104,7 @@ Result<> Stage::rig_detour(std::size_t caller, std::size_t callee) {
 
 Result<> Stage::play() {
   for (const StagedNode& node : nodes_) {
-    if (node.config().role == Role::kOrigin) watches_.try_emplace(&node, run_, *servers_, node.config());
+    if (node.config().role == Role::kOrigin) watches_.try_emplace(&node, run_, *servers_, node);
   }
   std::atomic<std::size_t> performing = 0;
   std::vector<std::jthread> performers;
@@ -170,7 +170,7 @@ void Stage::follow_configuration() {
   if (std::exchange(configuration_time_, written) == written) return;
   const Result<config::Cluster> cluster = config::load(run_.cluster.file);
   if (!cluster) return;
-  for (StagedNode& node : nodes_) node.set_listed(cluster->find(node.config().name).has_value());
+  for (StagedNode& node : nodes_) node.follow(*cluster);
   for (const config::NodeConfig& node : cluster->nodes) {
     const auto same = [&](const StagedNode& staged) { return staged.config().name == node.name; };
     if (node.host == host_ && std::ranges::none_of(nodes_, same)) nodes_.emplace_back(run_, *servers_, node);

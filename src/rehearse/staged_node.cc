@@ -30,7 +30,7 @@ Result<std::shared_ptr<shim::Controls>> map_controls(const std::filesystem::path
 }  // namespace
 
 StagedNode::StagedNode(const Run& run, const Servers& servers, config::NodeConfig config)
-    : run_(run), servers_(servers), config_(std::move(config)) {}
+    : run_(run), servers_(servers), config_(config), entry_(std::move(config)) {}
 
 Result<> StagedNode::preload(const std::filesystem::path& shim) {
   if (controls_) return {};
@@ -66,14 +66,28 @@ void StagedNode::signal(int number) {
   if (process_) process_->signal(number);
 }
 
-void StagedNode::set_listed(bool listed) {
+void StagedNode::follow(const config::Cluster& cluster) {
   const std::lock_guard lock(mutex_);
-  if (std::exchange(listed_, listed) && !listed && process_) process_->signal(SIGTERM);
+  if (const auto found = cluster.find(config_.name)) {
+    entry_ = **found;
+    return;
+  }
+  if (entry_ && process_) process_->signal(SIGTERM);
+  entry_ = started_with_ = std::nullopt;
+}
+
+config::NodeConfig StagedNode::entry() const {
+  const std::lock_guard lock(mutex_);
+  return entry_.value_or(config_);
 }
 
 bool StagedNode::wanted() const {
   const std::lock_guard lock(mutex_);
-  return listed_ && !killed_;
+  return should_run();
+}
+
+bool StagedNode::should_run() const {
+  return entry_ && !killed_ && !(stopped_by_order_ && entry_ == started_with_);
 }
 
 Duration StagedNode::cpu_time() const {
@@ -96,18 +110,21 @@ Result<bool> StagedNode::supervise() {
   const std::lock_guard lock(mutex_);
   if (const auto status = process_ ? process_->exit_status() : std::nullopt) {
     process_.reset();
-    if (*status != 0) {
+    stopped_by_order_ = *status == 0;
+    if (!stopped_by_order_) {
       not_before_ = wall_time() + kRestAfterCrash;
       return fail("{} ended by itself with status {}; see logs/{}.log", config_.name, *status, config_.name);
     }
   }
-  if (process_ || killed_ || !listed_ || wall_time() < not_before_) return false;
+  if (process_ || !should_run() || wall_time() < not_before_) return false;
   return start().map([] { return true; }).or_else([&](const Error&) {
     not_before_ = wall_time() + kRestAfterCrash;
   });
 }
 
 Result<> StagedNode::start() {
+  started_with_ = entry_;
+  stopped_by_order_ = false;
   auto command = servers_.prepare(own_cluster_ ? *own_cluster_ : run_.cluster, config_);
   if (!command) return fail(command.error());
   if (const int limit = run_.scenario.edge_descriptors; limit > 0 && config_.role == config::Role::kEdge) {

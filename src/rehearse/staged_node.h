@@ -17,7 +17,7 @@ class StagedNode {
   StagedNode(const Run& run, const Servers& servers, config::NodeConfig config);
 
   const config::NodeConfig& config() const { return config_; }
-  std::filesystem::path data_dir() const { return run_.cluster.resolve(config_.data_dir); }
+  std::filesystem::path data_dir() const { return run_.cluster.resolve(entry().data_dir); }
 
   // Call before the first start, to be able to use controls().
   Result<> preload(const std::filesystem::path& shim);
@@ -29,8 +29,11 @@ class StagedNode {
   void kill();
   void revive();
   void signal(int number);
-  // A node that the configuration no longer lists is stopped, and not started again.
-  void set_listed(bool listed);
+  // Follows the configuration. A node that it no longer lists is stopped. One that an operator has stopped is
+  // started again only if its entry changes.
+  void follow(const config::Cluster& cluster);
+  // Its latest entry there.
+  config::NodeConfig entry() const;
   // Whether it should be running.
   bool wanted() const;
 
@@ -44,6 +47,7 @@ class StagedNode {
   Result<bool> supervise();
 
  private:
+  bool should_run() const;
   Result<> start();
 
   const Run& run_;
@@ -56,7 +60,9 @@ class StagedNode {
   mutable std::mutex mutex_;
   std::optional<ops::Process> process_;
   bool killed_ = false;
-  bool listed_ = true;
+  std::optional<config::NodeConfig> entry_;
+  std::optional<config::NodeConfig> started_with_;
+  bool stopped_by_order_ = false;
   WallTime not_before_{};
 };
 

@@ -117,9 +117,10 @@ function figure(plot, steps) {
   }
 
   const caption = html("figcaption", {}, html("b", {}, plot.title));
+  const lines = drawing.appendChild(svg("g", {}));
   plot.lines.forEach((line, index) => {
     const colour = `var(--series-${index})`;
-    drawing.append(svg("path", { d: linePath(line.values, x, y), style: `stroke: ${colour}` }));
+    lines.prepend(svg("path", { d: linePath(line.values, x, y), style: `stroke: ${colour}` }));
     caption.append(html("span", { style: `color: ${colour}` }, `━ ${line.name}`), " ");
   });
   return html("figure", {}, caption, drawing);
@@ -144,7 +145,8 @@ fill(byId("outcome"), { class: result.outcome }, [result.summary]);
 byId("promises").append(...result.promises.map(checkRow));
 byId("guards").append(...result.guards.map(checkRow));
 byId("steps").append(...result.steps.map(stepRow));
-byId("plots").append(...result.plots.map((plot) => figure(plot, result.steps)));
+const measured = result.plots.filter((plot) => plot.lines.some((line) => line.values.length > 0));
+byId("plots").append(...measured.map((plot) => figure(plot, result.steps)));
 for (const [name, value] of Object.entries(result.figures)) {
   byId("figures").append(row(name.replaceAll("_", " "), whole.format(value)));
 }
