@@ -41,9 +41,10 @@ struct Edge {
 
 struct Channel {
   std::string name;
-  double weight = 1;               // Its share of the arrivals at the sites that carry it.
-  std::vector<std::string> sites;  // All if empty.
-  std::string master_path;         // /live/<name>/master.m3u8 if empty.
+  double weight = 1;                 // Its share of the arrivals at the sites that carry it.
+  std::vector<std::string> sites;    // All if empty.
+  std::string master_path;           // /live/<name>/master.m3u8 if empty.
+  Duration until = Duration::max();  // Its viewers and probes leave then, and no more come.
 };
 
 // Shares of a crowd. The rest are plain reference players.

@@ -61,6 +61,7 @@ void Player::ask_what_is_due(Duration now) {
   // A segment that keeps failing must not stop the reloads, which in the end skip it.
   const bool reload_first = state_.failures_in_a_row > kErrorsBeforeFailover && now >= state_.reload_at;
   if (!session_.admitted()) {
+    state_.joined_at = now;
     session_.ask_for_master(now);
   } else if (now >= segment_due() && !reload_first) {
     const double pace =
@@ -112,7 +113,6 @@ void Player::settle(Duration now, Outcome outcome) {
   watch_buffer(now);
   switch (outcome) {
     case Outcome::kAdmitted:
-      state_.joined_at = session_.asked_at();
       ++venue_.tally.at(now).admissions;
       ++site().admissions;
       break;

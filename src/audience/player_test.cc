@@ -149,6 +149,12 @@ TEST_F(Play, WaitsAsARefusalSaysAndTakesAShorterLadder) {
   EXPECT_EQ(seen.received_kbit * 2, seen.wanted_kbit);
 }
 
+TEST_F(Play, AViewerAdmittedLateHasNotStalled) {
+  const Figures seen = watch(30s, [](Exchange& it) { it.status = it.at < 20s ? 503 : 200; });
+  EXPECT_EQ(seen.admissions, 1);
+  EXPECT_EQ(seen.stalls, 0);
+}
+
 TEST_F(Play, SeesEveryKindOfWrongSegment) {
   Label other_channel = label(1, 9);
   other_channel.channel = channel_id("side");

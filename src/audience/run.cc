@@ -32,7 +32,7 @@ class Director {
     loop.run();
     const Duration end = std::min(stand_.now(), plan_.length - 1us);
     for (const auto& seat : seats_) {
-      if (seat) seat->finish(end);
+      if (seat) seat->leave(end);
     }
     // Replies may have come between the end and the last tick.
     while (tally_.seconds.size() > std::max<std::size_t>(1, (plan_.length + 1s - 1us) / 1s)) {
@@ -90,7 +90,7 @@ class Director {
       add_seat().seat_viewer(crowd.casting.draw(stand_.venue.random));
     }
     for (; crowd.seats.size() > ours; crowd.seats.pop_back()) {
-      seats_[crowd.seats.back()]->finish(now);
+      seats_[crowd.seats.back()]->leave(now);
       seats_[crowd.seats.back()].reset();
     }
   }

@@ -80,6 +80,15 @@ TEST_F(Run, ViewersRestartStormAndLeave) {
   EXPECT_EQ(tally_.seconds.at(2).demand, 10);
 }
 
+TEST_F(Run, ViewersLeaveAChannelThatCloses) {
+  add_edge();
+  plan_.length = 2s;
+  plan_.channels[0].until = 500ms;
+  plan_.crowds[0].curve = {{0s, 10}, {1s, 10}, {1s, 20}};
+  EXPECT_LE(play_until([](const Figures& /*all*/) { return false; }).arrivals, 10);
+  EXPECT_EQ(tally_.seconds.at(1).demand, 0);
+}
+
 TEST_F(Run, SeesAWrongByteThroughTls) {
   const net::Credential authority = net::make_authority("test").value();
   const net::Credential edge = net::make_certificate(authority, "edge", {"127.0.0.1"}).value();

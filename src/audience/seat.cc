@@ -12,7 +12,8 @@ void Seat::seat_viewer(const Viewer& viewer) {
   const Duration now = stand_.now();
   edge_ = viewer.edge;
   slow_ = viewer.habit == Habit::kSlowReader;
-  if (viewer.habit != Habit::kIdler) {
+  idles_ = viewer.habit == Habit::kIdler;
+  if (!idles_ && now < stand_.venue.plan.channels[viewer.channel].until) {
     auto player = std::make_unique<Player>(stand_.venue, *this, viewer, now);
     player_ = player.get();
     client_ = std::move(player);
@@ -26,13 +27,24 @@ void Seat::seat_client(std::unique_ptr<Client> client) {
 }
 
 void Seat::step(Duration now) {
-  if (!client_ && !(connection_ && connection_->usable())) connect(edge_);
-  const Duration next = client_ ? client_->step(now) : now + kIdlerCheck;
+  if (idles_) return idle(now);
+  if (!client_) return;
+  const Duration until = stand_.venue.plan.channels[client_->session().channel()].until;
+  if (now >= until) return leave(now);
+  const Duration next = std::min(client_->step(now), until);
   if (next != Client::kNever) stand_.wheel.ring_by(id_, next);
 }
 
-void Seat::finish(Duration now) {
+void Seat::idle(Duration now) {
+  if (!connection_ || !connection_->usable()) connect(edge_);
+  stand_.wheel.ring_by(id_, now + kIdlerCheck);
+}
+
+void Seat::leave(Duration now) {
   if (client_) client_->finish(now);
+  client_.reset();
+  player_ = nullptr;
+  connection_.reset();
 }
 
 void Seat::connect(std::size_t edge) {

@@ -33,7 +33,7 @@ class Seat final : public Link, private net::ReplyReader {
   void seat_client(std::unique_ptr<Client> client);
 
   void step(Duration now);
-  void finish(Duration now);
+  void leave(Duration now);
   // None unless a viewer who plays is seated.
   Player* player() const { return player_; }
 
@@ -46,14 +46,16 @@ class Seat final : public Link, private net::ReplyReader {
   void on_body(std::string_view piece) override;
   void on_complete() override;
   void on_failure(const net::ClientFailure& failure) override;
+  void idle(Duration now);
   void connect(std::size_t edge);
 
   Stand& stand_;
   std::size_t id_;
-  std::unique_ptr<Client> client_;  // None for an idler.
+  std::unique_ptr<Client> client_;
   Player* player_ = nullptr;
   std::unique_ptr<net::ClientConnection> connection_;
   std::size_t edge_ = 0;  // Where the connection goes.
+  bool idles_ = false;
   bool slow_ = false;
 };
 

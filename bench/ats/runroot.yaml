@@ -1,0 +1,13 @@
+prefix: /usr
+exec_prefix: /usr
+bindir: /usr/bin
+sbindir: /usr/sbin
+includedir: /usr/include
+libdir: /usr/lib/trafficserver
+libexecdir: /usr/lib/trafficserver/modules
+sysconfdir: @RUN_DIR@/ats
+datadir: @RUN_DIR@
+localstatedir: @RUN_DIR@
+runtimedir: @RUN_DIR@
+logdir: @RUN_DIR@
+cachedir: @RUN_DIR@

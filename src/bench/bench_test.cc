@@ -1,0 +1,61 @@
+#include "bench/bench.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "bench/load.h"
+#include "bench/series.h"
+#include "ops/ports.h"
+
+namespace tidewave::bench {
+namespace {
+
+TEST(Series, GivesMediansAndRatiosOfTheRoundsThatPassed) {
+  Series ours;
+  Series theirs;
+  for (const double value : {300, 100, 200}) ours.add_round({{"viewers", value}});
+  theirs.add_round({{"viewers", 100}});
+  theirs.add_round({});
+  theirs.add_round({{"viewers", 100}});
+  EXPECT_EQ(ours.lines("a."), "a.viewers 200 (100 to 300)\n");
+  EXPECT_EQ(ours.over(theirs, "ratio").lines(""), "ratio 2.50 (2.00 to 3.00)\n");
+  EXPECT_EQ(Series().median(), std::nullopt);
+}
+
+TEST(Arguments, AreChecked) {
+  const int core = allowed_cores().front();
+  EXPECT_THAT(parse_cores(fmt::format("{0},{0}-{0}", core)).value(), testing::ElementsAre(core, core));
+  for (const char* list : {"x", "2-1", "-1", "99999"}) EXPECT_FALSE(parse_cores(list)) << list;
+  EXPECT_EQ(parse_contender("tidewave:old=/bin/sh").value().name, "old");
+  for (const char* edge : {"squid", "nginx:new", "nginx:new=/nowhere"})
+    EXPECT_FALSE(parse_contender(edge)) << edge;
+}
+
+TEST(ProcessFamily, CountsWhatItsDescendantsUse) {
+  const auto parent = ops::Process::start({.command = {"sh", "-c", "(while :; do :; done) & wait"}}).value();
+  for (int tries = 0; tries < 200 && ProcessFamily({parent.pid()}).cpu_time().total() < 100ms; ++tries) {
+    ASSERT_TRUE(rest(100ms));
+  }
+  EXPECT_GE(ProcessFamily({parent.pid()}).cpu_time().total(), 100ms);
+  EXPECT_GT(ProcessFamily({parent.pid()}).memory_bytes(), 0);
+}
+
+TEST(Load, FetchesTheLaddersMixFromALiveStream) {
+  const std::uint16_t port = ops::find_free_ports(1).value();
+  const auto source = Source::serve_on(port, 0.01).value();
+  const audience::Plan plan{
+      .edges = {{.address = {"127.0.0.1", port}}}, .channels = {{kChannel}}, .urls_hold_checksums = false};
+  const auto load = Load::start({plan, 100, {allowed_cores().front()}}).value();
+  load->pace(2000, 100);
+  Sample seen;
+  for (int tries = 0; tries < 300 && seen.ticks < 1500; ++tries) {
+    ASSERT_TRUE(rest(100ms));
+    seen.merge(load->take_sample());
+  }
+  ASSERT_GE(seen.ticks, 1500);
+  EXPECT_TRUE(seen.tally.violations.empty());
+  EXPECT_NEAR(static_cast<double>(seen.tally.total().bytes) / static_cast<double>(seen.ticks), 9475, 400);
+}
+
+}  // namespace
+}  // namespace tidewave::bench

@@ -1,0 +1,56 @@
+// An open-loop load of ticks on one edge. A tick is what a viewer does every 2 s: it fetches its playlist,
+// and then one of the three newest segments. Every reply is checked as the audience checks it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "audience/plan.h"
+#include "audience/tally.h"
+#include "bench/machine.h"
+
+namespace tidewave::bench {
+
+// What happened since the last sample.
+struct Sample {
+  std::uint64_t ticks = 0;
+  std::uint64_t joins = 0;
+  std::uint64_t failures =
+      0;  // Ticks that ended in a refusal, an error, a wrong reply or a broken connection.
+  std::uint64_t wanted_kbit = 0;
+  std::uint64_t received_kbit = 0;
+  audience::Histogram waits;  // From when a tick was due to its last verified byte.
+  Duration longest_open{};    // The wait so far of the oldest tick that is not done.
+  audience::Tally tally;
+  Duration busiest_thread{};  // The CPU time of the load's own busiest thread.
+
+  void merge(const Sample& other);
+};
+
+class Load {
+ public:
+  struct Options {
+    audience::Plan plan;  // With one edge and one channel. Crowds are ignored.
+    std::size_t connections = 1;
+    Cores cores;          // A thread on each.
+    bool rejoin = false;  // Each tick makes a new connection and session. Otherwise the first does only that.
+  };
+
+  // It sends nothing until it is given a pace.
+  static Result<std::unique_ptr<Load>> start(Options options);
+  ~Load();
+
+  // The first `connections` take turns.
+  void pace(double ticks_per_second, std::size_t connections);
+  Sample take_sample();
+
+ private:
+  class Thread;
+
+  explicit Load(Options options);
+
+  Options options_;
+  std::vector<std::unique_ptr<Thread>> threads_;
+};
+
+}  // namespace tidewave::bench

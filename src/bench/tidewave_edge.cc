@@ -1,0 +1,82 @@
+// Starts a Tidewave tree through `init` and nodes.json, which every version of the program has.
+#include <boost/url/url_view.hpp>
+#include <nlohmann/json.hpp>
+
+#include "bench/contender.h"
+#include "config/cluster.h"
+#include "config/files.h"
+#include "config/secrets.h"
+#include "ops/ports.h"
+
+namespace tidewave::bench {
+namespace {
+
+constexpr int kPortsNeeded = 32;
+
+Address address_of(const std::string& url) {
+  const boost::urls::url_view view(url);
+  return {view.host_address(), view.port_number()};
+}
+
+Result<> set_loops(const std::filesystem::path& file, std::size_t loops) {
+  return config::load(file).and_then([&](config::Cluster cluster) {
+    cluster.settings[config::Role::kEdge]["loops"] = static_cast<std::int64_t>(loops);
+    return config::save(cluster);
+  });
+}
+
+// Gives the content of nodes.json.
+Result<std::string> init(const Setup& setup, const std::filesystem::path& folder) {
+  const auto port = ops::find_free_ports(kPortsNeeded);
+  if (!port) return fail(port.error());
+  std::vector<std::string> command{
+      setup.contender.program, "init",        "--dir",     folder,
+      "--origins=3",           "--shields=2", "--edges=1", fmt::format("--base-port={}", *port)};
+  if (setup.cell.tls) command.emplace_back("--tls");
+  auto process = ops::Process::start({.command = command, .log = log_of(setup)});
+  if (!process) return fail(process.error());
+  if (process->wait() != 0) return fail("init failed: {}", config::read_file(log_of(setup)).value_or(""));
+  if (setup.edge_cores.size() > 1) {
+    if (const Result<> set = set_loops(folder / "cluster.toml", setup.edge_cores.size()); !set) {
+      return fail(set.error());
+    }
+  }
+  return config::read_file(folder / "nodes.json");
+}
+
+Result<RunningEdge> start_nodes(const Setup& setup, const nlohmann::json& list) {
+  RunningEdge edge;
+  std::vector<Address> origins;
+  for (const nlohmann::json& node : list.at("nodes")) {
+    const std::vector<std::string> command = node.at("command");
+    if (node.at("role") == "edge") {
+      edge.plan.edges = {
+          {.name = "edge", .address = address_of(node.at(setup.cell.tls ? "tls_url" : "url"))}};
+      if (const Result<> started = edge.start(setup, command); !started) return fail(started.error());
+      continue;
+    }
+    auto process = ops::Process::start({.command = command, .log = log_of(setup)});
+    if (!process) return fail(process.error());
+    edge.behind.push_back(std::move(*process));
+    if (node.at("role") == "origin") origins.push_back(address_of(node.at("url")));
+  }
+  edge.source = Source::push_to(std::move(origins), list.at("ingest_token"), setup.cell.byte_scale());
+  return edge;
+}
+
+}  // namespace
+
+Result<RunningEdge> start_tidewave(const Setup& setup) {
+  const std::filesystem::path folder = setup.folder / "cluster";
+  const Result<std::string> list = init(setup, folder);
+  if (!list) return fail(list.error());
+  try {
+    Result<RunningEdge> edge = start_nodes(setup, nlohmann::json::parse(*list));
+    if (edge && setup.cell.tls) edge->plan.tls_authority = folder / "secrets" / config::secret::kAuthority;
+    return edge;
+  } catch (const nlohmann::json::exception& error) {
+    return fail("{} wrote a nodes.json that cannot be used: {}", setup.contender.program, error.what());
+  }
+}
+
+}  // namespace tidewave::bench

@@ -1,0 +1,194 @@
+#include "bench/trial.h"
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+
+#include "bench/load.h"
+
+namespace tidewave::bench {
+namespace {
+
+using Figures = std::vector<Figure>;
+
+constexpr double kSecondsPerTick = 2;
+// A player has 4 s in its buffer when it asks. Half of that is already counted as a stall.
+constexpr Duration kStall = 2s;
+constexpr double kLeastBitrate = 0.95;
+
+constexpr Duration kPoll = 100ms;
+constexpr Duration kLongestStart = 30s;
+constexpr Duration kCalibrationStep = 400ms;
+constexpr int kCalibrationSteps = 10;
+constexpr double kFirstRate = 200;  // Ticks a second.
+constexpr double kFastestWarmUp = 4000;
+constexpr double kWarmUpBusy = 0.4;
+constexpr double kBusiestLoadThread = 0.85;
+
+std::size_t connections_for(const Method& method) {
+  if (method.connections > 0) return method.connections;
+  if (method.measure == Measure::kCadence) return 16'000;
+  return method.measure == Measure::kMemory ? 8000 : 2000;
+}
+
+// A stretch of time under load.
+struct Window {
+  Sample sample;
+  Duration length{};
+  CpuTime edge;
+};
+
+class Trial {
+ public:
+  Trial(const Setup& setup, const Method& method, RunningEdge& edge)
+      : setup_(setup), method_(method), edge_(edge), connections_(connections_for(method)) {}
+
+  Result<Figures> run() {
+    // The first viewers show that the edge is ready, and bring every rendition into its cache.
+    constexpr std::size_t kFirstViewers = 40;
+    const auto first = start_load(kFirstViewers, false);
+    if (!first) return fail(first.error());
+    const Result<> ready = warm_up(**first, kFirstViewers, &Sample::ticks);
+    if (!ready) return fail(ready.error());
+    family_ = edge_.family();
+    family_.pin(setup_.edge_cores);
+
+    const auto load = start_load(connections_, method_.measure == Measure::kJoins);
+    if (!load) return fail(load.error());
+    return method_.measure == Measure::kMemory ? measure_memory(**load) : measure_cost(**load);
+  }
+
+ private:
+  Result<std::unique_ptr<Load>> start_load(std::size_t connections, bool rejoin) const {
+    audience::Plan plan = edge_.plan;
+    plan.channels = {{.name = kChannel}};
+    return Load::start({std::move(plan), connections, method_.load_cores, rejoin});
+  }
+
+  // Plays until `count` has reached the number of connections. The pace is kept low enough to put
+  // no edge under pressure: one that falls behind with its handshakes never recovers from the clients'
+  // retries.
+  Result<> warm_up(Load& load, std::size_t connections, std::uint64_t Sample::*count) {
+    Sample seen;
+    double rate = kFirstRate;
+    for (Duration idle{}; seen.*count < connections;) {
+      if (idle > kLongestStart) return fail("it served nothing for {} s", idle / 1s);
+      load.pace(std::min(rate, 5.0 * static_cast<double>(connections)), connections);
+      const Result<Window> window = watch(load, kPoll);
+      if (!window) return fail(window.error());
+      seen.merge(window->sample);
+      idle = window->sample.*count > 0 ? 0s : idle + kPoll;
+      rate = std::clamp(rate * (busy_share(*window) < kWarmUpBusy ? 1.6 : 0.7), kFirstRate, kFastestWarmUp);
+    }
+    load.pace(0, connections);
+    return {};
+  }
+
+  // Fails on what no edge may do at any time.
+  Result<Window> watch(Load& load, Duration length) {
+    const auto began = std::chrono::steady_clock::now();
+    const CpuTime before = family_.cpu_time();
+    if (const Result<> rested = rest(length); !rested) return fail(rested.error());
+    const CpuTime after = family_.cpu_time();
+    Window window{load.take_sample(),
+                  std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began),
+                  {after.user - before.user, after.kernel - before.kernel}};
+    if (const Result<> running = edge_.check_running(setup_); !running) return fail(running.error());
+    for (const audience::Violation& violation : window.sample.tally.violations) {
+      // The peers do not promise that playlists never go backwards.
+      if (violation.kind == "bad_playlists" && setup_.contender.kind != Contender::Kind::kTidewave) continue;
+      return fail("a wrong reply: {}", violation.detail);
+    }
+    return window;
+  }
+
+  double busy_share(const Window& window) const {
+    return to_seconds(window.edge.total()) / to_seconds(window.length * setup_.edge_cores.size());
+  }
+
+  // Moves the pace towards the one at which the edge is as busy as asked, or the load as busy as it can be.
+  Result<> calibrate(Load& load) {
+    const bool cadence = method_.measure == Measure::kCadence;
+    double rate = setup_.cell.full_size || method_.measure == Measure::kJoins ? kFirstRate : kFastestWarmUp;
+    for (int step = 0;; ++step) {
+      if (cadence) rate = std::min(rate, static_cast<double>(connections_) / kSecondsPerTick);
+      load.pace(rate, cadence ? static_cast<std::size_t>(rate * kSecondsPerTick) : connections_);
+      const Result<Window> window = watch(load, kCalibrationStep);
+      if (!window) return fail(window.error());
+      if (step == kCalibrationSteps) return {};
+      const double load_busy = to_seconds(window->sample.busiest_thread) / to_seconds(window->length);
+      const double room = std::min(method_.busy / std::max(busy_share(*window), 0.01),
+                                   kBusiestLoadThread / std::max(load_busy, 0.01));
+      // Later steps are damped, as a new segment's arrival shows in one step of five.
+      rate *= std::pow(std::clamp(room, 0.5, 2.5), step < kCalibrationSteps - 3 ? 1.0 : 0.5);
+    }
+  }
+
+  Result<Figures> measure_cost(Load& load) {
+    const bool joins = method_.measure == Measure::kJoins;
+    const Result<Window> window = (joins ? Result<>() : warm_up(load, connections_, &Sample::joins))
+                                      .and_then([&] { return calibrate(load); })
+                                      .and_then([&] { return watch(load, method_.length); });
+    if (!window) return fail(window.error());
+    const Sample& sample = window->sample;
+    if (const Result<> held = check_guards(sample); !held) return fail(held.error());
+
+    const auto ticks = static_cast<double>(sample.ticks);
+    const double cpu_seconds = to_seconds(window->edge.total());
+    const audience::Figures seen = sample.tally.total();
+    const auto per_second = [&](std::uint64_t count) {
+      return static_cast<double>(count) / to_seconds(window->length);
+    };
+    return Figures{
+        joins ? Figure{"joins_per_core_second", ticks / cpu_seconds}
+              : Figure{"viewers_per_core", kSecondsPerTick * ticks / cpu_seconds},
+        {"requests_per_second", per_second(seen.requests)},
+        {"gbit_per_second", per_second(seen.bytes) * 8e-9},
+        {"busy_percent", 100 * busy_share(*window)},
+        {"kernel_percent", 100 * to_seconds(window->edge.kernel) / cpu_seconds},
+        {"load_busy_percent", 100 * to_seconds(sample.busiest_thread) / to_seconds(window->length)},
+        {"wait_p999_ms", 1000 * to_seconds(sample.waits.quantile(0.999))}};
+  }
+
+  static Result<> check_guards(const Sample& sample) {
+    if (sample.failures > 0 || sample.ticks == 0) {
+      return fail("{} ticks failed and {} were served", sample.failures, sample.ticks);
+    }
+    if (const Duration wait = std::max(sample.waits.max(), sample.longest_open); wait > kStall) {
+      return fail("a viewer stalled: it waited {} ms", wait / 1ms);
+    }
+    const double bitrate =
+        static_cast<double>(sample.received_kbit) / static_cast<double>(sample.wanted_kbit);
+    if (bitrate < kLeastBitrate) return fail("it delivered only {:.0f}% of the mix's bitrate", 100 * bitrate);
+    return {};
+  }
+
+  Result<Figures> measure_memory(Load& load) {
+    const auto before = static_cast<double>(family_.memory_bytes());
+    const Result<> idle = warm_up(load, connections_, &Sample::ticks).and_then([] { return rest(2s); });
+    if (!idle) return fail(idle.error());
+    const auto after = static_cast<double>(family_.memory_bytes());
+    return Figures{{"bytes_per_idle_viewer", (after - before) / static_cast<double>(connections_)},
+                   {"megabytes_before", before / 1e6}};
+  }
+
+  const Setup& setup_;
+  const Method& method_;
+  RunningEdge& edge_;
+  std::size_t connections_;
+  ProcessFamily family_{{}};
+};
+
+}  // namespace
+
+Result<Figures> run_trial(const Setup& setup, const Method& method) {
+  Result<RunningEdge> edge =
+      setup.contender.kind == Contender::Kind::kTidewave ? start_tidewave(setup) : start_peer(setup);
+  if (!edge) return fail(edge.error());
+  Result<Figures> figures = Trial(setup, method, *edge).run();
+  // A server that is asked to stop also stops its children, which may have left its process group.
+  for (ops::Process& process : edge->processes) process.stop(2s);
+  return figures;
+}
+
+}  // namespace tidewave::bench

@@ -1,0 +1,35 @@
+// One measurement of one freshly started edge.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "bench/contender.h"
+
+namespace tidewave::bench {
+
+enum class Measure : std::uint8_t {
+  kViewers,  // Each connection stands for several viewers.
+  kCadence,  // A connection is one viewer, with a tick every 2 s.
+  kJoins,    // Each tick is a new connection and session.
+  kMemory,   // Of viewers who have played and are now idle.
+};
+
+struct Method {
+  Measure measure = Measure::kViewers;
+  Cores load_cores;
+  std::size_t connections = 0;  // 0 for what suits the measure.
+  double busy = 2.0 / 3;        // The share of the edge's cores that the load aims to use.
+  Duration length = 6s;         // Of the measurement itself.
+};
+
+struct Figure {
+  std::string name;
+  double value = 0;
+};
+
+// The first figure is the one by which contenders are compared. Fails if the edge gave a wrong reply, stalled
+// a viewer or delivered too low a bitrate: a figure counts only without those.
+Result<std::vector<Figure>> run_trial(const Setup& setup, const Method& method);
+
+}  // namespace tidewave::bench
