@@ -1,0 +1,173 @@
+// Who gets a session, and when an edge sends its viewers elsewhere.
+#include "edge/edge_fixture.h"
+#include "edge/entry.h"
+
+namespace tidewave::edge {
+namespace {
+
+using testing::HasSubstr;
+
+class Admission : public EdgeFixture {
+ protected:
+  int admitted_of(int newcomers) {
+    int admitted = 0;
+    for (; newcomers > 0; --newcomers) admitted += get(kMaster).status == 200 ? 1 : 0;
+    return admitted;
+  }
+  void set_capacity(int viewers) {
+    reconfigure([&](Configuration& configuration) { configuration.settings.max_viewers = viewers; });
+  }
+  double viewers() { return here().edge->status().figures.at("viewers"); }
+};
+
+TEST_F(Admission, KeepsAReserveForViewersWhoFailOver) {
+  const std::string from_elsewhere = join();
+  current = 1;
+  set_capacity(100);
+  EXPECT_EQ(admitted_of(200), 85);
+  EXPECT_EQ(get(newest_segment(from_elsewhere)).status, 200);
+  world.run_for(100ms);
+  EXPECT_EQ(viewers(), 86);
+}
+
+TEST_F(Admission, RefusalsSpreadTheRetries) {
+  set_capacity(1);
+  join();
+  std::set<std::string> delays;
+  for (int i = 0; i < 100; ++i) {
+    const http::Response refusal = get(kMaster);
+    EXPECT_EQ(refusal.status, 503);
+    delays.emplace(refusal.header("Retry-After"));
+  }
+  EXPECT_GE(delays.size(), 10);
+}
+
+TEST_F(Admission, APlaceIsKeptWhileItsViewerPlaysAndFreedSoonAfter) {
+  set_capacity(1);
+  const std::string playlist = join();
+  for (int reload = 0; reload < 10; ++reload) {
+    world.run_for(2s);
+    get(playlist);
+    EXPECT_EQ(admitted_of(1), 0);
+  }
+  world.run_for(9s);
+  EXPECT_EQ(admitted_of(1), 1);
+}
+
+TEST_F(Admission, AHoppersReloadsTakeNoPlace) {
+  const std::string playlist = join();
+  current = 1;
+  get(playlist);
+  world.run_for(100ms);
+  EXPECT_EQ(viewers(), 0);
+}
+
+TEST_F(Admission, RisingLoadShortensTheLadderAndThenRefuses) {
+  const auto master_at = [&](double processor) {
+    here().vitals.processor = processor;
+    world.run_for(3s);
+    return get(kMaster);
+  };
+  EXPECT_EQ(uris(master_at(0.6)).size(), 3);
+  EXPECT_EQ(uris(master_at(0.83)).size(), 2);
+  EXPECT_EQ(master_at(0.9).status, 503);
+  EXPECT_EQ(uris(master_at(0.6)).size(), 3);
+}
+
+TEST_F(Admission, ScarceDescriptorsOrMemoryRefuse) {
+  for (const Vitals& vitals : {Vitals{.memory = 0.9}, Vitals{.descriptors = 0.9}}) {
+    here().vitals = vitals;
+    world.run_for(100ms);
+    EXPECT_EQ(admitted_of(1), 0);
+  }
+}
+
+TEST_F(Admission, APauseIsNotPressureAndClosesNothing) {
+  here().host.pause();
+  world.run_for(15s);
+  here().host.resume();
+  for (int tick = 0; tick < 40; ++tick) {
+    world.run_for(kTick);
+    EXPECT_EQ(here().departure, Departure::kNone);
+  }
+  EXPECT_EQ(admitted_of(100), 100);
+  EXPECT_TRUE(shield.reports.empty());
+}
+
+TEST_F(Admission, APaidChannelNeedsAnEntryAndShutsOutSessionsWithoutOne) {
+  const std::string free_session = join();
+  reconfigure([](Configuration& configuration) { configuration.channels["match"].require_entry = true; });
+  EXPECT_EQ(get(kMaster).status, 403);
+  EXPECT_EQ(get(free_session).status, 403);
+
+  const std::string entry = make_entry("entry key", "match", here().host.wall_time() + 5s);
+  const std::string playlist = join(fmt::format("{}?entry={}", kMaster, entry));
+  world.run_for(10s);
+  EXPECT_THAT(get(kMaster, {{"Authorization", "Bearer " + entry}}).body.view(), HasSubstr("expired"));
+  EXPECT_EQ(get(newest_segment(playlist)).status, 200);
+  here().host.wall_offset += 25h;
+  EXPECT_EQ(get(playlist).status, 403);
+}
+
+TEST_F(Admission, KeysRotateWithNobodyDropped) {
+  const std::string old_session = join();
+  reconfigure([](Configuration& configuration) { configuration.keys.session = {"new key", "session key"}; });
+  const std::string new_session = join();
+  EXPECT_EQ(get(old_session).status, 200);
+  reconfigure([](Configuration& configuration) { configuration.keys.session = {"new key"}; });
+  EXPECT_EQ(get(old_session).status, 403);
+  EXPECT_EQ(get(new_session).status, 200);
+}
+
+TEST_F(Admission, AnEdgeThatAloneIsCutOffClosesItsPortUntilItRefreshesAgain) {
+  world.cut_both_ways(here().host, shield_host);
+  world.run_for(1900ms);
+  EXPECT_EQ(here().departure, Departure::kNone);
+  world.run_for(500ms);
+  EXPECT_EQ(here().departure, Departure::kCutOff);
+  EXPECT_FALSE(here().edge->ready());
+  world.heal();
+  world.run_for(3s);
+  EXPECT_EQ(here().departure, Departure::kNone);
+}
+
+TEST_F(Admission, EdgesKeepHoldingWhenMostOfTheirSiteIsCutOffToo) {
+  world.cut_both_ways(edges[0]->host, shield_host);
+  world.cut_both_ways(edges[1]->host, shield_host);
+  for (int tick = 0; tick < 200; ++tick) {
+    world.run_for(kTick);
+    for (const auto& edge : edges) EXPECT_EQ(edge->departure, Departure::kNone);
+  }
+}
+
+TEST_F(Admission, ADrainSteersPlayersAwayBeforeItClosesThePort) {
+  reconfigure([](Configuration& configuration) { configuration.settings.backup_url = "https://b.example/"; });
+  const http::Response master = get(kMaster);
+  EXPECT_THAT(uris(master).back(), testing::StartsWith("https://b.example/live/match/s/"));
+  const std::string playlist = beside(kMaster, uris(master).front());
+  const std::string steering = beside(playlist.substr(0, playlist.rfind('/')), "steering.json");
+  EXPECT_THAT(get(steering).body.view(), HasSubstr(R"(["main","backup"])"));
+
+  command("drain");
+  world.run_for(kSteeringPeriod);
+  EXPECT_EQ(admitted_of(1), 0);
+  EXPECT_THAT(get(steering).body.view(), HasSubstr(R"(["backup","main"])"));
+  EXPECT_EQ(get(playlist).status, 200);
+  EXPECT_EQ(here().departure, Departure::kNone);
+  world.run_for(2 * kSteeringPeriod);
+  EXPECT_EQ(here().departure, Departure::kDrained);
+  command("undrain");
+  EXPECT_EQ(here().departure, Departure::kNone);
+  EXPECT_EQ(admitted_of(1), 1);
+}
+
+TEST_F(Admission, TheLastEdgeOfASiteKeepsItsViewersThroughADrain) {
+  for (current = 0; current < edges.size(); ++current) {
+    command("drain");
+    world.run_for(5s);
+  }
+  for (const auto& edge : edges) EXPECT_EQ(edge->departure, Departure::kNone);
+}
+
+}  // namespace
+}  // namespace tidewave::edge

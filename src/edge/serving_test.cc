@@ -1,0 +1,171 @@
+// Playlists and segments, as an admitted viewer gets them.
+#include "edge/edge_fixture.h"
+
+namespace tidewave::edge {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+class Serving : public EdgeFixture {
+ protected:
+  std::string playlist = join();
+};
+
+TEST_F(Serving, ASessionWorksOnEveryEdgeWithTheSameText) {
+  const http::Response first = get(playlist);
+  const std::string segment = newest_segment(playlist);
+  current = 1;
+  EXPECT_EQ(get(playlist).body.view(), first.body.view());
+  EXPECT_EQ(get(playlist).header("ETag"), first.header("ETag"));
+  EXPECT_EQ(get(segment).body.view(), StandInShield::content(2, 0));
+}
+
+TEST_F(Serving, AllLoopsShareOneFetchWhateverTheRequestsSay) {
+  const std::string segment = beside(playlist, uris(get(playlist)).back());
+  current = 1;
+  world.run_for(1s);
+  shield.fills = 0;
+  std::vector<std::shared_ptr<Answer>> answers;
+  answers.reserve(50);
+  for (int i = 0; i < 50; ++i)
+    answers.push_back(ask(fmt::format("{}?x={}", segment, i), {{"Cache-Control", "no-cache"}}));
+  world.run_for(1s);
+  std::map<std::string, int> statuses;
+  for (const auto& answer : answers) ++statuses[std::string(answer->response.value().header("Cache-Status"))];
+  EXPECT_EQ(shield.fills, 1);
+  EXPECT_EQ(statuses["tidewave; fwd=uri-miss"], 1);
+  EXPECT_EQ(statuses["tidewave; fwd=uri-miss; collapsed"], 49);
+  EXPECT_EQ(get(segment).header("Cache-Status"), "tidewave; hit");
+}
+
+TEST_F(Serving, OnlyWatchedRenditionsAreFetchedAheadAndOnlyWhileWatched) {
+  get(playlist);
+  world.run_for(1s);
+  shield.fills = 0;
+  publish();
+  EXPECT_EQ(shield.fills, 1);
+  EXPECT_EQ(get(newest_segment(playlist)).header("Cache-Status"), "tidewave; hit");
+  world.run_for(11s);
+  publish();
+  EXPECT_EQ(shield.fills, 1);
+}
+
+TEST_F(Serving, ANameThatNeverExistedCostsNoFetch) {
+  EXPECT_EQ(get(beside(playlist, "2-0-0123456789abcdef.ts")).status, 404);
+  EXPECT_EQ(get(beside(playlist, "9.m3u8")).status, 404);
+  EXPECT_EQ(get("/live/other/master.m3u8").status, 404);
+  EXPECT_EQ(shield.fills, 0);
+}
+
+TEST_F(Serving, AnEdgeThatIsBehindHoldsRequestsUntilItHasCaughtUp) {
+  world.cut_both_ways(edges[1]->host, shield_host);
+  publish();
+  const std::string segment = newest_segment(playlist);
+  current = 1;
+  const auto held_playlist = ask(playlist);
+  const auto held_segment = ask(segment);
+  world.run_for(1s);
+  EXPECT_FALSE(held_playlist->response || held_segment->response);
+  world.heal();
+  world.run_for(3s);
+  EXPECT_EQ(uris(held_playlist->response.value()).size(), 2);
+  EXPECT_EQ(held_segment->response.value().body.view(), StandInShield::content(2, 1));
+}
+
+TEST_F(Serving, AViewerWaitsThroughFailedFillsAndIsRefusedOnlyMuchLater) {
+  shield.gives_segments = false;
+  const std::string segment = newest_segment(playlist);
+  const auto abandoned = ask(segment);
+  world.run_for(10s);
+  EXPECT_FALSE(abandoned->response);
+  world.run_for(30s);
+  EXPECT_EQ(abandoned->response.value().status, 503);
+
+  const auto rescued = ask(segment);
+  world.run_for(5s);
+  shield.gives_segments = true;
+  world.run_for(5s);
+  EXPECT_EQ(rescued->response.value().status, 200);
+}
+
+TEST_F(Serving, ABlockingReloadIsAnsweredWhenItsSegmentIsListed) {
+  const auto next = ask(playlist + "?_HLS_msn=1");
+  const auto after_next = ask(playlist + "?_HLS_msn=2");
+  EXPECT_EQ(get(playlist + "?_HLS_msn=0").status, 200);
+  EXPECT_EQ(get(playlist + "?_HLS_msn=3").status, 400);
+  EXPECT_EQ(get(playlist + "?_HLS_part=1").status, 400);
+  world.run_for(1s);
+  EXPECT_FALSE(next->response);
+  publish();
+  EXPECT_EQ(uris(next->response.value()).size(), 2);
+  EXPECT_FALSE(after_next->response);
+  shield.commit({timeline::EndEvent{}});
+  world.run_for(1s);
+  EXPECT_THAT(after_next->response.value().body.view(), HasSubstr("#EXT-X-ENDLIST"));
+}
+
+TEST_F(Serving, APausedStreamAnswersEvenABlockingReloadWithItsLastPlaylist) {
+  const std::string last(get(playlist).body.view());
+  EXPECT_EQ(get(playlist + "?_HLS_msn=1").body.view(), last);
+  world.run_for(60s);
+  EXPECT_EQ(get(playlist).body.view(), last);
+}
+
+TEST_F(Serving, DeltaUpdatesAndRewindListsAreKeptApartFromTheLiveList) {
+  publish(39);
+  EXPECT_THAT(get(playlist + "?_HLS_skip=YES").body.view(), HasSubstr("#EXT-X-SKIP"));
+  EXPECT_EQ(uris(get(playlist)).size(), 15);
+  EXPECT_EQ(uris(get(join("/live/match/rewind.m3u8"))).size(), 40);
+}
+
+TEST_F(Serving, ACeilingLowersSessionsByWhereTheyBeganNotWhereTheyPlay) {
+  current = 1;
+  reconfigure([](Configuration& configuration) { configuration.site = "south"; });
+  const std::string southern = join();
+  shield.commit({timeline::SetCeiling{"north", 1'000'000}});
+  publish();
+  EXPECT_THAT(uris(get(playlist)), testing::ElementsAre(StartsWith("2-0-"), StartsWith("0-1-")));
+  EXPECT_THAT(get(playlist).header("CMSD-Dynamic"), HasSubstr("mb=1000"));
+  EXPECT_THAT(uris(get(southern)).back(), StartsWith("2-1-"));
+  EXPECT_THAT(get(southern).header("CMSD-Dynamic"), Not(HasSubstr("mb=")));
+}
+
+TEST_F(Serving, APlayerThatWouldMissANewInitSegmentIsNotLowered) {
+  const Headers ffmpeg{{"User-Agent", "Lavf/59.27.100"}};
+  const std::string on_ts = join(kMaster, ffmpeg);
+  const timeline::Decoding with_init{timeline::Object{Digest::of("init"), 4, timeline::Format::kInit}};
+  publish(1, with_init);
+  const std::string on_fmp4 = join(kMaster, ffmpeg);
+  shield.commit({timeline::SetCeiling{"north", 1'000'000}});
+  publish(1, with_init);
+  EXPECT_THAT(uris(get(on_ts)).back(), StartsWith("0-"));
+  EXPECT_THAT(uris(get(on_fmp4)).back(), StartsWith("2-"));
+}
+
+TEST_F(Serving, ATakenDownChannelIsGoneEvenFromReadyReplies) {
+  const std::string segment = newest_segment(playlist);
+  for (int loop = 0; loop < 2; ++loop) EXPECT_EQ(get(segment).status, 200);
+  shield.commit({timeline::TakeDown{}});
+  world.run_for(200ms);
+  for (const std::string& target : {segment, playlist, std::string(kMaster)})
+    EXPECT_EQ(get(target).status, 404);
+}
+
+TEST_F(Serving, UnderPressureRewindsAndRepeatsWaitBehindLiveRequests) {
+  publish(14);
+  const std::string rewind = beside(playlist, uris(get(playlist)).front());
+  const std::string live = newest_segment(playlist);
+  here().vitals.processor = 1;
+  world.run_for(3s);
+  const std::vector answers{ask(rewind), ask(live), ask(playlist), ask(live)};
+  world.run_for(100ms);
+  EXPECT_TRUE(answers[1]->response && answers[2]->response);
+  EXPECT_FALSE(answers[0]->response || answers[3]->response);
+  world.run_for(500ms);
+  for (const auto& answer : answers) EXPECT_EQ(answer->response.value().status, 200);
+}
+
+}  // namespace
+}  // namespace tidewave::edge

@@ -1,0 +1,58 @@
+// All that an edge reads from a viewer: the URL, the session token, the entry and the headers.
+// The input is a request target, then a header a line.
+#include <cassert>
+#include <vector>
+
+#include "base/text.h"
+#include "edge/entry.h"
+#include "edge/replies.h"
+#include "edge/route.h"
+#include "edge/session.h"
+
+namespace tidewave::edge {
+namespace {
+
+void check_tokens(const http::Request& request) {
+  static const std::vector<std::string> keys{"first", "second"};
+  static const SessionTokens tokens(keys);
+  static const Signer signer(keys, "session");
+  const Route route = parse_route(request.path());
+  assert(!tokens.read(route.channel, route.token));
+  assert(!check_entry(keys, request.query("entry").value_or(""), route.channel, {}));
+  assert(without_secrets(request.target).size() <= request.path().size());
+
+  // A fuzzer cannot sign, so this takes its text past the signature check.
+  const std::string claims(route.token);
+  if (const auto session = tokens.read("match", claims + signer.sign("match", claims))) {
+    const auto again = tokens.read("match", tokens.write("match", *session));
+    assert(again && again->id == session->id && again->site == session->site);
+  }
+}
+
+void check_headers(const http::Request& request) {
+  static const Bytes content(std::string(100, 'x'));
+  static const ObjectReplies replies(*VerifiedBody::check(content, Digest::of(content.view())), {}, "hit");
+  Wishes wishes;
+  if (!read_wishes(request, wishes)) return;
+  const http::Response reply = replies.reply(wishes);
+  assert(reply.status != 206 || (!reply.body.empty() && reply.body.size() <= content.size()));
+}
+
+}  // namespace
+}  // namespace tidewave::edge
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace tidewave;
+  std::string_view text(reinterpret_cast<const char*>(data), size);
+  const std::string_view target = take_until(text, '\n');
+  std::vector<http::Header> headers;
+  while (!text.empty()) {
+    std::string_view value = take_until(text, '\n');
+    const std::string_view name = take_until(value, ':');
+    headers.push_back({name, trim(value)});
+  }
+  const http::Request request{http::Method::kGet, target, headers};
+  edge::check_tokens(request);
+  edge::check_headers(request);
+  return 0;
+}
