@@ -58,15 +58,9 @@ set_source_files_properties(src/node/host.cc src/cli/main.cc
   PROPERTIES COMPILE_DEFINITIONS TIDEWAVE_VERSION="${PROJECT_VERSION}")
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
-if(cli_sources)
-  add_executable(tidewave ${cli_sources})
-  target_link_libraries(tidewave PRIVATE tidewave_node tidewave_bench)
-  if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/node/origin_node.cc OR NOT EXISTS ${PROJECT_SOURCE_DIR}/src/node/edge_node.cc)
-    target_link_options(tidewave PRIVATE -Wl,--unresolved-symbols=ignore-all)
-  endif()
-  install(TARGETS tidewave)
-endif()
-include(packaging/package.cmake OPTIONAL)
+add_executable(tidewave ${cli_sources})
+target_link_libraries(tidewave PRIVATE tidewave_node tidewave_bench)
+include(packaging/package.cmake)
 
 if(TIDEWAVE_TESTS)
   enable_testing()

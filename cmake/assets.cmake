@@ -2,7 +2,11 @@
 # scenarios and the peers' configurations under their own paths, hls.js as "hls.min.js", and "shim.so".
 file(GLOB_RECURSE asset_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} src/* scenarios/* bench/*)
 list(FILTER asset_files INCLUDE REGEX "/assets/|^scenarios/|^bench/")
-file(GLOB player CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} node_modules/hls.js/dist/hls.min.js)
+set(player node_modules/hls.js/dist/hls.min.js)
+if(NOT EXISTS ${PROJECT_SOURCE_DIR}/${player})
+  execute_process(COMMAND npm ci --omit=dev --no-audit --no-fund
+    WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} COMMAND_ERROR_IS_FATAL ANY)
+endif()
 list(APPEND asset_files ${player})
 list(TRANSFORM asset_files PREPEND ${PROJECT_SOURCE_DIR}/ OUTPUT_VARIABLE asset_paths)
 list(APPEND asset_files shim.so)

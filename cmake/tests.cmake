@@ -31,6 +31,16 @@ if(sim_sources)
   target_link_libraries(simulate PRIVATE sim_world tidewave_origin tidewave_shield tidewave_edge)
 endif()
 
+# The target `fuzz` runs every fuzzer for a short while, from the seeds in tests/fuzz/corpus/<name>, if any.
+add_custom_target(fuzz)
+function(tidewave_run_fuzzer name)
+  file(GLOB seeds tests/fuzz/corpus/${name})
+  file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/corpus/${name})
+  add_custom_target(run_${name}
+    COMMAND ${name} -max_total_time=20 -seed=1 -verbosity=0 -print_final_stats=1 corpus/${name} ${seeds})
+  add_dependencies(fuzz run_${name})
+endfunction()
+
 # Without libFuzzer the targets are still compiled, so that they cannot rot.
 file(GLOB fuzz_sources CONFIGURE_DEPENDS tests/fuzz/*_fuzz.cc)
 foreach(source IN LISTS fuzz_sources)
@@ -38,6 +48,7 @@ foreach(source IN LISTS fuzz_sources)
   if(TIDEWAVE_FUZZ)
     add_executable(${name} ${source})
     target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    tidewave_run_fuzzer(${name})
   else()
     add_library(${name} OBJECT ${source})
   endif()

@@ -25,7 +25,7 @@ class Supervisor {
   ~Supervisor();
 
   // Call often. Starts nodes that the file has gained, and restarts those that failed. One that ended on an
-  // order stays down.
+  // order stays down until its table changes.
   std::vector<Failure> poll();
 
   std::filesystem::path log_folder() const { return cluster_.resolve("logs"); }

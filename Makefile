@@ -1,0 +1,63 @@
+# Each target first installs what it lacks, from Debian 12's packages and npm, as root or through sudo.
+
+BUILD ?= build
+CMAKE_FLAGS ?=
+JOBS ?= $(shell nproc)
+# An end-to-end test runs a cluster, and often an encoder and a browser too.
+CLUSTERS_AT_ONCE ?= $(shell echo $$(( ($(JOBS) + 5) / 6 )))
+END_TO_END ?= $(wildcard tests/end_to_end/*.test.mjs)
+
+CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
+
+.PHONY: all run bench test unit-test end-to-end-test everything lint format docs package configure clean
+.NOTPARALLEL:
+
+all: configure
+	cmake --build $(BUILD) -j $(JOBS) --target tidewave
+
+run: all
+	$(BUILD)/tidewave rehearse
+
+bench: all
+	$(BUILD)/tidewave bench $(BENCH_FLAGS)
+
+test: unit-test end-to-end-test
+
+everything: needs-test configure
+	cmake --build $(BUILD) -j $(JOBS)
+
+unit-test: everything
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
+
+end-to-end-test: needs-test all
+	TIDEWAVE=$(abspath $(BUILD))/tidewave node --test --test-reporter=spec \
+	  --test-concurrency=$(CLUSTERS_AT_ONCE) $(END_TO_END)
+
+lint: needs-lint configure
+	@clang-format --dry-run --Werror $(CXX_FILES)
+	npx eslint .
+	npx tsc
+	@printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -P $(JOBS) -n 1 clang-tidy -p $(BUILD) --quiet \
+	  --extra-arg=-fno-caret-diagnostics
+
+format: needs-lint
+	@clang-format -i $(CXX_FILES)
+
+docs: all
+	for page in settings metrics commands; do $(BUILD)/tidewave reference $$page > docs/reference/$$page.md; done
+
+package: needs-package all
+	cd $(BUILD) && cpack
+
+configure: needs-build node_modules/.complete
+	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS)
+
+node_modules/.complete: package-lock.json | needs-build
+	npm ci --no-audit --no-fund
+	@touch $@
+
+needs-%:
+	@packaging/install-needs packaging/needs/$*.txt
+
+clean:
+	rm -rf $(BUILD)

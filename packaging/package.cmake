@@ -1,0 +1,38 @@
+# What `cmake --install` installs, and the Debian package that `cpack` makes of it.
+include(GNUInstallDirs)
+
+install(TARGETS tidewave)
+install(DIRECTORY monitoring scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tidewave)
+install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+
+# The units name the program by its path, which is known only at installation.
+foreach(role origin shield edge)
+  set(storage "")
+  if(role STREQUAL origin)
+    set(storage "ReadWritePaths=/var/lib/tidewave")
+  endif()
+  set(unit ${PROJECT_BINARY_DIR}/tidewave-${role}@.service)
+  install(CODE "
+    set(role ${role})
+    set(storage \"${storage}\")
+    set(prefix \"\${CMAKE_INSTALL_PREFIX}\")
+    configure_file(\"${CMAKE_CURRENT_LIST_DIR}/tidewave-role@.service.in\" \"${unit}\" @ONLY)")
+  install(FILES ${unit} DESTINATION lib/systemd/system)
+endforeach()
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_SET_DESTDIR ON)
+set(CPACK_INSTALL_PREFIX /usr)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "Tidewave maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Live HLS delivery through origins, shields and edges")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Carries a live event from the packager to every viewer while machines fail.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS ffmpeg)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
+  ${CMAKE_CURRENT_LIST_DIR}/debian/postinst ${CMAKE_CURRENT_LIST_DIR}/debian/prerm)
+include(CPack)

@@ -1,0 +1,224 @@
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include <regex>
+
+#include "config/cluster.h"
+#include "config/edit.h"
+#include "config/files.h"
+#include "config/schema.h"
+#include "config/units.h"
+#include "edge/settings.h"
+#include "ops/temporary_folder.h"
+
+namespace tidewave::config {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr std::string_view kSample = R"(id = "c1"
+mutual_tls = false
+[edge]
+max_viewers = 100  # Ours.
+[channels]
+require_entry = true
+[channels.final]
+session_lifetime = "90 min"
+[token_checksums]
+origin = "SUM"
+origin_admin = "SUM"
+shield = "SUM"
+shield_admin = "SUM"
+edge = "SUM"
+edge_admin = "SUM"
+ingest = "SUM"
+
+[[node]]
+name = "o0"
+role = "origin"
+port = 1
+admin_port = 2
+peer_port = 3
+data_dir = "a"
+
+[[node]]
+name = "o1"
+role = "origin"
+port = 4
+admin_port = 5
+peer_port = 6
+data_dir = "b"
+
+[[node]]
+name = "o2"
+role = "origin"
+port = 7
+admin_port = 8
+peer_port = 9
+data_dir = "c"
+
+[[node]]
+name = "s0"
+role = "shield"
+port = 10
+admin_port = 11
+advertise = "[::1]:99"
+
+# The small one.
+[[node]]
+name = "e0"
+role = "edge"
+site = "north"
+port = 12
+admin_port = 13
+max_viewers = 7
+
+# The big one.
+[[node]]
+name = "e1"
+role = "edge"
+site = "north"
+port = 14
+admin_port = 15
+)";
+
+std::string replaced(std::string_view text, const std::string& pattern, const std::string& with) {
+  return std::regex_replace(std::string(text), std::regex(pattern), with);
+}
+
+std::string sample() {
+  return replaced(kSample, "SUM", Digest::of("token").hex());
+}
+
+std::string error_with(const std::string& pattern, const std::string& with) {
+  const auto cluster = parse("c.toml", replaced(sample(), pattern, with));
+  return cluster ? "no error" : cluster.error().message;
+}
+
+TEST(Config, ANodeOverridesItsRoleAndAChannelTheDefaults) {
+  const Cluster cluster = parse("c.toml", sample()).value();
+  EXPECT_EQ(settings_of<edge::Settings>(cluster, *cluster.find("e0").value()).max_viewers, 7);
+  EXPECT_EQ(settings_of<edge::Settings>(cluster, *cluster.find("e1").value()).max_viewers, 100);
+  const auto final = channel_settings<edge::ChannelSettings>(cluster).at("final");
+  EXPECT_TRUE(final.require_entry);
+  EXPECT_EQ(final.session_lifetime, 90min);
+  EXPECT_EQ(cluster.fleet().shields.at(0).address, (Address{"::1", 99}));
+  EXPECT_EQ(cluster.fleet().origins.at(1).address, (Address{"127.0.0.1", 6}));
+}
+
+TEST(Config, AMistakeNamesTheFileTheLineTheSettingAndTheCure) {
+  const std::vector<std::array<std::string, 3>> cases{
+      {"max_viewers = 100", "max_viewer = 100",
+       "c.toml:4: `max_viewer` is not a setting of this table; did you mean `max_viewers`?"},
+      {"max_viewers = 100", "max_viewers = \"100\"",
+       "c.toml:4: `max_viewers` must be a whole number from 0 to"},
+      {"max_viewers = 100", "max_viewers = 1.5", "c.toml:4: `max_viewers` must be a whole number"},
+      {"max_viewers = 100", "cache_memory = 512", "c.toml:4: `cache_memory` must be a size with its unit"},
+      {"max_viewers = 100", "listen = \"localhost\"", "`listen` of e0 must be an IP address"},
+      {"max_viewers = 100", "max_viewers 100", "c.toml:4: not valid TOML"},
+      {"\"90 min\"", "90", "c.toml:8: `session_lifetime` must be a time in ms, s, min or h"},
+      {"\\[edge\\]", "[edges]", "c.toml:3: `edges` is not a setting of this table; did you mean `edge`?"},
+      {"port = 14", "port = 12", "c.toml:63: e0 already has the port 12 of 127.0.0.1; choose another `port`"},
+      {"port = 14", "port = 70000", "c.toml:63: `port` must be a whole number from 1 to 65535"},
+      {"port = 14", "", "c.toml:59: `port` is missing"},
+      {"port = 14", "port = 14\ncontrol_port = 20", "`control_port` needs mutual_tls = true"},
+      {"\"e1\"", "\"e0\"", "e0 already has the name e0"},
+      {"\"e1\"", "\"../e\"", "`name` must be 1 to 64 letters"},
+      {"\"b\"", "\"./a\"", "choose another `data_dir`"},
+      {"\"shield\"", "\"relay\"", R"(`role` must be "origin", "shield" or "edge")"},
+      {"port = 10", "port = 10\ndrained = true", R"(no [[node]] in service has role = "shield")"},
+      {"\\[::1\\]:99", "somewhere", "`advertise` must be a host and a port"},
+      {"ingest = .*", "ingest = \"secret\"", "c.toml:16: `ingest` must be the token's SHA-256"},
+  };
+  for (const auto& [pattern, with, expected] : cases)
+    EXPECT_THAT(error_with(pattern, with), HasSubstr(expected));
+}
+
+TEST(Config, RefusesNestingThatWouldOverflowTheStack) {
+  std::string key;
+  for (int i = 0; i < 200'000; ++i) key += "a.";
+  EXPECT_THAT(parse("c.toml", key + "a = 1").error().message, HasSubstr("over 2,000 dots"));
+  EXPECT_THAT(parse("c.toml", "a = " + std::string(200'000, '[')).error().message,
+              HasSubstr("not valid TOML"));
+}
+
+TEST(Config, NoTwoSettingsOfATableShareAName) {
+  for (const Describe& schema :
+       {role_schema(Role::kOrigin), role_schema(Role::kShield), role_schema(Role::kEdge), channel_schema()}) {
+    std::set<std::string> names;
+    for (const SettingInfo& setting : list_settings(schema))
+      EXPECT_TRUE(names.insert(setting.name).second) << setting.name;
+  }
+}
+
+class ConfigFile : public testing::Test {
+ protected:
+  Cluster load_text(const std::string& text) {
+    EXPECT_TRUE(write_file(file_, text));
+    return load(file_).value();
+  }
+
+  ops::TemporaryFolder folder_;
+  std::filesystem::path file_ = folder_.path() / "cluster.toml";
+};
+
+TEST_F(ConfigFile, ReadsAsCleanWithAByteOrderMarkAndWindowsLineEnds) {
+  const Cluster clean = load_text(sample());
+  const Cluster windows = load_text("\xEF\xBB\xBF" + replaced(sample(), "\n", " \r\n\r\n"));
+  EXPECT_EQ(windows.nodes, clean.nodes);
+  EXPECT_EQ(windows.settings, clean.settings);
+}
+
+TEST_F(ConfigFile, SavingLosesNothing) {
+  Cluster cluster = load_text(sample());
+  cluster.settings[Role::kEdge]["tls_key"] = "a \"b\" \\ é\n";
+  ASSERT_TRUE(save(cluster));
+  const Cluster again = load(file_).value();
+  EXPECT_EQ(again.nodes, cluster.nodes);
+  EXPECT_EQ(again.settings, cluster.settings);
+  EXPECT_EQ(again.channels, cluster.channels);
+  EXPECT_EQ(again.channel_defaults, cluster.channel_defaults);
+}
+
+TEST_F(ConfigFile, AnEditKeepsCommentsAndTheOriginsOrder) {
+  const Cluster cluster = load_text(replaced(sample(), "\n", "\r\n"));
+  NodeConfig moved = cluster.nodes[1];
+  moved.host = "elsewhere";
+  const NodeConfig added{.name = "e2", .site = "south", .port = 30, .admin_port = 31};
+
+  const Cluster edited = edit_nodes(cluster, {.put = {moved, added}, .remove = {"e0"}}).value();
+
+  const auto& old = cluster.nodes;
+  EXPECT_EQ(edited.nodes, (std::vector{old[0], moved, old[2], old[3], old[5], added}));
+  EXPECT_EQ(load(file_)->revision, edited.revision);
+  EXPECT_THAT(read_file(file_).value(),
+              AllOf(HasSubstr("# Ours."), HasSubstr("# The big one."), Not(HasSubstr("\"e0\""))));
+}
+
+TEST_F(ConfigFile, AnInvalidOrOvertakenEditChangesNothing) {
+  const Cluster cluster = load_text(sample());
+  EXPECT_THAT(edit_nodes(cluster, {.remove = {"s0"}}).error().message, HasSubstr("nothing was changed"));
+  EXPECT_EQ(read_file(file_).value(), sample());
+
+  load_text(sample() + "# Someone else was here.\n");
+  EXPECT_THAT(edit_nodes(cluster, {.remove = {"e0"}}).error().message, HasSubstr("has changed meanwhile"));
+}
+
+TEST(Units, ReadWhatPeopleWrite) {
+  EXPECT_EQ(parse_duration(" 1.5 s"), 1500ms);
+  EXPECT_EQ(parse_size("2gb")->bytes, 2'000'000'000);
+  EXPECT_EQ(parse_size("512 MiB")->bytes, 512 << 20);
+  for (const char* text : {"", "5", "s", "-1s", "1,5s", "1e9h", "10m", "99999999999999999999h"})
+    EXPECT_FALSE(parse_duration(text)) << text;
+}
+
+RC_GTEST_PROP(Units, FormattingRoundTrips, (std::uint32_t amount, std::uint8_t shift)) {
+  const std::uint64_t value = std::uint64_t{amount} << (shift % 20);
+  RC_ASSERT(parse_size(format_size({value}))->bytes == value);
+  RC_ASSERT(parse_duration(format_duration(Duration(value))) == Duration(value));
+}
+
+}  // namespace
+}  // namespace tidewave::config

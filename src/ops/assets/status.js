@@ -1,0 +1,166 @@
+// The live status page: redraws itself from live.json.
+import { html } from "./dom.js";
+import { clockTime, drawPlot } from "./plot.js";
+
+/** @typedef {Record<string, number>} Figures */
+/** @typedef {{name: string, role: string, host: string, site: string, state: string, figures: Figures}} NodeState */
+/** @typedef {{severity: string, text: string, nodes: string[]}} Problem */
+/**
+ * @typedef {object} Status As `tidewave status --json` prints it.
+ * @property {string} cluster_id
+ * @property {Problem[]} problems
+ * @property {Record<string, Figures>} tiers
+ * @property {Record<string, Figures>} sites
+ * @property {Record<string, Figures>} channels
+ * @property {NodeState[]} nodes
+ */
+
+const POLL_MS = 2000;
+const CROWDED_EDGES = 150;
+
+const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
+const whole = (/** @type {number | undefined} */ value) => (value === undefined ? "–" : Math.round(value).toLocaleString("en"));
+const percent = (/** @type {number} */ share) => `${Number((share * 100).toFixed(1))}%`;
+const seconds = (/** @type {number} */ value) => (value < 1 ? `${Math.round(value * 1000)} ms` : `${compact(value)} s`);
+
+/** @type {import("./plot.js").Plot[]} */
+const PLOTS = [
+  { title: "Audience", series: { edge_viewers: "viewers", edge_spare: "spare" }, format: compact, leastTop: 10 },
+  {
+    title: "Newcomers a second",
+    series: { edge_admitted_rate: "admitted", edge_refused_rate: "refused" },
+    format: compact,
+    leastTop: 2,
+  },
+  {
+    title: "Publish delay, slowest node",
+    series: { origin_publish_delay_seconds: "to commit", edge_publish_delay_seconds: "on to the edge" },
+    format: seconds,
+    leastTop: 1,
+  },
+  { title: "Hit rate", series: { edge_hit_ratio: "edges", shield_hit_ratio: "shields" }, format: percent, leastTop: 1 },
+  { title: "Origin fetches a second", series: { origin_segment_fetches_rate: "fetches" }, format: compact, leastTop: 10 },
+  { title: "Steering", series: { edge_draining: "edges draining", lowered_sites: "sites lowered" }, format: compact, leastTop: 2 },
+];
+
+/** @param {string} id @param {(Node | string)[]} children */
+function show(id, ...children) {
+  document.getElementById(id)?.replaceChildren(...children);
+}
+
+/** @param {string} severity @param {string} text */
+function showVerdict(severity, text) {
+  document.getElementById("verdict")?.setAttribute("class", `pill ${severity}`);
+  show("verdict", text);
+}
+
+/** @param {string[]} names */
+function listBriefly(names) {
+  return names.length <= 6 ? names.join(", ") : `${names.slice(0, 5).join(", ")} and ${names.length - 5} more`;
+}
+
+/** @param {Problem[]} problems */
+function showProblems(problems) {
+  if (problems.length === 0) showVerdict("good", "Nothing is wrong");
+  else showVerdict(problems[0].severity, problems.length === 1 ? "1 problem" : `${problems.length} problems`);
+  const rows = problems.map(({ severity, text, nodes }) =>
+    html("p", {}, html("span", { class: `pill ${severity}` }, severity), ` ${text} `, html("span", { class: "quiet" }, listBriefly(nodes))),
+  );
+  show("problems", ...rows);
+}
+
+/** @param {Record<string, Figures>} tiers */
+function showFigures({ origin, shield, edge }) {
+  const ready = (/** @type {Figures} */ tier) => `${whole(tier.ready)} / ${whole(tier.nodes)}`;
+  const figures = {
+    Viewers: whole(edge.viewers),
+    "Spare places": whole(edge.spare),
+    "Origins ready": ready(origin),
+    "Shields ready": ready(shield),
+    "Edges ready": ready(edge),
+    "Copies missing": whole(origin.copies_missing),
+    "Most fetches of a segment": whole(origin.fetches_per_segment_max),
+  };
+  const cards = Object.entries(figures).map(([label, value]) =>
+    html("div", { class: "card" }, html("span", { class: "quiet" }, label), html("b", {}, value)),
+  );
+  show("figures", ...cards);
+}
+
+/** @param {NodeState} node */
+function nodeSquare({ name, host, state, figures }) {
+  const pressure = figures.pressure ?? 0;
+  const look = state === "ready" && pressure > 0.5 ? (pressure > 0.85 ? "full" : "busy") : state;
+  const load = "viewers" in figures ? `, ${whole(figures.viewers)} viewers, pressure ${percent(pressure)}` : "";
+  return html("i", { class: `node ${look}`, title: `${name} on ${host}: ${state}${load}` });
+}
+
+/** @param {Status} status */
+function showTree({ nodes, sites, tiers }) {
+  const squares = (/** @type {(node: NodeState) => boolean} */ chosen) =>
+    html("div", { class: "nodes" }, ...nodes.filter(chosen).map(nodeSquare));
+  const tier = (/** @type {string} */ label, /** @type {Node} */ content) =>
+    html("div", { class: "tier" }, html("span", { class: "quiet" }, label), content);
+  const siteBlocks = Object.keys(sites)
+    .sort(new Intl.Collator("en", { numeric: true }).compare)
+    .map((site) =>
+      html("div", {}, site, html("span", { class: "quiet" }, ` ${compact(sites[site].viewers ?? 0)} viewers`), squares((node) => node.site === site)),
+    );
+  show(
+    "tree",
+    tier("Origins", squares((node) => node.role === "origin")),
+    tier("Shields", squares((node) => node.role === "shield")),
+    tier("Edges", html("div", { class: tiers.edge.nodes > CROWDED_EDGES ? "sites crowded" : "sites" }, ...siteBlocks)),
+  );
+}
+
+/** @param {Figures} channel */
+function channelState(channel) {
+  if (channel.taken_down) return "taken down";
+  if (channel.ended) return "ended";
+  const ceilings = Object.keys(channel)
+    .filter((name) => name.startsWith("ceiling:"))
+    .map((name) => `${name.slice("ceiling:".length)} to ${compact(channel[name])}bit/s`);
+  return ceilings.length === 0 ? "live" : `live, lowered: ${listBriefly(ceilings)}`;
+}
+
+/** @param {Record<string, Figures>} channels */
+function showChannels(channels) {
+  const row = (/** @type {string} */ tag, /** @type {string[]} */ cells) => html("tr", {}, ...cells.map((text) => html(tag, {}, text)));
+  const rows = Object.entries(channels)
+    .sort(([, a], [, b]) => (b.viewers ?? 0) - (a.viewers ?? 0))
+    .map(([name, channel]) =>
+      row("td", [
+        name,
+        whole(channel.viewers),
+        whole(channel.renditions),
+        whole(channel.last_segment),
+        `${whole(channel.segment_age_seconds)} s`,
+        channelState(channel),
+      ]),
+    );
+  const heading = row("th", ["Channel", "Viewers", "Renditions", "Last segment", "Its age", "State"]);
+  show("channels", rows.length === 0 ? "No channel is known." : html("table", {}, heading, ...rows));
+}
+
+/** @param {{status: Status, history: Figures[]}} live */
+function showAll({ status, history }) {
+  show("updated", `cluster ${status.cluster_id}, as of ${clockTime(history[history.length - 1].time)}`);
+  showFigures(status.tiers);
+  showProblems(status.problems);
+  show("plots", ...PLOTS.map((plot) => drawPlot(plot, history)));
+  showTree(status);
+  showChannels(status.channels);
+}
+
+async function poll() {
+  const live = await fetch("live.json", { signal: AbortSignal.timeout(3 * POLL_MS) })
+    .then((reply) => reply.json())
+    .catch(() => undefined);
+  setTimeout(poll, POLL_MS);
+  document.body.classList.toggle("stale", !live);
+  if (live) showAll(live);
+  else showVerdict("critical", "No fresh status from tidewave dashboard");
+}
+
+poll();

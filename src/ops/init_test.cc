@@ -1,0 +1,128 @@
+#include <set>
+
+#include "config/edit.h"
+#include "ops/check.h"
+#include "ops/cluster_fixture.h"
+#include "ops/hosts_file.h"
+#include "ops/membership.h"
+#include "ops/provision.h"
+#include "ops/supervisor.h"
+
+namespace tidewave::ops {
+namespace {
+
+namespace fs = std::filesystem;
+using config::Role;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr std::string_view kHosts = R"(
+[[hosts]]
+names = "core{1..3}"
+origins = 1
+[[hosts]]
+names = ["core1", "mid"]
+shields = 1
+[[hosts]]
+names = "rack{09..10}"
+edges = 3
+sites = ["north", "south"]
+)";
+
+std::set<std::string> files_in(const fs::path& folder) {
+  std::set<std::string> names;
+  for (const auto& entry : fs::directory_iterator(folder)) names.insert(entry.path().filename());
+  return names;
+}
+
+using Init = ClusterFixture;
+
+TEST_F(Init, KeepsSecretsOutOfTheConfigurationAndFromOtherUsers) {
+  const auto cluster = on_one_machine({.tls = true});
+  const std::string text = must(config::read_file(cluster.file));
+  for (const auto& entry : fs::directory_iterator(dir() / "secrets")) {
+    if (entry.path().extension() == ".pem") continue;
+    EXPECT_THAT(text, Not(HasSubstr(must(config::read_file(entry.path())).substr(0, 40))));
+    EXPECT_EQ(entry.status().permissions(), fs::perms::owner_read | fs::perms::owner_write) << entry.path();
+  }
+  EXPECT_EQ(error_of(check_secrets(cluster)), "no error");
+}
+
+TEST_F(Init, RefusesAFolderThatIsInUse) {
+  const auto first = on_one_machine();
+  EXPECT_THAT(error_of(init({.dir = dir()})), HasSubstr("is not an empty folder"));
+  EXPECT_EQ(must(config::load(first.file)).id, first.id);
+}
+
+TEST_F(Init, LeavesNothingAfterAFailure) {
+  EXPECT_THAT(error_of(init({.dir = dir(), .edges = 50, .base_port = 65500})), HasSubstr("above 65535"));
+  EXPECT_THAT(error_of(init({.dir = dir(), .channel_defaults = {{"nonsense", true}}})),
+              HasSubstr("`nonsense`"));
+  EXPECT_TRUE(fs::is_empty(dir()));
+}
+
+TEST_F(Init, GivesEachHostOnlyTheSecretsOfItsRoles) {
+  ASSERT_TRUE(must(from_hosts(kHosts)).mutual_tls);
+  EXPECT_THAT(files_in(dir() / "hosts/core2/secrets"),
+              ElementsAre("authority.pem", "machine.key", "machine.pem", "origin.token"));
+  EXPECT_THAT(files_in(dir() / "hosts/core1/secrets"),
+              ElementsAre("authority.pem", "machine.key", "machine.pem", "origin.token", "shield.token"));
+  EXPECT_THAT(files_in(dir() / "hosts/rack09/secrets"),
+              ElementsAre("authority.pem", "edge.token", "entry.keys", "machine.key", "machine.pem",
+                          "session.keys", "ticket.keys"));
+}
+
+TEST_F(Init, AHostsFolderWorksWhereverItIsMoved) {
+  const auto operators = must(from_hosts(kHosts));
+  fs::rename(dir() / "hosts/rack10", dir().parent_path() / "moved");
+  const auto moved = must(config::load(dir().parent_path() / "moved/cluster.toml"));
+  EXPECT_EQ(moved.revision, operators.revision);
+  EXPECT_EQ(error_of(check_secrets(moved)), "no error");
+  EXPECT_EQ(must(choose_host(moved, "")), "rack10");
+  EXPECT_THAT(error_of(choose_host(operators, "")), HasSubstr("spans machines"));
+  EXPECT_THAT(error_of(Orders::open(moved)), HasSubstr("needs the admin credential"));
+}
+
+TEST_F(Init, DealsEdgesToSitesInTurn) {
+  std::vector<std::string> placed;
+  const auto cluster = must(from_hosts(kHosts));
+  for (const auto* edge : cluster.with_role(Role::kEdge)) placed.push_back(edge->host + " " + edge->site);
+  EXPECT_THAT(placed, ElementsAre("rack09 north", "rack09 south", "rack09 north", "rack10 south",
+                                  "rack10 north", "rack10 south"));
+}
+
+TEST_F(Init, ANewHostGetsAFolderAndOthersKeepTheirCertificates) {
+  const auto cluster = must(from_hosts(kHosts));
+  const std::string certificate = must(config::read_file(dir() / "hosts/mid/secrets/machine.pem"));
+  EXPECT_THAT(error_of(add_nodes(cluster, Role::kEdge, 1, {.host = "new"})), HasSubstr("--site"));
+  ASSERT_EQ(error_of(add_nodes(cluster, Role::kShield, 2, {.host = "new"})), "no error");
+
+  const auto copy = must(config::load(dir() / "hosts/new/cluster.toml"));
+  EXPECT_EQ(must(copy.find("shield-3"))->host, "new");
+  EXPECT_EQ(error_of(check_secrets(copy)), "no error");
+  EXPECT_EQ(must(config::read_file(dir() / "hosts/mid/secrets/machine.pem")), certificate);
+}
+
+TEST_F(Init, NamesMistakesInAHostsFile) {
+  const auto error_with = [&](std::string_view more) {
+    return error_of(from_hosts(std::string(kHosts) + std::string(more)));
+  };
+  EXPECT_THAT(error_with("origins = 1"), HasSubstr("`origins` must add up to 3 over all hosts, not 5"));
+  EXPECT_THAT(error_with("shield = 1"),
+              HasSubstr("hosts.toml:12: `shield` is not a setting of this table; did you mean `shields`?"));
+  EXPECT_THAT(error_with("[[hosts]]\nnames = '../x'"), HasSubstr("must have only letters"));
+  EXPECT_THAT(error_with("[[hosts]]\nnames = 'a{3..1}'"), HasSubstr("must hold a rising range"));
+  EXPECT_THAT(error_with("[[hosts]]\nedges = 1"), HasSubstr("`names` is missing"));
+  EXPECT_THAT(error_with("[[hosts]]\nnames = 'a{1..60000}'\nedges = 9"), HasSubstr("at most 50,000 nodes"));
+}
+
+TEST_F(Init, TheCheckFindsATokenOfAnotherCluster) {
+  const auto cluster = on_one_machine();
+  ASSERT_TRUE(config::write_file(dir() / "secrets/shield.token", std::string(64, 'a') + "\r\n"));
+  EXPECT_THAT(error_of(check_secrets(cluster)),
+              HasSubstr("shield.token does not match `shield` under [token_checksums]"));
+}
+
+}  // namespace
+}  // namespace tidewave::ops

@@ -1,0 +1,97 @@
+#include "ops/cluster_fixture.h"
+#include "ops/status_format.h"
+#include "ops/status_history.h"
+
+namespace tidewave::ops {
+namespace {
+
+using Severity = Problem::Severity;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+class Status : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    cluster_ = on_one_machine({.shields = 4, .edges = 400, .sites = 40, .base_port = 9000});
+    for (const auto& node : cluster_.nodes)
+      reports_.emplace_back(NodeReport{.name = node.name, .revision = cluster_.revision});
+  }
+
+  Result<NodeReport>& report(std::string_view name) {
+    return reports_[must(cluster_.find(name)) - cluster_.nodes.data()];
+  }
+  FleetStatus status() const { return summarize(cluster_, reports_); }
+
+  config::Cluster cluster_;
+  std::vector<Result<NodeReport>> reports_;
+};
+
+TEST_F(Status, AHealthyFleetHasNoProblem) {
+  EXPECT_TRUE(status().problems.empty());
+  EXPECT_EQ(status().tiers["edge"]["ready"], 400);
+}
+
+TEST_F(Status, PutsTheWorstFirstAndGathersWhatIsAlike) {
+  report("shield-0")->revision = "older";
+  for (int i = 100; i < 200; ++i) {
+    report(fmt::format("edge-{}", i))
+        ->status.problems.push_back({Severity::kWarning, fmt::format("stale for {} ms", i)});
+  }
+  report("origin-0") = fail("refused");
+  report("origin-1")->waiting_for = "its peers";
+
+  const auto problems = status().problems;
+  ASSERT_EQ(problems.size(), 5);
+  EXPECT_EQ(problems[0].text, "1 of 3 origins are ready, and publishing needs 2");
+  EXPECT_TRUE(status().critical());
+  EXPECT_EQ(problems[1].nodes.size(), 100);
+  EXPECT_THAT(problems[4].nodes, ElementsAre("shield-0"));
+}
+
+TEST_F(Status, OneOriginAndOneShieldDownIsNotCritical) {
+  report("origin-0") = report("shield-0") = fail("refused");
+  EXPECT_FALSE(status().critical());
+}
+
+TEST_F(Status, TakesAChannelFromTheFurthestOriginAndItsViewersFromAllEdges) {
+  report("origin-1")->status = {{{"position", 9}}, {{"final", {{"last_segment", 5}}}}};
+  report("origin-2")->status = {{{"position", 8}}, {{"final", {{"last_segment", 4}}}}};
+  report("edge-0")->status =
+      report("edge-399")->status = {{{"viewers", 700}}, {{"final", {{"viewers", 700}}}}};
+  EXPECT_EQ(status().channels["final"], (Figures{{"last_segment", 5}, {"viewers", 1400}}));
+  EXPECT_THAT(status_text(status()), HasSubstr("viewers 1,400"));
+}
+
+TEST_F(Status, GivesSparePlacesOnlyWhereEveryEdgeKnowsItsOwn) {
+  for (int i = 0; i < 11; ++i) report(fmt::format("edge-{}", i))->status.figures["spare"] = 5;
+  EXPECT_EQ(status().sites["site-0"].at("spare"), 50);
+  EXPECT_FALSE(status().sites["site-1"].contains("spare"));
+  EXPECT_FALSE(status().tiers["edge"].contains("spare"));
+}
+
+TEST_F(Status, TextStaysShortAndHarmlessToATerminal) {
+  for (int i = 0; i < 399; ++i) report(fmt::format("edge-{}", i)) = fail("\x1b[2J");
+  const std::string text = status_text(status());
+  EXPECT_LT(std::ranges::count(text, '\n'), 50);
+  EXPECT_THAT(text, AllOf(HasSubstr("has no ready edge"), Not(HasSubstr("\x1b"))));
+}
+
+TEST_F(Status, ARestartOrAMissedSurveyCausesNoSpikeInARate) {
+  StatusHistory history;
+  const auto record = [&](const Result<NodeReport>& second_edge, double first_edge_refused) {
+    report("edge-0")->status.figures["refused"] = first_edge_refused;
+    report("edge-1") = second_edge;
+    history.record(status(), {}, 2s);
+    return figure(history.points().back(), "edge_refused_rate");
+  };
+  const auto having_refused = [](double count) { return NodeReport{.status = {{{"refused", count}}}}; };
+  EXPECT_EQ(record(having_refused(9000), 100), 0);
+  EXPECT_EQ(record(fail("hangs"), 110), 5);
+  EXPECT_EQ(record(having_refused(9000), 120), 5);
+  EXPECT_EQ(record(having_refused(0), 130), 5);
+}
+
+}  // namespace
+}  // namespace tidewave::ops
