@@ -89,11 +89,10 @@ class MediaReader {
       return read_start(tag, tag.value, playlist_.discontinuity_sequence);
     }
     if (tag.name == "EXT-X-SKIP") return read_skip(tag);
-    if (tag.name == "EXT-X-MAP") return read_map(tag);
     if (tag.name == "EXT-X-BYTERANGE") return fail("EXT-X-BYTERANGE is not supported");
     tag.before = playlist_.segments.size();
     playlist_.other_tags.push_back(tag);
-    return {};
+    return tag.name == "EXT-X-MAP" ? read_map(tag) : Result<>();
   }
 
   // Reads one of the numbers from which segments are counted.

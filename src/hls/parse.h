@@ -38,7 +38,7 @@ struct MediaPlaylist {
   std::uint64_t skipped = 0;  // The segments that a delta update leaves out before `segments`.
   std::vector<Segment> segments;
   bool ended = false;
-  std::vector<Tag> other_tags;
+  std::vector<Tag> other_tags;  // EXT-X-MAP too, as its place among the EXT-X-KEY tags matters.
 
   // The number that the next segment will have.
   std::uint64_t next_number() const { return media_sequence + skipped + segments.size(); }

@@ -19,7 +19,7 @@ using OriginIndex = std::uint8_t;
 inline constexpr OriginIndex kOrigins = 3;
 
 // The packager's media sequence number. Viewers never see it.
-using Sequence = std::uint64_t;
+using Sequence = std::int64_t;
 
 // Which gateway made a fact, and in what order.
 struct Stamp {
@@ -56,7 +56,7 @@ struct ListedSegment {
   std::vector<timeline::Marker> markers;
 };
 
-// A media playlist, or its newer part.
+// A media playlist, or its newer part. Never empty.
 struct Listing {
   std::string path;
   Sequence first = 0;
@@ -65,7 +65,8 @@ struct Listing {
   timeline::Policy policy;  // For an event that this listing begins.
   bool operator_ends = false;
 
-  Sequence next() const { return first + segments.size(); }
+  Sequence next() const { return first + std::ssize(segments); }
+  const ListedSegment& at(Sequence sequence) const { return segments[sequence - first]; }
 };
 
 // An EXT-X-STREAM-INF or EXT-X-MEDIA line.
@@ -108,7 +109,7 @@ struct Verdict {
     kUndecided,      // Time will tell: ask again.
     kDiverged,
     kLate,
-    kIncomplete,  // An init segment or a key has not come in time.
+    kIncomplete,  // Listed files keep failing to come, so nothing can be published.
     kTakenDown,
     kOverLimit,
     kNoSuchEvent,

@@ -11,12 +11,15 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
                    "How much a rewind playlist lists. Zero: the channel has none.");
   visitor.duration("retention", retention, {1s, 24h},
                    "The least time for which a published segment can be fetched.");
+  visitor.duration("hold_back", hold_back, {0s, 10min},
+                   "How far behind live players are asked to stay. Never less than three target durations.");
   visitor.duration("target_duration", target_duration, {0s, 60s},
                    "The EXT-X-TARGETDURATION that viewers get. Zero: that of the packager's first playlist.");
   visitor.flag("operator_ends", operator_ends,
                "Ignore the packager's EXT-X-ENDLIST, so that only an operator ends the event.");
-  visitor.text("ingest_key", ingest_key,
-               "The credential for uploads to this channel, in place of the cluster's ingest token.");
+  visitor.text(
+      "ingest_key_sha256", ingest_key_sha256,
+      "The SHA-256, in hex, of a key that uploads must present in place of the cluster's ingest token.");
 }
 
 void Settings::describe(SettingVisitor& visitor) {
@@ -24,7 +27,6 @@ void Settings::describe(SettingVisitor& visitor) {
                "The largest segment that a packager may upload.");
   visitor.size("max_buffered", max_buffered, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
                "Memory for uploads that are not yet on two origins. One channel may fill half of it.");
-  defaults.describe(visitor);
 }
 
 const ChannelSettings& Settings::of(std::string_view channel) const {

@@ -5,19 +5,21 @@
 #include <string>
 #include <string_view>
 
+#include "base/fleet.h"
 #include "base/settings.h"
 
 namespace tidewave::ingest {
 
-// All but `ingest_key` take effect when an event begins.
+// All but the last two take effect when an event begins.
 struct ChannelSettings {
   Duration delta = 300ms;
   Duration live_window = 30s;
   Duration rewind_window = 600s;
   Duration retention = 600s;
+  Duration hold_back{};
   Duration target_duration{};
   bool operator_ends = false;
-  std::string ingest_key;
+  std::string ingest_key_sha256;
 
   void describe(SettingVisitor& visitor);
 };
@@ -25,12 +27,11 @@ struct ChannelSettings {
 struct Settings {
   ByteSize max_upload{std::uint64_t{64} << 20};
   ByteSize max_buffered{std::uint64_t{1} << 30};
+  // The rest is not described.
   ChannelSettings defaults;
-  // These two are not described. A channel's own settings start as a copy of `defaults`.
   std::map<std::string, ChannelSettings, std::less<>> channels;
-  std::string token;  // Good for every channel that has no `ingest_key`.
+  TokenCheck token;  // Good for every channel that has no key of its own.
 
-  // Includes `defaults`.
   void describe(SettingVisitor& visitor);
   const ChannelSettings& of(std::string_view channel) const;
 };
