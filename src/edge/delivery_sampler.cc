@@ -1,7 +1,6 @@
 #include "edge/delivery_sampler.h"
 
 #include <algorithm>
-#include <cmath>
 #include <span>
 #include <utility>
 
@@ -11,15 +10,32 @@ namespace {
 constexpr std::size_t kTriesPerTick = 8;
 constexpr Duration kLongestFollow = 4s;
 
-// The time allowed settles where this share of deliveries is late, between 200 ms and 1.6 s.
-constexpr double kUsualLateShare = 0.1;
+constexpr Duration kShortestPrompt = 150ms;
 constexpr Duration kLongestPrompt = 1600ms;
-constexpr double kMostStrictness = 8;
-// It settles quickly at first, and then too slowly to get used to a link that is filling up.
-constexpr double kVerdictsToSettle = 20;
-constexpr double kLeastGain = 0.0002;
+constexpr Duration kBatchTime = 2s;
+constexpr std::size_t kLeastBatch = 20;
+constexpr std::size_t kBatchesKept = 15;
+
+Duration quantile(std::vector<Duration> values, double share) {
+  const auto nth = values.begin() + static_cast<std::ptrdiff_t>(share * static_cast<double>(values.size()));
+  std::ranges::nth_element(values, nth);
+  return *nth;
+}
 
 }  // namespace
+
+void PromptTime::add(Duration delivery, Instant now) {
+  if (batch_.empty()) batch_began_ = now;
+  batch_.push_back(delivery);
+  if (batch_.size() < kLeastBatch || now - batch_began_ < kBatchTime) return;
+  slow_of_batches_.push_back(quantile(std::exchange(batch_, {}), 0.9));
+  if (slow_of_batches_.size() > kBatchesKept) slow_of_batches_.pop_front();
+  usual_slow_ = quantile({slow_of_batches_.begin(), slow_of_batches_.end()}, 0.5);
+}
+
+Duration PromptTime::limit() const {
+  return usual_slow_ ? std::clamp(*usual_slow_ * 3 / 2, kShortestPrompt, kLongestPrompt) : kLongestPrompt;
+}
 
 void DeliverySampler::sending(const http::Responder& responder, std::size_t size, bool near_live,
                               Instant now) {
@@ -39,7 +55,6 @@ Deliveries DeliverySampler::tick(Instant now) {
   tries_ = 0;
   std::erase_if(samples_, [&](Sample& sample) { return follow(sample, now, deliveries); });
   if (samples_.empty()) bytes_unrepresented_ = 0;
-  adapt(deliveries);
   return deliveries;
 }
 
@@ -52,23 +67,17 @@ void DeliverySampler::weigh_new_samples() {
   bytes_unrepresented_ = 0;
 }
 
-bool DeliverySampler::follow(Sample& sample, Instant now, Deliveries& deliveries) const {
+bool DeliverySampler::follow(Sample& sample, Instant now, Deliveries& deliveries) {
   const std::size_t undelivered = std::min(sample.undelivered, sample.responder.undelivered());
   deliveries.bytes_delivered += sample.weight * static_cast<double>(sample.undelivered - undelivered);
   sample.undelivered = undelivered;
-  if (!sample.judged && (undelivered == 0 || now - sample.sent > kLongestPrompt / strictness_)) {
+  if (!sample.judged && (undelivered == 0 || now - sample.sent > prompt_.limit())) {
     sample.judged = true;
     ++(undelivered == 0 ? deliveries.prompt : deliveries.late);
   }
-  return undelivered == 0 || now - sample.sent > kLongestFollow;
-}
-
-void DeliverySampler::adapt(const Deliveries& deliveries) {
-  verdicts_ += deliveries.prompt + deliveries.late;
-  const double gain = std::max(kLeastGain, 1 / (kVerdictsToSettle + verdicts_));
-  // Lateness that would be a sign of congestion must not teach that it is usual any faster than this.
-  const double late = std::min<double>(deliveries.late * (1 / kUsualLateShare - 1), 2.0 * deliveries.prompt);
-  strictness_ = std::clamp(strictness_ * std::exp(gain * (deliveries.prompt - late)), 1.0, kMostStrictness);
+  if (undelivered != 0 && now - sample.sent < kLongestFollow) return false;
+  prompt_.add(now - sample.sent, now);
+  return true;
 }
 
 }  // namespace tidewave::edge

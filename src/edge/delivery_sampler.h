@@ -4,12 +4,28 @@
 // keeping up are sampled, and "late" is measured against what is usual for this audience.
 #pragma once
 
+#include <deque>
+#include <optional>
 #include <vector>
 
 #include "base/http.h"
 #include "edge/signals.h"
 
 namespace tidewave::edge {
+
+// The time within which a delivery counts as prompt. It follows the audience's slower deliveries, but only
+// over tens of seconds, and so does not get used to a link that is filling up.
+class PromptTime {
+ public:
+  void add(Duration delivery, Instant now);
+  Duration limit() const;
+
+ private:
+  std::vector<Duration> batch_;
+  Instant batch_began_;
+  std::deque<Duration> slow_of_batches_;
+  std::optional<Duration> usual_slow_;
+};
 
 class DeliverySampler {
  public:
@@ -29,16 +45,14 @@ class DeliverySampler {
 
   void weigh_new_samples();
   // Says whether the sample is finished with.
-  bool follow(Sample& sample, Instant now, Deliveries& deliveries) const;
-  void adapt(const Deliveries& deliveries);
+  bool follow(Sample& sample, Instant now, Deliveries& deliveries);
 
   std::vector<Sample> samples_;  // The last `new_samples_` were taken in this tick.
   std::size_t new_samples_ = 0;
   std::size_t tries_ = 0;
   double bytes_served_ = 0;
   double bytes_unrepresented_ = 0;
-  double verdicts_ = 0;
-  double strictness_ = 1;  // Divides the longest time that a prompt delivery may ever take.
+  PromptTime prompt_;
 };
 
 }  // namespace tidewave::edge

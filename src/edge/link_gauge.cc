@@ -10,7 +10,7 @@ constexpr Duration kLoadWindow = 2s;
 // The share of late deliveries is taken over the shortest recent stretch that is this long and this well
 // sampled.
 constexpr Duration kShortestWindow = 250ms;
-constexpr double kFewestVerdicts = 12;
+constexpr double kFewestVerdicts = 24;
 constexpr double kCongestedShare = 0.4;
 constexpr double kClearShare = 0.25;
 

@@ -1,0 +1,129 @@
+// The sampler, the gauge and the assessment together, against a model of viewers on one shared link.
+#include "edge/pressure.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "edge/delivery_sampler.h"
+
+namespace tidewave::edge {
+namespace {
+
+constexpr std::size_t kSegment = 1000;
+
+class SharedLink {
+ public:
+  // A viewer whose own link takes `own_time` for a segment. Its first segments are not modelled.
+  void add_viewers(int count, Duration own_time = 0s) {
+    for (; count > 0; --count) {
+      viewers_.push_back(std::make_shared<Viewer>(now_, now_ + Duration(random_() % 2'000'000), own_time));
+    }
+  }
+
+  // How long it took for the edge to find itself strained, if it did.
+  std::optional<Duration> run(Duration span) {
+    std::optional<Duration> strained_after;
+    for (const Instant start = now_; now_ - start < span;) {
+      for (const auto& viewer : viewers_) play(viewer);
+      now_ += kTick;
+      gauge.add(sampler_.tick(now_));
+      gauge.update(now_);
+      assessment = pressure_.assess({.viewers = viewers_.size()}, gauge, now_);
+      if (assessment.strained && !strained_after) strained_after = now_ - start;
+    }
+    return strained_after;
+  }
+
+  bool refuses() const { return assessment.allowance.joins_per_second == 0; }
+  void keep_viewers(std::size_t count) { viewers_.resize(count); }
+
+  double capacity = 1000;  // In viewers.
+  LinkGauge gauge;
+  Assessment assessment;
+
+ private:
+  struct Viewer : http::ReplySink {
+    Viewer(const Instant& now, Instant due, Duration own_time) : now(now), due(due), own_time(own_time) {}
+    void reply(std::uint64_t /*ticket*/, http::Response /*response*/) override {}
+    bool wants(std::uint64_t /*ticket*/) const override { return true; }
+    std::size_t undelivered() const override { return now < delivered ? kSegment : 0; }
+
+    const Instant& now;
+    Instant due;
+    Duration own_time;
+    Instant delivered;
+  };
+
+  void play(const std::shared_ptr<Viewer>& viewer) {
+    if (now_ < viewer->due || now_ < viewer->delivered) return;
+    sampler_.sending(http::Responder(viewer, 0), kSegment, now_ - viewer->due < 8s, now_);
+    link_free_ = std::max(link_free_, now_) + from_seconds(2 / capacity);
+    viewer->delivered = std::max(link_free_, now_ + viewer->own_time);
+    viewer->due += 2s;
+  }
+
+  Instant now_{1h};
+  Instant link_free_;
+  std::mt19937_64 random_;
+  std::vector<std::shared_ptr<Viewer>> viewers_;
+  DeliverySampler sampler_;
+  Pressure pressure_;
+};
+
+TEST(Pressure, ALinkThatHalvesIsNoticedWithinASecond) {
+  SharedLink link;
+  link.add_viewers(850);
+  EXPECT_FALSE(link.run(30s));
+  EXPECT_FALSE(link.refuses());
+  link.capacity = 500;
+  EXPECT_LE(link.run(3s).value(), 1s);
+  EXPECT_TRUE(link.refuses());
+}
+
+TEST(Pressure, AFullLinksCapacityIsLearntAndInTimeForgotten) {
+  SharedLink link;
+  link.add_viewers(900);
+  link.run(30s);
+  link.add_viewers(400);
+  link.run(4s);
+  link.keep_viewers(900);
+  link.run(20s);
+  EXPECT_NEAR(link.gauge.use().value(), 0.9, 0.08);
+  link.keep_viewers(600);
+  link.run(3s);
+  EXPECT_FALSE(link.refuses());
+  link.run(120s);
+  EXPECT_FALSE(link.gauge.use());
+}
+
+TEST(Pressure, AnAudienceOnMixedLinksIsNotCongestion) {
+  SharedLink link;
+  for (const Duration own_time : {100ms, 300ms, 600ms, 900ms, 1300ms}) link.add_viewers(100, own_time);
+  EXPECT_FALSE(link.run(300s));
+  EXPECT_FALSE(link.gauge.use());
+}
+
+TEST(Pressure, AFloodOfSlowClientsIsNotCongestion) {
+  SharedLink link;
+  link.capacity = 1e6;
+  link.add_viewers(200);
+  link.run(30s);
+  link.add_viewers(5000, 20s);
+  EXPECT_FALSE(link.run(60s));
+  EXPECT_FALSE(link.refuses());
+}
+
+TEST(Pressure, ALoopMustBeLateAgainAndAgainToCount) {
+  Pressure pressure;
+  Instant now;
+  const auto after = [&](Duration delay) {
+    return pressure.assess({.loop_delay = delay}, {}, now += kTick + delay);
+  };
+  for (int tick = 0; tick < 20; ++tick) EXPECT_EQ(after(tick % 3 == 0 ? 5s : 0s).level(), 0);
+  for (int tick = 0; tick < 3; ++tick) after(600ms);
+  EXPECT_TRUE(after(600ms).strained);
+}
+
+}  // namespace
+}  // namespace tidewave::edge
