@@ -54,9 +54,7 @@ class Filler {
 
   // Cumulative.
   double lookups(Lookup kind) const { return lookups_[static_cast<std::size_t>(kind)]->Value(); }
-  double requests_to(Source::Tier tier) const {
-    return track_.tiers[static_cast<std::size_t>(tier)].requests.Value();
-  }
+  double requests_to(Source::Tier tier) const { return track_.requests_to(tier).Value(); }
   const Store& store() const { return store_; }
 
  private:

@@ -5,20 +5,20 @@
 
 namespace tidewave::cache {
 
-void UsualDelay::add(Duration sample) {
+void UsualTime::add(Duration sample) {
   samples_[added_++ % samples_.size()] = sample;
   auto sorted = samples_;
   const auto count = static_cast<std::ptrdiff_t>(std::min(added_, samples_.size()));
-  const auto middle = sorted.begin() + (count - 1) / 2;
-  std::nth_element(sorted.begin(), middle, sorted.begin() + count);
-  median_ = *middle;
+  const auto quartile = sorted.begin() + (count - 1) / 4;
+  std::nth_element(sorted.begin(), quartile, sorted.begin() + count);
+  usual_ = *quartile;
 }
 
-Duration UsualDelay::patience(Duration least) const {
-  // A new TLS connection takes three round trips to its first byte.
-  constexpr int kRoundTrips = 3;
-  constexpr Duration kMostExtra = 1s;
-  return least + std::min(kRoundTrips * median_, kMostExtra);
+Duration UsualTime::patience(Duration least) const {
+  // A small fetch takes one round trip, and three on a new TLS connection.
+  constexpr int kTimesUsual = 3;
+  constexpr Duration kMostExtra = 2s;
+  return least + std::min(kTimesUsual * usual_, kMostExtra);
 }
 
 Instant Progress::slow_at(Duration patience) const {

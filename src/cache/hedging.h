@@ -8,17 +8,18 @@
 
 namespace tidewave::cache {
 
-// How long parents have lately taken to begin a reply. The median, so a few slow parents do not move it.
-class UsualDelay {
+// How long fetches of one kind have lately taken when they went well: the lower quartile. A higher quantile
+// would let a slow parent teach the cache to wait for it.
+class UsualTime {
  public:
   void add(Duration sample);
-  // How long to wait for a parent: `least` on a quick network, and more with distance or load.
+  // How long to wait for a parent: `least` on a quick network, and more with distance, size or load.
   Duration patience(Duration least) const;
 
  private:
-  std::array<Duration, 15> samples_{};
+  std::array<Duration, 16> samples_{};
   std::size_t added_ = 0;
-  Duration median_{};
+  Duration usual_{};
 };
 
 // One request's course so far.

@@ -1,14 +1,18 @@
 #include "cache/race.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "cache/refresh.h"
 
 namespace tidewave::cache {
 namespace {
 
-constexpr Duration kLongestSilence = kLongestHold + 1s;
+constexpr Duration kLongestSilence = 3s;
+// A shield begins some reply within kLongestHold, so its silence tells sooner.
+constexpr Duration kLongestShieldSilence = kLongestHold + 1s;
 constexpr Duration kLongestTransfer = 30s;
+constexpr Duration kBudgetRetry = 20ms;
 constexpr std::size_t kLongestErrorBody = 4096;
 // A timer this late shows that this process was held up itself, and a reply may lie unread in its socket.
 constexpr Duration kOwnStall = 10ms;
@@ -22,7 +26,7 @@ const metrics::CounterDef kRetries{"tidewave_cache_retries_total",
 const metrics::CounterDef kRescues{"tidewave_cache_rescues_total", "Fills that a hedge or a retry won."};
 const metrics::CounterDef kOverBudget{
     "tidewave_cache_over_budget_total",
-    "Times that a hedge or a retry was put off because too many were useless."};
+    "Fills whose hedge or retry was put off because too many were useless."};
 const metrics::CounterDef kCorrupt{"tidewave_cache_checksum_failures_total",
                                    "Bodies from a parent that did not match the published checksum."};
 
@@ -32,13 +36,24 @@ RaceTrack::RaceTrack(Scheduler& scheduler, Transport& transport, metrics::Regist
     : scheduler(scheduler),
       transport(transport),
       budget(scheduler.now()),
-      tiers{{{metrics.counter(kRequests, {{"tier", "shield"}})},
-             {metrics.counter(kRequests, {{"tier", "origin"}})}}},
+      requests{&metrics.counter(kRequests, {{"tier", "shield"}}),
+               &metrics.counter(kRequests, {{"tier", "origin"}})},
       hedges(metrics.counter(kHedges)),
       retries(metrics.counter(kRetries)),
       rescues(metrics.counter(kRescues)),
       over_budget(metrics.counter(kOverBudget)),
       corrupt(metrics.counter(kCorrupt)) {}
+
+UsualTime& RaceTrack::usual_time(const Wanted& wanted) {
+  // Below 32 KiB, size makes no difference. Each class above is four times the last.
+  const auto size_class = static_cast<int>(std::bit_width(wanted.located.object.size >> 15) + 1) / 2;
+  return usual_times[{wanted.live(), size_class}];
+}
+
+Instant Race::Attempt::gone_at() const {
+  const bool awaits_shield = source.tier == Source::Tier::kShield && progress.share_received == 0;
+  return progress.last_heard + (awaits_shield ? kLongestShieldSilence : kLongestSilence);
+}
 
 Race::Race(RaceTrack& track, const Wanted& wanted, Route route, Duration patience, Done done)
     : track_(track), wanted_(wanted), route_(std::move(route)), patience_(patience), done_(std::move(done)) {
@@ -53,48 +68,56 @@ void Race::set_patience(Duration patience) {
 void Race::ask_next() {
   const Source& source = route_[attempts_.size()];
   const Instant now = track_.scheduler.now();
-  Attempt* attempt = &attempts_.emplace_back(Attempt{source.tier, {now, now}});
-  Call call{.target = source.tier == Source::Tier::kOrigin ? OriginFill::target(wanted_)
-                                                           : ShieldFill::target(wanted_),
-            .timeout = kLongestTransfer,
-            .max_reply_size = std::max<std::size_t>(wanted_.located.object.size, kLongestErrorBody),
-            .on_progress = [this, attempt](std::size_t received) { on_progress(*attempt, received); }};
-  attempt->call = track_.transport.send(
-      source.address, std::move(call),
-      [this, attempt](const Result<http::Response>& response) { on_response(*attempt, response); });
-  track_.parents(source.tier).requests.Increment();
+  send(attempts_.emplace_back(Attempt{source, {now, now}}));
+  track_.requests_to(source.tier).Increment();
   excused_ = false;
 }
 
+void Race::send(Attempt& attempt) {
+  const bool to_origin = attempt.source.tier == Source::Tier::kOrigin;
+  attempt.progress.share_received = 0;
+  attempt.call = track_.transport.send(
+      attempt.source.address,
+      {.target = to_origin ? OriginFill::target(wanted_) : ShieldFill::target(wanted_),
+       .timeout = kLongestTransfer,
+       .max_reply_size = std::max<std::size_t>(wanted_.located.object.size, kLongestErrorBody),
+       .on_progress = std::bind_front(&Race::on_progress, this, std::ref(attempt))},
+      std::bind_front(&Race::on_response, this, std::ref(attempt)));
+}
+
 void Race::on_progress(Attempt& attempt, std::size_t received) {
-  Progress& progress = attempt.progress;
-  progress.last_heard = track_.scheduler.now();
-  progress.share_received = static_cast<double>(received) / std::max(wanted_.located.object.size, 1U);
-  if (!std::exchange(attempt.head_seen, true)) {
-    track_.parents(attempt.tier).usual.add(progress.last_heard - progress.began);
-  }
+  attempt.progress.last_heard = track_.scheduler.now();
+  attempt.progress.share_received = static_cast<double>(received) / std::max(wanted_.located.object.size, 1U);
 }
 
 void Race::on_response(Attempt& attempt, const Result<http::Response>& response) {
+  if (response && response->status == kStatusAskAgain &&
+      track_.scheduler.now() - attempt.progress.began < kLongestTransfer) {
+    return send(attempt);
+  }
   attempt.call.reset();
   const Result<Bytes> bytes = body_of(response);
-  if (const auto body = bytes ? VerifiedBody::check(*bytes, wanted_.digest()) : std::nullopt) {
-    if (&attempt != &attempts_.front()) {
-      track_.budget.credit(spent_);
-      track_.rescues.Increment();
-    }
-    return std::exchange(done_, {})(*body);
-  }
+  if (const auto body = bytes ? VerifiedBody::check(*bytes, wanted_.digest()) : std::nullopt)
+    return win(attempt, *body);
   if (bytes) track_.corrupt.Increment();
   last_error_ = bytes ? Error{"the bytes do not match the published checksum"} : bytes.error();
   attempt.unreachable = !response || response->status == kStatusCutOff;
   advance();
 }
 
+void Race::win(const Attempt& attempt, const VerifiedBody& body) {
+  track_.usual_time(wanted_).add(track_.scheduler.now() - attempt.progress.began);
+  if (&attempt != &attempts_.front()) {
+    track_.budget.credit(spent_);
+    track_.rescues.Increment();
+  }
+  std::exchange(done_, {})(body);
+}
+
 void Race::advance() {
   const Instant now = track_.scheduler.now();
   for (Attempt& attempt : attempts_) {
-    if (attempt.call && now >= attempt.progress.last_heard + kLongestSilence) {
+    if (attempt.call && now >= attempt.gone_at()) {
       attempt.call.reset();
       attempt.unreachable = true;
       last_error_ = {"no answer in time"};
@@ -111,8 +134,8 @@ void Race::consider_next(Instant now) {
   // Replacing a source that could not be reached adds to nobody's load.
   const bool free = !attempts_.back().call && attempts_.back().unreachable;
   if (!free && !track_.budget.spend(wanted_.live(), now)) {
-    track_.over_budget.Increment();
-    budget_retry_at_ = now + patience_;
+    if (budget_retry_at_ == Instant::min()) track_.over_budget.Increment();
+    budget_retry_at_ = now + kBudgetRetry;
     return;
   }
   spent_ += free ? 0 : 1;
@@ -123,7 +146,7 @@ void Race::consider_next(Instant now) {
 void Race::set_timer(Instant now) {
   Instant wake = running() ? next_source_due().value_or(Instant::max()) : now;
   for (const Attempt& attempt : attempts_) {
-    if (attempt.call) wake = std::min(wake, attempt.progress.last_heard + kLongestSilence);
+    if (attempt.call) wake = std::min(wake, attempt.gone_at());
   }
   wake = std::max(wake, now);
   timer_ = track_.scheduler.after(wake - now, [this, wake] {
@@ -141,18 +164,15 @@ bool Race::running() const {
 std::optional<Instant> Race::next_source_due() const {
   if (attempts_.size() == route_.size()) return std::nullopt;
   const Source::When when = route_[attempts_.size()].when;
+  const Duration patience = track_.usual_time(wanted_).patience(patience_);
   Instant due = Instant::min();
   for (const Attempt& attempt : attempts_) {
     if (when == Source::When::kUnreachable && !attempt.unreachable) return std::nullopt;
     if (!attempt.call) continue;
     if (when == Source::When::kFailed) return std::nullopt;
-    due = std::max({due, attempt.progress.slow_at(patience_with(attempt)), budget_retry_at_});
+    due = std::max({due, attempt.progress.slow_at(patience), budget_retry_at_});
   }
   return due;
-}
-
-Duration Race::patience_with(const Attempt& attempt) const {
-  return track_.parents(attempt.tier).usual.patience(patience_);
 }
 
 }  // namespace tidewave::cache

@@ -7,6 +7,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "base/metrics.h"
@@ -27,23 +28,18 @@ struct Source {
 };
 using Route = std::vector<Source>;
 
-// A shield answers a fill within this time, if only to say that it has nothing yet. Silence means it is gone.
-inline constexpr Duration kLongestHold = 2s;
-
 // What all the races of one cache share.
 struct RaceTrack {
-  struct Parents {
-    metrics::Counter& requests;
-    UsualDelay usual;
-  };
-
   RaceTrack(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics);
-  Parents& parents(Source::Tier tier) { return tiers[static_cast<std::size_t>(tier)]; }
+  metrics::Counter& requests_to(Source::Tier tier) const { return *requests[static_cast<std::size_t>(tier)]; }
+  // Of objects about as large. The live end is kept apart, because the whole fleet fetches it at once.
+  UsualTime& usual_time(const Wanted& wanted);
 
   Scheduler& scheduler;
   Transport& transport;
   HedgeBudget budget;
-  std::array<Parents, 2> tiers;
+  std::map<std::pair<bool, int>, UsualTime> usual_times;
+  std::array<metrics::Counter*, 2> requests;
   metrics::Counter& hedges;
   metrics::Counter& retries;
   metrics::Counter& rescues;
@@ -65,22 +61,25 @@ class Race {
 
  private:
   struct Attempt {
-    Source::Tier tier;
+    const Source& source;
     Progress progress;
     Handle call;  // Null once it has failed.
-    bool head_seen = false;
     bool unreachable = false;
+
+    // The time from which its silence means that the source is gone.
+    Instant gone_at() const;
   };
 
   void ask_next();
+  void send(Attempt& attempt);
   void on_progress(Attempt& attempt, std::size_t received);
   void on_response(Attempt& attempt, const Result<http::Response>& response);
+  void win(const Attempt& attempt, const VerifiedBody& body);
   void advance();
   void consider_next(Instant now);
   void set_timer(Instant now);
   bool running() const;
   std::optional<Instant> next_source_due() const;
-  Duration patience_with(const Attempt& attempt) const;
 
   RaceTrack& track_;
   const Wanted& wanted_;

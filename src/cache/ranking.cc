@@ -29,16 +29,19 @@ std::vector<const Member*> Ranking::order(std::uint64_t key) const {
   return ordered;
 }
 
-std::size_t spread_width(std::size_t edges, std::size_t shields, std::uint64_t segment_size) {
+Spread Spread::of(std::size_t edges, std::size_t shields, std::uint64_t segment_size) {
   // Answering a request costs a shield about as much as sending this many bytes.
   constexpr double kRequestCost = 32 << 10;
   // A burst of this size leaves one shield within a few milliseconds, so splitting it would gain nothing.
   constexpr double kEasyBurst = 8 << 20;
   const auto fleet = static_cast<double>(edges);
   const double needed = fleet * (static_cast<double>(segment_size) + kRequestCost) / kEasyBurst;
-  // k shields take k copies to fill and then edges / k each to serve, which is least at the square root.
-  const double width = std::min({needed, std::sqrt(fleet), static_cast<double>(shields)});
-  return std::max<std::size_t>(1, static_cast<std::size_t>(std::ceil(width)));
+  // Two keepers take k / 2 turns to fill k shields, and those take edges / k turns. The sum is least here.
+  const double best = std::sqrt(kKeepers * fleet);
+  const auto wanted = static_cast<std::size_t>(std::ceil(std::min(needed, best)));
+  const std::size_t width = std::max<std::size_t>(1, std::min(wanted, shields));
+  // In a wide spread everybody waits for the keepers' copies, so they serve no edges if others can.
+  return {width > 2 * kKeepers ? std::min(kKeepers, shields - width) : 0, width};
 }
 
 }  // namespace tidewave::cache

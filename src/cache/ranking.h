@@ -28,7 +28,16 @@ class Ranking {
   std::vector<std::uint64_t> hashes_;
 };
 
-// Over how many of its top shields the edges spread their fetches of a new segment. At least 1.
-std::size_t spread_width(std::size_t edges, std::size_t shields, std::uint64_t segment_size);
+// An object's top shields, which alone fetch it from the origins, and keep it for its whole window.
+inline constexpr std::size_t kKeepers = 2;
+
+// The ranks over which the edges spread their fetches of a new segment.
+struct Spread {
+  std::size_t first = 0;
+  std::size_t width = 1;
+
+  static Spread of(std::size_t edges, std::size_t shields, std::uint64_t segment_size);
+  bool operator==(const Spread&) const = default;
+};
 
 }  // namespace tidewave::cache

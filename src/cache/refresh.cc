@@ -28,6 +28,7 @@ Result<Reply> read_reply(const Result<http::Response>& response) {
   constexpr Duration kOldest = std::chrono::years(100);
   const auto body = body_of(response);
   if (!body) return fail(body.error());
+  if (body->empty()) return fail("the refresh reply is empty");
   auto reply = codec::decode<Reply>(body->view());
   if (!reply) return reply;
   if (reply->age < 0us || reply->age > kOldest || reply->update.entries.size() > reply->update.position) {

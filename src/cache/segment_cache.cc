@@ -43,9 +43,10 @@ Route SegmentCache::route(const Wanted& wanted) const {
   // Only the live end is wanted by every edge at once. Each group of edges starts at its own of the top
   // shields.
   if (wanted.live()) {
-    const std::size_t width = spread_width(edge_count_, order.size(), wanted.located.object.size);
-    const std::size_t group = score(name_hash_, key) % width;
-    std::rotate(order.begin(), order.begin() + group, order.begin() + width);
+    const Spread spread = Spread::of(edge_count_, order.size(), wanted.located.object.size);
+    const auto top = order.begin();
+    std::rotate(top, top + spread.first, top + spread.first + spread.width);
+    std::rotate(top, top + score(name_hash_, key) % spread.width, top + spread.width);
   }
   // An edge that can reach only a few shields must not search the whole ranking for one.
   const auto heard = std::ranges::find(order, follower_.last_heard(), &Member::name);

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/http.h"
+#include "base/time.h"
 #include "timeline/names.h"
 #include "timeline/state.h"
 
@@ -40,6 +41,10 @@ struct ShieldFill {
   static std::optional<ShieldFill> parse(const http::Request& request);
 };
 
+// A shield holds a fill for no longer than this. If it has nothing yet it says so, which shows that it is
+// alive.
+inline constexpr Duration kLongestHold = 500ms;
+inline constexpr int kStatusAskAgain = 202;
 // A shield's answer when it is too far behind the origins to help. Askers treat it as unreachable.
 inline constexpr int kStatusCutOff = 421;
 

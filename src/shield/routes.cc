@@ -6,6 +6,7 @@
 
 namespace tidewave::shield {
 
+using cache::kKeepers;
 using cache::Source;
 
 Routes::Routes(const Fleet& fleet, std::string_view shield_name, Suspect suspect)

@@ -18,8 +18,6 @@ namespace tidewave::shield {
 
 class Routes {
  public:
-  // This many of an object's shields keep it for its whole window.
-  static constexpr std::size_t kKeepers = 2;
   using Suspect = std::function<bool(std::size_t origin)>;
 
   Routes(const Fleet& fleet, std::string_view shield_name, Suspect suspect);

@@ -10,7 +10,7 @@ namespace {
 constexpr cache::FillPolicy kPolicy{
     .patience = 300ms, .prefetch_patience = 300ms, .pause = 500ms, .rewind_places = 8};
 // A shield whose newest refresh is older than this says that it cannot do its job.
-constexpr Duration kCutOffAge = 2s;
+constexpr Duration kCutOffAge = 1500ms;
 // A shield that catches up does not prefetch what the edges have long had.
 constexpr Duration kPrefetchHorizon = 2s;
 
@@ -114,7 +114,7 @@ void Shield::expire_held() {
   const Instant now = scheduler_.now();
   while (!held_.empty() && held_.begin()->second.deadline <= now) {
     answer(held_.begin()->first,
-           cut_off() ? not_following() : http::text_response(503, "the object has not arrived yet"));
+           cut_off() ? not_following() : http::Response{.status = cache::kStatusAskAgain});
   }
   std::erase_if(ahead_, [&](const auto& waiting) { return !held_.contains(waiting.second); });
   if (held_.empty()) return expiry_timer_.reset();
