@@ -12,12 +12,11 @@
 #include "base/node.h"
 #include "base/ports.h"
 #include "ingest/decide.h"
+#include "ingest/paths.h"
 #include "ingest/publisher.h"
 #include "ingest/settings.h"
 
 namespace tidewave::ingest {
-
-inline constexpr std::string_view kPathPrefix = "/ingest/";
 
 class Gateway : public http::Handler {
  public:

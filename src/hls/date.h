@@ -1,0 +1,14 @@
+// Dates as playlists have them: ISO 8601, such as 2027-01-04T21:30:44.995+0000.
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace tidewave::hls {
+
+// A date with no time zone is taken as UTC.
+Result<WallTime> parse_date(std::string_view text);
+
+}  // namespace tidewave::hls

@@ -1,0 +1,64 @@
+#include "ingest/ending.h"
+
+#include <algorithm>
+
+#include "ingest/files.h"
+#include "ingest/limits.h"
+#include "ingest/master.h"
+#include "ingest/numbering.h"
+
+namespace tidewave::ingest {
+namespace {
+
+// Renditions that end together may still differ by this many segments.
+constexpr Number kEndSpread = 2;
+
+bool is_awaited(const TrackNote& track, const std::string& path) {
+  return std::ranges::any_of(track.awaited,
+                             [&](const auto& each) { return each.second.segment.path == path; });
+}
+
+}  // namespace
+
+std::optional<StreamClock> end_due(const ChannelDraft& channel) {
+  if (channel.note.operator_ends) return std::nullopt;
+  bool ended = false;
+  StreamClock due = channel.note.end_postponed;
+  for (const TrackNote& track : channel.tracks) {
+    if (!track.id) continue;
+    ended |= track.ended && track.reached + kEndSpread >= channel.frontier();
+    // A track that has not ended keeps the event alive, until it is plain that its end was lost.
+    due = std::max(due, track.ended ? *track.ended + kEndHold : track.advanced + 2 * track.silence());
+  }
+  return ended ? std::optional(due) : std::nullopt;
+}
+
+void postpone_end(ChannelDraft& channel, const Uploaded& uploaded, OriginIndex origin) {
+  if (!end_due(channel)) return;
+  Duration segment_time{};
+  for (const TrackNote& track : channel.tracks) {
+    // Neither the last segment of a rendition nor a copy that lags or has diverged is a restart.
+    const Copy& copy = track.copies[origin];
+    const bool still_ending =
+        copy.take == track.take && !copy.ended && channel.now() < copy.heard + track.silence();
+    if (still_ending || is_awaited(track, uploaded.path) || is_astray(channel, track, origin)) return;
+    segment_time = std::max(segment_time, track.target_duration);
+  }
+  const FileNote& file = *channel.file(uploaded.path);
+  const auto& upload = file.uploads[origin];
+  const bool seen_before = file.was_published(uploaded.object.digest);
+  if (seen_before && !(upload && upload->again)) return;
+  // A playlist follows its segment at once, but an init segment by a segment's time.
+  const Duration wait = seen_before && !file.shared ? 500ms : kEndHold + segment_time;
+  channel.note.end_postponed = std::max(channel.note.end_postponed, channel.now() + wait);
+}
+
+void end_event(ChannelDraft& channel, std::string reason) {
+  publish_rest(channel);
+  publish_master(channel, false);
+  channel.emit(timeline::EndEvent{});
+  channel.notify(Notice::Kind::kEnded, std::move(reason));
+  unplace(channel);
+}
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,23 @@
+// Compares a listing, and the bytes that came with it, with what its track has published.
+#pragma once
+
+#include "ingest/draft.h"
+
+namespace tidewave::ingest {
+
+struct Evidence {
+  // Under some segment that the take has passed, there are now other bytes, or another date.
+  bool conflicts = false;
+  bool first_conflicts = false;  // As after a restart, when even the oldest listed segment is new.
+  bool overwrites = false;       // In such a case this origin had itself received the published bytes.
+  bool repeats = false;          // This origin has received every listed segment once more, unchanged.
+  bool agrees = false;           // The newest segment that can be compared has the published bytes.
+  bool straggles = false;        // It comes from an earlier take, and its bytes were published then.
+  bool went_back = false;        // It lists less than this origin's last listing.
+  bool jumps = false;            // It does not connect with what has been listed.
+};
+
+Evidence examine(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
+                 OriginIndex origin);
+
+}  // namespace tidewave::ingest

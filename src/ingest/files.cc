@@ -1,0 +1,195 @@
+#include "ingest/files.h"
+
+#include <algorithm>
+
+namespace tidewave::ingest {
+namespace {
+
+using timeline::Object;
+
+// An awaited segment, with the means to find its files.
+class Finder {
+ public:
+  Finder(const ChannelDraft& channel, const TrackNote& track, const Awaited& awaited)
+      : channel_(channel), track_(track), awaited_(awaited) {}
+
+  // Prefers the origin that received the listing.
+  const Upload* segment() const {
+    const FileNote* file = channel_.file(awaited_.segment.path);
+    for (OriginIndex step = 0; file != nullptr && step < kOrigins; ++step) {
+      const OriginIndex origin = (awaited_.origin + step) % kOrigins;
+      const Upload* upload = unspent(track_, *file, origin);
+      if (upload == nullptr || is_astray(channel_, track_, origin)) continue;
+      // Bytes that were published before may be a straggler from an earlier take.
+      if (!file->was_published(upload->object.digest) || track_.copies[origin].take == track_.take)
+        return upload;
+    }
+    return nullptr;
+  }
+
+  // An init segment or a key is sent once, perhaps long before, and perhaps to another origin.
+  std::optional<Object> shared(const std::string& path) const {
+    if (const FileNote* file = channel_.file(path)) {
+      if (const Upload* upload = replacement(*file)) return upload->object;
+      if (file->published) return file->published;
+    }
+    for (const TrackNote& track : channel_.tracks) {
+      if (const auto kept = track.shared_files.find(path); kept != track.shared_files.end())
+        return kept->second;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  // Another origin's bytes may be another packager's, so they replace good ones only at a break.
+  const Upload* replacement(const FileNote& file) const {
+    const auto& own = file.uploads[awaited_.origin];
+    if (own && !own->spent) return &*own;
+    if (file.published && !awaited_.segment.discontinuity && !track_.opening) return nullptr;
+    const Upload* newest = nullptr;
+    for (OriginIndex origin = 0; origin < kOrigins; ++origin) {
+      const auto& upload = file.uploads[origin];
+      if (!upload || upload->spent || is_astray(channel_, track_, origin)) continue;
+      if (newest == nullptr || upload->clock > newest->clock) newest = &*upload;
+    }
+    return newest;
+  }
+
+  const ChannelDraft& channel_;
+  const TrackNote& track_;
+  const Awaited& awaited_;
+};
+
+std::vector<std::string> shared_paths(const ListedSegment& segment) {
+  std::vector<std::string> paths{segment.init_path};
+  for (const auto* keys : {&segment.init_keys, &segment.keys}) {
+    for (const ListedKey& key : *keys) paths.push_back(key.path);
+  }
+  std::erase(paths, "");
+  return paths;
+}
+
+void note_published(FileNote& file, const Object& object) {
+  if (file.published && file.published->digest != object.digest)
+    file.published_before = file.published->digest;
+  file.published = object;
+  for (auto& upload : file.uploads) {
+    if (upload && upload->object.digest == object.digest) upload->spent = true;
+  }
+}
+
+void note_place(FileNote& file, const TrackNote& track, const ListedSegment& segment, Sequence sequence) {
+  file.take = track.take;
+  file.sequence = sequence;
+  file.date = segment.date;
+}
+
+// Makes `object` the bytes for a shared name, in place of all that have come so far.
+void adopt(ChannelDraft& channel, const std::string& path, const Object& object) {
+  const FileNote* before = channel.file(path);
+  if (before == nullptr || (before->published && before->published->digest == object.digest)) return;
+  FileNote& file = channel.edit_file(path);
+  note_published(file, object);
+  file.shared = true;
+  for (auto& upload : file.uploads) {
+    if (upload) upload->spent = true;
+  }
+}
+
+Object as(timeline::Format format, Object object) {
+  object.format = format;
+  return object;
+}
+
+timeline::Decoding decoding_of(const ListedSegment& segment, const std::map<std::string, Object>& files) {
+  const auto keys = [&](const std::vector<ListedKey>& listed) {
+    std::vector<timeline::Key> all;
+    for (const ListedKey& key : listed) {
+      all.push_back({key.attributes});
+      if (!key.path.empty()) all.back().stored = as(timeline::Format::kKey, files.at(key.path));
+    }
+    return all;
+  };
+  timeline::Decoding decoding{.init_keys = keys(segment.init_keys), .keys = keys(segment.keys)};
+  if (!segment.init_path.empty()) {
+    const bool mp4 = segment.format == timeline::Format::kMp4;
+    decoding.init = as(mp4 ? timeline::Format::kInit : segment.format, files.at(segment.init_path));
+  }
+  return decoding;
+}
+
+}  // namespace
+
+bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& stamp) {
+  bool again = false;
+  if (const FileNote* file = channel.file(uploaded.path)) {
+    if (const auto& before = file->uploads[stamp.origin]) {
+      if (stamp == before->stamp || stamp.precedes(before->stamp)) return false;
+      again = before->again || file->was_published(before->object.digest);
+    }
+  }
+  channel.edit_file(uploaded.path).uploads[stamp.origin] = {uploaded.object, stamp, channel.now(), false,
+                                                            again};
+  return true;
+}
+
+bool is_astray(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
+  const Copy& copy = track.copies[origin];
+  return copy.astray && channel.now() < copy.heard + 3 * track.silence();
+}
+
+const Upload* unspent(const TrackNote& track, const FileNote& file, OriginIndex origin) {
+  const auto& upload = file.uploads[origin];
+  return upload && !upload->spent && upload->clock >= track.began ? &*upload : nullptr;
+}
+
+std::optional<std::string> lacking(const ChannelDraft& channel, const TrackNote& track,
+                                   const Awaited& awaited) {
+  const Finder finder(channel, track, awaited);
+  if (finder.segment() == nullptr) return awaited.segment.path;
+  for (const std::string& path : shared_paths(awaited.segment)) {
+    if (!finder.shared(path)) return path;
+  }
+  return std::nullopt;
+}
+
+timeline::AddSegment spend(ChannelDraft& channel, TrackNote& track, const Awaited& awaited) {
+  const ListedSegment& segment = awaited.segment;
+  const Finder finder(channel, track, awaited);
+  const Object object = as(segment.format, finder.segment()->object);
+  std::map<std::string, Object> shared;
+  for (const std::string& path : shared_paths(segment)) shared[path] = finder.shared(path).value_or(Object{});
+  for (const auto& [path, bytes] : shared) adopt(channel, path, bytes);
+  track.shared_files = std::move(shared);
+  track.opening = false;
+
+  FileNote& file = channel.edit_file(segment.path);
+  note_published(file, object);
+  note_place(file, track, segment, track.head);
+  file.missed = false;
+  return {.object = object,
+          .duration = segment.duration,
+          .date = segment.date,
+          .decoding = decoding_of(segment, track.shared_files),
+          .markers = segment.markers};
+}
+
+void note_missed(ChannelDraft& channel, const TrackNote& track, const ListedSegment& segment,
+                 Sequence sequence) {
+  FileNote& file = channel.edit_file(segment.path);
+  note_place(file, track, segment, sequence);
+  file.missed = true;
+}
+
+void discard_uploads(ChannelDraft& channel, const Listing& listing, OriginIndex origin, Sequence end) {
+  for (Sequence sequence = listing.first; sequence < std::min(end, listing.next()); ++sequence) {
+    const std::string& path = listing.at(sequence).path;
+    const FileNote* file = channel.file(path);
+    if (file == nullptr) continue;
+    if (const auto& upload = file->uploads[origin]; upload && !upload->spent) {
+      if (auto& edited = channel.edit_file(path).uploads[origin]) edited->spent = true;
+    }
+  }
+}
+
+}  // namespace tidewave::ingest

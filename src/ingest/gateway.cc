@@ -1,0 +1,223 @@
+#include "ingest/gateway.h"
+
+#include "base/text.h"
+#include "hls/parse.h"
+#include "ingest/checks.h"
+#include "ingest/limits.h"
+#include "ingest/notes.h"
+#include "ingest/outbox.h"
+#include "ingest/read_playlist.h"
+#include "timeline/names.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using http::Method;
+using Reason = Refusal::Reason;
+
+bool is_playlist(std::string_view path) {
+  const std::string extension = extension_of(path);
+  return extension == ".m3u8" || extension == ".m3u";
+}
+
+// The last playlists received here, for ffmpeg's append_list, which reads its own back.
+class Echoes {
+ public:
+  void keep(const Location& where, const Bytes& text) {
+    if (bytes_ > kMostBytes) *this = {};
+    // A copy, as the request's buffer may be far larger than its body.
+    Bytes& kept = texts_[track_key(where.channel, where.path)];
+    bytes_ += text.size() + (kept.empty() ? kOverhead : 0) - kept.size();
+    kept = Bytes(std::string(text.view()));
+  }
+
+  http::Response get(const Location& where) const {
+    const Bytes* text = find_note(texts_, track_key(where.channel, where.path));
+    if (text == nullptr) return http::text_response(404, "this origin has received no such playlist");
+    return {200, Bytes("Content-Type: application/vnd.apple.mpegurl\r\nCache-Control: no-store\r\n"), *text};
+  }
+
+ private:
+  static constexpr std::size_t kMostBytes = std::size_t{64} << 20;
+  static constexpr std::size_t kOverhead = 1024;
+
+  Table<Bytes> texts_;
+  std::size_t bytes_ = 0;
+};
+
+Result<Fact> fact_for(const Command& command) {
+  const auto argument = [&](const std::string& name) {
+    const auto found = command.arguments.find(name);
+    return found == command.arguments.end() ? std::string() : found->second;
+  };
+  if (command.name == "ceiling") {
+    const auto bandwidth = parse_number<std::uint64_t>(argument("bandwidth"));
+    if (!timeline::is_channel_name(argument("site")))
+      return fail("\"{}\" is no site's name", argument("site"));
+    if (!bandwidth) return fail("the bandwidth must be a whole number of bit/s, or 0 to lift the ceiling");
+    return Fact{.what = timeline::SetCeiling{argument("site"), *bandwidth, true}};
+  }
+  static const std::map<std::string, Order> orders = {
+      {"end", Order::kEnd}, {"take-down", Order::kTakeDown}, {"allow", Order::kAllow}};
+  const auto order = orders.find(command.name);
+  if (order == orders.end()) return fail("an origin has no command \"{}\"", command.name);
+  if (!timeline::is_channel_name(argument("channel")))
+    return fail("\"{}\" is no channel's name", argument("channel"));
+  return Fact{argument("channel"), order->second};
+}
+
+}  // namespace
+
+class Gateway::Parts {
+ public:
+  Parts(OriginIndex origin, Settings settings, Scheduler& scheduler, Publisher& publisher,
+        metrics::Registry& metrics)
+      : settings(std::move(settings)),
+        publisher(publisher),
+        monitor(scheduler, metrics),
+        outbox_(scheduler, publisher, monitor),
+        stamp_{origin, scheduler.random()} {}
+
+  // All that can be judged from a request's head.
+  tl::expected<Location, http::Response> admit(const http::Request& head) {
+    const auto where = Location::of_target(head.target);
+    const auto refuse = [&](Reason reason, std::string message) {
+      return tl::unexpected(monitor.refuse(where.value_or(Location{}), {reason, std::move(message)}));
+    };
+    const auto credential = credential_of(head);
+    if (!credential && !head.header("Expect").empty()) {
+      // ffmpeg opens every upload like this, and sends its password only when it is asked.
+      return tl::unexpected(response_for({Reason::kUnauthorized, "present the ingest key"}));
+    }
+    if (!where) return refuse(Reason::kBadRequest, where.error().message);
+    if (!credential || !may_publish(*credential, where->channel, settings)) {
+      return refuse(Reason::kUnauthorized,
+                    "present this channel's ingest key, as a bearer token or a password");
+    }
+    if (head.method == Method::kOptions || head.method == Method::kOther) {
+      return refuse(Reason::kBadRequest, "ingest takes PUT, POST, DELETE, and GET of a playlist");
+    }
+    if (const auto coding = head.header("Content-Encoding"); !coding.empty() && coding != "identity") {
+      return refuse(Reason::kBadRequest, "Content-Encoding is not supported");
+    }
+    if (!head.header("Content-Range").empty())
+      return refuse(Reason::kBadRequest, "Content-Range is not supported");
+    const std::size_t most = is_playlist(where->path) ? kLargestPlaylist : settings.max_upload.bytes;
+    if (parse_number<std::size_t>(head.header("Content-Length")).value_or(head.body.size()) > most) {
+      return refuse(Reason::kTooLarge, fmt::format("this upload may have at most {} bytes", most));
+    }
+    return *where;
+  }
+
+  void handle(const http::Request& request, const http::Responder& responder) {
+    const auto where = admit(request);
+    if (!where) return responder.send(where.error());
+    if (request.method == Method::kGet || request.method == Method::kHead)
+      return responder.send(echoes_.get(*where));
+    // Origins keep their own window, and viewers get no DASH.
+    if (request.method == Method::kDelete || extension_of(where->path) == ".mpd") return responder.send({});
+
+    auto parcel = pack(request, *where);
+    if (!parcel) return responder.send(monitor.refuse(*where, parcel.error()));
+    const auto* listing = std::get_if<Listing>(&parcel->fact.what);
+    if (listing != nullptr && listing->segments.empty()) return responder.send({});
+    outbox_.send(std::move(*parcel), responder);
+  }
+
+  Stamp next_stamp() {
+    ++stamp_.serial;
+    return stamp_;
+  }
+
+  Settings settings;
+  Publisher& publisher;
+  Monitor monitor;
+
+ private:
+  tl::expected<Parcel, Refusal> pack(const http::Request& request, const Location& where) {
+    const auto refuse = [](Reason reason, std::string message) {
+      return tl::unexpected(Refusal{reason, std::move(message)});
+    };
+    if (request.body.empty()) return refuse(Reason::kBadRequest, "the upload is empty");
+    if (!outbox_.has_room(where.channel, request.body.size(), settings.max_buffered.bytes)) {
+      return refuse(Reason::kUnavailable, "too many uploads are waiting to be stored: see max_buffered");
+    }
+    const Digest digest = Digest::of(request.body.view());
+    if (const auto checked = check_digests(request, digest); !checked) {
+      return refuse(Reason::kBadDigest, checked.error().message);
+    }
+    Parcel parcel{where, {.channel = where.channel, .stamp = next_stamp()}, {}, request.body.size()};
+    if (!is_playlist(where.path)) {
+      parcel.fact.what = Uploaded{where.path, {digest, static_cast<std::uint32_t>(parcel.size)}};
+      parcel.body = VerifiedBody::check(request.body, digest);
+    } else if (const auto read = read_playlist(request, where, parcel.fact); !read) {
+      return refuse(Reason::kBadPlaylist, read.error().message);
+    }
+    return parcel;
+  }
+
+  Result<> read_playlist(const http::Request& request, const Location& where, Fact& fact) {
+    const std::string credential = credential_of(request).value_or("");
+    const Source source{where, request.header("Host"), credential};
+    const std::string_view text = request.body.view();
+    const auto keep = [&](auto playlist) {
+      fact.what = std::move(playlist);
+      echoes_.keep(where, request.body);
+    };
+    if (hls::is_master(text)) return read_offering(text, source).map(keep);
+    return read_listing(text, source, settings.of(where.channel)).map(keep);
+  }
+
+  Outbox outbox_;
+  Echoes echoes_;
+  Stamp stamp_;
+};
+
+Gateway::Gateway(OriginIndex origin, Settings settings, Scheduler& scheduler, Publisher& publisher,
+                 metrics::Registry& metrics)
+    : parts_(std::make_unique<Parts>(origin, std::move(settings), scheduler, publisher, metrics)) {}
+
+Gateway::~Gateway() = default;
+
+std::optional<http::Response> Gateway::screen(const http::Request& head) {
+  const auto admitted = parts_->admit(head);
+  return admitted ? std::nullopt : std::optional(admitted.error());
+}
+
+void Gateway::handle(const http::Request& request, http::Responder responder) {
+  parts_->handle(request, responder);
+}
+
+void Gateway::command(const Command& command, Node::CommandDone done) {
+  auto fact = fact_for(command);
+  if (!fact) return done(fail(fact.error()));
+  fact->stamp = parts_->next_stamp();
+  parts_->publisher.submit(std::move(*fact), [done = std::move(done)](Result<Verdict> verdict) {
+    if (!verdict) return done(fail(verdict.error()));
+    if (verdict->kind != Verdict::Kind::kDone) return done(fail(Error{verdict->message}));
+    done("done");
+  });
+}
+
+void Gateway::add_problems(NodeStatus& status) const {
+  parts_->monitor.add_problems(status);
+  const Ledger& ledger = parts_->publisher.ledger();
+  for (const auto& [name, channel] : ledger.state().channels()) {
+    const ChannelNote* note = find_note(ledger.notes().channels, name);
+    if (channel->newest().master || channel->newest().ended || note == nullptr || note->master_stale)
+      continue;
+    status.problems.push_back(
+        {Problem::Severity::kCritical,
+         fmt::format("{}: nobody can watch, as no master playlist names its renditions", name)});
+  }
+}
+
+void Gateway::report(std::span<const Notice> notices) {
+  for (const Notice& notice : notices) parts_->monitor.report(notice);
+}
+
+void Gateway::reconfigure(Settings settings) {
+  parts_->settings = std::move(settings);
+}
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,39 @@
+// How long ingest waits, and how much it takes. docs/encoders.md lists these for operators.
+#pragma once
+
+#include <cstddef>
+
+#include "timeline/entry.h"
+
+namespace tidewave::ingest {
+
+// For bytes that hold up a playlist. Players start three segments behind, so they ride this out.
+inline constexpr Duration kPatience = 2500ms;
+// For renditions that hold up the master.
+inline constexpr Duration kMasterPatience = 7s;
+// How far a rendition that keeps coming may fall behind the others.
+inline constexpr Duration kMostLag = 30s;
+inline constexpr Duration kEndHold = 3s;
+// How long a name's history is kept, and so how far a copy may lag and still be recognised.
+inline constexpr Duration kFileMemory = 10min;
+// With no uploads for this long, an event ends, and a channel with no live event is forgotten.
+inline constexpr Duration kLongestPause = 24h;
+inline constexpr Duration kChannelMemory = 1h;
+
+inline constexpr std::size_t kMostChannels = 1000;
+inline constexpr std::size_t kMostUploads = 100'000;  // For one channel, in kFileMemory.
+inline constexpr std::size_t kMostAwaited = 4096;     // Segments of one playlist that are not yet published.
+inline constexpr std::size_t kLongestPath = 512;
+inline constexpr std::size_t kLargestPlaylist = std::size_t{8} << 20;
+inline constexpr std::size_t kLargestMaster = std::size_t{64} << 10;
+inline constexpr std::size_t kLongestTag = 4096;
+inline constexpr std::size_t kMostMarkers = 64;  // Before one segment.
+inline constexpr std::size_t kMostKeys = 8;      // In force at once.
+
+// When segments are next looked at for expiry.
+constexpr timeline::StreamClock next_sweep(timeline::StreamClock after) {
+  constexpr Duration kInterval = 5s;
+  return (after / kInterval + 1) * kInterval;
+}
+
+}  // namespace tidewave::ingest

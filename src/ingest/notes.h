@@ -1,0 +1,179 @@
+// What ingest must remember beside the public timeline. Replicated and stored, so fields are only ever added
+// at the end.
+//
+// Three words recur. A *track* is one media playlist of the packager. A *copy* is that track as one origin
+// receives it. A track's *take* is an unbroken stretch of it: a restart begins the next take.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ingest/fact.h"
+
+namespace tidewave::ingest {
+
+using timeline::Number;
+using timeline::StreamClock;
+
+// Unique within a channel. Zero: none.
+using TakeId = std::uint64_t;
+
+// The last bytes that one origin received under a name.
+struct Upload {
+  timeline::Object object;
+  Stamp stamp;
+  StreamClock clock{};
+  bool spent = false;  // Published, or known never to be.
+  bool again = false;  // This origin had already received bytes that were published under the name.
+};
+
+// One of the packager's names.
+struct FileNote {
+  std::array<std::optional<Upload>, kOrigins> uploads;
+  std::optional<timeline::Object> published;  // The last bytes published under the name.
+  std::optional<Digest> published_before;
+  bool shared = false;  // An init segment or a key.
+  // Where a playlist last listed it.
+  TakeId take = 0;
+  Sequence sequence = 0;
+  std::optional<WallTime> date;
+  bool missed = false;  // It did not come in time for that place.
+  StreamClock due{};    // When this note is forgotten.
+
+  bool was_published(const Digest& digest) const {
+    return (published && published->digest == digest) || published_before == digest;
+  }
+};
+
+// A segment that is listed, and is neither published nor given up.
+struct Awaited {
+  ListedSegment segment;
+  OriginIndex origin = 0;
+  StreamClock listed{};
+};
+
+struct Copy {
+  struct Replay {
+    StreamClock since{};
+    Sequence next = 0;
+  };
+
+  TakeId take = 0;
+  Sequence next = 0;  // Of its last listing that was not held.
+  bool ended = false;
+  Stamp stamp;  // Of its last listing.
+  StreamClock heard{};
+  std::optional<StreamClock> astray;  // Since when it has contradicted the take.
+  bool refused = false;               // Its last listing was.
+  std::optional<Listing> held;        // Its last listing, while that may yet prove to be a restart.
+  std::optional<Replay> replay;       // It has gone back, and is sending the same bytes again.
+};
+
+struct TrackNote {
+  std::string path;
+  TakeId take = 0;
+  StreamClock began{};  // Bytes that came earlier belong to another take.
+  bool opening = true;  // The take has published nothing yet.
+  std::array<Copy, kOrigins> copies{};
+
+  // What the packager has said.
+  Sequence unlisted = 0;  // The first that no listing has reached.
+  Sequence slid_out = 0;  // Those below will not be listed again.
+  StreamClock advanced{};
+  Duration target_duration{};
+  std::optional<StreamClock> ended;
+  std::map<Sequence, Awaited> awaited;
+
+  // Its place in the channel's event: `head` is to be published as `number`.
+  Sequence head = 0;
+  std::optional<Number> number;         // None: it has no place yet.
+  std::optional<timeline::TrackId> id;  // None: it has published nothing in this event.
+  Number reached = 0;                   // One past its last own segment.
+  std::uint64_t run = 0;
+
+  std::string family;  // As the master last gave them, for finding stand-ins.
+  std::uint64_t bandwidth = 0;
+  std::map<std::string, timeline::Object> shared_files;  // Those of its last segment, by path.
+  std::vector<timeline::Marker> carried;                 // From segments that were given up.
+  std::set<std::uint64_t> date_ranges;                   // Checksums of those already passed on.
+
+  // How long a healthy track may go without listing anything new.
+  Duration silence() const { return target_duration + 1s; }
+};
+
+// The last master that one origin received.
+struct OfferNote {
+  Offering offering;
+  Stamp stamp;
+  StreamClock clock{};
+};
+
+struct ChannelNote {
+  std::vector<std::string> tracks;  // Their paths.
+  TakeId last_take = 0;
+  timeline::Policy policy;
+  bool operator_ends = false;
+  bool taken_down = false;
+  std::array<Stamp, kOrigins> last_orders;
+
+  // A *run* is the takes that the tracks begin together. In it, number = sequence + offset.
+  std::uint64_t run = 0;
+  std::optional<Sequence> offset;  // None: no track has a place.
+  Number base = 0;                 // The number from which `offset` holds.
+
+  StreamClock opened{};
+  bool master_stale = false;
+  StreamClock end_postponed{};
+  StreamClock active{};  // When a packager last sent anything.
+  StreamClock counting_since{};
+  std::uint32_t uploads_counted = 0;
+  std::optional<StreamClock> due;  // When time alone will change something.
+};
+
+template <class Note>
+using Table = std::map<std::string, Note, std::less<>>;
+
+// Whole notes to replace, or to remove where they have no value.
+struct NoteEdits {
+  Table<std::optional<ChannelNote>> channels;
+  Table<std::optional<TrackNote>> tracks;
+  Table<std::optional<OfferNote>> offers;
+  Table<std::optional<FileNote>> files;
+
+  bool empty() const { return channels.empty() && tracks.empty() && offers.empty() && files.empty(); }
+  void absorb(NoteEdits later);
+};
+
+struct Notes {
+  using Schedule = std::set<std::pair<StreamClock, std::string>>;
+
+  // Also forgets the files that are due at `clock`.
+  void apply(NoteEdits edits, StreamClock clock);
+  // The edits that make these notes from none.
+  NoteEdits all() const;
+
+  Table<ChannelNote> channels;  // By name.
+  Table<TrackNote> tracks;      // By track_key().
+  Table<OfferNote> offers;      // By offer_key().
+  Table<FileNote> files;        // By file_key().
+  Schedule channels_due;
+  Schedule files_due;
+};
+
+std::string track_key(std::string_view channel, std::string_view path);
+std::string offer_key(std::string_view channel, OriginIndex origin);
+// A file's key begins with the key that it would have in any folder above.
+std::string file_key(std::string_view channel, std::string_view path);
+
+template <class Note>
+const Note* find_note(const Table<Note>& table, std::string_view key) {
+  const auto found = table.find(key);
+  return found == table.end() ? nullptr : &found->second;
+}
+
+}  // namespace tidewave::ingest

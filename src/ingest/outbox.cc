@@ -1,0 +1,207 @@
+#include "ingest/outbox.h"
+
+#include <algorithm>
+
+#include "ingest/condense.h"
+#include "ingest/limits.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using Reason = Refusal::Reason;
+
+constexpr Duration kReplyDeadline = 5s;
+constexpr Duration kRetryPause = 100ms;
+// After this long a segment is of no use to live viewers.
+constexpr Duration kRetryFor = 30s;
+// Origins may delete stored bytes that no fact has named for a minute.
+constexpr Duration kStoredFor = 30s;
+constexpr std::size_t kJobOverhead = 1024;
+
+std::set<std::string_view> names_in(const Listing& listing) {
+  std::set<std::string_view> names;
+  for (const ListedSegment& segment : listing.segments) {
+    names.insert({name_of(segment.path), name_of(segment.init_path)});
+    for (const ListedKey& key : segment.keys) names.insert(name_of(key.path));
+  }
+  return names;
+}
+
+// Whether the listing may mean the uploaded file: by its path, or by its bare name from a folder above.
+bool may_name(const Listing& listing, std::string_view path) {
+  const auto means = [&](std::string_view listed) {
+    return name_of(listed) == name_of(path) && path.starts_with(folder_of(listed));
+  };
+  return std::ranges::any_of(listing.segments, [&](const ListedSegment& segment) {
+    return means(segment.path) || segment.init_path == path ||
+           std::ranges::count(segment.keys, path, &ListedKey::path) > 0;
+  });
+}
+
+// A packager sends these once, and nothing plays without them.
+bool is_sent_once(const Parcel& parcel) {
+  constexpr std::size_t kKeySize = 16;
+  if (!parcel.body) return std::holds_alternative<Offering>(parcel.fact.what);
+  const std::string_view bytes = parcel.body->bytes().view();
+  return bytes.size() == kKeySize || bytes.substr(0, 8).ends_with("ftyp");
+}
+
+std::optional<Reason> reason_for(Verdict::Kind kind) {
+  switch (kind) {
+    case Verdict::Kind::kDiverged:
+      return Reason::kDiverged;
+    case Verdict::Kind::kLate:
+      return Reason::kLate;
+    case Verdict::Kind::kIncomplete:
+      return Reason::kIncomplete;
+    case Verdict::Kind::kTakenDown:
+      return Reason::kTakenDown;
+    case Verdict::Kind::kOverLimit:
+      return Reason::kOverLimit;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+bool Outbox::has_room(const std::string& channel, std::size_t size, std::size_t limit) const {
+  const auto lanes = channels_.find(channel);
+  return bytes_ + size <= limit && (lanes == channels_.end() || lanes->second.bytes + size <= limit / 2);
+}
+
+void Outbox::send(Parcel parcel, http::Responder responder) {
+  const Id id = parcel.fact.stamp.serial;
+  parcel.size += kJobOverhead;
+  Job& job = jobs_[id] = {std::move(parcel), std::move(responder), scheduler_.now()};
+  wait_for_earlier(id, job);
+  Lanes& lanes = channels_[job.parcel.where.channel];
+  lanes.jobs[std::string(name_of(job.parcel.where.path))].insert(id);
+  lanes.bytes += job.parcel.size;
+  monitor_.note_buffered(bytes_ += job.parcel.size);
+  answer_by(id, kReplyDeadline);
+  if (job.blockers.empty()) begin(id);
+}
+
+void Outbox::wait_for_earlier(Id id, Job& job) {
+  const Location& where = job.parcel.where;
+  const auto* listing = std::get_if<Listing>(&job.parcel.fact.what);
+  std::set<std::string_view> names = listing == nullptr ? std::set<std::string_view>() : names_in(*listing);
+  names.insert(name_of(where.path));
+  const auto& lanes = channels_[where.channel].jobs;
+  for (const std::string_view name : names) {
+    const auto lane = lanes.find(name);
+    if (lane == lanes.end()) continue;
+    for (const Id earlier : lane->second) {
+      Job& other = jobs_.at(earlier);
+      const std::string& path = other.parcel.where.path;
+      if (path != where.path && !(listing != nullptr && may_name(*listing, path))) continue;
+      job.blockers.insert(earlier);
+      other.blocked.push_back(id);
+    }
+  }
+}
+
+void Outbox::begin(Id id) {
+  Fact& fact = jobs_.at(id).parcel.fact;
+  if (auto* listing = std::get_if<Listing>(&fact.what)) {
+    find_in_subfolders(*listing, fact.channel, publisher_.ledger().notes());
+    drop_settled(*listing, fact.channel, publisher_.ledger().notes());
+  }
+  attempt(id);
+}
+
+void Outbox::attempt(Id id) {
+  Job& job = jobs_.at(id);
+  if (!worth_keeping(id, job)) {
+    monitor_.note_abandoned(job.parcel.where);
+    return finish(id);
+  }
+  const bool is_stored = job.stored && scheduler_.now() < *job.stored + kStoredFor;
+  if (job.parcel.body && !is_stored) return store(id, *job.parcel.body);
+  publisher_.submit(job.parcel.fact, [this, id](Result<Verdict> verdict) {
+    if (!verdict) return retry(id, verdict.error().message);
+    conclude(id, *verdict);
+  });
+}
+
+void Outbox::store(Id id, VerifiedBody body) {
+  publisher_.store(std::move(body), [this, id, called = scheduler_.now()](Result<std::uint8_t> holders) {
+    if (!holders) return retry(id, holders.error().message);
+    Job& job = jobs_.at(id);
+    std::get<Uploaded>(job.parcel.fact.what).object.holders = *holders;
+    job.stored = called;
+    attempt(id);
+  });
+}
+
+void Outbox::conclude(Id id, const Verdict& verdict) {
+  Job& job = jobs_.at(id);
+  if (verdict.kind == Verdict::Kind::kUndecided) answer_by(id, kReplyDeadline);
+  if (verdict.kind == Verdict::Kind::kUndecided || verdict.kind == Verdict::Kind::kFailed) {
+    return retry(id, verdict.message);
+  }
+  if (const auto reason = reason_for(verdict.kind)) {
+    answer(job, monitor_.refuse(job.parcel.where, {*reason, verdict.message}));
+  } else if (verdict.kind == Verdict::Kind::kAwaitingBytes) {
+    answer(job, http::text_response(202, verdict.message));
+  } else {
+    if (job.parcel.body) monitor_.note_stored(job.parcel.body->bytes().size());
+    answer(job, {});
+  }
+  finish(id);
+}
+
+void Outbox::retry(Id id, std::string obstacle) {
+  Job& job = jobs_.at(id);
+  for (const Id waiting : job.blocked) jobs_.at(waiting).obstacle = obstacle;
+  job.obstacle = std::move(obstacle);
+  job.retry = scheduler_.after(kRetryPause, [this, id] { attempt(id); });
+}
+
+void Outbox::answer_by(Id id, Duration wait) {
+  jobs_.at(id).reply_deadline = scheduler_.after(wait, [this, id] {
+    Job& job = jobs_.at(id);
+    if (!job.responder) return;
+    const std::string message = fmt::format("not yet stored on two origins: {}", job.obstacle);
+    answer(job, monitor_.refuse(job.parcel.where, {Reason::kUnavailable, message}));
+  });
+}
+
+void Outbox::answer(Job& job, http::Response response) {
+  if (const auto responder = std::exchange(job.responder, {})) {
+    monitor_.note_answered(scheduler_.now() - job.received);
+    responder->send(std::move(response));
+  }
+}
+
+bool Outbox::worth_keeping(Id id, const Job& job) const {
+  const Duration age = scheduler_.now() - job.received;
+  if (age < kRetryFor || job.responder) return true;
+  const auto& namesakes =
+      channels_.at(job.parcel.where.channel).jobs.find(name_of(job.parcel.where.path))->second;
+  const bool replaced = std::any_of(namesakes.upper_bound(id), namesakes.end(), [&](Id later) {
+    return jobs_.at(later).parcel.where.path == job.parcel.where.path;
+  });
+  return age < kFileMemory && !replaced && is_sent_once(job.parcel);
+}
+
+void Outbox::finish(Id id) {
+  const auto finished = jobs_.extract(id);
+  const Parcel& parcel = finished.mapped().parcel;
+  Lanes& lanes = channels_.at(parcel.where.channel);
+  const auto lane = lanes.jobs.find(name_of(parcel.where.path));
+  lane->second.erase(id);
+  if (lane->second.empty()) lanes.jobs.erase(lane);
+  lanes.bytes -= parcel.size;
+  if (lanes.jobs.empty()) channels_.erase(parcel.where.channel);
+  monitor_.note_buffered(bytes_ -= parcel.size);
+
+  for (const Id waiting : finished.mapped().blocked) {
+    Job& job = jobs_.at(waiting);
+    job.blockers.erase(id);
+    if (job.blockers.empty()) job.retry = scheduler_.after({}, [this, waiting] { begin(waiting); });
+  }
+}
+
+}  // namespace tidewave::ingest

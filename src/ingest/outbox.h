@@ -1,0 +1,74 @@
+// Sees each upload through to a verdict, and answers its packager.
+//
+// Packagers neither retry nor, mostly, read replies, so the outbox retries by itself, also after it has had
+// to answer 503. Uploads to one path are submitted in order. A playlist waits for the files that it names and
+// that arrived here before it, and for nothing else. Belongs to one event loop.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "ingest/monitor.h"
+#include "ingest/publisher.h"
+
+namespace tidewave::ingest {
+
+struct Parcel {
+  Location where;
+  Fact fact;
+  std::optional<VerifiedBody> body;  // To store before the fact is submitted.
+  std::size_t size = 0;
+};
+
+class Outbox {
+ public:
+  Outbox(Scheduler& scheduler, Publisher& publisher, Monitor& monitor)
+      : scheduler_(scheduler), publisher_(publisher), monitor_(monitor) {}
+
+  // Whether `size` more bytes fit under `limit`, of which one channel may have half.
+  bool has_room(const std::string& channel, std::size_t size, std::size_t limit) const;
+  // Parcels must be sent in the order of their stamps.
+  void send(Parcel parcel, http::Responder responder);
+
+ private:
+  using Id = std::uint64_t;
+
+  struct Job {
+    Parcel parcel;
+    std::optional<http::Responder> responder;  // Until it is answered.
+    Instant received;
+    std::optional<Instant> stored;  // When the call that last stored its body was made.
+    std::set<Id> blockers;
+    std::vector<Id> blocked;
+    std::string obstacle = "an earlier upload is still being stored";
+    Handle retry;
+    Handle reply_deadline;
+  };
+
+  struct Lanes {
+    // By file name, as a playlist may name a file without its folder.
+    std::map<std::string, std::set<Id>, std::less<>> jobs;
+    std::size_t bytes = 0;
+  };
+
+  void wait_for_earlier(Id id, Job& job);
+  void begin(Id id);
+  void attempt(Id id);
+  void store(Id id, VerifiedBody body);
+  void conclude(Id id, const Verdict& verdict);
+  void retry(Id id, std::string obstacle);
+  void answer_by(Id id, Duration wait);
+  void answer(Job& job, http::Response response);
+  bool worth_keeping(Id id, const Job& job) const;
+  void finish(Id id);
+
+  Scheduler& scheduler_;
+  Publisher& publisher_;
+  Monitor& monitor_;
+  std::map<Id, Job> jobs_;
+  std::map<std::string, Lanes> channels_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace tidewave::ingest

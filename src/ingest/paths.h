@@ -1,0 +1,49 @@
+// Paths within a channel, and how request targets and playlists' URIs lead to them.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace tidewave::ingest {
+
+inline constexpr std::string_view kPathPrefix = "/ingest/";
+
+// With its closing slash. Empty at the channel's root.
+constexpr std::string_view folder_of(std::string_view path) {
+  return path.substr(0, path.rfind('/') + 1);
+}
+
+constexpr std::string_view name_of(std::string_view path) {
+  return path.substr(folder_of(path).size());
+}
+
+// In lower case, with its dot.
+std::string extension_of(std::string_view path);
+
+struct Location {
+  // Takes "/ingest/<channel>/<path>", with or without a query.
+  static Result<Location> of_target(std::string_view target);
+
+  std::string channel;
+  std::string path;  // Percent-decoded, with no dot segments.
+};
+
+// An uploaded playlist, as the context for what it refers to.
+struct Source {
+  // The path of the file that `uri` names. None: it is on another server.
+  Result<std::optional<std::string>> find(std::string_view uri) const;
+  // The same for a file that must be uploaded. If the URI says where viewers would get it, as with a
+  // packager's base URL, the file is taken to be beside the playlist.
+  Result<std::string> find_uploaded(std::string_view uri) const;
+  // Refuses text that would show viewers a password, or the way to the ingest port.
+  Result<> check_public(std::string_view text) const;
+
+  Location location;
+  std::string_view host;        // As the packager calls this origin.
+  std::string_view credential;  // What it presented.
+};
+
+}  // namespace tidewave::ingest
