@@ -53,7 +53,8 @@ NodeSet edges_busiest_first(const Run& run) {
 NodeSet busiest(const Run& run, const Target& target, std::size_t step) {
   NodeSet nodes = target.role == Role::kEdge ? edges_busiest_first(run) : nodes_of(run, target.role);
   if (nodes.empty()) return nodes;
-  if (target.role == Role::kShield) std::ranges::rotate(nodes, nodes.begin() + step % nodes.size());
+  if (target.role == Role::kShield)
+    std::rotate(nodes.begin(), nodes.begin() + step % nodes.size(), nodes.end());
   nodes.resize(std::max<std::size_t>(1, std::llround(target.share * nodes.size())));
   return nodes;
 }

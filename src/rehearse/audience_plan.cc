@@ -155,6 +155,10 @@ audience::Plan audience_plan(const Run& run, const std::vector<Aim>& aims, const
     if (step.action == Action::kRestartPlayers) add_surge(Surge::Kind::kRestart);
     if (step.action == Action::kStorm) add_surge(Surge::Kind::kStorm);
     if (step.action == Action::kRewind) add_surge(Surge::Kind::kRewind);
+    for (audience::Channel& channel : plan.channels) {
+      if (step.drops_viewers && channel.name == step.ends_channel)
+        channel.until = step.period.from - kClockSlack;
+    }
   }
   return plan;
 }

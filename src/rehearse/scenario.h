@@ -78,6 +78,7 @@ struct Step {
   std::vector<std::string> arguments;
   int exit_code = 0;
   std::string ends_channel;
+  bool drops_viewers = false;  // Of that channel.
   std::string appended;
 
   bool is_on_links() const { return action >= Action::kDrop && action <= Action::kTrickle; }

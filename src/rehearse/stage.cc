@@ -30,8 +30,7 @@ Stage::Stage(const Run& run, std::string host, std::optional<Shaper> shaper)
 
 Result<> Stage::open(Duration limit) {
   const WallTime deadline = wall_time() + limit;
-  if (const auto aimed = aim_steps(run_).map([&](auto aims) { aims_ = std::move(aims); }); !aimed)
-    return aimed;
+  if (auto aimed = aim_steps(run_).map([&](auto aims) { aims_ = std::move(aims); }); !aimed) return aimed;
   for (std::size_t place = 0; place < run_.cluster.nodes.size(); ++place) {
     const config::NodeConfig& node = run_.cluster.nodes[place];
     if (node.host == host_) by_place_[place] = &nodes_.emplace_back(run_, *servers_, node);

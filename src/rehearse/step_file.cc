@@ -118,7 +118,8 @@ void read_details(TableReader& table, Step& step) {
       table.find("run", true);
       step.arguments = table.texts("run");
       step.exit_code = table.number("exit_code", {0, 255}, 0);
-      step.ends_channel = table.text("ends_channel", "");
+      step.drops_viewers = table.has("takes_down_channel");
+      step.ends_channel = table.text(step.drops_viewers ? "takes_down_channel" : "ends_channel", "");
       break;
     case Action::kEditConfig:
       step.appended = table.text("append");

@@ -50,11 +50,11 @@ void delay_sync() {
   if (const auto delay = controls->sync_delay_us.load(); delay > 0) usleep(delay);
 }
 
-void bind_source(int socket) {
+int bind_source(int socket) {
   const int on = 1;
   setsockopt(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
   const sockaddr_in source{.sin_family = AF_INET, .sin_addr = {htonl(controls->source_address)}};
-  bind(socket, reinterpret_cast<const sockaddr*>(&source), sizeof source);
+  return bind(socket, reinterpret_cast<const sockaddr*>(&source), sizeof source);
 }
 
 }  // namespace
@@ -98,7 +98,7 @@ int connect(int socket, const sockaddr* address, socklen_t size) {
     relay.sin_port = htons(controls->detours[ntohs(relay.sin_port)]);
   }
   if (relay.sin_port != 0) {
-    bind_source(socket);
+    if (bind_source(socket) != 0) return -1;
     address = reinterpret_cast<const sockaddr*>(&relay);
   }
   return original<connect>("connect")(socket, address, size);
