@@ -59,7 +59,6 @@ class Ticker final : public audience::Client {
     if (outcome == Outcome::kFetched) {
       ++sample_.ticks;
       sample_.waits.add(open_for(now));
-      sample_.wanted_kbit += venue_.plan.ladder[session_.wanted()].bits_per_second / 1000;
       sample_.received_kbit += venue_.plan.ladder[session_.entry().label.rendition].bits_per_second / 1000;
     } else if (outcome != Outcome::kAdmitted) {
       ++sample_.failures;
@@ -91,7 +90,6 @@ void Sample::merge(const Sample& other) {
   ticks += other.ticks;
   joins += other.joins;
   failures += other.failures;
-  wanted_kbit += other.wanted_kbit;
   received_kbit += other.received_kbit;
   waits.merge(other.waits);
   longest_open = std::max(longest_open, other.longest_open);

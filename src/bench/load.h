@@ -17,10 +17,9 @@ struct Sample {
   std::uint64_t joins = 0;
   std::uint64_t failures =
       0;  // Ticks that ended in a refusal, an error, a wrong reply or a broken connection.
-  std::uint64_t wanted_kbit = 0;
-  std::uint64_t received_kbit = 0;
-  audience::Histogram waits;  // From when a tick was due to its last verified byte.
-  Duration longest_open{};    // The wait so far of the oldest tick that is not done.
+  std::uint64_t received_kbit = 0;  // The rate of each segment's rendition, summed.
+  audience::Histogram waits;        // From when a tick was due to its last verified byte.
+  Duration longest_open{};          // The wait so far of the oldest tick that is not done.
   audience::Tally tally;
   Duration busiest_thread{};  // The CPU time of the load's own busiest thread.
 

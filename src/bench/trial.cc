@@ -150,15 +150,19 @@ class Trial {
         {"wait_p999_ms", 1000 * to_seconds(sample.waits.quantile(0.999))}};
   }
 
-  static Result<> check_guards(const Sample& sample) {
+  Result<> check_guards(const Sample& sample) const {
     if (sample.failures > 0 || sample.ticks == 0) {
       return fail("{} ticks failed and {} were served", sample.failures, sample.ticks);
     }
     if (const Duration wait = std::max(sample.waits.max(), sample.longest_open); wait > kStall) {
       return fail("a viewer stalled: it waited {} ms", wait / 1ms);
     }
+    // This also catches a window in which the large segments were held up, and so the cheap ticks counted.
+    double mix = 0;
+    for (const audience::Rung& rung : edge_.plan.ladder)
+      mix += static_cast<double>(rung.bits_per_second) * rung.share;
     const double bitrate =
-        static_cast<double>(sample.received_kbit) / static_cast<double>(sample.wanted_kbit);
+        1000 * static_cast<double>(sample.received_kbit) / static_cast<double>(sample.ticks) / mix;
     if (bitrate < kLeastBitrate) return fail("it delivered only {:.0f}% of the mix's bitrate", 100 * bitrate);
     return {};
   }

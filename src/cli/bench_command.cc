@@ -88,7 +88,7 @@ void add_bench(CLI::App& app) {
       ->capture_default_str();
   add("--connections", options.method.connections, "N",
       "2,000 unless told; 16,000 for cadence and 8,000 for memory")
-      ->check(CLI::Range(1, 1'000'000));
+      ->check(CLI::Range(100, 1'000'000));
   add("--busy", options.method.busy, "SHARE",
       "How much of the edge's cores the load aims to use; two thirds unless told")
       ->check(CLI::Range(0.05, 0.95));
