@@ -31,6 +31,8 @@ struct Digest {
 class VerifiedBody {
  public:
   static std::optional<VerifiedBody> check(Bytes bytes, const Digest& published);
+  // For ingest alone, where the checksum is first fixed.
+  static VerifiedBody at_ingest(const Bytes& bytes) { return {bytes, Digest::of(bytes.view())}; }
 
   const Bytes& bytes() const { return bytes_; }
   const Digest& digest() const { return digest_; }
