@@ -6,10 +6,10 @@
 namespace tidewave::shield {
 
 struct Settings {
-  ByteSize cache_size{std::uint64_t{4} << 30};
+  ByteSize cache_memory{std::uint64_t{4} << 30};
 
   void describe(SettingVisitor& visit) {
-    visit.size("cache_size", cache_size, {std::uint64_t{1} << 20, std::uint64_t{1} << 42},
+    visit.size("cache_memory", cache_memory, {std::uint64_t{1} << 20, std::uint64_t{1} << 42},
                "The most memory that segments may take. If the shields together hold less than twice the "
                "window of all channels, rewinds cost extra origin fetches.");
   }

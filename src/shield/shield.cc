@@ -37,7 +37,7 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       routes_(routes_for(fleet)),
       filler_(
           scheduler, transport, metrics, kPolicy,
-          [this](const cache::Wanted& wanted) { return routes_.plan(wanted); }, settings.cache_size.bytes) {
+          [this](const cache::Wanted& wanted) { return routes_.plan(wanted); }, settings.cache_memory.bytes) {
   reconfigure(fleet, settings);
 }
 
@@ -47,7 +47,7 @@ void Shield::reconfigure(const Fleet& fleet, const Settings& settings) {
   shield_token_ = fleet.shield_token;
   refresher_.reconfigure(fleet);
   routes_ = routes_for(fleet);
-  filler_.set_memory_limit(settings.cache_size.bytes);
+  filler_.set_memory_limit(settings.cache_memory.bytes);
 }
 
 Routes Shield::routes_for(const Fleet& fleet) {
