@@ -1,7 +1,6 @@
 // Wires an Origin to its process: a data folder, and the ports for packagers.
 #include <algorithm>
 
-#include "config/secrets.h"
 #include "net/disk.h"
 #include "net/server.h"
 #include "net/tls.h"
@@ -13,15 +12,13 @@ namespace {
 
 constexpr std::size_t kLargestUpload = std::size_t{256} << 20;  // The gateway has its own, lower limit.
 
-Result<origin::Settings> read_settings(const Setup& setup) {
+origin::Settings read_settings(const Setup& setup) {
   auto settings = setup.settings<origin::Settings>();
   ingest::Settings& ingest = settings.ingest;
   ingest.defaults = config::channel_defaults<ingest::ChannelSettings>(setup.cluster);
   ingest.channels =
       config::channel_settings<ingest::ChannelSettings, decltype(ingest.channels)>(setup.cluster);
-  const auto token = config::read_secret(setup.cluster, config::secret::kIngestToken);
-  if (!token) return fail(token.error());
-  ingest.token = *token;
+  ingest.token = setup.cluster.ingest_token;
   return settings;
 }
 
@@ -47,17 +44,13 @@ class OriginService final : public Service {
   Node& node() override { return *origin_; }
 
   Result<> reload(const Setup& setup) override {
-    auto settings = read_settings(setup);
-    if (!settings) return fail(settings.error());
     const Result<> certificate = tls_ ? tls_->reload(tls_options(setup)) : Result<>();
     return certificate.and_then(
-        [&] { return origin_->reconfigure(setup.cluster.fleet(), std::move(*settings)); });
+        [&] { return origin_->reconfigure(setup.cluster.fleet(), read_settings(setup)); });
   }
 
  private:
   Result<> open_folder(const Setup& setup) {
-    auto settings = read_settings(setup);
-    if (!settings) return fail(settings.error());
     const std::filesystem::path folder = setup.cluster.resolve(setup.self.data_dir);
     auto disk = net::open_disk(host_.loop(), folder);
     if (!disk) return fail(disk.error());
@@ -67,7 +60,7 @@ class OriginService final : public Service {
     const auto index =
         std::ranges::find(fleet.origins, setup.self.name, &Member::name) - fleet.origins.begin();
     origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics()}, fleet, index,
-                                    std::move(*settings));
+                                    read_settings(setup));
     host_.loop().run_until([&] { return origin_->opened().has_value(); }, 10min);
     const Result<> opened = origin_->opened().value_or(fail("the data folder was not read to its end"));
     return opened ? opened : fail("{}: {}", folder.string(), opened.error().message);

@@ -22,7 +22,7 @@ class Trio {
       host.kill();
       fleet.origins.push_back({host.name(), {host.name(), kPeerPort}});
     }
-    settings.ingest.token = "ingest";
+    settings.ingest.token = {Digest::of("ingest")};
   }
 
   sim::Host& host(std::size_t at) { return *world.find_host(fleet.origins[at].name); }
