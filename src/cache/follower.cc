@@ -37,9 +37,8 @@ void Follower::reconfigure(const Fleet& fleet) {
   for (const Member* member : ranking.order(hash_name(name_))) {
     const auto same = std::ranges::find_if(
         before, [&](const auto& shield) { return shield && shield->line.parent() == *member; });
-    shields_.push_back(same != before.end()
-                           ? std::move(*same)
-                           : std::unique_ptr<Shield>(new Shield{PollLine(scheduler_, transport_, *member)}));
+    shields_.push_back(same != before.end() ? std::move(*same)
+                                            : std::make_unique<Shield>(scheduler_, transport_, *member));
   }
 }
 

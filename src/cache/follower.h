@@ -42,6 +42,9 @@ class Follower {
 
  private:
   struct Shield {
+    Shield(Scheduler& scheduler, Transport& transport, const Member& member)
+        : line(scheduler, transport, member) {}
+
     PollLine line;
     Instant useful_until = Instant::min();  // Its last reply was a young refresh, and not long ago.
   };
