@@ -15,7 +15,7 @@ std::string cell(std::string text) {
   return CLI::detail::find_and_replace(std::move(text), "|", "\\|");
 }
 
-std::string settings_table(std::string_view title, const config::Describe& schema) {
+std::string settings_table(std::string_view title, const config::Schema& schema) {
   std::string text =
       fmt::format("\n## {}\n\n| Setting | Default | Range | Meaning |\n|---|---|---|---|\n", title);
   for (const config::SettingInfo& setting : config::list_settings(schema)) {

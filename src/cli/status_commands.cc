@@ -1,4 +1,6 @@
+// The commands that show a cluster, and change nothing.
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
 #include "ops/signals.h"
@@ -31,6 +33,21 @@ void serve_page(const Arguments& arguments) {
   loop.run();
 }
 
+void print_targets(const Arguments& arguments) {
+  const auto cluster = check(config::load(arguments.config));
+  nlohmann::json groups;
+  for (const config::NodeConfig& node : cluster.nodes) {
+    const std::map<std::string, std::string_view> labels{
+        {"instance", node.name},
+        {"role", to_string(node.role)},
+        {"site", node.site},
+        {"__scheme__", node.control_port != 0 ? "https" : "http"}};
+    groups.push_back(
+        {{"targets", {config::to_string(ops::admin_address(cluster, node))}}, {"labels", labels}});
+  }
+  fmt::print("{}\n", groups.dump(2));
+}
+
 void add_status(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& status =
@@ -49,6 +66,10 @@ void add_status(CLI::App& app) {
       ->type_name("N")
       ->capture_default_str();
   page.callback([arguments] { serve_page(*arguments); });
+
+  CLI::App& targets = *app.add_subcommand("targets", "List the nodes for Prometheus's file_sd_configs");
+  add_config_option(targets, arguments->config);
+  targets.callback([arguments] { print_targets(*arguments); });
 }
 
 const Registration kRegistration{Section::kOperate, add_status};

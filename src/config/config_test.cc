@@ -116,7 +116,7 @@ TEST(Config, AMistakeNamesTheFileTheLineTheSettingAndTheCure) {
        "c.toml:4: `max_viewers` must be a whole number from 0 to"},
       {"max_viewers = 100", "max_viewers = 1.5", "c.toml:4: `max_viewers` must be a whole number"},
       {"max_viewers = 100", "cache_memory = 512", "c.toml:4: `cache_memory` must be a size with its unit"},
-      {"max_viewers = 100", "listen = \"localhost\"", "`listen` of e0 must be an IP address"},
+      {"max_viewers = 100", "listen = \"localhost\"", "c.toml:4: `listen` must be an IP address"},
       {"max_viewers = 100", "max_viewers 100", "c.toml:4: not valid TOML"},
       {"\"90 min\"", "90", "c.toml:8: `session_lifetime` must be a time in ms, s, min or h"},
       {"\\[edge\\]", "[edges]", "c.toml:3: `edges` is not a setting of this table; did you mean `edge`?"},
@@ -145,7 +145,7 @@ TEST(Config, RefusesNestingThatWouldOverflowTheStack) {
 }
 
 TEST(Config, NoTwoSettingsOfATableShareAName) {
-  for (const Describe& schema :
+  for (const Schema& schema :
        {role_schema(Role::kOrigin), role_schema(Role::kShield), role_schema(Role::kEdge), channel_schema()}) {
     std::set<std::string> names;
     for (const SettingInfo& setting : list_settings(schema))

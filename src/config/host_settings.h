@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/result.h"
 #include "base/settings.h"
 
 namespace tidewave::config {
@@ -17,6 +18,7 @@ struct HostSettings {
     visit.text("admin_listen", admin_listen,
                "The IP address on which `admin_port` listens. A change needs a restart.");
   }
+  Result<> check() const;
 };
 
 // For the `tls_port` of an edge or an origin. Give the paths to Cluster::resolve().

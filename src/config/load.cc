@@ -1,12 +1,9 @@
 // Reads cluster.toml, and checks that it describes a cluster that can run.
-#include <arpa/inet.h>
-
 #include <algorithm>
 #include <boost/url/authority_view.hpp>
 
 #include "config/cluster.h"
 #include "config/files.h"
-#include "config/host_settings.h"
 #include "config/schema.h"
 #include "config/toml_reader.h"
 
@@ -100,29 +97,14 @@ class Claims {
   std::map<std::string, std::string> owners_;
 };
 
-bool is_ip_address(const std::string& text) {
-  in6_addr address{};
-  return inet_pton(AF_INET, text.c_str(), &address) == 1 || inet_pton(AF_INET6, text.c_str(), &address) == 1;
-}
-
-void check_listening(TableReader& table, const Cluster& cluster, const NodeConfig& node) {
-  const auto settings = settings_of<HostSettings>(cluster, node);
-  for (const auto& [key, address] :
-       {std::pair{"listen", settings.listen}, {"admin_listen", settings.admin_listen}}) {
-    if (is_ip_address(address)) continue;
-    table.reject(key, fmt::format(R"(`{}` of {} must be an IP address, such as "0.0.0.0")", key, node.name));
-  }
-  if (node.control_port != 0 && !cluster.mutual_tls) {
-    table.reject("control_port", "`control_port` needs mutual_tls = true; set that, or remove the port");
-  }
-}
-
 void read_nodes(TableReader& root, Cluster& cluster) {
   Claims claims;
   for (TableReader& table : root.tables("node")) {
     const NodeConfig& node = cluster.nodes.emplace_back(read_node(table));
     claims.add(table, node);
-    check_listening(table, cluster, node);
+    if (node.control_port != 0 && !cluster.mutual_tls) {
+      table.reject("control_port", "`control_port` needs mutual_tls = true; set that, or remove the port");
+    }
   }
 }
 

@@ -4,14 +4,31 @@
 #include "config/units.h"
 #include "edge/settings.h"
 #include "ingest/settings.h"
+#include "origin/settings.h"
 #include "shield/settings.h"
 
 namespace tidewave::config {
 namespace {
 
+template <class Settings>
+Result<> check_against(const Values& values) {
+  Settings settings;
+  Result<> assigned = assign(values, [&](SettingVisitor& visitor) { settings.describe(visitor); });
+  if constexpr (requires { settings.check(); }) {
+    if (assigned) return settings.check();
+  }
+  return assigned;
+}
+
 template <class... Settings>
-void describe_all(SettingVisitor& visitor) {
-  (Settings().describe(visitor), ...);
+Schema schema_of() {
+  return {.describe = [](SettingVisitor& visitor) { (Settings().describe(visitor), ...); },
+          .check =
+              [](const Values& values) {
+                Result<> outcome;
+                ((outcome = outcome ? check_against<Settings>(values) : outcome), ...);
+                return outcome;
+              }};
 }
 
 class Lister final : public SettingVisitor {
@@ -49,19 +66,19 @@ class Lister final : public SettingVisitor {
 
 }  // namespace
 
-Describe role_schema(Role role) {
-  if (role == Role::kOrigin) return describe_all<HostSettings, HttpsSettings>;
-  if (role == Role::kShield) return describe_all<HostSettings, shield::Settings>;
-  return describe_all<HostSettings, HttpsSettings, edge::Settings>;
+Schema role_schema(Role role) {
+  if (role == Role::kOrigin) return schema_of<HostSettings, HttpsSettings, origin::Settings>();
+  if (role == Role::kShield) return schema_of<HostSettings, shield::Settings>();
+  return schema_of<HostSettings, HttpsSettings, edge::Settings>();
 }
 
-Describe channel_schema() {
-  return describe_all<ingest::ChannelSettings, edge::ChannelSettings>;
+Schema channel_schema() {
+  return schema_of<ingest::ChannelSettings, edge::ChannelSettings>();
 }
 
-std::vector<SettingInfo> list_settings(const Describe& schema) {
+std::vector<SettingInfo> list_settings(const Schema& schema) {
   Lister lister;
-  schema(lister);
+  schema.describe(lister);
   return std::move(lister.settings);
 }
 

@@ -8,10 +8,16 @@
 
 namespace tidewave::config {
 
+struct Schema {
+  Describe describe;
+  // Fails on a value of the wrong type or range, or one that its struct's check(), if it has one, refuses.
+  std::function<Result<>(const Values&)> check;
+};
+
 // For the role's table, and for the [[node]] tables of that role.
-Describe role_schema(Role role);
+Schema role_schema(Role role);
 // For [channels] and [channels.NAME].
-Describe channel_schema();
+Schema channel_schema();
 
 struct SettingInfo {
   std::string name;
@@ -20,6 +26,6 @@ struct SettingInfo {
   std::string help;
 };
 
-std::vector<SettingInfo> list_settings(const Describe& schema);
+std::vector<SettingInfo> list_settings(const Schema& schema);
 
 }  // namespace tidewave::config

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "config/files.h"
-#include "config/schema.h"
 
 namespace tidewave::config {
 namespace {
@@ -165,11 +164,12 @@ void TableReader::finish() {
   }
 }
 
-Values TableReader::finish_as_settings(const Describe& schema) {
+Values TableReader::finish_as_settings(const Schema& schema) {
   Values values;
   for (const auto& [key, node] : table_) {
     if (is_known(key)) continue;
-    read(key, &node, schema);
+    const auto checked = schema.check({{std::string(key.str()), value_of(node)}});
+    if (!checked) reject(key, checked.error().message);
     values.emplace(key.str(), value_of(node));
   }
   if (values.empty()) return values;

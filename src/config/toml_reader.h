@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "config/settings.h"
+#include "config/schema.h"
 
 namespace tidewave::config {
 
@@ -53,7 +53,7 @@ class TableReader {
 
   // Call one of these last. The first rejects any key not yet asked for; the second reads them as settings.
   void finish();
-  Values finish_as_settings(const Describe& schema);
+  Values finish_as_settings(const Schema& schema);
 
   // Records a mistake at the line of `key`, or of the table if there is no such key.
   void reject(std::string_view key, std::string_view message);

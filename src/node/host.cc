@@ -21,8 +21,7 @@ namespace {
 using config::Role;
 
 const metrics::GaugeDef kReady{"tidewave_ready", "1 while /readyz answers 200, else 0."};
-const metrics::GaugeDef kNodeInfo{"tidewave_node_info",
-                                  "Always 1. Its labels are `node`, `role`, `site` and `version`."};
+const metrics::GaugeDef kNodeInfo{"tidewave_node_info", "Always 1. Its labels are `node` and `version`."};
 const metrics::GaugeDef kReloadFailed{
     "tidewave_reload_failed", "1 if the last reload failed, so that an older configuration is in force."};
 
@@ -38,6 +37,14 @@ auto fixed_part(const Setup& setup) {
                      node.tls_port, node.peer_port, node.admin_port, node.control_port,
                      node.data_dir.string(), settings.listen, settings.admin_listen);
 }
+
+// Stands in while a role starts. An origin runs the loop meanwhile, to open its disk.
+class Starting final : public Service, public Node {
+  Node& node() override { return *this; }
+  Result<> reload(const Setup& /*setup*/) override { return ready(); }
+  Result<> ready() const override { return fail("it is starting"); }
+  NodeStatus status() const override { return {}; }
+};
 
 class NodeProcess final : public Host, public Administered {
  public:
@@ -126,8 +133,7 @@ class NodeProcess final : public Host, public Administered {
     command_ = ops::node_command(setup.cluster, setup.self);
     metrics_
         .gauge(kNodeInfo, {{"node", identity_.name},
-                           {"role", std::string(to_string(role_))},
-                           {"site", setup.self.site},
+
                            {"version", identity_.version}})
         .Set(1);
     adopt(setup);
@@ -183,7 +189,7 @@ class NodeProcess final : public Host, public Administered {
   net::Loop loop_;
   AdminRoutes routes_{*this};
   std::unique_ptr<Links> links_;
-  std::unique_ptr<Service> service_;
+  std::unique_ptr<Service> service_ = std::make_unique<Starting>();
 };
 
 }  // namespace

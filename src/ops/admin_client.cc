@@ -95,21 +95,13 @@ class Client final : public AdminClient {
   }
 
  private:
-  Address address_of(const NodeConfig& node) const {
-    if (node.control_port != 0) return {node.host, node.control_port};
-    const auto settings = config::settings_of<config::HostSettings>(cluster_, node);
-    const std::string& listen = settings.admin_listen;
-    const bool own_address = listen != "0.0.0.0" && listen != "::" && listen != "127.0.0.1";
-    return {own_address ? listen : node.host, node.admin_port};
-  }
-
   Replies ask(Nodes nodes, Duration timeout, const std::function<Call(const NodeConfig&)>& call_for) {
     const auto deadline = std::chrono::steady_clock::now() + timeout;
     Replies replies(nodes.size(), fail("no answer within {:g} s", to_seconds(timeout)));
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       const NodeConfig& node = *nodes[i];
-      Question question{node.name, address_of(node), node.control_port != 0 ? tls_.get() : nullptr,
-                        call_for(node), &replies[i]};
+      Question question{node.name, admin_address(cluster_, node),
+                        node.control_port != 0 ? tls_.get() : nullptr, call_for(node), &replies[i]};
       question.call.max_reply_size = kLargestReply;
       workers_[std::hash<std::string>()(node.name) % workers_.size()].questions.push_back(
           std::move(question));
@@ -126,6 +118,14 @@ class Client final : public AdminClient {
 };
 
 }  // namespace
+
+Address admin_address(const config::Cluster& cluster, const NodeConfig& node) {
+  if (node.control_port != 0) return {node.host, node.control_port};
+  const auto settings = config::settings_of<config::HostSettings>(cluster, node);
+  const std::string& listen = settings.admin_listen;
+  const bool own_address = listen != "0.0.0.0" && listen != "::" && listen != "127.0.0.1";
+  return {own_address ? listen : node.host, node.admin_port};
+}
 
 Result<std::unique_ptr<AdminClient>> AdminClient::open(const config::Cluster& cluster) {
   net::raise_descriptor_limit();

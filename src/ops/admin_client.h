@@ -14,6 +14,8 @@
 
 namespace tidewave::ops {
 
+Address admin_address(const config::Cluster& cluster, const config::NodeConfig& node);
+
 class AdminClient {
  public:
   using Nodes = std::span<const config::NodeConfig* const>;

@@ -36,7 +36,8 @@ Result<Process::Options> demo_encoder(const config::Cluster& cluster, const conf
   }
   append_words(command,
                "-c:v libx264 -preset ultrafast -g 50 -sc_threshold 0 -c:a aac -b:a 64k -f hls -hls_time 2 "
-               "-master_pl_name master.m3u8 -method PUT -http_persistent 1");
+               "-flags +global_header -hls_flags program_date_time -master_pl_name master.m3u8 -method PUT "
+               "-http_persistent 1 -ignore_io_errors 1");
   command.insert(command.end(),
                  {"-var_stream_map", std::string(trim(streams)), "-headers", bearer_header(*token),
                   fmt::format("{}/ingest/{}/v%v.m3u8", url_of(origin, origin.port), kDemoChannel)});

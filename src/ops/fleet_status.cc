@@ -14,7 +14,8 @@ using Severity = Problem::Severity;
 constexpr Duration kSurveyTimeout = 1500ms;
 
 bool adds_up(std::string_view name) {
-  return !name.ends_with("_seconds") && !name.ends_with("_max") && name != "pressure" && name != "position";
+  return !name.ends_with("_seconds") && !name.ends_with("_max") && name != "pressure" && name != "position" &&
+         name != "ceiling";
 }
 
 void add_to(Figures& group, const NodeState& node) {

@@ -105,10 +105,14 @@ Result<std::string> Orders::order_an_origin(const Command& command) {
 }
 
 NodeList Orders::running(const NodeList& nodes) {
+  return those_that(nodes, [](const NodeReport&) { return true; });
+}
+
+NodeList Orders::those_that(const NodeList& nodes, const std::function<bool(const NodeReport&)>& are) {
   const auto reports = ask_reports(*client_, cluster_, nodes, kReportTimeout);
   NodeList answering;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
-    if (reports[i]) answering.push_back(nodes[i]);
+    if (reports[i] && are(*reports[i])) answering.push_back(nodes[i]);
   }
   return answering;
 }
@@ -170,8 +174,9 @@ Result<> Orders::restart_together(const NodeList& nodes) {
 }
 
 Result<> Orders::restart_in_turn(const NodeList& nodes) {
-  const NodeList answering = running(nodes);
-  if (answering.empty()) return fail("no node answers, so none was restarted");
+  const NodeList answering = those_that(
+      nodes, [](const NodeReport& report) { return figure(report.status.figures, "draining") == 0; });
+  if (answering.empty()) return fail("each of these nodes is down or draining, so none was restarted");
   const auto rounds = restart_rounds(answering);
   for (const NodeList& round : rounds) {
     if (&round != &rounds.front()) std::this_thread::sleep_for(kRestBetweenRestarts);
@@ -179,7 +184,7 @@ Result<> Orders::restart_in_turn(const NodeList& nodes) {
       return fail("restarted no further: {}", back.error().message);
   }
   fmt::print("Restarted {} of {} nodes{}.\n", answering.size(), nodes.size(),
-             answering.size() < nodes.size() ? "; the others do not answer" : "");
+             answering.size() < nodes.size() ? "; the others are down or draining" : "");
   return {};
 }
 

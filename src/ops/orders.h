@@ -33,11 +33,13 @@ class Orders {
   // Origins first and edges last. Nodes that are down are left out: they read the file when they start.
   Result<> reload(const NodeList& nodes);
   // One origin or shield, or one edge of each site, at a time. Stops at the first that does not come back.
+  // Leaves out draining edges, which a restart would put back in service.
   Result<> restart_in_turn(const NodeList& nodes);
   // Returns once their ports have closed.
   Result<> stop(const NodeList& nodes);
 
   NodeList running(const NodeList& nodes);
+  NodeList those_that(const NodeList& nodes, const std::function<bool(const NodeReport&)>& are);
   Result<> await(NodeList nodes, Duration limit, const Condition& condition);
   // Until the origins but `spared` are ready with all their copies, so that the cluster can do without it.
   Result<> await_other_origins(const config::NodeConfig& spared);

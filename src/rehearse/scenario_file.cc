@@ -14,7 +14,7 @@ using config::TomlFile;
 constexpr int kMaxBases = 8;
 constexpr std::string_view kBuiltInFolder = "scenarios/";
 
-void read_settings(TableReader table, const config::Describe& schema, config::Values& values) {
+void read_settings(TableReader table, const config::Schema& schema, config::Values& values) {
   for (auto& [name, value] : table.finish_as_settings(schema)) values[name] = std::move(value);
 }
 

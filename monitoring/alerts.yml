@@ -1,0 +1,85 @@
+# The label `promise` says which of the five promises is at stake. docs/runbook.md says what to do.
+groups:
+  - name: tidewave
+    rules:
+      - alert: CorruptSegmentsCaught
+        expr: >
+          increase(tidewave_cache_checksum_failures_total[5m]) > 0
+          or increase(tidewave_origin_copies_damaged_total[5m]) > 0
+        labels: { severity: warning, promise: "1" }
+        annotations:
+          summary: "{{ $labels.instance }} met bytes that fail their checksum, and did not send them on."
+
+      - alert: TooFewOrigins
+        expr: (sum(tidewave_ready{role="origin"}) or vector(0)) < 2
+        for: 5s
+        labels: { severity: critical, promise: "2" }
+        annotations:
+          summary: "Fewer than two origins are ready, so nothing is published."
+
+      - alert: CopiesMissing
+        expr: tidewave_origin_copies_missing > 0
+        for: 30s
+        labels: { severity: warning, promise: "2" }
+        annotations:
+          summary: "{{ $labels.instance }} has lacked copies of segments for 30 s."
+
+      - alert: UploadsRefused
+        expr: sum by (reason) (increase(tidewave_origin_uploads_refused_total[1m])) > 0
+        labels: { severity: warning, promise: "2" }
+        annotations:
+          summary: "Origins refuse uploads: {{ $labels.reason }}."
+
+      - alert: TimelineForked
+        expr: sum(increase(tidewave_timeline_forks_refused_total[5m])) > 0
+        labels: { severity: critical, promise: "3" }
+        annotations:
+          summary: "Caches were offered a timeline that contradicts theirs, and hold playlists back."
+
+      - alert: EdgesStale
+        expr: count by (site) (tidewave_edge_refresh_age_seconds > 2) > 0
+        for: 5s
+        labels: { severity: critical, promise: "4" }
+        annotations:
+          summary: "{{ $value }} edges of {{ $labels.site }} get no fresh timeline."
+
+      - alert: SegmentsLate
+        expr: >
+          sum by (site) (increase(tidewave_edge_publish_delay_seconds_count[1m])
+          - ignoring (le) increase(tidewave_edge_publish_delay_seconds_bucket{le=~"4(.0)?"}[1m])) > 0
+        labels: { severity: critical, promise: "4" }
+        annotations:
+          summary: "Segments took over 4 s to reach edges of {{ $labels.site }}, or their clocks are wrong."
+
+      - alert: ViewersAboutToStall
+        expr: sum by (site) (tidewave_edge_strained) > 0
+        for: 10s
+        labels: { severity: critical, promise: "5" }
+        annotations:
+          summary: "{{ $value }} edges of {{ $labels.site }} are still overloaded after 10 s."
+
+      - alert: NewcomersRefused
+        expr: sum by (site, limit) (rate(tidewave_edge_refused_total{limit!="draining"}[1m])) > 0
+        for: 30s
+        labels: { severity: warning, promise: "5" }
+        annotations:
+          summary: "{{ $labels.site }} refuses newcomers. Its limit is {{ $labels.limit }}."
+
+      - alert: OriginFetchesOverBound
+        expr: max(tidewave_origin_fetches_per_segment_max > 4 and delta(tidewave_origin_fetches_per_segment_max[5m]) > 0)
+        labels: { severity: warning, promise: "5" }
+        annotations:
+          summary: "An origin was asked {{ $value }} times for one segment."
+
+      - alert: NodesDown
+        expr: count by (role, site) (up{job="tidewave"} == 0) > 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} {{ $labels.role }} nodes do not answer."
+
+      - alert: ReloadFailed
+        expr: sum(tidewave_reload_failed) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} nodes refused their configuration, and run on an older one."

@@ -1,0 +1,46 @@
+# For `promtool test rules`: no alert fires on a healthy cluster, and each fires on its fault.
+rule_files: [../../monitoring/alerts.yml]
+evaluation_interval: 5s
+
+tests:
+  - name: a healthy cluster with one origin just restarting and an edge draining
+    interval: 5s
+    input_series:
+      - { series: 'tidewave_ready{role="origin",instance="a"}', values: 1x30 }
+      - { series: 'tidewave_ready{role="origin",instance="b"}', values: 1x30 }
+      - { series: 'tidewave_ready{role="origin",instance="c"}', values: 0x30 }
+      - { series: "tidewave_origin_copies_missing", values: 0x20 9x3 }
+      - { series: "tidewave_origin_fetches_per_segment_max", values: 9x30 }
+      - { series: 'tidewave_edge_refused_total{limit="draining"}', values: 0+9x30 }
+      - { series: "tidewave_edge_refresh_age_seconds", values: 0.05x30 }
+      - { series: "tidewave_edge_publish_delay_seconds_count", values: 0+2x30 }
+      - { series: 'tidewave_edge_publish_delay_seconds_bucket{le="4"}', values: 0+2x30 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 2m, exp_samples: [] }
+
+  - name: everything is wrong
+    interval: 5s
+    input_series:
+      - { series: "tidewave_cache_checksum_failures_total", values: 0x10 1x20 }
+      - { series: 'tidewave_ready{role="origin"}', values: 1x30 }
+      - { series: "tidewave_origin_copies_missing", values: 9x30 }
+      - { series: "tidewave_origin_uploads_refused_total", values: 0+1x30 }
+      - { series: "tidewave_timeline_forks_refused_total", values: 0x10 1x20 }
+      - { series: "tidewave_edge_refresh_age_seconds", values: 0+5x30 }
+      - { series: "tidewave_edge_publish_delay_seconds_count", values: 0+2x30 }
+      - { series: 'tidewave_edge_publish_delay_seconds_bucket{le="4"}', values: 0+1x30 }
+      - { series: "tidewave_edge_strained", values: 1x30 }
+      - { series: 'tidewave_edge_refused_total{limit="viewers"}', values: 0+9x30 }
+      - { series: "tidewave_origin_fetches_per_segment_max", values: 1x10 9x20 }
+      - { series: 'up{job="tidewave"}', values: 0x30 }
+      - { series: "tidewave_reload_failed", values: 1x30 }
+    promql_expr_test:
+      - expr: 'count by (promise) (ALERTS{alertstate="firing"})'
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{promise="1"}', value: 1 }
+          - { labels: '{promise="2"}', value: 3 }
+          - { labels: '{promise="3"}', value: 1 }
+          - { labels: '{promise="4"}', value: 2 }
+          - { labels: '{promise="5"}', value: 3 }
+          - { labels: "{}", value: 2 }
