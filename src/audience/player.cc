@@ -50,7 +50,7 @@ void Player::finish(Duration now) {
 Duration Player::step(Duration now) {
   if (state_.ended) return kNever;
   watch_buffer(now);
-  if (session_.busy() && now >= session_.deadline()) settle(now, Outcome::kBroken);
+  if (session_.times_out(now)) settle(now, Outcome::kBroken);
   if (!session_.busy() && now >= state_.resume_at) ask_what_is_due(now);
   if (session_.busy()) return session_.deadline();
   return now < state_.resume_at ? state_.resume_at : std::min(segment_due(), state_.reload_at);
@@ -105,7 +105,9 @@ void Player::watch_buffer(Duration now) {
 
 void Player::stall(Duration time, std::string_view why) {
   if (!std::exchange(state_.stalled, true) && habit_ != Habit::kSlowReader) {
-    session_.report(&Figures::stalls, time, why);
+    const std::string& failure = session_.last_failure();
+    session_.report(&Figures::stalls, time,
+                    fmt::format("{} (last failure: {})", why, failure.empty() ? "none" : failure));
   }
 }
 

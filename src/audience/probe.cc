@@ -17,7 +17,7 @@ Probe::Probe(Venue& venue, Link& link, std::size_t edge, std::size_t channel, st
     : venue_(venue), session_(venue, link, channel, rendition, edge) {}
 
 Duration Probe::step(Duration now) {
-  if (session_.busy() && now >= session_.deadline()) settle(now, Outcome::kBroken);
+  if (session_.times_out(now)) settle(now, Outcome::kBroken);
   if (session_.busy()) return session_.deadline();
   if (now < poll_at_) return poll_at_;
 

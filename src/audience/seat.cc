@@ -82,6 +82,7 @@ void Seat::on_failure(const net::ClientFailure& failure) {
   using Kind = net::ClientFailure::Kind;
   const Duration now = stand_.now();
   if (failure.kind == Kind::kLocal) ++stand_.venue.tally.at(now).local_failures;
+  client_->session().on_failure(failure.message);
   const bool gone = failure.kind == Kind::kUnreachable || failure.kind == Kind::kStale;
   client_->settle(now, gone ? Outcome::kEdgeGone : Outcome::kBroken);
   step(now);

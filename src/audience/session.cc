@@ -109,7 +109,15 @@ Outcome Session::on_complete(Duration now) {
   return Outcome::kError;
 }
 
+bool Session::times_out(Duration now) {
+  if (!busy() || now < deadline()) return false;
+  last_failure_ = fmt::format("no progress on a {}", asked_ == Asked::kSegment ? "segment" : "playlist");
+  return true;
+}
+
 Outcome Session::judge_status(Duration now, Asked what) {
+  last_failure_ =
+      fmt::format("status {} for a {}", status_, what == Asked::kSegment ? "segment" : "playlist");
   if (what == Asked::kMaster && status_ == 503) return Outcome::kRefused;
   ++venue_.tally.at(now).errors;
   if (what == Asked::kSegment && (status_ == 404 || status_ == 410) && now - entry_->published < kWindow) {

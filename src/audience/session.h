@@ -47,6 +47,9 @@ class Session {
   void on_head(Duration now, int status, std::string_view headers);
   void on_body(Duration now, std::string_view piece);
   Outcome on_complete(Duration now);
+  void on_failure(std::string why) { last_failure_ = std::move(why); }
+  // Says whether the request in progress has now made no progress for too long.
+  bool times_out(Duration now);
 
   // Closes the connection, and with it any request in progress.
   void hang_up();
@@ -59,6 +62,8 @@ class Session {
   Duration deadline() const { return progressed_ + kPatience; }
   Duration asked_at() const { return asked_at_; }
   Duration retry_after() const { return retry_after_; }
+  // What last went wrong, if anything has.
+  const std::string& last_failure() const { return last_failure_; }
 
   bool admitted() const { return catalog_ != nullptr; }
   // The furthest playlist so far, if any: one that goes backwards is reported and not followed.
@@ -101,6 +106,7 @@ class Session {
   Duration progressed_{};
   Duration retry_after_{};
   std::string text_;
+  std::string last_failure_;
   std::shared_ptr<Entry> entry_;
   SegmentCheck check_;
 };

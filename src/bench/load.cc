@@ -46,7 +46,7 @@ class Ticker final : public audience::Client {
   void finish(Duration /*now*/) override {}
 
   Duration step(Duration now) override {
-    if (session_.busy() && now >= session_.deadline()) settle(now, Outcome::kBroken);
+    if (session_.times_out(now)) settle(now, Outcome::kBroken);
     if (due_.empty()) return kNever;
     if (!session_.busy()) ask(now);
     return session_.deadline();
@@ -62,6 +62,7 @@ class Ticker final : public audience::Client {
       sample_.received_kbit += venue_.plan.ladder[session_.entry().label.rendition].bits_per_second / 1000;
     } else if (outcome != Outcome::kAdmitted) {
       ++sample_.failures;
+      sample_.last_failure = session_.last_failure();
       session_.hang_up();
     }
     if (rejoin_) session_.reset();
@@ -90,6 +91,7 @@ void Sample::merge(const Sample& other) {
   ticks += other.ticks;
   joins += other.joins;
   failures += other.failures;
+  if (other.failures > 0) last_failure = other.last_failure;
   received_kbit += other.received_kbit;
   waits.merge(other.waits);
   longest_open = std::max(longest_open, other.longest_open);

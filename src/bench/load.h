@@ -20,6 +20,7 @@ struct Sample {
   std::uint64_t received_kbit = 0;  // The rate of each segment's rendition, summed.
   audience::Histogram waits;        // From when a tick was due to its last verified byte.
   Duration longest_open{};          // The wait so far of the oldest tick that is not done.
+  std::string last_failure;
   audience::Tally tally;
   Duration busiest_thread{};  // The CPU time of the load's own busiest thread.
 

@@ -72,7 +72,7 @@ class Trial {
     Sample seen;
     double rate = kFirstRate;
     for (Duration idle{}; seen.*count < connections;) {
-      if (idle > kLongestStart) return fail("it served nothing for {} s", idle / 1s);
+      if (idle > kLongestStart) return fail("it served nothing for {} s: {}", idle / 1s, seen.last_failure);
       load.pace(std::min(rate, 5.0 * static_cast<double>(connections)), connections);
       const Result<Window> window = watch(load, kPoll);
       if (!window) return fail(window.error());
@@ -152,7 +152,8 @@ class Trial {
 
   Result<> check_guards(const Sample& sample) const {
     if (sample.failures > 0 || sample.ticks == 0) {
-      return fail("{} ticks failed and {} were served", sample.failures, sample.ticks);
+      return fail("{} ticks failed and {} were served: {}", sample.failures, sample.ticks,
+                  sample.last_failure);
     }
     if (const Duration wait = std::max(sample.waits.max(), sample.longest_open); wait > kStall) {
       return fail("a viewer stalled: it waited {} ms", wait / 1ms);
