@@ -23,6 +23,7 @@ constexpr int kCalibrationSteps = 10;
 constexpr double kFirstRate = 200;  // Ticks a second.
 constexpr double kFastestWarmUp = 4000;
 constexpr double kWarmUpBusy = 0.4;
+constexpr Duration kBacklog = 100ms;
 constexpr double kBusiestLoadThread = 0.85;
 
 std::size_t connections_for(const Method& method) {
@@ -119,8 +120,10 @@ class Trial {
       const double load_busy = to_seconds(window->sample.busiest_thread) / to_seconds(window->length);
       const double room = std::min(method_.busy / std::max(busy_share(*window), 0.01),
                                    kBusiestLoadThread / std::max(load_busy, 0.01));
+      // An edge that shares its core falls behind before it is ever that busy.
+      const double change = window->sample.waits.quantile(0.5) > kBacklog ? 0.5 : std::clamp(room, 0.5, 2.5);
       // Later steps are damped, as a new segment's arrival shows in one step of five.
-      rate *= std::pow(std::clamp(room, 0.5, 2.5), step < kCalibrationSteps - 3 ? 1.0 : 0.5);
+      rate *= step < kCalibrationSteps - 3 ? change : std::sqrt(change);
     }
   }
 
