@@ -86,6 +86,8 @@ class EdgeFixture : public testing::Test {
   static constexpr std::string_view kMaster = "/live/match/master.m3u8";
 
   struct TestEdge {
+    explicit TestEdge(sim::Host& host) : host(host) {}
+
     sim::Host& host;
     Configuration configuration;
     metrics::Registry metrics;
@@ -105,9 +107,8 @@ class EdgeFixture : public testing::Test {
   // Each edge has two fronts, which share the clock and so the loop of its host.
   void add_edge(const Member& member) {
     sim::Host& host = world.add_host(member.name);
-    edges.push_back(std::unique_ptr<TestEdge>(new TestEdge{
-        host, {.name = member.name, .site = member.site, .keys = {{"session key"}, {"entry key"}}}}));
-    TestEdge& made = *edges.back();
+    TestEdge& made = *edges.emplace_back(std::make_unique<TestEdge>(host));
+    made.configuration = {.name = member.name, .site = member.site, .keys = {{"session key"}, {"entry key"}}};
     made.edge = Edge::start({.loops = {&host, &host},
                              .shields = host,
                              .neighbours = host,

@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::size_t kKeySize = 16;
 constexpr std::size_t kTagSize = 12;
+constexpr char kSeparator = '\0';
 
 void absorb(EVP_MAC_CTX* mac, std::string_view text) {
   EVP_MAC_update(mac, reinterpret_cast<const unsigned char*>(text.data()), text.size());
@@ -42,7 +43,7 @@ Signer::Signature Signer::sign_with(const Key& key, std::string_view subject, st
   EVP_MAC_CTX* mac = key.mac.get();
   EVP_MAC_init(mac, nullptr, 0, nullptr);  // Starts afresh under the same key.
   absorb(mac, subject);
-  absorb(mac, {"", 1});
+  absorb(mac, {&kSeparator, 1});
   absorb(mac, text);
   std::array<unsigned char, 16> tag{};
   std::size_t tag_size = 0;

@@ -1,19 +1,19 @@
 // Plays the channel that the page's URL names. ?entry=<JWT> is passed on, and ?rewind asks for the long playlists.
 
-/** @typedef {import('hls.js').default} Player */
+/** @typedef {import("hls.js").default} Player */
 
-/** @type {typeof import('hls.js').default} */
-const Hls = Reflect.get(window, 'Hls');
+/** @type {typeof import("hls.js").default} */
+const Hls = Reflect.get(window, "Hls");
 
-const video = /** @type {HTMLVideoElement} */ (document.getElementById('video'));
-const quality = /** @type {HTMLSelectElement} */ (document.getElementById('quality'));
-const channel = location.pathname.split('/').pop() ?? '';
+const video = /** @type {HTMLVideoElement} */ (document.getElementById("video"));
+const quality = /** @type {HTMLSelectElement} */ (document.getElementById("quality"));
+const channel = location.pathname.split("/").pop() ?? "";
 
 /** Why the master playlist was not given, by status. */
 const REFUSALS = new Map([
-  [403, 'This channel needs a valid entry'],
-  [404, 'Waiting for the channel to go on the air'],
-  [503, 'The edge is full; trying again shortly'],
+  [403, "This channel needs a valid entry"],
+  [404, "Waiting for the channel to go on the air"],
+  [503, "The edge is full; trying again shortly"],
 ]);
 
 /**
@@ -26,13 +26,13 @@ function show(id, text) {
 
 function masterUrl() {
   const query = new URLSearchParams(location.search);
-  const url = new URL(`../live/${channel}/${query.has('rewind') ? 'rewind' : 'master'}.m3u8`, location.href);
-  const entry = query.get('entry');
-  if (entry) url.searchParams.set('entry', entry);
+  const url = new URL(`../live/${channel}/${query.has("rewind") ? "rewind" : "master"}.m3u8`, location.href);
+  const entry = query.get("entry");
+  if (entry) url.searchParams.set("entry", entry);
   return url.href;
 }
 
-/** @param {import('hls.js').Level} level */
+/** @param {import("hls.js").Level} level */
 function describe(level) {
   const bitrate = `${(level.bitrate / 1e6).toFixed(2)} Mbit/s`;
   return level.height ? `${level.height}p, ${bitrate}` : bitrate;
@@ -41,30 +41,30 @@ function describe(level) {
 /**
  * The rendition whose segment is playing. Under a ceiling that is not the one whose playlist lists it.
  * @param {Player} player
- * @param {import('hls.js').Fragment} fragment
+ * @param {import("hls.js").Fragment} fragment
  */
 function describePlaying(player, fragment) {
   const asked = player.levels[fragment.level];
-  const track = fragment.relurl?.split('-')[0];
+  const track = fragment.relurl?.split("-")[0];
   const given = player.levels.find((level) => /\/(\d+)[^/]*$/.exec(level.uri)?.[1] === track);
   if (given === asked) return describe(asked);
-  return given ? `${describe(given)} (lowered)` : 'Lowered';
+  return given ? `${describe(given)} (lowered)` : "Lowered";
 }
 
 /** @param {Player} player */
 function showFigures(player) {
-  show('buffer', `${(player.mainForwardBufferInfo?.len ?? 0).toFixed(1)} s`);
-  show('delay', player.latency > 0 ? `${player.latency.toFixed(1)} s` : '–');
+  show("buffer", `${(player.mainForwardBufferInfo?.len ?? 0).toFixed(1)} s`);
+  show("delay", player.latency > 0 ? `${player.latency.toFixed(1)} s` : "–");
 }
 
 /**
- * @param {import('hls.js').ErrorData} error
+ * @param {import("hls.js").ErrorData} error
  * @returns {number} How many seconds to wait before starting again.
  */
 function explain(error) {
-  show('state', REFUSALS.get(error.response?.code ?? 0) ?? `Playback failed (${error.details}); trying again`);
+  show("state", REFUSALS.get(error.response?.code ?? 0) ?? `Playback failed (${error.details}); trying again`);
   const reply = error.networkDetails;
-  return (reply instanceof XMLHttpRequest && Number(reply.getResponseHeader('Retry-After'))) || 3;
+  return (reply instanceof XMLHttpRequest && Number(reply.getResponseHeader("Retry-After"))) || 3;
 }
 
 function play() {
@@ -73,9 +73,9 @@ function play() {
   quality.onchange = () => (player.nextLevel = Number(quality.value));
   player.on(Hls.Events.MANIFEST_PARSED, () => {
     const levels = player.levels.map((level, index) => new Option(describe(level), String(index)));
-    quality.replaceChildren(new Option('Automatic', '-1'), ...levels);
+    quality.replaceChildren(new Option("Automatic", "-1"), ...levels);
   });
-  player.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => show('rendition', describePlaying(player, frag)));
+  player.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => show("rendition", describePlaying(player, frag)));
   player.on(Hls.Events.ERROR, (_, error) => {
     if (!error.fatal) return;
     setTimeout(play, 1000 * explain(error));
@@ -87,9 +87,9 @@ function play() {
 }
 
 document.title = `${channel} · Tidewave`;
-show('channel', channel);
-video.onplaying = () => show('state', 'Playing');
-video.onwaiting = () => show('state', 'Buffering');
-video.onended = () => show('state', 'The stream has ended');
+show("channel", channel);
+video.onplaying = () => show("state", "Playing");
+video.onwaiting = () => show("state", "Buffering");
+video.onended = () => show("state", "The stream has ended");
 if (Hls.isSupported()) play();
 else video.src = masterUrl();

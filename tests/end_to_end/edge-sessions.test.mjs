@@ -1,0 +1,98 @@
+// Paid channels, key rotation, admission, and edges that send their viewers to their neighbours.
+import assert from "node:assert/strict";
+import { createHmac } from "node:crypto";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { describe, test } from "node:test";
+
+import { Cluster } from "./support/cluster.mjs";
+import { RandomChannel, ask, editAndReload, listed } from "./support/edge.mjs";
+import { ROOT, until } from "./support/process.mjs";
+import { readPlaylist } from "./support/viewer.mjs";
+
+/** The manual's few lines for a web backend, as they stand there. */
+async function documentedEntryMaker() {
+  const source = (await readFile(join(ROOT, "docs/sessions.md"), "utf8")).match(/```js\n([^]*?)```/)?.[1] ?? "";
+  return (await import(`data:text/javascript,${encodeURIComponent(source)}`)).makeEntry;
+}
+
+/**
+ * @param {string} key
+ * @param {object} claims
+ */
+function signedEntry(key, claims, alg = "HS256") {
+  const signed = [{ alg }, claims].map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
+  return `${signed}.${createHmac("sha256", key).update(signed).digest("base64url")}`;
+}
+
+/** @param {string} url */
+const isRefusingConnections = (url) => ask(url).then(() => false, (error) => error.code === "ECONNREFUSED");
+
+describe("sessions", { concurrency: true }, () => {
+  test("a paid channel takes standard entries only, and its keys rotate with nobody dropped", async (t) => {
+    const cluster = await Cluster.start(t, { shields: 1, toml: "[channels.match]\nrequire_entry = true\n" });
+    const channel = await RandomChannel.start(cluster);
+    const free = await (await RandomChannel.start(cluster, "free")).join();
+    const master = cluster.masterUrl("match");
+    const key = (await readFile(cluster.workspace.path("cluster/secrets/entry.keys"), "utf8")).match(/^\w+$/m)?.[0] ?? "";
+    const fromCommand = (await cluster.command("entry", "match", "--edge-url", cluster.edges[0].url)).trim();
+    const paid = await channel.join(fromCommand);
+    await listed(`${master}?entry=${(await documentedEntryMaker())(key, "match")}`);
+
+    const exp = Date.now() / 1000 + 600;
+    const bad = [
+      "",
+      signedEntry("another key", { channel: "match", exp }),
+      signedEntry(key, { channel: "free", exp }),
+      signedEntry(key, { channel: "match" }),
+      signedEntry(key, { channel: "match", exp: 1 }),
+      signedEntry(key, { channel: "match", exp: "never" }),
+      signedEntry(key, { channel: "match", exp, nbf: exp }),
+      signedEntry(key, { channel: "match", exp }, "none"),
+      signedEntry(key, ["match"]),
+    ];
+    for (const entry of bad) assert.equal((await ask(`${master}?entry=${entry}`)).status, 403, entry);
+    const withFreeToken = paid.segment.replace(/\/s\/[^/]+/, `/s/${free.playlist.split("/s/")[1].split("/")[0]}`);
+    assert.equal((await ask(withFreeToken)).status, 403);
+
+    for (const file of ["entry", "session"]) {
+      await editAndReload(cluster, `secrets/${file}.keys`, (keys) => `${"0123456789abcdef".repeat(4)}\n${keys}`);
+    }
+    assert.deepEqual((await ask(paid.segment)).body, paid.bytes);
+    const later = await channel.join(fromCommand);
+    await editAndReload(cluster, "secrets/session.keys", (keys) => keys.split("\n")[0]);
+    assert.deepEqual([(await ask(paid.segment)).status, (await ask(later.segment)).status], [403, 200]);
+  });
+
+  test("a full edge refuses newcomers, and takes its neighbour's viewers", async (t) => {
+    const cluster = await Cluster.start(t, { shields: 1, edges: 2, init: ["--edge-max-viewers", "20"] });
+    const [full, neighbour] = cluster.edges;
+    const { segment, bytes } = await (await RandomChannel.start(cluster)).join(cluster.masterUrl("match", neighbour));
+    const replies = await Promise.all(Array.from({ length: 40 }, () => ask(cluster.masterUrl("match"))));
+    const refusals = replies.filter((reply) => reply.status === 503 && Number(reply.headers["retry-after"]) > 0);
+    assert.equal(refusals.length, 40 - 17);
+    assert.deepEqual((await ask(segment.replace(neighbour.url, full.url))).body, bytes);
+    await until("a place to be free again", () => listed(cluster.masterUrl("match")));
+  });
+
+  test("a drain steers players to the backup, and then closes the port", async (t) => {
+    const cluster = await Cluster.start(t, { shields: 1, edges: 2 });
+    const [edge, backup] = cluster.edges;
+    await RandomChannel.start(cluster);
+    await editAndReload(cluster, "cluster.toml", (text) => text.replace("[edge]", `[edge]\nbackup_url = "${backup.url}"`));
+    const master = await readPlaylist(cluster.masterUrl("match"));
+    const [, redundant] = await listed(master.url);
+    assert.ok(redundant.startsWith(backup.url));
+    await listed(redundant);
+
+    const steering = new URL(master.text.match(/SERVER-URI="(.*?)"/)?.[1] ?? "", master.url).href;
+    const firstPathway = async () => JSON.parse((await ask(steering)).text)["PATHWAY-PRIORITY"][0];
+    assert.equal(await firstPathway(), "main");
+    const drained = cluster.command("drain", edge.name);
+    await until("steering to the backup", async () => (await firstPathway()) === "backup");
+    await until("the port to close", () => isRefusingConnections(steering));
+    await drained;
+    await cluster.command("undrain", edge.name);
+    await until("newcomers to be admitted again", () => listed(master.url));
+  });
+});

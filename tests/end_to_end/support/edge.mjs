@@ -1,0 +1,107 @@
+// For tests of an edge's own HTTP: a channel of random bytes, and a client that hides nothing.
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import http from "node:http";
+import https from "node:https";
+import { buffer } from "node:stream/consumers";
+
+import { until } from "./process.mjs";
+
+/** @typedef {import("./cluster.mjs").Cluster} Cluster */
+
+/**
+ * Neither decodes the body nor adds a header, and uses a new connection.
+ * @param {string} url
+ * @param {import("node:https").RequestOptions} [options]
+ */
+export async function ask(url, options = {}) {
+  /** @type {import("node:http").IncomingMessage} */
+  const reply = await new Promise((resolve, reject) =>
+    (url.startsWith("https:") ? https : http).request(url, { agent: false, ...options }, resolve).on("error", reject).end(),
+  );
+  const body = await buffer(reply);
+  return { status: reply.statusCode, headers: reply.headers, body, text: body.toString() };
+}
+
+/**
+ * The URLs that a playlist lists.
+ * @param {string} url
+ */
+export async function listed(url) {
+  const { status, text } = await ask(url);
+  assert.equal(status, 200, text);
+  return text.split("\n").flatMap((line) => (/^[^#]/.test(line) ? new URL(line, url).href : []));
+}
+
+/**
+ * Changes a file in the cluster's folder, and has the nodes read it.
+ * @param {Cluster} cluster
+ * @param {string} file
+ * @param {(text: string) => string} change
+ */
+export async function editAndReload(cluster, file, change) {
+  const path = cluster.workspace.path(`cluster/${file}`);
+  await writeFile(path, change(await readFile(path, "utf8")));
+  await cluster.command("reload");
+}
+
+/** A channel with one rendition. */
+export class RandomChannel {
+  /** @type {Buffer[]} */
+  segments = [];
+
+  /**
+   * @param {Cluster} cluster
+   * @param {string} name
+   */
+  constructor(cluster, name) {
+    this.cluster = cluster;
+    this.name = name;
+  }
+
+  /**
+   * Every edge knows the channel on return.
+   * @param {Cluster} cluster
+   */
+  static async start(cluster, name = "match", segments = 3) {
+    const channel = new RandomChannel(cluster, name);
+    await channel.#put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=400000\nlow.m3u8\n");
+    while (channel.segments.length < segments) await channel.publish();
+    for (const edge of cluster.edges) {
+      await until("the channel to go on the air", async () => {
+        const { status } = await ask(cluster.masterUrl(name, edge), { method: "HEAD" });
+        return status !== 404;
+      });
+    }
+    return channel;
+  }
+
+  async publish() {
+    this.segments.push(randomBytes(100_000));
+    await this.#put(`${this.segments.length - 1}.ts`, this.segments[this.segments.length - 1]);
+    const entries = this.segments.map((_, number) => `#EXTINF:2.0,\n${number}.ts\n`).join("");
+    await this.#put("low.m3u8", `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:0\n${entries}`);
+  }
+
+  /**
+   * Starts a session, and waits until its playlist has the newest segment.
+   * @param {string} [masterUrl]
+   */
+  async join(masterUrl = this.cluster.masterUrl(this.name)) {
+    const [playlist] = await listed(masterUrl);
+    const segment = await until("the newest segment", async () =>
+      (await listed(playlist)).find((url) => url.includes(`/0-${this.segments.length - 1}-`)),
+    );
+    return { playlist, segment, bytes: this.segments[this.segments.length - 1] };
+  }
+
+  /**
+   * @param {string} file
+   * @param {string | Buffer} body
+   */
+  async #put(file, body) {
+    const { status, text } = await this.cluster.put(`${this.name}/${file}`, body);
+    assert.ok(status < 300, text);
+  }
+}
