@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "hls/parse.h"
 #include "timeline/names.h"
 
@@ -18,6 +19,12 @@ constexpr std::size_t kExamples = 5;
 
 std::string folder_of(const std::string& path) {
   return path.substr(0, path.rfind('/') + 1);
+}
+
+// A Tidewave edge names a playlist after its track.
+timeline::TrackId track_of(const hls::Variant& variant) {
+  std::string_view name = variant.uri.substr(variant.uri.rfind('/') + 1);
+  return parse_number<timeline::TrackId>(take_until(name, '.')).value_or(0);
 }
 
 }  // namespace
@@ -55,38 +62,40 @@ void Sweeper::open_channel(Worker& worker, const Acknowledgement& segment) {
   };
   const std::string master_path = fmt::format("/live/{}/master.m3u8", channels_[segment.channel]);
   fetch(worker, master_path, kTries, [=, this, &worker, &segment](const Result<Bytes>& text) {
-    const auto master = text.and_then([](const Bytes& bytes) { return hls::parse_master(bytes.view()); });
+    auto master = text.and_then([](const Bytes& bytes) { return hls::parse_master(bytes.view()); });
     if (!master) return give_up(master.error());
-    const auto lowest = std::ranges::min_element(master->variants, {}, &hls::Variant::bandwidth);
-    if (lowest == master->variants.end()) return give_up({"the master playlist has no variant"});
-    const std::string path = folder_of(master_path) + std::string(lowest->uri);
+    if (master->variants.size() != run_.programme().ladder.size())
+      return give_up({"the master lacks a rendition"});
+    std::ranges::sort(master->variants, {}, &hls::Variant::bandwidth);
+    const std::string path = folder_of(master_path) + std::string(master->variants.front().uri);
+    Naming naming{folder_of(path)};
+    for (const hls::Variant& variant : master->variants) naming.tracks.push_back(track_of(variant));
     fetch(worker, path, kTries, [=, this, &worker, &segment](const Result<Bytes>& playlist) {
-      const auto naming = playlist.and_then(
-          [&](const Bytes& bytes) { return naming_from(segment.channel, path, bytes.view()); });
-      if (!naming) return give_up(naming.error());
-      check(worker, segment, namings_[segment.channel] = *naming);
+      const auto offset =
+          playlist.and_then([&](const Bytes& bytes) { return number_offset(segment.channel, bytes.view()); });
+      if (!offset) return give_up(offset.error());
+      check(worker, segment, namings_[segment.channel] = {naming.folder, *offset, naming.tracks});
     });
   });
 }
 
-Result<Sweeper::Naming> Sweeper::naming_from(std::uint32_t channel, const std::string& path,
-                                             std::string_view playlist) const {
-  if (run_.software != Software::kTidewave) return Naming{folder_of(path)};
+Result<std::int64_t> Sweeper::number_offset(std::uint32_t channel, std::string_view playlist) const {
+  if (run_.software != Software::kTidewave) return 0;
   const auto media = hls::parse_media(playlist);
   if (!media) return fail(media.error());
   for (const hls::Segment& listed : media->segments) {
     const auto name = timeline::ObjectName::parse(listed.uri);
+    if (!name) continue;
     const auto sent = std::ranges::find_if(segments_, [&](const Acknowledgement& segment) {
-      return name && segment.channel == channel && segment.digest.prefix() == name->checksum_prefix;
+      return segment.channel == channel && segment.digest.prefix() == name->checksum_prefix;
     });
-    if (sent == segments_.end()) continue;
-    return Naming{folder_of(path), static_cast<std::int64_t>(name->number.value_or(0) - sent->number)};
+    if (sent != segments_.end()) return name->number.value_or(0) - sent->number;
   }
   return fail("the playlist lists nothing that the packager sent");
 }
 
 void Sweeper::check(Worker& worker, const Acknowledgement& segment, const Naming& naming) {
-  const timeline::ObjectName object{.track = static_cast<timeline::TrackId>(segment.rendition),
+  const timeline::ObjectName object{.track = naming.tracks[segment.rendition],
                                     .number = segment.number + naming.number_offset,
                                     .checksum_prefix = segment.digest.prefix()};
   const std::string name = run_.software == Software::kTidewave

@@ -9,6 +9,7 @@
 
 #include "base/ports.h"
 #include "rehearse/records.h"
+#include "timeline/entry.h"
 
 namespace tidewave::rehearse {
 
@@ -26,7 +27,8 @@ class Sweeper {
   // Where a channel's segments are, as one of its playlists shows.
   struct Naming {
     std::string folder;
-    std::int64_t number_offset = 0;  // The playlist's number less the packager's.
+    std::int64_t number_offset = 0;         // The playlist's number less the packager's.
+    std::vector<timeline::TrackId> tracks;  // By rendition.
   };
   // Has one request in progress.
   struct Worker {
@@ -37,7 +39,7 @@ class Sweeper {
 
   void take_next(Worker& worker);
   void open_channel(Worker& worker, const Acknowledgement& segment);
-  Result<Naming> naming_from(std::uint32_t channel, const std::string& path, std::string_view playlist) const;
+  Result<std::int64_t> number_offset(std::uint32_t channel, std::string_view playlist) const;
   void check(Worker& worker, const Acknowledgement& segment, const Naming& naming);
   void fetch(Worker& worker, const std::string& path, int tries, Fetched done);
   void settle(Worker& worker, const Acknowledgement& segment, std::uint64_t& count, std::string_view fault);
