@@ -1,5 +1,7 @@
 #include "sim/world/disk.h"
 
+#include <algorithm>
+
 #include "sim/world/world.h"
 
 namespace tidewave::sim {
@@ -117,6 +119,13 @@ MemoryDisk::Image MemoryDisk::synced_image() const {
   Image image;
   for (const auto& [path, inode] : synced_names_) image[path] = inode->content.substr(0, inode->synced);
   return image;
+}
+
+bool MemoryDisk::has_synced(std::string_view content) const {
+  return std::ranges::any_of(synced_names_, [&](const auto& file) {
+    const Inode& inode = *file.second;
+    return std::string_view(inode.content).substr(0, inode.synced).find(content) != std::string_view::npos;
+  });
 }
 
 void MemoryDisk::restore(const Image& image) {

@@ -30,6 +30,8 @@ class MemoryDisk : public Disk {
   Image image() const;
   // Only what a power cut is sure to leave.
   Image synced_image() const;
+  // Whether some file holds `content` in a way that a power cut would leave.
+  bool has_synced(std::string_view content) const;
   // Replaces everything: with an old image, or with an empty one.
   void restore(const Image& image);
   // Flips one bit at a random place in a file that is not empty.

@@ -48,8 +48,8 @@ const Link& World::conditions(const Host& from, const Host& to) const {
 }
 
 void World::cut_both_ways(const Host& a, const Host& b) {
-  link(a, b).cut = true;
-  link(b, a).cut = true;
+  link(a, b).cut++;
+  link(b, a).cut++;
 }
 
 }  // namespace tidewave::sim

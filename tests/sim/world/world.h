@@ -27,7 +27,7 @@ struct Link {
   Duration delay = 200us;
   Duration jitter = 100us;
   double loss = 0;
-  bool cut = false;
+  int cut = 0;  // Counts the faults that cut it.
 };
 
 class World {

@@ -1,0 +1,308 @@
+#include "sim/faults.h"
+
+#include <algorithm>
+#include <array>
+
+namespace tidewave::sim {
+namespace {
+
+using Harm = Fault::Harm;
+using Names = std::vector<std::string>;
+
+Undo all_of(std::vector<Undo> undos) {
+  return [undos = std::move(undos)] {
+    for (const Undo& undo : undos) undo();
+  };
+}
+
+Names shuffled(Stage& stage, Names names) {
+  for (std::size_t left = names.size(); left > 1; --left)
+    std::swap(names[left - 1], names[stage.world.below(left)]);
+  return names;
+}
+
+Names peers_of(Stage& stage, const std::string& origin) {
+  Names peers = shuffled(stage, stage.tree.origins());
+  std::erase(peers, origin);
+  return peers;
+}
+
+Undo kill(Stage& stage, const std::string& victim) {
+  stage.tree.kill(victim);
+  return [&stage, victim] { stage.tree.start(victim); };
+}
+
+Undo cut_power(Stage& stage, const std::string& victim) {
+  stage.tree.cut_power(victim);
+  return [&stage, victim] { stage.tree.start(victim); };
+}
+
+Undo pause(Stage& stage, const std::string& victim) {
+  Host& host = stage.tree.host(victim);
+  host.pause();
+  return [&host] { host.resume(); };
+}
+
+void stutter_on(Host& host, const std::shared_ptr<bool>& active) {
+  if (!*active) return;
+  host.pause();
+  host.world().schedule(900ms, [&host, active] {
+    if (*active) host.resume();
+  });
+  host.world().schedule(1s, [&host, active] { stutter_on(host, active); });
+}
+
+Undo stutter(Stage& stage, const std::string& victim) {
+  const auto active = std::make_shared<bool>(true);
+  stutter_on(stage.tree.host(victim), active);
+  return [&host = stage.tree.host(victim), active] {
+    *active = false;
+    host.resume();
+  };
+}
+
+Undo trickle(Stage& stage, const std::string& victim) {
+  Host& host = stage.tree.host(victim);
+  host.egress_bytes_per_second = 2000;
+  return [&host] { host.egress_bytes_per_second = 0; };
+}
+
+Undo cut_one_way(Stage& stage, const std::string& from, const std::string& to) {
+  Link& link = stage.world.link(stage.tree.host(from), stage.tree.host(to));
+  ++link.cut;
+  return [&link] { --link.cut; };
+}
+
+// In one direction, the other, or both.
+Undo cut(Stage& stage, const std::string& victim, const Names& others) {
+  const std::size_t directions = stage.world.below(4);
+  std::vector<Undo> undos;
+  for (const std::string& other : others) {
+    if (other == victim) continue;
+    if (directions != 0) undos.push_back(cut_one_way(stage, victim, other));
+    if (directions != 1) undos.push_back(cut_one_way(stage, other, victim));
+  }
+  return all_of(std::move(undos));
+}
+
+Undo isolate(Stage& stage, const std::string& victim) {
+  return cut(stage, victim, stage.tree.nodes());
+}
+
+Undo cut_from_some(Stage& stage, const std::string& victim) {
+  Names others = shuffled(stage, stage.tree.nodes());
+  others.resize(1 + stage.world.below(others.size()));
+  return cut(stage, victim, others);
+}
+
+Undo cut_from_one_origin(Stage& stage, const std::string& victim) {
+  return cut(stage, victim, {peers_of(stage, victim).front()});
+}
+
+Undo cut_from_origins(Stage& stage, const std::string& victim) {
+  return cut(stage, victim, stage.tree.origins());
+}
+
+Undo cut_from_one_shield(Stage& stage, const std::string& victim) {
+  return cut(stage, victim, {shuffled(stage, stage.tree.shields()).front()});
+}
+
+Undo cut_from_shields(Stage& stage, const std::string& victim) {
+  return cut(stage, victim, stage.tree.shields());
+}
+
+// Long and uneven delays on all of a node's links, so that its messages overtake each other.
+Undo lag(Stage& stage, const std::string& victim) {
+  std::vector<Undo> undos;
+  const Duration extra = stage.world.between(50ms, 600ms);
+  const auto slow_down = [&](Link& link) {
+    link.jitter += extra;
+    undos.emplace_back([&link, extra] { link.jitter -= extra; });
+  };
+  const Host& host = stage.tree.host(victim);
+  for (const std::string& other : stage.tree.nodes()) {
+    slow_down(stage.world.link(host, stage.tree.host(other)));
+    slow_down(stage.world.link(stage.tree.host(other), host));
+  }
+  return all_of(std::move(undos));
+}
+
+Undo jump_calendar(Stage& stage, const std::string& victim) {
+  stage.tree.host(victim).wall_offset += stage.world.chance(0.5) ? 10min : -10min;
+  return [] {};
+}
+
+Undo slow_syncs(Stage& stage, const std::string& victim) {
+  MemoryDisk& disk = stage.tree.host(victim).disk();
+  return [&disk, usual = std::exchange(disk.sync_time, 2s)] { disk.sync_time = usual; };
+}
+
+Undo fill_disk(Stage& stage, const std::string& victim) {
+  MemoryDisk& disk = stage.tree.host(victim).disk();
+  disk.full = true;
+  return [&disk] { disk.full = false; };
+}
+
+Undo empty_disk(Stage& stage, const std::string& victim) {
+  Undo restart = kill(stage, victim);
+  stage.tree.host(victim).disk().restore({});
+  return restart;
+}
+
+Undo old_disk(Stage& stage, const std::string& victim) {
+  Undo restart = kill(stage, victim);
+  stage.tree.host(victim).disk().restore(stage.backups[victim]);
+  return restart;
+}
+
+Undo flip_bits(Stage& stage, const std::string& victim) {
+  MemoryDisk& disk = stage.tree.host(victim).disk();
+  const double share = stage.world.chance(0.3) ? 1 : 0.3;
+  for (const auto& [path, content] : disk.image()) {
+    if (!content.empty() && stage.world.chance(share)) disk.corrupt(path);
+  }
+  return [] {};
+}
+
+Undo flip_bits_while_stopped(Stage& stage, const std::string& victim) {
+  Undo restart = kill(stage, victim);
+  flip_bits(stage, victim);
+  return restart;
+}
+
+// Loses power again, within moments of coming back with an empty disk.
+Undo crash_during_repair(Stage& stage, const std::string& victim) {
+  return [&stage, victim, restart = empty_disk(stage, victim)] {
+    restart();
+    stage.world.schedule(stage.world.between(0s, stage.world.chance(0.5) ? 20ms : 400ms),
+                         [&stage, victim] { cut_power(stage, victim)(); });
+  };
+}
+
+Undo origins_lose_power(Stage& stage, const std::string& /*victim*/) {
+  std::vector<Undo> undos;
+  for (const std::string& origin : stage.tree.origins()) {
+    undos.emplace_back([&stage, restart = cut_power(stage, origin)] {
+      stage.world.schedule(stage.world.between(0s, 400ms), restart);
+    });
+  }
+  return all_of(std::move(undos));
+}
+
+Undo two_origins_down(Stage& stage, const std::string& victim) {
+  return all_of({cut_power(stage, victim), kill(stage, peers_of(stage, victim).front())});
+}
+
+Undo origins_all_apart(Stage& stage, const std::string& /*victim*/) {
+  std::vector<Undo> undos;
+  for (const std::string& origin : stage.tree.origins()) undos.push_back(cut_from_some(stage, origin));
+  return all_of(std::move(undos));
+}
+
+Undo origins_all_lag(Stage& stage, const std::string& victim) {
+  return all_of({lag(stage, victim), lag(stage, peers_of(stage, victim).front())});
+}
+
+// One origin falls behind. Then one of the two that went on loses its disk while the other is out of reach,
+// so that the two which can talk know nothing of the newest entries.
+Undo amnesia_ambush(Stage& stage, const std::string& victim) {
+  const Names peers = peers_of(stage, victim);
+  const auto undo = std::make_shared<Undo>(cut(stage, peers[0], {victim, peers[1]}));
+  const auto active = std::make_shared<bool>(true);
+  stage.world.schedule(stage.world.between(1s, 3s), [=, &stage] {
+    if (!*active) return;
+    const Undo restart = stage.world.chance(0.5) ? empty_disk(stage, victim) : old_disk(stage, victim);
+    *undo = all_of({*undo, restart});
+    // The shields get time to hear of the last commit: an old disk is not promised to be found without them.
+    stage.world.schedule(1s, [=, &stage] {
+      if (!*active) return;
+      const Undo reconnect = isolate(stage, peers[1]);
+      std::exchange(*undo, reconnect)();
+    });
+  });
+  return [undo, active] {
+    *active = false;
+    (*undo)();
+  };
+}
+
+// Nodes of all tiers stop, and later wake together with what they knew.
+Undo freeze_a_branch(Stage& stage, const std::string& victim) {
+  Names frozen = shuffled(stage, stage.tree.nodes());
+  frozen.resize(frozen.size() / 2);
+  frozen.push_back(victim);
+  std::vector<Undo> undos;
+  for (const std::string& node : frozen) undos.push_back(pause(stage, node));
+  return all_of(std::move(undos));
+}
+
+constexpr std::array kOriginFaults{
+    Fault{"killed", Harm::kNode, kill},
+    Fault{"loses power", Harm::kNode, cut_power},
+    Fault{"paused", Harm::kNode, pause},
+    Fault{"stutters", Harm::kNode, stutter},
+    Fault{"lags", Harm::kNode, lag},
+    Fault{"trickles", Harm::kNode, trickle},
+    Fault{"isolated", Harm::kNode, isolate},
+    Fault{"cut from some", Harm::kNode, cut_from_some},
+    Fault{"cut from one origin", Harm::kNode, cut_from_one_origin},
+    Fault{"syncs slowly", Harm::kNode, slow_syncs},
+    Fault{"has a full disk", Harm::kNode, fill_disk},
+    Fault{"has its calendar jump", Harm::kNone, jump_calendar},
+    Fault{"gets an empty disk", Harm::kDisk, empty_disk},
+    Fault{"gets an old disk", Harm::kDisk, old_disk},
+    Fault{"crashes during repair", Harm::kDisk, crash_during_repair},
+    Fault{"has bits flipped while stopped", Harm::kDisk, flip_bits_while_stopped},
+    Fault{"has bits flipped", Harm::kUnseenDisk, flip_bits},
+};
+
+constexpr std::array kShieldFaults{
+    Fault{"killed", Harm::kNode, kill},
+    Fault{"loses power", Harm::kNode, cut_power},
+    Fault{"paused", Harm::kNode, pause},
+    Fault{"stutters", Harm::kNode, stutter},
+    Fault{"lags", Harm::kNode, lag},
+    Fault{"trickles", Harm::kNode, trickle},
+    Fault{"cut from some", Harm::kNode, cut_from_some},
+    Fault{"cut from the origins", Harm::kNode, cut_from_origins},
+    Fault{"has its calendar jump", Harm::kNone, jump_calendar},
+};
+
+constexpr std::array kEdgeFaults{
+    Fault{"killed", Harm::kNode, kill},
+    Fault{"paused", Harm::kNode, pause},
+    Fault{"stutters", Harm::kNode, stutter},
+    Fault{"lags", Harm::kNode, lag},
+    Fault{"cut from the shields", Harm::kNode, cut_from_shields},
+    Fault{"cut from one shield", Harm::kNone, cut_from_one_shield},
+    Fault{"has its calendar jump", Harm::kNone, jump_calendar},
+};
+
+constexpr std::array kDisasters{
+    Fault{"and its peers lose power", Harm::kTree, origins_lose_power},
+    Fault{"and a peer are down", Harm::kTree, two_origins_down},
+    Fault{"and its peers lose random links", Harm::kTree, origins_all_apart},
+    Fault{"and a peer lag", Harm::kTree, origins_all_lag},
+    Fault{"forgets what only an unreachable peer knows", Harm::kTree, amnesia_ambush},
+    Fault{"and half of all nodes freeze", Harm::kTree, freeze_a_branch},
+};
+
+}  // namespace
+
+std::span<const Fault> origin_faults() {
+  return kOriginFaults;
+}
+
+std::span<const Fault> shield_faults() {
+  return kShieldFaults;
+}
+
+std::span<const Fault> edge_faults() {
+  return kEdgeFaults;
+}
+
+std::span<const Fault> disasters() {
+  return kDisasters;
+}
+
+}  // namespace tidewave::sim

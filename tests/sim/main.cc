@@ -1,0 +1,84 @@
+// Plays simulated matches, and prints the seed of each that broke a promise.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <mutex>
+#include <regex>
+#include <thread>
+
+#include "sim/match.h"
+
+namespace {
+
+struct Options {
+  std::uint64_t first = 1;
+  std::uint64_t seeds = 1;
+  unsigned jobs = std::thread::hardware_concurrency();
+  bool verbose = false;
+  std::string expect;
+};
+
+struct Totals {
+  std::uint64_t passed = 0;
+  std::uint64_t failed = 0;
+  tidewave::sim::Outcome sum;
+  bool found_expected = false;
+};
+
+Totals play_all(const Options& options) {
+  Totals totals;
+  std::mutex mutex;
+  std::atomic<std::uint64_t> taken = 0;
+  const auto work = [&] {
+    for (std::uint64_t index = taken++; index < options.seeds; index = taken++) {
+      const tidewave::sim::Outcome outcome =
+          tidewave::sim::play_match(options.first + index, options.verbose);
+      const std::lock_guard lock(mutex);
+      totals.sum.faults += outcome.faults;
+      totals.sum.segments += outcome.segments;
+      totals.sum.seconds += outcome.seconds;
+      ++(outcome.violation.empty() ? totals.passed : totals.failed);
+      if (outcome.violation.empty()) continue;
+      fmt::print("seed {}: {}\n", options.first + index, outcome.violation);
+      if (!options.expect.empty() &&
+          std::regex_search(outcome.violation, std::regex("^(" + options.expect + "):"))) {
+        totals.found_expected = true;
+        taken = options.seeds;
+      }
+    }
+  };
+  std::vector<std::thread> workers(options.jobs);
+  for (std::thread& worker : workers) worker = std::thread(work);
+  for (std::thread& worker : workers) worker.join();
+  return totals;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) try {
+  Options options;
+  CLI::App app("Runs the three tiers on a simulated clock, network and disk, under random faults.");
+  app.add_option("--seed", options.first, "The first seed. With --verbose, replays one failure");
+  app.add_option("--seeds", options.seeds, "How many seeds to run");
+  app.add_option("--jobs", options.jobs, "Threads")->check(CLI::PositiveNumber);
+  app.add_flag("--verbose", options.verbose, "Tell what happens");
+  app.add_option("--expect", options.expect,
+                 "For planted bugs: succeed at the first violation of this kind (a|b)");
+  CLI11_PARSE(app, argc, argv);
+
+  const Totals totals = play_all(options);
+  if (!options.expect.empty()) {
+    fmt::print("{} after {} seeds\n", totals.found_expected ? "caught" : "not caught",
+               totals.passed + totals.failed);
+    return totals.found_expected ? 0 : 1;
+  }
+  fmt::print("{} faults and {} segments in {:.1f} simulated hours\n", totals.sum.faults, totals.sum.segments,
+             totals.sum.seconds / 3600);
+  if (totals.failed > 0) fmt::print("Replay a seed with: {} --verbose --seed N\n", argv[0]);
+  fmt::print("simulation: {} passed, {} failed\n", totals.passed, totals.failed);
+  return totals.failed == 0 ? 0 : 1;
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 2;
+}

@@ -1,0 +1,248 @@
+#include "sim/match.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "sim/faults.h"
+#include "sim/packager.h"
+#include "sim/watchers.h"
+
+namespace tidewave::sim {
+namespace {
+
+using Harm = Fault::Harm;
+
+constexpr Duration kFaultyFor = 24s;
+constexpr Duration kReachesEveryEdgeIn = 4s;
+constexpr Duration kRepairedIn = 30s;
+constexpr Duration kNodeSettlesIn = 2s;
+constexpr Duration kTreeSettlesIn = 8s;
+constexpr std::size_t kFetchBound = 4;
+
+class Match {
+ public:
+  Match(std::uint64_t seed, bool verbose)
+      : world_(seed),
+        judge_(world_, verbose),
+        tree_(choose_distance(), 4, 3, world_.chance(0.8) ? 300ms : world_.between(0ms, 500ms)),
+        stage_{world_, tree_, judge_},
+        with_faults_(world_.chance(0.95)),
+        with_disasters_(world_.chance(0.4)) {}
+
+  Outcome play() {
+    form();
+    packager_.emplace(tree_, judge_, static_cast<Packager::Mode>(world_.below(3)));
+    watchers_.emplace(tree_, judge_);
+    run_for(3s);
+    check_delivery();
+    suffer();
+    end_stream();
+    check_origin_fetches();
+    sweep_through_cold_caches();
+    return {judge_.first_violation(), faults_, judge_.uploads().size(), to_seconds(world_.elapsed())};
+  }
+
+ private:
+  World& choose_distance() {
+    const std::array<Duration, 4> one_way{200us, 200us, 5ms, 40ms};
+    world_.usual_link.delay = one_way[world_.below(one_way.size())];
+    world_.usual_link.jitter = 100us + world_.usual_link.delay / 10;
+    judge_.note(fmt::format("links take {} us each way", world_.usual_link.delay.count()));
+    return world_;
+  }
+
+  void run_for(Duration span) {
+    world_.run_until([this] { return judge_.failed(); }, span);
+  }
+
+  // Runs until `pending` gives no reason to wait. If that takes longer than `limit`, a promise is broken.
+  void require(const std::string& kind, Duration limit, const std::function<std::string()>& pending) {
+    const Duration deadline = world_.elapsed() + limit;
+    while (!judge_.failed() && !pending().empty() && world_.elapsed() < deadline) run_for(50ms);
+    if (const std::string reason = pending(); !reason.empty()) judge_.violation(kind, reason);
+  }
+
+  std::string not_ready(const std::vector<std::string>& nodes) const {
+    for (const std::string& node : nodes) {
+      if (const Result<> ready = tree_.ready(node); !ready) return node + ": " + ready.error().message;
+    }
+    return "";
+  }
+
+  void form() {
+    world_.on_request = [this](const Host& from, const Host& to, const http::Request& request) {
+      const bool from_shield = from.name().starts_with("shield") && to.name().starts_with("origin");
+      if (from_shield && request.target.starts_with("/segment/"))
+        ++origin_fetches_[std::string(request.path())];
+    };
+    for (const std::string& node : tree_.nodes()) {
+      // Clocks are slewed by up to 5%, and calendars are up to 30 s apart.
+      tree_.host(node).clock_rate = 0.95 + static_cast<double>(world_.below(101)) / 1000;
+      tree_.host(node).wall_offset = world_.between(0s, 30s);
+      world_.schedule(world_.between(0s, 300ms), [this, node] { tree_.start(node); });
+    }
+    require("no start", 5s, [this] { return not_ready(tree_.nodes()); });
+  }
+
+  void suffer() {
+    faults_end_ = world_.elapsed() + kFaultyFor;
+    if (with_faults_) {
+      next_fault(tree_.origins(), origin_faults());
+      next_fault(tree_.shields(), shield_faults());
+      next_fault(tree_.edges(), edge_faults());
+    }
+    if (world_.chance(0.3)) world_.schedule(world_.between(0s, kFaultyFor), [this] { packager_->restart(); });
+    while (!judge_.failed() && (world_.elapsed() < faults_end_ || open_faults_ > 0)) {
+      for (const std::string& origin : tree_.origins()) {
+        if (!stage_.backups.contains(origin) || world_.chance(0.2))
+          stage_.backups[origin] = tree_.host(origin).disk().image();
+      }
+      run_for(1s);
+    }
+    require("no recovery", kTreeSettlesIn, [this] { return not_ready(tree_.nodes()); });
+    require("no recovery", 2 * kTreeSettlesIn,
+            [this] { return packager_->idle() ? "" : "uploads are still refused"; });
+  }
+
+  // A tier has one fault at a time. The next comes once the last is repaired.
+  void next_fault(const std::vector<std::string>& tier, std::span<const Fault> usual) {
+    world_.schedule(world_.between(0s, 3s), [=, this, &tier] {
+      if (world_.elapsed() >= faults_end_) return;
+      const bool disaster = &tier == &tree_.origins() && with_disasters_ && world_.chance(0.5);
+      const std::span<const Fault> choices = disaster ? disasters() : usual;
+      inflict(choices[world_.below(choices.size())], tier, [=, this, &tier] { next_fault(tier, usual); });
+    });
+  }
+
+  void inflict(const Fault& fault, const std::vector<std::string>& tier, const std::function<void()>& then) {
+    const std::size_t index = world_.below(tier.size());
+    const std::string& victim = tier[index];
+    std::vector<std::string> excused;
+    if (fault.harm != Harm::kNone) excused.push_back(victim);
+    if (fault.harm >= Harm::kDisk) excused.push_back(disk_name(index));
+    if (fault.harm == Harm::kTree) excused.push_back(kTree);
+    for (const std::string& name : excused) judge_.health.disturb(name);
+    had_disaster_ = had_disaster_ || fault.harm == Harm::kTree;
+    ++faults_;
+    ++open_faults_;
+    judge_.note(fmt::format("FAULT {} {}", victim, fault.name));
+
+    const auto repaired = [=, this] {
+      judge_.note(fmt::format("{} is repaired", victim));
+      for (const std::string& name : excused) judge_.health.calm(name, world_.elapsed());
+      --open_faults_;
+      then();
+    };
+    const Duration lasts = world_.between(0s, world_.chance(0.3) ? 500ms : 8s);
+    world_.schedule(lasts, [=, this, &fault, &tier, undo = fault.begin(stage_, victim)] {
+      judge_.note(fmt::format("END {} {}", victim, fault.name));
+      undo();
+      const Duration settles = fault.harm == Harm::kTree         ? kTreeSettlesIn
+                               : fault.harm == Harm::kUnseenDisk ? kRepairedIn
+                                                                 : kNodeSettlesIn;
+      const Duration deadline = world_.elapsed() + kRepairedIn;
+      if (&tier != &tree_.origins()) return world_.schedule(settles, repaired);
+      world_.schedule(settles, [=, this] { await_repair(deadline, repaired); });
+    });
+  }
+
+  std::string missing_copy() const {
+    for (const auto& [content, upload] : judge_.uploads()) {
+      if (!upload.published || *upload.published > world_.elapsed() - 1s) continue;
+      for (const std::string& origin : tree_.origins()) {
+        if (!tree_.host(origin).disk().has_synced(content))
+          return fmt::format("{} lacks {}", origin, content);
+      }
+    }
+    return not_ready(tree_.origins());
+  }
+
+  void await_repair(Duration deadline, const std::function<void()>& repaired) {
+    const std::string missing = missing_copy();
+    if (missing.empty()) return repaired();
+    if (world_.elapsed() >= deadline) return judge_.violation("not repaired", missing);
+    world_.schedule(200ms, [=, this] { await_repair(deadline, repaired); });
+  }
+
+  void check_delivery() {
+    world_.schedule(100ms, [this] { check_delivery(); });
+    const Duration due = world_.elapsed() - kReachesEveryEdgeIn;
+    for (const auto& [content, upload] : judge_.uploads()) {
+      if (!upload.published || *upload.published > due || *upload.published <= due - 100ms) continue;
+      if (!judge_.health.calm_since(kTree, upload.made)) continue;
+      for (const std::string& edge : tree_.edges()) {
+        if (judge_.health.calm_since(edge, *upload.published) && !judge_.fetched(edge, upload)) {
+          judge_.violation("late", fmt::format("{} has not delivered {}", edge, content));
+        }
+      }
+    }
+  }
+
+  void end_stream() {
+    if (judge_.progress(0).ended)
+      judge_.violation("early end", "the match ended while the packager was sending");
+    packager_->finish();
+    require("no recovery", 5s, [this] {
+      return packager_->finished() && packager_->idle() ? "" : "the last uploads are refused";
+    });
+    require("late end", kReachesEveryEdgeIn,
+            [this] { return judge_.progress(0).ended ? "" : "no edge lists the end"; });
+    run_for(kReachesEveryEdgeIn / 2);
+  }
+
+  void check_origin_fetches() {
+    if (had_disaster_) return;
+    const std::size_t cold_returns = tree_.shield_starts() - tree_.shields().size();
+    const std::size_t bound = with_faults_ ? kFetchBound + cold_returns : 1;
+    for (const auto& [path, count] : origin_fetches_) {
+      if (count > bound) judge_.violation("origin load", fmt::format("{} was fetched {} times", path, count));
+    }
+  }
+
+  // Everything loses power, and one origin stays down.
+  void sweep_through_cold_caches() {
+    require("not repaired", kRepairedIn, [this] { return missing_copy(); });
+    judge_.note("the sweep begins");
+    judge_.health.disturb(kTree);
+    const std::string& absent = tree_.origins()[world_.below(kOrigins)];
+    std::vector<std::string> returning = tree_.nodes();
+    for (const std::string& node : returning) tree_.cut_power(node);
+    std::erase(returning, absent);
+    for (const std::string& node : returning) tree_.start(node);
+    run_for(100ms);
+    judge_.forget_fetches();
+    watchers_->rewind();
+    require("lost", 2 * kTreeSettlesIn, [this]() -> std::string {
+      for (const auto& [content, upload] : judge_.uploads()) {
+        for (const std::string& edge : tree_.edges()) {
+          if (!judge_.fetched(edge, upload))
+            return fmt::format("{} does not deliver {}. {}", edge, content, not_ready({edge}));
+        }
+      }
+      return "";
+    });
+  }
+
+  World world_;
+  Judge judge_;
+  Tree tree_;
+  Stage stage_;
+  bool with_faults_;
+  bool with_disasters_;
+  std::optional<Packager> packager_;
+  std::optional<Watchers> watchers_;
+  std::map<std::string, std::size_t> origin_fetches_;
+  Duration faults_end_{};
+  std::uint64_t faults_ = 0;
+  int open_faults_ = 0;
+  bool had_disaster_ = false;
+};
+
+}  // namespace
+
+Outcome play_match(std::uint64_t seed, bool verbose) {
+  return Match(seed, verbose).play();
+}
+
+}  // namespace tidewave::sim

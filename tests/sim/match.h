@@ -1,0 +1,19 @@
+// One simulated broadcast under random faults. Everything in it follows from the seed.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace tidewave::sim {
+
+struct Outcome {
+  std::string violation;  // "<kind>: <details>". Empty if every promise held.
+  std::uint64_t faults = 0;
+  std::uint64_t segments = 0;
+  double seconds = 0;  // Simulated.
+};
+
+// If `verbose`, tells the story of the run on standard error.
+Outcome play_match(std::uint64_t seed, bool verbose);
+
+}  // namespace tidewave::sim

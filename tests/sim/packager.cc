@@ -1,0 +1,133 @@
+#include "sim/packager.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tidewave::sim {
+namespace {
+
+constexpr Duration kSegmentLength = 2s;
+constexpr std::size_t kListed = 6;
+constexpr Duration kPatience = 1200ms;
+constexpr Duration kLongestPause = 1s;
+
+std::string master_playlist() {
+  std::string text = "#EXTM3U\n";
+  for (std::size_t rendition = 0; rendition < kRenditions; ++rendition) {
+    text += fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={}00000\nv{}.m3u8\n", rendition + 1, rendition);
+  }
+  return text;
+}
+
+}  // namespace
+
+Packager::Packager(Tree& tree, Judge& judge, Mode mode)
+    : tree_(tree), judge_(judge), host_(tree.world().add_host("packager")), mode_(mode) {
+  host_.token = kIngestToken;
+  const std::size_t first = tree.world().below(kOrigins);
+  for (std::size_t copy = 0; copy < (mode == Mode::kEveryOrigin ? kOrigins : 1); ++copy) {
+    for (std::size_t rendition = 0; rendition < kRenditions; ++rendition) {
+      lanes_.push_back({rendition, (first + copy) % kOrigins});
+    }
+  }
+  make_segments();
+}
+
+bool Packager::idle() const {
+  return std::ranges::all_of(lanes_, [](const Lane& lane) { return lane.queue.empty(); });
+}
+
+void Packager::make_segments() {
+  // A real restart drops what was queued. This one waits until nothing is, so that every segment can be
+  // checked.
+  if (restart_due_ && idle()) {
+    judge_.note("the packager restarts");
+    restart_due_ = false;
+    count_ = 0;
+  }
+  finished_ = finish_due_;
+  if (!finished_) timer_ = host_.after(kSegmentLength, [this] { make_segments(); });
+  ++count_;
+  for (std::size_t rendition = 0; rendition < kRenditions; ++rendition) {
+    Upload& upload =
+        judge_.made(rendition, serial_,
+                    fmt::format("<rendition {}, segment {}, {:x}>", rendition, serial_, host_.random()));
+    for (Lane& lane : lanes_) {
+      if (lane.rendition != rendition) continue;
+      if (count_ == 1 && rendition == 0) lane.queue.push_back({"master.m3u8", Bytes(master_playlist())});
+      lane.queue.push_back({fmt::format("v{}_{}.ts", rendition, count_ - 1), Bytes(upload.content), &upload});
+      lane.queue.push_back(
+          {fmt::format("v{}.m3u8", rendition), Bytes(playlist(rendition)), nullptr, &upload});
+      if (!lane.pending) send_next(lane);
+    }
+  }
+  ++serial_;
+}
+
+std::string Packager::playlist(std::size_t rendition) const {
+  const std::size_t first = count_ - std::min(count_, kListed);
+  std::string text = fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n", first);
+  for (std::size_t number = first; number < count_; ++number)
+    text += fmt::format("#EXTINF:2.0,\nv{}_{}.ts\n", rendition, number);
+  return finished_ ? text + "#EXT-X-ENDLIST\n" : text;
+}
+
+void Packager::send_next(Lane& lane) {
+  lane.pending = nullptr;
+  if (lane.queue.empty()) return;
+  if (mode_ == Mode::kAnyOrigin) lane.origin = tree_.world().below(kOrigins);
+  const Put& put = lane.queue.front();
+  Call call{http::Method::kPut, fmt::format("/ingest/{}/{}", kChannel, put.path), "", put.body, kPatience};
+  lane.pending = host_.send(
+      {origin_name(lane.origin), kIngestPort}, std::move(call),
+      [this, &lane, sent = tree_.world().elapsed()](const auto& reply) { on_reply(lane, sent, reply); });
+}
+
+void Packager::on_reply(Lane& lane, Duration sent, const Result<http::Response>& reply) {
+  const Put& put = lane.queue.front();
+  const Duration now = tree_.world().elapsed();
+  const std::string origin = origin_name(lane.origin);
+  if (!judge_.health.calm_since(origin, sent)) lane.troubled = now;
+  if (!reply || reply->status / 100 != 2) {
+    judge_.note(fmt::format("{} did not take {}: {}", origin, put.path,
+                            reply ? reply->body.view() : reply.error().message));
+    if (mode_ != Mode::kEveryOrigin) lane.origin = (lane.origin + 1) % kOrigins;
+    lane.pending = host_.after(50ms, [this, &lane] { send_next(lane); });
+    return;
+  }
+  judge_.note(fmt::format("{} took {} in {:.3f} s", origin, put.path, to_seconds(now - sent)));
+  if (put.stores != nullptr) check_copies(*put.stores);
+  if (put.publishes != nullptr && !put.publishes->published) {
+    put.publishes->published = now;
+    check_delay(*put.publishes);
+  }
+  lane.queue.pop_front();
+  send_next(lane);
+}
+
+void Packager::check_copies(const Upload& upload) {
+  std::size_t copies = 0;
+  for (std::size_t origin = 0; origin < kOrigins; ++origin) {
+    const bool excused = !judge_.health.calm_since(disk_name(origin), upload.made);
+    copies += excused || tree_.host(origin_name(origin)).disk().has_synced(upload.content) ? 1 : 0;
+  }
+  if (copies < 2)
+    judge_.violation("one copy", fmt::format("{} was acknowledged with {} synced", upload.content, copies));
+}
+
+// The time spent on a faulty origin is the packager's own loss. A lane that met none must be quick.
+void Packager::check_delay(const Upload& upload) {
+  const Duration delay = *upload.published - upload.made;
+  const bool had_a_healthy_way = std::ranges::any_of(lanes_, [&](const Lane& lane) {
+    return lane.rendition == upload.rendition && lane.troubled < upload.made &&
+           judge_.health.calm_since(origin_name(lane.origin), upload.made);
+  });
+  // Up to three uploads, of two round trips and two syncs each, take this long with no fault.
+  const Duration usual = 18 * (tree_.world().usual_link.delay + tree_.world().usual_link.jitter);
+  if (delay > kLongestPause + usual && had_a_healthy_way && judge_.health.calm_since(kTree, upload.made)) {
+    judge_.violation("publishing paused", fmt::format("{} took {:.3f} s", upload.content, to_seconds(delay)));
+  }
+}
+
+}  // namespace tidewave::sim

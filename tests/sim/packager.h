@@ -1,0 +1,68 @@
+// A packager that pushes one channel, each rendition on a connection of its own, and checks every
+// acknowledgement.
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "sim/judge.h"
+#include "sim/tree.h"
+
+namespace tidewave::sim {
+
+class Packager {
+ public:
+  enum class Mode : std::uint8_t {
+    kOneOrigin,    // Stays with an origin until it fails.
+    kAnyOrigin,    // Sends each request to another.
+    kEveryOrigin,  // Sends a copy of the stream to each. A copy that cannot be delivered falls behind.
+  };
+
+  Packager(Tree& tree, Judge& judge, Mode mode);
+
+  // The next segments have the names and numbers of the first ones.
+  void restart() { restart_due_ = true; }
+  // The next playlists are the last, and carry an end marker.
+  void finish() { finish_due_ = true; }
+  // Makes no further segments.
+  bool finished() const { return finished_; }
+  // Every upload has been acknowledged.
+  bool idle() const;
+
+ private:
+  struct Put {
+    std::string path;
+    Bytes body;
+    Upload* stores = nullptr;
+    Upload* publishes = nullptr;
+  };
+  // Sends its uploads in order, each until it is acknowledged.
+  struct Lane {
+    std::size_t rendition = 0;
+    std::size_t origin = 0;
+    std::deque<Put> queue;
+    Handle pending;
+    std::optional<Duration> troubled;  // When it last sent to an origin that was not healthy throughout.
+  };
+
+  void make_segments();
+  std::string playlist(std::size_t rendition) const;
+  void send_next(Lane& lane);
+  void on_reply(Lane& lane, Duration sent, const Result<http::Response>& reply);
+  void check_copies(const Upload& upload);
+  void check_delay(const Upload& upload);
+
+  Tree& tree_;
+  Judge& judge_;
+  Host& host_;
+  Mode mode_;
+  std::list<Lane> lanes_;
+  std::size_t serial_ = 0;
+  std::size_t count_ = 0;  // Segments since the last start.
+  bool restart_due_ = false;
+  bool finish_due_ = false;
+  bool finished_ = false;
+  Handle timer_;
+};
+
+}  // namespace tidewave::sim

@@ -1,0 +1,126 @@
+#include "sim/tree.h"
+
+#include "edge/edge.h"
+#include "origin/origin.h"
+#include "shield/shield.h"
+
+namespace tidewave::sim {
+namespace {
+
+constexpr std::string_view kSite = "site";
+
+std::string role_of(const std::string& node) {
+  return node.substr(0, node.find('-'));
+}
+
+// Calls from a host without its token.
+class Anonymous : public Transport {
+ public:
+  explicit Anonymous(Host& host) : host_(host) {}
+
+  Handle send(const Address& to, Call call, Done done) override {
+    const std::string token = std::exchange(host_.token, {});
+    Handle handle = host_.send(to, std::move(call), std::move(done));
+    host_.token = token;
+    return handle;
+  }
+
+ private:
+  Host& host_;
+};
+
+}  // namespace
+
+std::string origin_name(std::size_t index) {
+  return fmt::format("origin-{}", index);
+}
+
+std::string disk_name(std::size_t index) {
+  return fmt::format("disk-{}", index);
+}
+
+Tree::Tree(World& world, std::size_t shields, std::size_t edges, Duration delta)
+    : world_(world), delta_(delta) {
+  fleet_.cluster_id = "simulated";
+  const auto add = [&](std::string_view role, std::size_t count, std::uint16_t port,
+                       std::vector<std::string>& names, std::vector<Member>& members, TokenCheck& check) {
+    check.digest = Digest::of(role);
+    for (std::size_t index = 0; index < count; ++index) {
+      const std::string& name = names.emplace_back(fmt::format("{}-{}", role, index));
+      members.push_back({name, {name, port}, std::string(kSite)});
+      world.add_host(name).token = role;
+      host(name).kill();
+    }
+  };
+  add("origin", kOrigins, kPeerPort, origins_, fleet_.origins, fleet_.origin_token);
+  add("shield", shields, kPeerPort, shields_, fleet_.shields, fleet_.shield_token);
+  add("edge", edges, kViewerPort, edges_, fleet_.edges, fleet_.edge_token);
+}
+
+std::vector<std::string> Tree::nodes() const {
+  std::vector<std::string> all;
+  for (const auto* tier : {&origins_, &shields_, &edges_}) all.insert(all.end(), tier->begin(), tier->end());
+  return all;
+}
+
+void Tree::start(const std::string& node) {
+  Host& machine = host(node);
+  if (machine.running()) return;
+  machine.start();
+  Process& process = processes_[node];
+  const std::string role = role_of(node);
+  if (role == "origin") start_origin(machine, process);
+  if (role == "shield") start_shield(machine, process);
+  if (role == "edge") start_edge(machine, process);
+}
+
+void Tree::kill(const std::string& node) {
+  host(node).kill();
+  processes_.erase(node);
+}
+
+void Tree::cut_power(const std::string& node) {
+  host(node).cut_power();
+  processes_.erase(node);
+}
+
+Result<> Tree::ready(const std::string& node) const {
+  const auto process = processes_.find(node);
+  return process == processes_.end() ? fail("it is not running") : process->second.node->ready();
+}
+
+void Tree::start_origin(Host& host, Process& process) const {
+  origin::Settings settings;
+  settings.ingest.token.digest = Digest::of(kIngestToken);
+  settings.ingest.defaults.delta = delta_;
+  // Often too little for an origin that was away, which then copies a snapshot.
+  if (world_.chance(0.5)) settings.log_history.bytes = 1024;
+  const auto index = std::ranges::find(origins_, host.name()) - origins_.begin();
+  auto origin = origin::Origin::start({host, host, host.disk(), process.metrics}, fleet_, index, settings);
+  host.serve(kIngestPort, origin->ingest_handler());
+  host.serve(kPeerPort, origin->peer_handler());
+  process.node = std::move(origin);
+}
+
+void Tree::start_shield(Host& host, Process& process) {
+  ++shield_starts_;
+  auto shield =
+      std::make_unique<shield::Shield>(host, host, process.metrics, fleet_, host.name(), shield::Settings{});
+  host.serve(kPeerPort, *shield);
+  process.node = std::move(shield);
+}
+
+void Tree::start_edge(Host& host, Process& process) const {
+  process.second_transport = std::make_unique<Anonymous>(host);
+  edge::Ports ports{{&host}, host, *process.second_transport};
+  ports.depart = [&host, &process](edge::Departure departure) {
+    if (departure != edge::Departure::kNone) return host.close(kViewerPort);
+    host.serve(kViewerPort, static_cast<edge::Edge&>(*process.node).front(0));
+  };
+  const edge::Configuration configuration{host.name(), std::string(kSite), {}, {.session = {"session key"}}};
+  auto edge = edge::Edge::start(std::move(ports), fleet_, configuration, process.metrics);
+  host.serve(kViewerPort, edge->front(0));
+  process.node = std::move(edge);
+}
+
+}  // namespace tidewave::sim

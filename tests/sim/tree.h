@@ -1,0 +1,65 @@
+// A small cluster of the production origins, shields and edges, each on a simulated host.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/node.h"
+#include "sim/world/world.h"
+
+namespace tidewave::sim {
+
+inline constexpr std::size_t kOrigins = 3;
+inline constexpr std::uint16_t kViewerPort = 80;
+inline constexpr std::uint16_t kIngestPort = 81;
+inline constexpr std::uint16_t kPeerPort = 82;
+inline constexpr std::string_view kChannel = "match";
+inline constexpr std::string_view kIngestToken = "ingest";
+
+std::string origin_name(std::size_t index);
+// In Health, the name of an origin's disk: disturbed while it may have lost what was synced.
+std::string disk_name(std::size_t index);
+
+class Tree {
+ public:
+  Tree(World& world, std::size_t shields, std::size_t edges, Duration delta);
+
+  World& world() const { return world_; }
+  Host& host(const std::string& node) const { return *world_.find_host(node); }
+  const std::vector<std::string>& origins() const { return origins_; }
+  const std::vector<std::string>& shields() const { return shields_; }
+  const std::vector<std::string>& edges() const { return edges_; }
+  std::vector<std::string> nodes() const;
+
+  void start(const std::string& node);
+  void kill(const std::string& node);
+  void cut_power(const std::string& node);
+  // The error says what the node is waiting for.
+  Result<> ready(const std::string& node) const;
+  std::size_t shield_starts() const { return shield_starts_; }
+
+ private:
+  struct Process {
+    metrics::Registry metrics;
+    std::unique_ptr<Transport> second_transport;
+    std::unique_ptr<Node> node;
+  };
+
+  void start_origin(Host& host, Process& process) const;
+  void start_shield(Host& host, Process& process);
+  void start_edge(Host& host, Process& process) const;
+
+  World& world_;
+  Duration delta_;
+  Fleet fleet_;
+  std::vector<std::string> origins_;
+  std::vector<std::string> shields_;
+  std::vector<std::string> edges_;
+  std::map<std::string, Process> processes_;
+  std::size_t shield_starts_ = 0;
+};
+
+}  // namespace tidewave::sim
