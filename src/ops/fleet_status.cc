@@ -32,15 +32,15 @@ class ProblemList {
   void add(Severity severity, const std::string& text, const std::string& node = {}) {
     std::string kind = text;
     if (!node.empty()) std::erase_if(kind, [](unsigned char c) { return std::isdigit(c) != 0; });
-    FleetProblem& problem =
-        by_kind_.try_emplace({severity, kind}, FleetProblem{severity, text}).first->second;
-    if (!node.empty() && (problem.nodes.empty() || problem.nodes.back() != node))
-      problem.nodes.push_back(node);
+    const auto [place, is_new] = places_.try_emplace({severity, kind}, problems_.size());
+    if (is_new) problems_.push_back({severity, text});
+    std::vector<std::string>& nodes = problems_[place->second].nodes;
+    if (!node.empty() && (nodes.empty() || nodes.back() != node)) nodes.push_back(node);
   }
 
+  // Among equals the order of adding stays.
   std::vector<FleetProblem> worst_first() const {
-    std::vector<FleetProblem> all;
-    for (const auto& [kind, problem] : by_kind_) all.push_back(problem);
+    std::vector<FleetProblem> all = problems_;
     std::ranges::stable_sort(all, std::greater(), [](const FleetProblem& problem) {
       return std::tuple(problem.severity, problem.nodes.empty(), problem.nodes.size());
     });
@@ -48,7 +48,8 @@ class ProblemList {
   }
 
  private:
-  std::map<std::pair<Severity, std::string>, FleetProblem> by_kind_;
+  std::vector<FleetProblem> problems_;
+  std::map<std::pair<Severity, std::string>, std::size_t> places_;  // By kind.
 };
 
 NodeState state_of(const NodeConfig& node, const Result<NodeReport>& report) {
@@ -78,7 +79,7 @@ void note_problems(ProblemList& problems, const Cluster& cluster, const NodeStat
     problems.add(problem.severity, problem.text, node.name);
 }
 
-// What no single node can see.
+// What no single node can see. Causes come before their effects, from the top of the tree down.
 void note_fleet_problems(ProblemList& problems, const FleetStatus& status) {
   const Figures& origins = status.tiers.at("origin");
   if (origins.at("ready") < 2) {

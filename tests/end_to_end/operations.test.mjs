@@ -1,0 +1,153 @@
+// Starting, seeing and changing a cluster of real processes. The scenarios change-*.toml do it under load.
+import assert from "node:assert/strict";
+import { randomInt } from "node:crypto";
+import { appendFile, copyFile, readFile, readdir, rename, writeFile } from "node:fs/promises";
+import { createServer } from "node:net";
+import { test } from "node:test";
+
+import { Cluster } from "./support/cluster.mjs";
+import { Operator, printed } from "./support/operator.mjs";
+import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
+
+/** @param {Cluster} cluster */
+function withOperator(cluster) {
+  return { cluster, operator: new Operator(cluster.workspace, "cluster") };
+}
+
+/** @param {import("node:test").TestContext} t */
+async function stoppedCluster(t) {
+  return withOperator(await Cluster.create(await Workspace.open(t), { edges: 2 }));
+}
+
+/** @param {import("node:test").TestContext} t */
+async function runningCluster(t) {
+  return withOperator(await Cluster.start(t, { edges: 2 }));
+}
+
+/** @param {Cluster} cluster @param {string} line */
+async function setForEdges({ config }, line) {
+  await writeFile(config, (await readFile(config, "utf8")).replace("[edge]\n", `[edge]\n${line}\n`));
+}
+
+for (const signal of /** @type {const} */ (["SIGINT", "SIGTERM", "SIGKILL"])) {
+  test(`up leaves no node running after ${signal}`, async (t) => {
+    const { cluster, operator } = await stoppedCluster(t);
+    assert.equal(await (await operator.up()).stop(signal), signal === "SIGKILL" ? null : 0);
+    for (const node of cluster.nodes) await until("a closed port", () => node.isReady().then(() => false, () => true));
+  });
+}
+
+test("up says why a node cannot start", async (t) => {
+  const { cluster, operator } = await stoppedCluster(t);
+  const squatter = createServer().listen(Number(new URL(cluster.node("shield-1").url).port), "127.0.0.1");
+  t.after(() => squatter.close());
+  assert.match(await operator.run("tidewave up", 1), /`port` of shield-1: .*in use/);
+});
+
+test("a bad file leaves the old configuration in force, and a good one replaces it", async (t) => {
+  const { cluster, operator } = await runningCluster(t);
+  const [edge] = cluster.edges;
+  const good = await readFile(cluster.config);
+  await setForEdges(cluster, "max_viewer = 500");
+  for (const command of ["check", "reload", "restart"]) {
+    assert.match(await operator.run(`tidewave ${command}`, 1), /cluster.toml:\d+: `max_viewer` .* did you mean `max_viewers`/);
+  }
+  edge.child?.process.kill("SIGHUP");
+  await printed(edge.child, /reload failed/);
+  assert.equal(await edge.metric("tidewave_reload_failed"), 1);
+  await edge.ready();
+
+  await writeFile(cluster.config, good);
+  await setForEdges(cluster, "max_viewers = 500");
+  assert.match(await operator.run("tidewave status"), /cluster.toml that differs/);
+  await operator.run("tidewave reload");
+  assert.equal((await operator.status()).nodes.at(-1)?.figures.capacity, 500);
+  assert.doesNotMatch(await operator.run("tidewave status"), /differs|older/);
+
+  await setForEdges(cluster, 'listen = "127.0.0.2"');
+  assert.match(await operator.run("tidewave reload", 1), /edge-0, edge-1: .*use `tidewave restart`/);
+  for (const node of cluster.nodes) assert.equal(await node.child?.stop("SIGTERM"), 0, node.log);
+});
+
+test("orders need the admin credential, and logs hold no secret", async (t) => {
+  const { cluster, operator } = await runningCluster(t);
+  const files = await readdir(operator.path("secrets"));
+  const secrets = await Promise.all(files.map(async (name) => (await readFile(operator.path(`secrets/${name}`), "utf8")).trim()));
+  for (const node of cluster.nodes) {
+    for (const token of ["", ...secrets]) {
+      const order = { method: "POST", headers: { Authorization: `Bearer ${token}` }, body: '{"name":"stop","arguments":{}}' };
+      assert.equal((await fetch(`${node.entry.admin_url}/command`, order)).status, 401);
+    }
+  }
+  await writeFile(operator.path("secrets/admin.token"), "0".repeat(64));
+  assert.match(await operator.run("tidewave drain edge-0", 1), /admin token is missing or is not this cluster's/);
+  await rename(operator.path("secrets/admin.token"), operator.path("elsewhere"));
+  for (const order of ["reload", "restart", "add edge", "remove edge-0", "replace-origin origin-0", "end match"]) {
+    assert.match(await operator.run(`tidewave ${order}`, 1), /needs the admin credential/);
+  }
+
+  for (const { log } of cluster.nodes) {
+    for (const line of log.trim().split("\n")) assert.ok(JSON.parse(line).message);
+    for (const secret of secrets) assert.ok(!log.includes(secret));
+  }
+});
+
+test("status names a node that hangs", async (t) => {
+  const { cluster, operator } = await runningCluster(t);
+  cluster.node("shield-1").pause();
+  await until("just that node to be down", async () => /shield down: no answer .*\(shield-1\)/.test(await operator.run("tidewave status")));
+});
+
+test("a restart runs the program that is installed now, in the same process", async (t) => {
+  const { cluster, operator } = await runningCluster(t);
+  const [edge] = cluster.edges;
+  edge.entry.command[0] = operator.path("tidewave");
+  await copyFile(TIDEWAVE, operator.path("tidewave"));
+  await edge.restart();
+  await writeFile(operator.path("new"), `#!/bin/sh\necho upgraded\nexec ${TIDEWAVE} "$@"\n`, { mode: 0o755 });
+  await rename(operator.path("new"), operator.path("tidewave"));
+
+  assert.match(await operator.run("tidewave restart"), /Restarted 7 of 7/);
+  await printed(edge.child, /upgraded/);
+  for (const node of cluster.nodes) assert.ok(node.child?.running, node.log);
+});
+
+test("a blocked log holds up neither requests nor the exit", async (t) => {
+  const { cluster, operator } = await runningCluster(t);
+  const [edge] = cluster.edges;
+  await setForEdges(cluster, "access_log = true");
+  await edge.restart();
+  edge.child?.process.stderr.pause();
+  await until("dropped lines", async () => {
+    await operator.run(`curl --silent '${edge.url}/nothing/[1-2000]'`);
+    return edge.metric("tidewave_log_lines_dropped_total");
+  });
+  edge.child?.process.kill("SIGTERM");
+  await until("the exit", () => edge.child?.process.exitCode === 0);
+});
+
+test("hosts run from their own folders, and speak only mutual TLS to each other", async (t) => {
+  const operator = await Operator.begin(t);
+  const net = `127.${randomInt(1, 255)}.${randomInt(1, 255)}`;
+  const hosts = `[[hosts]]\nnames = "${net}.{1..3}"\norigins = 1\n[[hosts]]\nnames = "${net}.{3..4}"\nshields = 1\nedges = 2\n`;
+  await writeFile(operator.path("hosts.toml"), `base_port = ${randomInt(20_000, 30_000)}\n${hosts}`);
+  await operator.run("tidewave init --dir fleet --hosts hosts.toml");
+  const fleet = "--config fleet/cluster.toml";
+  const numbers = [1, 2, 3, 4];
+  const copyOut = () => Promise.all(numbers.map((n) => operator.run(`cp -r fleet/hosts/${net}.${n}/. host${n}`)));
+  await copyOut();
+  await Promise.all(numbers.map((n) => operator.up(`--config host${n}/cluster.toml`)));
+  await until("a healthy fleet", async () => (await operator.status(fleet)).problems.length === 0);
+
+  const [control] = JSON.parse(await operator.run(`tidewave targets ${fleet}`))[0].targets;
+  const curl = `curl --silent --fail --cacert fleet/secrets/authority.pem https://${control}/readyz`;
+  assert.notEqual(await operator.start(curl).ended, 0);
+  await operator.run(`${curl} --cert fleet/secrets/machine.pem --key fleet/secrets/machine.key`);
+
+  await appendFile(operator.path("fleet/cluster.toml"), "max_viewers = 9\n");
+  await operator.run(`tidewave export ${fleet}`);
+  assert.match(await operator.run(`tidewave reload ${fleet}`, 1), /differs from this one/);
+  await copyOut();
+  await operator.run(`tidewave reload ${fleet}`);
+  assert.equal((await operator.status(fleet)).nodes.at(-1)?.figures.capacity, 9);
+});
