@@ -95,7 +95,12 @@ async function metric(origin, name) {
 
 /** @param {() => Promise<unknown>} attempt Fails or gives false until it is done. */
 async function waitFor(attempt) {
-  while ((await attempt().catch(() => false)) === false) await sleep(10);
+  while ((await attempt().catch(() => false)) === false) {
+    if (processes.some((child) => !child.killed && (child.exitCode ?? child.signalCode) !== null)) {
+      throw new Error("an origin ended by itself");
+    }
+    await sleep(10);
+  }
 }
 
 /** @param {Origin} origin */
