@@ -57,12 +57,24 @@ void Judge::saw_segment(const std::string& edge, std::size_t rendition, std::uin
   if (upload == uploads_.end())
     return violation("wrong bytes", fmt::format("{} sent bytes that nobody uploaded", edge));
   Playlist& playlist = playlists_[rendition];
-  if (playlist.contents.try_emplace(number, &upload->second).first->second != &upload->second) {
+  const Upload* listed = playlist.contents.try_emplace(number, &upload->second).first->second;
+  if (listed != &upload->second && displaced(rendition, number) != &upload->second) {
     violation("wrong bytes", fmt::format("number {} of rendition {} changed its bytes", number, rendition));
   }
   check_order(playlist, number, upload->second);
   // A stand-in does not deliver the segment that it stands in for.
   if (upload->second.rendition == rendition) fetched_.emplace(edge, upload->first);
+}
+
+const Upload* Judge::displaced(std::size_t rendition, std::uint64_t number) const {
+  const auto listed = playlists_[rendition].contents.find(number);
+  if (listed == playlists_[rendition].contents.end() || listed->second->rendition == rendition)
+    return nullptr;
+  for (const auto& [content, upload] : uploads_) {
+    if (upload.rendition == rendition && upload.serial == listed->second->serial && upload.published)
+      return &upload;
+  }
+  return nullptr;
 }
 
 void Judge::check_order(const Playlist& playlist, std::uint64_t number, const Upload& upload) {

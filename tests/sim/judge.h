@@ -68,6 +68,8 @@ class Judge {
   void saw_playlist(std::size_t rendition, const Progress& floor, const hls::MediaPlaylist& playlist);
   void saw_segment(const std::string& edge, std::size_t rendition, std::uint64_t number,
                    std::string_view body);
+  // The published segment that belongs at a number where another rendition's is listed, as after lowering.
+  const Upload* displaced(std::size_t rendition, std::uint64_t number) const;
   // The name that the rendition's playlists gave each number.
   const std::map<std::uint64_t, std::string>& listed(std::size_t rendition) const {
     return playlists_[rendition].names;

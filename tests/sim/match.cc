@@ -216,7 +216,7 @@ class Match {
     require("lost", 2 * kTreeSettlesIn, [this]() -> std::string {
       for (const auto& [content, upload] : judge_.uploads()) {
         for (const std::string& edge : tree_.edges()) {
-          if (!judge_.fetched(edge, upload))
+          if (upload.published && !judge_.fetched(edge, upload))
             return fmt::format("{} does not deliver {}. {}", edge, content, not_ready({edge}));
         }
       }

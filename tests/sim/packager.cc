@@ -92,6 +92,7 @@ void Packager::on_reply(Lane& lane, Duration sent, const Result<http::Response>&
   if (!reply || reply->status / 100 != 2) {
     judge_.note(fmt::format("{} did not take {}: {}", origin, put.path,
                             reply ? reply->body.view() : reply.error().message));
+    if (reply && reply->status / 100 == 4) return give_up(lane, reply->body.view());
     if (mode_ != Mode::kEveryOrigin) lane.origin = (lane.origin + 1) % kOrigins;
     lane.pending = host_.after(50ms, [this, &lane] { send_next(lane); });
     return;
@@ -101,6 +102,16 @@ void Packager::on_reply(Lane& lane, Duration sent, const Result<http::Response>&
   if (put.publishes != nullptr && !put.publishes->published) {
     put.publishes->published = now;
     check_delay(*put.publishes);
+  }
+  lane.queue.pop_front();
+  send_next(lane);
+}
+
+// A segment that was held up for seconds may come too late. Nothing else that this packager sends is wrong.
+void Packager::give_up(Lane& lane, std::string_view reason) {
+  const Upload* upload = lane.queue.front().publishes;
+  if (upload == nullptr || tree_.world().elapsed() - upload->made < kSegmentLength) {
+    judge_.violation("upload refused", std::string(reason));
   }
   lane.queue.pop_front();
   send_next(lane);

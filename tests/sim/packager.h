@@ -49,6 +49,7 @@ class Packager {
   std::string playlist(std::size_t rendition) const;
   void send_next(Lane& lane);
   void on_reply(Lane& lane, Duration sent, const Result<http::Response>& reply);
+  void give_up(Lane& lane, std::string_view reason);
   void check_copies(const Upload& upload);
   void check_delay(const Upload& upload);
 

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "base/text.h"
+#include "timeline/names.h"
+
 namespace tidewave::sim {
 
 Watchers::Watchers(Tree& tree, Judge& judge)
@@ -25,7 +28,10 @@ void Watchers::join() {
       playlists_.push_back(base + std::string(variant.uri));
     for (const std::string& edge : tree_.edges()) {
       for (std::size_t rendition = 0; rendition < kRenditions; ++rendition) {
-        tick(watchers_.emplace_back(Watcher{edge, rendition}));
+        std::string_view file = master->variants[rendition].uri;
+        file.remove_prefix(file.rfind('/') + 1);
+        tick(watchers_.emplace_back(
+            Watcher{edge, rendition, *parse_number<std::uint16_t>(take_until(file, '.'))}));
       }
     }
   });
@@ -56,16 +62,23 @@ void Watchers::on_playlist(Watcher& watcher, const Judge::Progress& floor, std::
     }
   }
   for (const auto& [number, name] : judge_.listed(watcher.rendition)) {
-    if (number < playlist->next_number() && watcher.asked.insert(number).second) fetch(watcher, number, name);
+    if (number >= playlist->next_number()) break;
+    fetch(watcher, number, name);
+    // A published segment can be fetched even if this site's playlist was lowered past it.
+    if (const Upload* own = judge_.displaced(watcher.rendition, number)) {
+      fetch(watcher, number,
+            timeline::ObjectName::of(watcher.track, number, {Digest::of(own->content)}).text());
+    }
   }
 }
 
 void Watchers::fetch(Watcher& watcher, std::uint64_t number, const std::string& name) {
+  if (!watcher.asked.insert(name).second) return;
   const std::string& playlist = playlists_[watcher.rendition];
   get(watcher.edge, playlist.substr(0, playlist.rfind('/') + 1) + name,
-      [this, &watcher, number](std::optional<std::string_view> body) {
+      [this, &watcher, number, name](std::optional<std::string_view> body) {
         if (body) return judge_.saw_segment(watcher.edge, watcher.rendition, number, *body);
-        watcher.asked.erase(number);
+        watcher.asked.erase(name);
       });
 }
 

@@ -23,7 +23,8 @@ class Watchers {
   struct Watcher {
     std::string edge;
     std::size_t rendition = 0;
-    std::set<std::uint64_t> asked;  // Numbers fetched, or being fetched.
+    std::uint16_t track = 0;
+    std::set<std::string> asked;  // Names fetched, or being fetched.
     Handle timer;
   };
   using OnBody = std::function<void(std::optional<std::string_view>)>;
