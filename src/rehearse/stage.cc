@@ -6,6 +6,7 @@
 
 #include "base/assets.h"
 #include "config/files.h"
+#include "config/secrets.h"
 #include "net/descriptor_limit.h"
 #include "rehearse/performer.h"
 
@@ -35,6 +36,7 @@ Result<> Stage::open(Duration limit) {
     const config::NodeConfig& node = run_.cluster.nodes[place];
     if (node.host == host_) by_place_[place] = &nodes_.emplace_back(run_, *servers_, node);
   }
+  if (Result<> readable = check_counts_readable(); !readable) return readable;
   net::raise_descriptor_limit();
 
   std::set<std::uint16_t> capped;
@@ -57,6 +59,16 @@ Result<> Stage::open(Duration limit) {
   });
   record_ = {};
   return run_abandoned() ? interrupted() : ready;
+}
+
+Result<> Stage::check_counts_readable() const {
+  const bool has_origin = std::ranges::count(configs(), Role::kOrigin, &config::NodeConfig::role) > 0;
+  if (!has_origin) return {};
+  return config::read_secret(run_.cluster, config::secret::kAdminToken)
+      .map([](const std::string&) {})
+      .map_error([](const Error& error) {
+        return Error{"counting an origin's fetches needs the admin token: " + error.message};
+      });
 }
 
 // Gives the nodes what they need from their start for the step to be possible.

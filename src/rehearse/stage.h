@@ -36,6 +36,7 @@ class Stage {
   Result<> rig(const Step& step, const Aim& aim);
   Result<> rig_shim(std::size_t node);
   Result<> rig_detour(std::size_t caller, std::size_t callee);
+  Result<> check_counts_readable() const;
   void supervise();
   void follow_configuration();
   void measure_usage();

@@ -105,7 +105,7 @@ void read_details(TableReader& table, Step& step) {
       step.share = table.real("share", {0, 0.9}, 0.25);
       break;
     case Action::kCap:
-      step.share = table.real("share", {0.01, 1}, 0);
+      step.share = table.real("share", {0.01, 10}, 0);
       if (step.share == 0) step.bits_per_second = read_rate(table);
       break;
     case Action::kDelay:

@@ -1,17 +1,25 @@
 // The rehearsal itself: that each verdict can fail, that its parts work apart, and that it cleans up.
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { readFile, readdir } from "node:fs/promises";
-import { join } from "node:path";
+import { copyFile, readFile, readdir, writeFile } from "node:fs/promises";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { TIDEWAVE, brokenPromises, rehearse, startRehearsal, workFolder } from "./support/rehearse.mjs";
 
-/** @param {Record<string, string>[]} steps */
-function scenario(...steps) {
+import { openPage } from "./support/browser.mjs";
+import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
+import { brokenPromises, rehearse, startRehearsal } from "./support/rehearse.mjs";
+
+const HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
+
+/**
+ * Its test.toml is a short scenario with these steps.
+ * @param {import("node:test").TestContext} t
+ * @param {object[]} steps
+ */
+async function workspaceWith(t, ...steps) {
+  const head = ['length = "20s"', "[fleet]", "shields = 2", "edges = 2", "[audience]", 'curve = [["0s", 0], ["2s", 42]]'];
   const tables = steps.map((step) => ["[[step]]", ...Object.entries(step).map(([key, value]) => `${key} = "${value}"`)]);
-  const head = ['length = "20s"', "[fleet]", "shields = 2", "edges = 2", "[audience]", 'curve = [["0s", 0], ["2s", 40]]'];
-  return [head, ...tables].flat().join("\n");
+  const workspace = await Workspace.open(t);
+  await writeFile(workspace.path("test.toml"), [head, ...tables].flat().join("\n"));
+  return workspace;
 }
 
 // Tidewave cannot be made to break the first and the third, so those are planted in nginx.
@@ -32,8 +40,8 @@ const PLANTED = [
     name: "old disks behind a paused packager break promise 3",
     against: "nginx",
     steps: [
-      { at: "9s", do: "pause-stream", for: "8s" },
-      { at: "10s", do: "kill", on: "all origins", disk: "old", age: "8s", for: "1s" },
+      { at: "3s", do: "pause-stream" },
+      { at: "4s", do: "kill", on: "all origins", disk: "old", age: "4s", for: "1s" },
     ],
     promises: [3],
   },
@@ -46,13 +54,13 @@ const PLANTED = [
 ];
 
 /**
- * The command lines of the processes that were started from `folder`.
- * @param {string} folder
+ * Whether no process is left of a cluster in this workspace.
+ * @param {Workspace} workspace
  */
-async function processesIn(folder) {
+async function nothingRunsIn(workspace) {
   const pids = (await readdir("/proc")).filter((name) => /^\d+$/.test(name));
   const commands = await Promise.all(pids.map((pid) => readFile(`/proc/${pid}/cmdline`, "utf8").catch(() => "")));
-  return commands.filter((command) => command.includes(folder));
+  return !commands.some((command) => command.includes(workspace.folder));
 }
 
 /**
@@ -60,11 +68,11 @@ async function processesIn(folder) {
  * @param {(typeof PLANTED)[number]} planted
  */
 async function checkPlanted(t, { against, steps, promises }) {
-  const folder = await workFolder(t, scenario(.../** @type {Record<string, string>[]} */ (steps)));
-  const { code, output, result } = await rehearse(folder, ["test.toml", "--against", against]);
+  const workspace = await workspaceWith(t, ...steps);
+  const { code, output, result } = await rehearse(workspace, ["test.toml", "--against", against]);
   for (const promise of promises) assert.ok(brokenPromises(result).includes(promise), output);
   assert.ok(code === 1 || result.summary.includes("the audience ran late"), output);
-  assert.deepEqual(await processesIn(folder), []);
+  assert.ok(await nothingRunsIn(workspace));
 }
 
 /**
@@ -72,39 +80,66 @@ async function checkPlanted(t, { against, steps, promises }) {
  * @param {NodeJS.Signals} signal
  */
 async function checkInterrupted(t, signal) {
-  const folder = await workFolder(t, scenario({ at: "1s", do: "pause", on: "edge-0" }));
-  const { child, ended } = startRehearsal(folder, ["test.toml"]);
-  child.stdout.on("data", (text) => String(text).includes("pause edge-0") && child.kill(signal));
-  const { code, output } = await ended;
-  assert.equal(code, signal === "SIGINT" ? 2 : null, output);
-  for (let tries = 0; tries < 100 && (await processesIn(folder)).length > 0; tries++) await sleep(100);
-  assert.deepEqual(await processesIn(folder), []);
+  const workspace = await workspaceWith(t, { at: "1s", do: "pause", on: "edge-0" });
+  const child = startRehearsal(workspace, ["test.toml"]);
+  await until("the pause", () => child.output.includes("pause edge-0"));
+  assert.equal(await child.stop(signal), signal === "SIGINT" ? 2 : null, child.output);
+  await until("the nodes to be gone", () => nothingRunsIn(workspace));
+}
+
+/**
+ * Three machines, each with only its own secrets and the admin token.
+ * @param {Workspace} workspace
+ */
+async function makeFleet(workspace) {
+  const machines = HOSTS.map((host) => `[[hosts]]\nnames = "${host}"\norigins = 1\nshields = 1\nedges = 2\n`);
+  await writeFile(workspace.path("hosts.toml"), ["base_port = 8100\n", ...machines].join(""));
+  await workspace.start([TIDEWAVE, "init", "--dir", "fleet", "--hosts", "hosts.toml"]).finished();
+  for (const host of HOSTS) {
+    const [from, to] = ["fleet", `fleet/hosts/${host}`].map((folder) => workspace.path(`${folder}/secrets/admin.token`));
+    await copyFile(from, to);
+  }
+}
+
+/**
+ * @param {import("node:test").TestContext} t
+ * @param {string} file
+ */
+async function checkReportPage(t, file) {
+  const page = await openPage(t);
+  await page.route(/^https?:/, (route) => route.abort());
+  await page.goto(`file://${file}`);
+  assert.deepEqual(await page.locator("#promises .mark").allTextContents(), Array(5).fill("✓ held"));
+  assert.match(await page.locator("#steps").innerText(), /kill leading origin \(origin-\d\)/);
+  assert.equal(await page.locator("figure .fault").count(), 10);
 }
 
 /** @param {import("node:test").TestContext} t */
-async function checkParts(t) {
-  const folder = await workFolder(t, scenario({ at: "5s", do: "kill", on: "leading origin", for: "5s" }));
-  execFileSync(TIDEWAVE, ["init", "--dir", join(folder, "cluster"), "--shields", "2", "--edges", "2"]);
-  const same = ["test.toml", "--config", "cluster/cluster.toml", "--start", String(Math.round(Date.now() / 1000) + 15)];
-  const host = ["--host", "127.0.0.1"];
+async function checkManyMachines(t) {
+  const workspace = await workspaceWith(t, { at: "5s", do: "kill", on: "leading origin", for: "5s" });
+  await makeFleet(workspace);
+  const same = ["test.toml", "--start", String(Math.round(Date.now() / 1000) + 15)];
+  const operator = [...same, "--config", "fleet/cluster.toml"];
+  const parts = HOSTS.map((host) => {
+    const machine = [...same, "--config", `fleet/hosts/${host}/cluster.toml`, "--host", host];
+    startRehearsal(workspace, ["nodes", ...machine]);
+    return startRehearsal(workspace, ["audience", ...machine]);
+  });
+  await Promise.all([...parts, startRehearsal(workspace, ["packager", ...operator])].map((part) => part.finished()));
 
-  const nodes = startRehearsal(folder, ["nodes", ...same, ...host]);
-  t.after(() => nodes.child.kill());
-  const others = [startRehearsal(folder, ["audience", ...same, ...host]), startRehearsal(folder, ["packager", ...same])];
-  for (const { code, output } of await Promise.all(others.map((part) => part.ended))) assert.equal(code, 0, output);
-
-  const { output, result } = await rehearse(folder, ["judge", ...same]);
+  const { output, result } = await rehearse(workspace, ["judge", ...operator]);
   assert.deepEqual(brokenPromises(result), [], output);
   assert.doesNotMatch(result.summary, /missing|no node/);
-  assert.equal(result.figures.peak_viewers, 40);
+  assert.equal(result.figures.peak_viewers, 42);
+  assert.ok(result.figures.origin_fetches_max >= 1, output);
+  await checkReportPage(t, workspace.path("report.html"));
 }
 
 /** @param {import("node:test").TestContext} t */
 async function checkMistake(t) {
-  const folder = await workFolder(t, scenario({ at: "1s", do: "kil", on: "edge-0" }));
-  const { code, output } = await startRehearsal(folder, ["test.toml"]).ended;
-  assert.equal(code, 2);
-  assert.match(output, /test\.toml:9: `do` must be one of kill, /);
+  const child = startRehearsal(await workspaceWith(t, { at: "1s", do: "kil", on: "edge-0" }), ["test.toml"]);
+  assert.equal(await child.ended, 2);
+  assert.match(child.output, /test\.toml:9: `do` must be one of kill, /);
 }
 
 test("tidewave rehearse", { concurrency: true }, async (t) => {
@@ -112,7 +147,7 @@ test("tidewave rehearse", { concurrency: true }, async (t) => {
     ...PLANTED.map((planted) => t.test(planted.name, (subtest) => checkPlanted(subtest, planted))),
     t.test("leaves nothing running after Ctrl-C", (subtest) => checkInterrupted(subtest, "SIGINT")),
     t.test("leaves nothing running when it is killed", (subtest) => checkInterrupted(subtest, "SIGKILL")),
-    t.test("works as four separate commands", checkParts),
+    t.test("merges the parts of three machines into one page", checkManyMachines),
     t.test("gives no verdict on a scenario with a mistake", checkMistake),
   ]);
 });

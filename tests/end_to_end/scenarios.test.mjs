@@ -4,7 +4,9 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { availableParallelism } from "node:os";
 import { test } from "node:test";
-import { TIDEWAVE, brokenPromises, rehearse, workFolder } from "./support/rehearse.mjs";
+
+import { TIDEWAVE, Workspace } from "./support/process.mjs";
+import { brokenPromises, rehearse } from "./support/rehearse.mjs";
 
 // A small run mostly waits for the clock.
 const AT_ONCE = Math.min(4 * availableParallelism(), 16);
@@ -18,7 +20,7 @@ const names = listing.trim().split("\n").map((line) => line.split(" ")[0]);
  * @param {string} name
  */
 async function checkScenario(t, name) {
-  const { code, output, result } = await rehearse(await workFolder(t), [name, "--small"]);
+  const { code, output, result } = await rehearse(await Workspace.open(t), [name, "--small"]);
   assert.deepEqual(brokenPromises(result), [], output);
   // A late audience on a busy machine can only have made the promises harder to keep.
   assert.ok(code === 0 || result.summary.includes("the audience ran late"), output);

@@ -1,11 +1,7 @@
-// Runs `tidewave rehearse` for a test, in a folder of its own that is removed afterwards.
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
+// Runs `tidewave rehearse` for a test, and reads its result.
+import { readFile } from "node:fs/promises";
 
-export const TIDEWAVE = process.env.TIDEWAVE ?? new URL("../../../build/tidewave", import.meta.url).pathname;
+import { TIDEWAVE } from "./process.mjs";
 
 /**
  * @typedef {{name: string, state: string, measured: string}} Check
@@ -14,40 +10,25 @@ export const TIDEWAVE = process.env.TIDEWAVE ?? new URL("../../../build/tidewave
  */
 
 /**
- * @param {import("node:test").TestContext} test
- * @param {string} [scenario] Becomes the file test.toml.
+ * Its cluster and its results go into the workspace.
+ * @param {import("./process.mjs").Workspace} workspace
+ * @param {string[]} args
  */
-export async function workFolder(test, scenario) {
-  const folder = await mkdtemp(join(tmpdir(), "tidewave-rehearsal-"));
-  test.after(() => rm(folder, { recursive: true, force: true }));
-  if (scenario) await writeFile(join(folder, "test.toml"), scenario);
-  return folder;
+export function startRehearsal(workspace, args) {
+  return workspace.start([TIDEWAVE, "rehearse", ...args, "--out", workspace.folder], { TMPDIR: workspace.folder });
 }
 
 /**
- * Its cluster and its results go into `folder`.
- * @param {string} folder
+ * @param {import("./process.mjs").Workspace} workspace
  * @param {string[]} args
  */
-export function startRehearsal(folder, args) {
-  const options = { cwd: folder, env: { ...process.env, TMPDIR: folder } };
-  const child = spawn(TIDEWAVE, ["rehearse", ...args, "--out", folder], options);
-  let output = "";
-  for (const stream of [child.stdout, child.stderr]) stream.on("data", (text) => (output += text));
-  const ended = once(child, "close").then(([code]) => ({ code: /** @type {number} */ (code), output }));
-  return { child, ended };
-}
-
-/**
- * @param {string} folder
- * @param {string[]} args
- */
-export async function rehearse(folder, args) {
-  const { code, output } = await startRehearsal(folder, args).ended;
-  const json = await readFile(join(folder, "result.json"), "utf8").catch(() => {
-    throw new Error(`the rehearsal left no result:\n${output}`);
+export async function rehearse(workspace, args) {
+  const child = startRehearsal(workspace, args);
+  const code = await child.ended;
+  const json = await readFile(workspace.path("result.json"), "utf8").catch(() => {
+    throw new Error(`the rehearsal left no result:\n${child.output}`);
   });
-  return { code, output, result: /** @type {Result} */ (JSON.parse(json)) };
+  return { code, output: child.output, result: /** @type {Result} */ (JSON.parse(json)) };
 }
 
 /**
