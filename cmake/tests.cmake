@@ -26,10 +26,12 @@ foreach(name IN LISTS folders)
 endforeach()
 
 file(GLOB sim_sources CONFIGURE_DEPENDS tests/sim/*.cc)
-if(sim_sources)
-  add_executable(simulate ${sim_sources})
-  target_link_libraries(simulate PRIVATE sim_world tidewave_origin tidewave_shield tidewave_edge)
-endif()
+list(FILTER sim_sources EXCLUDE REGEX main.cc)
+add_library(simulator STATIC ${sim_sources})
+target_link_libraries(simulator PUBLIC sim_world tidewave_origin tidewave_shield tidewave_edge)
+add_executable(simulate tests/sim/main.cc)
+target_link_libraries(simulate PRIVATE simulator)
+include(tests/sim/planted/bugs.cmake)
 
 # The target `fuzz` runs every fuzzer for a short while, from the seeds in tests/fuzz/corpus/<name>, if any.
 add_custom_target(fuzz)

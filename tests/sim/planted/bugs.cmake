@@ -1,0 +1,31 @@
+# Shows that the simulator catches bugs. The target `planted` builds it once for each bug below, with an edited copy
+# of one source file linked ahead of the real one, and fails unless some seed then breaks the expected promise.
+add_custom_target(planted)
+
+function(plant name file find put expected)
+  set(edited ${PROJECT_BINARY_DIR}/planted/${name}.cc)
+  add_custom_command(OUTPUT ${edited} DEPENDS src/${file} VERBATIM
+    COMMAND ${CMAKE_COMMAND} -DFROM=${PROJECT_SOURCE_DIR}/src/${file} -DTO=${edited} -DFIND=${find} -DPUT=${put}
+            -P ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/plant.cmake)
+  add_executable(simulate_${name} EXCLUDE_FROM_ALL ${edited} $<TARGET_OBJECTS:simulate>)
+  target_compile_options(simulate_${name} PRIVATE -w)
+  target_link_libraries(simulate_${name} PRIVATE simulator)
+  add_custom_target(catch_${name} VERBATIM COMMAND simulate_${name} --seeds 4000 --expect ${expected})
+  add_dependencies(planted catch_${name})
+endfunction()
+
+plant(ack_after_one_copy origin/replicator.cc ">= kQuorum" ">= 1" "one copy")
+plant(segment_not_synced origin/object_store.cc
+  "disk_.sync(writes_.at(digest).lane, path_of(digest)," "disk_.remove(writes_.at(digest).lane, \"nothing\"," "one copy")
+plant(vote_not_synced origin/journal.cc
+  "then(finish, [this, finish] { disk_.sync(kLane, kPath, finish)" "then(finish, [finish] { finish({})"
+  "lost|late|backwards|changed|no recovery")
+plant(vote_before_catching_up origin/replica.cc "return may_rejoin(" "return true ? Result<>() : may_rejoin("
+  "lost|backwards|changed|viewer refused|viewer kept waiting|no recovery")
+plant(refresh_skips_the_floor shield/refresher.cc "!floor || *floor > state().position()" "!floor" backwards)
+plant(refresh_trusts_one_origin shield/refresher.cc
+  "if (accepted.size() < 2) return std::nullopt" "if (accepted.size() < 2) return accepted.empty() ? std::nullopt : std::optional(accepted.front())" backwards)
+plant(age_counted_from_receipt cache/follower.cc "sent - reply->age" "received - reply->age" backwards)
+plant(stale_playlist_served edge/gate.cc "refresh.at >= arrived - delta" "true" backwards)
+plant(version_served_unsettled edge/gate.cc "receipt.at + settling_time(delta) > now" "false" backwards)
+plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published" "false" "wrong bytes")
