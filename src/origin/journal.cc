@@ -44,8 +44,8 @@ void Journal::load(std::function<void(Result<JournalContent>)> done) {
   });
 }
 
-bool Journal::needs_checkpoint() const {
-  return !appendable_ || size_ > 2 * checkpoint_size_ + kLeastCompaction;
+bool Journal::worth_compacting() const {
+  return size_ > 2 * checkpoint_size_ + kLeastCompaction;
 }
 
 void Journal::write(const Checkpoint& checkpoint, Disk::Done done) {
@@ -80,7 +80,7 @@ Disk::Done Journal::begin_write(std::size_t size, Disk::Done done) {
     if (result) {
       size_ += size;
     } else {
-      demand_checkpoint();
+      appendable_ = false;
     }
     done(std::move(result));
   };
@@ -94,7 +94,7 @@ void Journal::scrub() {
     if (found.size() >= size && frames_intact(found.view().substr(0, size))) return;
     log::error("the journal is damaged, and will be rewritten from memory");
     damage_.Increment();
-    demand_checkpoint();
+    appendable_ = false;
   };
   disk_.read(Disk::Lane::kBackground, kPath, check);
 }

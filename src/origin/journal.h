@@ -20,15 +20,16 @@ class Journal {
   void load(std::function<void(Result<JournalContent>)> done);
 
   bool busy() const { return busy_; }
-  // True at first, after a failure or damage, and when the updates outweigh the checkpoint.
-  bool needs_checkpoint() const;
-  void demand_checkpoint() { appendable_ = false; }
+  // True at first, and after a failure or damage.
+  bool needs_checkpoint() const { return !appendable_; }
+  // Whether the updates outweigh the checkpoint.
+  bool worth_compacting() const;
 
   void write(const Checkpoint& checkpoint, Disk::Done done);
   // Only while no checkpoint is needed.
   void write(const Update& update, Disk::Done done);
 
-  // Reads the file back, and demands a checkpoint if it is not what was written.
+  // Reads the file back, and then needs a checkpoint if it is not what was written.
   void scrub();
 
  private:

@@ -17,6 +17,8 @@ const metrics::GaugeDef kPosition{"tidewave_origin_position", "The last entry kn
 constexpr std::size_t kUsualCatchUp = 16 << 10;  // Bytes in any message.
 constexpr std::size_t kBulkCatchUp = 1 << 20;    // Bytes once a heartbeat.
 constexpr Duration kSnapshotTimeout = 60s;
+constexpr Duration kSnapshotSilence = 8s;  // Its source says nothing while it encodes one.
+constexpr Duration kCompactionTurn = 5s;
 constexpr Duration kLazyStore = 1s;  // For what no vote depends on, and after a failure.
 constexpr Duration kJournalScrub = 10s;
 
@@ -112,6 +114,7 @@ void Replica::add_missing_entries(std::size_t peer, Message& message) {
 
 void Replica::deliver(std::size_t peer, Message message) {
   Heard& heard = heard_[peer];
+  heard.at = scheduler_.now();
   const bool was_forked = std::exchange(heard.forked, !catch_up(message));
   if (heard.forked && !was_forked)
     log::error("a peer has another history", {{"peer", peers_.member(peer).name}});
@@ -125,7 +128,7 @@ void Replica::deliver(std::size_t peer, Message message) {
   election_.hear(peer, message.leaderless);
   heard.submissions = std::move(message.submissions);
   if (first_word) peers_.tell(peer);
-  if (message.too_far_behind && !snapshot_call_) fetch_snapshot(peer);
+  if (message.too_far_behind && !snapshot_call_) fetch_snapshot(best_snapshot_source(peer));
   advance();
 }
 
@@ -141,6 +144,18 @@ bool Replica::catch_up(const Message& message) {
     if (position++ == log_.position() + 1 && !commit(entry)) return false;
   }
   return message.stance.committed != log_.position() || message.chain == log_.state().chain();
+}
+
+// Encoding a large ledger holds up an origin's loop, so the leader is spared if it can be.
+std::size_t Replica::best_snapshot_source(std::size_t offering) const {
+  for (const std::size_t peer : peers_.others()) {
+    const auto& theirs = agreement_.stances()[peer];
+    if (theirs && peers_.contact(peer) && theirs->committed > log_.position() &&
+        theirs->standing.vote.promised.owner != peers_.incarnation(peer)) {
+      return peer;
+    }
+  }
+  return offering;
 }
 
 void Replica::fetch_snapshot(std::size_t peer) {
@@ -185,7 +200,7 @@ void Replica::tick() {
     scrubbed_at_ = now;
     journal_.scrub();
   }
-  if (!peers_.contact(snapshot_source_)) snapshot_call_.reset();
+  if (now - heard_[snapshot_source_].at > kSnapshotSilence) snapshot_call_.reset();
   position_.Set(static_cast<double>(log_.position()));
   advance();
   peers_.beat();
@@ -246,6 +261,13 @@ void Replica::propose() {
   if (entry) agreement_.propose(std::move(*entry));
 }
 
+// All three journals grow alike. They take turns to compact, so that two origins are always free to commit.
+bool Replica::checkpoint_due() const {
+  const std::size_t turn = log_.state().clock() / kCompactionTurn % kOrigins;
+  return journal_.needs_checkpoint() || !log_.has_entries_after(stored_position_) ||
+         (journal_.worth_compacting() && turn == peers_.self());
+}
+
 void Replica::store() {
   if (journal_.busy()) return;
   const Stance& mine = agreement_.mine();
@@ -265,13 +287,13 @@ void Replica::store() {
     }
     advance();
   };
-  const Position from = std::exchange(stored_position_, log_.position());
-  stored_at_ = scheduler_.now();
-  if (journal_.needs_checkpoint() || !log_.has_entries_after(from)) {
+  if (checkpoint_due()) {
     journal_.write(Checkpoint{Bytes(log_.ledger().snapshot()), standing}, finish);
   } else {
-    journal_.write(Update{log_.entries_after(from, SIZE_MAX), standing}, finish);
+    journal_.write(Update{log_.entries_after(stored_position_, SIZE_MAX), standing}, finish);
   }
+  stored_position_ = log_.position();
+  stored_at_ = scheduler_.now();
 }
 
 }  // namespace tidewave::origin

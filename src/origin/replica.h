@@ -54,6 +54,7 @@ class Replica : private Peers::Listener {
   struct Heard {
     std::vector<Submission> submissions;
     bool forked = false;
+    Instant at;
     Instant bulk_sent_at;
   };
 
@@ -63,6 +64,7 @@ class Replica : private Peers::Listener {
 
   void add_missing_entries(std::size_t peer, Message& message);
   bool catch_up(const Message& message);
+  std::size_t best_snapshot_source(std::size_t offering) const;
   void fetch_snapshot(std::size_t peer);
   Result<> commit(const Bytes& entry);
 
@@ -71,6 +73,7 @@ class Replica : private Peers::Listener {
   Result<> caught_up() const;
   bool shields_know_more() const;
   void propose();
+  bool checkpoint_due() const;
   void store();
 
   Scheduler& scheduler_;

@@ -9,7 +9,7 @@ namespace tidewave::origin {
 struct Settings {
   ingest::Settings ingest;
   ByteSize scrub_rate{std::uint64_t{128} << 20};
-  ByteSize log_history{std::uint64_t{4} << 20};
+  ByteSize log_history{std::uint64_t{16} << 20};
 
   void describe(SettingVisitor& visit) {
     ingest.describe(visit);

@@ -12,9 +12,9 @@ const metrics::GaugeDef kMissing{"tidewave_origin_copies_missing",
 const metrics::GaugeDef kStored{"tidewave_origin_stored_bytes",
                                 "The size of the objects on this origin's disk."};
 
-// One slice of the checksums is surveyed each tick, and all of them in 4 s.
-constexpr Duration kTick = 500ms;
-constexpr std::uint8_t kSliceWidth = 32;
+constexpr Duration kTick = 250ms;
+constexpr Duration kSurveyInterval = 4s;
+constexpr std::size_t kSurveyedPerTick = 20'000;
 
 // Longer than from a put to the last moment at which its fact can be proposed.
 constexpr Duration kGrace = 60s;
@@ -42,42 +42,54 @@ Upkeep::Upkeep(const Context& context)
       stored_gauge_(context.registry.gauge(kStored)),
       tick_(scheduler_.after(0s, [this] { tick(); })) {
   store_.on_damage = [this](const Digest& digest) { want(digest); };
-  survey(0, UINT8_MAX);
+  begin_survey();
+  continue_survey(SIZE_MAX);
 }
 
 void Upkeep::tick() {
   tick_ = scheduler_.after(kTick, [this] { tick(); });
-  survey(next_slice_, next_slice_ + kSliceWidth - 1);
-  next_slice_ += kSliceWidth;
+  if (survey_.in_use.empty() && scheduler_.now() - survey_.begun >= kSurveyInterval) begin_survey();
+  continue_survey(kSurveyedPerTick);
   start_repairs();
+}
+
+void Upkeep::begin_survey() {
+  survey_ = {.begun = scheduler_.now(), .deletable_before = deletable_before_};
+  survey_.in_use.resize(UINT8_MAX + 1);
+  ledger_.for_each_object([&](const timeline::Object& object) {
+    survey_.in_use[first_byte(object.digest)].push_back(object.digest);
+  });
+}
+
+void Upkeep::continue_survey(std::size_t budget) {
+  for (std::size_t done = 0; done < budget && !survey_.in_use.empty(); survey_.in_use.pop_back()) {
+    std::vector<Digest>& in_use = survey_.in_use.back();
+    std::ranges::sort(in_use);
+    const auto slice = static_cast<std::uint8_t>(survey_.in_use.size() - 1);
+    find_missing(slice, in_use);
+    delete_unused(slice, in_use);
+    done += in_use.size();
+  }
   missing_gauge_.Set(static_cast<double>(missing_.size()));
   stored_gauge_.Set(static_cast<double>(store_.bytes()));
 }
 
-std::vector<Digest> Upkeep::in_use(std::uint8_t first, std::uint8_t last) const {
-  std::vector<Digest> digests;
-  ledger_.for_each_object([&](const timeline::Object& object) {
-    if (first <= first_byte(object.digest) && first_byte(object.digest) <= last)
-      digests.push_back(object.digest);
-  });
-  std::ranges::sort(digests);
-  return digests;
-}
-
-void Upkeep::survey(std::uint8_t first, std::uint8_t last) {
-  const std::vector<Digest> used = in_use(first, last);
-  for (auto at = missing_.lower_bound(lowest_with(first)); at != missing_.end() && first_byte(*at) <= last;) {
-    at = missing_.erase(at);
-  }
-  for (const Digest& digest : used) {
+void Upkeep::find_missing(std::uint8_t slice, std::span<const Digest> in_use) {
+  auto at = missing_.lower_bound(lowest_with(slice));
+  while (at != missing_.end() && first_byte(*at) == slice) at = missing_.erase(at);
+  for (const Digest& digest : in_use) {
     if (!store_.holds(digest) && !store_.writing(digest)) want(digest);
   }
+}
+
+void Upkeep::delete_unused(std::uint8_t slice, std::span<const Digest> in_use) {
   const ObjectStore::Index& index = store_.index();
-  for (auto at = index.lower_bound(lowest_with(first)); at != index.end() && first_byte(at->first) <= last;) {
+  for (auto at = index.lower_bound(lowest_with(slice));
+       at != index.end() && first_byte(at->first) == slice;) {
     const auto [digest, copy] = *at++;
-    if (std::ranges::binary_search(used, digest)) continue;
-    store_.discard(digest, deletable_before_);
-    if (copy.touched >= deletable_before_ && scheduler_.now() - copy.touched > kGrace) pass_barrier();
+    if (std::ranges::binary_search(in_use, digest)) continue;
+    store_.discard(digest, survey_.deletable_before);
+    if (copy.touched >= deletable_before_ && survey_.begun - copy.touched > kGrace) pass_barrier();
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <set>
+#include <span>
 
 #include "origin/peer_fetcher.h"
 #include "origin/replica.h"
@@ -30,10 +31,18 @@ class Upkeep {
   std::size_t copies_missing() const { return missing_.size(); }
 
  private:
+  // One comparison of the store with the ledger, spread over ticks in slices: a checksum's first byte.
+  struct Survey {
+    Instant begun;
+    Instant deletable_before;                 // As it was when the ledger was read.
+    std::vector<std::vector<Digest>> in_use;  // The slices that are left.
+  };
+
   void tick();
-  // Each takes the objects whose checksums begin with a byte in [first, last].
-  std::vector<Digest> in_use(std::uint8_t first, std::uint8_t last) const;
-  void survey(std::uint8_t first, std::uint8_t last);
+  void begin_survey();
+  void continue_survey(std::size_t budget);
+  void find_missing(std::uint8_t slice, std::span<const Digest> in_use);
+  void delete_unused(std::uint8_t slice, std::span<const Digest> in_use);
 
   void pass_barrier();
   void want(const Digest& digest);
@@ -50,7 +59,7 @@ class Upkeep {
   metrics::Gauge& missing_gauge_;
   metrics::Gauge& stored_gauge_;
 
-  std::uint8_t next_slice_ = 0;
+  Survey survey_;
   std::set<Digest> missing_;
   std::set<Digest> claimed_;  // Queued or being repaired.
   std::deque<Digest> queue_;
