@@ -226,6 +226,16 @@ Undo amnesia_ambush(Stage& stage, const std::string& victim) {
   };
 }
 
+// An origin, a shield and an edge can reach only each other, and must not take their old state for the
+// newest.
+Undo cut_off_a_branch(Stage& stage, const std::string& victim) {
+  const Names branch{victim, shuffled(stage, stage.tree.shields()).front(),
+                     shuffled(stage, stage.tree.edges()).front()};
+  Names rest = stage.tree.nodes();
+  for (const std::string& node : branch) std::erase(rest, node);
+  return all_of({cut(stage, branch[0], rest), cut(stage, branch[1], rest), cut(stage, branch[2], rest)});
+}
+
 // Nodes of all tiers stop, and later wake together with what they knew.
 Undo freeze_a_branch(Stage& stage, const std::string& victim) {
   Names frozen = shuffled(stage, stage.tree.nodes());
@@ -284,6 +294,7 @@ constexpr std::array kDisasters{
     Fault{"and its peers lose random links", Harm::kTree, origins_all_apart},
     Fault{"and a peer lag", Harm::kTree, origins_all_lag},
     Fault{"forgets what only an unreachable peer knows", Harm::kTree, amnesia_ambush},
+    Fault{"is cut off with a shield and an edge", Harm::kTree, cut_off_a_branch},
     Fault{"and half of all nodes freeze", Harm::kTree, freeze_a_branch},
 };
 
