@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace tidewave::http {
 
@@ -56,6 +57,10 @@ class ReplySink {
   virtual bool wants(std::uint64_t ticket) const = 0;
   // Bytes of earlier replies that the client has not acknowledged. Costs a system call.
   virtual std::size_t undelivered() const { return 0; }
+  // How long ago the client's last bytes reached this machine. Costs a system call.
+  virtual Duration input_age() const { return {}; }
+  // Lets the connection send only this many more bytes, until the next call. No value lifts the limit.
+  virtual void limit_output(std::optional<std::size_t> /*bytes*/) {}
 
   // The handler's own note about this connection, such as whose session it carries. Starts as zero.
   std::uint64_t note = 0;
@@ -71,6 +76,8 @@ class Responder {
   void send(Response response) const { sink_->reply(ticket_, std::move(response)); }
   bool client_gone() const { return !sink_->wants(ticket_); }
   std::size_t undelivered() const { return sink_->undelivered(); }
+  Duration input_age() const { return sink_->input_age(); }
+  void limit_output(std::optional<std::size_t> bytes) const { sink_->limit_output(bytes); }
   std::uint64_t& connection_note() const { return sink_->note; }
 
  private:

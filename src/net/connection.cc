@@ -40,6 +40,11 @@ void Connection::wake() {
   if (!advancing_) owner_.schedule(*this);
 }
 
+void Connection::limit_output(std::optional<std::size_t> bytes) {
+  output_limit_ = bytes;
+  if (bytes != 0) wake();
+}
+
 void Connection::wind_down(Unanswered unanswered) {
   drop_unanswered_ = unanswered == Unanswered::kDrop;
   if (protocol_) protocol_->wind_down();
@@ -100,7 +105,7 @@ bool Connection::write() {
   if (before == 0 || !(writable_ || output_ended_)) return false;
 
   if (!output_ended_) {
-    const Stream::Sent sent = stream_->send(socket_, queue);
+    const Stream::Sent sent = output_limit_ ? send_within_limit(queue) : stream_->send(socket_, queue);
     service_.stats.bytes_sent += queued - queue.size();
     if (std::exchange(blocked_, sent == Stream::Sent::kBlocked) && unsent() < before) restart_wait();
     writable_ = sent == Stream::Sent::kAll;
@@ -108,7 +113,18 @@ bool Connection::write() {
   }
   // Requests that came whole are still delivered when their replies have nowhere to go.
   if (output_ended_) queue.consume(queue.size());
-  return unsent() == 0;
+  return unsent() < before;
+}
+
+Stream::Sent Connection::send_within_limit(SendQueue& queue) {
+  SendQueue part;
+  std::array<std::string_view, Socket::kMostPieces> places;
+  for (const std::string_view piece : queue.peek(places, *output_limit_)) part.push(Bytes(nullptr, piece));
+  const std::size_t offered = part.size();
+  const Stream::Sent sent = stream_->send(socket_, part);
+  queue.consume(offered - part.size());
+  *output_limit_ -= offered - part.size();
+  return sent;
 }
 
 std::size_t Connection::unsent() const {

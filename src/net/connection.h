@@ -34,7 +34,7 @@ class Connection final : private Protocol::Carrier {
   const Socket& socket() const { return socket_; }
   bool handshaking() const { return !protocol_; }
   // Bytes of replies that the client has not acknowledged.
-  std::size_t backlog() const;
+  std::size_t backlog() const override;
 
   // The owner's.
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> queue_hook;
@@ -42,12 +42,15 @@ class Connection final : private Protocol::Carrier {
 
  private:
   void wake() override;
+  Duration input_age() const override { return socket_.input_age(); }
+  void limit_output(std::optional<std::size_t> bytes) override;
   std::string client_host() const override { return socket_.remote_host(); }
 
   // Each says whether it got anywhere.
   bool read();
   bool offer_held_input();
   bool write();
+  Stream::Sent send_within_limit(SendQueue& queue);
 
   std::size_t offer(std::string_view input);
   std::size_t unsent() const;
@@ -63,6 +66,7 @@ class Connection final : private Protocol::Carrier {
   std::shared_ptr<Protocol> protocol_;  // None before the end of a handshake.
   Buffer held_;                         // Input that the protocol has not taken.
   Duration waited_{};
+  std::optional<std::size_t> output_limit_;
   std::size_t last_undelivered_ = SIZE_MAX;
   Phase phase_ = Phase::kHead;
   bool readable_ = false;

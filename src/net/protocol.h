@@ -40,7 +40,10 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
     virtual ~Carrier() = default;
     // There is new output.
     virtual void wake() = 0;
+    virtual std::size_t backlog() const = 0;
     virtual std::string client_host() const = 0;
+    virtual Duration input_age() const = 0;
+    virtual void limit_output(std::optional<std::size_t> bytes) = 0;
   };
 
   Protocol(Service& service, Carrier& carrier) : service_(service), carrier_(&carrier) {}
@@ -55,6 +58,13 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
   virtual Phase phase() const = 0;
   // Whether the answer that is awaited is wanted even by a client that has stopped sending.
   virtual bool answer_outlasts_input() const { return false; }
+
+  std::size_t undelivered() const override { return attached() ? carrier_->backlog() : 0; }
+
+  Duration input_age() const override { return attached() ? carrier_->input_age() : Duration(); }
+  void limit_output(std::optional<std::size_t> bytes) override {
+    if (attached()) carrier_->limit_output(bytes);
+  }
 
   SendQueue& output() { return output_; }
   // Whether a request or a body has moved on since the last call. Mere traffic does not count.

@@ -21,7 +21,6 @@ namespace asio = boost::asio;
 // How long connections are served before the loop's timers and other sockets get a turn.
 constexpr Duration kSlice = 2ms;
 constexpr int kAcceptsPerRound = 32;
-constexpr std::size_t kBacklogSample = 128;
 constexpr double kCrowded = 0.9;
 
 std::atomic<std::size_t> connections_in_process{0};
@@ -47,20 +46,6 @@ class EpollServer final : public Server, private Connection::Owner {
 
   std::uint16_t port() const override { return service_.options.address.port; }
   const ServerStats& stats() const override { return service_.stats; }
-
-  Backlog backlog() override {
-    const std::size_t sample = std::min(connections_.size(), kBacklogSample);
-    if (sample == 0) return {};
-    Backlog found;
-    const std::size_t offset = loop_.random() % connections_.size();
-    for (std::size_t i = 0; i < sample; ++i) {
-      const std::size_t index = (offset + i * connections_.size() / sample) % connections_.size();
-      const std::size_t bytes = connections_[index]->backlog();
-      found.connections += bytes > 0 ? 1 : 0;
-      found.bytes += bytes;
-    }
-    return {found.connections * connections_.size() / sample, found.bytes * connections_.size() / sample};
-  }
 
   void close_port(Unanswered unanswered) override {
     if (listener_.is_open()) watch(EPOLL_CTL_DEL, listener_, nullptr);

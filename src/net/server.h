@@ -64,12 +64,6 @@ struct ServerStats {
   std::uint64_t handshakes_failed = 0;
 };
 
-// Replies that clients have not acknowledged yet, in this process or in the kernel. Estimated from a sample.
-struct Backlog {
-  std::uint64_t connections = 0;  // Those that have any.
-  std::uint64_t bytes = 0;
-};
-
 // What becomes of requests that the handler still holds.
 enum class Unanswered : std::uint8_t { kFinish, kDrop };
 
@@ -83,8 +77,6 @@ class Server {
 
   virtual std::uint16_t port() const = 0;
   virtual const ServerStats& stats() const = 0;
-  // Asks the kernel about 128 connections at most, other ones each time.
-  virtual Backlog backlog() = 0;
 
   // Stops listening and closes idle connections. A reply that is being sent is always finished.
   virtual void close_port(Unanswered unanswered) = 0;

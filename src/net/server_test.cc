@@ -213,8 +213,22 @@ TEST_F(ServerTest, AClientThatDoesNotReadGetsOneReplyAndDelaysNobody) {
   RawClient other(loop, server->port());
   EXPECT_EQ(other.ask(get("/")).status, 200);
   EXPECT_EQ(handler.seen.size(), 2);
-  EXPECT_GE(server->backlog().connections, 1);
-  EXPECT_GT(server->backlog().bytes, 20'000'000);
+}
+
+TEST_F(ServerTest, AHandlerCanRationAReplyAndSeeWhatIsLeft) {
+  start();
+  RawClient client(loop, server->port());
+  client.send(get("/hold"));
+  ASSERT_TRUE(eventually([&] { return !handler.held.empty(); }));
+  const http::Responder& responder = handler.held[0];
+  responder.limit_output(1000);
+  responder.send({.body = Bytes(random_bytes(100'000))});
+  idle_for(50ms);
+  EXPECT_EQ(server->stats().bytes_sent, 1000);
+  EXPECT_GT(responder.undelivered(), 99'000);
+  EXPECT_GE(responder.input_age(), 30ms);
+  responder.limit_output(std::nullopt);
+  EXPECT_TRUE(client.reply().body.view() == random_bytes(100'000));
 }
 
 TEST_F(ServerTest, AClosedPortFinishesItsRequestsAndCanReopen) {

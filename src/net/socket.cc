@@ -114,6 +114,13 @@ std::size_t Socket::undelivered() const {
   return bytes;
 }
 
+Duration Socket::input_age() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
 std::size_t Socket::room() const {
   std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
   socklen_t size = sizeof memory;

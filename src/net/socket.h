@@ -51,6 +51,8 @@ class Socket {
   void discard_on_close() const;
   // Bytes that the kernel holds because the client has not acknowledged them.
   std::size_t undelivered() const;
+  // Since data last came from the client.
+  Duration input_age() const;
   // About how many bytes the kernel would take now.
   std::size_t room() const;
 

@@ -30,6 +30,9 @@ class Peer final : public http::Handler, public Protocol::Carrier {
   }
 
   void wake() override {}
+  std::size_t backlog() const override { return 0; }
+  Duration input_age() const override { return {}; }
+  void limit_output(std::optional<std::size_t>) override {}
   std::string client_host() const override { return {}; }
 
  private:
