@@ -60,7 +60,7 @@ Run prepare(const Arguments& arguments) {
   Scenario scenario = or_no_verdict(load_scenario(named ? arguments.scenario : kKickOff));
   if (!named) scenario = resized(scenario, size_for_cores(usable_cores()));
   const std::filesystem::path results =
-      arguments.results.empty() ? "rehearsals" / std::filesystem::path(scenario.name) : arguments.results;
+      arguments.results.empty() ? "out" / std::filesystem::path(scenario.name) : arguments.results;
   return {.scenario = resized(scenario, arguments.size),
           .software =
               static_cast<Software>(std::ranges::find(kSoftwareNames, arguments.software) - kSoftwareNames),
@@ -106,7 +106,7 @@ void add_scenario_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--viewers", arguments.size.viewers, "Scale the audience to this peak")
       ->check(CLI::Range(1, 100'000'000));
   command.add_flag("--small", arguments.size.small, "Shrink the scenario to 40 s and a few hundred viewers");
-  command.add_option("--out", arguments.results, "The folder for results (default: rehearsals/NAME)");
+  command.add_option("--out", arguments.results, "The folder for results (default: out/NAME)");
 }
 
 CLI::App& add_part(CLI::App& parent, const char* name, const char* description, Arguments& arguments) {

@@ -15,6 +15,8 @@ using audience::Surge;
 using config::NodeConfig;
 using config::Role;
 
+constexpr Action kStoppingActions[] = {Action::kKill, Action::kFlap, Action::kPause, Action::kStutter,
+                                       Action::kNote};
 // What an edge is given to be ready again, once a fault on it has ended.
 constexpr Duration kReturnTime = 3s;
 // Clocks of different machines disagree by less than this about when a fault begins.
@@ -32,7 +34,7 @@ std::string next_host_with_edges(const Run& run, const std::string& host) {
 // Whether the step stops an edge that it is on, or cuts it off from every shield.
 bool takes_down(const Run& run, const Step& step, const Aim& aim) {
   if (step.action != Action::kDrop) {
-    return step.action <= Action::kStutter || step.action == Action::kNote;
+    return std::ranges::count(kStoppingActions, step.action) > 0;
   }
   const auto is_shield = [&](std::size_t node) { return run.cluster.nodes[node].role == Role::kShield; };
   return std::ranges::count_if(aim.with, is_shield) == std::ssize(run.cluster.with_role(Role::kShield));

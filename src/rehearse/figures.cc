@@ -1,5 +1,6 @@
 // The numbers and the plots of a report.
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "rehearse/findings.h"
@@ -94,6 +95,10 @@ void add_audience(const Findings& findings, std::map<std::string, double>& all) 
   double capacity = 0;
   for (const config::NodeConfig& node : findings.run.cluster.nodes) capacity += findings.run.capacity(node);
   if (capacity > 0) all["capacity_used_percent"] = 100 * peak / capacity;
+  if (total.retry_after.count() > 0) {
+    all["retry_after_least_s"] = std::round(to_seconds(total.retry_after.quantile(0)));
+    all["retry_after_most_s"] = to_seconds(total.retry_after.max());
+  }
   all.insert({{"peak_viewers", peak},
               {"playing_at_end_percent", 100 * ratio(last.viewers, last.demand)},
               {"segments_in_last_seconds", last.segments},

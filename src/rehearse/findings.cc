@@ -82,9 +82,7 @@ Findings::Findings(const Run& run, const Records& records)
       fetches(summarise(records, &OriginRecord::fetches)),
       healthy_fetches(summarise(records, &OriginRecord::fetches_while_healthy)),
       fetch_bound(kFetchBound) {
-  for (std::size_t second = 0; second < records.audience.seconds.size(); ++second) {
-    if (!excused(std::chrono::seconds(second))) judged.merge(records.audience.seconds[second]);
-  }
+  judged = during_seconds([&](const Period& second) { return !excused(second.from); });
   for (const Delivery& delivery : deliveries) {
     if (excused(delivery.due)) continue;
     longest_publishing = std::max(longest_publishing, delivery.publishing);
@@ -110,6 +108,16 @@ bool Findings::excused(Duration time) const {
     return step.beyond_promises &&
            Period{step.period.from - 1s, step.period.until + kRecoveryTime}.holds(time);
   });
+}
+
+audience::Figures Findings::during_seconds(const std::function<bool(const Period&)>& counts) const {
+  audience::Figures sum;
+  Duration from{};
+  for (const audience::Figures& second : records.audience.seconds) {
+    if (counts({from, from + 1s})) sum.merge(second);
+    from += 1s;
+  }
+  return sum;
 }
 
 audience::Histogram Findings::publish_delay(const Period& period) const {

@@ -1,6 +1,7 @@
 // The records of a rehearsal's parts, brought together into the measures that are judged and plotted.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -31,6 +32,7 @@ struct Findings {
 
   // Whether a step that is beyond the promises covers this time, or ended just before it.
   bool excused(Duration time) const;
+  audience::Figures during_seconds(const std::function<bool(const Period&)>& counts) const;
   audience::Histogram publish_delay(const Period& period) const;
 
   const Run& run;

@@ -2,7 +2,9 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
+#include "rehearse/aim.h"
 #include "rehearse/findings.h"
 
 namespace tidewave::rehearse {
@@ -110,21 +112,39 @@ Check no_stalls(const Findings& findings) {
           .examples = examples(findings, "stalls")};
 }
 
-// Those who arrive with an extra crowd may be refused.
-Check admission(const Findings& findings) {
-  Figures counted;
-  const std::vector<Figures>& seconds = findings.records.audience.seconds;
-  for (std::size_t second = 0; second < seconds.size(); ++second) {
-    const Period period{std::chrono::seconds(second), std::chrono::seconds(second + 1)};
-    const auto crowded = [&](const Step& step) {
-      return step.action == Action::kCrowd && step.period.overlaps(period);
-    };
-    if (!findings.excused(period.from) && std::ranges::none_of(findings.run.scenario.steps, crowded))
-      counted.merge(seconds[second]);
+// The sites to which an extra crowd comes.
+std::set<std::string> crowded_sites(const Run& run) {
+  const std::vector<Aim> aims = aim_steps(run).value_or(std::vector<Aim>{});
+  std::set<std::string> sites;
+  for (std::size_t index = 0; index < aims.size(); ++index) {
+    if (run.scenario.steps[index].action != Action::kCrowd) continue;
+    for (const std::size_t edge : aims[index].on) sites.insert(run.cluster.nodes[edge].site);
   }
-  const double admitted = 1 - ratio(counted.turned_away, counted.arrivals);
-  return {"Viewers admitted", held_if(admitted >= kLeastAdmitted),
-          fmt::format("{:.2f}% of {}", 100 * admitted, counted.arrivals), "99.9%"};
+  return sites;
+}
+
+// The audience counts by second and by site, but not by both. So a refusal is excused only if it is in
+// neither the seconds without a crowd nor the sites without one.
+Check admission(const Findings& findings) {
+  const Figures calm = findings.during_seconds([&](const Period& second) {
+    const auto crowded = [&](const Step& step) {
+      return step.action == Action::kCrowd && step.period.overlaps(second);
+    };
+    return !findings.excused(second.from) && std::ranges::none_of(findings.run.scenario.steps, crowded);
+  });
+  Check check{.name = "Viewers admitted", .limit = "99.9%"};
+  const std::set<std::string> crowded = crowded_sites(findings.run);
+  std::uint64_t refused_elsewhere = 0;
+  for (const auto& [name, site] : findings.records.audience.sites) {
+    if (!crowded.empty() && !crowded.contains(name)) refused_elsewhere += site.turned_away;
+    if (site.turned_away == 0 || check.examples.size() == kExamples) continue;
+    check.examples.push_back(fmt::format("{} refused {} of {}", name, site.turned_away, site.arrivals));
+  }
+  const double admitted = 1 - ratio(std::max(calm.turned_away, refused_elsewhere), calm.arrivals);
+  check.state = held_if(admitted >= kLeastAdmitted);
+  check.measured = fmt::format("{:.2f}% of {}{}", 100 * admitted, calm.arrivals,
+                               crowded.empty() ? "" : ", extra crowds aside");
+  return check;
 }
 
 Check segment_wait(const Findings& findings, const std::vector<StepReport>& steps) {

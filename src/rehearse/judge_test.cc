@@ -109,6 +109,15 @@ TEST_F(Judge, TheWaitIsJudgedInsideEachStep) {
   EXPECT_THAT(broken_promises(), IsEmpty());
 }
 
+TEST_F(Judge, ACrowdExcusesOnlyItsOwnSitesRefusals) {
+  run_.scenario.steps.push_back(
+      {.action = Action::kCrowd, .period = {50s, 60s}, .on = {Target::Kind::kSite}});
+  at(55).turned_away = records_.audience.sites["site-0"].turned_away = 9;
+  EXPECT_THAT(missed_guards(), IsEmpty());
+  records_.audience.sites["elsewhere"].turned_away = 1;
+  EXPECT_THAT(missed_guards(), ElementsAre("Viewers admitted"));
+}
+
 TEST_F(Judge, AnOriginThatIsNeverWholeAgainMissesItsGuard) {
   records_.stages[0].origins[0].seen_whole.pop_back();
   EXPECT_THAT(missed_guards(), ElementsAre("A returned origin has full copies"));

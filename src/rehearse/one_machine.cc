@@ -56,6 +56,7 @@ Result<> play(Run& run, const std::optional<Shaper>& shaper) {
 
 Result<Outcome> rehearse_on_this_machine(Run run) {
   const Scenario& scenario = run.scenario;
+  forget_judgement(run);
   std::optional<Shaper> shaper;
   if (std::ranges::count(scenario.steps, Action::kCap, &Step::action) > 0) {
     const Result<Shaper> made = Shaper::in_private_network();

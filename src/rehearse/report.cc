@@ -40,6 +40,9 @@ static void to_json(Json& json, const Plot& plot) {
 
 namespace {
 
+constexpr const char* kResultFile = "result.json";
+constexpr const char* kPageFile = "report.html";
+
 std::string lines_of(const std::vector<Check>& checks) {
   constexpr const char* kMarks[] = {"held", "BROKEN", "-"};
   std::string text;
@@ -84,11 +87,16 @@ std::string to_html(const Report& report) {
   return page;
 }
 
+void forget_judgement(const Run& run) {
+  std::error_code ignored;
+  for (const char* file : {kResultFile, kPageFile}) std::filesystem::remove(run.results / file, ignored);
+}
+
 Result<Outcome> give_judgement(const Run& run) {
   const Report report = judge(run, gather(run));
-  const std::filesystem::path page = run.results / "report.html";
+  const std::filesystem::path page = run.results / kPageFile;
   fmt::print("{}Report: {}\n", to_text(report), page.string());
-  return config::write_file(run.results / "result.json", to_json(report))
+  return config::write_file(run.results / kResultFile, to_json(report))
       .and_then([&] { return config::write_file(page, to_html(report)); })
       .map([&] { return report.outcome; });
 }

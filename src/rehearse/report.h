@@ -62,6 +62,8 @@ std::string to_json(const Report& report);
 // One page that needs no other file.
 std::string to_html(const Report& report);
 
+// Removes the result and the report of an earlier run, so that they cannot be taken for this one's.
+void forget_judgement(const Run& run);
 // Judges the records in `run.results`, prints the verdicts, and writes result.json and report.html there.
 Result<Outcome> give_judgement(const Run& run);
 

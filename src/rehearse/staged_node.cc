@@ -30,7 +30,14 @@ Result<std::shared_ptr<shim::Controls>> map_controls(const std::filesystem::path
 }  // namespace
 
 StagedNode::StagedNode(const Run& run, const Servers& servers, config::NodeConfig config)
-    : run_(run), servers_(servers), config_(config), entry_(std::move(config)) {}
+    : run_(run),
+      servers_(servers),
+      config_(config),
+      log_(run.results / "logs" / (config.name + ".log")),
+      entry_(std::move(config)) {
+  std::error_code ignored;
+  std::filesystem::remove(log_, ignored);
+}
 
 Result<> StagedNode::preload(const std::filesystem::path& shim) {
   if (controls_) return {};
@@ -113,7 +120,7 @@ Result<bool> StagedNode::supervise() {
     stopped_by_order_ = *status == 0;
     if (!stopped_by_order_) {
       not_before_ = wall_time() + kRestAfterCrash;
-      return fail("{} ended by itself with status {}; see logs/{}.log", config_.name, *status, config_.name);
+      return fail("{} ended by itself with status {}; see {}", config_.name, *status, log_.string());
     }
   }
   if (process_ || !should_run() || wall_time() < not_before_) return false;
@@ -130,8 +137,8 @@ Result<> StagedNode::start() {
   if (const int limit = run_.scenario.edge_descriptors; limit > 0 && config_.role == config::Role::kEdge) {
     command->insert(command->begin(), {"prlimit", fmt::format("--nofile={}", limit)});
   }
-  const std::filesystem::path log = run_.results / "logs" / (config_.name + ".log");
-  return ops::Process::start({.command = *command, .log = log, .environment = environment_})
+
+  return ops::Process::start({.command = *command, .log = log_, .environment = environment_})
       .map([&](ops::Process started) { process_ = std::move(started); });
 }
 

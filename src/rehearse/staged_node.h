@@ -53,6 +53,7 @@ class StagedNode {
   const Run& run_;
   const Servers& servers_;
   const config::NodeConfig config_;
+  const std::filesystem::path log_;
   std::optional<config::Cluster> own_cluster_;
   std::vector<std::string> environment_;
   std::shared_ptr<shim::Controls> controls_;
