@@ -64,6 +64,8 @@ class Ticker final : public audience::Client {
       ++sample_.failures;
       sample_.last_failure = session_.last_failure();
       session_.hang_up();
+      // Retrying at once for each tick that has queued would bury an edge that is behind.
+      due_.resize(1);
     }
     if (rejoin_) session_.reset();
     due_.erase(due_.begin());

@@ -20,7 +20,8 @@ constexpr Duration kPoll = 100ms;
 constexpr Duration kLongestStart = 30s;
 constexpr Duration kCalibrationStep = 400ms;
 constexpr int kCalibrationSteps = 10;
-constexpr double kFirstRate = 200;  // Ticks a second.
+constexpr double kFirstRate = 50;        // Ticks a second.
+constexpr double kFirstTickRate = 4000;  // With small segments.
 constexpr double kFastestWarmUp = 4000;
 constexpr double kWarmUpBusy = 0.4;
 constexpr Duration kBacklog = 100ms;
@@ -110,7 +111,8 @@ class Trial {
   // Moves the pace towards the one at which the edge is as busy as asked, or the load as busy as it can be.
   Result<> calibrate(Load& load) {
     const bool cadence = method_.measure == Measure::kCadence;
-    double rate = setup_.cell.full_size || method_.measure == Measure::kJoins ? kFirstRate : kFastestWarmUp;
+    double rate =
+        method_.measure == Measure::kJoins ? kFirstRate : kFirstTickRate / (setup_.cell.full_size ? 10 : 1);
     for (int step = 0;; ++step) {
       if (cadence) rate = std::min(rate, static_cast<double>(connections_) / kSecondsPerTick);
       load.pace(rate, cadence ? static_cast<std::size_t>(rate * kSecondsPerTick) : connections_);
