@@ -1,4 +1,4 @@
-// What one faulty origin costs, in simulated time. Prints the figures that docs/storage.md quotes.
+// What one faulty origin costs, in simulated time. Prints the figures that the journal quotes.
 #include <gtest/gtest.h>
 
 #include "support/origin_trio.h"
@@ -74,30 +74,33 @@ const Fault kFaults[] = {
     {"CorruptedWhileRunning", corrupt_every_file},
 };
 
+void put_client_beside(Trio& trio, std::size_t at) {
+  trio.world.link(trio.client, trio.host(at)) = trio.world.link(trio.host(at), trio.client) = {};
+}
+
 class OneFault : public testing::TestWithParam<std::tuple<Fault, int>> {};
 
 TEST_P(OneFault, PausesPublishingForUnderASecondAndIsRepaired) {
   const auto& [fault, round_trip_ms] = GetParam();
   Duration worst_usual{};
   Duration worst{};
-  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Trio trio(seed);
     trio.world.usual_link.delay = Duration(round_trip_ms * 500);
     trio.settings.log_history.bytes = seed % 2 == 0 ? 1 << 10 : 1 << 20;
+    trio.to_all_three = seed % 3 == 0;
     ASSERT_TRUE(trio.form());
     trio.world.run_for(1s);
-    const std::size_t victim = (trio.leader() + (seed < 9 ? 0 : seed)) % kOrigins;
+    const std::size_t victim = (trio.leader() + (seed < 6 ? 0 : seed - 5)) % kOrigins;
     const std::size_t entrance = (victim + 1) % kOrigins;
-    trio.world.link(trio.client, trio.host(entrance)) =
-        trio.world.link(trio.host(entrance), trio.client) = {};
+    put_client_beside(trio, entrance);
     const Duration usual = trio.keep_publishing(entrance, 2s);
 
     trio.world.schedule(trio.world.between(0s, 400ms), [&, begin = fault.begin] { begin(trio, victim); });
     const Duration during = trio.keep_publishing(entrance, 6s, 20ms);
     fault.end(trio, victim);
-    trio.world.link(trio.client, trio.host(entrance)) =
-        trio.world.link(trio.host(entrance), trio.client) = {};
+    put_client_beside(trio, entrance);
     const Duration longest = std::max(during, trio.keep_publishing(entrance, 3s, 20ms));
     EXPECT_LT(longest - usual, 1s);
     EXPECT_TRUE(trio.repaired_within(27s));

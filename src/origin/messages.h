@@ -46,9 +46,9 @@ struct Stamp {
 struct Envelope {
   std::uint8_t from = 0;
   Stamp stamp;
-  Stamp echo;             // The last message that came from the addressee.
-  Incarnation knows = 0;  // The run of the addressee that the sender listens to.
-  bool hears = false;     // Whether that run has been heard lately.
+  Stamp echo;          // The last message from the run of the addressee that the sender listens to.
+  Stamp stranger;      // The last from any other run, which needs to see it echoed before it is listened to.
+  bool hears = false;  // Whether the run that is listened to has been heard lately.
 };
 
 // Says all that the addressee needs, so it replaces every earlier message and has no reply.

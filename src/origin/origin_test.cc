@@ -134,6 +134,19 @@ TEST_F(Origins, ACorruptCopyIsServedFromAPeerAndRepaired) {
   EXPECT_EQ(metric(1, "tidewave_origin_fetches_per_segment_max"), 2);
 }
 
+TEST_F(Origins, AWholeWindowIsCopiedBetweenRegionsWithinHalfAMinute) {
+  constexpr std::size_t kWindow = 6 * 300;
+  while (published < kWindow) ASSERT_EQ(publish(0).status / 100, 2);
+  world.usual_link.delay = 40ms;
+  host(1).kill();
+  host(1).disk().restore({});
+  start(1);
+  world.run_for(3s);
+  host(1).cut_power();
+  start(1);
+  EXPECT_TRUE(repaired_within(27s));
+}
+
 TEST_F(Origins, ADamagedJournalIsRewrittenWhileRunning) {
   host(1).disk().corrupt("journal");
   world.run_for(11s);
@@ -201,19 +214,23 @@ TEST_F(Origins, OnlyOriginsVoteAndOnlyShieldsRefresh) {
   EXPECT_EQ(call(0, kPeerPort, "edge", cache::to_call({.cluster_id = "harbor"})).status, 401);
 }
 
-TEST_F(Origins, AReplacedMachineIsFoundAfterAReload) {
-  host(2).cut_power();
+TEST_F(Origins, AReplacedMachineIsFoundAfterAReloadAndTheOldOneIgnored) {
   world.add_host("spare").token = "origin";
   sim::Host& spare = *world.find_host("spare");
   fleet.origins[2].address.host = "spare";
   metrics::Registry registry;
   const auto replacement = Origin::start({spare, spare, spare.disk(), registry}, fleet, 2, settings);
   spare.serve(kPeerPort, replacement->peer_handler());
+  sim::Host& old = *world.find_host("origin-2");
+  ASSERT_TRUE(old.running());
   ASSERT_TRUE(origin(0).reconfigure(fleet, settings));
   ASSERT_TRUE(origin(1).reconfigure(fleet, settings));
   world.run_for(5s);
   EXPECT_TRUE(replacement->ready());
   EXPECT_EQ(spare.disk().synced_image()[file_of(0)], segment(0));
+  host(1).kill();
+  EXPECT_LT(keep_publishing(0, 5s), 1s);
+  EXPECT_EQ(replacement->state().position(), origin(0).state().position());
 
   std::swap(fleet.origins[0], fleet.origins[1]);
   EXPECT_FALSE(origin(0).reconfigure(fleet, settings));

@@ -61,7 +61,7 @@ Result<> Peers::receive(std::string_view encoded_message) {
   const Instant now = scheduler_.now();
   link.heard_at = now;
   if (!link.told_heard) tell(peer);
-  if (envelope.knows != incarnation(self_)) return {};
+  if (envelope.echo.incarnation != incarnation(self_)) return {};
   if (envelope.hears && now - envelope.echo.sent <= kOldestEcho) {
     if (!contact(peer)) link.contact_since = now;
     link.answered_at = now;
@@ -76,15 +76,15 @@ Result<> Peers::receive(std::string_view encoded_message) {
 bool Peers::take_as_latest(std::size_t peer, const Envelope& envelope) {
   Link& link = links_[peer];
   const Stamp& stamp = envelope.stamp;
-  const bool stranger = stamp.incarnation != link.received.incarnation;
-  if (stranger || stamp.sent > link.received.sent) link.received = stamp;
-  if (stranger) tell(peer);
-
-  if (envelope.echo.incarnation != incarnation(self_)) return false;
   if (stamp.incarnation == link.current.incarnation) {
     if (stamp.sent <= link.current.sent) return false;
   } else {
-    if (link.current.incarnation != 0 && envelope.echo.sent <= link.adopted_at) return false;
+    const Stamp& proof = envelope.echo.incarnation == incarnation(self_) ? envelope.echo : envelope.stranger;
+    if (proof.incarnation != incarnation(self_) ||
+        (link.current.incarnation != 0 && proof.sent <= link.adopted_at)) {
+      if (std::exchange(link.stranger, stamp).incarnation != stamp.incarnation) tell(peer);
+      return false;
+    }
     link.adopted_at = std::max(scheduler_.now(), link.sent_at);
     link.answered_at.reset();
     link.told_heard = false;
@@ -109,8 +109,8 @@ void Peers::send(std::size_t peer) {
   Message message = listener_.compose(peer);
   message.envelope = {.from = static_cast<std::uint8_t>(self_),
                       .stamp = {incarnation(self_), link.sent_at},
-                      .echo = link.received,
-                      .knows = link.current.incarnation,
+                      .echo = link.current,
+                      .stranger = link.stranger,
                       .hears = link.told_heard};
   Call call{.method = http::Method::kPost,
             .target = std::string(kMessagePath),

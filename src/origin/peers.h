@@ -46,8 +46,8 @@ class Peers {
 
  private:
   struct Link {
-    Stamp received;  // From any run of the peer.
     Stamp current;   // From the run that is listened to.
+    Stamp stranger;  // From any other.
     Instant adopted_at;
     std::optional<Instant> heard_at;
     std::optional<Instant> answered_at;  // When it last said that it hears this origin.

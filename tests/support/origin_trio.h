@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 
 #include "cache/refresh.h"
 #include "origin/origin.h"
@@ -69,8 +70,13 @@ class Trio {
   }
 
   http::Response upload(std::size_t at, std::string_view path, std::string body) {
-    return call(at, kIngestPort, "ingest",
-                {http::Method::kPut, fmt::format("/ingest/match/{}", path), "", Bytes(std::move(body))});
+    const Call put{http::Method::kPut, fmt::format("/ingest/match/{}", path), "", Bytes(std::move(body))};
+    for (std::size_t other = 0; other < kOrigins; ++other) {
+      if (!to_all_three || other == at) continue;
+      mirrors_[other].waiting.push_back(put);
+      if (!mirrors_[other].call) push_mirror(other);
+    }
+    return call(at, kIngestPort, "ingest", put);
   }
 
   static std::string segment(std::size_t number) { return fmt::format("the bytes of segment {}", number); }
@@ -129,6 +135,7 @@ class Trio {
       .cluster_id = "harbor", .origin_token = {Digest::of("origin")}, .shield_token = {Digest::of("shield")}};
   Settings settings;
   std::size_t published = 0;
+  bool to_all_three = false;  // Each upload also goes to the other origins, at their own pace.
 
  private:
   struct Process {
@@ -136,7 +143,23 @@ class Trio {
     std::unique_ptr<Origin> origin;
   };
 
+  struct Mirror {
+    std::deque<Call> waiting;
+    Handle call;
+  };
+
+  void push_mirror(std::size_t at) {
+    Mirror& mirror = mirrors_[at];
+    if (mirror.waiting.empty()) return mirror.call.reset();
+    Call put = std::move(mirror.waiting.front());
+    mirror.waiting.pop_front();
+    put.headers = bearer_header("ingest");
+    mirror.call = client.send({host(at).name(), kIngestPort}, std::move(put),
+                              [this, at](const Result<http::Response>&) { push_mirror(at); });
+  }
+
   std::array<Process, kOrigins> processes_;
+  std::array<Mirror, kOrigins> mirrors_;
 };
 
 }  // namespace tidewave::origin

@@ -1,0 +1,50 @@
+// Every release must open the folders that earlier ones wrote. Add a folder for a new version; never replace
+// one.
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "support/origin_trio.h"
+
+namespace tidewave::origin {
+namespace {
+
+sim::MemoryDisk::Image read_folder(const std::filesystem::path& folder) {
+  sim::MemoryDisk::Image image;
+  for (const auto& file : std::filesystem::recursive_directory_iterator(folder)) {
+    if (!file.is_regular_file()) continue;
+    std::ostringstream content;
+    content << std::ifstream(file.path(), std::ios::binary).rdbuf();
+    image[file.path().lexically_relative(folder)] = content.str();
+  }
+  return image;
+}
+
+// It holds a checkpoint and then updates: six segments of "match", an ended fMP4 channel, and a ceiling.
+TEST(StoredFormat, AVersion1FolderOpensAndItsStreamGoesOn) {
+  Trio trio;
+  trio.host(0).disk().restore(read_folder(TIDEWAVE_TEST_DATA "/origin-v1"));
+  trio.published = 6;
+  ASSERT_TRUE(trio.form());
+  EXPECT_EQ(trio.metric(0, "tidewave_origin_journal_damage_total"), 0);
+  EXPECT_TRUE(trio.repaired_within(10s));
+
+  ASSERT_EQ(trio.publish(1).status / 100, 2);
+  const timeline::State state = trio.origin(1).state();
+  const timeline::Event& match = state.channel("match")->newest();
+  EXPECT_EQ(match.frontier(), 7U);
+  EXPECT_TRUE(match.discontinuities.empty());
+  EXPECT_EQ(match.master->variants.at(0).bandwidth, 800'000U);
+  EXPECT_EQ(match.tracks.at(0)->at(2).object.digest, Digest::of(Trio::segment(2)));
+
+  const timeline::Event& studio = state.channel("studio")->newest();
+  EXPECT_TRUE(studio.ended);
+  EXPECT_EQ(studio.tracks.at(0)->at(0).decoding->init.value_or(timeline::Object{}).digest,
+            Digest::of("init"));
+  EXPECT_EQ(state.ceilings().at("pier").by_operator, 3'000'000U);
+}
+
+}  // namespace
+}  // namespace tidewave::origin
