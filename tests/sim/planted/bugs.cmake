@@ -19,9 +19,9 @@ plant(segment_not_synced origin/object_store.cc
   "disk_.sync(writes_.at(digest).lane, path_of(digest)," "disk_.remove(writes_.at(digest).lane, \"nothing\"," "one copy")
 plant(vote_not_synced origin/journal.cc
   "then(finish, [this, finish] { disk_.sync(kLane, kPath, finish)" "then(finish, [finish] { finish({})"
-  "lost|late|backwards|changed|no recovery")
+  "lost|backwards|changed")
 plant(vote_before_catching_up origin/replica.cc "return may_rejoin(" "return true ? Result<>() : may_rejoin("
-  "lost|backwards|changed|viewer refused|viewer kept waiting|no recovery")
+  "lost|backwards|changed")
 plant(refresh_skips_the_floor shield/refresher.cc "!floor || *floor > state().position()" "!floor" backwards)
 plant(refresh_trusts_one_origin shield/refresher.cc
   "if (accepted.size() < 2) return std::nullopt" "if (accepted.size() < 2) return accepted.empty() ? std::nullopt : std::optional(accepted.front())" backwards)
