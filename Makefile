@@ -5,6 +5,7 @@ CMAKE_FLAGS ?=
 JOBS ?= $(shell nproc)
 # An end-to-end test runs a cluster, and often an encoder and a browser too.
 CLUSTERS_AT_ONCE ?= $(shell echo $$(( ($(JOBS) + 5) / 6 )))
+SEEDS ?= 200
 END_TO_END ?= $(wildcard tests/end_to_end/*.test.mjs)
 
 CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
@@ -28,6 +29,7 @@ everything: needs-test configure
 
 unit-test: everything
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
+	$(BUILD)/simulate --seeds $(SEEDS)
 
 end-to-end-test: needs-test all
 	TIDEWAVE=$(abspath $(BUILD))/tidewave node --test --test-reporter=spec \

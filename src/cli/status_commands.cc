@@ -12,6 +12,7 @@ namespace {
 
 struct Arguments {
   std::filesystem::path config;
+  double timeout_seconds = to_seconds(ops::kSurveyTimeout);
   bool json = false;
   bool fail_if_critical = false;
   Address listen{"127.0.0.1", 8800};
@@ -20,7 +21,7 @@ struct Arguments {
 void print_status(const Arguments& arguments) {
   const auto cluster = check(config::load(arguments.config));
   const auto client = check(ops::AdminClient::open(cluster));
-  const ops::FleetStatus status = ops::survey(*client, cluster);
+  const ops::FleetStatus status = ops::survey(*client, cluster, from_seconds(arguments.timeout_seconds));
   fmt::print("{}", arguments.json ? status_json(status) + "\n" : status_text(status));
   if (arguments.fail_if_critical && status.critical()) throw CLI::RuntimeError(1);
 }
@@ -55,6 +56,10 @@ void add_status(CLI::App& app) {
   add_config_option(status, arguments->config);
   status.add_flag("--json", arguments->json, "Print it as JSON, with every node");
   status.add_flag("--check", arguments->fail_if_critical, "Exit with 1 if a problem is critical");
+  status.add_option("--timeout", arguments->timeout_seconds, "How long to wait for the nodes")
+      ->check(CLI::Range(0.1, 600.0).description(""))
+      ->type_name("SECONDS")
+      ->capture_default_str();
   status.callback([arguments] { print_status(*arguments); });
 
   CLI::App& page = *app.add_subcommand("dashboard", "Serve the status as a live web page with plots");

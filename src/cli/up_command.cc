@@ -54,18 +54,23 @@ class Up {
     return !loop_.run_until([this] { return signalled_; }, kPollPeriod);
   }
 
+  // Asks one node at a time, so as to add no load to a machine that is busy starting.
   bool await_ready() {
-    for (Instant explain_at = loop_.now() + kSlowStart; supervise();) {
-      const auto reports = ops::ask_reports(*client_, cluster_, local_, 1s);
-      const auto late = std::ranges::find_if(
-          reports, [](const auto& report) { return !report || !report->waiting_for.empty(); });
-      if (late == reports.end()) return true;
+    Instant explain_at = loop_.now() + kSlowStart;
+    if (!supervise()) return false;
+    for (auto node = local_.begin(); node != local_.end();) {
+      const auto report = ops::ask_reports(*client_, cluster_, {node, 1}, 2s).front();
+      if (report && report->waiting_for.empty()) {
+        ++node;
+        continue;
+      }
+      if (!supervise()) return false;
       if (loop_.now() < explain_at) continue;
       explain_at += kSlowStart;
-      fmt::print("{} is not ready yet: {}\n", local_[late - reports.begin()]->name,
-                 *late ? (*late)->waiting_for : late->error().message);
+      fmt::print("{} is not ready yet: {}\n", (*node)->name,
+                 report ? report->waiting_for : report.error().message);
     }
-    return false;
+    return true;
   }
 
   // Moves the encoder on to the next origin whenever it ends.

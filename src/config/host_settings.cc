@@ -14,6 +14,10 @@ Result<> check_ip_address(std::string_view setting, const std::string& text) {
 
 }  // namespace
 
+std::optional<std::string> HostSettings::admin_ip() const {
+  return admin_listen == "0.0.0.0" || admin_listen == "::" ? std::nullopt : std::optional(admin_listen);
+}
+
 Result<> HostSettings::check() const {
   return check_ip_address("listen", listen).and_then([&] {
     return check_ip_address("admin_listen", admin_listen);

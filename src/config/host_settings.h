@@ -1,6 +1,7 @@
 // Settings that nodes of every role have.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -19,6 +20,8 @@ struct HostSettings {
                "The IP address on which `admin_port` listens. A change needs a restart.");
   }
   Result<> check() const;
+  // The one address on which `admin_port` listens. None if it listens on all.
+  std::optional<std::string> admin_ip() const;
 };
 
 // For the `tls_port` of an edge or an origin. Give the paths to Cluster::resolve().

@@ -16,13 +16,19 @@ void AdminRoutes::handle(const http::Request& request, http::Responder responder
   const bool is_command = request.path() == ops::kCommandPath;
   if (is_command && request.method == http::Method::kPost) return command(request, responder);
   if (!is_command && (request.method == http::Method::kGet || request.method == http::Method::kHead)) {
-    return responder.send(read(request.path()));
+    return read(request.path(), responder);
   }
   responder.send(http::text_response(405, "method not allowed",
                                      is_command ? "Allow: POST\r\n" : "Allow: GET, HEAD\r\n"));
 }
 
-http::Response AdminRoutes::read(std::string_view path) {
+void AdminRoutes::read(std::string_view path, const http::Responder& responder) {
+  if (path != ops::kMachineStatusPath) return responder.send(read_own(path));
+  node_.survey_machine(
+      [responder](const std::string& json) { responder.send(document("application/json", json)); });
+}
+
+http::Response AdminRoutes::read_own(std::string_view path) {
   if (path == "/metrics") return document("text/plain; version=0.0.4; charset=utf-8", node_.metrics_text());
   if (path == ops::kStatusPath) return document("application/json", encode_report(node_.report()));
   if (path != "/readyz") return http::text_response(404, "this port serves /readyz, /metrics and /status");

@@ -18,6 +18,7 @@ class Administered {
   virtual Result<> ready() = 0;
   virtual std::string metrics_text() = 0;
   virtual ops::NodeReport report() = 0;
+  virtual void survey_machine(std::function<void(const std::string& json)> done) = 0;
   virtual const TokenCheck& admin_token() const = 0;
   virtual void obey(const Command& command, Node::CommandDone done) = 0;
 };
@@ -29,7 +30,8 @@ class AdminRoutes final : public http::Handler {
   void handle(const http::Request& request, http::Responder responder) override;
 
  private:
-  http::Response read(std::string_view path);
+  void read(std::string_view path, const http::Responder& responder);
+  http::Response read_own(std::string_view path);
   void command(const http::Request& request, const http::Responder& responder);
 
   Administered& node_;

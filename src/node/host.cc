@@ -9,6 +9,7 @@
 #include "net/descriptor_limit.h"
 #include "node/admin_routes.h"
 #include "node/links.h"
+#include "node/machine_survey.h"
 #include "node/process_metrics.h"
 #include "ops/check.h"
 #include "ops/init.h"
@@ -98,6 +99,8 @@ class NodeProcess final : public Host, public Administered {
     return report;
   }
 
+  void survey_machine(MachineSurvey::Done done) override { machine_survey_.run(std::move(done)); }
+
   void obey(const Command& command, Node::CommandDone done) override {
     if (command.name == "reload") return done(reload().map([this] { return identity_.revision; }));
     if (command.name != "stop" && command.name != "restart")
@@ -150,6 +153,7 @@ class NodeProcess final : public Host, public Administered {
   void adopt(const Setup& setup) {
     identity_.cluster_id = setup.cluster.id;
     identity_.revision = setup.cluster.revision;
+    machine_survey_.configure(setup);
     admin_token_ = setup.cluster.admin_tokens.at(role_);
   }
 
@@ -187,6 +191,7 @@ class NodeProcess final : public Host, public Administered {
 
   metrics::Registry metrics_;
   net::Loop loop_;
+  MachineSurvey machine_survey_{loop_};
   AdminRoutes routes_{*this};
   std::unique_ptr<Links> links_;
   std::unique_ptr<Service> service_ = std::make_unique<Starting>();

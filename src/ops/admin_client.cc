@@ -18,7 +18,7 @@ namespace {
 using config::NodeConfig;
 using Outcome = tl::expected<http::Response, net::ClientFailure>;
 
-constexpr std::size_t kLargestReply = std::size_t{4} << 20;
+constexpr std::size_t kLargestReply = std::size_t{16} << 20;
 
 struct Question {
   std::string node;
@@ -76,8 +76,8 @@ class Client final : public AdminClient {
   Client(const config::Cluster& cluster, std::shared_ptr<net::TlsClient> tls)
       : cluster_(cluster),
         tls_(std::move(tls)),
-        workers_(
-            std::clamp<std::size_t>(cluster.nodes.size() / 128, 1, std::thread::hardware_concurrency())) {}
+        workers_(std::clamp<std::size_t>(cluster.nodes.size() / 32, 1, std::thread::hardware_concurrency())) {
+  }
 
   Replies get(Nodes nodes, const std::string& path, Duration timeout) override {
     return ask(nodes, timeout, [&](const NodeConfig&) { return Call{.target = path}; });
@@ -97,7 +97,7 @@ class Client final : public AdminClient {
  private:
   Replies ask(Nodes nodes, Duration timeout, const std::function<Call(const NodeConfig&)>& call_for) {
     const auto deadline = std::chrono::steady_clock::now() + timeout;
-    Replies replies(nodes.size(), fail("no answer within {:g} s", to_seconds(timeout)));
+    Replies replies(nodes.size(), fail("no answer in time"));
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       const NodeConfig& node = *nodes[i];
       Question question{node.name, admin_address(cluster_, node),
@@ -121,10 +121,9 @@ class Client final : public AdminClient {
 
 Address admin_address(const config::Cluster& cluster, const NodeConfig& node) {
   if (node.control_port != 0) return {node.host, node.control_port};
-  const auto settings = config::settings_of<config::HostSettings>(cluster, node);
-  const std::string& listen = settings.admin_listen;
-  const bool own_address = listen != "0.0.0.0" && listen != "::" && listen != "127.0.0.1";
-  return {own_address ? listen : node.host, node.admin_port};
+  const auto ip = config::settings_of<config::HostSettings>(cluster, node).admin_ip();
+  // The operator's own loopback is not that of another machine.
+  return {ip && *ip != "127.0.0.1" ? *ip : node.host, node.admin_port};
 }
 
 Result<std::unique_ptr<AdminClient>> AdminClient::open(const config::Cluster& cluster) {

@@ -54,6 +54,10 @@ Result<NodeReport> decode_report(std::string_view json) {
   return decode<NodeReport>(json, "a node's status");
 }
 
+Result<std::vector<NodeReport>> decode_reports(std::string_view json) {
+  return decode<std::vector<NodeReport>>(json, "a machine's status");
+}
+
 std::string encode_command(const Command& command) {
   return dump(command);
 }

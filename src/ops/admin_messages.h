@@ -1,15 +1,20 @@
-// The JSON bodies of the admin routes: GET /status, and POST /command.
+// The JSON bodies of the admin routes.
 #pragma once
 
 #include <string>
 #include <string_view>
 
 #include "base/node.h"
+#include "base/time.h"
 
 namespace tidewave::ops {
 
 inline constexpr const char* kStatusPath = "/status";
 inline constexpr const char* kCommandPath = "/command";
+
+// Gives the reports of all nodes on the machine that answer within this time.
+inline constexpr const char* kMachineStatusPath = "/machine-status";
+inline constexpr Duration kMachineSurveyTime = 500ms;
 
 struct NodeReport {
   std::string name;
@@ -25,6 +30,7 @@ std::string_view to_string(Problem::Severity severity);
 
 std::string encode_report(NodeReport report);
 Result<NodeReport> decode_report(std::string_view json);
+Result<std::vector<NodeReport>> decode_reports(std::string_view json);
 
 std::string encode_command(const Command& command);
 Result<Command> decode_command(std::string_view json);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cctype>
 
+#include "ops/status_format.h"
+
 namespace tidewave::ops {
 namespace {
 
@@ -10,8 +12,6 @@ using config::Cluster;
 using config::NodeConfig;
 using config::Role;
 using Severity = Problem::Severity;
-
-constexpr Duration kSurveyTimeout = 1500ms;
 
 bool adds_up(std::string_view name) {
   return !name.ends_with("_seconds") && !name.ends_with("_max") && name != "pressure" && name != "position" &&
@@ -92,10 +92,11 @@ void note_fleet_problems(ProblemList& problems, const FleetStatus& status) {
     problems.add(Severity::kCritical,
                  fmt::format("{} of {} shields are ready", shields.at("ready"), shields.at("nodes")));
   }
+  std::vector<std::string> dark;
   for (const auto& [name, site] : status.sites) {
-    if (site.at("ready") == 0)
-      problems.add(Severity::kCritical, fmt::format("site {} has no ready edge", name));
+    if (site.at("ready") == 0) dark.push_back(name);
   }
+  if (!dark.empty()) problems.add(Severity::kCritical, "no edge is ready in " + list_briefly(dark));
 }
 
 // Edges count a channel's viewers. The rest comes from the origin that is furthest ahead.
@@ -132,19 +133,6 @@ double figure(const Figures& figures, const std::string& name) {
   return found == figures.end() ? 0 : found->second;
 }
 
-std::vector<Result<NodeReport>> ask_reports(AdminClient& client, const Cluster& cluster,
-                                            AdminClient::Nodes nodes, Duration timeout) {
-  std::vector<Result<NodeReport>> reports;
-  for (const auto& reply : client.get(nodes, kStatusPath, timeout)) {
-    const NodeConfig& node = *nodes[reports.size()];
-    auto& report = reports.emplace_back(reply.and_then(decode_report));
-    if (report && (report->cluster_id != cluster.id || report->name != node.name)) {
-      report = fail("its port is held by {} of cluster {}", report->name, report->cluster_id);
-    }
-  }
-  return reports;
-}
-
 FleetStatus summarize(const Cluster& cluster, const std::vector<Result<NodeReport>>& reports) {
   FleetStatus status{.cluster_id = cluster.id, .channels = channels_of(cluster, reports)};
   ProblemList problems;
@@ -160,8 +148,8 @@ FleetStatus summarize(const Cluster& cluster, const std::vector<Result<NodeRepor
   return status;
 }
 
-FleetStatus survey(AdminClient& client, const Cluster& cluster) {
-  return summarize(cluster, ask_reports(client, cluster, cluster.all(), kSurveyTimeout));
+FleetStatus survey(AdminClient& client, const Cluster& cluster, Duration timeout) {
+  return summarize(cluster, ask_reports(client, cluster, cluster.all(), timeout));
 }
 
 }  // namespace tidewave::ops

@@ -6,8 +6,7 @@
 #include <vector>
 
 #include "config/cluster.h"
-#include "ops/admin_client.h"
-#include "ops/admin_messages.h"
+#include "ops/survey.h"
 
 namespace tidewave::ops {
 
@@ -46,14 +45,9 @@ struct FleetStatus {
   bool critical() const { return !problems.empty() && problems[0].severity == Problem::Severity::kCritical; }
 };
 
-// For each of `nodes` in order. A node that gives another name or cluster than the file's has not answered.
-std::vector<Result<NodeReport>> ask_reports(AdminClient& client, const config::Cluster& cluster,
-                                            AdminClient::Nodes nodes, Duration timeout);
-
 // `reports` has one for each node of the cluster, in order.
 FleetStatus summarize(const config::Cluster& cluster, const std::vector<Result<NodeReport>>& reports);
 
-// Asks every node. Returns within two seconds.
-FleetStatus survey(AdminClient& client, const config::Cluster& cluster);
+FleetStatus survey(AdminClient& client, const config::Cluster& cluster, Duration timeout = kSurveyTimeout);
 
 }  // namespace tidewave::ops

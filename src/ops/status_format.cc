@@ -104,6 +104,7 @@ std::string sites_text(const FleetStatus& status) {
 
 std::string channel_state(const Figures& channel) {
   if (figure(channel, "taken_down") != 0) return "taken down";
+  if (!channel.contains("ended")) return "unknown";
   if (figure(channel, "ended") != 0) return "ended";
   std::vector<std::string> lowered;
   for (const auto& [name, value] : channel) {
@@ -114,11 +115,11 @@ std::string channel_state(const Figures& channel) {
 
 std::string channels_text(const FleetStatus& status) {
   if (status.channels.empty()) return "\nNo channel is known.\n";
-  std::vector<Row> rows{{"CHANNEL", "VIEWERS", "RENDITIONS", "LAST SEGMENT", "AGE", "STATE"}};
+  std::vector<Row> rows{{"CHANNEL", "VIEWERS", "RENDITIONS", "LAST SEGMENT", "AGE IN S", "STATE"}};
   const auto viewers = [](const Figures& channel) { return figure(channel, "viewers"); };
   for (const auto& [name, channel] : highest_first(status.channels, viewers)) {
     rows.push_back({name, count(channel, "viewers"), count(channel, "renditions"),
-                    count(channel, "last_segment"), count(channel, "segment_age_seconds") + " s",
+                    count(channel, "last_segment"), count(channel, "segment_age_seconds"),
                     channel_state(channel)});
   }
   return table(rows);

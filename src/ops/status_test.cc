@@ -75,7 +75,8 @@ TEST_F(Status, TextStaysShortAndHarmlessToATerminal) {
   for (int i = 0; i < 399; ++i) report(fmt::format("edge-{}", i)) = fail("\x1b[2J");
   const std::string text = status_text(status());
   EXPECT_LT(std::ranges::count(text, '\n'), 50);
-  EXPECT_THAT(text, AllOf(HasSubstr("has no ready edge"), Not(HasSubstr("\x1b"))));
+  EXPECT_THAT(text, AllOf(HasSubstr("no edge is ready in site-0, site-1, site-10 and 36 more"),
+                          Not(HasSubstr("\x1b"))));
 }
 
 TEST_F(Status, ARestartOrAMissedSurveyCausesNoSpikeInARate) {

@@ -129,7 +129,7 @@ test("a blocked log holds up neither requests nor the exit", async (t) => {
 test("hosts run from their own folders, and speak only mutual TLS to each other", async (t) => {
   const operator = await Operator.begin(t);
   const net = `127.${randomInt(1, 255)}.${randomInt(1, 255)}`;
-  const hosts = `[[hosts]]\nnames = "${net}.{1..3}"\norigins = 1\n[[hosts]]\nnames = "${net}.{3..4}"\nshields = 1\nedges = 2\n`;
+  const hosts = `[[hosts]]\nnames = "${net}.{1..3}"\norigins = 1\n[[hosts]]\nnames = "${net}.{3..4}"\nshields = 1\nedges = 4\n`;
   await writeFile(operator.path("hosts.toml"), `base_port = ${randomInt(20_000, 30_000)}\n${hosts}`);
   await operator.run("tidewave init --dir fleet --hosts hosts.toml");
   const fleet = "--config fleet/cluster.toml";
@@ -139,10 +139,11 @@ test("hosts run from their own folders, and speak only mutual TLS to each other"
   await Promise.all(numbers.map((n) => operator.up(`--config host${n}/cluster.toml`)));
   await until("a healthy fleet", async () => (await operator.status(fleet)).problems.length === 0);
 
-  const [control] = JSON.parse(await operator.run(`tidewave targets ${fleet}`))[0].targets;
-  const curl = `curl --silent --fail --cacert fleet/secrets/authority.pem https://${control}/readyz`;
+  const [control] = JSON.parse(await operator.run(`tidewave targets ${fleet}`)).at(-1).targets;
+  const curl = `curl --silent --fail --cacert fleet/secrets/authority.pem https://${control}/machine-status`;
   assert.notEqual(await operator.start(curl).ended, 0);
-  await operator.run(`${curl} --cert fleet/secrets/machine.pem --key fleet/secrets/machine.key`);
+  const reports = await operator.run(`${curl} --cert fleet/secrets/machine.pem --key fleet/secrets/machine.key`);
+  assert.ok(JSON.parse(reports).every((/** @type {{name: string}} */ { name }) => /^(shield-1|edge-[4-7])$/.test(name)));
 
   await appendFile(operator.path("fleet/cluster.toml"), "max_viewers = 9\n");
   await operator.run(`tidewave export ${fleet}`);

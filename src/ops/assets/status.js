@@ -79,7 +79,7 @@ function showFigures({ origin, shield, edge }) {
     "Shields ready": ready(shield),
     "Edges ready": ready(edge),
     "Copies missing": whole(origin.copies_missing),
-    "Most fetches of a segment": whole(origin.fetches_per_segment_max),
+    "Fetches a segment, max": whole(origin.fetches_per_segment_max),
   };
   const cards = Object.entries(figures).map(([label, value]) =>
     html("div", { class: "card" }, html("span", { class: "quiet" }, label), html("b", {}, value)),
@@ -116,6 +116,7 @@ function showTree({ nodes, sites, tiers }) {
 
 /** @param {Figures} channel */
 function channelState(channel) {
+  if (!("ended" in channel || "taken_down" in channel)) return "unknown";
   if (channel.taken_down) return "taken down";
   if (channel.ended) return "ended";
   const ceilings = Object.keys(channel)
@@ -135,7 +136,7 @@ function showChannels(channels) {
         whole(channel.viewers),
         whole(channel.renditions),
         whole(channel.last_segment),
-        `${whole(channel.segment_age_seconds)} s`,
+        "segment_age_seconds" in channel ? `${whole(channel.segment_age_seconds)} s` : "–",
         channelState(channel),
       ]),
     );

@@ -1,0 +1,47 @@
+# Changing a running cluster
+
+## The problem
+
+Nodes come, go and are upgraded at the peak, under systemd, `tidewave up` or someone's own supervisor. Edges stand
+in other people's racks, and must not learn how to command the rest.
+
+## Membership is a file
+
+| Option (all reasoned only) | For | Against |
+|---|---|---|
+| Membership in the origins' log | No copying | A cache needs the shield list to reach the log, and a mistake is replicated at once. |
+| The operator's command pushes the file to nodes | No copying | Nodes would write their own configuration, and fight with whatever else manages it. |
+| **One file with no secret, copied by the operator, then `reload`** | A node starts alone from its folder. | Copies can differ. |
+
+Shields already tolerate lists that disagree, so differing copies cost little. Each node reports a checksum of the
+text that it runs on, and `status` and `reload` name those that differ. `add` and `remove` edit just the lines of
+their `[[node]]` table, because writing the file anew would drop the operator's comments.
+
+The file of 2,043 nodes is 385 kB. Checking it takes 50 ms, and a process that does so peaks at 22 MB, shared
+libraries included. A node drops it after reading, and returns the pages: an edge of that fleet then had 5.7 MB of
+memory of its own. So no compact syntax for ranges of nodes was needed.
+
+A channel's ingest key first stood in this file as it is, which would have let any edge publish. The file now
+holds only checksums.
+
+## A restart is an exec
+
+The first plan was "exit, and let the supervisor start it again". Each supervisor would then have to tell a restart
+from a removal, and a node run by hand would just be gone. A node now closes its ports and executes its program's
+path in the same process. No supervisor notices, and a newly installed program is picked up. It first checks its
+configuration and keys, and refuses the order if it could not start again. It cannot check that the new program
+works; the command stops at the first node that does not come back.
+
+## One credential, three tokens
+
+An operator holds one secret, and a node is shown its hash with the role's name. With a single token, draining an
+edge would hand that edge the power to take a channel down. An edge can still replay an order to other edges; it
+already holds their session keys. A token for each node would close that too, at the price of a checksum for each
+in the file.
+
+## A blocked log
+
+Lines go to a bounded queue that drops the oldest, and a thread writes them. Two things would still have hung the
+exit, by reading of spdlog's and glibc's behaviour: the queue's destructor joins the writer, and a write blocked
+inside stdio holds a lock that `exit` needs. So the queue is never destroyed, and the writer uses `write` itself.
+A test blocks the pipe, sends requests until lines are dropped, and requires a clean exit.

@@ -1,0 +1,70 @@
+#include "ops/survey.h"
+
+#include <algorithm>
+#include <map>
+
+namespace tidewave::ops {
+namespace {
+
+using config::NodeConfig;
+using NodeList = std::vector<const NodeConfig*>;
+
+constexpr std::size_t kFewOnAMachine = 4;
+// Beyond kMachineSurveyTime, for the handshake and the way there and back.
+constexpr Duration kGatheringSlack = 400ms;
+
+// The first and the last node of each crowded machine.
+NodeList choose_gatherers(AdminClient::Nodes nodes) {
+  std::map<std::string_view, NodeList> by_host;
+  for (const NodeConfig* node : nodes) {
+    if (node->control_port != 0) by_host[node->host].push_back(node);
+  }
+  NodeList gatherers;
+  for (const auto& [host, on_it] : by_host) {
+    if (on_it.size() > kFewOnAMachine) gatherers.insert(gatherers.end(), {on_it.front(), on_it.back()});
+  }
+  return gatherers;
+}
+
+// By host and name, so that a machine speaks for its own nodes only.
+using Gathered = std::map<std::pair<std::string, std::string>, NodeReport>;
+
+Gathered gather(AdminClient& client, const NodeList& gatherers) {
+  Gathered gathered;
+  const auto replies = client.get(gatherers, kMachineStatusPath, kMachineSurveyTime + kGatheringSlack);
+  for (std::size_t i = 0; i < replies.size(); ++i) {
+    for (const NodeReport& report : replies[i].and_then(decode_reports).value_or(std::vector<NodeReport>())) {
+      gathered.try_emplace({gatherers[i]->host, report.name}, report);
+    }
+  }
+  return gathered;
+}
+
+}  // namespace
+
+std::vector<Result<NodeReport>> ask_reports(AdminClient& client, const config::Cluster& cluster,
+                                            AdminClient::Nodes nodes, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  Gathered gathered = timeout >= kSurveyTimeout ? gather(client, choose_gatherers(nodes)) : Gathered();
+
+  NodeList rest;
+  std::ranges::copy_if(nodes, std::back_inserter(rest), [&](const NodeConfig* node) {
+    return !gathered.contains({node->host, node->name});
+  });
+  const auto replies =
+      client.get(rest, kStatusPath, std::chrono::ceil<Duration>(deadline - std::chrono::steady_clock::now()));
+
+  std::vector<Result<NodeReport>> reports;
+  auto next_reply = replies.begin();
+  for (const NodeConfig* node : nodes) {
+    auto known = gathered.extract({node->host, node->name});
+    auto& report =
+        reports.emplace_back(known ? std::move(known.mapped()) : (next_reply++)->and_then(decode_report));
+    if (report && (report->cluster_id != cluster.id || report->name != node->name)) {
+      report = fail("its port is held by {} of cluster {}", report->name, report->cluster_id);
+    }
+  }
+  return reports;
+}
+
+}  // namespace tidewave::ops

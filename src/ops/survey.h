@@ -1,0 +1,21 @@
+// Asks nodes how they are.
+#pragma once
+
+#include <vector>
+
+#include "ops/admin_client.h"
+#include "ops/admin_messages.h"
+
+namespace tidewave::ops {
+
+// Leaves time to start and to print within two seconds.
+inline constexpr Duration kSurveyTimeout = 1600ms;
+
+// For each of `nodes` in order. A node that gives another name or cluster than the file's has not answered.
+//
+// Where many nodes share a machine under mutual TLS, two of them are asked for all its reports. Only those
+// that they could not give are then asked for one by one.
+std::vector<Result<NodeReport>> ask_reports(AdminClient& client, const config::Cluster& cluster,
+                                            AdminClient::Nodes nodes, Duration timeout);
+
+}  // namespace tidewave::ops
