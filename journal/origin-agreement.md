@@ -1,0 +1,70 @@
+# How the origins agree
+
+## The problem
+
+Three origins must agree on one log, and one that is paused, killed, slow to sync, half cut off or rolled back
+may cost under 1 s of publishing. The stream may arrive at all three, and they may be 80 ms apart. An entry is a
+decision on the ledger before it, so only one can be under way.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Debian's libraft | Reasoned only. It trusts its disk, so an old disk votes twice. It would also need its own I/O and clock adapted to the simulator. |
+| Write-once slots, any origin proposing | Reasoned only. With the stream at all three, every segment starts a three-way duel, at two round trips a try. |
+| A leader that must sync before it commits | Built as a patch. With 2 s syncs or a full disk on the leader, uploads failed outright: it still sends heartbeats, so nobody replaces it. It would need a second detector for slow disks. |
+| **Multi-Paxos where any two disks commit** | Chosen. The leader's disk is one of three, so its being slow or full needs no handling at all. |
+
+Three choices keep it small (`agreement.cc` is about 140 lines):
+
+- **Origins exchange state, not requests.** Each sends its whole stance when it changes, and every 100 ms. There
+  are no replies to match, and no retries: the next message is the retry. Everyone sees everyone's votes, so a
+  follower learns of a commit without hearing from the leader. The price is about ten small calls an entry.
+- **A ballot belongs to a process, not to an origin.** A leader can use it before its own disk has it.
+- **Verdicts ride in the entry.** A follower learns the answer to its facts by applying the log, so a change of
+  leader loses nothing. The price is an entry even for a duplicate. Answering those from a follower's own ledger
+  would be cheaper, and wrong whenever that ledger is behind.
+
+## Who takes over
+
+The first plan was a timer on each waiting fact. On paper it needed back-off for slow disks and still duelled
+over a cut link, so it became plain failure detection: 300 ms without contact both ways.
+
+| Rule | Leader killed, 80 ms | One link cut, 80 ms | Cut one way, 80 ms |
+|---|---|---|---|
+| Campaign on losing the leader | 703 ms | 3,220 ms | 1,342 ms |
+| **Campaign on hearing that a peer has lost it** | 763 ms | 652 ms | 739 ms |
+
+The second rule costs one more hop, and moves the lead to the origin that reaches both others.
+
+## What a fault costs
+
+The longest time for a segment's upload and then its playlist's, through a healthy origin. Simulated, with 1 ms
+syncs and 8 seeds: the victim leads in 6, and the stream goes to all three in 3
+(`origin_test --gtest_filter='*OneFault*'`).
+
+| Fault | 1 ms round trip | 80 ms round trip |
+|---|---|---|
+| None | 15 ms | 405 ms |
+| 2 s syncs, or a full disk | 16 ms | 485 ms |
+| Killed, power cut, paused, stopped 900 ms a second, or unheard | 370 ms | 763 ms |
+| Hears nobody | 371 ms | 803 ms |
+| Restarted at once from an old disk | 14 ms | 668 ms |
+
+On real processes with 1,500 viewers and six channels, the longest wait for an acknowledgement was 418 ms in
+`origin-disks`, 631 ms in `origin-stalls` and 632 ms in `origin-links` (one run each, side by side on a busy
+machine).
+
+## The stream clock
+
+The obvious estimate, the highest "entry's clock plus time since I saw it", lets an origin that stayed up jump
+the clock over an outage of the other two, and expire segments early. Restarting the count at each commit instead
+loses every round trip, and nearly stops the clock under load. So a leader counts on from when it made its own
+last entry, but from at most 500 ms before the commit, and from the commit for anybody else's.
+
+## Testing
+
+`agreement_test` runs the state machine under an adversary, with duels, restarts and lost disks. Its first
+version picked faults independently at each step, passed, and caught 1 of 6 planted bugs. With spells of cut links
+and stalled disks it catches 5, within 280 seeds. The sixth counts a promise before it is synced, which is nearly
+harmless because a restarted origin takes its promises back from its peers.
