@@ -10,8 +10,14 @@ namespace {
 constexpr std::size_t kPolledShields = 2;
 // A shield is replaced when it has been silent for this long, or its own refresh is this old.
 constexpr Duration kUsefulFor = 400ms;
-// How often an edge that had to move tries its own two shields again, so that the load evens out.
-constexpr std::uint64_t kTicksBetweenHomeVisits = 20;
+// Looking for a shield may cost both sides a TLS handshake, and a fleet that searched flat out would keep the
+// shields too busy to answer. So a search moves on only this often, apart from one sprint through the list,
+// which has to be earned again by a spell of good service.
+constexpr std::uint64_t kTicksPerSearchStep = 10;
+constexpr double kSprintEarnedPerTick = 0.25;
+// This often an edge tries its own two shields, so that the load evens out after a fault, and one other in
+// turn, so that a fill seldom has to wait for a new connection.
+constexpr std::uint64_t kTicksBetweenVisits = 20;
 
 const metrics::CounterDef kFailures{"tidewave_edge_refresh_failures_total",
                                     "Polls of a shield that failed or were refused."};
@@ -53,21 +59,36 @@ void Follower::tick() {
   }
 }
 
-// The two most preferred shields that are useful. The others take turns in any place left open.
+// The two most preferred shields that are useful. The search fills any place left open.
 std::vector<Follower::Shield*> Follower::choose(Instant now) {
   const std::size_t places = std::min(kPolledShields, shields_.size());
   std::vector<Shield*> chosen;
-  const auto add = [&](Shield* shield) {
+  const auto add = [&](std::size_t index) {
+    Shield* shield = shields_[index % shields_.size()].get();
     if (std::ranges::find(chosen, shield) == chosen.end()) chosen.push_back(shield);
   };
-  for (const auto& shield : shields_) {
-    if (chosen.size() < places && now < shield->useful_until) add(shield.get());
+  for (std::size_t i = 0; i < shields_.size() && chosen.size() < places; ++i) {
+    if (now < shields_[i]->useful_until) add(i);
   }
-  while (chosen.size() < places) add(shields_[next_scout_++ % shields_.size()].get());
-  if (++ticks_ % kTicksBetweenHomeVisits == 0) {
-    for (std::size_t home = 0; home < places; ++home) add(shields_[home].get());
+  ++ticks_;
+  if (search_moves_on(!chosen.empty())) search_at_ += places - chosen.size();
+  for (std::size_t i = search_at_; chosen.size() < places; ++i) add(i);
+  if (ticks_ % kTicksBetweenVisits == 0 && places > 0) {
+    for (std::size_t home = 0; home < places; ++home) add(home);
+    add(ticks_ / kTicksBetweenVisits);
   }
   return chosen;
+}
+
+bool Follower::search_moves_on(bool served) {
+  const double whole_list = static_cast<double>(shields_.size()) / kPolledShields + 1;
+  if (served) {
+    sprint_ticks_ = std::min(sprint_ticks_ + kSprintEarnedPerTick, whole_list);
+  } else if (sprint_ticks_ >= 1) {
+    --sprint_ticks_;
+    return true;
+  }
+  return ticks_ % kTicksPerSearchStep == 0;
 }
 
 void Follower::on_reply(Shield& shield, const Result<Reply>& reply, Instant sent) {

@@ -76,9 +76,9 @@ TEST_F(FollowerTest, LeavesShieldsThatHaveGoneStale) {
 
 TEST_F(FollowerTest, FindsTheOnlyShieldWithinReach) {
   start(40);
-  world.run_for(1s);
   for (std::size_t reachable = 0; reachable < shields.size(); reachable += 7) {
     world.heal();
+    world.run_for(5s);
     for (Parent& shield : shields) {
       if (&shield != &shields[reachable]) world.cut_both_ways(host, shield.host);
     }
@@ -86,6 +86,23 @@ TEST_F(FollowerTest, FindsTheOnlyShieldWithinReach) {
     EXPECT_LT(staleness(), 100ms);
     EXPECT_EQ(follower->last_heard(), shields[reachable].host.name());
   }
+}
+
+TEST_F(FollowerTest, DoesNotHammerShieldsThatAreAllTooBusyToAnswer) {
+  start(40);
+  for (Parent& shield : shields) shield.host.pause();
+  world.run_for(10s);
+  for (Parent& shield : shields) shield.host.resume();
+  world.run_for(1ms);
+  std::size_t queries = 0;
+  for (const Parent& shield : shields) queries += shield.queries.size();
+  EXPECT_LT(queries, 80);
+}
+
+TEST_F(FollowerTest, VisitsEveryShieldNowAndThen) {
+  start(40);
+  world.run_for(41s);
+  for (const Parent& shield : shields) EXPECT_FALSE(shield.queries.empty());
 }
 
 TEST_F(FollowerTest, AColdEdgeTakesOneSnapshot) {

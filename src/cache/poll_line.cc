@@ -3,16 +3,22 @@
 namespace tidewave::cache {
 namespace {
 
-// Enough for the full rate at a round trip of 250 ms. Beyond it, a query goes only every kSlowInterval.
-constexpr std::size_t kFreelyOpen = 5;
+// Enough for the full rate at a round trip of 150 ms. Beyond it, a query goes only every kSlowInterval.
+constexpr std::size_t kFreelyOpen = 3;
 constexpr Duration kSlowInterval = 400ms;
+// Overlap is granted for this long after an answer. Each open query takes a connection, and more handshakes
+// do not help a parent that is too busy to answer one.
+constexpr Duration kAnswerCountsFor = 1s;
 constexpr Duration kTimeout = 2s;
 
 }  // namespace
 
 void PollLine::ask(Call query, Done done) {
   const Instant sent = scheduler_.now();
-  if (open_.size() >= kFreelyOpen && sent - last_sent_ < kSlowInterval) return;
+  const bool answering = sent < answering_until_;
+  if (open_.size() >= (answering ? kFreelyOpen : 1) &&
+      sent - last_sent_ < (answering ? kSlowInterval : kAnswerCountsFor))
+    return;
   last_sent_ = sent;
   query.timeout = kTimeout;
   const std::uint64_t id = ++asked_;
@@ -20,6 +26,7 @@ void PollLine::ask(Call query, Done done) {
       transport_.send(parent_.address, std::move(query),
                       [this, id, sent, done = std::move(done)](const Result<http::Response>& response) {
                         open_.erase(id);
+                        if (response) answering_until_ = scheduler_.now() + kAnswerCountsFor;
                         done(read_reply(response), sent);
                       });
 }

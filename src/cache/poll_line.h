@@ -33,6 +33,7 @@ class PollLine {
   std::map<std::uint64_t, Handle> open_;
   std::uint64_t asked_ = 0;
   Instant last_sent_;
+  Instant answering_until_ = Instant::min();
 };
 
 }  // namespace tidewave::cache

@@ -59,12 +59,15 @@ TEST_F(TransportTest, AHeldCallDelaysNoOtherAndCanBeCancelled) {
   EXPECT_EQ(get(), "Bearer secret #1");
   held.reset();
   handler.held[0].send({});
-  EXPECT_EQ(get(), "Bearer secret #2");
+  EXPECT_TRUE(loop.run_until([&] { return transport.idle_connections() == 2; }, 60s));
 }
 
-TEST_F(TransportTest, ACallThatTimesOutTakesItsConnectionWithIt) {
+TEST_F(TransportTest, ALateReplyGoesToNobody) {
   EXPECT_THAT(call({.target = "/never", .timeout = 20ms}), testing::StartsWith("no reply"));
-  EXPECT_EQ(transport.idle_connections(), 0);
+  ASSERT_TRUE(loop.run_until([&] { return !handler.held.empty(); }, 60s));
+  handler.held[0].send({.body = Bytes(std::string(1 << 20, 'x'))});
+  EXPECT_EQ(get(), "Bearer secret #1");
+  EXPECT_EQ(get(), "Bearer secret #2");
 }
 
 TEST_F(TransportTest, APeersRestartGoesUnnoticed) {

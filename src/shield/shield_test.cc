@@ -151,6 +151,7 @@ TEST(Shield, ShieldsWhoseListsDisagreeMakeNoLoop) {
 
 TEST(Shield, AnEdgeThatReachesOneShieldIsServedInTime) {
   Tree tree(1, 40, 1);
+  tree.world.run_for(5s);  // An edge that has only just started searches more slowly.
   for (std::size_t i = 1; i < tree.shields.size(); ++i) {
     tree.world.cut_both_ways(tree.edges[0].host, tree.shields[i].host);
   }
