@@ -10,7 +10,7 @@ END_TO_END ?= $(wildcard tests/end_to_end/*.test.mjs)
 
 CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
 
-.PHONY: all run bench test unit-test end-to-end-test everything lint format docs package configure clean
+.PHONY: all run demo bench test unit-test end-to-end-test everything lint format docs package configure clean
 .NOTPARALLEL:
 
 all: configure
@@ -18,6 +18,9 @@ all: configure
 
 run: all
 	$(BUILD)/tidewave rehearse
+
+demo: needs-demo all
+	$(BUILD)/tidewave up --demo
 
 bench: all
 	$(BUILD)/tidewave bench $(BENCH_FLAGS)

@@ -20,7 +20,6 @@ constexpr Duration kSlowStart = 10s;
 
 struct Arguments {
   std::filesystem::path config;
-  std::string host;
   bool demo = false;
 };
 
@@ -73,20 +72,13 @@ class Up {
     return true;
   }
 
-  // Moves the encoder on to the next origin whenever it ends.
   void run_demo() {
     const auto page = check(ops::StatusPage::open(loop_, cluster_.file, {"127.0.0.1", 0}));
-    const auto origins = cluster_.with_role(Role::kOrigin);
-    const auto encode_to = [&](std::size_t turn) {
-      return check(
-          ops::demo_encoder(cluster_, *origins[turn % origins.size()]).and_then(ops::Process::start));
-    };
-    ops::Process encoder = encode_to(0);
-    bool announced = false;
-    for (std::size_t turn = 0; supervise();) {
-      if (encoder.exit_status() && !announced)
-        give_up({"ffmpeg failed: " + ops::last_line(cluster_.resolve("logs/ffmpeg.log"))});
-      if (encoder.exit_status()) encoder = encode_to(++turn);
+    const auto options = check(ops::demo_encoder(cluster_, *cluster_.with_role(Role::kOrigin).front()));
+    auto encoder = ops::Process::start(options);
+    if (!encoder) give_up({encoder.error().message + "; the demo needs Debian's package ffmpeg"});
+    for (bool announced = false; supervise();) {
+      if (encoder->exit_status()) give_up({"ffmpeg has ended: " + ops::last_line(options.log)});
       if (announced || !demo_is_playable()) continue;
       announce_demo(page->port());
       announced = true;
@@ -121,17 +113,13 @@ void up(const Arguments& arguments, bool config_given) {
   std::optional<ops::TemporaryFolder> scratch;
   const auto cluster = check(arguments.demo && !config_given ? ops::init({.dir = scratch.emplace().path()})
                                                              : config::load(arguments.config));
-  Up(cluster, check(ops::choose_host(cluster, arguments.host))).run(arguments.demo);
+  Up(cluster, check(ops::local_host(cluster))).run(arguments.demo);
 }
 
 void add_up(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = *app.add_subcommand("up", "Run this machine's nodes until SIGINT or SIGTERM");
   add_config_option(command, arguments->config);
-  command
-      .add_option("--host", arguments->host,
-                  "Whose nodes to run; by default the host that the folder was written for")
-      ->type_name("HOST");
   command.add_flag("--demo", arguments->demo,
                    "Also push a test stream with ffmpeg; without --config, to a temporary cluster");
   command.callback([arguments, &command] { up(*arguments, command.count("--config") > 0); });

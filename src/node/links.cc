@@ -3,6 +3,7 @@
 #include "net/transport.h"
 #include "ops/check.h"
 #include "ops/machine_tls.h"
+#include "ops/provision.h"
 
 namespace tidewave::node {
 
@@ -21,6 +22,10 @@ Result<std::unique_ptr<Links>> Links::open(net::Loop& loop, const Setup& setup) 
 
 Result<> Links::load_certificates(const config::Cluster& cluster) {
   if (!cluster.mutual_tls) return {};
+  if (ops::spans_machines(cluster) && !ops::folder_host(cluster)) {
+    return fail("the operator's folder has no certificate for {}; use the cluster.toml in {}", self_.name,
+                (ops::host_folders(cluster) / self_.host).string());
+  }
   const net::TlsFiles files = ops::machine_tls_files(cluster);
   auto server = net::TlsServer::load({.files = files, .http2 = false});
   auto client = net::TlsClient::load(files);

@@ -79,8 +79,8 @@ TEST_F(Init, AHostsFolderWorksWhereverItIsMoved) {
   const auto moved = must(config::load(dir().parent_path() / "moved/cluster.toml"));
   EXPECT_EQ(moved.revision, operators.revision);
   EXPECT_EQ(error_of(check_secrets(moved)), "no error");
-  EXPECT_EQ(must(choose_host(moved, "")), "rack10");
-  EXPECT_THAT(error_of(choose_host(operators, "")), HasSubstr("spans machines"));
+  EXPECT_EQ(must(local_host(moved)), "rack10");
+  EXPECT_THAT(error_of(local_host(operators)), HasSubstr("spans machines"));
   EXPECT_THAT(error_of(Orders::open(moved)), HasSubstr("needs the admin credential"));
 }
 

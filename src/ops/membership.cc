@@ -113,6 +113,12 @@ Result<> empty_edges(Orders& orders, const NodeList& edges, Duration patience) {
   });
 }
 
+Result<> retire(Orders& orders, const NodeConfig& origin) {
+  if (orders.running({&origin}).empty())
+    fmt::print("The old {} does not answer. See to it that it never runs again.\n", origin.name);
+  return orders.await_other_origins(origin).and_then([&] { return orders.stop({&origin}); });
+}
+
 }  // namespace
 
 Result<> add_nodes(const Cluster& cluster, Role role, int count, const NewPlace& place) {
@@ -151,13 +157,20 @@ Result<> remove_nodes(const Cluster& cluster, const NodeList& nodes, Duration pa
   // The file comes first: it refuses to lose the last node of a role, and a node that is in it is started
   // again.
   const NodeList running = orders->running(nodes);
-  return change(cluster, changes, reload_all)
+  // Once they have left the file they cannot be named again, so a failed reload must not keep them running.
+  Result<> reloaded;
+  const auto reload = [&](Orders& edited_orders, const Cluster& edited) {
+    reloaded = reload_all(edited_orders, edited);
+    return Result<>();
+  };
+  return change(cluster, changes, reload)
       .and_then([&] { return empty_edges(*orders, only(running, Role::kEdge), patience); })
       .and_then([&] {
         if (!only(running, Role::kShield).empty()) std::this_thread::sleep_for(kShieldGrace);
         return orders->stop(running);
       })
-      .map([&] { fmt::print("Removed {}.\n", names_of(nodes)); });
+      .map([&] { fmt::print("Removed {}.\n", names_of(nodes)); })
+      .and_then([&] { return reloaded; });
 }
 
 Result<> replace_origin(const Cluster& cluster, const NodeConfig& origin, const NewPlace& place) {
@@ -173,18 +186,14 @@ Result<> replace_origin(const Cluster& cluster, const NodeConfig& origin, const 
 
   fmt::print("Moving {} to {}, where packagers reach it at {}. Its old folder, {}, is no longer used.\n",
              origin.name, successor.host, url_of(successor, successor.port), origin.data_dir.string());
-  return Orders::open(cluster)
-      .and_then([&](Orders orders) {
-        return orders.await_other_origins(origin).and_then([&] { return orders.stop({&origin}); });
-      })
-      .and_then([&] {
-        // The other origins must know its address before they can fill it.
-        return change(cluster, {.put = *placed}, [&](Orders& orders, const Cluster& edited) {
-          return reload_all(orders, edited).and_then([&] {
-            return await_start(orders, edited, *placed, kRefillLimit);
-          });
-        });
+  return Orders::open(cluster).and_then([&](Orders orders) { return retire(orders, origin); }).and_then([&] {
+    // The other origins must know its address before they can fill it.
+    return change(cluster, {.put = *placed}, [&](Orders& orders, const Cluster& edited) {
+      return reload_all(orders, edited).and_then([&] {
+        return await_start(orders, edited, *placed, kRefillLimit);
       });
+    });
+  });
 }
 
 }  // namespace tidewave::ops

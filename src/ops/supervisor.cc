@@ -80,23 +80,19 @@ std::optional<Supervisor::Failure> Supervisor::tend(const config::NodeConfig& no
   return {};
 }
 
-Result<std::string> choose_host(const config::Cluster& cluster, const std::string& named) {
+Result<std::string> local_host(const config::Cluster& cluster) {
   const auto count_on = [&](const std::string& host) {
     return std::ranges::count(cluster.nodes, host, &config::NodeConfig::host);
   };
+  if (const auto host = folder_host(cluster)) {
+    if (count_on(*host) > 0) return *host;
+    return fail(R"({}: no [[node]] has host = "{}", for which this folder was written)",
+                cluster.file.string(), *host);
+  }
   const std::string& first = cluster.nodes.front().host;
-  const std::string host = named.empty() ? folder_host(cluster).value_or("") : named;
-  if (host.empty() && !spans_machines(cluster) && count_on(first) == std::ssize(cluster.nodes)) {
-    return first;
-  }
-  if (host.empty()) {
-    return fail(
-        "{} spans machines; copy hosts/<host>/ to each and use the cluster.toml in it, or give --host",
-        cluster.file.string());
-  }
-  if (count_on(host) > 0) return host;
-  return fail(R"({}: no [[node]] has host = "{}"; use a listed one, such as "{}")", cluster.file.string(),
-              host, first);
+  if (!spans_machines(cluster) && count_on(first) == std::ssize(cluster.nodes)) return first;
+  return fail("{} spans machines; copy hosts/<host>/ to each, and use the cluster.toml in that",
+              cluster.file.string());
 }
 
 }  // namespace tidewave::ops

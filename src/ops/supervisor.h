@@ -51,7 +51,7 @@ class Supervisor {
 
 std::string last_line(const std::filesystem::path& log);
 
-// The host whose nodes belong on this machine: `named` if given, else the folder's, else the only one.
-Result<std::string> choose_host(const config::Cluster& cluster, const std::string& named);
+// The host whose nodes belong on this machine: the one that the folder was written for, or the only one.
+Result<std::string> local_host(const config::Cluster& cluster);
 
 }  // namespace tidewave::ops
