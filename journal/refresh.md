@@ -1,0 +1,42 @@
+# How caches follow the timeline
+
+**The problem.** Playlists never go backwards only if a refresh holds everything committed before it began. 2,000 edges
+need 40 such replies a second each, for under 1% of a core, and a slow or dead shield must cost nothing.
+
+## Choices
+
+- **Origins answer at once.** A floor that is accepted but not yet committed could be waited for at the origin. Instead the
+  shield keeps the round open, and any later reply can complete it. Origins hold no requests, and the cost is at most one
+  more round.
+- **A snapshot is a request of its own.** Inside the reply, overlapping polls of two shields would each carry megabytes to a
+  cold edge. The reply only shows that the entries do not reach back, and the edge then asks one parent. The encoded
+  snapshot is reused while the kept entries lead on from it, so a hundred cold edges cost one encoding.
+- **The asker finds forks.** It keeps its last 32 states, so it can check a parent that is behind it, level or ahead.
+  A snapshot cannot be checked against an old position; there only the cluster's id protects it.
+- **Both polls leave in the same tick,** which saves a wake-up. Staggering them would make refreshes 12 ms younger on
+  average (reasoned only).
+- **Shields cannot tell an edge whether its site is fresh,** as first planned. The edge that needs to know hears no shield,
+  and a shield hears only one edge in twenty. Edges ask their neighbours.
+
+An idle edge of a 2,000-edge fleet takes 0.31% of a core and 15 MB.
+
+## The search for a shield nearly sank the fleet
+
+At first an edge with no useful shield tried two new ones every 50 ms, so that it would find the last of 40 in a second.
+A start of 2,000 edges under mutual TLS on 26 cores did not get ready in 30 s. That run was not profiled, but the sum is
+plain. A handshake costs each side about 2 ms. 2,000 searching edges ask each shield for 2,000 a second, so it answers
+nobody in time; the timeout closes the connection, and the next try begins another handshake. Nothing ends that state.
+
+Three changes, each aimed at one step of the loop:
+
+- The quick search runs through the list once, and must be earned again. After it an edge tries 4 shields a second.
+- Polls overlap only towards a parent that has answered in the last second.
+- The connection pool finishes a small call that was given up, and keeps the connection.
+
+The price: an edge that loses nearly all its shields within 4 s of starting, or twice within 4 s, may search for up to 10 s.
+
+## Warm connections
+
+At 80 ms a new TLS connection makes a fill three round trips instead of one. And with checksums as keys, a shield that no
+edge has met yet gets hundreds of handshakes in the same instant. Connecting to all shields at start would be the storm
+above. So each edge polls one further shield a second, and is warm everywhere after 40 s.
