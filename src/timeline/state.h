@@ -4,6 +4,7 @@
 // share what did not change, so an unchanged Channel, Event or Track keeps its address.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <map>
 #include <memory>
@@ -24,7 +25,8 @@ struct Ceiling {
 
 class State {
  public:
-  using Channels = std::map<std::string, std::shared_ptr<const Channel>, std::less<>>;
+  // Flat, because every entry copies it.
+  using Channels = boost::container::flat_map<std::string, std::shared_ptr<const Channel>, std::less<>>;
   using Ceilings = std::map<std::string, Ceiling, std::less<>>;
   struct Data {
     Position position = 0;
