@@ -45,12 +45,12 @@ class Hearing {
       : channel_(channel), track_(track), listing_(listing), origin_(origin), copy_(track.copies[origin]) {}
 
   void decide() {
-    if (track_.take == 0) return begin_take(listing_.first, {});
+    if (track_.take == 0) return begin_take({listing_.first});
     const Evidence evidence = examine(channel_, track_, listing_, origin_);
+    if (evidence.straggles) return set_straggler_aside();
     if (evidence.conflicts) return weigh_conflict(evidence);
-    if (evidence.straggles) return set_aside();
-    if (evidence.jumps) return challenge(true);
-    if (evidence.agrees) copy_.astray.reset();
+    if (evidence.jumps) return challenge(!copy_.astray);
+    if (evidence.agrees && copy_.astray) trust_again();
     if (copy_.astray && !evidence.went_back) return challenge(false);
     if (copy_.take == track_.take && evidence.repeats && (evidence.went_back || copy_.replay)) {
       return weigh_replay();
@@ -58,11 +58,21 @@ class Hearing {
     // A playlist may overtake the segment that shows it to be a restart.
     const bool unexplained = copy_.take == track_.take ? evidence.went_back : !evidence.agrees;
     if (unexplained && listing_.next() < track_.unlisted) return hold();
-    copy_.astray.reset();
+    if (copy_.astray) trust_again();
     take();
   }
 
  private:
+  void trust_again() {
+    copy_.astray.reset();
+    copy_.trusted_from = opening().began;
+  }
+
+  void set_straggler_aside() {
+    set_aside();
+    copy_.astray = channel_.now();
+    copy_.take = 0;
+  }
   void weigh_conflict(const Evidence& evidence) {
     const bool starts_anew = evidence.first_conflicts &&
                              (evidence.overwrites || listing_.next() < track_.unlisted || !has_rival());
@@ -93,9 +103,10 @@ class Hearing {
     const bool outlives = copy_.refused && listing_.next() > copy_.next &&
                           (!track_.ended || listing_.next() > track_.unlisted + 1);
     const bool fed = has_rival() && channel_.now() < track_.advanced + track_.silence();
-    if (!(restarted || outlives) || (fed && track_.advanced > *copy_.astray)) return refuse();
-    if (fed) return hold();
-    take_over();
+    if (!fed && (restarted || outlives)) return opening().has_bytes ? take_over() : hold();
+    // The other copies may be about to restart too, unless they have gone on since.
+    if (restarted && track_.advanced <= *copy_.astray) return hold();
+    refuse();
   }
 
   bool has_rival() const {
@@ -127,20 +138,33 @@ class Hearing {
     copy_.replay.reset();
   }
 
-  // Begins with the oldest listed segment that has not been dealt with.
-  void take_over() {
-    Sequence start = listing_.next() - 1;
-    StreamClock began = channel_.now();
-    for (Sequence sequence = start; sequence >= listing_.first; --sequence) {
+  // How a take would begin with this listing: at the oldest segment that has not been dealt with.
+  struct Opening {
+    Sequence start = 0;
+    StreamClock began{};
+    bool has_bytes = false;
+    bool replays = false;
+  };
+
+  Opening opening() const {
+    Opening found{listing_.next() - 1, channel_.now()};
+    for (Sequence sequence = found.start; sequence >= listing_.first; --sequence) {
       const FileNote* file = channel_.file(listing_.at(sequence).path);
       const Upload* upload = file == nullptr ? nullptr : newest_unspent(*file);
-      if (upload != nullptr) began = std::min(began, upload->clock);
-      if (upload != nullptr || file == nullptr) start = sequence;
+      if (upload != nullptr) {
+        found = {sequence, std::min(found.began, upload->clock), true, upload->novelty != Upload::Novelty::kNew};
+      } else if (file == nullptr) {
+        found.start = sequence;
+      }
     }
+    return found;
+  }
+
+  void take_over() {
     for (Copy& other : track_.copies) {
       if (!other.astray) other.held.reset();
     }
-    begin_take(start, began);
+    begin_take(opening());
   }
 
   // This origin's, or one that a packager sent to an origin that has no other copy.
@@ -148,20 +172,20 @@ class Hearing {
     if (const Upload* own = unspent(track_, file, origin_)) return own;
     for (OriginIndex other = 0; other < kOrigins; ++other) {
       const Upload* upload = unspent(track_, file, other);
-      if (upload != nullptr && upload->clock >= track_.advanced &&
-          !file.was_published(upload->object.digest)) {
+      if (upload != nullptr && upload->clock >= track_.advanced && upload->novelty == Upload::Novelty::kNew) {
         return upload;
       }
     }
     return nullptr;
   }
 
-  void begin_take(Sequence start, StreamClock began) {
-    restart(channel_, track_, listing_, start);
+  void begin_take(const Opening& opening) {
+    restart(channel_, track_, listing_, opening.start);
     track_.take = ++channel_.note.last_take;
-    track_.began = began;
+    track_.began = opening.began;
+    track_.replays = opening.replays;
     track_.opening = true;
-    track_.unlisted = track_.slid_out = start;
+    track_.unlisted = track_.slid_out = opening.start;
     track_.ended.reset();
     track_.date_ranges.clear();
     copy_.astray.reset();
@@ -234,7 +258,7 @@ Verdict verdict_on_awaited(const ChannelDraft& channel, const TrackNote& track, 
 
 void hear(ChannelDraft& channel, TrackNote& track, const Listing& listing, const Stamp& stamp) {
   Copy& copy = track.copies[stamp.origin];
-  if (stamp == copy.stamp || stamp.precedes(copy.stamp)) return;
+  if (!stamp.follows(copy.stamp)) return;
   if (!is_astray(channel, track, stamp.origin)) {
     copy.astray.reset();
     copy.refused = false;
@@ -248,7 +272,7 @@ void hear(ChannelDraft& channel, TrackNote& track, const Listing& listing, const
 std::optional<StreamClock> reconsider_held(ChannelDraft& channel, TrackNote& track) {
   const auto reconsider = [&](OriginIndex origin) {
     Copy& copy = track.copies[origin];
-    if (!copy.astray && channel.now() > copy.heard + 3 * track.silence()) copy.held.reset();
+    if (channel.now() > copy.heard + 3 * track.silence()) copy.held.reset();
     if (const auto listing = std::exchange(copy.held, {})) Hearing(channel, track, *listing, origin).decide();
   };
   TakeId take = 0;
@@ -264,13 +288,13 @@ std::optional<StreamClock> reconsider_held(ChannelDraft& channel, TrackNote& tra
 Verdict verdict_on(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
                    OriginIndex origin) {
   const Copy& copy = track.copies[origin];
-  if (copy.held && copy.astray) {
+  if (copy.held && copy.astray && channel.now() < track.advanced + track.silence()) {
     return {Verdict::Kind::kUndecided, "this is either a restart or a copy that has diverged"};
   }
+  if (copy.held) return {Verdict::Kind::kAwaitingBytes, "waiting for the listed segments"};
   if (copy.refused) {
     return {Verdict::Kind::kDiverged, "these segments differ from those already published for this playlist"};
   }
-  if (copy.held) return {Verdict::Kind::kAwaitingBytes, "nothing new is listed"};
   if (copy.take != track.take) return {};
   if (!track.awaited.empty() && track.awaited.begin()->first < listing.next()) {
     return verdict_on_awaited(channel, track, listing);

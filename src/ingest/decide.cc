@@ -84,7 +84,7 @@ class FactTaker {
 
   Verdict operator()(Order order) {
     Stamp& last = note_.last_orders[stamp_.origin];
-    if (stamp_ == last || stamp_.precedes(last)) return {};
+    if (!stamp_.follows(last)) return {};
     last = stamp_;
     if (order == Order::kEnd) {
       if (channel_.event() == nullptr) {

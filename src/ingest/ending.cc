@@ -46,10 +46,10 @@ void postpone_end(ChannelDraft& channel, const Uploaded& uploaded, OriginIndex o
   }
   const FileNote& file = *channel.file(uploaded.path);
   const auto& upload = file.uploads[origin];
-  const bool seen_before = file.was_published(uploaded.object.digest);
-  if (seen_before && !(upload && upload->again)) return;
+  if (!upload || upload->novelty == Upload::Novelty::kEcho) return;
   // A playlist follows its segment at once, but an init segment by a segment's time.
-  const Duration wait = seen_before && !file.shared ? 500ms : kEndHold + segment_time;
+  const bool may_be_retry = upload->novelty == Upload::Novelty::kRepeat && !file.shared;
+  const Duration wait = may_be_retry ? 500ms : kEndHold + segment_time;
   channel.note.end_postponed = std::max(channel.note.end_postponed, channel.now() + wait);
 }
 

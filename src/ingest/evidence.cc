@@ -49,31 +49,33 @@ class Examiner {
   Match compare(Sequence sequence) const {
     const ListedSegment& segment = listing_.at(sequence);
     const FileNote* file = channel_.file(segment.path);
-    if (file == nullptr || track_.awaited.contains(sequence)) return Match::kUnknown;
+    if (file == nullptr) return Match::kUnknown;
     const Upload* upload = unspent(track_, *file, origin_);
-    if (sequence >= track_.unlisted) {
-      return upload != nullptr && straggles(*file, *upload) ? Match::kStraggler : Match::kUnknown;
+    if (sequence >= track_.unlisted || track_.awaited.contains(sequence)) {
+      return upload != nullptr && is_echo(*upload) && (!track_.replays || jumps()) ? Match::kStraggler : Match::kUnknown;
     }
     const bool same_place = file->take == track_.take && file->sequence == sequence;
-    if (same_place && file->missed) return Match::kUnknown;
     const auto is_published = [&](const Upload& bytes) {
-      return same_place && file->published && file->published->digest == bytes.object.digest;
+      return same_place && !file->missed && file->is_newest(bytes.object.digest);
     };
     if (upload == nullptr) upload = sent_elsewhere(*file);
     if (upload == nullptr) {
       const auto& spent = file->uploads[origin_];
-      if (!spent) return Match::kUnknown;
+      if (!spent || (same_place && file->missed)) return Match::kUnknown;
       return is_published(*spent) ? Match::kSame : Match::kDiscarded;
     }
-    if (is_published(*upload) && !redated(*file, segment))
-      return upload->again ? Match::kRepeated : Match::kSame;
-    if (!is_published(*upload) && straggles(*file, *upload)) return Match::kStraggler;
-    return upload->again ? Match::kOverwritten : Match::kOther;
+    if (is_published(*upload)) {
+      if (!redated(*file, segment)) return is_echo(*upload) ? Match::kSame : Match::kRepeated;
+    } else if (is_echo(*upload)) {
+      return Match::kStraggler;
+    } else if (same_place && file->missed && !went_back()) {
+      return Match::kUnknown;
+    }
+    const bool had_published = !file->versions.empty() && file->versions.back().was_received_by(origin_);
+    return had_published && !is_echo(*upload) ? Match::kOverwritten : Match::kOther;
   }
 
-  bool straggles(const FileNote& file, const Upload& upload) const {
-    return copy_.take != track_.take && !upload.again && file.was_published(upload.object.digest);
-  }
+  static bool is_echo(const Upload& upload) { return upload.novelty == Upload::Novelty::kEcho; }
 
   static bool redated(const FileNote& file, const ListedSegment& segment) {
     return file.date && segment.date && std::chrono::abs(*file.date - *segment.date) > kDateTolerance;
@@ -85,7 +87,7 @@ class Examiner {
     for (OriginIndex other = 0; other < kOrigins; ++other) {
       const Upload* upload = unspent(track_, file, other);
       if (upload == nullptr || is_astray(channel_, track_, other)) continue;
-      if (!file.was_published(upload->object.digest)) return upload;
+      if (upload->novelty == Upload::Novelty::kNew) return upload;
     }
     return nullptr;
   }

@@ -27,8 +27,8 @@ struct Stamp {
   std::uint64_t boot = 0;  // Random, for each start of the process.
   std::uint64_t serial = 0;
 
-  bool precedes(const Stamp& other) const { return boot == other.boot && serial < other.serial; }
-  bool operator==(const Stamp&) const = default;
+  // False for a fact that comes again, or comes after a later one.
+  bool follows(const Stamp& last) const { return boot != last.boot || serial > last.serial; }
 };
 
 // A segment, an init segment or a key is on two disks. Only a playlist can tell which it is.

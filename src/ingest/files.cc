@@ -7,6 +7,9 @@ namespace {
 
 using timeline::Object;
 
+// How many restarts behind a copy may be and still be recognised.
+constexpr std::size_t kMostVersions = 8;
+
 // An awaited segment, with the means to find its files.
 class Finder {
  public:
@@ -20,9 +23,7 @@ class Finder {
       const OriginIndex origin = (awaited_.origin + step) % kOrigins;
       const Upload* upload = unspent(track_, *file, origin);
       if (upload == nullptr || is_astray(channel_, track_, origin)) continue;
-      // Bytes that were published before may be a straggler from an earlier take.
-      if (!file->was_published(upload->object.digest) || track_.copies[origin].take == track_.take)
-        return upload;
+      if (upload->novelty != Upload::Novelty::kEcho || track_.replays) return upload;
     }
     return nullptr;
   }
@@ -31,7 +32,7 @@ class Finder {
   std::optional<Object> shared(const std::string& path) const {
     if (const FileNote* file = channel_.file(path)) {
       if (const Upload* upload = replacement(*file)) return upload->object;
-      if (file->published) return file->published;
+      if (!file->versions.empty()) return file->versions.back().object;
     }
     for (const TrackNote& track : channel_.tracks) {
       if (const auto kept = track.shared_files.find(path); kept != track.shared_files.end())
@@ -44,8 +45,8 @@ class Finder {
   // Another origin's bytes may be another packager's, so they replace good ones only at a break.
   const Upload* replacement(const FileNote& file) const {
     const auto& own = file.uploads[awaited_.origin];
-    if (own && !own->spent) return &*own;
-    if (file.published && !awaited_.segment.discontinuity && !track_.opening) return nullptr;
+    if (own && !own->spent && (own->novelty != Upload::Novelty::kEcho || track_.opening)) return &*own;
+    if (!file.versions.empty() && !awaited_.segment.discontinuity && !track_.opening) return nullptr;
     const Upload* newest = nullptr;
     for (OriginIndex origin = 0; origin < kOrigins; ++origin) {
       const auto& upload = file.uploads[origin];
@@ -60,6 +61,10 @@ class Finder {
   const Awaited& awaited_;
 };
 
+std::vector<Version>::iterator find_version(FileNote& file, const Digest& digest) {
+  return std::ranges::find(file.versions, digest, [](const Version& version) { return version.object.digest; });
+}
+
 std::vector<std::string> shared_paths(const ListedSegment& segment) {
   std::vector<std::string> paths{segment.init_path};
   for (const auto* keys : {&segment.init_keys, &segment.keys}) {
@@ -70,12 +75,19 @@ std::vector<std::string> shared_paths(const ListedSegment& segment) {
 }
 
 void note_published(FileNote& file, const Object& object) {
-  if (file.published && file.published->digest != object.digest)
-    file.published_before = file.published->digest;
-  file.published = object;
-  for (auto& upload : file.uploads) {
-    if (upload && upload->object.digest == object.digest) upload->spent = true;
+  Version version{object};
+  if (const auto known = find_version(file, object.digest); known != file.versions.end()) {
+    version.received_by = known->received_by;
+    file.versions.erase(known);
   }
+  for (OriginIndex origin = 0; origin < kOrigins; ++origin) {
+    auto& upload = file.uploads[origin];
+    if (!upload || upload->object.digest != object.digest) continue;
+    upload->spent = true;
+    version.received_by |= 1 << origin;
+  }
+  if (file.versions.size() == kMostVersions) file.versions.erase(file.versions.begin());
+  file.versions.push_back(version);
 }
 
 void note_place(FileNote& file, const TrackNote& track, const ListedSegment& segment, Sequence sequence) {
@@ -87,7 +99,7 @@ void note_place(FileNote& file, const TrackNote& track, const ListedSegment& seg
 // Makes `object` the bytes for a shared name, in place of all that have come so far.
 void adopt(ChannelDraft& channel, const std::string& path, const Object& object) {
   const FileNote* before = channel.file(path);
-  if (before == nullptr || (before->published && before->published->digest == object.digest)) return;
+  if (before == nullptr || before->is_newest(object.digest)) return;
   FileNote& file = channel.edit_file(path);
   note_published(file, object);
   file.shared = true;
@@ -121,15 +133,17 @@ timeline::Decoding decoding_of(const ListedSegment& segment, const std::map<std:
 }  // namespace
 
 bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& stamp) {
-  bool again = false;
-  if (const FileNote* file = channel.file(uploaded.path)) {
-    if (const auto& before = file->uploads[stamp.origin]) {
-      if (stamp == before->stamp || stamp.precedes(before->stamp)) return false;
-      again = before->again || file->was_published(before->object.digest);
-    }
+  if (const FileNote* known = channel.file(uploaded.path)) {
+    const auto& before = known->uploads[stamp.origin];
+    if (before && !stamp.follows(before->stamp)) return false;
   }
-  channel.edit_file(uploaded.path).uploads[stamp.origin] = {uploaded.object, stamp, channel.now(), false,
-                                                            again};
+  FileNote& file = channel.edit_file(uploaded.path);
+  Upload upload{uploaded.object, stamp, channel.now()};
+  if (const auto version = find_version(file, uploaded.object.digest); version != file.versions.end()) {
+    upload.novelty = version->was_received_by(stamp.origin) ? Upload::Novelty::kRepeat : Upload::Novelty::kEcho;
+    version->received_by |= 1 << stamp.origin;
+  }
+  file.uploads[stamp.origin] = upload;
   return true;
 }
 
@@ -140,7 +154,8 @@ bool is_astray(const ChannelDraft& channel, const TrackNote& track, OriginIndex 
 
 const Upload* unspent(const TrackNote& track, const FileNote& file, OriginIndex origin) {
   const auto& upload = file.uploads[origin];
-  return upload && !upload->spent && upload->clock >= track.began ? &*upload : nullptr;
+  const StreamClock earliest = std::max(track.began, track.copies[origin].trusted_from);
+  return upload && !upload->spent && upload->clock >= earliest ? &*upload : nullptr;
 }
 
 std::optional<std::string> lacking(const ChannelDraft& channel, const TrackNote& track,

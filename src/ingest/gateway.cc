@@ -142,14 +142,14 @@ class Gateway::Parts {
     if (!outbox_.has_room(where.channel, request.body.size(), settings.max_buffered.bytes)) {
       return refuse(Reason::kUnavailable, "too many uploads are waiting to be stored: see max_buffered");
     }
-    const Digest digest = Digest::of(request.body.view());
-    if (const auto checked = check_digests(request, digest); !checked) {
+    const VerifiedBody body = VerifiedBody::at_ingest(request.body);
+    if (const auto checked = check_digests(request, body.digest()); !checked) {
       return refuse(Reason::kBadDigest, checked.error().message);
     }
     Parcel parcel{where, {.channel = where.channel, .stamp = next_stamp()}, {}, request.body.size()};
     if (!is_playlist(where.path)) {
-      parcel.fact.what = Uploaded{where.path, {digest, static_cast<std::uint32_t>(parcel.size)}};
-      parcel.body = VerifiedBody::check(request.body, digest);
+      parcel.fact.what = Uploaded{where.path, {body.digest(), static_cast<std::uint32_t>(parcel.size)}};
+      parcel.body = body;
     } else if (const auto read = read_playlist(request, where, parcel.fact); !read) {
       return refuse(Reason::kBadPlaylist, read.error().message);
     }

@@ -38,7 +38,7 @@ std::optional<StreamClock> Ledger::next_deadline() const {
 void Ledger::for_each_object(const std::function<void(const timeline::Object&)>& visit) const {
   state_.for_each_object(visit);
   for (const auto& [key, file] : notes_->files) {
-    if (file.shared && file.published) visit(*file.published);
+    if (file.shared && !file.versions.empty()) visit(file.versions.back().object);
     for (const auto& upload : file.uploads) {
       if (upload && !upload->spent) visit(upload->object);
     }

@@ -84,7 +84,7 @@ timeline::Master sole_variant(const timeline::Track& track) {
 void note_offering(ChannelDraft& channel, const Offering& offering, const Stamp& stamp) {
   const OfferNote* before = channel.offer(stamp.origin);
   if (before != nullptr) {
-    if (stamp == before->stamp || stamp.precedes(before->stamp)) return;
+    if (!stamp.follows(before->stamp)) return;
     if (before->offering == offering && chosen_offer(channel)->offering == offering) return;
   }
   channel.set_offer(stamp.origin, {offering, stamp, channel.now()});

@@ -25,18 +25,31 @@ using TakeId = std::uint64_t;
 
 // The last bytes that one origin received under a name.
 struct Upload {
+  enum class Novelty : std::uint8_t {
+    kNew,
+    kEcho,    // They were published from another origin: this is a copy.
+    kRepeat,  // They were published, and this origin has had them before.
+  };
+
   timeline::Object object;
   Stamp stamp;
   StreamClock clock{};
+  Novelty novelty = Novelty::kNew;
   bool spent = false;  // Published, or known never to be.
-  bool again = false;  // This origin had already received bytes that were published under the name.
+};
+
+// Bytes that were published under a name.
+struct Version {
+  timeline::Object object;
+  std::uint8_t received_by = 0;  // Bit i: origin i has had them from the packager.
+
+  bool was_received_by(OriginIndex origin) const { return (received_by >> origin & 1) != 0; }
 };
 
 // One of the packager's names.
 struct FileNote {
   std::array<std::optional<Upload>, kOrigins> uploads;
-  std::optional<timeline::Object> published;  // The last bytes published under the name.
-  std::optional<Digest> published_before;
+  std::vector<Version> versions;  // The newest is last.
   bool shared = false;  // An init segment or a key.
   // Where a playlist last listed it.
   TakeId take = 0;
@@ -45,9 +58,7 @@ struct FileNote {
   bool missed = false;  // It did not come in time for that place.
   StreamClock due{};    // When this note is forgotten.
 
-  bool was_published(const Digest& digest) const {
-    return (published && published->digest == digest) || published_before == digest;
-  }
+  bool is_newest(const Digest& digest) const { return !versions.empty() && versions.back().object.digest == digest; }
 };
 
 // A segment that is listed, and is neither published nor given up.
@@ -69,6 +80,7 @@ struct Copy {
   Stamp stamp;  // Of its last listing.
   StreamClock heard{};
   std::optional<StreamClock> astray;  // Since when it has contradicted the take.
+  StreamClock trusted_from{};  // Its uploads before this came while it was astray.
   bool refused = false;               // Its last listing was.
   std::optional<Listing> held;        // Its last listing, while that may yet prove to be a restart.
   std::optional<Replay> replay;       // It has gone back, and is sending the same bytes again.
@@ -78,6 +90,7 @@ struct TrackNote {
   std::string path;
   TakeId take = 0;
   StreamClock began{};  // Bytes that came earlier belong to another take.
+  bool replays = false;  // The take began with bytes that an earlier one had published.
   bool opening = true;  // The take has published nothing yet.
   std::array<Copy, kOrigins> copies{};
 

@@ -107,6 +107,23 @@ void honour_discontinuity(ChannelDraft& channel, TrackNote& track) {
     fill(channel, track);
 }
 
+Sequence offset_of(const TrackNote& track) {
+  return static_cast<Sequence>(number_of(track)) - track.head;
+}
+
+// A variant that misses a restart, in a crash loop say, goes on a number or two below the rest of its family.
+// Stand-ins bring it level again.
+void draw_level(ChannelDraft& channel, TrackNote& track) {
+  constexpr Sequence kMostSlip = 4;
+  const auto is_above = [&](const TrackNote& other) {
+    const Sequence slip = offset_of(other) - offset_of(track);
+    return other.family == track.family && other.id && other.reached > channel.note.base && slip > 0 && slip <= kMostSlip;
+  };
+  while (std::ranges::any_of(channel.tracks, is_above) && substitute(channel, track, number_of(track)) != nullptr) {
+    fill(channel, track);
+  }
+}
+
 timeline::TrackId enter_event(ChannelDraft& channel, TrackNote& track) {
   if (track.id) return *track.id;
   if (channel.event() == nullptr) {
@@ -127,6 +144,7 @@ timeline::TrackId enter_event(ChannelDraft& channel, TrackNote& track) {
 void publish_head(ChannelDraft& channel, TrackNote& track) {
   const Awaited awaited = std::move(track.awaited.extract(track.awaited.begin()).mapped());
   if (awaited.segment.discontinuity) honour_discontinuity(channel, track);
+  draw_level(channel, track);
   timeline::AddSegment change = spend(channel, track, awaited);
   change.track = enter_event(channel, track);
   change.number = number_of(track);

@@ -1,0 +1,254 @@
+// One rendition, as it may reach the origins: moved, copied, late, diverged and restarted.
+#include <gtest/gtest.h>
+
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+class Copies : public testing::Test, public Rig {
+ protected:
+  const Encoder a{.rig = this, .content = "a"};
+  const Encoder b = a.holding("b");
+};
+
+TEST_F(Copies, ASegmentIsPublishedWhenItsPlaylistIsAcknowledged) {
+  EXPECT_EQ(a.upload(0), 200);
+  EXPECT_FALSE(has_event());
+  EXPECT_EQ(a.list(0), 200);
+  EXPECT_EQ(listed(0), "a0");
+}
+
+TEST_F(Copies, APlaylistWaitsForItsSegmentThatIsStillBeingStored) {
+  publisher.store_time = 1s;
+  EXPECT_EQ(await(a.start_push(0)).status, 200);
+  EXPECT_EQ(listed(0), "a0");
+}
+
+TEST_F(Copies, ASegmentAndItsPlaylistMeetInEitherOrderAcrossOriginsAndPowerCuts) {
+  const auto cut_power = [&] {
+    publisher.reload();
+    for (OriginIndex origin = 0; origin < kOrigins; ++origin) restart_origin(origin);
+  };
+  a.upload(0);
+  cut_power();
+  EXPECT_EQ(a.at(1).list(0), 200);
+  EXPECT_EQ(a.at(2).list(1), 202);
+  cut_power();
+  a.upload(1);
+  EXPECT_EQ(listed(0), "a0 a1");
+}
+
+TEST_F(Copies, AStreamMovesBetweenOrigins) {
+  for (int number = 0; number < 6; ++number) EXPECT_TRUE(broadcast({a.at(number % 3)}, number, number + 1));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5");
+}
+
+TEST_F(Copies, ACopyThatLagsAddsNothingEvenAfterTheEnd) {
+  broadcast({a, a.at(1)}, 0, 4);
+  a.end(3);
+  EXPECT_TRUE(broadcast({a.at(2)}, 0, 4));
+  a.at(2).end(3);
+  wait(10s);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3");
+  EXPECT_TRUE(event().ended);
+  EXPECT_EQ(state().channel(channel)->events.size(), 1);
+}
+
+TEST_F(Copies, ACopyThatLagsTakesOverWithNoBreakWhenItPassesTheLeader) {
+  broadcast({a}, 0, 4);
+  EXPECT_TRUE(broadcast({a.at(1)}, 0, 6));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5");
+}
+
+TEST_F(Copies, UploadsSentOnceMoreAreANoOp) {
+  broadcast({a}, 0, 4);
+  wait(20s);
+  for (int number = 0; number < 4; ++number) EXPECT_EQ(a.push(number), 200);
+  EXPECT_TRUE(broadcast({a}, 4, 5));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4");
+}
+
+TEST_F(Copies, FactsThatComeAgainLaterAreANoOp) {
+  broadcast({a}, 0, 4);
+  broadcast({b}, 0, 2);
+  wait(10s);
+  const std::vector<Fact> old = publisher.facts;
+  for (const Fact& fact : old) publisher.commit({&fact, 1});
+  EXPECT_TRUE(broadcast({b}, 2, 3));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2");
+}
+
+TEST_F(Copies, ARestartWithOldNamesGoesOnAfterADiscontinuity) {
+  broadcast({a}, 0, 1);
+  EXPECT_EQ(b.push(0), 200);
+  broadcast({b}, 1, 5);
+  EXPECT_EQ(a.holding("c").push(0), 200);
+  EXPECT_EQ(listed(0), "a0 | b0 b1 b2 b3 b4 | c0");
+}
+
+TEST_F(Copies, ARestartWhosePlaylistsOvertakeTheirSegmentsListsOnlyNewBytes) {
+  broadcast({a}, 0, 2);
+  a.upload(2);
+  for (int number = 0; number < 4; ++number) {
+    wait(2s);
+    EXPECT_EQ(b.list(number), 202);
+    b.upload(number);
+  }
+  EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3");
+}
+
+TEST_F(Copies, ARestartMayGoToAnotherOrigin) {
+  broadcast({a}, 0, 5);
+  EXPECT_EQ(b.at(1).push(0), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0");
+  EXPECT_TRUE(broadcast({b}, 1, 3));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 b1 b2");
+}
+
+TEST_F(Copies, ARestartMaySendSegmentsAndPlaylistsToDifferentOrigins) {
+  broadcast({a}, 0, 4);
+  for (int number = 0; number < 3; ++number) {
+    b.at(1).upload(number);
+    EXPECT_EQ(b.at(2).list(number), 200);
+  }
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2");
+}
+
+TEST_F(Copies, ARestartThatReachesAllOriginsIsOneRestart) {
+  broadcast({a, a.at(1), a.at(2)}, 0, 4);
+  b.start_push(0);
+  b.at(1).start_push(0);
+  EXPECT_EQ(await(b.at(2).start_push(0)).status, 200);
+  EXPECT_TRUE(broadcast({b.at(1), b, b.at(2)}, 1, 3));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2");
+}
+
+TEST_F(Copies, ARestartWithNewNamesOrHigherNumbersIsARestart) {
+  broadcast({a}, 0, 3);
+  Encoder epoch = b;
+  epoch.first = 1'799'098'243;
+  EXPECT_EQ(epoch.push(epoch.first), 200);
+  put("20270104T213037.ts", "dated");
+  EXPECT_EQ(put(a.path(), "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n20270104T213037.ts\n"), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b1799098243 | dated");
+}
+
+TEST_F(Copies, ARestartOnTheSameInputIsKnownByItsPace) {
+  broadcast({a}, 0, 5);
+  broadcast({a}, 0, 3);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | a0 a1 a2");
+}
+
+TEST_F(Copies, ARestartOnTheSameInputIsKnownAtOnceByItsDates) {
+  Encoder dated = a;
+  dated.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:00Z";
+  broadcast({dated}, 0, 3);
+  dated.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:08Z";
+  EXPECT_EQ(dated.push(0), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | a0");
+}
+
+TEST_F(Copies, AnOriginThatWakesWithTheStreamFromBeforeARestartAddsNothing) {
+  broadcast({a, a.at(1)}, 0, 2);
+  broadcast({a}, 2, 8);
+  broadcast({b}, 0, 3);
+  for (int number = 2; number < 8; ++number) EXPECT_EQ(a.at(1).push(number), 200);
+  for (int number = 0; number < 3; ++number) EXPECT_EQ(b.at(1).push(number) / 100, 2);
+  EXPECT_TRUE(broadcast({b.at(1)}, 3, 5));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7 | b0 b1 b2 b3 b4");
+}
+
+TEST_F(Copies, ACopyThatDivergesIsRefusedEvenWhenItIsFirst) {
+  broadcast({a, a.at(1)}, 0, 2);
+  broadcast({a}, 2, 3);
+  EXPECT_EQ(b.at(1).push(2), 409);
+  for (int number = 3; number < 6; ++number) {
+    wait(2s);
+    EXPECT_EQ(b.at(1).push(number), 409);
+    EXPECT_EQ(a.list(number), 202);
+    a.upload(number);
+  }
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5");
+  EXPECT_EQ(metrics.total("tidewave_origin_uploads_refused_total"), 4);
+}
+
+TEST_F(Copies, ACopyThatBeginsAgainBesideAGoodOneIsNoRestart) {
+  broadcast({a, a.at(1)}, 0, 4);
+  for (int number = 4; number < 9; ++number) {
+    const auto reply = b.at(1).start_push(number - 4);
+    broadcast({a}, number, number + 1);
+    EXPECT_EQ(await(reply).status, 409);
+  }
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7 a8");
+}
+
+TEST_F(Copies, ACopyThatDivergedTakesOverWhenTheGoodOneDies) {
+  broadcast({a, b.at(1)}, 0, 3);
+  broadcast({b.at(1)}, 3, 6);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b4 b5");
+}
+
+TEST_F(Copies, ACopyThatAgreesAgainIsTrustedAgain) {
+  broadcast({a, b.at(1)}, 0, 2);
+  EXPECT_TRUE(broadcast({a, a.at(1)}, 2, 3));
+  EXPECT_TRUE(broadcast({a.at(1)}, 3, 4));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3");
+}
+
+TEST_F(Copies, ACopyThatDivergedAndLagsDoesNotUndoTheEnd) {
+  broadcast({a}, 0, 1);
+  broadcast({a, b.at(1)}, 0, 4);
+  broadcast({a}, 4, 6);
+  a.end(5);
+  broadcast({b.at(1)}, 4, 6);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5");
+  EXPECT_TRUE(event().ended);
+}
+
+TEST_F(Copies, ARewrittenSegmentKeepsItsPublishedBytes) {
+  broadcast({a}, 0, 3);
+  EXPECT_EQ(b.push(2), 409);
+  EXPECT_TRUE(broadcast({a}, 3, 4));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3");
+}
+
+TEST_F(Copies, AnEndIsHeldForThreeSeconds) {
+  broadcast({a}, 0, 2);
+  a.end(1);
+  wait(2900ms);
+  EXPECT_FALSE(event().ended);
+  wait(200ms);
+  EXPECT_TRUE(event().ended);
+}
+
+TEST_F(Copies, AnEndIsDroppedIfUploadsResume) {
+  for (int round = 0; round < 2; ++round) {
+    broadcast({a}, 0, 2);
+    a.end(1);
+    wait(2900ms);
+    b.upload(0);
+    wait(300ms);
+    EXPECT_EQ(b.list(0), 200);
+  }
+  wait(1min);
+  EXPECT_EQ(listed(0), "a0 a1 | b0 | a0 a1 | b0");
+  EXPECT_FALSE(event().ended);
+}
+
+TEST_F(Copies, UploadsAfterTheEndBeginANewEventEvenWithTheSameBytes) {
+  for (int round = 0; round < 2; ++round) {
+    broadcast({a}, 0, 3);
+    a.end(2);
+    wait(4s);
+  }
+  broadcast({a}, 3, 4);
+  const auto& events = state().channel(channel)->events;
+  ASSERT_EQ(events.size(), 3);
+  EXPECT_EQ(listed(*events[0], 0), "a0 a1 a2");
+  EXPECT_EQ(listed(*events[1], 0), "a0 a1 a2");
+  EXPECT_EQ(listed(0), "a3");
+}
+
+}  // namespace
+}  // namespace tidewave::ingest

@@ -1,0 +1,262 @@
+// What the gateway takes, what it passes on to viewers, and what it refuses.
+#include <gmock/gmock.h>
+
+#include "base/text.h"
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using http::Method;
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::Not;
+
+class GatewayTest : public testing::Test, public Rig {
+ protected:
+  int screen(std::vector<http::Header> headers, std::string_view target = "/ingest/match/v0.ts") {
+    return gateways[0]->screen({Method::kPut, target, headers}).value_or(http::Response{100}).status;
+  }
+
+  // The reply to a playlist with these lines.
+  std::string refusal_of(std::string_view lines) {
+    const http::Response reply = await(start_put("v.m3u8", fmt::format("#EXTM3U\n{}\n", lines)));
+    return fmt::format("{} {}", reply.status, reply.body.view());
+  }
+
+  // The bytes behind each EXT-X-MAP or EXT-X-KEY URI that track 0 has, in order.
+  std::vector<std::string> shared_files() const {
+    std::vector<std::string> all;
+    for (Number number = 0; number < event().tracks[0]->next; ++number) {
+      event().tracks[0]->at(number).decoding->for_each_object(
+          [&](const timeline::Object& object) { all.push_back(publisher.contents.at(object.digest)); });
+    }
+    return all;
+  }
+
+  double refused() const { return metrics.total("tidewave_origin_uploads_refused_total"); }
+
+  Encoder v{this};
+};
+
+TEST_F(GatewayTest, JudgesCredentialsFromTheHead) {
+  const std::string basic = "Basic " + to_base64(fmt::format("anyone:{}", kToken));
+  EXPECT_EQ(screen({{"Authorization", basic}}), 100);
+  const auto challenge = gateways[0]->screen({Method::kPut, "/ingest/match/v0.ts", {{{"Expect", "100-continue"}}}});
+  EXPECT_THAT(challenge.value_or(http::Response{}).header("WWW-Authenticate"), testing::StartsWith("Basic"));
+  EXPECT_EQ(refused(), 0);
+  EXPECT_EQ(screen({}), 401);
+  EXPECT_EQ(screen({{"Authorization", "Bearer wrong"}}), 401);
+  EXPECT_EQ(screen({{"Authorization", "Basic !!"}}), 401);
+  EXPECT_EQ(screen({{"Authorization", basic}, {"Content-Length", "99999999999"}}), 413);
+  EXPECT_EQ(refused(), 4);
+}
+
+TEST_F(GatewayTest, AChannelsOwnKeyOpensThatChannelOnly) {
+  settings.channels["final"].ingest_key_sha256 = Digest::of("own key").hex();
+  reconfigure();
+  const std::string usual = fmt::format("Bearer {}", kToken);
+  EXPECT_EQ(screen({{"Authorization", "Bearer own key"}}, "/ingest/final/v0.ts"), 100);
+  EXPECT_EQ(screen({{"Authorization", "Bearer own key"}}, "/ingest/final/../match/v0.ts"), 401);
+  EXPECT_EQ(screen({{"Authorization", usual}}, "/ingest/final/v0.ts"), 401);
+}
+
+TEST_F(GatewayTest, RefusesTargetsThatNameNoFileInAChannel) {
+  for (const char* target : {"/", "/ingest/match", "/ingest/match/", "/ingest/.x/a.ts", "/ingest/../a/b.ts",
+                             "/ingest/a%20b/c.ts", "/ingest/match/a%0Ab.ts", "/ingest/match/%zz"}) {
+    EXPECT_EQ(await(send(Method::kPut, target, "bytes")).status, 400) << target;
+  }
+  EXPECT_EQ(put(std::string(600, 'a'), "bytes"), 400);
+  EXPECT_EQ(put("v0.ts", ""), 400);
+}
+
+TEST_F(GatewayTest, ChecksThePackagersDigest) {
+  const auto with = [&](std::string_view name, const std::string& value) {
+    return await(send(Method::kPost, "/ingest/match/v0.ts", "abc", 0, {{name, value}})).status;
+  };
+  EXPECT_EQ(with("Content-Digest", "sha-256=:ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0=:"), 200);
+  EXPECT_EQ(with("Repr-Digest",
+                 "md5=:AA==:, sha-512=:3a81oZNherrMQXNJriBBMRLm+k6JqX6iCp7u5ktV05ohkpkqJ0/BqDa6PCOj/"
+                 "uu9RU1EI2Q86A4qmslPpUyknw==:"),
+            200);
+  EXPECT_EQ(with("Repr-Digest", "sha-256=:" + to_base64(Digest::of("abd").view()) + ":"), 400);
+  EXPECT_EQ(with("Content-Digest", "md5=:AA==:"), 400);
+}
+
+TEST_F(GatewayTest, AcknowledgesDeleteAndManifestsAndGivesPlaylistsBack) {
+  EXPECT_EQ(await(send(Method::kGet, "/ingest/match/v.m3u8", "")).status, 404);
+  EXPECT_EQ(v.list(-1), 200);
+  v.push(0);
+  EXPECT_EQ(await(send(Method::kDelete, "/ingest/match/v0.ts", "")).status, 200);
+  EXPECT_EQ(put("match.mpd", "<MPD/>"), 200);
+  EXPECT_EQ(await(send(Method::kGet, "/ingest/match/v.m3u8", "")).body.view(), v.playlist(0));
+  EXPECT_EQ(listed(0), "v0");
+}
+
+TEST_F(GatewayTest, RefusesByNameWhatItCannotCarry) {
+  const auto media = [&](std::string_view line) {
+    return refusal_of(fmt::format("#EXT-X-TARGETDURATION:2\n{}\n#EXTINF:2,\nv0.ts", line));
+  };
+  for (const std::string tag : {"EXT-X-BYTERANGE", "EXT-X-PART", "EXT-X-I-FRAMES-ONLY", "EXT-X-DEFINE", "EXT-X-NEW"}) {
+    EXPECT_THAT(media("#" + tag + ":1"), ContainsRegex("^400 .*" + tag + ".* not supported"));
+  }
+  EXPECT_THAT(media("#EXT-X-PROGRAM-DATE-TIME:noon"), HasSubstr("not an ISO 8601 date"));
+  EXPECT_THAT(media("#EXT-X-DATERANGE:ID=\"a\",START-DATE=\"2027-01-04T21:30:00Z\""), HasSubstr("PROGRAM-DATE-TIME"));
+  EXPECT_THAT(refusal_of("#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-I-FRAME-STREAM-INF:URI=\"i.m3u8\""),
+              HasSubstr("400 EXT-X-I-FRAME-STREAM-INF"));
+  EXPECT_EQ(refused(), 8);
+  EXPECT_TRUE(publisher.facts.empty());
+  NodeStatus status;
+  gateways[0]->add_problems(status);
+  ASSERT_EQ(status.problems.size(), 1);
+  EXPECT_THAT(status.problems[0].text, HasSubstr("match/v.m3u8 was refused"));
+}
+
+TEST_F(GatewayTest, KeepsTheIngestAddressAndPasswordFromViewers) {
+  const std::string root = fmt::format("http://pub:{}@origin.test:8000/ingest/match/", kToken);
+  put("k.key", "sixteen byte key");
+  put("v0.ts?key=abc", "v0");
+  put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n" + root + "v.m3u8?key=abc\n");
+  put("v.m3u8", fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-KEY:METHOD=AES-128,URI=\"{0}k.key\"\n"
+                            "#EXTINF:2,\n{0}v0.ts?key=abc\n", root));
+  EXPECT_EQ(listed(0), "v0");
+  EXPECT_THAT(master_playlist() + media_playlist(0), Not(ContainsRegex("http|token|abc|ingest")));
+
+  for (const std::string& uri : {std::string("https://pub:secret@keys.test/k"), fmt::format("https://keys.test/?t={}", kToken),
+                                std::string("http://origin.test:8000/k")}) {
+    v.head = "#EXT-X-KEY:METHOD=AES-128,URI=\"" + uri + "\"\n";
+    EXPECT_EQ(v.list(1), 400) << uri;
+  }
+}
+
+TEST_F(GatewayTest, FindsSegmentsBehindABaseUrlOrInASubfolder) {
+  put("media/a.ts", "a");
+  put("b%20c.ts", "b");
+  put("other/d.ts", "wrong");
+  put("other/index.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\nnone.ts\n");
+  EXPECT_EQ(put("v.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\na.ts\n#EXTINF:2,\n"
+                          "https://cdn.test/live/b%20c.ts\n#EXTINF:2,\nd.ts\n"), 202);
+  EXPECT_EQ(listed(0), "a b");
+}
+
+TEST_F(GatewayTest, ListsASegmentOnlyWithItsInitAndFollowsANewOne) {
+  v.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+  EXPECT_EQ(v.push(0), 202);
+  EXPECT_FALSE(has_event());
+  put("init.mp4", "first", 1);
+  put("init.mp4", "a stranger's", 2);
+  wait(20min);
+  v.push(1);
+  put("init.mp4", "second", 1);
+  v.holding("w").push(0);
+  EXPECT_THAT(shared_files(), testing::ElementsAre("first", "first", "second"));
+}
+
+TEST_F(GatewayTest, SaysSoWhenAKeyIsNeverUploaded) {
+  v.head = "#EXT-X-KEY:METHOD=AES-128,URI=\"key.bin\"\n";
+  broadcast({v}, 0, 2);
+  wait(2s);
+  const http::Response reply = await(v.start_push(2));
+  EXPECT_EQ(reply.status, 412);
+  EXPECT_THAT(reply.body.view(), HasSubstr("key.bin"));
+}
+
+TEST_F(GatewayTest, RotatesKeysAndWritesOutTheIvThatWasTheNumber) {
+  v.first = 41;
+  v.tags = {{41, "#EXT-X-KEY:METHOD=AES-128,URI=\"1.key\""},
+            {42, "#EXT-X-KEY:METHOD=AES-128,URI=\"2.key\",IV=0x07"},
+            {43, "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"skd://asset 1\",KEYFORMAT=\"com.apple.streamingkeydelivery\""}};
+  put("1.key", "one");
+  put("2.key", "two");
+  broadcast({v}, 41, 44);
+  EXPECT_THAT(shared_files(), testing::ElementsAre("one", "two", "two"));
+  EXPECT_THAT(media_playlist(0), HasSubstr("METHOD=AES-128,IV=0x00000000000000000000000000000029,URI=\"0-x-"));
+  EXPECT_THAT(media_playlist(0), HasSubstr("METHOD=AES-128,IV=0x07,URI=\"0-x-"));
+  EXPECT_THAT(media_playlist(0), HasSubstr(v.tags[43] + "\n"));
+}
+
+TEST_F(GatewayTest, DatesEverySegmentAndPassesEachMarkerOnOnce) {
+  const std::string range = R"(#EXT-X-DATERANGE:ID="ad",START-DATE="2027-01-04T20:30:02Z",DURATION=4)";
+  v.window = 10;
+  v.tags = {{0, "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:00.5+0100"}, {1, "#EXT-X-CUE-OUT:4"}, {3, "#EXT-X-CUE-IN"}};
+  broadcast({v}, 0, 1);
+  v.head = range + "\n";
+  v.list(1);
+  broadcast({v}, 2, 5);
+  const std::string text = media_playlist(0);
+  EXPECT_EQ(listed(0), "v0 | v2 v3 v4");
+  EXPECT_THAT(text, HasSubstr("TIME:2027-01-04T20:30:04.500Z\n#EXT-X-CUE-OUT:4\n" + range + "\n#EXTINF"));
+  EXPECT_THAT(text, HasSubstr("TIME:2027-01-04T20:30:06.500Z\n#EXT-X-CUE-IN\n#EXTINF"));
+  EXPECT_EQ(text.find(range), text.rfind(range));
+}
+
+TEST_F(GatewayTest, MakesAMasterForASingleRendition) {
+  broadcast({v}, 0, 5);
+  EXPECT_THAT(master_playlist(), HasSubstr("#EXT-X-STREAM-INF:BANDWIDTH=8\n0.m3u8"));
+}
+
+TEST_F(GatewayTest, AnswersClearlyWhileOriginsAreDownAndCatchesUpByItself) {
+  v.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+  publisher.down = true;
+  start_put("init.mp4", "sizeftyp");
+  start_put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=7\nv.m3u8\n");
+  const http::Response reply = await(v.start_push(0));
+  EXPECT_EQ(reply.status, 503);
+  EXPECT_THAT(reply.body.view(), HasSubstr("only one origin answers"));
+  wait(2min);
+  v.start_push(60);
+  wait(2s);
+  publisher.down = false;
+  wait(3s);
+  EXPECT_EQ(listed(0), "v60");
+  EXPECT_THAT(master_playlist(), HasSubstr("BANDWIDTH=7"));
+  EXPECT_EQ(metrics.total("tidewave_origin_uploads_abandoned_total"), 2);
+  EXPECT_EQ(metrics.total("tidewave_origin_upload_buffer_bytes"), 0);
+}
+
+TEST_F(GatewayTest, OneChannelCannotFillTheBuffer) {
+  settings.max_buffered = {100'000};
+  reconfigure();
+  start_put("a.ts", std::string(40'000, 'a'));
+  EXPECT_EQ(start_put("b.ts", std::string(40'000, 'b'))->response.status, 503);
+  channel = "other";
+  EXPECT_EQ(put("b.ts", std::string(40'000, 'b')), 200);
+}
+
+TEST_F(GatewayTest, AChannelMayReserveItsEndForTheOperator) {
+  settings.channels["match"] = {.live_window = 8s, .operator_ends = true};
+  reconfigure();
+  v.push(0);
+  v.end(0);
+  wait(1min);
+  EXPECT_FALSE(event().ended);
+  EXPECT_EQ(event().policy.live_window, 8s);
+  EXPECT_TRUE(command({"end", {{"channel", "match"}}}));
+  EXPECT_TRUE(event().ended);
+  EXPECT_FALSE(command({"end", {{"channel", "match"}}}));
+}
+
+TEST_F(GatewayTest, AChannelThatIsTakenDownStaysDownUntilItIsAllowed) {
+  broadcast({v}, 0, 2);
+  EXPECT_TRUE(command({"take-down", {{"channel", "match"}}}));
+  const Fact take_down = publisher.facts.back();
+  wait(2h);
+  EXPECT_EQ(v.push(2), 403);
+  EXPECT_FALSE(has_event());
+  EXPECT_TRUE(command({"allow", {{"channel", "match"}}}));
+  v.window = 1;
+  broadcast({v}, 3, 5);
+  publisher.commit({&take_down, 1});
+  EXPECT_EQ(listed(0), "v3 v4");
+}
+
+TEST_F(GatewayTest, AnOperatorSetsAndLiftsACeiling) {
+  EXPECT_TRUE(command({"ceiling", {{"site", "north"}, {"bandwidth", "800000"}}}));
+  EXPECT_EQ(state().ceilings().at("north").by_operator, 800'000);
+  EXPECT_FALSE(command({"ceiling", {{"site", "north"}, {"bandwidth", "fast"}}}));
+  EXPECT_TRUE(command({"ceiling", {{"site", "north"}, {"bandwidth", "0"}}}));
+  EXPECT_TRUE(state().ceilings().empty());
+}
+
+}  // namespace
+}  // namespace tidewave::ingest

@@ -1,0 +1,213 @@
+// Several renditions, of which some lose segments, come late or stop.
+#include <gmock/gmock.h>
+
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr auto kMaster =
+    "#EXTM3U\n"
+    "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"sound\",NAME=\"English\",URI=\"en.m3u8\"\n"
+    "#EXT-X-STREAM-INF:BANDWIDTH=400000,AUDIO=\"sound\"\nlo.m3u8\n"
+    "#EXT-X-STREAM-INF:BANDWIDTH=800000,AUDIO=\"sound\"\nhi.m3u8\n";
+
+class Numbering : public testing::Test, public Rig {
+ protected:
+  void SetUp() override { ASSERT_EQ(put("master.m3u8", kMaster), 200); }
+
+  std::vector<Encoder> all_holding(const std::string& mark) const {
+    return {lo.holding("lo" + mark), hi.holding("hi" + mark), en.holding("en" + mark)};
+  }
+
+  const Encoder lo{this, "lo"};
+  const Encoder hi{this, "hi"};
+  const Encoder en{this, "en"};
+  const std::vector<Encoder> all{lo, hi, en};
+};
+
+TEST_F(Numbering, NoRenditionWaitsForAnother) {
+  for (const Encoder& encoder : all) {
+    for (int number = 0; number < 100; ++number) ASSERT_EQ(encoder.push(number), 200);
+  }
+  EXPECT_LT(world.elapsed(), 2s);
+  EXPECT_EQ(event().tracks[2]->first, 0);
+  EXPECT_EQ(event().tracks[2]->next, 100);
+}
+
+TEST_F(Numbering, AnotherVariantStandsInForASegmentThatNeverComes) {
+  broadcast(all, 0, 1);
+  broadcast({lo, en}, 1, 2);
+  EXPECT_EQ(hi.list(1), 202);
+  broadcast(all, 2, 3);
+  EXPECT_EQ(listed(1), "hi0");
+  wait(1s);
+  EXPECT_EQ(listed(1), "hi0 lo1 hi2");
+  hi.upload(1);
+  EXPECT_TRUE(broadcast(all, 3, 4));
+  EXPECT_EQ(listed(1), "hi0 lo1 hi2 hi3");
+}
+
+TEST_F(Numbering, AudioThatNeverComesLeavesAGap) {
+  broadcast(all, 0, 1);
+  broadcast({lo, hi}, 1, 2);
+  broadcast(all, 2, 4);
+  wait(1s);
+  EXPECT_EQ(listed(2), "en0 gap en2 en3");
+}
+
+TEST_F(Numbering, ASegmentThatAllLoseIsLeftOut) {
+  broadcast(all, 0, 1);
+  for (const Encoder& encoder : all) encoder.list(1);
+  broadcast(all, 2, 5);
+  EXPECT_EQ(listed(0), "lo0 | lo2 lo3 lo4");
+  EXPECT_EQ(listed(1), "hi0 | hi2 hi3 hi4");
+  EXPECT_EQ(listed(2), "en0 | en2 en3 en4");
+}
+
+TEST_F(Numbering, AnOutageLongerThanThePlaylistIsOneDiscontinuity) {
+  broadcast(all, 0, 2);
+  wait(14s);
+  broadcast(all, 9, 12);
+  EXPECT_EQ(listed(0), "lo0 lo1 | lo9 lo10 lo11");
+  EXPECT_EQ(listed(2), "en0 en1 | en9 en10 en11");
+}
+
+TEST_F(Numbering, ARenditionThatStopsIsStoodInForUntilItReturns) {
+  broadcast(all, 0, 1);
+  broadcast({lo, en}, 1, 8);
+  broadcast(all, 8, 11);
+  EXPECT_EQ(listed(1), "hi0 lo1 lo2 lo3 lo4 lo5 lo6 lo7 hi8 hi9 hi10");
+}
+
+TEST_F(Numbering, ARenditionThatIsSteadilyLateIsPublished) {
+  for (int number = 0; number < 8; ++number) {
+    broadcast({lo, en}, number, number + 1);
+    if (number >= 3) {
+      EXPECT_EQ(hi.push(number - 3), 200);
+    }
+  }
+  EXPECT_EQ(listed(2), "hi0 hi1 hi2 hi3 hi4");
+}
+
+TEST_F(Numbering, ARenditionThatFallsBehindIsRefusedOnlyForWhatWasReplaced) {
+  broadcast(all, 0, 1);
+  broadcast({lo, en}, 1, 4);
+  EXPECT_EQ(hi.push(1), 409);
+  for (int number = 4; number < 7; ++number) {
+    broadcast({lo, en}, number, number + 1);
+    EXPECT_EQ(hi.push(number - 2), 200);
+  }
+  EXPECT_EQ(listed(1), "hi0 lo1 hi2 hi3 hi4");
+}
+
+TEST_F(Numbering, TheMasterWaitsAWhileForARenditionAndGainsItLater) {
+  broadcast({lo, hi}, 0, 3);
+  EXPECT_EQ(master_playlist(), "");
+  broadcast({lo, hi}, 3, 6);
+  EXPECT_THAT(master_playlist(), HasSubstr("BANDWIDTH=800000\n1.m3u8"));
+  EXPECT_THAT(master_playlist(), Not(HasSubstr("AUDIO")));
+  Encoder late = en;
+  late.first = 6;
+  broadcast({lo, hi, late}, 6, 7);
+  EXPECT_THAT(master_playlist(), HasSubstr("BANDWIDTH=800000,AUDIO=\"sound\""));
+  EXPECT_EQ(event().tracks[2]->first, 6);
+}
+
+TEST_F(Numbering, ALateRenditionWithItsOwnNumbersJoinsAtTheLiveEnd) {
+  broadcast({lo, en}, 0, 40);
+  hi.push(0);
+  EXPECT_EQ(event().tracks[2]->first, 39);
+}
+
+TEST_F(Numbering, ARestartLevelsTheRenditionsBehindOneDiscontinuity) {
+  broadcast(all, 0, 2);
+  lo.push(2);
+  en.push(2);
+  EXPECT_TRUE(broadcast(all_holding("'"), 0, 2));
+  EXPECT_EQ(listed(0), "lo0 lo1 lo2 | lo'0 lo'1");
+  EXPECT_EQ(listed(1), "hi0 hi1 lo2 | hi'0 hi'1");
+  EXPECT_EQ(listed(2), "en0 en1 en2 | en'0 en'1");
+}
+
+TEST_F(Numbering, OneRenditionMayRestartAlone) {
+  broadcast(all, 0, 2);
+  for (int number = 2; number < 5; ++number) {
+    wait(2s);
+    EXPECT_EQ(hi.holding("new").push(number - 2), 200);
+    EXPECT_EQ(lo.push(number), 200);
+    EXPECT_EQ(en.push(number), 200);
+  }
+  EXPECT_EQ(listed(0), "lo0 lo1 | lo2 lo3 lo4");
+  EXPECT_EQ(listed(1), "hi0 hi1 | new0 new1 new2");
+}
+
+TEST_F(Numbering, ThePackagersDiscontinuityIsAlignedWhenAudioHasOneSegmentMore) {
+  std::vector<Encoder> video{lo, hi};
+  for (Encoder& encoder : video) encoder.tags[2] = "#EXT-X-DISCONTINUITY";
+  Encoder audio = en;
+  audio.tags[3] = "#EXT-X-DISCONTINUITY";
+  broadcast(all, 0, 2);
+  audio.push(2);
+  broadcast(video, 2, 3);
+  audio.push(3);
+  EXPECT_EQ(listed(0), "lo0 lo1 gap | lo2");
+  EXPECT_EQ(listed(1), "hi0 hi1 gap | hi2");
+  EXPECT_EQ(listed(2), "en0 en1 en2 | en3");
+}
+
+TEST_F(Numbering, ARenditionThatEndsEarlyDoesNotEndTheEvent) {
+  broadcast(all, 0, 2);
+  hi.end(1);
+  broadcast({lo, en}, 2, 8);
+  wait(1min);
+  EXPECT_FALSE(event().ended);
+  EXPECT_EQ(listed(1), "hi0 hi1 lo2 lo3 lo4 lo5 lo6 lo7");
+}
+
+TEST_F(Numbering, TheEventEndsWithoutADeadRendition) {
+  broadcast(all, 0, 1);
+  broadcast({lo, en}, 1, 4);
+  lo.end(3);
+  en.end(3);
+  wait(3001ms);
+  EXPECT_TRUE(event().ended);
+  EXPECT_EQ(listed(1), "hi0 lo1 lo2 lo3");
+}
+
+TEST_F(Numbering, SixSecondSegmentsAreGivenTheirTime) {
+  std::vector<Encoder> slow = all;
+  for (Encoder& encoder : slow) encoder.seconds = 6;
+  EXPECT_TRUE(broadcast(slow, 0, 3));
+  slow[0].seconds = 14;
+  slow[0].push(3);
+  EXPECT_EQ(listed(1), "hi0 hi1 hi2");
+  EXPECT_THAT(media_playlist(0), HasSubstr("#EXT-X-TARGETDURATION:6\n"));
+}
+
+TEST_F(Numbering, RecordsAndNotesStaySmallThroughALongEventWithAGrowingPlaylist) {
+  std::vector<Encoder> growing = all;
+  for (Encoder& encoder : growing) encoder.window = 1'000'000;
+  broadcast(growing, 0, 700);
+  EXPECT_LT(codec::encode(publisher.facts.back()).size(), 1000);
+  growing[0].push(700);
+  EXPECT_LT(publisher.last_record_size, 1000);
+  EXPECT_LE(publisher.ledger().notes().files.size(), 3 * 301);
+  EXPECT_GT(event().tracks[0]->first, 0);
+}
+
+TEST_F(Numbering, AnAbandonedChannelIsForgottenAltogether) {
+  broadcast(all, 0, 2);
+  wait(23h);
+  EXPECT_FALSE(event().ended);
+  wait(3h);
+  EXPECT_FALSE(has_event());
+  EXPECT_TRUE(publisher.ledger().notes().all().empty());
+  EXPECT_FALSE(publisher.ledger().next_deadline());
+}
+
+}  // namespace
+}  // namespace tidewave::ingest

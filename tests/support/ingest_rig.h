@@ -1,0 +1,241 @@
+// Three gateways over one ledger, in simulated time, with agreement taken for granted.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <array>
+#include <stdexcept>
+
+#include "base/codec.h"
+#include "ingest/gateway.h"
+#include "ingest/notes.h"
+#include "sim/world/world.h"
+#include "timeline/playlist.h"
+
+namespace tidewave::ingest {
+
+// Decides on every fact twice, as a proposer may, and passes each through its encoding.
+class LocalPublisher : public Publisher {
+ public:
+  explicit LocalPublisher(sim::World& world) : world_(world) {}
+
+  void store(VerifiedBody body, std::function<void(Result<std::uint8_t>)> done) override {
+    world_.schedule(store_time, [this, body = std::move(body), done = std::move(done)] {
+      if (down) return done(fail("only one origin answers"));
+      contents[body.digest()] = body.bytes().view();
+      done(0b11);
+    });
+  }
+
+  void submit(Fact fact, std::function<void(Result<Verdict>)> done) override {
+    world_.schedule(1ms, [this, encoded = codec::encode(fact), done = std::move(done)] {
+      if (down) return done(fail("only one origin answers"));
+      facts.push_back(codec::decode<Fact>(encoded).value());
+      const Verdict first = commit({&facts.back(), 1}).front();
+      const Verdict second = commit({&facts.back(), 1}).front();
+      done(std::holds_alternative<Order>(facts.back().what) ? first : second);
+    });
+  }
+
+  const Ledger& ledger() const override { return ledger_; }
+
+  std::vector<Verdict> commit(std::span<const Fact> batch) {
+    Decision decision = decide(ledger_, batch, world_.elapsed(), {});
+    if (decision.record) {
+      last_record_size = decision.record->entry.size() + decision.record->notes.size();
+      if (const auto applied = ledger_.apply(*decision.record); !applied) throw std::logic_error(applied.error().message);
+    }
+    for (const Notice& notice : decision.notices) {
+      if (notice.kind == Notice::Kind::kFailed) throw std::logic_error(notice.detail);
+      notices.push_back(notice.kind);
+    }
+    for (const Verdict& verdict : decision.verdicts) {
+      if (verdict.kind == Verdict::Kind::kFailed) failures.push_back(verdict.message);
+    }
+    watch_deadline();
+    return decision.verdicts;
+  }
+
+  // What an origin does when it starts.
+  void reload() { ledger_ = Ledger::from_snapshot(ledger_.snapshot()).value(); }
+
+  bool down = false;
+  Duration store_time = 1ms;
+  std::map<Digest, std::string> contents;
+  std::vector<Fact> facts;
+  std::vector<Notice::Kind> notices;
+  std::vector<std::string> failures;
+  std::size_t last_record_size = 0;
+
+ private:
+  void watch_deadline() {
+    const auto deadline = ledger_.next_deadline();
+    if (!deadline) return;
+    if (*deadline <= world_.elapsed()) throw std::logic_error("the deadline did not move on");
+    world_.schedule(*deadline - world_.elapsed(), [this, turn = ++turn_] {
+      if (turn == turn_) commit({});
+    });
+  }
+
+  sim::World& world_;
+  Ledger ledger_;
+  std::uint64_t turn_ = 0;
+};
+
+class Rig {
+ public:
+  // Holds no response until the gateway has answered.
+  struct Reply : http::ReplySink {
+    void reply(std::uint64_t /*ticket*/, http::Response given) override { response = std::move(given); }
+    bool wants(std::uint64_t /*ticket*/) const override { return true; }
+
+    http::Response response{.status = 0};
+  };
+  static constexpr std::string_view kToken = "the-ingest-token";
+
+  explicit Rig(std::uint64_t seed = 1) : world(seed) {
+    for (OriginIndex origin = 0; origin < kOrigins; ++origin) restart_origin(origin);
+  }
+
+  // Only while it has nothing in flight.
+  void restart_origin(OriginIndex origin) {
+    gateways[origin] = std::make_unique<Gateway>(origin, settings, host_, publisher, metrics);
+  }
+
+  void reconfigure() {
+    for (const auto& gateway : gateways) gateway->reconfigure(settings);
+  }
+
+  // Does not wait for the reply, just as ffmpeg does not.
+  std::shared_ptr<Reply> send(http::Method method, std::string_view target, std::string body, OriginIndex origin = 0,
+                              std::vector<http::Header> headers = {}) {
+    const std::string bearer = fmt::format("Bearer {}", kToken);
+    headers.insert(headers.end(), {{"Authorization", bearer}, {"Host", "origin.test:8000"}});
+    const auto reply = std::make_shared<Reply>();
+    gateways[origin]->handle({method, target, headers, Bytes(std::move(body))}, {reply, 0});
+    return reply;
+  }
+
+  std::shared_ptr<Reply> start_put(std::string_view path, std::string body, OriginIndex origin = 0) {
+    return send(http::Method::kPut, fmt::format("/ingest/{}/{}", channel, path), std::move(body), origin);
+  }
+
+  http::Response await(const std::shared_ptr<Reply>& reply) {
+    world.run_until([&] { return reply->response.status != 0; }, 1min);
+    return reply->response;
+  }
+
+  int put(std::string_view path, std::string body, OriginIndex origin = 0) {
+    return await(start_put(path, std::move(body), origin)).status;
+  }
+
+  Result<std::string> command(const Command& command) {
+    std::optional<Result<std::string>> outcome;
+    gateways[0]->command(command, [&](Result<std::string> result) { outcome = std::move(result); });
+    world.run_until([&] { return outcome.has_value(); }, 1min);
+    return outcome.value_or(fail("no answer"));
+  }
+
+  void wait(Duration span) { world.run_for(span); }
+
+  const timeline::State& state() const { return publisher.ledger().state(); }
+  bool has_event() const { return state().channel(channel) != nullptr; }
+  const timeline::Event& event() const {
+    if (!has_event()) throw std::logic_error("the channel has no event");
+    return state().channel(channel)->newest();
+  }
+
+  // What a track lists: each segment's bytes, "|" for a discontinuity and "gap".
+  std::string listed(timeline::TrackId track) const { return has_event() ? listed(event(), track) : ""; }
+  std::string listed(const timeline::Event& from, timeline::TrackId track) const {
+    std::vector<std::string> words;
+    const timeline::Track& slots = *from.tracks.at(track);
+    for (Number number = slots.first; number < slots.next; ++number) {
+      if (std::ranges::count(from.discontinuities, number) > 0) words.emplace_back("|");
+      const timeline::Slot& slot = slots.at(number);
+      words.push_back(slot.kind == timeline::Slot::Kind::kGap ? "gap" : publisher.contents.at(slot.object.digest));
+    }
+    return fmt::format("{}", fmt::join(words, " "));
+  }
+
+  std::string media_playlist(timeline::TrackId track) const { return timeline::write_media_playlist(event(), {track}); }
+  std::string master_playlist() const {
+    return has_event() && event().master ? timeline::write_master_playlist(*event().master, {{{}}}) : "";
+  }
+
+  sim::World world;
+  LocalPublisher publisher{world};
+  metrics::Registry metrics;
+  Settings settings{.token = {Digest::of(kToken)}};
+  std::array<std::unique_ptr<Gateway>, kOrigins> gateways;
+  std::string channel = "match";
+
+ private:
+  sim::Host& host_ = world.add_host("origins");
+};
+
+// One media playlist of a packager. Its segment 7 is "<name>7.ts", and holds "<content>7".
+struct Encoder {
+  std::string path() const { return name + ".m3u8"; }
+  std::string segment_path(int number) const { return fmt::format("{}{}.ts", name, number); }
+
+  std::string playlist(int last, std::string_view tail = "") const {
+    const int oldest = std::max(first, last + 1 - window);
+    std::string text = fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n{}", seconds, oldest, head);
+    for (int number = oldest; number <= last; ++number) {
+      if (const auto before = tags.find(number); before != tags.end()) text += before->second + "\n";
+      text += fmt::format("#EXTINF:{},\n{}\n", seconds, segment_path(number));
+    }
+    return text.append(tail);
+  }
+
+  int upload(int number) const { return rig->put(segment_path(number), content + std::to_string(number), origin); }
+  int list(int last) const { return rig->put(path(), playlist(last), origin); }
+  int end(int last) const { return rig->put(path(), playlist(last, "#EXT-X-ENDLIST\n"), origin); }
+
+  // Gives the playlist's status.
+  int push(int number) const {
+    upload(number);
+    return list(number);
+  }
+
+  // The same, but gives the reply to come.
+  std::shared_ptr<Rig::Reply> start_push(int number) const {
+    rig->start_put(segment_path(number), content + std::to_string(number), origin);
+    return rig->start_put(path(), playlist(number), origin);
+  }
+
+  Encoder at(OriginIndex other) const {
+    Encoder copy = *this;
+    copy.origin = other;
+    return copy;
+  }
+
+  Encoder holding(std::string other) const {
+    Encoder copy = *this;
+    copy.content = std::move(other);
+    return copy;
+  }
+
+  Rig* rig = nullptr;
+  std::string name = "v";
+  std::string content = name;
+  OriginIndex origin = 0;
+  int first = 0;
+  int window = 3;
+  int seconds = 2;
+  std::string head;                 // Whole lines.
+  std::map<int, std::string> tags;  // Before the segments of these numbers.
+};
+
+// Pushes segments [from, to) of each, at the pace of a broadcast. False if any playlist got other than 200.
+inline bool broadcast(const std::vector<Encoder>& encoders, int from, int to) {
+  bool published = true;
+  for (int number = from; number < to; ++number) {
+    encoders.front().rig->wait(std::chrono::seconds(encoders.front().seconds));
+    for (const Encoder& encoder : encoders) published &= encoder.push(number) == 200;
+  }
+  return published;
+}
+
+}  // namespace tidewave::ingest
