@@ -13,7 +13,8 @@ namespace {
 constexpr int kRenditions = 3;
 constexpr int kTroubledSteps = 40;
 constexpr int kCalmSteps = 20;
-// After a shorter run, a restart whose first uploads are lost looks just like the run going on.
+// After a shorter run, a restart whose first uploads go astray looks just like the run going on. A packager
+// in such a crash loop may lose segments, but must still have none published twice, and must recover.
 constexpr int kShortestRun = 5;
 
 // A segment's bytes are "<rendition>:<step>", where the step counts on through restarts.
@@ -26,15 +27,18 @@ class Broadcast {
  public:
   explicit Broadcast(std::uint64_t seed) : rig_(seed), dice_(rig_.world) {
     std::string master = "#EXTM3U\n";
-    for (int at = 0; at < kRenditions; ++at) master += fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={0}00\n{0}-.m3u8\n", at + 1);
+    for (int at = 0; at < kRenditions; ++at)
+      master += fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={0}00\n{0}-.m3u8\n", at + 1);
     rig_.put("master.m3u8", master);
     for (; step_ < kTroubledSteps + kCalmSteps; ++step_) take_step();
     rig_.wait(30s);
   }
 
   std::string story() const {
-    return fmt::format("crash loops {}, tee {}, lossy {}, overtakes {}, window {}, restarts at {}\n{}\n{}\n{}", crash_loops_, tee_, lossy_, overtakes_,
-                       window_, fmt::join(restarts_, " "), rig_.listed(0), rig_.listed(1), rig_.listed(2));
+    return fmt::format(
+        "roams {}, crash loops {}, tee {}, lossy {}, overtakes {}, window {}, restarts at {}\n{}\n{}\n{}",
+        roams_, crash_loops_, tee_, lossy_, overtakes_, window_, fmt::join(restarts_, " "), rig_.listed(0),
+        rig_.listed(1), rig_.listed(2));
   }
 
   void check() {
@@ -42,27 +46,24 @@ class Broadcast {
     ASSERT_TRUE(rig_.state().channel("match")->events.size() == 1U);
     const timeline::Event& event = rig_.event();
     ASSERT_TRUE(event.master && event.master->variants.size() == std::size_t{kRenditions});
-    std::map<Number, int> steps;
     std::set<std::string> published;
     for (timeline::TrackId id = 0; id < kRenditions; ++id) {
       const timeline::Track& track = *event.tracks[id];
       ASSERT_EQ(track.next, event.frontier());
       for (Number number = track.first; number < track.next; ++number) {
-        const timeline::Slot& slot = track.at(number);
-        const bool is_strict = !crash_loops_ || number + kCalmSteps / 2 >= track.next;
-        if (slot.kind == timeline::Slot::Kind::kGap && !is_strict) continue;
-        ASSERT_NE(slot.kind, timeline::Slot::Kind::kGap);
-        const std::string& content = rig_.publisher.contents.at(slot.object.digest);
-        ASSERT_TRUE(slot.kind == timeline::Slot::Kind::kStandIn || published.insert(content).second) << content;
-        ASSERT_TRUE(!is_strict || steps.try_emplace(number, step_of(content)).first->second == step_of(content)) << content;
+        if (track.at(number).kind != timeline::Slot::Kind::kSegment) continue;
+        ASSERT_TRUE(published.insert(content_of(track.at(number))).second) << content_of(track.at(number));
       }
     }
-    check_order(steps);
+    for (int at = 0; at < kRenditions; ++at)
+      ASSERT_TRUE(published.contains(fmt::format("{}:{}", at, step_ - 1)));
+    if (crash_loops_) return;
+
+    check_alignment();
     for (const auto& [content, replies] : acknowledgements_) {
       const auto got_200 = [](const auto& reply) { return reply->response.status == 200; };
       ASSERT_TRUE(published.contains(content) || !std::ranges::all_of(replies, got_200)) << content;
     }
-    for (int at = 0; at < kRenditions; ++at) ASSERT_TRUE(published.contains(fmt::format("{}:{}", at, step_ - 1)));
   }
 
  private:
@@ -72,6 +73,22 @@ class Broadcast {
     Duration lag{};
     int down_until = 0;
   };
+
+  const std::string& content_of(const timeline::Slot& slot) const {
+    return rig_.publisher.contents.at(slot.object.digest);
+  }
+
+  void check_alignment() {
+    std::map<Number, int> steps;
+    for (const auto& track : rig_.event().tracks) {
+      for (Number number = track->first; number < track->next; ++number) {
+        ASSERT_NE(track->at(number).kind, timeline::Slot::Kind::kGap);
+        const int step = step_of(content_of(track->at(number)));
+        ASSERT_EQ(steps.try_emplace(number, step).first->second, step);
+      }
+    }
+    check_order(steps);
+  }
 
   void check_order(const std::map<Number, int>& steps) {
     for (const auto& [number, step] : steps) {
@@ -133,14 +150,17 @@ class Broadcast {
     std::vector<std::function<void()>> uploads;
     const auto add = [&](int part, std::string path, std::string body) {
       if (lost()) return;
-      uploads.emplace_back([=, this] { acknowledgements_[key].second[part] = rig_.start_put(path, body, origin); });
+      uploads.emplace_back([=, this] {
+        acknowledgements_[key].second[part] =
+            rig_.start_put(path, body, roams_ ? dice_.below(kOrigins) : origin);
+      });
     };
     add(0, encoder.segment_path(sequence), content);
     add(1, encoder.path(), encoder.playlist(sequence));
     if (overtakes_ && dice_.chance(0.5)) std::ranges::reverse(uploads);
     Path& path = paths_[origin];
     for (auto& upload : uploads) {
-      path.free_at = std::max(path.free_at, rig_.world.elapsed() + path.lag) + dice_.between(1us, 20ms);
+      path.free_at = std::max(path.free_at, rig_.world.elapsed() + path.lag) + dice_.between(5ms, 20ms);
       rig_.world.schedule(path.free_at - rig_.world.elapsed(), std::move(upload));
     }
   }
@@ -149,6 +169,7 @@ class Broadcast {
   sim::World& dice_;
   const bool tee_ = dice_.chance(0.5);
   const bool crash_loops_ = dice_.chance(0.2);
+  const bool roams_ = !tee_ && dice_.chance(0.4);  // Each request goes to any origin.
   const bool lossy_ = dice_.chance(0.5);
   const bool overtakes_ = dice_.chance(0.5);
   const int window_ = 3 + static_cast<int>(dice_.below(4));

@@ -56,10 +56,14 @@ class Hearing {
       return weigh_replay();
     }
     // A playlist may overtake the segment that shows it to be a restart.
-    const bool unexplained = copy_.take == track_.take ? evidence.went_back : !evidence.agrees;
-    if (unexplained && listing_.next() < track_.unlisted) return hold();
+    const bool is_resent = copy_.whole && copy_.take == track_.take && listing_.next() == copy_.next;
+    if (listing_.next() < track_.unlisted && !evidence.confirmed && !is_resent) return hold();
     if (copy_.astray) trust_again();
+    const bool first_again = listing_.segments.size() == 1 && listing_.next() == track_.unlisted &&
+                             !listing_.ended && track_.awaited.empty();
     take();
+    // A restart after a single segment sends the very same playlist.
+    if (first_again) hold();
   }
 
  private:
@@ -74,8 +78,9 @@ class Hearing {
     copy_.take = 0;
   }
   void weigh_conflict(const Evidence& evidence) {
-    const bool starts_anew = evidence.first_conflicts &&
-                             (evidence.overwrites || listing_.next() < track_.unlisted || !has_rival());
+    const bool is_behind = listing_.next() < track_.unlisted;
+    const bool starts_anew = evidence.first_conflicts ? evidence.overwrites || is_behind || !has_rival()
+                                                      : is_behind && !copy_.whole && !has_rival();
     if (evidence.went_back || (starts_anew && !copy_.refused)) return challenge(true);
     if (!evidence.overwrites || copy_.astray) return challenge(false);
     // The packager rewrote a segment and went on. The published bytes stay.
@@ -102,19 +107,27 @@ class Hearing {
     if (!copy_.astray || (listing_.next() < copy_.next && copy_.refused)) copy_.astray = channel_.now();
     const bool outlives = copy_.refused && listing_.next() > copy_.next &&
                           (!track_.ended || listing_.next() > track_.unlisted + 1);
-    const bool fed = has_rival() && channel_.now() < track_.advanced + track_.silence();
+    const bool fed = has_rival() && !is_seconded() && channel_.now() < track_.advanced + track_.silence();
     if (!fed && (restarted || outlives)) return opening().has_bytes ? take_over() : hold();
     // The other copies may be about to restart too, unless they have gone on since.
     if (restarted && track_.advanced <= *copy_.astray) return hold();
     refuse();
   }
 
-  bool has_rival() const {
-    return std::ranges::any_of(track_.copies, [&](const Copy& other) {
-      return &other != &copy_ && other.take == track_.take && !other.astray && !other.ended &&
-             channel_.now() < other.heard + track_.silence();
-    });
+  // Whether another origin holds the same challenge. The third may be down, and would never say.
+  bool is_seconded() const {
+    const FileNote* file = channel_.file(listing_.segments.back().path);
+    const Upload* own = file == nullptr ? nullptr : unspent(track_, *file, origin_);
+    for (OriginIndex other = 0; own != nullptr && other < kOrigins; ++other) {
+      const Copy& copy = track_.copies[other];
+      const Upload* theirs = unspent(track_, *file, other);
+      if (copy.held && !copy.refused && theirs != nullptr && theirs != own && theirs->object == own->object)
+        return true;
+    }
+    return false;
   }
+
+  bool has_rival() const { return ingest::has_rival(channel_, track_, origin_); }
 
   void hold() {
     if (!copy_.held) copy_.held = listing_;
@@ -151,8 +164,10 @@ class Hearing {
     for (Sequence sequence = found.start; sequence >= listing_.first; --sequence) {
       const FileNote* file = channel_.file(listing_.at(sequence).path);
       const Upload* upload = file == nullptr ? nullptr : newest_unspent(*file);
-      if (upload != nullptr) {
-        found = {sequence, std::min(found.began, upload->clock), true, upload->novelty != Upload::Novelty::kNew};
+      if (upload != nullptr &&
+          (upload->novelty != Upload::Novelty::kEcho || redated(*file, listing_.at(sequence)))) {
+        found = {sequence, std::min(found.began, upload->clock), true,
+                 upload->novelty != Upload::Novelty::kNew};
       } else if (file == nullptr) {
         found.start = sequence;
       }
@@ -161,10 +176,13 @@ class Hearing {
   }
 
   void take_over() {
+    const Opening found = opening();
+    // Other origins may be holding the same restart. Whatever else they hold is from the take that ends here.
     for (Copy& other : track_.copies) {
-      if (!other.astray) other.held.reset();
+      if (other.held && !other.refused) other.astray.reset();
+      if (other.heard + kPatience < found.began) other.held.reset();
     }
-    begin_take(opening());
+    begin_take(found);
   }
 
   // This origin's, or one that a packager sent to an origin that has no other copy.
@@ -188,6 +206,9 @@ class Hearing {
     track_.unlisted = track_.slid_out = opening.start;
     track_.ended.reset();
     track_.date_ranges.clear();
+    for (Sequence sequence = listing_.first; sequence < opening.start; ++sequence) {
+      note_missed(channel_, track_, listing_.at(sequence), sequence);
+    }
     copy_.astray.reset();
     channel_.note.master_stale = true;
     take();
@@ -201,6 +222,8 @@ class Hearing {
     }
     if (listing_.ended && listing_.next() == track_.unlisted && !track_.ended) track_.ended = channel_.now();
     discard_uploads(channel_, listing_, origin_, track_.head);
+    copy_.whole =
+        is_whole(channel_, track_, listing_, origin_) || (copy_.whole && listing_.next() == copy_.next);
     copy_.take = track_.take;
     note_position();
   }
@@ -236,6 +259,24 @@ class Hearing {
   Copy& copy_;
 };
 
+bool was_just_published(const ChannelDraft& channel, const TrackNote& track, const std::string& path,
+                        OriginIndex origin) {
+  const FileNote* file = channel.file(path);
+  if (file == nullptr) return false;
+  const auto& upload = file->uploads[origin];
+  return upload && file->is_newest(upload->object.digest) &&
+         channel.now() < upload->clock + track.target_duration / 2;
+}
+
+bool was_passed_over(const ChannelDraft& channel, const TrackNote& track, const std::string& path,
+                     OriginIndex origin) {
+  const FileNote* file = channel.file(path);
+  if (file == nullptr) return false;
+  if (track.copies[origin].take == track.take) return file->missed && file->take == track.take;
+  const auto& upload = file->uploads[origin];
+  return upload && upload->novelty == Upload::Novelty::kNew && !file->is_newest(upload->object.digest);
+}
+
 Verdict verdict_on_awaited(const ChannelDraft& channel, const TrackNote& track, const Listing& listing) {
   const auto first = track.awaited.begin();
   for (auto each = first; each != track.awaited.end() && each->first < listing.next(); ++each) {
@@ -263,6 +304,7 @@ void hear(ChannelDraft& channel, TrackNote& track, const Listing& listing, const
     copy.astray.reset();
     copy.refused = false;
   }
+  if (channel.now() >= copy.heard + track.silence()) copy.whole = false;
   copy.stamp = stamp;
   copy.heard = channel.now();
   copy.held.reset();
@@ -291,17 +333,17 @@ Verdict verdict_on(const ChannelDraft& channel, const TrackNote& track, const Li
   if (copy.held && copy.astray && channel.now() < track.advanced + track.silence()) {
     return {Verdict::Kind::kUndecided, "this is either a restart or a copy that has diverged"};
   }
-  if (copy.held) return {Verdict::Kind::kAwaitingBytes, "waiting for the listed segments"};
+  const std::string& newest = listing.segments.back().path;
+  if (copy.held && !was_just_published(channel, track, newest, origin)) {
+    return {Verdict::Kind::kAwaitingBytes, "waiting for the listed segments"};
+  }
   if (copy.refused) {
     return {Verdict::Kind::kDiverged, "these segments differ from those already published for this playlist"};
   }
-  if (copy.take != track.take) return {};
-  if (!track.awaited.empty() && track.awaited.begin()->first < listing.next()) {
+  if (copy.take == track.take && !track.awaited.empty() && track.awaited.begin()->first < listing.next()) {
     return verdict_on_awaited(channel, track, listing);
   }
-  const std::string& newest = listing.segments.back().path;
-  if (const FileNote* file = channel.file(newest);
-      file != nullptr && file->missed && file->take == track.take) {
+  if (was_passed_over(channel, track, newest, origin)) {
     return {Verdict::Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", newest)};
   }
   return {};

@@ -10,7 +10,16 @@ namespace {
 // Copies from one ffmpeg differ by milliseconds.
 constexpr Duration kDateTolerance = 1s;
 
-enum class Match : std::uint8_t { kUnknown, kSame, kRepeated, kStraggler, kDiscarded, kOther, kOverwritten };
+enum class Match : std::uint8_t {
+  kUnknown,
+  kSame,
+  kEchoed,
+  kRepeated,
+  kStraggler,
+  kDiscarded,
+  kOther,
+  kOverwritten
+};
 
 class Examiner {
  public:
@@ -26,9 +35,10 @@ class Examiner {
       found.first_conflicts |= conflicts && sequence == listing_.first;
       found.overwrites |= match == Match::kOverwritten;
       found.repeats &= match == Match::kRepeated;
+      found.confirmed = match == Match::kEchoed || match == Match::kRepeated;
       if (match == Match::kUnknown) continue;
-      found.agrees = match == Match::kSame || match == Match::kRepeated;
-      found.straggles = match == Match::kStraggler;
+      found.agrees = found.confirmed || match == Match::kSame;
+      if (match != Match::kDiscarded) found.straggles = match == Match::kStraggler;
     }
     return found;
   }
@@ -43,7 +53,7 @@ class Examiner {
     if (listing_.first > std::max(track_.unlisted, track_.head + owed)) return true;
     // A copy that goes on where it was in an earlier take, ahead of this one.
     return copy_.take != track_.take && copy_.next > track_.unlisted && !went_back() &&
-           listing_.next() > track_.unlisted + 1;
+           listing_.next() > track_.unlisted + 1 && has_rival(channel_, track_, origin_);
   }
 
   Match compare(Sequence sequence) const {
@@ -52,7 +62,8 @@ class Examiner {
     if (file == nullptr) return Match::kUnknown;
     const Upload* upload = unspent(track_, *file, origin_);
     if (sequence >= track_.unlisted || track_.awaited.contains(sequence)) {
-      return upload != nullptr && is_echo(*upload) && (!track_.replays || jumps()) ? Match::kStraggler : Match::kUnknown;
+      return upload != nullptr && is_echo(*upload) && (!track_.replays || jumps()) ? Match::kStraggler
+                                                                                   : Match::kUnknown;
     }
     const bool same_place = file->take == track_.take && file->sequence == sequence;
     const auto is_published = [&](const Upload& bytes) {
@@ -65,10 +76,10 @@ class Examiner {
       return is_published(*spent) ? Match::kSame : Match::kDiscarded;
     }
     if (is_published(*upload)) {
-      if (!redated(*file, segment)) return is_echo(*upload) ? Match::kSame : Match::kRepeated;
+      if (!redated(*file, segment)) return is_echo(*upload) ? Match::kEchoed : Match::kRepeated;
     } else if (is_echo(*upload)) {
       return Match::kStraggler;
-    } else if (same_place && file->missed && !went_back()) {
+    } else if (same_place && file->missed) {
       return Match::kUnknown;
     }
     const bool had_published = !file->versions.empty() && file->versions.back().was_received_by(origin_);
@@ -77,13 +88,12 @@ class Examiner {
 
   static bool is_echo(const Upload& upload) { return upload.novelty == Upload::Novelty::kEcho; }
 
-  static bool redated(const FileNote& file, const ListedSegment& segment) {
-    return file.date && segment.date && std::chrono::abs(*file.date - *segment.date) > kDateTolerance;
-  }
-
   // A packager that restarts may send a segment to one origin and its playlist to another.
   const Upload* sent_elsewhere(const FileNote& file) const {
-    if (listing_.next() >= track_.unlisted || (file.uploads[origin_] && !went_back())) return nullptr;
+    const bool may_be_its_own = listing_.next() < track_.unlisted
+                                    ? !copy_.whole || went_back()
+                                    : !copy_.whole && !has_rival(channel_, track_, origin_);
+    if (!may_be_its_own) return nullptr;
     for (OriginIndex other = 0; other < kOrigins; ++other) {
       const Upload* upload = unspent(track_, file, other);
       if (upload == nullptr || is_astray(channel_, track_, other)) continue;
@@ -100,6 +110,40 @@ class Examiner {
 };
 
 }  // namespace
+
+bool redated(const FileNote& file, const ListedSegment& segment) {
+  return file.date && segment.date && std::chrono::abs(*file.date - *segment.date) > kDateTolerance;
+}
+
+bool has_rival(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
+  return std::ranges::any_of(track.copies, [&](const Copy& other) {
+    return &other != &track.copies[origin] && other.take == track.take && other.whole && !other.astray &&
+           !other.ended && channel.now() < other.heard + track.silence();
+  });
+}
+
+bool is_whole(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
+              OriginIndex origin) {
+  constexpr Sequence kSample = 3;
+  const auto in_take = [&](const std::optional<Upload>& upload) {
+    return upload && upload->clock >= track.began;
+  };
+  int only_elsewhere = 0;
+  int here_and_elsewhere = 0;
+  // The newest may still be on its way.
+  const Sequence end = std::max(listing.first + 1, listing.next() - 1);
+  for (Sequence sequence = std::max(listing.first, end - kSample); sequence < end; ++sequence) {
+    const FileNote* file = channel.file(listing.at(sequence).path);
+    if (file == nullptr) continue;
+    const bool here = in_take(file->uploads[origin]);
+    if (std::ranges::count_if(file->uploads, in_take) > (here ? 1 : 0))
+      ++(here ? here_and_elsewhere : only_elsewhere);
+  }
+  const Copy& copy = track.copies[origin];
+  const bool unbroken =
+      listing.segments.size() == 1 || (copy.take == track.take && copy.next + 1 >= listing.next());
+  return (unbroken && only_elsewhere == 0) || here_and_elsewhere >= 2;
+}
 
 Evidence examine(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
                  OriginIndex origin) {

@@ -12,10 +12,21 @@ struct Evidence {
   bool overwrites = false;       // In such a case this origin had itself received the published bytes.
   bool repeats = false;          // This origin has received every listed segment once more, unchanged.
   bool agrees = false;           // The newest segment that can be compared has the published bytes.
+  bool confirmed = false;        // The newest listed segment has just come here, with the published bytes.
   bool straggles = false;        // It comes from an earlier take, and its bytes were published then.
   bool went_back = false;        // It lists less than this origin's last listing.
   bool jumps = false;            // It does not connect with what has been listed.
 };
+
+// Whether the name was last listed with another date: equal bytes, but another broadcast.
+bool redated(const FileNote& file, const ListedSegment& segment);
+
+// Whether another origin is receiving a whole copy of the take.
+bool has_rival(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin);
+
+// Whether the origin has itself received the listing's newer segments, and the listing before it.
+bool is_whole(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
+              OriginIndex origin);
 
 Evidence examine(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
                  OriginIndex origin);

@@ -50,7 +50,7 @@ struct Version {
 struct FileNote {
   std::array<std::optional<Upload>, kOrigins> uploads;
   std::vector<Version> versions;  // The newest is last.
-  bool shared = false;  // An init segment or a key.
+  bool shared = false;            // An init segment or a key.
   // Where a playlist last listed it.
   TakeId take = 0;
   Sequence sequence = 0;
@@ -58,7 +58,9 @@ struct FileNote {
   bool missed = false;  // It did not come in time for that place.
   StreamClock due{};    // When this note is forgotten.
 
-  bool is_newest(const Digest& digest) const { return !versions.empty() && versions.back().object.digest == digest; }
+  bool is_newest(const Digest& digest) const {
+    return !versions.empty() && versions.back().object.digest == digest;
+  }
 };
 
 // A segment that is listed, and is neither published nor given up.
@@ -77,10 +79,11 @@ struct Copy {
   TakeId take = 0;
   Sequence next = 0;  // Of its last listing that was not held.
   bool ended = false;
-  Stamp stamp;  // Of its last listing.
+  bool whole = false;  // It gets every upload, not only those that a roaming packager happens to send it.
+  Stamp stamp;         // Of its last listing.
   StreamClock heard{};
   std::optional<StreamClock> astray;  // Since when it has contradicted the take.
-  StreamClock trusted_from{};  // Its uploads before this came while it was astray.
+  StreamClock trusted_from{};         // Its uploads before this came while it was astray.
   bool refused = false;               // Its last listing was.
   std::optional<Listing> held;        // Its last listing, while that may yet prove to be a restart.
   std::optional<Replay> replay;       // It has gone back, and is sending the same bytes again.
@@ -89,9 +92,9 @@ struct Copy {
 struct TrackNote {
   std::string path;
   TakeId take = 0;
-  StreamClock began{};  // Bytes that came earlier belong to another take.
+  StreamClock began{};   // Bytes that came earlier belong to another take.
   bool replays = false;  // The take began with bytes that an earlier one had published.
-  bool opening = true;  // The take has published nothing yet.
+  bool opening = true;   // The take has published nothing yet.
   std::array<Copy, kOrigins> copies{};
 
   // What the packager has said.

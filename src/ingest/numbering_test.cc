@@ -134,15 +134,15 @@ TEST_F(Numbering, ARestartLevelsTheRenditionsBehindOneDiscontinuity) {
 }
 
 TEST_F(Numbering, OneRenditionMayRestartAlone) {
-  broadcast(all, 0, 2);
-  for (int number = 2; number < 5; ++number) {
+  broadcast(all, 0, 5);
+  for (int number = 5; number < 8; ++number) {
     wait(2s);
-    EXPECT_EQ(hi.holding("new").push(number - 2), 200);
+    EXPECT_EQ(hi.holding("new").push(number - 5), 200);
     EXPECT_EQ(lo.push(number), 200);
     EXPECT_EQ(en.push(number), 200);
   }
-  EXPECT_EQ(listed(0), "lo0 lo1 | lo2 lo3 lo4");
-  EXPECT_EQ(listed(1), "hi0 hi1 | new0 new1 new2");
+  EXPECT_EQ(listed(0), "lo0 lo1 lo2 lo3 lo4 | lo5 lo6 lo7");
+  EXPECT_EQ(listed(1), "hi0 hi1 hi2 hi3 hi4 | new0 new1 new2");
 }
 
 TEST_F(Numbering, ThePackagersDiscontinuityIsAlignedWhenAudioHasOneSegmentMore) {
