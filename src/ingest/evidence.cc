@@ -79,7 +79,8 @@ class Examiner {
       if (!redated(*file, segment)) return is_echo(*upload) ? Match::kEchoed : Match::kRepeated;
     } else if (is_echo(*upload)) {
       return Match::kStraggler;
-    } else if (same_place && file->missed) {
+    } else if (same_place && file->missed &&
+               file->came_late.value_or(upload->object.digest) == upload->object.digest) {
       return Match::kUnknown;
     }
     const bool had_published = !file->versions.empty() && file->versions.back().was_received_by(origin_);

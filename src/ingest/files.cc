@@ -62,7 +62,8 @@ class Finder {
 };
 
 std::vector<Version>::iterator find_version(FileNote& file, const Digest& digest) {
-  return std::ranges::find(file.versions, digest, [](const Version& version) { return version.object.digest; });
+  return std::ranges::find(file.versions, digest,
+                           [](const Version& version) { return version.object.digest; });
 }
 
 std::vector<std::string> shared_paths(const ListedSegment& segment) {
@@ -94,6 +95,7 @@ void note_place(FileNote& file, const TrackNote& track, const ListedSegment& seg
   file.take = track.take;
   file.sequence = sequence;
   file.date = segment.date;
+  file.came_late.reset();
 }
 
 // Makes `object` the bytes for a shared name, in place of all that have come so far.
@@ -140,7 +142,8 @@ bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& s
   FileNote& file = channel.edit_file(uploaded.path);
   Upload upload{uploaded.object, stamp, channel.now()};
   if (const auto version = find_version(file, uploaded.object.digest); version != file.versions.end()) {
-    upload.novelty = version->was_received_by(stamp.origin) ? Upload::Novelty::kRepeat : Upload::Novelty::kEcho;
+    upload.novelty =
+        version->was_received_by(stamp.origin) ? Upload::Novelty::kRepeat : Upload::Novelty::kEcho;
     version->received_by |= 1 << stamp.origin;
   }
   file.uploads[stamp.origin] = upload;
@@ -202,7 +205,12 @@ void discard_uploads(ChannelDraft& channel, const Listing& listing, OriginIndex 
     const FileNote* file = channel.file(path);
     if (file == nullptr) continue;
     if (const auto& upload = file->uploads[origin]; upload && !upload->spent) {
-      if (auto& edited = channel.edit_file(path).uploads[origin]) edited->spent = true;
+      Upload discarded = *upload;
+      discarded.spent = true;
+      FileNote& edited = channel.edit_file(path);
+      edited.uploads[origin] = discarded;
+      if (edited.missed && !edited.came_late && discarded.novelty == Upload::Novelty::kNew)
+        edited.came_late = discarded.object.digest;
     }
   }
 }

@@ -56,7 +56,8 @@ struct FileNote {
   Sequence sequence = 0;
   std::optional<WallTime> date;
   bool missed = false;  // It did not come in time for that place.
-  StreamClock due{};    // When this note is forgotten.
+  std::optional<Digest> came_late;
+  StreamClock due{};  // When this note is forgotten.
 
   bool is_newest(const Digest& digest) const {
     return !versions.empty() && versions.back().object.digest == digest;
