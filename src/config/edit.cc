@@ -40,18 +40,33 @@ std::string edited_text(const TomlFile& file, const NodeChanges& changes) {
   return fmt::format("{}", fmt::join(lines, ""));
 }
 
-}  // namespace
+struct Draft {
+  std::string text;
+  Cluster cluster;
+};
 
-Result<Cluster> edit_nodes(const Cluster& cluster, const NodeChanges& changes) {
+Result<Draft> draft(const Cluster& cluster, const NodeChanges& changes) {
   const auto file = TomlFile::read(cluster.file);
   if (!file) return fail(file.error());
   if (revision_of(file->text) != cluster.revision)
     return fail("{} has changed meanwhile; run the command again", file->name);
 
-  const std::string text = edited_text(*file, changes);
+  std::string text = edited_text(*file, changes);
   auto edited = parse(cluster.file, text);
   if (!edited) return fail("nothing was changed, as the result would be invalid: {}", edited.error().message);
-  return write_file(cluster.file, text).map([&] { return std::move(*edited); });
+  return Draft{std::move(text), std::move(*edited)};
+}
+
+}  // namespace
+
+Result<> check_edit(const Cluster& cluster, const NodeChanges& changes) {
+  return draft(cluster, changes).map([](const Draft&) {});
+}
+
+Result<Cluster> edit_nodes(const Cluster& cluster, const NodeChanges& changes) {
+  return draft(cluster, changes).and_then([](Draft edited) {
+    return write_file(edited.cluster.file, edited.text).map([&] { return std::move(edited.cluster); });
+  });
 }
 
 }  // namespace tidewave::config

@@ -17,5 +17,7 @@ struct NodeChanges {
 // Returns the new cluster. The file is untouched if the result is invalid, or if it has changed since
 // `cluster` was loaded.
 Result<Cluster> edit_nodes(const Cluster& cluster, const NodeChanges& changes);
+// Whether that would succeed.
+Result<> check_edit(const Cluster& cluster, const NodeChanges& changes);
 
 }  // namespace tidewave::config

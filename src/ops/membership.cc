@@ -154,8 +154,6 @@ Result<> remove_nodes(const Cluster& cluster, const NodeList& nodes, Duration pa
   NodeChanges changes;
   for (const NodeConfig* node : nodes) changes.remove.push_back(node->name);
 
-  // The file comes first: it refuses to lose the last node of a role, and a node that is in it is started
-  // again.
   const NodeList running = orders->running(nodes);
   // Once they have left the file they cannot be named again, so a failed reload must not keep them running.
   Result<> reloaded;
@@ -163,8 +161,9 @@ Result<> remove_nodes(const Cluster& cluster, const NodeList& nodes, Duration pa
     reloaded = reload_all(edited_orders, edited);
     return Result<>();
   };
-  return change(cluster, changes, reload)
+  return config::check_edit(cluster, changes)
       .and_then([&] { return empty_edges(*orders, only(running, Role::kEdge), patience); })
+      .and_then([&] { return change(cluster, changes, reload); })
       .and_then([&] {
         if (!only(running, Role::kShield).empty()) std::this_thread::sleep_for(kShieldGrace);
         return orders->stop(running);

@@ -189,10 +189,11 @@ Result<> Orders::restart_in_turn(const NodeList& nodes) {
 }
 
 Result<> Orders::stop(const NodeList& nodes) {
-  return order(running(nodes), {"stop"}).and_then([&] {
-    return await(nodes, kRecoveryLimit, [](const Result<NodeReport>& report) {
-      return report ? fail("has not stopped") : Result<>();
-    });
+  // One that did not take the order may be stopping anyway.
+  const Result<> obeyed = order(running(nodes), {"stop"});
+  return await(nodes, kOrderTimeout, [&](const Result<NodeReport>& report) -> Result<> {
+    if (!report) return {};
+    return obeyed ? fail("has not stopped") : obeyed;
   });
 }
 

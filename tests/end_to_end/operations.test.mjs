@@ -92,6 +92,13 @@ test("orders need the admin credential, and logs hold no secret", async (t) => {
   }
 });
 
+test("removing the last edges is refused before any is drained", async (t) => {
+  const { cluster, operator } = await runningCluster(t);
+  assert.match(await operator.run("tidewave remove edge-0 edge-1", 1), /nothing was changed/);
+  assert.match(await operator.run("tidewave remove origin-0", 1), /replace-origin/);
+  assert.equal(await cluster.metric("tidewave_edge_draining"), 0);
+});
+
 test("status names a node that hangs", async (t) => {
   const { cluster, operator } = await runningCluster(t);
   cluster.node("shield-1").pause();
