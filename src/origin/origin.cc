@@ -22,6 +22,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
       : ports_(ports), fleet_(std::move(fleet)), index_(index), settings_(std::move(settings)) {
     journal_.load([this](Result<JournalContent> stored) {
       if (!stored) return refuse(stored.error());
+      if (const auto installed = install_checkpoint(*stored); !installed) return refuse(installed.error());
       store_.open([this, stored = std::move(*stored)](const Result<>& opened) {
         opened ? open(stored) : refuse(opened.error());
       });
@@ -73,6 +74,16 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   void refuse(const Error& error) { opened_ = fail(error); }
   Error why_not_open() const {
     return opened_ ? opened_->error() : Error{"this origin is reading its data folder"};
+  }
+
+  // Its checksum was right, so a failure is not damage. Starting blank would let a bad upgrade empty all
+  // three.
+  Result<> install_checkpoint(const JournalContent& stored) {
+    if (stored.snapshot.empty()) return {};
+    return log_.install(stored.snapshot.view()).map_error([](const Error& error) {
+      return Error{
+          fmt::format("this release cannot read the journal ({}): run the one that wrote it", error.message)};
+    });
   }
 
   void open(const JournalContent& stored) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cache/wanted.h"
+#include "origin/journal_format.h"
 #include "origin/messages.h"
 #include "support/origin_trio.h"
 
@@ -51,7 +52,7 @@ TEST_F(Origins, OneAloneRefusesUploadsByNameAndResumes) {
   host(2).kill();
   const http::Response refusal = publish(0);
   EXPECT_EQ(refusal.status, 503);
-  EXPECT_THAT(refusal.body.view(), HasSubstr("two origins"));
+  EXPECT_THAT(refusal.body.view(), HasSubstr("origin-1: connection refused"));
   start(1);
   EXPECT_EQ(publish(0).status / 100, 2);
 }
@@ -203,6 +204,18 @@ TEST_F(Origins, AnotherClustersFolderIsRefusedUntouched) {
   start(1);
   EXPECT_LT(keep_publishing(0, 2min, 2s), 2s);
   EXPECT_THAT(origin(1).ready().error().message, HasSubstr("belongs to cluster \"harbor\""));
+  EXPECT_EQ(host(1).disk().image(), before);
+}
+
+TEST_F(Origins, AnUndamagedJournalThatCannotBeReadIsRefusedUntouched) {
+  const JournalHeader header{.cluster_id = "harbor", .origin = "origin-1"};
+  const sim::MemoryDisk::Image before{
+      {"journal", encode_journal(header, {.snapshot = Bytes("a later format")})}};
+  host(1).kill();
+  host(1).disk().restore(before);
+  start(1);
+  EXPECT_FALSE(gets_ready(1));
+  EXPECT_THAT(origin(1).ready().error().message, HasSubstr("cannot read the journal"));
   EXPECT_EQ(host(1).disk().image(), before);
 }
 

@@ -23,7 +23,7 @@ constexpr Duration kLazyStore = 1s;  // For what no vote depends on, and after a
 constexpr Duration kJournalScrub = 10s;
 
 Stance replay(const JournalContent& stored, CommittedLog& log) {
-  bool whole = !stored.snapshot.empty() && log.install(stored.snapshot.view());
+  bool whole = true;
   for (const Bytes& entry : stored.committed) whole = whole && log.append(entry);
   if (!whole || !stored.whole) return {.phase = Phase::kBlank, .committed = log.position()};
   return {.phase = Phase::kStarting, .committed = log.position(), .standing = stored.standing};

@@ -34,7 +34,7 @@ class Replica : private Peers::Listener {
     metrics::Registry& registry;
   };
 
-  // `stored` is the journal's content, which `context.log` has not applied yet.
+  // `stored` is the journal's content, of which `context.log` holds the snapshot but not the entries.
   Replica(const Context& context, const JournalContent& stored);
 
   Result<> receive(std::string_view message) { return peers_.receive(message); }

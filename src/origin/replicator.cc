@@ -8,19 +8,24 @@
 namespace tidewave::origin {
 namespace {
 
-// Enough for the largest upload on a new connection between regions.
-constexpr Duration kDeadline = 5s;
 constexpr Duration kRetry = 200ms;
 constexpr std::size_t kCallsPerPeer = 64;
+
+// For a usual segment this ends before the gateway must reply, so that the packager is told the cause.
+Duration time_allowed(std::size_t size) {
+  constexpr double kSlowestLink = 4e6;  // Bytes a second.
+  return 3s + from_seconds(static_cast<double>(size) / kSlowestLink);
+}
 
 }  // namespace
 
 void Replicator::replicate(VerifiedBody body, Done done) {
+  const Duration allowed = time_allowed(body.bytes().size());
   const auto upload =
-      std::make_shared<Upload>(Upload{std::move(body), scheduler_.now() + kDeadline, std::move(done)});
+      std::make_shared<Upload>(Upload{std::move(body), scheduler_.now() + allowed, std::move(done)});
   unfinished_[upload.get()] = upload;
   upload->timeout =
-      scheduler_.after(kDeadline, [this, weak = std::weak_ptr(upload)] { time_out(weak.lock()); });
+      scheduler_.after(allowed, [this, weak = std::weak_ptr(upload)] { time_out(weak.lock()); });
   for (std::size_t origin = 0; origin < kOrigins; ++origin) copy_to(origin, upload);
 }
 

@@ -29,7 +29,7 @@ TEST(StoredFormat, AVersion1FolderOpensAndItsStreamGoesOn) {
   trio.published = 6;
   ASSERT_TRUE(trio.form());
   EXPECT_EQ(trio.metric(0, "tidewave_origin_journal_damage_total"), 0);
-  EXPECT_TRUE(trio.repaired_within(10s));
+  ASSERT_TRUE(trio.repaired_within(10s));
 
   ASSERT_EQ(trio.publish(1).status / 100, 2);
   const timeline::State state = trio.origin(1).state();
