@@ -1,5 +1,10 @@
 #include "audience/dialer.h"
 
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "net/loop.h"
 #include "net/tls.h"
 
 namespace tidewave::audience {
@@ -22,10 +27,24 @@ Result<Dialer> Dialer::make(net::Loop& loop, const std::string& tls_authority, s
   return dialer;
 }
 
+Result<> Dialer::look_up(const std::string& host) {
+  if (ip_by_host_.contains(host)) return {};
+  boost::system::error_code error;
+  const auto found = boost::asio::ip::tcp::resolver(loop_.context()).resolve(host, "0", {}, error);
+  if (error) return fail("cannot find the edge's host {}: {}", host, error.message());
+  // Nodes listen on IPv4 unless told otherwise.
+  const auto ipv4 = std::find_if(found.begin(), found.end(),
+                                 [](const auto& one) { return one.endpoint().address().is_v4(); });
+  ip_by_host_[host] = (ipv4 == found.end() ? found.begin() : ipv4)->endpoint().address().to_string();
+  return {};
+}
+
 std::unique_ptr<net::ClientConnection> Dialer::dial(const Address& to, bool slow) {
   net::ClientOptions options{
       .tls = tls_.get(), .receive_buffer = slow ? kSlowReceiveBuffer : 0, .reset_on_close = true};
-  if (to.host.starts_with("127.")) {
+  const auto known = ip_by_host_.find(to.host);
+  options.ip = known == ip_by_host_.end() ? to.host : known->second;
+  if (options.ip.starts_with("127.")) {
     options.source_ip = fmt::format("127.1.{}.{}", process_ % 256, 1 + dialed_++ % kSourcesPerProcess);
   }
   return std::make_unique<net::ClientConnection>(loop_, to, options);

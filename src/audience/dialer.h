@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <unordered_map>
 
 #include "net/client.h"
 
@@ -13,6 +14,10 @@ class Dialer {
   // With no `tls_authority`, a PEM file, it speaks plain HTTP. Processes should differ in `process`.
   static Result<Dialer> make(net::Loop& loop, const std::string& tls_authority, std::size_t process);
 
+  // Blocks to find a host's address, which dial() then uses. A look-up for each connection would queue behind
+  // the others, and the edges would be blamed for the wait.
+  Result<> look_up(const std::string& host);
+
   // A `slow` connection has a small receive buffer, so that the server feels how slowly it is read.
   std::unique_ptr<net::ClientConnection> dial(const Address& to, bool slow = false);
 
@@ -22,6 +27,7 @@ class Dialer {
   net::Loop& loop_;
   std::size_t process_;
   std::shared_ptr<net::TlsClient> tls_;
+  std::unordered_map<std::string, std::string> ip_by_host_;
   std::size_t dialed_ = 0;
 };
 

@@ -11,6 +11,7 @@ constexpr Duration kBuffer = 6s;
 constexpr Duration kReload = 2s;
 constexpr Duration kReloadIfUnchanged = 1s;
 constexpr Duration kHop = 250ms;
+constexpr std::uint64_t kHopsPerSwap = 16;
 constexpr int kErrorsBeforeFailover = 2;
 constexpr int kStormCopies = 3;
 constexpr double kSlowBytesPerSecond = 10'000;
@@ -28,6 +29,7 @@ Player::Player(Venue& venue, Link& link, const Viewer& viewer, Duration now)
       session_(venue, link, viewer.channel, viewer.rendition, viewer.edge),
       habit_(viewer.habit),
       lot_(viewer.lot) {
+  round_.fill(viewer.edge);
   arrive(now);
 }
 
@@ -69,7 +71,7 @@ void Player::ask_what_is_due(Duration now) {
     session_.ask_for_segment(now, session_.listing()->at(state_.next), static_cast<std::size_t>(pace));
   } else if (now >= state_.reload_at) {
     if (habit_ == Habit::kHopper && session_.listing() && state_.failures_in_a_row == 0) {
-      session_.move_to(venue_.another_edge(session_.edge()));
+      hop();
     }
     session_.ask_for_playlist(now);
   } else if (std::exchange(state_.rewind_owed, false)) {
@@ -82,6 +84,17 @@ void Player::ask_what_is_due(Duration now) {
       venue_.in_surge(Surge::Kind::kStorm, lot_, now)) {
     for (int copy = 1; copy < kStormCopies; ++copy) session_.send_copy(now);
   }
+}
+
+// Goes round a few edges, so that most hops find a connection open, and now and then swaps one for another.
+// An edge that the hopper has fled drops out of the round.
+void Player::hop() {
+  std::size_t next = round_.front();
+  if (next == session_.edge() || venue_.random() % kHopsPerSwap == 0)
+    next = venue_.another_edge(session_.edge());
+  std::shift_left(round_.begin(), round_.end(), 1);
+  round_.back() = session_.edge();
+  session_.move_to(next);
 }
 
 // When the next segment is both listed and has room in the buffer.
@@ -97,7 +110,7 @@ void Player::watch_buffer(Duration now) {
   if (state_.stalled || state_.ended || !session_.admitted()) return;
   if (state_.playing && now > state_.buffer_end) {
     stall(state_.buffer_end, fmt::format("the buffer ran empty before number {}, which was {}listed",
-                                         state_.next, segment_due() == kNever ? "not " : ""));
+                                         state_.next, state_.next >= state_.known ? "not " : ""));
   } else if (!state_.playing && now > state_.joined_at + kLongestStart) {
     stall(state_.joined_at + kLongestStart, "playback never began");
   }

@@ -6,11 +6,16 @@
 // recovery.
 #pragma once
 
+#include <array>
+
 #include "audience/session.h"
 
 namespace tidewave::audience {
 
 enum class Habit : std::uint8_t { kNone, kHopper, kRewinder, kStormer, kSlowReader, kIdler };
+
+// The connections that a hopper keeps open beside the one in use.
+inline constexpr std::size_t kHopperSpares = 2;
 
 struct Viewer {
   std::size_t edge = 0;
@@ -59,6 +64,7 @@ class Player final : public Client {
 
   void arrive(Duration now);
   void ask_what_is_due(Duration now);
+  void hop();
   Duration segment_due() const;
   void watch_buffer(Duration now);
   void stall(Duration time, std::string_view why);
@@ -74,6 +80,7 @@ class Player final : public Client {
   Session session_;
   Habit habit_;
   double lot_;
+  std::array<std::size_t, kHopperSpares> round_{};  // The edges that a hopper last left, oldest first.
   State state_;
 };
 

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <functional>
+#include <set>
 
 #include "audience/pretend_tree_test.h"
 #include "audience/probe.h"
@@ -107,6 +108,33 @@ TEST_F(Play, ASkippedSegmentIsAStall) {
     if (it.is_playlist() && it.at > 1s) it.body = playlist(1, 30);
   });
   EXPECT_THAT(first_violation(), HasSubstr("left the playlist"));
+}
+
+TEST_F(Play, GoesOnWhenAPlaylistComesAfterTheBufferRanOut) {
+  Player player(venue_.emplace(plan_, 1), *this, {.rendition = 1}, 0s);
+  const Figures seen = play(player, 70s, [&](Exchange& it) {
+    if (!it.is_playlist() || it.at < 1s || it.at > 3s) return;
+    now_ = 60s;
+    it.body = playlist(1, newest_at(now_));
+  });
+  EXPECT_EQ(seen.stalls, 1);
+  EXPECT_GT(tally().during({60s, 70s}).segments, 5);
+}
+
+TEST_F(Play, AHopperKeepsToAFewEdgesAtATimeButVisitsAll) {
+  plan_.edges.assign(10, {});
+  watch(300s, {}, {.habit = Habit::kHopper});
+  std::vector<std::size_t> visits;
+  for (const Exchange& exchange : log_) {
+    if (exchange.is_playlist()) visits.push_back(exchange.edge);
+  }
+  std::size_t to_new_edge = 0;
+  for (std::size_t i = 3; i < visits.size(); ++i) {
+    ASSERT_NE(visits[i], visits[i - 1]);
+    to_new_edge += visits[i] != visits[i - 2] && visits[i] != visits[i - 3] ? 1 : 0;
+  }
+  EXPECT_LT(to_new_edge, visits.size() / 8);
+  EXPECT_EQ(std::set(visits.begin(), visits.end()).size(), 10);
 }
 
 TEST_F(Play, ASessionThatNeverStartsIsAStall) {

@@ -13,7 +13,7 @@ namespace tidewave::audience {
 namespace {
 
 constexpr double kMostConnections = 15'000;
-// The rest of the descriptors are for the copies of a storm that are in progress.
+// The rest of the descriptors are for hoppers' spare connections and the copies of a storm.
 constexpr double kDescriptorsForViewers = 0.75;
 
 // Brings the viewers and takes them away as the plan says, and turns the wheel.
@@ -136,7 +136,7 @@ double connections_per_viewer(const Plan& plan, const Crowd& crowd) {
   for (const Surge& surge : plan.surges) {
     if (surge.kind == Surge::Kind::kStorm) storming = std::max(storming, surge.share);
   }
-  return std::max(1.0, (1 + 2 * storming) * kDescriptorsForViewers);
+  return std::max(1.0, (1 + 2 * storming + kHopperSpares * crowd.habits.hoppers) * kDescriptorsForViewers);
 }
 
 }  // namespace
@@ -167,6 +167,9 @@ Result<Tally> run(const Plan& plan, Part part, const Progress& progress) {
   net::Loop loop;
   Result<Dialer> dialer = Dialer::make(loop, plan.tls_authority, part.index);
   if (!dialer) return fail(dialer.error());
+  for (const Edge& edge : plan.edges) {
+    if (const Result<> found = dialer->look_up(edge.address.host); !found) return fail(found.error());
+  }
 
   Venue venue(plan, plan.seed * part.count + part.index);
   const Instant start = loop.now() + (plan.start - loop.wall_time());

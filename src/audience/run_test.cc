@@ -60,6 +60,7 @@ TEST_F(Run, PlaysItsPartAndLeavesAnEdgeThatIsGone) {
   add_edge();
   add_edge();
   servers_[0]->close_port();
+  plan_.edges[1].address.host = "localhost";
   plan_.crowds[0].habits = {.hoppers = 0.2, .rewinders = 0.2, .stormers = 0.2};
   const Figures seen = play_until([](const Figures& all) { return all.start_up.count() == 20; }, {1, 2});
   EXPECT_EQ(seen.arrivals, 20);

@@ -1,5 +1,7 @@
 #include "audience/seat.h"
 
+#include <algorithm>
+
 namespace tidewave::audience {
 namespace {
 
@@ -12,6 +14,7 @@ void Seat::seat_viewer(const Viewer& viewer) {
   const Duration now = stand_.now();
   edge_ = viewer.edge;
   slow_ = viewer.habit == Habit::kSlowReader;
+  hops_ = viewer.habit == Habit::kHopper;
   idles_ = viewer.habit == Habit::kIdler;
   if (!idles_ && now < stand_.venue.plan.channels[viewer.channel].until) {
     auto player = std::make_unique<Player>(stand_.venue, *this, viewer, now);
@@ -44,13 +47,23 @@ void Seat::leave(Duration now) {
   if (client_) client_->finish(now);
   client_.reset();
   player_ = nullptr;
+  spares_.clear();
   connection_.reset();
 }
 
 void Seat::connect(std::size_t edge) {
+  if (hops_ && connection_) spares_.emplace_back(edge_, std::move(connection_));
   edge_ = edge;
   connection_.reset();
-  connection_ = stand_.dialer.dial(stand_.venue.plan.edges[edge].address, slow_);
+  const auto spare = std::ranges::find_if(spares_, [edge](const auto& one) { return one.first == edge; });
+  if (spare != spares_.end()) {
+    connection_ = std::move(spare->second);
+    spares_.erase(spare);
+  }
+  if (spares_.size() > kHopperSpares) spares_.erase(spares_.begin());
+  if (!connection_ || !connection_->usable()) {
+    connection_ = stand_.dialer.dial(stand_.venue.plan.edges[edge].address, slow_);
+  }
 }
 
 void Seat::get(std::size_t edge, std::string_view target, std::size_t bytes_per_second) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "audience/copies.h"
 #include "audience/dialer.h"
@@ -55,6 +56,9 @@ class Seat final : public Link, private net::ReplyReader {
   Player* player_ = nullptr;
   std::unique_ptr<net::ClientConnection> connection_;
   std::size_t edge_ = 0;  // Where the connection goes.
+  std::vector<std::pair<std::size_t, std::unique_ptr<net::ClientConnection>>>
+      spares_;  // By edge, oldest first.
+  bool hops_ = false;
   bool idles_ = false;
   bool slow_ = false;
 };

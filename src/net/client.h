@@ -24,6 +24,7 @@ class TlsClient;
 struct ClientOptions {
   const TlsClient* tls = nullptr;  // Must outlive the connection. None for plain HTTP.
   std::string tls_name;            // The name that the server's certificate must hold; the host if empty.
+  std::string ip;                  // Where to connect; the host is looked up if empty.
   std::string source_ip;           // The local address; any if empty.
   int receive_buffer = 0;          // In bytes; the kernel's choice if 0.
   bool reset_on_close = false;     // Leaves no TIME_WAIT behind, and drops whatever is unsent.

@@ -55,7 +55,8 @@ struct ClientSocket::Attempt {
 void ClientSocket::connect(const Address& to, const ClientOptions& options, Connected done) {
   auto attempt = std::make_shared<Attempt>(Attempt{to, options, std::move(done)});
   error_code not_numeric;
-  const asio::ip::address address = asio::ip::make_address(to.host, not_numeric);
+  const asio::ip::address address =
+      asio::ip::make_address(options.ip.empty() ? to.host : options.ip, not_numeric);
   if (!not_numeric) {
     attempt->addresses.emplace_back(address, to.port);
     return try_next_address(std::move(attempt));
