@@ -1,6 +1,7 @@
 #include "bench/load.h"
 
 #include <algorithm>
+#include <boost/asio/io_context.hpp>
 #include <cmath>
 #include <future>
 #include <numbers>
@@ -25,12 +26,6 @@ std::size_t rendition_of(std::size_t connection, const std::vector<audience::Run
   while (rendition + 1 < ladder.size() && place >= ladder[rendition].share)
     place -= ladder[rendition++].share;
   return rendition;
-}
-
-Duration thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
 }
 
 // One connection's ticks, in order.
@@ -120,7 +115,7 @@ class Load::Thread {
     thread_ = std::jthread([this, core = options.cores[index]] {
       pin_this_thread({core});
       send_what_is_due();
-      loop_->run();
+      spin();
     });
   }
 
@@ -141,14 +136,22 @@ class Load::Thread {
       for (const Ticker* ticker : tickers_)
         sample_.longest_open = std::max(sample_.longest_open, ticker->open_for(now));
       sample_.tally = std::exchange(venue_.tally, {});
-      const Duration before = std::exchange(cpu_time_, thread_cpu_time());
-      sample_.busiest_thread = cpu_time_ - before;
+      sample_.busiest_thread = std::exchange(busy_time_, {});
       sample->set_value(std::exchange(sample_, {}));
     });
     return future.get();
   }
 
  private:
+  // On loopback a thread that slept would be woken by the edge's own core, which costs that more than a small
+  // reply does. A viewer on another machine costs it no such thing.
+  void spin() {
+    while (!loop_->context().stopped()) {
+      const Instant began = loop_->now();
+      if (loop_->context().poll_one() > 0) busy_time_ += loop_->now() - began;
+    }
+  }
+
   void send_what_is_due() {
     const Duration now = stand_.now();
     stand_.wheel.turn(now, [&](std::size_t id, Duration /*due*/) { seats_[id]->step(now); });
@@ -175,7 +178,7 @@ class Load::Thread {
   std::size_t active_ = 0;
   std::size_t turn_ = 0;
   Duration paced_at_{};
-  Duration cpu_time_{};
+  Duration busy_time_{};
   Handle timer_;
   std::jthread thread_;  // Last, so that it ends before the rest goes.
 };

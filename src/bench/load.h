@@ -22,7 +22,7 @@ struct Sample {
   Duration longest_open{};          // The wait so far of the oldest tick that is not done.
   std::string last_failure;
   audience::Tally tally;
-  Duration busiest_thread{};  // The CPU time of the load's own busiest thread.
+  Duration busiest_thread{};  // How long the load's own busiest thread had work to do.
 
   void merge(const Sample& other);
 };
