@@ -86,12 +86,12 @@ const GcmRoutines& gcm_routines(Cipher cipher) {
   return routines[cipher == Cipher::kAes128Gcm ? 0 : 1];
 }
 
-class WideGcm final : public Aead {
+class Avx512Gcm final : public Aead {
  public:
-  WideGcm(Cipher cipher, std::string_view key) : routines_(gcm_routines(cipher)) {
+  Avx512Gcm(Cipher cipher, std::string_view key) : routines_(gcm_routines(cipher)) {
     routines_.expand(key.data(), &key_);
   }
-  ~WideGcm() override { OPENSSL_cleanse(&key_, sizeof key_); }
+  ~Avx512Gcm() override { OPENSSL_cleanse(&key_, sizeof key_); }
 
   void seal(const Nonce& nonce, std::string_view header, std::span<const std::string_view> pieces,
             char* out) override {
@@ -125,10 +125,10 @@ class WideGcm final : public Aead {
 
 std::unique_ptr<Aead> Aead::make(Cipher cipher, std::string_view key) {
 #ifdef __x86_64__
-  // Without AVX-512 the library has nothing that OpenSSL lacks.
-  if (cipher != Cipher::kChaCha20Poly1305 && __builtin_cpu_supports("avx512vl")) {
-    return std::make_unique<WideGcm>(cipher, key);
-  }
+  // Every processor that has both also has VAES, which not every compiler can ask for.
+  const bool wide = __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("vpclmulqdq");
+  if (wide && cipher != Cipher::kChaCha20Poly1305) return std::make_unique<Avx512Gcm>(cipher, key);
+  if (std::unique_ptr<Aead> aead = make_avx2(cipher, key)) return aead;
 #endif
   return make_portable(cipher, key);
 }

@@ -21,9 +21,13 @@ class Aead {
   static std::unique_ptr<Aead> make(Cipher cipher, std::string_view key);
   // OpenSSL's code, which runs anywhere.
   static std::unique_ptr<Aead> make_portable(Cipher cipher, std::string_view key);
+#ifdef __x86_64__
+  // Null unless the cipher is AES-128-GCM and the processor has VAES.
+  static std::unique_ptr<Aead> make_avx2(Cipher cipher, std::string_view key);
+#endif
   virtual ~Aead() = default;
 
-  // Writes the encryption of all of `pieces` to `out`, and then the tag.
+  // `header` is 16 bytes at most. Writes the encryption of all of `pieces` to `out`, and then the tag.
   virtual void seal(const Nonce& nonce, std::string_view header, std::span<const std::string_view> pieces,
                     char* out) = 0;
   // `sealed` ends with the tag. If that is wrong, what was written to `out` must not be used.

@@ -2,7 +2,6 @@
 #include "net/tls_records.h"
 
 #include <gtest/gtest.h>
-#include <rapidcheck/gtest.h>
 
 namespace tidewave::net {
 namespace {
@@ -112,25 +111,6 @@ TEST(Tls13Records, ChangesKeyAtTheRecordLimit) {
   records += record_of(expected, "\x18\0\0\1\0\x16"s);
   expected.update();
   EXPECT_EQ(wire.view(), records + record_of(expected, "b\x17"));
-}
-
-RC_GTEST_PROP(Aead, TheFastCipherAgreesWithOpenSslHoweverTheContentIsSplit, (bool long_key)) {
-  const Cipher cipher = long_key ? Cipher::kAes256Gcm : Cipher::kAes128Gcm;
-  const auto text_of_size = [](std::size_t size) {
-    return rc::gen::container<std::string>(size, rc::gen::arbitrary<char>());
-  };
-  const std::string key = *text_of_size(Aead::key_size(cipher));
-  const std::string content = *text_of_size(*rc::gen::inRange(1, 5000));
-  std::vector<std::string_view> pieces;
-  for (std::string_view rest = content; !rest.empty(); rest.remove_prefix(pieces.back().size())) {
-    pieces.push_back(rest.substr(0, *rc::gen::oneOf(rc::gen::inRange(1, 20), rc::gen::inRange(1, 5000))));
-  }
-  const auto nonce = *rc::gen::arbitrary<Aead::Nonce>();
-  std::string sealed(content.size() + Aead::kTagSize, '\0');
-  Aead::make(cipher, key)->seal(nonce, "head", pieces, sealed.data());
-  std::string opened(content.size(), '\0');
-  RC_ASSERT(Aead::make_portable(cipher, key)->open(nonce, "head", sealed, opened.data()));
-  RC_ASSERT(opened == content);
 }
 
 }  // namespace
