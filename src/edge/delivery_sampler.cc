@@ -7,7 +7,7 @@
 namespace tidewave::edge {
 namespace {
 
-constexpr std::size_t kTriesPerTick = 8;
+constexpr std::size_t kTriesPerTick = 12;
 constexpr Duration kLongestFollow = 4s;
 
 constexpr Duration kShortestPrompt = 150ms;
@@ -34,17 +34,20 @@ void PromptTime::add(Duration delivery, Instant now) {
 }
 
 Duration PromptTime::limit() const {
-  return usual_slow_ ? std::clamp(*usual_slow_ * 3 / 2, kShortestPrompt, kLongestPrompt) : kLongestPrompt;
+  return std::clamp(usual_slow() * 3 / 2, kShortestPrompt, kLongestPrompt);
 }
 
-void DeliverySampler::sending(const http::Responder& responder, std::size_t size, bool near_live,
+Duration PromptTime::usual_slow() const {
+  return std::min(usual_slow_.value_or(kLongestPrompt), kLongestPrompt);
+}
+
+void DeliverySampler::sending(const http::Responder& responder, const http::Response& response, bool keeps_up,
                               Instant now) {
-  bytes_served_ += static_cast<double>(size);
-  const bool has_had_a_segment = std::exchange(responder.connection_note(), 1) != 0;
-  if (!near_live || !has_had_a_segment || size == 0 || tries_ == kTriesPerTick) return;
+  bytes_served_ += static_cast<double>(response.body.size());
+  if (!keeps_up || tries_ == kTriesPerTick) return;
   ++tries_;
   if (responder.undelivered() != 0) return;
-  samples_.push_back({responder, now, size});
+  samples_.push_back({Delivery(responder, response), now});
   ++new_samples_;
 }
 
@@ -62,15 +65,14 @@ void DeliverySampler::weigh_new_samples() {
   const std::span fresh = std::span(samples_).last(std::exchange(new_samples_, 0));
   if (fresh.empty()) return;
   double sampled = 0;
-  for (const Sample& sample : fresh) sampled += static_cast<double>(sample.undelivered);
+  for (const Sample& sample : fresh) sampled += static_cast<double>(sample.delivery.left());
   for (Sample& sample : fresh) sample.weight = bytes_unrepresented_ / sampled;
   bytes_unrepresented_ = 0;
 }
 
 bool DeliverySampler::follow(Sample& sample, Instant now, Deliveries& deliveries) {
-  const std::size_t undelivered = std::min(sample.undelivered, sample.responder.undelivered());
-  deliveries.bytes_delivered += sample.weight * static_cast<double>(sample.undelivered - undelivered);
-  sample.undelivered = undelivered;
+  deliveries.bytes_delivered += sample.weight * static_cast<double>(sample.delivery.advance());
+  const std::size_t undelivered = sample.delivery.left();
   if (!sample.judged && (undelivered == 0 || now - sample.sent > prompt_.limit())) {
     sample.judged = true;
     ++(undelivered == 0 ? deliveries.prompt : deliveries.late);

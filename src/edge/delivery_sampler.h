@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/http.h"
+#include "edge/delivery.h"
 #include "edge/signals.h"
 
 namespace tidewave::edge {
@@ -19,6 +19,7 @@ class PromptTime {
  public:
   void add(Duration delivery, Instant now);
   Duration limit() const;
+  Duration usual_slow() const;
 
  private:
   std::vector<Duration> batch_;
@@ -30,15 +31,15 @@ class PromptTime {
 class DeliverySampler {
  public:
   // Call just before sending a segment.
-  void sending(const http::Responder& responder, std::size_t size, bool near_live, Instant now);
+  void sending(const http::Responder& responder, const http::Response& response, bool keeps_up, Instant now);
   // What has been learnt since the last tick.
   Deliveries tick(Instant now);
+  Duration usual_slow_delivery() const { return prompt_.usual_slow(); }
 
  private:
   struct Sample {
-    http::Responder responder;
+    Delivery delivery;
     Instant sent;
-    std::size_t undelivered = 0;
     double weight = 0;  // How many bytes of all segments each of its bytes stands for.
     bool judged = false;
   };

@@ -75,7 +75,8 @@ class RunningEdge final : public Edge {
  private:
   struct LoopState {
     Instant heard_at;
-    Duration delay{};
+    Duration timer_delay{};
+    Duration request_wait{};
     std::size_t waiting = 0;
   };
 
@@ -137,7 +138,7 @@ class RunningEdge final : public Edge {
 
   void on_observation(std::size_t index, const Observation& observation) {
     const Instant now = loop_.now();
-    loops_[index] = {now, observation.loop_delay, observation.waiting};
+    loops_[index] = {now, observation.timer_delay, observation.request_wait, observation.waiting};
     link_.add(observation.deliveries);
     bool newly_watched = false;
     for (const Observation::Demand& demand : observation.demand) newly_watched |= watched_.note(demand, now);
@@ -155,7 +156,7 @@ class RunningEdge final : public Edge {
     census_.allow(assessment_.allowance, now);
 
     const bool draining = draining_since_.has_value();
-    const Stance stance{assessment_.short_ladder, assessment_.rationing, draining,
+    const Stance stance{assessment_.short_ladder, assessment_.rationing, assessment_.pacing, draining,
                         !draining && freshness_.fresh_for(kSteadyAfter, now)};
     if (std::exchange(stance_, stance) != stance)
       tell_fronts([stance](Front& front) { front.take_stance(stance); });
@@ -170,16 +171,17 @@ class RunningEdge final : public Edge {
   }
 
   Signs signs(Instant now) const {
-    Duration worst_delay{};
-    for (const LoopState& loop : loops_)
-      worst_delay = std::max({worst_delay, loop.delay, now - loop.heard_at - kTick});
-    return {.vitals = ports_.read_vitals(),
-            .loop_delay = worst_delay,
-            .viewers = census_.viewers(),
-            .admitted = census_.admitted(),
-            .max_viewers = static_cast<std::size_t>(configuration_->settings.max_viewers),
-            .lowered = ceiling().automatic != 0,
-            .draining = draining_since_.has_value()};
+    Signs signs{.vitals = ports_.read_vitals(),
+                .viewers = census_.viewers(),
+                .admitted = census_.admitted(),
+                .max_viewers = static_cast<std::size_t>(configuration_->settings.max_viewers),
+                .lowered = ceiling().automatic != 0,
+                .draining = draining_since_.has_value()};
+    for (const LoopState& loop : loops_) {
+      signs.timer_delay = std::max({signs.timer_delay, loop.timer_delay, now - loop.heard_at - kTick});
+      signs.request_wait = std::max(signs.request_wait, loop.request_wait);
+    }
+    return signs;
   }
 
   timeline::Ceiling ceiling() const {

@@ -1,6 +1,7 @@
 #include "edge/front.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/text.h"
 #include "edge/entry.h"
@@ -35,6 +36,7 @@ Front::Front(Scheduler& loop, metrics::Registry& registry, std::shared_ptr<const
       tick_timer_(loop.after(kTick, [this] { tick(); })) {}
 
 void Front::handle(const http::Request& request, http::Responder responder) {
+  if (!request_wait_) request_wait_ = responder.input_age();
   const Route route = parse_route(request.path());
   hall_.meters.request(route.resource);
   Visit visit{.responder = std::move(responder),
@@ -161,7 +163,8 @@ void Front::reconfigure(std::shared_ptr<const Configuration> configuration) {
 
 void Front::tick() {
   const Instant now = hall_.loop.now();
-  Observation observation{.loop_delay = now - tick_due_};
+  Observation observation{.timer_delay = now - tick_due_,
+                          .request_wait = std::exchange(request_wait_, {}).value_or(0s)};
   tick_due_ = now + kTick;
   tick_timer_ = hall_.loop.after(kTick, [this] { tick(); });
 

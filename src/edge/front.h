@@ -53,6 +53,7 @@ class Front final : public http::Handler {
   ObjectDesk objects_;
   WatchPage watch_page_;
   std::function<void(Observation)> observe_;
+  std::optional<Duration> request_wait_;  // Of this tick's first request.
   Instant tick_due_;
   Handle tick_timer_;
   Handle settling_timer_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "edge/delivery.h"
+
 namespace tidewave::edge {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr std::uint32_t kMostLingerSeconds = 300;
 void Hall::answer(Visit& visit, http::Response response) {
   note_wait(visit, std::nullopt);
   if (response.status >= 400) meters.error(response.status);
+  Delivery::count(visit.responder, response);
   visit.responder.send(std::move(response));
 }
 

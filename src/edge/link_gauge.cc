@@ -1,6 +1,7 @@
 #include "edge/link_gauge.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tidewave::edge {
 namespace {
@@ -11,8 +12,13 @@ constexpr Duration kLoadWindow = 2s;
 // sampled.
 constexpr Duration kShortestWindow = 250ms;
 constexpr double kFewestVerdicts = 24;
-constexpr double kCongestedShare = 0.4;
-constexpr double kClearShare = 0.25;
+// A full link drops packets, so at first only some deliveries are late. They must be too many to be chance.
+constexpr double kCongestedShare = 0.2;
+constexpr double kDeviations = 6;
+constexpr double kLeastUsualShare = 0.015;
+constexpr double kClearShare = 0.08;  // Above the usual one.
+constexpr Duration kLateAgainWithin = 1s;
+constexpr double kUsualFadePerTick = 0.998;
 
 constexpr Duration kShortestLesson = 400ms;
 // A learnt capacity may be out of date. It is doubted more and more, and dropped once it is plainly wrong or
@@ -40,27 +46,38 @@ void LinkGauge::update(Instant now) {
   bytes_per_second_ = served / to_seconds(kLoadWindow);
 
   learn(now, now - ticks_.back().began);
-  const double late = late_share(now).value_or(0);
-  if (late < kClearShare) {
-    congested_since_.reset();
-  } else if (late >= kCongestedShare && !congested_since_) {
-    congested_since_ = now;
-    delivered_while_congested_ = 0;
-  }
+  judge(now);
 
   ticks_.push_back({now});
   while (now - ticks_.front().began > kMemory) ticks_.pop_front();
 }
 
-std::optional<double> LinkGauge::late_share(Instant now) const {
-  double late = 0;
-  double verdicts = 0;
+std::optional<Deliveries> LinkGauge::recent_verdicts(Instant now) const {
+  Deliveries sum;
   for (auto tick = ticks_.rbegin(); tick != ticks_.rend(); ++tick) {
-    late += tick->deliveries.late;
-    verdicts += tick->deliveries.late + tick->deliveries.prompt;
-    if (verdicts >= kFewestVerdicts && now - tick->began >= kShortestWindow) return late / verdicts;
+    sum.late += tick->deliveries.late;
+    sum.prompt += tick->deliveries.prompt;
+    if (sum.late + sum.prompt >= kFewestVerdicts && now - tick->began >= kShortestWindow) return sum;
   }
   return std::nullopt;
+}
+
+void LinkGauge::judge(Instant now) {
+  const Deliveries recent = recent_verdicts(now).value_or(Deliveries{});
+  const double verdicts = recent.late + recent.prompt;
+  const double usual = verdicts * std::max(kLeastUsualShare, usual_late_ / (usual_verdicts_ + 1));
+  if (ticks_.back().deliveries.late != 0) late_at_ = now;
+  if (recent.late <= usual + kClearShare * verdicts || now - late_at_ > kLateAgainWithin) {
+    congested_since_.reset();
+  } else if (!congested_since_ && recent.late >= kCongestedShare * verdicts &&
+             recent.late >= usual + kDeviations * std::sqrt(usual + 1)) {
+    congested_since_ = now;
+    delivered_while_congested_ = 0;
+  }
+  if (congested_since_) return;
+  const Deliveries& last = ticks_.back().deliveries;
+  usual_late_ = usual_late_ * kUsualFadePerTick + last.late;
+  usual_verdicts_ = usual_verdicts_ * kUsualFadePerTick + last.late + last.prompt;
 }
 
 // What a full link delivers is its capacity.

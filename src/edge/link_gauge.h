@@ -26,13 +26,17 @@ class LinkGauge {
     Deliveries deliveries;
   };
 
-  std::optional<double> late_share(Instant now) const;
+  std::optional<Deliveries> recent_verdicts(Instant now) const;
+  void judge(Instant now);
   void learn(Instant now, Duration elapsed);
 
   std::deque<Tick> ticks_{1};  // The last is under way.
   double bytes_per_second_ = 0;
+  double usual_late_ = 0;  // These two count the verdicts of calm times, and fade.
+  double usual_verdicts_ = 0;
   std::optional<Instant> congested_since_;
   Instant congested_at_;
+  Instant late_at_;
   double delivered_while_congested_ = 0;
   std::optional<double> capacity_;  // In bytes a second.
 };

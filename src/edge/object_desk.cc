@@ -8,6 +8,9 @@ namespace {
 constexpr timeline::Number kNearLive = 4;  // Players join three segments behind.
 constexpr Duration kKeptReadyFor = 3s;
 
+// A playing viewer that is not at the newest segment has the least in its buffer.
+constexpr Duration kLaggardsHeadStart = 1s;
+
 constexpr Duration kRationingDelay = 400ms;
 constexpr std::size_t kLatelyAskedSlots = 1 << 14;
 
@@ -101,13 +104,21 @@ void ObjectDesk::on_fetched(const timeline::Located& located, const Result<Verif
 }
 
 void ObjectDesk::send(Visit& visit, http::Response response, const timeline::Located& located, Instant now) {
-  if (!visit.wishes.head_only)
-    sampler_.sending(visit.responder, response.body.size(), near_live(located), now);
+  if (!visit.wishes.head_only && !response.body.empty()) {
+    const bool keeps_up = Delivery::note_segment(visit.responder) && near_live(located);
+    sampler_.sending(visit.responder, response, keeps_up, now);
+    if (pacer_.engaged())
+      pacer_.sending({visit.responder, response},
+                     keeps_up && located.behind_live > 0 ? kLaggardsHeadStart : 0s, now);
+  }
   hall_.answer(visit, std::move(response));
 }
 
 void ObjectDesk::tick(Instant now, Observation& observation) {
   observation.deliveries = sampler_.tick(now);
+  bytes_per_second_ += observation.deliveries.bytes_served - bytes_per_second_ * to_seconds(kTick);
+  pacer_.update({hall_.stance.pacing, sampler_.usual_slow_delivery(), bytes_per_second_});
+  observation.waiting += pacer_.waiting();
   for (auto& [digest, waiting] : awaited_) {
     // The first stays, as the sign that a fetch is under way.
     const auto gone = [](const Visit& visit) { return visit.responder.client_gone(); };

@@ -10,6 +10,7 @@
 #include "cache/segment_cache.h"
 #include "edge/delivery_sampler.h"
 #include "edge/hall.h"
+#include "edge/pacer.h"
 #include "edge/replies.h"
 
 namespace tidewave::edge {
@@ -19,7 +20,7 @@ using Fetch = std::function<void(const cache::Wanted&, cache::SegmentCache::Done
 
 class ObjectDesk {
  public:
-  ObjectDesk(Hall& hall, Fetch fetch) : hall_(hall), fetch_(std::move(fetch)) {}
+  ObjectDesk(Hall& hall, Fetch fetch) : hall_(hall), fetch_(std::move(fetch)), pacer_(hall.loop) {}
 
   // Answers, holds or keeps the visit.
   void serve(Visit& visit, Instant now);
@@ -40,6 +41,8 @@ class ObjectDesk {
   Hall& hall_;
   Fetch fetch_;
   DeliverySampler sampler_;
+  Pacer pacer_;
+  double bytes_per_second_ = 0;  // Smoothed.
   boost::unordered_flat_map<Digest, Ready, std::hash<Digest>> ready_;
   std::map<Digest, std::vector<Visit>> awaited_;
   std::vector<std::uint64_t> lately_asked_;  // Marks of session and object, kept only while rationing.

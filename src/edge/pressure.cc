@@ -13,18 +13,25 @@ constexpr double kRationingShare = 0.95;
 constexpr Duration kMemory = 2s;
 constexpr std::size_t kLoopDelayTicks = 5;  // A median of these, so that one pause is not taken for load.
 constexpr Duration kFullLoopDelay = 200ms;
-constexpr Duration kStrainedLoopDelay = 500ms;
+constexpr Duration kStrainedRequestWait = 500ms;
+constexpr std::size_t kStrainTicks = 15;
+// Below this it is requests that cost, not bytes, and lowering would not help the processor.
+constexpr double kHeavyBytesPerViewerSecond = 30'000;
 constexpr Duration kProcessorSmoothing = 500ms;
 
 // A newcomer fetches three segments at once. While many do, a full link says little about the steady load.
-constexpr double kFewJoins = 0.05;
-constexpr Duration kLongCongestion = 3s;
+constexpr double kSteadyShareInRush = 0.9;
+constexpr double kSureOverload = 1.35;
+constexpr Duration kLongCongestion = 6s;
 
 // Above this share joins are paced, so that their start-up fits into what is left.
 constexpr double kPacedProcessorShare = 0.7;
 constexpr double kProcessorSecondsPerJoin = 2;
 constexpr double kLinkSecondsPerJoin = 6;
 constexpr double kLeastPace = 2;
+// Delay shows only once the processor is used up, so for a while after it the audience may grow only slowly.
+constexpr Duration kWaryAfterDelay = 10s;
+constexpr double kWaryGrowthPerSecond = 0.01;
 
 void limit_places(Allowance& allowance, std::size_t places, Limit limit) {
   if (places >= allowance.places) return;
@@ -62,24 +69,27 @@ Assessment Pressure::assess(const Signs& signs, const LinkGauge& link, Instant n
     viewers_when_lowered_ = signs.viewers;
   }
 
-  const Duration loop_delay = usual_loop_delay();
   Assessment assessment;
   assessment[Limit::kViewers] =
       signs.max_viewers == 0 ? 0
                              : static_cast<double>(signs.viewers) / static_cast<double>(signs.max_viewers);
   assessment[Limit::kProcessor] = processor_;
-  assessment[Limit::kLoopDelay] = to_seconds(loop_delay) / to_seconds(kFullLoopDelay);
+  assessment[Limit::kLoopDelay] = to_seconds(usual_loop_delay()) / to_seconds(kFullLoopDelay);
   assessment[Limit::kLink] = link.congested_since() ? 1 : std::min(link.use().value_or(0), kAdmissionShare);
   assessment[Limit::kMemory] = signs.vitals.memory;
   assessment[Limit::kDescriptors] = signs.vitals.descriptors;
-  assessment.allowance = allowance(signs, assessment);
+  if (assessment[Limit::kLoopDelay] >= kAdmissionShare) delayed_at_ = now;
+  assessment.allowance = allowance(signs, assessment, now);
 
   // Fewer bytes help only where bytes are what costs.
   const double work =
       std::max({assessment[Limit::kProcessor], assessment[Limit::kLoopDelay], assessment[Limit::kLink]});
   assessment.short_ladder = work >= kShortLadderShare;
   assessment.rationing = work >= kRationingShare;
-  assessment.strained = loop_delay >= kStrainedLoopDelay || link_is_strained(signs, link, now);
+  assessment.pacing = assessment[Limit::kLink] > 0;
+  const bool bytes_cost =
+      link.bytes_per_second() >= kHeavyBytesPerViewerSecond * static_cast<double>(signs.viewers);
+  assessment.strained = link_is_strained(signs, link, now) || (bytes_cost && processor_is_strained());
   return assessment;
 }
 
@@ -87,7 +97,7 @@ void Pressure::remember(const Signs& signs, Instant now) {
   const Duration elapsed = past_.empty() ? 0s : now - past_.back().at;
   const double weight = 1 - std::exp(-to_seconds(elapsed) / to_seconds(kProcessorSmoothing));
   processor_ += weight * (signs.vitals.processor - processor_);
-  past_.push_back({now, signs.admitted, signs.loop_delay});
+  past_.push_back({now, signs.admitted, signs.timer_delay, signs.request_wait});
   while (past_.size() > kLoopDelayTicks && now - past_.front().at > kMemory) past_.pop_front();
 }
 
@@ -95,19 +105,35 @@ Duration Pressure::usual_loop_delay() const {
   if (past_.size() < kLoopDelayTicks) return {};
   std::array<Duration, kLoopDelayTicks> delays{};
   std::transform(past_.end() - kLoopDelayTicks, past_.end(), delays.begin(),
-                 [](const Past& past) { return past.loop_delay; });
+                 [](const Past& past) { return std::max(past.timer_delay, past.request_wait); });
   std::ranges::sort(delays);
   return delays[kLoopDelayTicks / 2];
 }
 
-bool Pressure::link_is_strained(const Signs& signs, const LinkGauge& link, Instant now) const {
-  if (!link.congested_since()) return false;
-  const auto joins = static_cast<double>(signs.admitted - past_.front().admitted);
-  return joins <= kFewJoins * static_cast<double>(signs.viewers) ||
+// Requests wait although the loops run on time. A process that keeps being paused gains nothing from fewer
+// bytes.
+bool Pressure::processor_is_strained() const {
+  const Duration longest_pause = std::ranges::max(past_, {}, &Past::timer_delay).timer_delay;
+  return past_.size() >= kStrainTicks &&
+         std::all_of(past_.end() - kStrainTicks, past_.end(), [&](const Past& past) {
+           return past.request_wait >= longest_pause + kStrainedRequestWait;
+         });
+}
+
+bool Pressure::link_is_strained(const Signs& signs, const LinkGauge& link, Instant now) {
+  const double joins_per_second =
+      static_cast<double>(signs.admitted - past_.front().admitted) / to_seconds(kMemory);
+  const auto viewers = static_cast<double>(signs.viewers + 1);
+  const double steady_share = viewers / (viewers + kLinkSecondsPerJoin * joins_per_second);
+  if (!link.congested_since()) {
+    after_rush_ = steady_share < kSteadyShareInRush;
+    return false;
+  }
+  return !after_rush_ || link.use().value_or(0) * steady_share >= kSureOverload ||
          now - *link.congested_since() >= kLongCongestion;
 }
 
-Allowance Pressure::allowance(const Signs& signs, const Assessment& assessment) const {
+Allowance Pressure::allowance(const Signs& signs, const Assessment& assessment, Instant now) const {
   Allowance allowance;
   if (signs.draining) limit_places(allowance, 0, Limit::kDraining);
   for (const Limit limit : {Limit::kMemory, Limit::kDescriptors}) {
@@ -128,6 +154,10 @@ Allowance Pressure::allowance(const Signs& signs, const Assessment& assessment) 
   }
   if (const double use = assessment[Limit::kProcessor]; use >= kPacedProcessorShare) {
     limit_pace(allowance, pace_for(signs.viewers, use, kProcessorSecondsPerJoin), Limit::kProcessor);
+  }
+  if (delayed_at_ && now - *delayed_at_ < kWaryAfterDelay) {
+    limit_pace(allowance, std::max(kLeastPace, kWaryGrowthPerSecond * static_cast<double>(signs.viewers)),
+               Limit::kLoopDelay);
   }
   return allowance;
 }

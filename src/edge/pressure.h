@@ -23,7 +23,8 @@ struct Vitals {
 
 struct Signs {
   Vitals vitals;
-  Duration loop_delay{};  // Of the worst loop.
+  Duration timer_delay{};  // Of the worst loop, as is the next.
+  Duration request_wait{};
   std::size_t viewers = 0;
   std::uint64_t admitted = 0;   // Ever.
   std::size_t max_viewers = 0;  // Zero: not configured.
@@ -36,6 +37,7 @@ struct Assessment {
   Allowance allowance;
   bool short_ladder = false;
   bool rationing = false;
+  bool pacing = false;
   bool strained = false;  // Playing viewers will stall unless they are lowered.
 
   double& operator[](Limit limit) { return use.at(static_cast<std::size_t>(limit)); }
@@ -56,16 +58,20 @@ class Pressure {
   struct Past {
     Instant at;
     std::uint64_t admitted = 0;
-    Duration loop_delay{};
+    Duration timer_delay{};
+    Duration request_wait{};
   };
 
   void remember(const Signs& signs, Instant now);
   Duration usual_loop_delay() const;
-  bool link_is_strained(const Signs& signs, const LinkGauge& link, Instant now) const;
-  Allowance allowance(const Signs& signs, const Assessment& assessment) const;
+  bool processor_is_strained() const;
+  bool link_is_strained(const Signs& signs, const LinkGauge& link, Instant now);
+  Allowance allowance(const Signs& signs, const Assessment& assessment, Instant now) const;
 
   std::deque<Past> past_;
-  double processor_ = 0;  // Smoothed.
+  double processor_ = 0;     // Smoothed.
+  bool after_rush_ = false;  // Many had just joined when the link was last not congested.
+  std::optional<Instant> delayed_at_;
   std::optional<std::size_t> viewers_when_lowered_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <random>
 
 #include "edge/delivery_sampler.h"
@@ -47,7 +48,7 @@ class SharedLink {
     Viewer(const Instant& now, Instant due, Duration own_time) : now(now), due(due), own_time(own_time) {}
     void reply(std::uint64_t /*ticket*/, http::Response /*response*/) override {}
     bool wants(std::uint64_t /*ticket*/) const override { return true; }
-    std::size_t undelivered() const override { return now < delivered ? kSegment : 0; }
+    std::size_t undelivered() const override { return now < delivered ? 2 * kSegment : 0; }
 
     const Instant& now;
     Instant due;
@@ -57,12 +58,16 @@ class SharedLink {
 
   void play(const std::shared_ptr<Viewer>& viewer) {
     if (now_ < viewer->due || now_ < viewer->delivered) return;
-    sampler_.sending(http::Responder(viewer, 0), kSegment, now_ - viewer->due < 8s, now_);
+    const http::Responder responder(viewer, 0);
+    const bool keeps_up = Delivery::note_segment(responder) && now_ - viewer->due < 8s;
+    sampler_.sending(responder, segment_, keeps_up, now_);
+    Delivery::count(responder, segment_);
     link_free_ = std::max(link_free_, now_) + from_seconds(2 / capacity);
     viewer->delivered = std::max(link_free_, now_ + viewer->own_time);
     viewer->due += 2s;
   }
 
+  const http::Response segment_{.body = Bytes(std::string(kSegment, 'x'))};
   Instant now_{1h};
   Instant link_free_;
   std::mt19937_64 random_;
@@ -114,15 +119,23 @@ TEST(Pressure, AFloodOfSlowClientsIsNotCongestion) {
   EXPECT_FALSE(link.refuses());
 }
 
-TEST(Pressure, ALoopMustBeLateAgainAndAgainToCount) {
+// After 3 s in which `signs_at` gives each tick's signs.
+Assessment assessed(const std::function<Signs(int)>& signs_at) {
   Pressure pressure;
-  Instant now;
-  const auto after = [&](Duration delay) {
-    return pressure.assess({.loop_delay = delay}, {}, now += kTick + delay);
-  };
-  for (int tick = 0; tick < 20; ++tick) EXPECT_EQ(after(tick % 3 == 0 ? 5s : 0s).level(), 0);
-  for (int tick = 0; tick < 3; ++tick) after(600ms);
-  EXPECT_TRUE(after(600ms).strained);
+  Assessment last;
+  for (int tick = 0; tick < 60; ++tick) last = pressure.assess(signs_at(tick), {}, Instant(tick * kTick));
+  return last;
+}
+
+TEST(Pressure, ALoopMustBeLateAgainAndAgainToCount) {
+  EXPECT_EQ(assessed([](int tick) { return Signs{.timer_delay = tick % 3 == 0 ? 5s : 0s}; }).level(), 0);
+  EXPECT_EQ(assessed([](int) { return Signs{.request_wait = 200ms}; }).allowance.joins_per_second, 0);
+}
+
+TEST(Pressure, OnlyALoopThatRunsAndIsBehindAsksForLowering) {
+  EXPECT_TRUE(assessed([](int) { return Signs{.request_wait = 600ms}; }).strained);
+  EXPECT_FALSE(assessed([](int) { return Signs{.request_wait = 600ms, .viewers = 100}; }).strained);
+  EXPECT_FALSE(assessed([](int) { return Signs{.timer_delay = 900ms, .request_wait = 900ms}; }).strained);
 }
 
 }  // namespace

@@ -48,7 +48,8 @@ struct Observation {
     std::uint32_t requests = 0;
   };
 
-  Duration loop_delay{};
+  Duration timer_delay{};
+  Duration request_wait{};  // How long one request lay in the kernel before it was read.
   Deliveries deliveries;
   std::vector<Demand> demand;
   std::size_t waiting = 0;
@@ -58,6 +59,7 @@ struct Observation {
 struct Stance {
   bool short_ladder = false;  // Offer newcomers less.
   bool rationing = false;     // Put repeats and rewinds behind live requests.
+  bool pacing = false;        // The link is full, or may be at any moment.
   bool draining = false;
   bool steady = false;  // It could take over another edge's viewers.
 

@@ -12,8 +12,9 @@ const metrics::GaugeDef kPressure{"tidewave_edge_pressure",
                                   "The share in use of each `limit`. From 0.85 newcomers are refused."};
 const metrics::GaugeDef kStrained{"tidewave_edge_strained",
                                   "1 while playing viewers will stall unless the site is lowered."};
-const metrics::GaugeDef kCeiling{"tidewave_edge_ceiling_bits_per_second",
-                                 "The highest bandwidth that this site's playlists list. 0 is no ceiling."};
+const metrics::GaugeDef kCeiling{
+    "tidewave_edge_ceiling_bandwidth",
+    "The highest bandwidth that this site's playlists list, in bit/s. 0 is no ceiling."};
 const metrics::GaugeDef kWaiting{"tidewave_edge_waiting_requests", "Requests that are being held."};
 const metrics::GaugeDef kRefreshAge{
     "tidewave_edge_refresh_age_seconds",

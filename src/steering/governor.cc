@@ -14,7 +14,7 @@ constexpr Duration kMostPatience = 320s;
 // Strain this soon after a raise is blamed on the raise.
 constexpr Duration kProbation = 20s;
 // A cut leaves at most this share of the load, so that a link that has halved can also clear its backlog.
-constexpr double kLoadAfterCut = 0.45;
+constexpr double kLoadAfterCut = 0.3;
 
 // Viewers by bandwidth.
 using Ladder = std::map<std::uint64_t, double>;

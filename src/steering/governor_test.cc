@@ -44,13 +44,13 @@ class Site {
 TEST(Governor, CutsFarAtOnceAndRaisesARungAtATime) {
   Site site;
   EXPECT_THAT(site.run(60s, 4400), ElementsAre());
-  EXPECT_THAT(site.run(15s, 2200), ElementsAre(1600));
-  EXPECT_THAT(site.run(60s, 4400), ElementsAre(3000, 5000, 0));
+  EXPECT_THAT(site.run(15s, 2200), ElementsAre(800));
+  EXPECT_THAT(site.run(60s, 4400), ElementsAre(1600, 3000, 5000, 0));
 }
 
 TEST(Governor, CutsAgainOnlyOnceTheLastCutHasHadItsEffect) {
   Site site;
-  EXPECT_THAT(site.run(7s, 500), ElementsAre(1600));
+  EXPECT_THAT(site.run(7s, 500), ElementsAre(800));
   EXPECT_THAT(site.run(7s, 500), ElementsAre(400));
 }
 
@@ -59,7 +59,7 @@ TEST(Governor, TriesLessAndLessOftenToRaiseALinkThatStaysNarrow) {
   const std::vector<std::uint64_t> ceilings = site.run(10min, 2200);
   EXPECT_EQ(std::ranges::count(ceilings, 3000), 4);
   EXPECT_EQ(std::ranges::count(ceilings, 1600), 5);
-  EXPECT_EQ(ceilings.size(), 9);
+  EXPECT_EQ(ceilings.size(), 10);
 }
 
 TEST(Governor, ANewProposerCarriesOnFromTheTimeline) {
@@ -67,7 +67,7 @@ TEST(Governor, ANewProposerCarriesOnFromTheTimeline) {
   site.run(15s, 2200);
   site.governor = {};
   EXPECT_THAT(site.run(15s, 4400), ElementsAre());
-  EXPECT_THAT(site.run(30s, 4400), ElementsAre(3000, 5000, 0));
+  EXPECT_THAT(site.run(40s, 4400), ElementsAre(1600, 3000, 5000, 0));
 }
 
 TEST(Governor, LiftsTheCeilingOfASiteThatHasGoneSilent) {

@@ -1,0 +1,108 @@
+#include "edge/pacer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidewave::edge {
+namespace {
+
+constexpr Duration kPumpPeriod = 5ms;
+constexpr Duration kLeastTarget = 70ms;  // Leaves room for a delayed acknowledgement.
+
+// The window, as shares of what the loop was sending in one target time when pacing began.
+constexpr double kFirstWindow = 0.4;
+constexpr double kLeastWindow = 0.25;
+constexpr int kLeastVerdicts = 4;
+constexpr double kOverdueShare = 0.2;
+constexpr double kShrinking = 0.85;
+constexpr double kGrowth = 1.08;
+
+// Players give up on a silent connection, so a reply that waits sends its head, and then a few bytes at a
+// time.
+constexpr Duration kLongestSilence = 1s;
+constexpr std::size_t kHeadSize = 700;
+constexpr std::size_t kSignOfLife = 32;
+// By now the viewer has stalled, and the fault may lie with the pacer's own estimates.
+constexpr Duration kLongestWait = 5s;
+
+}  // namespace
+
+void Pacer::update(const Conditions& conditions) {
+  target_ = std::max(kLeastTarget, conditions.usual_delivery);
+  if (conditions.link_is_tight && !engaged_) {
+    const double bytes_in_target = conditions.bytes_per_second * to_seconds(target_);
+    window_ = kFirstWindow * bytes_in_target;
+    least_window_ = kLeastWindow * bytes_in_target;
+  }
+  engaged_ = conditions.link_is_tight && window_ > 0;
+  give_signs_of_life(loop_.now());
+}
+
+void Pacer::sending(Delivery delivery, Duration head_start, Instant now) {
+  if (queue_.empty() && bytes_under_way_ <= window_) {
+    let_go({std::move(delivery)}, now);
+  } else {
+    delivery.connection().limit_output(0);
+    queue_.emplace(now - head_start, Reply{std::move(delivery), now});
+  }
+  if (!timer_) timer_ = loop_.after(kPumpPeriod, [this] { pump(); });
+}
+
+void Pacer::pump() {
+  const Instant now = loop_.now();
+  follow_replies_under_way(now);
+  while (!queue_.empty() &&
+         (!engaged_ || bytes_under_way_ <= window_ || now - queue_.begin()->first >= kLongestWait)) {
+    Reply reply = std::move(queue_.extract(queue_.begin()).mapped());
+    reply.delivery.connection().limit_output(std::nullopt);
+    reply.delivery.advance();
+    // A viewer who has gone takes no room.
+    if (reply.delivery.left() != 0) let_go(std::move(reply), now);
+  }
+  round_.window_was_full |= !queue_.empty();
+  adapt_window(now);
+  timer_ = under_way_.empty() ? nullptr : loop_.after(kPumpPeriod, [this] { pump(); });
+}
+
+void Pacer::let_go(Reply reply, Instant now) {
+  reply.since = now;
+  bytes_under_way_ += static_cast<double>(reply.delivery.left());
+  under_way_.push_back(std::move(reply));
+}
+
+// An overdue reply is written off, so that a viewer with a slow link of its own does not hold the window.
+void Pacer::follow_replies_under_way(Instant now) {
+  bytes_under_way_ = 0;
+  std::erase_if(under_way_, [&](Reply& reply) {
+    reply.delivery.advance();
+    const std::size_t left = reply.delivery.left();
+    const bool over = left == 0 || now - reply.since > target_;
+    if (over) {
+      ++(left == 0 ? round_.on_target : round_.overdue);
+    } else {
+      bytes_under_way_ += static_cast<double>(left);
+    }
+    return over;
+  });
+}
+
+void Pacer::adapt_window(Instant now) {
+  const int verdicts = round_.on_target + round_.overdue;
+  if (now - round_.began < target_ || verdicts < kLeastVerdicts) return;
+  if (round_.overdue > kOverdueShare * verdicts) {
+    window_ = std::max(least_window_, window_ * kShrinking);
+  } else if (round_.window_was_full) {
+    window_ *= kGrowth;
+  }
+  round_ = {now};
+}
+
+void Pacer::give_signs_of_life(Instant now) {
+  for (auto& [place, reply] : queue_) {
+    if (now - reply.since < kLongestSilence) continue;
+    reply.since = now;
+    reply.delivery.connection().limit_output(std::exchange(reply.has_head, true) ? kSignOfLife : kHeadSize);
+  }
+}
+
+}  // namespace tidewave::edge
