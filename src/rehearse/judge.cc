@@ -177,6 +177,14 @@ std::vector<Check> viewers_guards(const Findings& findings, const std::vector<St
   return guards;
 }
 
+Check publishing(const Findings& findings) {
+  const std::uint64_t too_late = findings.records.packager ? findings.records.packager->too_late : 0;
+  std::string measured = "at most " + text_of(findings.longest_publishing);
+  if (too_late > 0) measured += fmt::format(", and {} segments were refused as too late", too_late);
+  return {"Upload to acknowledgement",
+          held_if(findings.longest_publishing < kLongestPublishing && too_late == 0), measured, "under 1 s"};
+}
+
 Check origin_fetches(const Findings& findings) {
   const FetchSummary& all = findings.fetches;
   Check check{.name = "Origin fetches per segment",
@@ -196,8 +204,7 @@ std::vector<Check> guards(const Findings& findings, const std::vector<StepReport
       {"Publish to listed and fetched", held_if(delay.quantile(0.99) < kPublishDelayP99),
        fmt::format("median {}, p99 {}", text_of(delay.quantile(0.5)), text_of(delay.quantile(0.99))),
        "p99 under 1 s"});
-  all.push_back({"Upload to acknowledgement", held_if(findings.longest_publishing < kLongestPublishing),
-                 "at most " + text_of(findings.longest_publishing), "under 1 s"});
+  all.push_back(publishing(findings));
   all.push_back(origin_fetches(findings));
   if (const auto repair = findings.longest_repair; repair && findings.run.software == Software::kTidewave) {
     all.push_back({"A returned origin has full copies", held_if(*repair <= kRepairWithin),

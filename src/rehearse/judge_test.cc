@@ -22,7 +22,7 @@ class Judge : public testing::Test {
     records_.audience.seconds.assign(70, second);
     spread().sent = 32s;
     spread().delay.add(400ms, 70);
-    records_.packager = {.publications = {{0, kNumber, 6, 32'010ms, 32'020ms}}, .sweep = {.intact = 6}};
+    records_.packager = {.publications = {{0, kNumber, 32'010ms, 32'020ms}}, .sweep = {.intact = 6}};
     records_.stages = {{.steps = {{0, {"origin-0"}}},
                         .origins = {{.name = "origin-0", .fetches = {{"a", 1}}, .seen_whole = {1s, 47s}},
                                     {.name = "origin-1", .fetches = {{"b", 1}}}}}};

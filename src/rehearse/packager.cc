@@ -9,9 +9,12 @@ namespace tidewave::rehearse {
 namespace {
 
 constexpr std::uint64_t kListed = 15;
+constexpr int kConflict = 409;
 // Doubles with each round of the origins, so that a slow disk or link gets its turn.
 constexpr Duration kFirstTimeout = 600ms;
 constexpr Duration kLongestTimeout = 5s;
+// A copy that fails is not sent again, and a slow one holds up no other.
+constexpr Duration kReplicaTimeout = Programme::kSegmentLength;
 constexpr Duration kRestBetweenRounds = 100ms;
 
 std::string master_playlist(const std::vector<audience::Rung>& ladder) {
@@ -95,6 +98,12 @@ class Packager::Uploader {
     next_segment();
   }
 
+  // The stream has gone on without it, so sending it again would only hold up the next.
+  void give_up_segment() {
+    ++packager_.segments_too_late_;
+    next_segment();
+  }
+
   void next_segment() {
     failures_ = 0;
     if (++upload_.number < due_) send_master();
@@ -116,10 +125,12 @@ class Packager::Uploader {
     Call call{.method = http::Method::kPut,
               .target = options_.path + options_.programme.channels[upload_.channel] + "/" + name,
               .body = Bytes(std::move(body)),
-              .timeout = std::min(kFirstTimeout * (1 << rounds), kLongestTimeout)};
+              .timeout = options_.replicate ? kReplicaTimeout
+                                            : std::min(kFirstTimeout * (1 << rounds), kLongestTimeout)};
     pending_ =
         packager_.transport_.send(options_.origins[origin_], std::move(call), [this, next](auto reply) {
           if (!reply) return retry(reply.error().message);
+          if (reply->status == kConflict) return give_up_segment();
           if (reply->status / 100 != 2) return retry(fmt::format("{} {}", reply->status, reply->body.view()));
           (this->*next)();
         });

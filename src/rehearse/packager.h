@@ -65,6 +65,8 @@ class Packager {
 
   // The segments that are due so far, over all channels and renditions.
   std::uint64_t segments_due() const { return segments_due_; }
+  // Those that the origins refused, since viewers had gone on without them.
+  std::uint64_t segments_too_late() const { return segments_too_late_; }
   const std::vector<Acknowledgement>& acknowledged() const { return acknowledged_; }
   std::uint64_t failed_uploads() const { return failed_uploads_; }
   const std::string& last_failure() const { return last_failure_; }
@@ -85,6 +87,7 @@ class Packager {
   std::map<Digest, int> copies_;
   std::vector<Acknowledgement> acknowledged_;
   std::uint64_t segments_due_ = 0;
+  std::uint64_t segments_too_late_ = 0;
   std::uint64_t failed_uploads_ = 0;
   std::string last_failure_;
 };

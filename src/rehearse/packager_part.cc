@@ -39,8 +39,8 @@ std::vector<Publication> publications(const std::vector<Acknowledgement>& acknow
   std::vector<Publication> all;
   for (const Acknowledgement& segment : acknowledged) {
     const auto [place, added] = places.try_emplace({segment.channel, segment.number}, all.size());
-    if (added) all.push_back({segment.channel, segment.number, 0, segment.at});
-    ++all[place->second].renditions;
+    if (added) all.push_back({segment.channel, segment.number, segment.at});
+
     all[place->second].last_acknowledged = segment.at;
   }
   return all;
@@ -52,12 +52,15 @@ std::vector<Acknowledgement> publish(const Run& run, const Packager::Options& op
   net::Loop loop;
   net::PooledTransport transport(loop, token);
   const Packager packager(loop, transport, options);
-  const auto unacknowledged = [&] { return packager.segments_due() - packager.acknowledged().size(); };
+  const auto unacknowledged = [&] {
+    return packager.segments_due() - packager.segments_too_late() - packager.acknowledged().size();
+  };
   loop.run_until(run_abandoned, run.scenario.length - run.now());
   loop.run_until([&] { return run_abandoned() || unacknowledged() == 0; }, kLastUploadsTime);
 
   record = {.publications = publications(packager.acknowledged()),
             .unacknowledged = unacknowledged(),
+            .too_late = packager.segments_too_late(),
             .failed_uploads = packager.failed_uploads(),
             .last_failure = packager.last_failure()};
   std::vector<Acknowledgement> kept = packager.acknowledged();

@@ -56,6 +56,12 @@ TEST_F(PackagerTest, MovesPastOriginsThatHangOrFailWithinASecond) {
                                                         "/ingest/match/r0.m3u8"));
 }
 
+TEST_F(PackagerTest, GoesOnAfterASegmentThatCameTooLate) {
+  origins_[0].status = 409;
+  world_.schedule(1s, [&] { origins_[0].status = 201; });
+  EXPECT_EQ(publish().size(), 3);
+}
+
 TEST_F(PackagerTest, CountsTwoCopiesAsAcknowledgedWhenItReplicates) {
   options_.replicate = true;
   origins_[0].status = 500;

@@ -25,14 +25,15 @@ struct Sweep {
 struct Publication {
   std::uint32_t channel = 0;
   std::uint64_t number = 0;
-  std::uint32_t renditions = 0;  // Those that were acknowledged.
+
   Duration first_acknowledged{};
   Duration last_acknowledged{};
 };
 
 struct PackagerRecord {
   std::vector<Publication> publications;
-  std::uint64_t unacknowledged = 0;
+  std::uint64_t unacknowledged = 0;  // Segments that were still being tried at the end.
+  std::uint64_t too_late = 0;
   std::uint64_t failed_uploads = 0;
   std::string last_failure;
   Sweep sweep;
