@@ -19,7 +19,7 @@ constexpr double kLeastBitrate = 0.95;
 constexpr Duration kPoll = 100ms;
 constexpr Duration kLongestStart = 30s;
 constexpr Duration kCalibrationStep = 400ms;
-constexpr int kCalibrationSteps = 10;
+constexpr int kCalibrationSteps = 12;
 constexpr double kFirstRate = 50;        // Ticks a second.
 constexpr double kFirstTickRate = 4000;  // With small segments.
 constexpr double kFastestWarmUp = 4000;
@@ -46,12 +46,7 @@ class Trial {
       : setup_(setup), method_(method), edge_(edge), connections_(connections_for(method)) {}
 
   Result<Figures> run() {
-    // The first viewers show that the edge is ready, and bring every rendition into its cache.
-    constexpr std::size_t kFirstViewers = 40;
-    const auto first = start_load(kFirstViewers, false);
-    if (!first) return fail(first.error());
-    const Result<> ready = warm_up(**first, kFirstViewers, &Sample::ticks);
-    if (!ready) return fail(ready.error());
+    if (const Result<> ready = await_edge(); !ready) return fail(ready.error());
     family_ = edge_.family();
     family_.pin(setup_.edge_cores);
 
@@ -61,6 +56,14 @@ class Trial {
   }
 
  private:
+  // The first viewers show that the edge is ready, and bring every rendition into its cache.
+  Result<> await_edge() {
+    constexpr std::size_t kFirstViewers = 40;
+    const auto first = start_load(kFirstViewers, false);
+    if (!first) return fail(first.error());
+    return warm_up(**first, kFirstViewers, &Sample::ticks);
+  }
+
   Result<std::unique_ptr<Load>> start_load(std::size_t connections, bool rejoin) const {
     audience::Plan plan = edge_.plan;
     plan.channels = {{.name = kChannel}};
@@ -123,9 +126,10 @@ class Trial {
       const double room = std::min(method_.busy / std::max(busy_share(*window), 0.01),
                                    kBusiestLoadThread / std::max(load_busy, 0.01));
       // An edge that shares its core falls behind before it is ever that busy.
-      const double change = window->sample.waits.quantile(0.5) > kBacklog ? 0.5 : std::clamp(room, 0.5, 2.5);
-      // Later steps are damped, as a new segment's arrival shows in one step of five.
-      rate *= step < kCalibrationSteps - 3 ? change : std::sqrt(change);
+      const double change = window->sample.waits.quantile(0.5) > kBacklog ? 0.5 : std::clamp(room, 0.5, 2.0);
+      // Damped near the goal: a new segment's arrival shows in one step of five, and an edge that is pushed
+      // too far lowers its viewers.
+      rate *= room > 3 && change > 1 ? change : std::pow(change, 0.6);
     }
   }
 
