@@ -45,8 +45,9 @@ lint: needs-lint configure
 	@printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -P $(JOBS) -n 1 clang-tidy -p $(BUILD) --quiet \
 	  --extra-arg=-fno-caret-diagnostics
 
-format: needs-lint
+format: needs-lint node_modules/.complete
 	@clang-format -i $(CXX_FILES)
+	npx prettier --log-level warn --write 'src/**/*.js' 'tests/**/*.mjs'
 
 docs: all
 	for page in settings metrics commands; do $(BUILD)/tidewave reference $$page > docs/reference/$$page.md; done

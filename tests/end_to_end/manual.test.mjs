@@ -5,10 +5,12 @@ import { writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
 
-import { Operator } from "./support/operator.mjs";
+import { Operator, printed } from "./support/operator.mjs";
 import { ROOT, until } from "./support/process.mjs";
 
-const PAGES = ["README.md", ...readdirSync(join(ROOT, "docs")).map((name) => `docs/${name}`)].filter((name) => name.endsWith(".md"));
+const PAGES = ["README.md", ...readdirSync(join(ROOT, "docs")).map((name) => `docs/${name}`)].filter((name) =>
+  name.endsWith(".md"),
+);
 
 /** @param {string} page */
 function read(page) {
@@ -17,12 +19,23 @@ function read(page) {
 
 /** @param {string} page @param {string} language */
 function blocks(page, language) {
-  return [...read(page).matchAll(new RegExp(`^\`\`\`${language}\n([^]*?)^\`\`\``, "gm"))].map((match) => match[1]);
+  return [...read(page).matchAll(new RegExp(`^\`\`\`${language}\n([^]*?)^\`\`\``, "gm"))].map(
+    (match) => match[1],
+  );
 }
 
 /** @param {string} page */
 function commands(page) {
   return blocks(page, "sh").flatMap((block) => block.replaceAll("\\\n", " ").trim().split("\n"));
+}
+
+/** Each must succeed. `up` stays running, and clusters get free ports. @param {Operator} operator @param {string[]} lines */
+async function type(operator, lines) {
+  assert.ok(lines.length > 0);
+  for (const line of lines) {
+    if (line.startsWith("tidewave up ")) await operator.up(line.slice("tidewave up ".length));
+    else await operator.run(line.replace("--base-port 9000", "--base-port 0"));
+  }
 }
 
 test("the references are current; `make docs` rewrites them", async (t) => {
@@ -45,35 +58,72 @@ test("every command, option and metric that a page names exists", async (t) => {
   const overview = await operator.run("tidewave --help");
   const metrics = read("docs/reference/metrics.md");
   for (const page of PAGES) {
-    for (const [shown, words, rest] of read(page).matchAll(/(?:^|`|build\/)tidewave((?: +[a-z][a-z-]*)+)([^`#|;)\n]*)/gm)) {
+    for (const [shown, words, rest] of read(page).matchAll(
+      /(?:^|`|build\/)tidewave((?: +[a-z][a-z-]*)+)([^`#|;)\n]*)/gm,
+    )) {
       assert.match(overview, new RegExp(`^  ${words.trim().split(" ")[0]} `, "m"), `${page}: ${shown}`);
       const help = await operator.run(`tidewave ${words} --help`);
-      for (const [option] of rest.matchAll(/--[a-z-]+/g)) assert.ok(help.includes(option), `${page}: ${shown}`);
+      for (const [option] of rest.matchAll(/--[a-z-]+/g))
+        assert.ok(help.includes(option), `${page}: ${shown}`);
     }
-    for (const [name] of read(page).matchAll(/\btidewave_[a-z]+_\w+/g)) assert.ok(metrics.includes(name), `${page}: ${name}`);
+    for (const [name] of read(page).matchAll(/\btidewave_[a-z]+_\w+/g))
+      assert.ok(metrics.includes(name), `${page}: ${name}`);
   }
 });
 
 test("the deployment page's commands work", async (t) => {
   const operator = await Operator.begin(t);
   await writeFile(operator.path("hosts.toml"), blocks("docs/deployment.md", "toml")[0]);
-  for (const line of commands("docs/deployment.md")) {
-    if (line.startsWith("tidewave up ")) await operator.up(line.slice("tidewave up ".length));
-    else await operator.run(line.replace("--base-port 9000", "--base-port 0"));
-  }
+  await type(operator, commands("docs/deployment.md"));
+});
+
+test("the demo plays, and leaves nothing behind", async (t) => {
+  const operator = await Operator.begin(t);
+  const demo = await operator.up("--demo");
+  const [, watchPage] = await printed(demo, /browser: +(\S+)/);
+  assert.match(await (await fetch(watchPage)).text(), /<video/);
+  assert.equal(await demo.stop("SIGINT"), 0);
+  assert.deepEqual(readdirSync(operator.path(".")), []);
+});
+
+test("the README's commands make a cluster and push a stream to it", async (t) => {
+  const operator = await Operator.begin(t);
+  await type(
+    operator,
+    commands("README.md").filter((line) => /^tidewave (init|up) /.test(line)),
+  );
+  const { nodes } = JSON.parse(readFileSync(operator.path("local/nodes.json"), "utf8"));
+  const push =
+    blocks("README.md", "sh").find((block) => block.includes("\nffmpeg ")) ?? assert.fail("no ffmpeg");
+  await writeFile(
+    operator.path("push"),
+    push.replace("127.0.0.1:9000", new URL(nodes[0].url).host).replace("\nffmpeg", "\nexec ffmpeg"),
+  );
+  operator.start("bash push");
+  await until("six renditions at an edge", async () => {
+    const master = await (await fetch(`${nodes.at(-1).url}/live/match/master.m3u8`)).text();
+    return master.match(/EXT-X-STREAM-INF/g)?.length === 6;
+  });
 });
 
 test("the runbook's commands work on a live stream", async (t) => {
   const operator = await Operator.begin(t);
   await operator.upWithDemo();
-  for (const line of commands("docs/runbook.md")) await operator.run(line);
+  await type(operator, commands("docs/runbook.md"));
 
   const { nodes } = await until("every node to be ready", async () => {
     const status = await operator.status();
     return status.nodes.every((node) => node.state === "ready") ? status : undefined;
   });
-  assert.deepEqual(
-    nodes.map((node) => node.name).sort(),
-    ["edge-0", "edge-1", "edge-3", "edge-4", "origin-0", "origin-1", "origin-2", "shield-1", "shield-2"],
-  );
+  assert.deepEqual(nodes.map((node) => node.name).sort(), [
+    "edge-0",
+    "edge-1",
+    "edge-3",
+    "edge-4",
+    "origin-0",
+    "origin-1",
+    "origin-2",
+    "shield-1",
+    "shield-2",
+  ]);
 });

@@ -25,7 +25,9 @@ async function startPrometheus(operator) {
   );
   const [, address] = await printed(prometheus, /"Listening on" address=(\S+)/);
   return async (/** @type {string} */ query) => {
-    const reply = await (await fetch(`http://${address}/api/v1/query?${new URLSearchParams({ query })}`)).json();
+    const reply = await (
+      await fetch(`http://${address}/api/v1/query?${new URLSearchParams({ query })}`)
+    ).json();
     return /** @type {{metric: Record<string, string>}[]} */ (reply.data.result);
   };
 }
@@ -54,31 +56,45 @@ test("a live cluster shows in Prometheus and on the status page", async (t) => {
   page.on("request", (request) => request.url().startsWith(pageUrl) || mishaps.push(request.url()));
   await page.goto(pageUrl);
   const shows = (/** @type {string} */ selector, /** @type {RegExp} */ pattern) =>
-    until(`${selector} to show ${pattern}`, async () => pattern.test(await page.locator(selector).innerText()));
+    until(`${selector} to show ${pattern}`, async () =>
+      pattern.test(await page.locator(selector).innerText()),
+    );
 
   await t.test("every node's metrics pass promtool, and every panel has data", async () => {
     for (const { admin_url } of JSON.parse(await readFile(operator.path("nodes.json"), "utf8")).nodes) {
       await writeFile(operator.path("metrics.txt"), await (await fetch(`${admin_url}/metrics`)).text());
       await operator.run("promtool check metrics < metrics.txt");
     }
-    for (const panelQuery of await dashboardQueries()) await until(panelQuery, async () => (await query(panelQuery)).length);
+    for (const panelQuery of await dashboardQueries())
+      await until(panelQuery, async () => (await query(panelQuery)).length);
   });
 
   await t.test("the page shows the tree, the viewer and the plots", async () => {
     await shows("#channels", /demo\s+1\s+6\s/);
     assert.equal(await page.locator("#tree .node").count(), 8);
-    for (const figure of ["edge_viewers", "edge_hit_ratio", "edge_publish_delay_seconds", "origin_segment_fetches_rate"]) {
-      await until(figure, async () => (await page.locator(`path[data-figure=${figure}]`).getAttribute("d"))?.includes("L"));
+    for (const figure of [
+      "edge_viewers",
+      "edge_hit_ratio",
+      "edge_publish_delay_seconds",
+      "origin_segment_fetches_rate",
+    ]) {
+      await until(figure, async () =>
+        (await page.locator(`path[data-figure=${figure}]`).getAttribute("d"))?.includes("L"),
+      );
     }
   });
 
   await t.test("both show that the origins are gone", async () => {
     const children = await readFile(`/proc/${up.process.pid}/task/${up.process.pid}/children`, "utf8");
     for (const pid of children.trim().split(" ")) {
-      if (/origin-[12]\0/.test(await readFile(`/proc/${pid}/cmdline`, "utf8"))) process.kill(Number(pid), "SIGTERM");
+      if (/origin-[12]\0/.test(await readFile(`/proc/${pid}/cmdline`, "utf8")))
+        process.kill(Number(pid), "SIGTERM");
     }
     await shows("#problems p:first-child", /critical .*origins are ready, and publishing needs 2/);
-    await until("the alert", async () => (await query('ALERTS{alertname="TooFewOrigins",alertstate="firing"}')).length);
+    await until(
+      "the alert",
+      async () => (await query('ALERTS{alertname="TooFewOrigins",alertstate="firing"}')).length,
+    );
     await operator.run("tidewave status --check", 1);
   });
 

@@ -33,7 +33,13 @@ for (const signal of /** @type {const} */ (["SIGINT", "SIGTERM", "SIGKILL"])) {
   test(`up leaves no node running after ${signal}`, async (t) => {
     const { cluster, operator } = await stoppedCluster(t);
     assert.equal(await (await operator.up()).stop(signal), signal === "SIGKILL" ? null : 0);
-    for (const node of cluster.nodes) await until("a closed port", () => node.isReady().then(() => false, () => true));
+    for (const node of cluster.nodes)
+      await until("a closed port", () =>
+        node.isReady().then(
+          () => false,
+          () => true,
+        ),
+      );
   });
 }
 
@@ -50,7 +56,10 @@ test("a bad file leaves the old configuration in force, and a good one replaces 
   const good = await readFile(cluster.config);
   await setForEdges(cluster, "max_viewer = 500");
   for (const command of ["check", "reload", "restart"]) {
-    assert.match(await operator.run(`tidewave ${command}`, 1), /cluster.toml:\d+: `max_viewer` .* did you mean `max_viewers`/);
+    assert.match(
+      await operator.run(`tidewave ${command}`, 1),
+      /cluster.toml:\d+: `max_viewer` .* did you mean `max_viewers`/,
+    );
   }
   edge.child?.process.kill("SIGHUP");
   await printed(edge.child, /reload failed/);
@@ -72,17 +81,33 @@ test("a bad file leaves the old configuration in force, and a good one replaces 
 test("orders need the admin credential, and logs hold no secret", async (t) => {
   const { cluster, operator } = await runningCluster(t);
   const files = await readdir(operator.path("secrets"));
-  const secrets = await Promise.all(files.map(async (name) => (await readFile(operator.path(`secrets/${name}`), "utf8")).trim()));
+  const secrets = await Promise.all(
+    files.map(async (name) => (await readFile(operator.path(`secrets/${name}`), "utf8")).trim()),
+  );
   for (const node of cluster.nodes) {
     for (const token of ["", ...secrets]) {
-      const order = { method: "POST", headers: { Authorization: `Bearer ${token}` }, body: '{"name":"stop","arguments":{}}' };
+      const order = {
+        method: "POST",
+        headers: { Authorization: `Bearer ${token}` },
+        body: '{"name":"stop","arguments":{}}',
+      };
       assert.equal((await fetch(`${node.entry.admin_url}/command`, order)).status, 401);
     }
   }
   await writeFile(operator.path("secrets/admin.token"), "0".repeat(64));
-  assert.match(await operator.run("tidewave drain edge-0", 1), /admin token is missing or is not this cluster's/);
+  assert.match(
+    await operator.run("tidewave drain edge-0", 1),
+    /admin token is missing or is not this cluster's/,
+  );
   await rename(operator.path("secrets/admin.token"), operator.path("elsewhere"));
-  for (const order of ["reload", "restart", "add edge", "remove edge-0", "replace-origin origin-0", "end match"]) {
+  for (const order of [
+    "reload",
+    "restart",
+    "add edge",
+    "remove edge-0",
+    "replace-origin origin-0",
+    "end match",
+  ]) {
     assert.match(await operator.run(`tidewave ${order}`, 1), /needs the admin credential/);
   }
 
@@ -102,7 +127,9 @@ test("removing the last edges is refused before any is drained", async (t) => {
 test("status names a node that hangs", async (t) => {
   const { cluster, operator } = await runningCluster(t);
   cluster.node("shield-1").pause();
-  await until("just that node to be down", async () => /shield down: no answer .*\(shield-1\)/.test(await operator.run("tidewave status")));
+  await until("just that node to be down", async () =>
+    /shield down: no answer .*\(shield-1\)/.test(await operator.run("tidewave status")),
+  );
 });
 
 test("a restart runs the program that is installed now, in the same process", async (t) => {
@@ -141,7 +168,8 @@ test("hosts run from their own folders, and speak only mutual TLS to each other"
   await operator.run("tidewave init --dir fleet --hosts hosts.toml");
   const fleet = "--config fleet/cluster.toml";
   const numbers = [1, 2, 3, 4];
-  const copyOut = () => Promise.all(numbers.map((n) => operator.run(`cp -r fleet/hosts/${net}.${n}/. host${n}`)));
+  const copyOut = () =>
+    Promise.all(numbers.map((n) => operator.run(`cp -r fleet/hosts/${net}.${n}/. host${n}`)));
   await copyOut();
   await Promise.all(numbers.map((n) => operator.up(`--config host${n}/cluster.toml`)));
   await until("a healthy fleet", async () => (await operator.status(fleet)).problems.length === 0);
@@ -149,8 +177,14 @@ test("hosts run from their own folders, and speak only mutual TLS to each other"
   const [control] = JSON.parse(await operator.run(`tidewave targets ${fleet}`)).at(-1).targets;
   const curl = `curl --silent --fail --cacert fleet/secrets/authority.pem https://${control}/machine-status`;
   assert.notEqual(await operator.start(curl).ended, 0);
-  const reports = await operator.run(`${curl} --cert fleet/secrets/machine.pem --key fleet/secrets/machine.key`);
-  assert.ok(JSON.parse(reports).every((/** @type {{name: string}} */ { name }) => /^(shield-1|edge-[4-7])$/.test(name)));
+  const reports = await operator.run(
+    `${curl} --cert fleet/secrets/machine.pem --key fleet/secrets/machine.key`,
+  );
+  assert.ok(
+    JSON.parse(reports).every((/** @type {{name: string}} */ { name }) =>
+      /^(shield-1|edge-[4-7])$/.test(name),
+    ),
+  );
 
   await appendFile(operator.path("fleet/cluster.toml"), "max_viewers = 9\n");
   await operator.run(`tidewave export ${fleet}`);

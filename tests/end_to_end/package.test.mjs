@@ -15,7 +15,10 @@ test("the package holds a program that stands alone, and a unit for each role", 
   assert.match(await operator.run("root/usr/bin/tidewave rehearse --list"), /kick-off/);
 
   for (const role of ["origin", "shield", "edge"]) {
-    const unit = await readFile(operator.path(`root/usr/lib/systemd/system/tidewave-${role}@.service`), "utf8");
+    const unit = await readFile(
+      operator.path(`root/usr/lib/systemd/system/tidewave-${role}@.service`),
+      "utf8",
+    );
     assert.match(unit, new RegExp(`^ExecStart=/usr/bin/tidewave ${role} --config \\S+ --name %i$`, "m"));
     assert.equal(unit.includes("ReadWritePaths"), role === "origin");
   }

@@ -41,8 +41,11 @@ export function drawPlot({ title, series, format, leastTop }, points) {
   const latest = points[points.length - 1];
   const names = Object.keys(series);
   const begin = Math.min(points[0].time, latest.time - SHORTEST_SPAN_SECONDS);
-  const top = roundUp(Math.max(leastTop, ...points.flatMap((point) => names.map((name) => point[name] ?? 0))));
-  const x = (/** @type {number} */ time) => LEFT + ((WIDTH - LEFT - 2) * (time - begin)) / (latest.time - begin);
+  const top = roundUp(
+    Math.max(leastTop, ...points.flatMap((point) => names.map((name) => point[name] ?? 0))),
+  );
+  const x = (/** @type {number} */ time) =>
+    LEFT + ((WIDTH - LEFT - 2) * (time - begin)) / (latest.time - begin);
   const y = (/** @type {number} */ value) => BOTTOM - ((BOTTOM - TOP) * value) / top;
 
   const grid = [0, top / 2, top].flatMap((value) => [
@@ -64,6 +67,12 @@ export function drawPlot({ title, series, format, leastTop }, points) {
     "div",
     { class: "card" },
     html("h2", {}, title, html("span", { class: "legend" }, ...legend)),
-    svg("svg", { viewBox: `0 0 ${WIDTH} ${BOTTOM + 18}`, role: "img", "aria-label": title }, ...grid, ...times, ...lines),
+    svg(
+      "svg",
+      { viewBox: `0 0 ${WIDTH} ${BOTTOM + 18}`, role: "img", "aria-label": title },
+      ...grid,
+      ...times,
+      ...lines,
+    ),
   );
 }

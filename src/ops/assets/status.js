@@ -19,13 +19,20 @@ const POLL_MS = 2000;
 const CROWDED_EDGES = 150;
 
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
-const whole = (/** @type {number | undefined} */ value) => (value === undefined ? "–" : Math.round(value).toLocaleString("en"));
+const whole = (/** @type {number | undefined} */ value) =>
+  value === undefined ? "–" : Math.round(value).toLocaleString("en");
 const percent = (/** @type {number} */ share) => `${Number((share * 100).toFixed(1))}%`;
-const seconds = (/** @type {number} */ value) => (value < 1 ? `${Math.round(value * 1000)} ms` : `${compact(value)} s`);
+const seconds = (/** @type {number} */ value) =>
+  value < 1 ? `${Math.round(value * 1000)} ms` : `${compact(value)} s`;
 
 /** @type {import("./plot.js").Plot[]} */
 const PLOTS = [
-  { title: "Audience", series: { edge_viewers: "viewers", edge_spare: "spare" }, format: compact, leastTop: 10 },
+  {
+    title: "Audience",
+    series: { edge_viewers: "viewers", edge_spare: "spare" },
+    format: compact,
+    leastTop: 10,
+  },
   {
     title: "Newcomers a second",
     series: { edge_admitted_rate: "admitted", edge_refused_rate: "refused" },
@@ -38,9 +45,24 @@ const PLOTS = [
     format: seconds,
     leastTop: 1,
   },
-  { title: "Hit rate", series: { edge_hit_ratio: "edges", shield_hit_ratio: "shields" }, format: percent, leastTop: 1 },
-  { title: "Origin fetches a second", series: { origin_segment_fetches_rate: "fetches" }, format: compact, leastTop: 10 },
-  { title: "Steering", series: { edge_draining: "edges draining", lowered_sites: "sites lowered" }, format: compact, leastTop: 2 },
+  {
+    title: "Hit rate",
+    series: { edge_hit_ratio: "edges", shield_hit_ratio: "shields" },
+    format: percent,
+    leastTop: 1,
+  },
+  {
+    title: "Origin fetches a second",
+    series: { origin_segment_fetches_rate: "fetches" },
+    format: compact,
+    leastTop: 10,
+  },
+  {
+    title: "Steering",
+    series: { edge_draining: "edges draining", lowered_sites: "sites lowered" },
+    format: compact,
+    leastTop: 2,
+  },
 ];
 
 /** @param {string} id @param {(Node | string)[]} children */
@@ -56,7 +78,9 @@ function showVerdict(severity, text) {
 
 /** @param {string[]} names */
 function listBriefly(names) {
-  return names.length <= 6 ? names.join(", ") : `${names.slice(0, 5).join(", ")} and ${names.length - 5} more`;
+  return names.length <= 6
+    ? names.join(", ")
+    : `${names.slice(0, 5).join(", ")} and ${names.length - 5} more`;
 }
 
 /** @param {Problem[]} problems */
@@ -64,7 +88,13 @@ function showProblems(problems) {
   if (problems.length === 0) showVerdict("good", "Nothing is wrong");
   else showVerdict(problems[0].severity, problems.length === 1 ? "1 problem" : `${problems.length} problems`);
   const rows = problems.map(({ severity, text, nodes }) =>
-    html("p", {}, html("span", { class: `pill ${severity}` }, severity), ` ${text} `, html("span", { class: "quiet" }, listBriefly(nodes))),
+    html(
+      "p",
+      {},
+      html("span", { class: `pill ${severity}` }, severity),
+      ` ${text} `,
+      html("span", { class: "quiet" }, listBriefly(nodes)),
+    ),
   );
   show("problems", ...rows);
 }
@@ -91,7 +121,8 @@ function showFigures({ origin, shield, edge }) {
 function nodeSquare({ name, host, state, figures }) {
   const pressure = figures.pressure ?? 0;
   const look = state === "ready" && pressure > 0.5 ? (pressure > 0.85 ? "full" : "busy") : state;
-  const load = "viewers" in figures ? `, ${whole(figures.viewers)} viewers, pressure ${percent(pressure)}` : "";
+  const load =
+    "viewers" in figures ? `, ${whole(figures.viewers)} viewers, pressure ${percent(pressure)}` : "";
   return html("i", { class: `node ${look}`, title: `${name} on ${host}: ${state}${load}` });
 }
 
@@ -104,13 +135,28 @@ function showTree({ nodes, sites, tiers }) {
   const siteBlocks = Object.keys(sites)
     .sort(new Intl.Collator("en", { numeric: true }).compare)
     .map((site) =>
-      html("div", {}, site, html("span", { class: "quiet" }, ` ${compact(sites[site].viewers ?? 0)} viewers`), squares((node) => node.site === site)),
+      html(
+        "div",
+        {},
+        site,
+        html("span", { class: "quiet" }, ` ${compact(sites[site].viewers ?? 0)} viewers`),
+        squares((node) => node.site === site),
+      ),
     );
   show(
     "tree",
-    tier("Origins", squares((node) => node.role === "origin")),
-    tier("Shields", squares((node) => node.role === "shield")),
-    tier("Edges", html("div", { class: tiers.edge.nodes > CROWDED_EDGES ? "sites crowded" : "sites" }, ...siteBlocks)),
+    tier(
+      "Origins",
+      squares((node) => node.role === "origin"),
+    ),
+    tier(
+      "Shields",
+      squares((node) => node.role === "shield"),
+    ),
+    tier(
+      "Edges",
+      html("div", { class: tiers.edge.nodes > CROWDED_EDGES ? "sites crowded" : "sites" }, ...siteBlocks),
+    ),
   );
 }
 
@@ -127,7 +173,8 @@ function channelState(channel) {
 
 /** @param {Record<string, Figures>} channels */
 function showChannels(channels) {
-  const row = (/** @type {string} */ tag, /** @type {string[]} */ cells) => html("tr", {}, ...cells.map((text) => html(tag, {}, text)));
+  const row = (/** @type {string} */ tag, /** @type {string[]} */ cells) =>
+    html("tr", {}, ...cells.map((text) => html(tag, {}, text)));
   const rows = Object.entries(channels)
     .sort(([, a], [, b]) => (b.viewers ?? 0) - (a.viewers ?? 0))
     .map(([name, channel]) =>
