@@ -8,7 +8,7 @@ import { TIDEWAVE, Workspace, until } from "./process.mjs";
 
 /**
  * @typedef {{name: string, role: string, url: string, admin_url: string, command: string[],
- *   data_dir?: string, tls_url?: string}} NodeEntry
+ *   data_dir?: string, tls_url?: string, ingest_tls_url?: string}} NodeEntry
  * @typedef {object} ClusterOptions
  * @property {number} [shields]
  * @property {number} [edges]

@@ -1,0 +1,61 @@
+// What a cache reads from its parents: entries, snapshots and object names. Any state that it accepts must
+// be safe to write playlists from, and must survive a snapshot.
+#include <cstdint>
+
+#include "base/codec.h"
+#include "timeline/expiry.h"
+#include "timeline/names.h"
+#include "timeline/playlist.h"
+
+namespace {
+
+using namespace tidewave;
+using namespace tidewave::timeline;
+
+State with(const State& state, std::vector<Change> changes) {
+  return state.apply(state.next_entry(state.clock() + 2s, {}, std::move(changes))).value_or(state);
+}
+
+State live_match() {
+  State state = with({}, {{"m", OpenEvent{}}, {"m", AddTrack{0}}, {"m", AddTrack{1}}});
+  for (Number number = 0; number < 3; ++number) {
+    state = with(state, {{"m", AddSegment{0, number, {}, 2s}}, {"m", AddSegment{1, number, {}, 2s}}});
+  }
+  return with(state, {{"m", SetMaster{{.variants = {{0, 1, "BANDWIDTH=1"}, {1, 2, "BANDWIDTH=2"}}}}}});
+}
+
+void use(const State& state) {
+  for (const auto& [name, channel] : state.channels()) {
+    const Event& event = channel->newest();
+    if (event.master) write_master_playlist(*event.master, {{{}}, 1});
+    for (TrackId track = 0; track < event.tracks.size(); ++track) {
+      write_media_playlist(event, {track, "", true});
+      for (const auto& [site, steps] : event.lowering) write_media_playlist(event, {track, site}, true);
+    }
+  }
+  state.for_each_object([](const Object&) {});
+  due_expiry(state, 1h);
+  if (!State::from_snapshot(state.snapshot())) __builtin_trap();
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  static const State match = live_match();
+  const std::string input(reinterpret_cast<const char*>(data), size);
+
+  if (const auto name = ObjectName::parse(input)) {
+    if (name->text() != input) __builtin_trap();
+    locate(match.channel("m")->newest(), *name);
+  }
+  match.apply(input);
+
+  // A fuzzer does not find checksums, so it gets the right ones for free.
+  if (auto changes = codec::decode<std::vector<Change>>(input)) {
+    State state = match;
+    for (Change& change : *changes) state = with(state, {{"m", std::move(change.what)}});
+    use(state);
+  }
+  if (const auto state = State::from_snapshot(input + std::string(Digest::of(input).view()))) use(*state);
+  return 0;
+}
