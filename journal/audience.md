@@ -68,3 +68,20 @@ One is easier: a player never gives up, so that a run shows the recovery too. It
 
 The first version checked the buffer before it noted when the session began, so everybody who joined after 10 s had
 "never started". Every unit test joined at time 0. The first real rehearsal found it, and a test now joins late.
+
+The first run on separate machines found three more:
+
+- A playlist that came after the buffer had run out was indexed before its first entry, which crashed the process.
+- Each connection looked its host up, on Asio's one resolver thread, in a hosts file of 1,000 lines. That took about 6%
+  of the machine, and a queue there would pass for a slow edge without showing as lateness. Hosts are now looked up
+  once, before the start.
+- A hopper made a connection for every hop: 6,600 a second for 100,000 viewers, the largest single cost. It now goes
+  round three kept connections and swaps one edge in 16 hops. The second row above fell to 26% of a core (4.4 µs user
+  and 11.6 kernel, one run without `perf`). The price is that a hopper can count as a viewer on three edges.
+
+The client assumed that Beast takes a reply's head whole or not at all, and a test that sent replies 1 and 7 bytes at a
+time agreed. Beast waits only if the first piece is shorter than a status line. A longer one is consumed line by line,
+so headers were lost, and once a process crashed. The test now cuts a reply at every pair of offsets.
+
+Not done: Asio's wait costs an `epoll_ctl` for each request, about 4% of a full machine. An edge-triggered poller of
+the client's own would save part of that.

@@ -19,12 +19,15 @@ ReplyParser::ReplyParser(http::Method method) {
 
 Result<bool> ReplyParser::advance(std::string_view& input, ReplyReader& reader) {
   const bool in_head = !is_header_done();
+  // Beast would consume the lines of a partial head, and the reader is given them as one text.
+  if (in_head && input.find("\r\n\r\n") == std::string_view::npos) {
+    if (input.size() > kLongestHead) return fail("the reply's head is too long");
+    return false;
+  }
   ErrorCode error;
   std::string_view parsed = input.substr(0, put(boost::asio::buffer(input), error));
   input.remove_prefix(parsed.size());
   if (error == boost::beast::http::error::need_more) {
-    // The end of a chunk is all that Beast takes without finishing its step. It takes a head whole or not at
-    // all.
     if (input.size() > kLongestHead) return fail("a chunk's header is too long");
     return false;
   }
