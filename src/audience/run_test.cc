@@ -90,6 +90,18 @@ TEST_F(Run, ViewersLeaveAChannelThatCloses) {
   EXPECT_EQ(tally_.seconds.at(1).demand, 0);
 }
 
+TEST_F(Run, IdlersConnectAndSendNothing) {
+  add_edge();
+  plan_.edges[0].probed = false;
+  plan_.crowds[0].habits.idlers = 1;
+  int seconds = 0;
+  EXPECT_EQ(play_until([&](const Figures& /*all*/) { return ++seconds == 2; }).demand, 0);
+  loop_.stop();
+  thread_.join();
+  EXPECT_EQ(servers_[0]->stats().accepted, 41);
+  EXPECT_EQ(servers_[0]->stats().requests, 0);
+}
+
 TEST_F(Run, SeesAWrongByteThroughTls) {
   const net::Credential authority = net::make_authority("test").value();
   const net::Credential edge = net::make_certificate(authority, "edge", {"127.0.0.1"}).value();
