@@ -1,5 +1,6 @@
 // Wires an Origin to its process: a data folder, and the ports for packagers.
 #include <algorithm>
+#include <thread>
 
 #include "net/disk.h"
 #include "net/server.h"
@@ -59,8 +60,9 @@ class OriginService final : public Service {
     const Fleet fleet = setup.cluster.fleet();
     const auto index =
         std::ranges::find(fleet.origins, setup.self.name, &Member::name) - fleet.origins.begin();
-    origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics()}, fleet, index,
-                                    read_settings(setup));
+    const auto offload = [this](std::function<void()> work) { worker_ = std::jthread(std::move(work)); };
+    origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics(), offload},
+                                    fleet, index, read_settings(setup));
     host_.loop().run_until([&] { return origin_->opened().has_value(); }, 10min);
     const Result<> opened = origin_->opened().value_or(fail("the data folder was not read to its end"));
     return opened ? opened : fail("{}: {}", folder.string(), opened.error().message);
@@ -86,6 +88,7 @@ class OriginService final : public Service {
   Host& host_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<origin::Origin> origin_;
+  std::jthread worker_;
   std::shared_ptr<net::TlsServer> tls_;
   std::vector<std::unique_ptr<net::Server>> servers_;
 };

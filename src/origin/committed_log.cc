@@ -1,5 +1,6 @@
 #include "origin/committed_log.h"
 
+#include <algorithm>
 #include <cassert>
 
 #include "base/codec.h"
@@ -19,14 +20,14 @@ Result<LogEntry> CommittedLog::append(const Bytes& entry) {
   return decoded;
 }
 
-Result<> CommittedLog::install(std::string_view snapshot) {
-  auto ledger = ingest::Ledger::from_snapshot(snapshot);
+Result<bool> CommittedLog::load(const JournalContent& journal) {
+  auto ledger = ingest::Ledger::from_snapshot(journal.snapshot.view());
   if (!ledger) return fail(ledger.error());
-  if (ledger->state().position() < position()) return fail("the snapshot is behind this origin");
   ledger_ = std::move(*ledger);
   history_.clear();
   history_size_ = 0;
-  return {};
+  return std::ranges::all_of(journal.committed,
+                             [this](const Bytes& entry) { return append(entry).has_value(); });
 }
 
 std::vector<Bytes> CommittedLog::entries_after(Position position, std::size_t budget) const {
@@ -37,6 +38,14 @@ std::vector<Bytes> CommittedLog::entries_after(Position position, std::size_t bu
     size += entries.back().size();
   }
   return entries;
+}
+
+Result<Bytes> compacted(std::string_view journal, const JournalHeader& header) {
+  const auto content = decode_journal(journal, header);
+  CommittedLog log(0);
+  if (!content || !content->whole || !log.load(*content).value_or(false))
+    return fail("the journal does not replay");
+  return Bytes(encode_journal(header, {Bytes(log.ledger().snapshot()), content->standing}));
 }
 
 Result<Digest> chain_after(std::string_view entry) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "ingest/ledger.h"
+#include "origin/journal_format.h"
 #include "origin/messages.h"
 
 namespace tidewave::origin {
@@ -17,12 +18,14 @@ class CommittedLog {
 
   const ingest::Ledger& ledger() const { return ledger_; }
   const timeline::State& state() const { return ledger_.state(); }
+  std::uint64_t history_limit() const { return history_limit_; }
   Position position() const { return state().position(); }
 
   // Applies an encoded LogEntry. Changes nothing if it fails.
   Result<LogEntry> append(const Bytes& entry);
-  // Jumps ahead. Fails for a snapshot that is behind.
-  Result<> install(std::string_view snapshot);
+  // Replaces the ledger with a journal's, as far as its entries apply, and says whether all did. Fails, and
+  // changes nothing, if its snapshot cannot be read.
+  Result<bool> load(const JournalContent& journal);
 
   bool has_entries_after(Position position) const { return position + history_.size() >= this->position(); }
   // Stops once they hold `budget` bytes.
@@ -34,6 +37,9 @@ class CommittedLog {
   std::uint64_t history_size_ = 0;
   std::uint64_t history_limit_;
 };
+
+// The same journal with its updates folded into its checkpoint. Takes long, and is safe on any thread.
+Result<Bytes> compacted(std::string_view journal, const JournalHeader& header);
 
 // What State::chain() will be after an encoded LogEntry.
 Result<Digest> chain_after(std::string_view entry);

@@ -103,7 +103,7 @@ TEST_P(OneFault, PausesPublishingForUnderASecondAndIsRepaired) {
     put_client_beside(trio, entrance);
     const Duration longest = std::max(during, trio.keep_publishing(entrance, 3s, 20ms));
     EXPECT_LT(longest - usual, 1s);
-    EXPECT_TRUE(trio.repaired_within(27s));
+    EXPECT_TRUE(trio.repaired_within(27s)) << trio.summary();
     worst = std::max(worst, longest);
     worst_usual = std::max(worst_usual, usual);
   }

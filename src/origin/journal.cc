@@ -3,19 +3,25 @@
 #include <cassert>
 
 #include "base/log.h"
+#include "origin/committed_log.h"
 
 namespace tidewave::origin {
 namespace {
 
 const metrics::CounterDef kCheckpoints{"tidewave_origin_checkpoints_total",
-                                       "Times that the origin began to rewrite its journal in compact form."};
+                                       "Times that the origin replaced its journal with a compact one."};
 const metrics::CounterDef kDamage{"tidewave_origin_journal_damage_total",
                                   "Times that the journal was found damaged. Any rise points to a bad disk."};
 
 constexpr auto kLane = Disk::Lane::kPublish;
+constexpr auto kBackground = Disk::Lane::kBackground;
 constexpr const char* kPath = "journal";
 constexpr const char* kDraftPath = "journal.new";
-constexpr std::size_t kLeastCompaction = 256 << 10;
+constexpr const char* kCompactPath = "journal.compact";
+
+std::size_t worth_compacting_at(std::size_t compact_size) {
+  return 2 * compact_size + (256 << 10);
+}
 
 // Runs `next` after a success, and hands a failure to `done`.
 Disk::Done then(Disk::Done done, std::function<void()> next) {
@@ -27,8 +33,11 @@ Disk::Done then(Disk::Done done, std::function<void()> next) {
 
 }  // namespace
 
-Journal::Journal(Disk& disk, JournalHeader header, metrics::Registry& registry)
-    : disk_(disk),
+Journal::Journal(Scheduler& scheduler, Disk& disk, Offload offload, JournalHeader header,
+                 metrics::Registry& registry)
+    : scheduler_(scheduler),
+      disk_(disk),
+      offload_(std::move(offload)),
       header_(std::move(header)),
       checkpoints_(registry.counter(kCheckpoints)),
       damage_(registry.counter(kDamage)) {}
@@ -39,35 +48,33 @@ void Journal::load(std::function<void(Result<JournalContent>)> done) {
     auto content = decode_journal(file->value_or(Bytes()).view(), header_);
     if (!content || !file->has_value()) return done(std::move(content));
     if (!content->whole) damage_.Increment();
+    size_ = (*file)->size();
+    compact_at_ = worth_compacting_at(content->snapshot.size());
     // The peers will be told of the last frame, which a killed process may have left unsynced.
-    disk_.sync(kLane, kPath, [done, content = std::move(content)](const Result<>&) { done(content); });
+    disk_.sync(kLane, kPath, [this, done, content = std::move(*content)](const Result<>& synced) {
+      appendable_ = synced && content.whole && !content.torn;
+      done(content);
+    });
   });
-}
-
-bool Journal::worth_compacting() const {
-  return size_ > 2 * checkpoint_size_ + kLeastCompaction;
 }
 
 void Journal::write(const Checkpoint& checkpoint, Disk::Done done) {
   const Bytes file(encode_journal(header_, checkpoint));
-  checkpoints_.Increment();
-  ++rewrites_;
-  appendable_ = true;
-  checkpoint_size_ = file.size();
-  size_ = 0;
-  const Disk::Done finish = begin_write(file.size(), std::move(done));
-  const Disk::Done give_up = [this, finish](const Result<>& failure) {
-    disk_.remove(kLane, kDraftPath, [finish, failure](const Result<>&) { finish(failure); });
-  };
-  const auto sync_name = [this, finish] { disk_.sync(kLane, kPath, finish); };
-  const auto rename = [=, this] { disk_.rename(kLane, kDraftPath, kPath, then(give_up, sync_name)); };
-  const auto sync_draft = [=, this] { disk_.sync(kLane, kDraftPath, then(give_up, rename)); };
-  disk_.write(kLane, kDraftPath, file, then(give_up, sync_draft));
+  disk_.write(kLane, kDraftPath, file, begin_replacement(kDraftPath, file.size(), std::move(done)));
 }
 
 void Journal::write(const Update& update, Disk::Done done) {
   assert(appendable_);
   const Bytes frame(encode_update(update));
+  if (compaction_ && compaction_->draft_size && compaction_->rewrites != rewrites_) compaction_.reset();
+  if (!compaction_ && size_ >= compact_at_) begin_compaction();
+  if (compaction_) compaction_->tail += frame.view();
+  if (compaction_ && compaction_->draft_size) {
+    const Bytes tail(std::move(compaction_->tail));
+    const std::size_t size = *compaction_->draft_size + tail.size();
+    compaction_.reset();
+    return disk_.append(kLane, kCompactPath, tail, begin_replacement(kCompactPath, size, std::move(done)));
+  }
   const Disk::Done finish = begin_write(frame.size(), std::move(done));
   disk_.append(kLane, kPath, frame, then(finish, [this, finish] { disk_.sync(kLane, kPath, finish); }));
 }
@@ -86,17 +93,57 @@ Disk::Done Journal::begin_write(std::size_t size, Disk::Done done) {
   };
 }
 
-void Journal::scrub() {
-  if (!appendable_ || size_ == 0) return;
-  const auto check = [this, size = size_, rewrites = rewrites_](Result<std::optional<Bytes>> file) {
-    if (rewrites != rewrites_) return;
-    const Bytes found = file.value_or(std::nullopt).value_or(Bytes());
-    if (found.size() >= size && frames_intact(found.view().substr(0, size))) return;
+Disk::Done Journal::begin_replacement(const char* draft, std::size_t size, Disk::Done done) {
+  checkpoints_.Increment();
+  ++rewrites_;
+  appendable_ = true;
+  size_ = 0;
+  compact_at_ = worth_compacting_at(size);
+  const Disk::Done finish = begin_write(size, std::move(done));
+  const Disk::Done give_up = [this, draft, finish](const Result<>& failure) {
+    disk_.remove(kLane, draft, [finish, failure](const Result<>&) { finish(failure); });
+  };
+  const auto sync_name = [this, finish] { disk_.sync(kLane, kPath, finish); };
+  const auto rename = [=, this] { disk_.rename(kLane, draft, kPath, then(give_up, sync_name)); };
+  return then(give_up, [=, this] { disk_.sync(kLane, draft, then(give_up, rename)); });
+}
+
+void Journal::begin_compaction() {
+  compaction_ = Compaction{.rewrites = rewrites_};
+  compact_at_ = worth_compacting_at(size_);  // In case this one fails.
+  read_back([this](const std::optional<Bytes>& file) {
+    offload_([this, &scheduler = scheduler_, header = header_, file = file.value_or(Bytes())] {
+      scheduler.post([this, draft = compacted(file.view(), header)] { write_draft(draft); });
+    });
+  });
+}
+
+void Journal::write_draft(const Result<Bytes>& draft) {
+  if (!draft) return compaction_.reset();
+  const Disk::Done finish = [this, size = draft->size()](const Result<>& written) {
+    if (written) {
+      compaction_.value().draft_size = size;
+    } else {
+      disk_.remove(kBackground, kCompactPath, [this](const Result<>&) { compaction_.reset(); });
+    }
+  };
+  disk_.write(kBackground, kCompactPath, *draft,
+              then(finish, [this, finish] { disk_.sync(kBackground, kCompactPath, finish); }));
+}
+
+void Journal::read_back(std::function<void(std::optional<Bytes>)> done) {
+  if (!appendable_ || size_ == 0) return done(std::nullopt);
+  const auto check = [this, size = size_, rewrites = rewrites_,
+                      done = std::move(done)](Result<std::optional<Bytes>> file) {
+    if (rewrites != rewrites_) return done(std::nullopt);
+    const Bytes found = file.value_or(std::nullopt).value_or(Bytes()).slice(0, size);
+    if (found.size() == size && frames_intact(found.view())) return done(found);
     log::error("the journal is damaged, and will be rewritten from memory");
     damage_.Increment();
-    appendable_ = false;
+    demand_checkpoint();
+    done(std::nullopt);
   };
-  disk_.read(Disk::Lane::kBackground, kPath, check);
+  disk_.read(kBackground, kPath, check);
 }
 
 }  // namespace tidewave::origin

@@ -106,6 +106,7 @@ Result<JournalContent> decode_journal(std::string_view file, const JournalHeader
   }
   // A copy of another origin's folder has good entries, but says nothing about this origin's votes.
   content.whole = is_torn_write(file) && header->origin == expected.origin;
+  content.torn = !file.empty();
   return content;
 }
 

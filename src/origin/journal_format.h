@@ -35,6 +35,7 @@ struct JournalContent {
   Bytes snapshot;      // Empty if there is no checkpoint.
   std::vector<Bytes> committed;
   Standing standing;
+  bool torn = false;  // Nothing can be appended to it.
 };
 
 std::string encode_journal(const JournalHeader& header, const Checkpoint& checkpoint);

@@ -15,7 +15,7 @@
 namespace tidewave::origin {
 
 inline constexpr std::string_view kMessagePath = "/peer/message";    // POST a Message.
-inline constexpr std::string_view kSnapshotPath = "/peer/snapshot";  // GET the ledger.
+inline constexpr std::string_view kSnapshotPath = "/peer/snapshot";  // GET the ledger, as a journal file.
 inline constexpr std::string_view kCopyPath = "/peer/objects/";      // GET or PUT, with the SHA-256 in hex.
 
 // A fact that waits for the leader's decision.

@@ -22,9 +22,10 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
       : ports_(ports), fleet_(std::move(fleet)), index_(index), settings_(std::move(settings)) {
     journal_.load([this](Result<JournalContent> stored) {
       if (!stored) return refuse(stored.error());
-      if (const auto installed = install_checkpoint(*stored); !installed) return refuse(installed.error());
-      store_.open([this, stored = std::move(*stored)](const Result<>& opened) {
-        opened ? open(stored) : refuse(opened.error());
+      const auto standing = replay(*stored);
+      if (!standing) return refuse(standing.error());
+      store_.open([this, standing = *standing](const Result<>& opened) {
+        opened ? open(standing) : refuse(opened.error());
       });
     });
   }
@@ -76,17 +77,21 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
     return opened_ ? opened_->error() : Error{"this origin is reading its data folder"};
   }
 
-  // Its checksum was right, so a failure is not damage. Starting blank would let a bad upgrade empty all
-  // three.
-  Result<> install_checkpoint(const JournalContent& stored) {
-    if (stored.snapshot.empty()) return {};
-    return log_.install(stored.snapshot.view()).map_error([](const Error& error) {
-      return Error{
-          fmt::format("this release cannot read the journal ({}): run the one that wrote it", error.message)};
-    });
+  // Gives the stored votes, or none if some may be lost.
+  Result<std::optional<Standing>> replay(const JournalContent& stored) {
+    if (stored.snapshot.empty()) return std::nullopt;
+    const Result<bool> complete = log_.load(stored);
+    // Its checksum was right, so this is not damage. Starting blank would let a bad upgrade empty all three.
+    if (!complete) {
+      return fail("this release cannot read the journal ({}): run the one that wrote it",
+                  complete.error().message);
+    }
+    if (*complete && stored.whole) return stored.standing;
+    journal_.demand_checkpoint();
+    return std::nullopt;
   }
 
-  void open(const JournalContent& stored) {
+  void open(const std::optional<Standing>& stored) {
     replica_.emplace(Replica::Context{ports_.scheduler, ports_.transport, journal_, log_, fleet_, index_,
                                       *this, ports_.metrics},
                      stored);
@@ -140,6 +145,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   void handle(const http::Request& request, http::Responder responder) override {
     if (auto refusal = screen(request)) return responder.send(std::move(*refusal));
     if (request.path().starts_with(kCopyPath)) return object_server_->serve_peer(request, responder);
+    if (request.path() == kSnapshotPath) return serve_snapshot(responder);
     if (is_from_origin(request)) return responder.send(answer_origin(request));
     if (const auto fill = cache::OriginFill::parse(request)) {
       fetch_counts_.count(fill->digest, ports_.scheduler.now());
@@ -148,8 +154,16 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
     responder.send(answer_shield(request));
   }
 
+  // From the disk if it can, because encoding a large ledger holds up the loop.
+  void serve_snapshot(const http::Responder& responder) {
+    journal_.read_back([this, responder](std::optional<Bytes> file) {
+      if (!file)
+        file = Bytes(encode_journal(journal_.header(), {.snapshot = Bytes(log_.ledger().snapshot())}));
+      responder.send({.body = *file});
+    });
+  }
+
   http::Response answer_origin(const http::Request& request) {
-    if (request.path() == kSnapshotPath) return {.body = Bytes(log_.ledger().snapshot())};
     if (request.path() != kMessagePath) return http::text_response(404, "an origin has no such path");
     const auto received = replica_->receive(request.body.view());
     return received ? http::Response{} : http::text_response(400, received.error().message);
@@ -174,7 +188,9 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   Settings settings_;
   std::optional<Result<>> opened_;
 
-  Journal journal_{ports_.disk,
+  Journal journal_{ports_.scheduler,
+                   ports_.disk,
+                   ports_.offload,
                    {.cluster_id = fleet_.cluster_id, .origin = fleet_.origins.at(index_).name},
                    ports_.metrics};
   CommittedLog log_{settings_.log_history.bytes};

@@ -17,21 +17,13 @@ const metrics::GaugeDef kPosition{"tidewave_origin_position", "The last entry kn
 constexpr std::size_t kUsualCatchUp = 16 << 10;  // Bytes in any message.
 constexpr std::size_t kBulkCatchUp = 1 << 20;    // Bytes once a heartbeat.
 constexpr Duration kSnapshotTimeout = 60s;
-constexpr Duration kSnapshotSilence = 8s;  // Its source says nothing while it encodes one.
-constexpr Duration kCompactionTurn = 5s;
-constexpr Duration kLazyStore = 1s;  // For what no vote depends on, and after a failure.
+constexpr Duration kSnapshotSilence = 8s;  // From its source.
+constexpr Duration kLazyStore = 1s;        // For what no vote depends on, and after a failure.
 constexpr Duration kJournalScrub = 10s;
-
-Stance replay(const JournalContent& stored, CommittedLog& log) {
-  bool whole = true;
-  for (const Bytes& entry : stored.committed) whole = whole && log.append(entry);
-  if (!whole || !stored.whole) return {.phase = Phase::kBlank, .committed = log.position()};
-  return {.phase = Phase::kStarting, .committed = log.position(), .standing = stored.standing};
-}
 
 }  // namespace
 
-Replica::Replica(const Context& context, const JournalContent& stored)
+Replica::Replica(const Context& context, const std::optional<Standing>& stored)
     : scheduler_(context.scheduler),
       transport_(context.transport),
       journal_(context.journal),
@@ -41,10 +33,12 @@ Replica::Replica(const Context& context, const JournalContent& stored)
       snapshots_(context.registry.counter(kSnapshots)),
       position_(context.registry.gauge(kPosition)),
       peers_(scheduler_, transport_, context.fleet, context.self, *this),
-      agreement_(context.self, peers_.incarnation(context.self), replay(stored, log_)),
+      agreement_(context.self, peers_.incarnation(context.self),
+                 {stored ? Phase::kStarting : Phase::kBlank, log_.position(), stored.value_or(Standing{})}),
       submissions_(scheduler_),
       proposer_(log_.ledger(), scheduler_.now()),
       started_at_(scheduler_.now()),
+      stored_position_(log_.position()),
       scrubbed_at_(started_at_),
       tick_(scheduler_.after(0s, [this] { tick(); })) {}
 
@@ -128,7 +122,7 @@ void Replica::deliver(std::size_t peer, Message message) {
   election_.hear(peer, message.leaderless);
   heard.submissions = std::move(message.submissions);
   if (first_word) peers_.tell(peer);
-  if (message.too_far_behind && !snapshot_call_) fetch_snapshot(best_snapshot_source(peer));
+  if (message.too_far_behind && !snapshot_call_) fetch_snapshot(peer);
   advance();
 }
 
@@ -146,30 +140,9 @@ bool Replica::catch_up(const Message& message) {
   return message.stance.committed != log_.position() || message.chain == log_.state().chain();
 }
 
-// Encoding a large ledger holds up an origin's loop, so the leader is spared if it can be.
-std::size_t Replica::best_snapshot_source(std::size_t offering) const {
-  for (const std::size_t peer : peers_.others()) {
-    const auto& theirs = agreement_.stances()[peer];
-    if (theirs && peers_.contact(peer) && theirs->committed > log_.position() &&
-        theirs->standing.vote.promised.owner != peers_.incarnation(peer)) {
-      return peer;
-    }
-  }
-  return offering;
-}
-
 void Replica::fetch_snapshot(std::size_t peer) {
   const auto install = [this](const Result<http::Response>& reply) {
-    if (reply && reply->status == 200 && log_.install(reply->body.view())) {
-      log::info("caught up from a snapshot", {{"position", log_.position()}});
-      snapshots_.Increment();
-      agreement_.learn(log_.position());
-      proposer_.jumped(scheduler_.now());
-      submissions_.renumber();
-      observer_.jumped();
-      peers_.tell_all();
-      advance();
-    }
+    if (reply && reply->status == 200) install_snapshot(reply->body.view());
     snapshot_call_.reset();
   };
   snapshot_source_ = peer;
@@ -177,6 +150,21 @@ void Replica::fetch_snapshot(std::size_t peer) {
             .timeout = kSnapshotTimeout,
             .max_reply_size = std::size_t{2} << 30};
   snapshot_call_ = transport_.send(peers_.member(peer).address, std::move(call), install);
+}
+
+void Replica::install_snapshot(std::string_view journal) {
+  const auto content = decode_journal(journal, journal_.header());
+  CommittedLog loaded(log_.history_limit());
+  if (!content || !loaded.load(*content) || loaded.position() <= log_.position()) return;
+  log_ = std::move(loaded);
+  log::info("caught up from a snapshot", {{"position", log_.position()}});
+  snapshots_.Increment();
+  agreement_.learn(log_.position());
+  proposer_.jumped(scheduler_.now());
+  submissions_.renumber();
+  observer_.jumped();
+  peers_.tell_all();
+  advance();
 }
 
 Result<> Replica::commit(const Bytes& entry) {
@@ -198,7 +186,7 @@ void Replica::tick() {
   deadline_due_ = leads() && proposer_.deadline_due(now);
   if (now - scrubbed_at_ >= kJournalScrub) {
     scrubbed_at_ = now;
-    journal_.scrub();
+    journal_.read_back([](const std::optional<Bytes>&) {});
   }
   if (now - heard_[snapshot_source_].at > kSnapshotSilence) snapshot_call_.reset();
   position_.Set(static_cast<double>(log_.position()));
@@ -261,13 +249,6 @@ void Replica::propose() {
   if (entry) agreement_.propose(std::move(*entry));
 }
 
-// All three journals grow alike. They take turns to compact, so that two origins are always free to commit.
-bool Replica::checkpoint_due() const {
-  const std::size_t turn = log_.state().clock() / kCompactionTurn % kOrigins;
-  return journal_.needs_checkpoint() || !log_.has_entries_after(stored_position_) ||
-         (journal_.worth_compacting() && turn == peers_.self());
-}
-
 void Replica::store() {
   if (journal_.busy()) return;
   const Stance& mine = agreement_.mine();
@@ -287,7 +268,7 @@ void Replica::store() {
     }
     advance();
   };
-  if (checkpoint_due()) {
+  if (journal_.needs_checkpoint() || !log_.has_entries_after(stored_position_)) {
     journal_.write(Checkpoint{Bytes(log_.ledger().snapshot()), standing}, finish);
   } else {
     journal_.write(Update{log_.entries_after(stored_position_, SIZE_MAX), standing}, finish);

@@ -34,8 +34,8 @@ class Replica : private Peers::Listener {
     metrics::Registry& registry;
   };
 
-  // `stored` is the journal's content, of which `context.log` holds the snapshot but not the entries.
-  Replica(const Context& context, const JournalContent& stored);
+  // `context.log` has been loaded. `stored` is none if the journal's votes are lost.
+  Replica(const Context& context, const std::optional<Standing>& stored);
 
   Result<> receive(std::string_view message) { return peers_.receive(message); }
   void submit(const std::optional<ingest::Fact>& fact, Submissions::Done done);
@@ -64,8 +64,8 @@ class Replica : private Peers::Listener {
 
   void add_missing_entries(std::size_t peer, Message& message);
   bool catch_up(const Message& message);
-  std::size_t best_snapshot_source(std::size_t offering) const;
   void fetch_snapshot(std::size_t peer);
+  void install_snapshot(std::string_view journal);
   Result<> commit(const Bytes& entry);
 
   void tick();
@@ -73,7 +73,6 @@ class Replica : private Peers::Listener {
   Result<> caught_up() const;
   bool shields_know_more() const;
   void propose();
-  bool checkpoint_due() const;
   void store();
 
   Scheduler& scheduler_;

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kTick = 250ms;
 constexpr std::size_t kTicksPerPass = 15s / kTick;
 constexpr std::size_t kMaxFilesPerTick = 250;
+constexpr std::size_t kMaxSyncs = 4;
 
 }  // namespace
 
@@ -26,10 +27,20 @@ void Scrubber::check_next() {
   --files_allowed_;
   bytes_allowed_ -= static_cast<std::int64_t>(next->second.size);
   reading_ = true;
-  store_.get(last_checked_, Disk::Lane::kBackground, [this](const std::optional<VerifiedBody>&) {
+  const bool synced = next->second.synced.has_value();
+  store_.get(last_checked_, Disk::Lane::kBackground, [this, synced](const std::optional<VerifiedBody>& body) {
+    if (body && !synced) sync(*body);
     reading_ = false;
     check_next();
   });
+}
+
+// An earlier process may have been killed between writing a file and syncing it. Those that a slow disk has
+// no time for wait for the next pass.
+void Scrubber::sync(const VerifiedBody& body) {
+  if (syncs_ == kMaxSyncs) return;
+  ++syncs_;
+  store_.put(body, Disk::Lane::kBackground, [this](const Result<>&) { --syncs_; });
 }
 
 }  // namespace tidewave::origin

@@ -17,6 +17,7 @@ class Scrubber {
  private:
   void tick();
   void check_next();
+  void sync(const VerifiedBody& body);
 
   Scheduler& scheduler_;
   ObjectStore& store_;
@@ -26,6 +27,7 @@ class Scrubber {
   std::int64_t bytes_allowed_ = 0;
   std::size_t files_allowed_ = 0;
   bool reading_ = false;
+  std::size_t syncs_ = 0;
   Handle tick_;
 };
 

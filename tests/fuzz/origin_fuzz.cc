@@ -20,7 +20,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   codec::decode<Update>(input.view());
   codec::decode<Message>(input.view());
   CommittedLog log(1 << 10);
-  if (log.append(input) && !log.install(log.ledger().snapshot())) __builtin_trap();
-  log.install(input.view());
+  if (log.append(input) && !log.load({.snapshot = Bytes(log.ledger().snapshot())})) __builtin_trap();
+  log.load({.snapshot = input});
   return 0;
 }

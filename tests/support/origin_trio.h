@@ -129,6 +129,18 @@ class Trio {
     return false;
   }
 
+  std::string summary() {
+    std::string text = fmt::format("{} published", published);
+    for (std::size_t at = 0; at < kOrigins; ++at) {
+      NodeStatus status = origin(at).status();
+      text += fmt::format("\norigin-{}: position {}, last segment {}, {} copies missing", at,
+                          status.figures["position"], status.channels["match"]["last_segment"],
+                          status.figures["copies_missing"]);
+      for (const Problem& problem : status.problems) text += "; " + problem.text;
+    }
+    return text;
+  }
+
   sim::World world;
   sim::Host& client = world.add_host("client");
   Fleet fleet{
