@@ -17,6 +17,8 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 if(TIDEWAVE_SANITIZE)
   add_compile_options(-fsanitize=${TIDEWAVE_SANITIZE} -fno-sanitize-recover=all -O1)
+  # With a sanitizer GCC gives this warning for its own standard library.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   add_link_options(-fsanitize=${TIDEWAVE_SANITIZE})
 endif()
 if(TIDEWAVE_FUZZ)
