@@ -145,8 +145,7 @@ void Front::retry_waiting() {
   std::vector<Visit> waiting = hall_.take_held();
   for (const bool newcomers : {false, true}) {
     for (Visit& visit : waiting) {
-      if ((visit.resource == Resource::kMaster) == newcomers && !visit.responder.client_gone())
-        dispatch(visit, now);
+      if ((visit.resource == Resource::kMaster) == newcomers && !is_abandoned(visit)) dispatch(visit, now);
     }
   }
 }

@@ -33,6 +33,10 @@ struct Visit {
   std::optional<Wait> waiting_for;
 };
 
+inline bool is_abandoned(const Visit& visit) {
+  return visit.responder.client_gone();
+}
+
 class Hall {
  public:
   Hall(Scheduler& loop, Census& census, metrics::Registry& registry,

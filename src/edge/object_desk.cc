@@ -9,7 +9,7 @@ constexpr timeline::Number kNearLive = 4;  // Players join three segments behind
 constexpr Duration kKeptReadyFor = 3s;
 
 // A playing viewer that is not at the newest segment has the least in its buffer.
-constexpr Duration kLaggardsHeadStart = 1s;
+constexpr Duration kLaggardsHeadStart = 1500ms;
 
 constexpr Duration kRationingDelay = 400ms;
 constexpr std::size_t kLatelyAskedSlots = 1 << 14;
@@ -121,8 +121,8 @@ void ObjectDesk::tick(Instant now, Observation& observation) {
   observation.waiting += pacer_.waiting();
   for (auto& [digest, waiting] : awaited_) {
     // The first stays, as the sign that a fetch is under way.
-    const auto gone = [](const Visit& visit) { return visit.responder.client_gone(); };
-    waiting.erase(std::remove_if(waiting.begin() + 1, waiting.end(), gone), waiting.end());
+
+    waiting.erase(std::remove_if(waiting.begin() + 1, waiting.end(), is_abandoned), waiting.end());
     observation.waiting += waiting.size();
   }
   boost::unordered::erase_if(ready_,

@@ -6,7 +6,7 @@
 namespace tidewave::edge {
 namespace {
 
-constexpr Duration kPumpPeriod = 5ms;
+constexpr int kPumpsPerTarget = 16;      // Each asks the kernel about every reply under way.
 constexpr Duration kLeastTarget = 70ms;  // Leaves room for a delayed acknowledgement.
 
 // The window, as shares of what the loop was sending in one target time when pacing began.
@@ -45,7 +45,11 @@ void Pacer::sending(Delivery delivery, Duration head_start, Instant now) {
     delivery.connection().limit_output(0);
     queue_.emplace(now - head_start, Reply{std::move(delivery), now});
   }
-  if (!timer_) timer_ = loop_.after(kPumpPeriod, [this] { pump(); });
+  if (!timer_) pump_soon();
+}
+
+void Pacer::pump_soon() {
+  timer_ = loop_.after(target_ / kPumpsPerTarget, [this] { pump(); });
 }
 
 void Pacer::pump() {
@@ -61,7 +65,8 @@ void Pacer::pump() {
   }
   round_.window_was_full |= !queue_.empty();
   adapt_window(now);
-  timer_ = under_way_.empty() ? nullptr : loop_.after(kPumpPeriod, [this] { pump(); });
+  timer_ = nullptr;
+  if (!under_way_.empty()) pump_soon();
 }
 
 void Pacer::let_go(Reply reply, Instant now) {

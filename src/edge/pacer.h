@@ -44,6 +44,7 @@ class Pacer {
     bool window_was_full = false;
   };
 
+  void pump_soon();
   void pump();
   void let_go(Reply reply, Instant now);
   void follow_replies_under_way(Instant now);

@@ -49,6 +49,10 @@ void PlaylistDesk::serve_from(const timeline::Event& event, Visit& visit, Instan
     if (now < deadline) {
       playlist.unblock_at = playlist.blocked.empty() ? deadline : std::min(playlist.unblock_at, deadline);
       hall_.note_wait(visit, Wait::kNextSegment);
+      if (playlist.blocked.size() == playlist.blocked.capacity()) {
+        std::erase_if(playlist.blocked, is_abandoned);
+        playlist.blocked.reserve(2 * playlist.blocked.size());
+      }
       playlist.blocked.push_back(std::move(visit));
       return;
     }
