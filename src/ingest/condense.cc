@@ -26,13 +26,12 @@ bool has_track(const ChannelNote& channel, std::string_view folder) {
 
 void drop_settled(Listing& listing, std::string_view channel, const Notes& notes) {
   const TrackNote* track = find_note(notes.tracks, track_key(channel, listing.path));
-  const auto unsettled = [&](Sequence sequence) {
-    const FileNote* file = find_note(notes.files, file_key(channel, listing.at(sequence).path));
-    return track == nullptr || sequence >= track->head || has_unspent_upload(file);
-  };
   const Sequence oldest = std::max(listing.first, listing.next() - static_cast<Sequence>(kMostAwaited));
   Sequence first = std::max(oldest, listing.next() - kKeptSegments);
-  while (first > oldest && unsettled(first - 1)) --first;
+  for (std::size_t missing = kKeptSegments; first > oldest; --first) {
+    if (has_unspent_upload(find_note(notes.files, file_key(channel, listing.at(first - 1).path)))) continue;
+    if ((track != nullptr && first <= track->head) || ++missing > kMostMissing) break;
+  }
 
   // A packager may put a new date range anywhere in its playlist.
   const auto kept = listing.segments.begin() + (first - listing.first);

@@ -107,7 +107,9 @@ class Hearing {
     if (!copy_.astray || (listing_.next() < copy_.next && copy_.refused)) copy_.astray = channel_.now();
     const bool outlives = copy_.refused && listing_.next() > copy_.next &&
                           (!track_.ended || listing_.next() > track_.unlisted + 1);
-    const bool fed = has_rival() && !is_seconded() && channel_.now() < track_.advanced + track_.silence();
+    const bool expected = restarted && track_.run < channel_.note.run;  // Another track has just restarted.
+    const bool fed =
+        has_rival() && !expected && !is_seconded() && channel_.now() < track_.advanced + track_.silence();
     if (!fed && (restarted || outlives)) return opening().has_bytes ? take_over() : hold();
     // The other copies may be about to restart too, unless they have gone on since.
     if (restarted && track_.advanced <= *copy_.astray) return hold();

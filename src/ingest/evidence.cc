@@ -62,8 +62,8 @@ class Examiner {
     if (file == nullptr) return Match::kUnknown;
     const Upload* upload = unspent(track_, *file, origin_);
     if (sequence >= track_.unlisted || track_.awaited.contains(sequence)) {
-      return upload != nullptr && is_echo(*upload) && (!track_.replays || jumps()) ? Match::kStraggler
-                                                                                   : Match::kUnknown;
+      return upload != nullptr && straggles(*upload) && (!track_.replays || jumps()) ? Match::kStraggler
+                                                                                     : Match::kUnknown;
     }
     const bool same_place = file->take == track_.take && file->sequence == sequence;
     const auto is_published = [&](const Upload& bytes) {
@@ -78,13 +78,18 @@ class Examiner {
     if (is_published(*upload)) {
       if (!redated(*file, segment)) return is_echo(*upload) ? Match::kEchoed : Match::kRepeated;
     } else if (is_echo(*upload)) {
-      return Match::kStraggler;
+      return straggles(*upload) ? Match::kStraggler : Match::kDiscarded;
     } else if (same_place && file->missed &&
                file->came_late.value_or(upload->object.digest) == upload->object.digest) {
       return Match::kUnknown;
     }
     const bool had_published = !file->versions.empty() && file->versions.back().was_received_by(origin_);
     return had_published && !is_echo(*upload) ? Match::kOverwritten : Match::kOther;
+  }
+
+  // An echo that came long before this listing says nothing about it.
+  bool straggles(const Upload& upload) const {
+    return is_echo(upload) && channel_.now() < upload.clock + track_.silence();
   }
 
   static bool is_echo(const Upload& upload) { return upload.novelty == Upload::Novelty::kEcho; }

@@ -23,6 +23,7 @@ inline constexpr Duration kChannelMemory = 1h;
 inline constexpr std::size_t kMostChannels = 1000;
 inline constexpr std::size_t kMostUploads = 100'000;  // For one channel, in kFileMemory.
 inline constexpr std::size_t kMostAwaited = 4096;     // Segments of one playlist that are not yet published.
+inline constexpr std::size_t kMostMissing = 64;       // Of those, the ones that have not been uploaded.
 inline constexpr std::size_t kLongestPath = 512;
 inline constexpr std::size_t kLargestPlaylist = std::size_t{8} << 20;
 inline constexpr std::size_t kLargestMaster = std::size_t{64} << 10;

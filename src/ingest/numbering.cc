@@ -10,8 +10,8 @@ namespace {
 
 using timeline::Slot;
 
-// Beyond this many, awaited segments are given up even though they hold up nothing.
-constexpr std::size_t kMostIdlyAwaited = 64;
+// How far a rendition's first playlist may be ahead of the others, and still be taken to count as they do.
+constexpr Sequence kMostLead = 64;
 
 // Here every track has a place, so its number can be read without a check.
 Number number_of(const TrackNote& track) {
@@ -117,9 +117,11 @@ void draw_level(ChannelDraft& channel, TrackNote& track) {
   constexpr Sequence kMostSlip = 4;
   const auto is_above = [&](const TrackNote& other) {
     const Sequence slip = offset_of(other) - offset_of(track);
-    return other.family == track.family && other.id && other.reached > channel.note.base && slip > 0 && slip <= kMostSlip;
+    return other.family == track.family && other.id && other.reached > channel.note.base && slip > 0 &&
+           slip <= kMostSlip;
   };
-  while (std::ranges::any_of(channel.tracks, is_above) && substitute(channel, track, number_of(track)) != nullptr) {
+  while (std::ranges::any_of(channel.tracks, is_above) &&
+         substitute(channel, track, number_of(track)) != nullptr) {
     fill(channel, track);
   }
 }
@@ -225,7 +227,7 @@ std::optional<StreamClock> overdue_at(const ChannelDraft& channel, const TrackNo
     return std::clamp(track.advanced + track.silence(), owed + kPatience, owed + kMostLag);
   }
   if (behind) return expected_until(track);
-  if (!any_is_ready(channel, track) && track.awaited.size() <= kMostIdlyAwaited) return std::nullopt;
+  if (track.awaited.size() <= kMostMissing && !any_is_ready(channel, track)) return std::nullopt;
   StreamClock until = expected_until(track);
   for (const TrackNote& other : channel.tracks) {
     if (track.id && other.number == number) until = std::max(until, expected_until(other));
@@ -249,9 +251,7 @@ bool follows_run(const ChannelDraft& channel, const Listing& listing) {
   if (!channel.note.offset) return false;
   const Sequence newest = listing.next() - 1 + *channel.note.offset;
   const auto frontier = static_cast<Sequence>(channel.frontier());
-  if (newest < static_cast<Sequence>(channel.note.base) ||
-      newest > frontier + static_cast<Sequence>(kMostIdlyAwaited))
-    return false;
+  if (newest < static_cast<Sequence>(channel.note.base) || newest > frontier + kMostLead) return false;
   const Slot* slot = first_slot(channel, newest);
   return slot == nullptr ? newest >= frontier || channel.now() < channel.note.opened + kMostLag
                          : channel.now() < slot->added + kMostLag;

@@ -2,12 +2,15 @@
 #include <cstdint>
 
 #include "hls/parse.h"
+#include "ingest/read_playlist.h"
 #include "support/ingest_rig.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace tidewave;
   const std::string text(reinterpret_cast<const char*>(data), size);
   ingest::Location::of_target(text);
+  const ingest::Source source{{"match", "v.m3u8"}, "origin.test:8000", ingest::Rig::kToken};
+  if (!ingest::read_listing(text, source, {}) && !ingest::read_offering(text, source)) return 0;
 
   ingest::Rig rig;
   ingest::Encoder encoder{&rig};
