@@ -55,10 +55,14 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
 
   void connect(const Address& to, const ClientOptions& options) {
     socket_.connect(to, options, [self = shared_from_this()](tl::expected<void, ClientFailure> result) {
-      if (!result) return self->fail(result.error());
-      self->connected_ = true;
-      self->write();
-      self->await_input();
+      if (result) {
+        self->connected_ = true;
+        self->write();
+        self->await_input();
+      } else {
+        self->fail(result.error());
+      }
+      if (self->on_connected_) std::exchange(self->on_connected_, {})(result);
     });
   }
 
@@ -86,11 +90,14 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
   }
 
   void abandon() {
+    on_connected_ = nullptr;
     reader_ = nullptr;
     keeper_.reset();
     close();
   }
 
+  void when_connected(Connected connected) { on_connected_ = std::move(connected); }
+  bool shaking_hands() const { return !connected_ && socket_.has_tls(); }
   bool usable() const { return !closed_; }
 
  private:
@@ -206,6 +213,7 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
   Loop& loop_;
   ClientSocket socket_;
   std::string host_line_;
+  Connected on_connected_;
   bool connected_ = false;
   bool closed_ = false;
   bool reused_ = false;
@@ -238,6 +246,14 @@ void ClientConnection::send(const ClientRequest& request, ReplyReader& reader) {
 
 void ClientConnection::send(Call call, Done done) {
   exchanger_->send(std::move(call), std::move(done));
+}
+
+void ClientConnection::when_connected(Connected connected) {
+  exchanger_->when_connected(std::move(connected));
+}
+
+bool ClientConnection::shaking_hands() const {
+  return exchanger_->shaking_hands();
 }
 
 bool ClientConnection::usable() const {

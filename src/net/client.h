@@ -85,6 +85,13 @@ class ClientConnection {
   using Done = std::function<void(tl::expected<http::Response, ClientFailure>)>;
   void send(Call call, Done done);
 
+  // Tells when the connection has been made, TLS included, or has failed. Call it straight after the
+  // constructor, and send nothing until then. `connected` may destroy the connection.
+  using Connected = std::function<void(tl::expected<void, ClientFailure>)>;
+  void when_connected(Connected connected);
+  // Whether the server's machine has accepted the connection, and TLS has not been set up yet.
+  bool shaking_hands() const;
+
   // False once the connection has failed, or the server has closed it or said that it will.
   bool usable() const;
 

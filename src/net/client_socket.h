@@ -36,6 +36,7 @@ class ClientSocket {
   Transfer write(std::string_view first, std::string_view second);
   // Whether read() may have more, though the socket does not.
   bool holds_input() const;
+  bool has_tls() const { return ssl_ != nullptr; }
 
   template <class Handler>
   void wait(Socket::wait_type ready_for, Handler handler) {

@@ -2,7 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <filesystem>
+#include <fstream>
+
+#include "net/certificates.h"
 #include "net/server.h"
+#include "net/tls.h"
 
 namespace tidewave::net {
 namespace {
@@ -22,7 +27,7 @@ class Counting : public http::Handler {
 class TransportTest : public testing::Test {
  protected:
   void listen() {
-    server = Server::listen(loop, handler, {.address = address}).value();
+    server = Server::listen(loop, handler, {.address = address, .tls = tls_server}).value();
     address.port = server->port();
   }
   void SetUp() override { listen(); }
@@ -40,7 +45,22 @@ class TransportTest : public testing::Test {
   }
   std::string get() { return call({.target = "/", .timeout = 30s}); }
 
+  // How many of `count` simultaneous calls succeed.
+  int burst(Transport& via, int count) {
+    std::vector<Handle> calls(count);
+    int succeeded = 0;
+    for (Handle& one : calls) {
+      one = via.send(address, {.target = "/", .timeout = 100s}, [&](const Result<http::Response>& response) {
+        succeeded += response ? 1 : 0;
+        --count;
+      });
+    }
+    EXPECT_TRUE(loop.run_until([&] { return count == 0; }, 60s));
+    return succeeded;
+  }
+
   Loop loop;
+  std::shared_ptr<TlsServer> tls_server;
   Counting handler;
   Address address{"127.0.0.1", 0};
   std::unique_ptr<Server> server;
@@ -59,7 +79,7 @@ TEST_F(TransportTest, AHeldCallDelaysNoOtherAndCanBeCancelled) {
   EXPECT_EQ(get(), "Bearer secret #1");
   held.reset();
   handler.held[0].send({});
-  EXPECT_TRUE(loop.run_until([&] { return transport.idle_connections() == 2; }, 60s));
+  EXPECT_EQ(server->stats().connections, 2);
 }
 
 TEST_F(TransportTest, ALateReplyGoesToNobody) {
@@ -77,14 +97,43 @@ TEST_F(TransportTest, APeersRestartGoesUnnoticed) {
   EXPECT_EQ(get(), "Bearer secret #1");
 }
 
-TEST_F(TransportTest, KeepsALimitedNumberOfIdleConnections) {
-  std::vector<Handle> calls(3 * PooledTransport::kMaxIdlePerPeer);
-  std::size_t done = 0;
-  for (Handle& one : calls) {
-    one = transport.send(address, {.target = "/", .timeout = 30s}, [&](const auto&) { ++done; });
+TEST_F(TransportTest, EveryWaitingCallHearsThatThePeerIsGone) {
+  server.reset();
+  EXPECT_EQ(burst(transport, 100), 0);
+}
+
+class TlsTransportTest : public TransportTest {
+ protected:
+  void SetUp() override {
+    const Credential authority = make_authority("test").value();
+    const Credential member = make_certificate(authority, "member", {address.host}).value();
+    std::ofstream(files.certificate) << member.certificate << member.key;
+    std::ofstream(files.authority) << authority.certificate;
+    tls_server = TlsServer::load({.files = files, .http2 = false}).value();
+    tls_client = TlsClient::load(files).value();
+    secure.emplace(loop, "secret", ClientOptions{.tls = tls_client.get()});
+    std::filesystem::remove(files.certificate);
+    std::filesystem::remove(files.authority);
+    listen();
   }
-  ASSERT_TRUE(loop.run_until([&] { return done == calls.size(); }, 60s));
-  EXPECT_EQ(transport.idle_connections(), PooledTransport::kMaxIdlePerPeer);
+
+  std::string prefix = fmt::format("{}transport-{}-", testing::TempDir(), getpid());
+  TlsFiles files{prefix + "member", prefix + "member", prefix + "authority"};
+  std::shared_ptr<TlsClient> tls_client;
+  std::optional<PooledTransport> secure;
+};
+
+TEST_F(TlsTransportTest, ABurstSharesAFewConnections) {
+  EXPECT_EQ(burst(*secure, 200), 200);
+  EXPECT_LT(server->stats().accepted, 100);
+}
+
+TEST_F(TlsTransportTest, GivingUpCallsStartsNoFurtherHandshakes) {
+  for (int i = 0; i < 200; ++i) {
+    const Handle cancelled = secure->send(address, {.target = "/"}, [](const auto&) { ADD_FAILURE(); });
+  }
+  EXPECT_EQ(burst(*secure, 1), 1);
+  EXPECT_LE(server->stats().accepted, 2);
 }
 
 }  // namespace
