@@ -15,8 +15,7 @@ constexpr Duration kUsefulFor = 400ms;
 // which has to be earned again by a spell of good service.
 constexpr std::uint64_t kTicksPerSearchStep = 10;
 constexpr double kSprintEarnedPerTick = 0.25;
-// This often an edge tries its own two shields, so that the load evens out after a fault, and one other in
-// turn, so that a fill seldom has to wait for a new connection.
+// This often an edge that had to move tries its own two shields again, so that the load evens out.
 constexpr std::uint64_t kTicksBetweenVisits = 20;
 
 const metrics::CounterDef kFailures{"tidewave_edge_refresh_failures_total",
@@ -73,9 +72,8 @@ std::vector<Follower::Shield*> Follower::choose(Instant now) {
   ++ticks_;
   if (search_moves_on(!chosen.empty())) search_at_ += places - chosen.size();
   for (std::size_t i = search_at_; chosen.size() < places; ++i) add(i);
-  if (ticks_ % kTicksBetweenVisits == 0 && places > 0) {
+  if (ticks_ % kTicksBetweenVisits == 0) {
     for (std::size_t home = 0; home < places; ++home) add(home);
-    add(ticks_ / kTicksBetweenVisits);
   }
   return chosen;
 }

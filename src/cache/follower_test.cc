@@ -99,12 +99,6 @@ TEST_F(FollowerTest, DoesNotHammerShieldsThatAreAllTooBusyToAnswer) {
   EXPECT_LT(queries, 80);
 }
 
-TEST_F(FollowerTest, VisitsEveryShieldNowAndThen) {
-  start(40);
-  world.run_for(41s);
-  for (const Parent& shield : shields) EXPECT_FALSE(shield.queries.empty());
-}
-
 TEST_F(FollowerTest, AColdEdgeTakesOneSnapshot) {
   for (std::size_t i = 0; i < Feed::kMaxEntries + 10; ++i) broadcast.publish();
   start(4);

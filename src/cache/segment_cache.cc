@@ -27,11 +27,13 @@ SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::
       edge_count_(fleet.edges.size()),
       filler_(
           scheduler, transport, metrics, kPolicy,
-          [this](const Wanted& wanted) { return Filler::Plan{route(wanted)}; }, memory_limit) {}
+          [this](const Wanted& wanted) { return Filler::Plan{route(wanted)}; }, memory_limit),
+      warmer_(scheduler, transport, fleet, std::string(edge_name)) {}
 
 void SegmentCache::reconfigure(const Fleet& fleet, std::uint64_t memory_limit) {
   shields_ = Ranking(fleet.shields);
   edge_count_ = fleet.edges.size();
+  warmer_.reconfigure(fleet);
   filler_.set_memory_limit(memory_limit);
 }
 

@@ -7,6 +7,7 @@
 
 #include "cache/filler.h"
 #include "cache/follower.h"
+#include "cache/link_warmer.h"
 #include "cache/ranking.h"
 
 namespace tidewave::cache {
@@ -40,6 +41,7 @@ class SegmentCache {
   Ranking shields_;
   std::size_t edge_count_;
   Filler filler_;
+  LinkWarmer warmer_;
 };
 
 }  // namespace tidewave::cache

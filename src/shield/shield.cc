@@ -37,7 +37,8 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       routes_(routes_for(fleet)),
       filler_(
           scheduler, transport, metrics, kPolicy,
-          [this](const cache::Wanted& wanted) { return routes_.plan(wanted); }, settings.cache_memory.bytes) {
+          [this](const cache::Wanted& wanted) { return routes_.plan(wanted); }, settings.cache_memory.bytes),
+      warmer_(scheduler, transport, fleet, name_) {
   reconfigure(fleet, settings);
 }
 
@@ -46,6 +47,7 @@ void Shield::reconfigure(const Fleet& fleet, const Settings& settings) {
   edge_token_ = fleet.edge_token;
   shield_token_ = fleet.shield_token;
   refresher_.reconfigure(fleet);
+  warmer_.reconfigure(fleet);
   routes_ = routes_for(fleet);
   filler_.set_memory_limit(settings.cache_memory.bytes);
 }
@@ -65,6 +67,7 @@ void Shield::handle(const http::Request& request, http::Responder responder) {
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
   if (request.path() == cache::kRefreshPath) return responder.send(answer_refresh(request));
   if (request.path() == cache::kSnapshotPath) return responder.send(refresher_.feed().snapshot());
+  if (request.path() == cache::kGreetingPath) return responder.send({.status = 204});
   if (auto fill = cache::ShieldFill::parse(request)) return take_fill(*std::move(fill), std::move(responder));
   responder.send(http::text_response(404, "a shield serves refreshes, snapshots and fills"));
 }

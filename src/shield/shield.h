@@ -10,6 +10,7 @@
 
 #include "base/node.h"
 #include "cache/filler.h"
+#include "cache/link_warmer.h"
 #include "shield/refresher.h"
 #include "shield/routes.h"
 #include "shield/settings.h"
@@ -62,6 +63,7 @@ class Shield final : public http::Handler, public Node {
   Refresher refresher_;
   Routes routes_;
   cache::Filler filler_;
+  cache::LinkWarmer warmer_;
 
   std::map<HeldId, Held> held_;  // Deadlines rise with ids.
   HeldId last_held_ = 0;

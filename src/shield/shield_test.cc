@@ -187,6 +187,16 @@ TEST(Shield, FetchesNothingThatTheTimelineDoesNotList) {
   EXPECT_EQ(tree.origin_fetches(wanted), 1);
 }
 
+TEST(Shield, EveryCacheHasMetEveryShieldBeforeItNeedsOne) {
+  Tree tree(1, 40, 2);
+  std::set<std::pair<std::string, std::string>> links;
+  tree.world.on_request = [&](const sim::Host& from, const sim::Host& to, const http::Request&) {
+    if (to.name().starts_with("shield")) links.emplace(from.name(), to.name());
+  };
+  tree.world.run_for(12s);
+  EXPECT_EQ(links.size(), 40 * 39 + 2 * 40);
+}
+
 TEST(Shield, WantsAToken) {
   Tree tree(1, 1, 1);
   EXPECT_EQ(status_of(tree, "", "/snapshot"), 401);
