@@ -35,8 +35,19 @@ Three changes, each aimed at one step of the loop:
 
 The price: an edge that loses nearly all its shields within 4 s of starting, or twice within 4 s, may search for up to 10 s.
 
+That was not enough. With 200 edges, 40 shields on one 8-core machine and 51 channels, edges that ran out of CPU left the
+shields' machine busy for minutes, with 2.0 million connections accepted. Each call still dialled for itself, so every burst,
+hedge and timeout meant handshakes. Now connections belong to the pool (`net::PeerPool`): calls queue for the first free one,
+at most two handshakes to a peer are under way, and none is thrown away. With 40 shields and 55 edges under mutual TLS and no
+stream, 3,921 connections were accepted in the first 8 s, where one for each pair makes 3,880, and none in the next 20 s.
+
+The guess of 2 ms was low. A handshake took 6 ms of CPU over both sides, four fifths of it in the key exchange, because the
+host's OpenSSL configuration preferred P-384. Resuming sessions saved only a fifth, so it was not built.
+
 ## Warm connections
 
 At 80 ms a new TLS connection makes a fill three round trips instead of one. And with checksums as keys, a shield that no
 edge has met yet gets hundreds of handshakes in the same instant. Connecting to all shields at start would be the storm
-above. So each edge polls one further shield a second, and is warm everywhere after 40 s.
+above. The first remedy, one further poll a second from each edge, was too slow and left out the links between shields: a
+fleet of 200 edges made its 9,600 connections with the first segments, and viewers waited 6 s. So every cache greets the
+shields in turn from its start, one at a time and four a second.
