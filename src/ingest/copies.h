@@ -16,8 +16,4 @@ void hear(ChannelDraft& channel, TrackNote& track, const Listing& listing, const
 // Looks again at the listings that may yet prove to be restarts. Gives the time at which to do so again.
 std::optional<StreamClock> reconsider_held(ChannelDraft& channel, TrackNote& track);
 
-// What has become of a listing that was heard, once all that can be published has been.
-Verdict verdict_on(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
-                   OriginIndex origin);
-
 }  // namespace tidewave::ingest

@@ -134,6 +134,26 @@ TEST_F(Copies, ARestartWithNewNamesOrHigherNumbersIsARestart) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | b1799098243 | dated");
 }
 
+TEST_F(Copies, AJumpWaitsForItsSegmentAndForTheOtherCopies) {
+  broadcast({a, a.at(1)}, 0, 3);
+  Encoder later = b;
+  later.first = 500;
+  const Duration sent = world.elapsed();
+  EXPECT_EQ(later.list(500), 202);
+  EXPECT_LT(world.elapsed() - sent, 100ms);
+  later.upload(500);
+  wait(3s);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b500");
+}
+
+TEST_F(Copies, TwoOriginsOutvoteADeadOneAboutARestart) {
+  broadcast({a, a.at(1), a.at(2)}, 0, 4);
+  b.start_push(0);
+  b.at(1).start_push(0);
+  wait(100ms);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
+}
+
 TEST_F(Copies, ARestartOnTheSameInputIsKnownByItsPace) {
   broadcast({a}, 0, 5);
   broadcast({a}, 0, 3);

@@ -10,6 +10,7 @@
 #include "ingest/limits.h"
 #include "ingest/master.h"
 #include "ingest/numbering.h"
+#include "ingest/verdict.h"
 #include "timeline/expiry.h"
 #include "timeline/names.h"
 

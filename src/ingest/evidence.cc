@@ -10,15 +10,16 @@ namespace {
 // Copies from one ffmpeg differ by milliseconds.
 constexpr Duration kDateTolerance = 1s;
 
+// How the bytes under one listed name compare with what the take published in that place.
 enum class Match : std::uint8_t {
   kUnknown,
-  kSame,
-  kEchoed,
-  kRepeated,
-  kStraggler,
-  kDiscarded,
-  kOther,
-  kOverwritten
+  kSame,         // This origin had those bytes.
+  kEchoed,       // It has just got them, for the first time.
+  kRepeated,     // It has just got them once more.
+  kStraggler,    // It has just got bytes that an earlier take published.
+  kDiscarded,    // It had other bytes, which are dealt with.
+  kOther,        // It has just got other bytes.
+  kOverwritten,  // The same, after it had the published ones.
 };
 
 class Examiner {

@@ -72,6 +72,9 @@ struct Awaited {
 };
 
 struct Copy {
+  // What became of its last listing that was not held.
+  enum class Standing : std::uint8_t { kTaken, kRefused, kStraggling };
+
   struct Replay {
     StreamClock since{};
     Sequence next = 0;
@@ -85,9 +88,9 @@ struct Copy {
   StreamClock heard{};
   std::optional<StreamClock> astray;  // Since when it has contradicted the take.
   StreamClock trusted_from{};         // Its uploads before this came while it was astray.
-  bool refused = false;               // Its last listing was.
-  std::optional<Listing> held;        // Its last listing, while that may yet prove to be a restart.
-  std::optional<Replay> replay;       // It has gone back, and is sending the same bytes again.
+  Standing standing = Standing::kTaken;
+  std::optional<Listing> held;   // Its last listing, while that may yet prove to be a restart.
+  std::optional<Replay> replay;  // It has gone back, and is sending the same bytes again.
 };
 
 struct TrackNote {

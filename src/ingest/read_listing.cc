@@ -52,7 +52,7 @@ std::string line_of(const hls::Tag& tag) {
 Result<WallTime> end_of_range(const hls::Attributes& range, WallTime segment_date) {
   if (const auto end = range.find("END-DATE")) return hls::parse_date(*end);
   const auto start_text = range.find("START-DATE");
-  const auto start = start_text ? hls::parse_date(*start_text) : segment_date;
+  auto start = start_text ? hls::parse_date(*start_text) : segment_date;
   if (!start) return start;
   for (const char* name : {"DURATION", "PLANNED-DURATION"}) {
     const auto text = range.find(name);

@@ -16,7 +16,7 @@ Result<std::string> public_attributes(const hls::Attributes& attributes, const S
   for (const hls::Attribute& attribute : attributes.all) {
     if (attribute.name != "URI" && attribute.name != "PATHWAY-ID") kept.push_back(attribute.text);
   }
-  const std::string text = fmt::format("{}", fmt::join(kept, ","));
+  std::string text = fmt::format("{}", fmt::join(kept, ","));
   return source.check_public(text).map([&] { return text; });
 }
 

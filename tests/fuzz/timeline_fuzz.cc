@@ -28,7 +28,7 @@ void use(const State& state) {
   for (const auto& [name, channel] : state.channels()) {
     const Event& event = channel->newest();
     if (event.master) write_master_playlist(*event.master, {{{}}, 1});
-    for (TrackId track = 0; track < event.tracks.size(); ++track) {
+    for (auto track = static_cast<TrackId>(event.tracks.size()); track-- > 0;) {
       write_media_playlist(event, {track, "", true});
       for (const auto& [site, steps] : event.lowering) write_media_playlist(event, {track, site}, true);
     }

@@ -43,7 +43,8 @@ class LocalPublisher : public Publisher {
     Decision decision = decide(ledger_, batch, world_.elapsed(), {});
     if (decision.record) {
       last_record_size = decision.record->entry.size() + decision.record->notes.size();
-      if (const auto applied = ledger_.apply(*decision.record); !applied) throw std::logic_error(applied.error().message);
+      if (const auto applied = ledger_.apply(*decision.record); !applied)
+        throw std::logic_error(applied.error().message);
     }
     for (const Notice& notice : decision.notices) {
       if (notice.kind == Notice::Kind::kFailed) throw std::logic_error(notice.detail);
@@ -107,11 +108,11 @@ class Rig {
   }
 
   // Does not wait for the reply, just as ffmpeg does not.
-  std::shared_ptr<Reply> send(http::Method method, std::string_view target, std::string body, OriginIndex origin = 0,
-                              std::vector<http::Header> headers = {}) {
+  std::shared_ptr<Reply> send(http::Method method, std::string_view target, std::string body,
+                              OriginIndex origin = 0, std::vector<http::Header> headers = {}) {
     const std::string bearer = fmt::format("Bearer {}", kToken);
     headers.insert(headers.end(), {{"Authorization", bearer}, {"Host", "origin.test:8000"}});
-    const auto reply = std::make_shared<Reply>();
+    auto reply = std::make_shared<Reply>();
     gateways[origin]->handle({method, target, headers, Bytes(std::move(body))}, {reply, 0});
     return reply;
   }
@@ -153,12 +154,15 @@ class Rig {
     for (Number number = slots.first; number < slots.next; ++number) {
       if (std::ranges::count(from.discontinuities, number) > 0) words.emplace_back("|");
       const timeline::Slot& slot = slots.at(number);
-      words.push_back(slot.kind == timeline::Slot::Kind::kGap ? "gap" : publisher.contents.at(slot.object.digest));
+      words.push_back(slot.kind == timeline::Slot::Kind::kGap ? "gap"
+                                                              : publisher.contents.at(slot.object.digest));
     }
     return fmt::format("{}", fmt::join(words, " "));
   }
 
-  std::string media_playlist(timeline::TrackId track) const { return timeline::write_media_playlist(event(), {track}); }
+  std::string media_playlist(timeline::TrackId track) const {
+    return timeline::write_media_playlist(event(), {track});
+  }
   std::string master_playlist() const {
     return has_event() && event().master ? timeline::write_master_playlist(*event().master, {{{}}}) : "";
   }
@@ -181,7 +185,8 @@ struct Encoder {
 
   std::string playlist(int last, std::string_view tail = "") const {
     const int oldest = std::max(first, last + 1 - window);
-    std::string text = fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n{}", seconds, oldest, head);
+    std::string text =
+        fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n{}", seconds, oldest, head);
     for (int number = oldest; number <= last; ++number) {
       if (const auto before = tags.find(number); before != tags.end()) text += before->second + "\n";
       text += fmt::format("#EXTINF:{},\n{}\n", seconds, segment_path(number));
@@ -189,7 +194,9 @@ struct Encoder {
     return text.append(tail);
   }
 
-  int upload(int number) const { return rig->put(segment_path(number), content + std::to_string(number), origin); }
+  int upload(int number) const {
+    return rig->put(segment_path(number), content + std::to_string(number), origin);
+  }
   int list(int last) const { return rig->put(path(), playlist(last), origin); }
   int end(int last) const { return rig->put(path(), playlist(last, "#EXT-X-ENDLIST\n"), origin); }
 

@@ -1,0 +1,69 @@
+#include "ingest/verdict.h"
+
+#include "ingest/files.h"
+#include "ingest/takes.h"
+
+namespace tidewave::ingest {
+namespace {
+
+bool was_just_published(const ChannelDraft& channel, const TrackNote& track, const std::string& path,
+                        OriginIndex origin) {
+  const FileNote* file = channel.file(path);
+  if (file == nullptr) return false;
+  const auto& upload = file->uploads[origin];
+  return upload && file->is_newest(upload->object.digest) &&
+         channel.now() < upload->clock + track.target_duration / 2;
+}
+
+bool was_passed_over(const ChannelDraft& channel, const TrackNote& track, const std::string& path,
+                     OriginIndex origin) {
+  const FileNote* file = channel.file(path);
+  if (file == nullptr) return false;
+  if (track.copies[origin].take == track.take) return file->missed && file->take == track.take;
+  const auto& upload = file->uploads[origin];
+  return upload && upload->novelty == Upload::Novelty::kNew && !file->is_newest(upload->object.digest);
+}
+
+Verdict verdict_on_awaited(const ChannelDraft& channel, const TrackNote& track, const Listing& listing) {
+  const auto first = track.awaited.begin();
+  for (auto each = first; each != track.awaited.end() && each->first < listing.next(); ++each) {
+    const Awaited& awaited = each->second;
+    const auto path = lacking(channel, track, awaited);
+    if (!path) continue;
+    const Duration limit = *path == awaited.segment.path ? 3 * track.silence() : track.silence();
+    if (channel.now() < awaited.listed + limit) {
+      return {Verdict::Kind::kAwaitingBytes, fmt::format("waiting for {}", *path)};
+    }
+    return {Verdict::Kind::kIncomplete,
+            fmt::format("{} is listed but was never uploaded, so nothing can be published: upload it to this "
+                        "channel under that path",
+                        *path)};
+  }
+  return {Verdict::Kind::kUndecided, "waiting for an earlier segment"};
+}
+
+}  // namespace
+
+Verdict verdict_on(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
+                   OriginIndex origin) {
+  const Copy& copy = track.copies[origin];
+  if (copy.held && copy.astray && opening_of(channel, track, listing, origin).has_bytes) {
+    return {Verdict::Kind::kUndecided, "this is either a restart or a copy that has diverged"};
+  }
+  const std::string& newest = listing.segments.back().path;
+  if (copy.held && !was_just_published(channel, track, newest, origin)) {
+    return {Verdict::Kind::kAwaitingBytes, "waiting for the listed segments"};
+  }
+  if (copy.standing == Copy::Standing::kRefused) {
+    return {Verdict::Kind::kDiverged, "these segments differ from those already published for this playlist"};
+  }
+  if (copy.take == track.take && !track.awaited.empty() && track.awaited.begin()->first < listing.next()) {
+    return verdict_on_awaited(channel, track, listing);
+  }
+  if (was_passed_over(channel, track, newest, origin)) {
+    return {Verdict::Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", newest)};
+  }
+  return {};
+}
+
+}  // namespace tidewave::ingest
