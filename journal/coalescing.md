@@ -49,6 +49,12 @@ unreachable, and slow is not unreachable. For that a live shield must never be s
 and the asker asks again. At first it held for 2 s and answered 503. In the simulator a segment whose two keepers had
 both lost power then took 6.0 s to reach the edges; now it takes under 4.
 
-A top shield that returns cold fetches rewinds from an origin although the second has them. Asking the second "only
-if you have it" would save that fetch (reasoned only). It was left out: the bound allows it, and "wait only on a higher
-shield" stays a rule without exceptions.
+## "Twice each" has to hold across retries
+
+One simulated match in 48,000 fetched a segment five times. A shield could try all three origins, and began again when an edge
+asked after a failure. A shield that is heard but hears nothing would do so for ever. Now a try asks two origins, and a shield
+without a refresh leaves out those that it does not hear.
+
+The top shield also peeks at the second's memory before it fetches any but the newest segment. That was left out at first,
+because the bound allows a fetch for each cold return. But `shield-loss`, where the top shield flaps under rewinders, reached
+six fetches of one segment that way. A peek is answered at once, so it cannot make a loop.

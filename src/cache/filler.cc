@@ -41,18 +41,22 @@ Filler::Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       next_sweep_(scheduler.now() + kSweepInterval) {}
 
 void Filler::get(const Wanted& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done) {
-  auto stored = store_.find(wanted.digest(), {wanted.live(), track_.scheduler.now()});
-  const Lookup lookup = stored                               ? Lookup::kHit
+  auto held = stored(wanted);
+  const Lookup lookup = held                                 ? Lookup::kHit
                         : fetches_.contains(wanted.digest()) ? Lookup::kCollapsed
                                                              : Lookup::kMiss;
   lookups_[static_cast<std::size_t>(lookup)]->Increment();
-  if (stored) return done(*std::move(stored), lookup);
+  if (held) return done(*std::move(held), lookup);
   join(wanted,
        [lookup, done = std::move(done)](Result<VerifiedBody> body) { done(std::move(body), lookup); });
 }
 
 void Filler::prefetch(const Wanted& wanted) {
-  if (!store_.find(wanted.digest(), {wanted.live(), track_.scheduler.now()})) join(wanted, nullptr);
+  if (!stored(wanted)) join(wanted, nullptr);
+}
+
+std::optional<VerifiedBody> Filler::stored(const Wanted& wanted) {
+  return store_.find(wanted.digest(), {wanted.live(), track_.scheduler.now()});
 }
 
 void Filler::follow(const timeline::State& state) {

@@ -47,6 +47,7 @@ class Filler {
   // Calls `done` before it returns on a hit, and on a refusal. Otherwise later.
   void get(const Wanted& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done);
   void prefetch(const Wanted& wanted);
+  std::optional<VerifiedBody> stored(const Wanted& wanted);
 
   // Call with each new state. Now and then it frees what the timeline no longer lists.
   void follow(const timeline::State& state);

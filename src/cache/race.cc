@@ -78,7 +78,7 @@ void Race::send(Attempt& attempt) {
   attempt.progress.share_received = 0;
   attempt.call = track_.transport.send(
       attempt.source.address,
-      {.target = to_origin ? OriginFill::target(wanted_) : ShieldFill::target(wanted_),
+      {.target = to_origin ? OriginFill::target(wanted_) : ShieldFill::target(wanted_, attempt.source.peek),
        .timeout = kLongestTransfer,
        .max_reply_size = std::max<std::size_t>(wanted_.located.object.size, kLongestErrorBody),
        .on_progress = std::bind_front(&Race::on_progress, this, std::ref(attempt))},
@@ -131,8 +131,9 @@ void Race::advance() {
 void Race::consider_next(Instant now) {
   const std::optional<Instant> due = next_source_due();
   if (!due || now < *due) return;
-  // Replacing a source that could not be reached adds to nobody's load.
-  const bool free = !attempts_.back().call && attempts_.back().unreachable;
+  // Going on from a source that could not be reached, or was only peeked at, adds to nobody's load.
+  const Attempt& last = attempts_.back();
+  const bool free = last.unreachable || last.source.peek;
   if (!free && !track_.budget.spend(wanted_.live(), now)) {
     if (budget_retry_at_ == Instant::min()) track_.over_budget.Increment();
     budget_retry_at_ = now + kBudgetRetry;

@@ -25,6 +25,7 @@ struct Source {
   Address address;
   Tier tier = Tier::kShield;
   When when = When::kSlow;
+  bool peek = false;  // As in ShieldFill.
 };
 using Route = std::vector<Source>;
 
@@ -90,7 +91,7 @@ class Race {
   int spent_ = 0;
   Instant budget_retry_at_ = Instant::min();
   bool excused_ = false;
-  Error last_error_{"there is no shield to ask"};
+  Error last_error_{"there is nobody to ask"};
   Handle timer_;
 };
 

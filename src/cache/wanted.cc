@@ -18,9 +18,9 @@ std::optional<Wanted> Wanted::find(const timeline::State& state, std::string_vie
   return Wanted{std::string(channel), event, name, *located};
 }
 
-std::string ShieldFill::target(const Wanted& wanted) {
-  return fmt::format("{}{}/{}/{}?at={}", kShieldPrefix, wanted.channel, wanted.event, wanted.name.text(),
-                     wanted.located.position);
+std::string ShieldFill::target(const Wanted& wanted, bool peek) {
+  return fmt::format("{}{}/{}/{}?at={}{}", kShieldPrefix, wanted.channel, wanted.event, wanted.name.text(),
+                     wanted.located.position, peek ? "&peek=1" : "");
 }
 
 std::optional<ShieldFill> ShieldFill::parse(const http::Request& request) {
@@ -31,7 +31,7 @@ std::optional<ShieldFill> ShieldFill::parse(const http::Request& request) {
   const auto name = timeline::ObjectName::parse(path);
   const auto position = parse_number<timeline::Position>(request.query("at").value_or(""));
   if (!event || !name || !position) return std::nullopt;
-  return ShieldFill{std::string(channel), *event, *name, *position};
+  return ShieldFill{std::string(channel), *event, *name, *position, request.query("peek").has_value()};
 }
 
 std::string OriginFill::target(const Wanted& wanted) {

@@ -36,8 +36,9 @@ struct ShieldFill {
   timeline::EventId event = 0;
   timeline::ObjectName name;
   timeline::Position position = 0;  // A shield that has not reached this waits until it has.
+  bool peek = false;                // Answer at once, from memory or with 404.
 
-  static std::string target(const Wanted& wanted);
+  static std::string target(const Wanted& wanted, bool peek = false);
   static std::optional<ShieldFill> parse(const http::Request& request);
 };
 

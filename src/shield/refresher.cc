@@ -8,6 +8,7 @@ namespace tidewave::shield {
 namespace {
 
 constexpr Duration kShortestInterval = 10ms;
+constexpr Duration kCutOffAge = 1500ms;
 constexpr std::size_t kMaxOpenRounds = 256;
 constexpr std::size_t kMaxReports = 4096;
 // An origin whose answers are this far behind another's is passed over for kSuspectFor.
@@ -47,6 +48,10 @@ void Refresher::reconfigure(const Fleet& fleet) {
 std::optional<Duration> Refresher::age() const {
   if (!began_) return std::nullopt;
   return scheduler_.now() - *began_;
+}
+
+bool Refresher::cut_off() const {
+  return age().value_or(Duration::max()) > kCutOffAge;
 }
 
 void Refresher::hurry() {

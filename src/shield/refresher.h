@@ -35,6 +35,8 @@ class Refresher {
   const timeline::State& state() const { return feed_.state(); }
   // How long ago the newest complete round began. None before the first.
   std::optional<Duration> age() const;
+  // Whether that is so long ago that this shield cannot do its job.
+  bool cut_off() const;
 
   // Starts the next round early, because somebody has seen further.
   void hurry();

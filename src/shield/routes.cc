@@ -3,18 +3,19 @@
 #include <algorithm>
 #include <numeric>
 #include <tuple>
+#include <utility>
 
 namespace tidewave::shield {
 
 using cache::kKeepers;
 using cache::Source;
 
-Routes::Routes(const Fleet& fleet, std::string_view shield_name, Suspect suspect)
+Routes::Routes(const Fleet& fleet, std::string_view shield_name, const Refresher& refresher)
     : name_(shield_name),
       shields_(fleet.shields),
       listed_(std::ranges::find(fleet.shields, shield_name, &Member::name) != fleet.shields.end()),
       origins_(fleet.origins),
-      suspect_(std::move(suspect)) {}
+      refresher_(&refresher) {}
 
 bool Routes::keeps(const Digest& digest) const {
   return listed_ && shields_above(digest).size() < kKeepers;
@@ -28,18 +29,29 @@ cache::Filler::Plan Routes::plan(const cache::Wanted& wanted) const {
   if (!keeper && rank % 2 == 1) std::swap(above[0], above[1]);
 
   cache::Route route;
+  if (const Member* second =
+          rank == 0 && wanted.located.behind_live > 0 ? second_keeper(wanted.digest()) : nullptr) {
+    route.push_back({.address = second->address, .peek = true});
+  }
   for (const Member* shield : above) {
     route.push_back({shield->address, Source::Tier::kShield,
                      route.size() < kKeepers ? Source::When::kSlow : Source::When::kUnreachable});
   }
   // The top shield may be slow because its first origin is, so the second starts with the other.
-  const std::vector<std::size_t> origins = origin_order(wanted.located.object, rank == 1);
-  const std::array when = {keeper ? Source::When::kSlow : Source::When::kUnreachable, Source::When::kSlow,
-                           Source::When::kFailed};
-  for (std::size_t i = 0; i < std::min(origins.size(), when.size()); ++i) {
-    route.push_back({origins_[origins[i]].address, Source::Tier::kOrigin, when[i]});
+  Source::When when = keeper ? Source::When::kSlow : Source::When::kUnreachable;
+  for (const std::size_t origin : origins_to_ask(wanted.located.object, rank == 1)) {
+    route.push_back(
+        {origins_[origin].address, Source::Tier::kOrigin, std::exchange(when, Source::When::kSlow)});
   }
   return {std::move(route), !keeper};
+}
+
+// For the top shield: the best of the others.
+const Member* Routes::second_keeper(const Digest& digest) const {
+  for (const Member* shield : shields_.order(digest.prefix())) {
+    if (shield->name != name_) return shield;
+  }
+  return nullptr;
 }
 
 // By score and not by place in the list, which a shield that is being drained is no longer in.
@@ -55,14 +67,20 @@ std::vector<const Member*> Routes::shields_above(const Digest& digest) const {
   return order;
 }
 
-// Those that held the object when it was published come first, and among them those that answer promptly.
-std::vector<std::size_t> Routes::origin_order(const timeline::Object& object, bool reversed) const {
+// Two at most. Those that answer promptly come first, and among them those that held the object when it was
+// published. Any other fetches it from its peers.
+std::vector<std::size_t> Routes::origins_to_ask(const timeline::Object& object, bool reversed) const {
   std::vector<std::size_t> order(origins_.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, std::less(), [&](std::size_t origin) {
     const std::uint64_t draw = cache::score(origin, object.digest.prefix());
-    return std::tuple((object.holders >> origin & 1) == 0, suspect_(origin), reversed ? ~draw : draw);
+    return std::tuple(refresher_->suspect(origin), (object.holders >> origin & 1) == 0,
+                      reversed ? ~draw : draw);
   });
+  order.resize(std::min<std::size_t>(order.size(), 2));
+  // A shield that cannot hear an origin may still be heard by it, and would ask again for every edge's retry.
+  if (refresher_->cut_off())
+    std::erase_if(order, [&](std::size_t origin) { return refresher_->suspect(origin); });
   return order;
 }
 

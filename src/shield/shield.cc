@@ -9,8 +9,6 @@ namespace {
 // after they hear of it.
 constexpr cache::FillPolicy kPolicy{
     .patience = 300ms, .prefetch_patience = 300ms, .pause = 500ms, .rewind_places = 8};
-// A shield whose newest refresh is older than this says that it cannot do its job.
-constexpr Duration kCutOffAge = 1500ms;
 // A shield that catches up does not prefetch what the edges have long had.
 constexpr Duration kPrefetchHorizon = 2s;
 
@@ -34,7 +32,7 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       unauthorized_(metrics.counter(kUnauthorized)),
       refresh_age_(metrics.gauge(kRefreshAge)),
       refresher_(scheduler, transport, metrics, fleet, name_, std::bind_front(&Shield::on_advanced, this)),
-      routes_(routes_for(fleet)),
+      routes_(fleet, name_, refresher_),
       filler_(
           scheduler, transport, metrics, kPolicy,
           [this](const cache::Wanted& wanted) { return routes_.plan(wanted); }, settings.cache_memory.bytes),
@@ -48,12 +46,8 @@ void Shield::reconfigure(const Fleet& fleet, const Settings& settings) {
   shield_token_ = fleet.shield_token;
   refresher_.reconfigure(fleet);
   warmer_.reconfigure(fleet);
-  routes_ = routes_for(fleet);
+  routes_ = Routes(fleet, name_, refresher_);
   filler_.set_memory_limit(settings.cache_memory.bytes);
-}
-
-Routes Shield::routes_for(const Fleet& fleet) {
-  return {fleet, name_, [this](std::size_t origin) { return refresher_.suspect(origin); }};
 }
 
 std::optional<http::Response> Shield::screen(const http::Request& head) {
@@ -82,7 +76,15 @@ http::Response Shield::answer_refresh(const http::Request& request) {
   return cache::to_response({.update = refresher_.feed().since(query->known), .age = *age});
 }
 
+http::Response Shield::answer_peek(const cache::ShieldFill& fill) {
+  const auto wanted = cache::Wanted::find(refresher_.state(), fill.channel, fill.event, fill.name);
+  const auto body = wanted ? filler_.stored(*wanted) : std::nullopt;
+  return body ? http::Response{.body = body->bytes()}
+              : http::text_response(404, "the object is not in memory");
+}
+
 void Shield::take_fill(cache::ShieldFill fill, http::Responder responder) {
+  if (fill.peek) return responder.send(answer_peek(fill));
   const timeline::Position position = fill.position;
   const bool ahead = position > refresher_.state().position();
 
@@ -104,7 +106,8 @@ void Shield::serve(HeldId id) {
   const auto wanted = cache::Wanted::find(refresher_.state(), fill.channel, fill.event, fill.name);
   if (!wanted) return answer(id, http::text_response(404, "the timeline does not list this object"));
   filler_.get(*wanted, [this, id](const Result<VerifiedBody>& body, cache::Lookup) {
-    answer(id, body ? http::Response{.body = body->bytes()} : http::text_response(503, body.error().message));
+    if (body) return answer(id, {.body = body->bytes()});
+    answer(id, refresher_.cut_off() ? not_following() : http::text_response(503, body.error().message));
   });
 }
 
@@ -117,7 +120,7 @@ void Shield::expire_held() {
   const Instant now = scheduler_.now();
   while (!held_.empty() && held_.begin()->second.deadline <= now) {
     answer(held_.begin()->first,
-           cut_off() ? not_following() : http::Response{.status = cache::kStatusAskAgain});
+           refresher_.cut_off() ? not_following() : http::Response{.status = cache::kStatusAskAgain});
   }
   std::erase_if(ahead_, [&](const auto& waiting) { return !held_.contains(waiting.second); });
   if (held_.empty()) return expiry_timer_.reset();
@@ -152,12 +155,8 @@ void Shield::prefetch_new_segments(const timeline::Entry& entry) {
   }
 }
 
-bool Shield::cut_off() const {
-  return refresher_.age().value_or(Duration::max()) > kCutOffAge;
-}
-
 Result<> Shield::ready() const {
-  if (!cut_off()) return {};
+  if (!refresher_.cut_off()) return {};
   return fail("waiting for a refresh from two origins ({})", fmt::join(refresher_.errors(), "; "));
 }
 

@@ -41,15 +41,14 @@ class Shield final : public http::Handler, public Node {
   };
   using HeldId = std::uint64_t;
 
-  Routes routes_for(const Fleet& fleet);
   http::Response answer_refresh(const http::Request& request);
+  http::Response answer_peek(const cache::ShieldFill& fill);
   void take_fill(cache::ShieldFill fill, http::Responder responder);
   void serve(HeldId id);
   void answer(HeldId id, http::Response response);
   void expire_held();
   void on_advanced(const std::vector<Bytes>& entries);
   void prefetch_new_segments(const timeline::Entry& entry);
-  bool cut_off() const;
 
   Scheduler& scheduler_;
   std::string name_;

@@ -79,6 +79,23 @@ TEST(Shield, TheBoundHoldsWithAnyShieldAndAnyOriginFaulty) {
   }
 }
 
+TEST(Shield, OneThatIsHeardButHearsNoOriginAsksThemOnlyTwice) {
+  Tree tree(1, 4, 1);
+  const Wanted wanted = tree.broadcast.publish();
+  sim::Host& top = tree.ranked(wanted, 0).host;
+  tree.world.on_request = [&](const sim::Host& from, const sim::Host&, const http::Request& request) {
+    if (&from != &top || !cache::OriginFill::parse(request)) return;
+    for (cache::Parent& origin : tree.origins) tree.world.link(origin.host, top).cut = true;
+  };
+  Handle call;
+  for (int second = 0; second < 20; ++second) {
+    call = tree.edges[0].host.send({top.name(), 80}, {.target = cache::ShieldFill::target(wanted)},
+                                   [](const auto&) {});
+    tree.world.run_for(1s);
+  }
+  EXPECT_EQ(tree.origin_fetches(wanted), 2 + 1);
+}
+
 TEST(Shield, SlowOriginsDoNotBringTheOtherShieldsToThem) {
   Tree tree(1, 16, 100);
   for (cache::Parent& origin : tree.origins) origin.read_time = 2800ms;
@@ -98,7 +115,7 @@ TEST(Shield, TheNextInRankStepsInWhenBothKeepersAreGone) {
   }
 }
 
-TEST(Shield, RewindsSurviveAShieldsDeathAndCostOneFetchAfterItsColdReturn) {
+TEST(Shield, AShieldsDeathAndColdReturnSendNoRewindToAnOrigin) {
   Tree tree(1, 4, 5);
   for (Tree::EdgeNode& edge : tree.edges) edge.host.pause();
   std::vector<Wanted> old;
@@ -116,7 +133,7 @@ TEST(Shield, RewindsSurviveAShieldsDeathAndCostOneFetchAfterItsColdReturn) {
 
   tree.restart(tree.shields[0]);
   EXPECT_THAT(tree.serve_everywhere(old), Optional(Lt(50ms)));
-  for (const Wanted& wanted : old) EXPECT_LE(tree.origin_fetches(wanted), 2);
+  for (const Wanted& wanted : old) EXPECT_EQ(tree.origin_fetches(wanted), 1);
 }
 
 TEST(Shield, EdgesWhoseListsDisagreeCostNoExtraFetch) {
