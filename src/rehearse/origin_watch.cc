@@ -20,16 +20,27 @@ OriginWatch::OriginWatch(const Run& run, const Servers& servers, const StagedNod
 
 void OriginWatch::read_counts() {
   const std::lock_guard lock(mutex_);
+  const Result<OriginState> state = servers_.state(origin_.entry());
+  if (!state) return;
+  follow(*state);
   for (const auto& [segment, count] : servers_.fetch_counts(origin_.entry()).value_or(FetchCounts{}))
     current_[segment] = count;
 }
 
 void OriginWatch::note_restart() {
   const std::lock_guard lock(mutex_);
+  start_counting_anew();
+  whole_ = false;
+}
+
+void OriginWatch::follow(const OriginState& state) {
+  if (std::exchange(incarnation_, state.incarnation) != state.incarnation) start_counting_anew();
+}
+
+void OriginWatch::start_counting_anew() {
   record_.fetches = all_counts();
   current_.clear();
   last_total_ = 0;
-  whole_ = false;
 }
 
 OriginRecord OriginWatch::finish() {
@@ -62,6 +73,7 @@ void OriginWatch::read_state(std::size_t second) {
   whole_ = state && state->whole;
   if (!state) return;
   const std::lock_guard lock(mutex_);
+  follow(*state);
   if (state->whole) record_.seen_whole.push_back(run_.now());
   record_.fetches_by_second.resize(second + 1);
   record_.fetches_by_second[second] = std::max(0.0, state->fetches - last_total_);

@@ -25,6 +25,8 @@ class OriginWatch {
  private:
   void watch(const std::stop_token& stop);
   void read_state(std::size_t second);
+  void follow(const OriginState& state);
+  void start_counting_anew();
   FetchCounts all_counts() const;
 
   const Run& run_;
@@ -35,6 +37,7 @@ class OriginWatch {
   std::mutex mutex_;
   OriginRecord record_;  // Its `fetches` are those of earlier processes.
   FetchCounts current_;
+  std::string incarnation_;
   double last_total_ = 0;
   std::jthread thread_;
 };

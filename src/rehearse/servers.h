@@ -13,8 +13,9 @@ namespace tidewave::rehearse {
 
 struct OriginState {
   bool leads = false;
-  bool whole = false;  // Ready, and lacking no copy.
-  double fetches = 0;  // Since it started.
+  bool whole = false;       // Ready, and lacking no copy.
+  double fetches = 0;       // Since it started.
+  std::string incarnation;  // Changes when it restarts itself, as in an upgrade.
 };
 
 class Servers {

@@ -12,6 +12,8 @@ using config::NodeConfig;
 // Short, since an origin is asked just before it is killed, and may be paused.
 constexpr Duration kOriginTimeout = 500ms;
 constexpr Duration kFleetTimeout = 3s;
+// Enough to tell segments apart, at a quarter of the record's size.
+constexpr std::size_t kChecksumDigitsKept = 16;
 
 // Adds up the lines of the form "<name> <number>".
 template <class Number>
@@ -49,7 +51,8 @@ class TidewaveServers final : public Servers {
     NodeStatus::Figures& figures = report->status.figures;
     return OriginState{.leads = figures["leader"] > 0,
                        .whole = report->waiting_for.empty() && figures["copies_missing"] == 0,
-                       .fetches = counters(nodes)["tidewave_origin_segment_fetches_total"]};
+                       .fetches = counters(nodes)["tidewave_origin_segment_fetches_total"],
+                       .incarnation = report->incarnation};
   }
 
   Result<FetchCounts> fetch_counts(const NodeConfig& origin) const override {
@@ -58,8 +61,11 @@ class TidewaveServers final : public Servers {
       return client->order(nodes, {"fetch-counts"}, kOriginTimeout).front();
     });
     if (!text) return fail(text.error());
+    FetchCounts by_checksum;
+    add_lines(*text, by_checksum);
     FetchCounts counts;
-    add_lines(*text, counts);
+    for (const auto& [checksum, count] : by_checksum)
+      counts[checksum.substr(0, kChecksumDigitsKept)] += count;
     return counts;
   }
 
