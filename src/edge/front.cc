@@ -11,6 +11,8 @@
 namespace tidewave::edge {
 namespace {
 
+constexpr Duration kLongestDelayForVerdicts = 40ms;
+
 std::string_view entry_of(const http::Request& request) {
   std::string_view authorization = request.header("Authorization");
   return request.query("entry").value_or(take_prefix(authorization, "Bearer ") ? authorization : "");
@@ -171,6 +173,10 @@ void Front::tick() {
   observation.waiting = hall_.held();
   playlists_.tick(now, observation);
   objects_.tick(now, observation);
+  // A loop that is behind makes deliveries late by itself, which says nothing about the link.
+  if (std::max(observation.timer_delay, observation.request_wait) > kLongestDelayForVerdicts) {
+    observation.deliveries.late = observation.deliveries.prompt = 0;
+  }
   hall_.flush_sightings(now);
   hall_.meters.flush();
   observe_(std::move(observation));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "edge/delivery.h"
 #include "edge/replies.h"
 #include "edge/route.h"
 
@@ -75,6 +76,7 @@ void MasterDesk::admit(Visit& visit, const timeline::Event& event, Instant now) 
       return refuse(visit, *limit);
     }
     hall_.meters.admitted(hall_.stance.short_ladder);
+    Delivery::note_join(visit.responder);
   }
   hall_.answer(visit, private_reply(kPlaylistType, master_playlist(visit, event), visit.wishes.gzip));
 }

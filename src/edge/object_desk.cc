@@ -8,9 +8,6 @@ namespace {
 constexpr timeline::Number kNearLive = 4;  // Players join three segments behind.
 constexpr Duration kKeptReadyFor = 3s;
 
-// A playing viewer that is not at the newest segment has the least in its buffer.
-constexpr Duration kLaggardsHeadStart = 1500ms;
-
 constexpr Duration kRationingDelay = 400ms;
 constexpr std::size_t kLatelyAskedSlots = 1 << 14;
 
@@ -20,6 +17,14 @@ constexpr Duration kRetryDelay = 250ms;
 
 bool near_live(const timeline::Located& located) {
   return located.behind_live < kNearLive;
+}
+
+// On a full link, those with the least in their buffers go first: viewers who have lost time on another edge,
+// and then those who are not at the newest segment.
+Duration head_start(Delivery::Stage stage, const timeline::Located& located) {
+  if (!near_live(located) || stage == Delivery::Stage::kStarting) return 0s;
+  if (stage == Delivery::Stage::kFailingOver) return 3s;
+  return located.behind_live > 0 ? 1500ms : 0s;
 }
 
 std::string_view cache_status(cache::Lookup lookup) {
@@ -105,11 +110,10 @@ void ObjectDesk::on_fetched(const timeline::Located& located, const Result<Verif
 
 void ObjectDesk::send(Visit& visit, http::Response response, const timeline::Located& located, Instant now) {
   if (!visit.wishes.head_only && !response.body.empty()) {
-    const bool keeps_up = Delivery::note_segment(visit.responder) && near_live(located);
-    sampler_.sending(visit.responder, response, keeps_up, now);
-    if (pacer_.engaged())
-      pacer_.sending({visit.responder, response},
-                     keeps_up && located.behind_live > 0 ? kLaggardsHeadStart : 0s, now);
+    const Delivery::Stage stage = Delivery::note_segment(visit.responder);
+    sampler_.sending(visit.responder, response, stage == Delivery::Stage::kPlaying && near_live(located),
+                     now);
+    if (pacer_.engaged()) pacer_.sending({visit.responder, response}, head_start(stage, located), now);
   }
   hall_.answer(visit, std::move(response));
 }

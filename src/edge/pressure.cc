@@ -31,6 +31,7 @@ constexpr double kLinkSecondsPerJoin = 6;
 constexpr double kLeastPace = 2;
 // Delay shows only once the processor is used up, so for a while after it the audience may grow only slowly.
 constexpr Duration kWaryAfterDelay = 10s;
+constexpr double kStillDelayedShare = 0.3;
 constexpr double kWaryGrowthPerSecond = 0.01;
 
 void limit_places(Allowance& allowance, std::size_t places, Limit limit) {
@@ -78,7 +79,8 @@ Assessment Pressure::assess(const Signs& signs, const LinkGauge& link, Instant n
   assessment[Limit::kLink] = link.congested_since() ? 1 : std::min(link.use().value_or(0), kAdmissionShare);
   assessment[Limit::kMemory] = signs.vitals.memory;
   assessment[Limit::kDescriptors] = signs.vitals.descriptors;
-  if (assessment[Limit::kLoopDelay] >= kAdmissionShare) delayed_at_ = now;
+  if (assessment[Limit::kLoopDelay] >= (is_wary(now) ? kStillDelayedShare : kAdmissionShare))
+    delayed_at_ = now;
   assessment.allowance = allowance(signs, assessment, now);
 
   // Fewer bytes help only where bytes are what costs.
@@ -108,6 +110,10 @@ Duration Pressure::usual_loop_delay() const {
                  [](const Past& past) { return std::max(past.timer_delay, past.request_wait); });
   std::ranges::sort(delays);
   return delays[kLoopDelayTicks / 2];
+}
+
+bool Pressure::is_wary(Instant now) const {
+  return delayed_at_ && now - *delayed_at_ < kWaryAfterDelay;
 }
 
 // Requests wait although the loops run on time. A process that keeps being paused gains nothing from fewer
@@ -155,7 +161,7 @@ Allowance Pressure::allowance(const Signs& signs, const Assessment& assessment, 
   if (const double use = assessment[Limit::kProcessor]; use >= kPacedProcessorShare) {
     limit_pace(allowance, pace_for(signs.viewers, use, kProcessorSecondsPerJoin), Limit::kProcessor);
   }
-  if (delayed_at_ && now - *delayed_at_ < kWaryAfterDelay) {
+  if (is_wary(now)) {
     limit_pace(allowance, std::max(kLeastPace, kWaryGrowthPerSecond * static_cast<double>(signs.viewers)),
                Limit::kLoopDelay);
   }

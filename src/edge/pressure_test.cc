@@ -59,7 +59,8 @@ class SharedLink {
   void play(const std::shared_ptr<Viewer>& viewer) {
     if (now_ < viewer->due || now_ < viewer->delivered) return;
     const http::Responder responder(viewer, 0);
-    const bool keeps_up = Delivery::note_segment(responder) && now_ - viewer->due < 8s;
+    const bool keeps_up =
+        Delivery::note_segment(responder) == Delivery::Stage::kPlaying && now_ - viewer->due < 8s;
     sampler_.sending(responder, segment_, keeps_up, now_);
     Delivery::count(responder, segment_);
     link_free_ = std::max(link_free_, now_) + from_seconds(2 / capacity);
