@@ -48,7 +48,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
     return {};
   }
 
-  Result<> ready() const override { return replica_ ? replica_->joined() : fail(why_not_open()); }
+  Result<> ready() const override { return replica_ ? replica_->in_touch() : fail(why_not_open()); }
 
   NodeStatus status() const override {
     NodeStatus status;
@@ -109,6 +109,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
     gateway_.report(notices);
   }
   void jumped() override { feed_.reset(log_.state()); }
+  void reconnected(std::size_t peer) override { replicator_.resend(peer); }
   void joined() override {
     upkeep_.emplace(
         Upkeep::Context{ports_.scheduler, log_.ledger(), *replica_, store_, *fetcher_, ports_.metrics});

@@ -57,6 +57,16 @@ TEST_F(Origins, OneAloneRefusesUploadsByNameAndResumes) {
   EXPECT_EQ(publish(0).status / 100, 2);
 }
 
+TEST_F(Origins, AnIsolatedOriginIsNotReadyAndPublishesAtOnceWhenItsLinksReturn) {
+  world.cut_both_ways(host(0), host(1));
+  world.cut_both_ways(host(0), host(2));
+  world.run_for(1s);
+  EXPECT_THAT(origin(0).ready().error().message, HasSubstr("no contact"));
+  // TCP's next try would come at 3 s.
+  world.schedule(1500ms, [&] { world.heal(); });
+  EXPECT_LT(keep_publishing(0, 100ms), 2s);
+}
+
 TEST_F(Origins, AnEmptyOriginWaitsForBothPeers) {
   host(1).kill();
   host(2).kill();

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kSilence = 3 * kHeartbeat;
 // A message that answers nothing newer than this has lain in a queue, and shows no contact.
 constexpr Duration kOldestEcho = 2s;
+constexpr Duration kOutage = 700ms;
 constexpr Duration kCallTimeout = 1s;
 // Heartbeats go beyond this, so that calls that hang do not hide a link's recovery.
 constexpr std::size_t kMaxCalls = 8;
@@ -65,6 +66,7 @@ Result<> Peers::receive(std::string_view encoded_message) {
   if (envelope.hears && now - envelope.echo.sent <= kOldestEcho) {
     if (!contact(peer)) link.contact_since = now;
     link.answered_at = now;
+    if (now - std::exchange(link.contact_until, now) > kOutage) listener_.reconnected(peer);
   } else {
     link.answered_at.reset();
   }

@@ -24,6 +24,8 @@ class Peers {
     virtual Message compose(std::size_t peer) = 0;
     virtual void deliver(std::size_t peer, Message message) = 0;
     virtual void restarted(std::size_t peer) = 0;
+    // Contact is back after an outage. Calls begun before may wait out TCP's back-off for seconds more.
+    virtual void reconnected(std::size_t peer) = 0;
   };
 
   // `fleet` must outlive this. It may change, but the origins keep their order.
@@ -36,6 +38,7 @@ class Peers {
 
   // Whether messages have lately passed both ways, and if so for how long.
   std::optional<Duration> contact(std::size_t peer) const;
+  bool any_contact() const { return contact(others()[0]) || contact(others()[1]); }
 
   // Sends soon, once for many calls.
   void tell(std::size_t peer);
@@ -52,6 +55,7 @@ class Peers {
     std::optional<Instant> heard_at;
     std::optional<Instant> answered_at;  // When it last said that it hears this origin.
     Instant contact_since;
+    Instant contact_until;
 
     Instant sent_at;
     bool told_heard = false;

@@ -1,5 +1,7 @@
 #include "origin/replica.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "origin/rejoin.h"
 
@@ -16,27 +18,26 @@ const metrics::GaugeDef kPosition{"tidewave_origin_position", "The last entry kn
 
 constexpr std::size_t kUsualCatchUp = 16 << 10;  // Bytes in any message.
 constexpr std::size_t kBulkCatchUp = 1 << 20;    // Bytes once a heartbeat.
-constexpr Duration kSnapshotTimeout = 60s;
-constexpr Duration kSnapshotSilence = 8s;  // From its source.
-constexpr Duration kLazyStore = 1s;        // For what no vote depends on, and after a failure.
+constexpr Duration kLazyStore = 1s;              // For what no vote depends on, and after a failure.
 constexpr Duration kJournalScrub = 10s;
 
 }  // namespace
 
 Replica::Replica(const Context& context, const std::optional<Standing>& stored)
     : scheduler_(context.scheduler),
-      transport_(context.transport),
       journal_(context.journal),
       log_(context.log),
       observer_(context.observer),
       campaigns_(context.registry.counter(kCampaigns)),
       snapshots_(context.registry.counter(kSnapshots)),
       position_(context.registry.gauge(kPosition)),
-      peers_(scheduler_, transport_, context.fleet, context.self, *this),
+      peers_(scheduler_, context.transport, context.fleet, context.self, *this),
       agreement_(context.self, peers_.incarnation(context.self),
                  {stored ? Phase::kStarting : Phase::kBlank, log_.position(), stored.value_or(Standing{})}),
       submissions_(scheduler_),
       proposer_(log_.ledger(), scheduler_.now()),
+      snapshot_fetch_(scheduler_, context.transport, peers_,
+                      [this](std::string_view journal) { install_snapshot(journal); }),
       started_at_(scheduler_.now()),
       stored_position_(log_.position()),
       scrubbed_at_(started_at_),
@@ -63,6 +64,14 @@ Result<> Replica::joined() const {
   return caught_up().and_then([]() -> Result<> { return fail("about to join the other origins"); });
 }
 
+Result<> Replica::in_touch() const {
+  return joined().and_then([&]() -> Result<> {
+    if (snapshot_fetch_.active()) return fail("catching up with another origin");
+    if (!peers_.any_contact()) return fail("has no contact with another origin");
+    return {};
+  });
+}
+
 void Replica::add_status(NodeStatus& status) const {
   using Severity = Problem::Severity;
   status.figures["position"] = static_cast<double>(log_.position());
@@ -71,9 +80,7 @@ void Replica::add_status(NodeStatus& status) const {
   const auto report = [&](Severity severity, std::string text) {
     status.problems.push_back({severity, std::move(text)});
   };
-  const auto [one, other] = peers_.others();
-  const Severity silence =
-      peers_.contact(one) || peers_.contact(other) ? Severity::kWarning : Severity::kCritical;
+  const Severity silence = peers_.any_contact() ? Severity::kWarning : Severity::kCritical;
   for (const std::size_t peer : peers_.others()) {
     const std::string& name = peers_.member(peer).name;
     if (!peers_.contact(peer)) report(silence, fmt::format("has no contact with {}", name));
@@ -108,7 +115,6 @@ void Replica::add_missing_entries(std::size_t peer, Message& message) {
 
 void Replica::deliver(std::size_t peer, Message message) {
   Heard& heard = heard_[peer];
-  heard.at = scheduler_.now();
   const bool was_forked = std::exchange(heard.forked, !catch_up(message));
   if (heard.forked && !was_forked)
     log::error("a peer has another history", {{"peer", peers_.member(peer).name}});
@@ -122,7 +128,14 @@ void Replica::deliver(std::size_t peer, Message message) {
   election_.hear(peer, message.leaderless);
   heard.submissions = std::move(message.submissions);
   if (first_word) peers_.tell(peer);
-  if (message.too_far_behind && !snapshot_call_) fetch_snapshot(peer);
+  const auto ahead = [&](const std::optional<Stance>& stance) {
+    return stance && stance->committed > log_.position();
+  };
+  if (std::ranges::none_of(agreement_.stances(), ahead)) {
+    snapshot_fetch_.no_longer_needed();
+  } else if (message.too_far_behind) {
+    snapshot_fetch_.offered(peer);
+  }
   advance();
 }
 
@@ -138,18 +151,6 @@ bool Replica::catch_up(const Message& message) {
     if (position++ == log_.position() + 1 && !commit(entry)) return false;
   }
   return message.stance.committed != log_.position() || message.chain == log_.state().chain();
-}
-
-void Replica::fetch_snapshot(std::size_t peer) {
-  const auto install = [this](const Result<http::Response>& reply) {
-    if (reply && reply->status == 200) install_snapshot(reply->body.view());
-    snapshot_call_.reset();
-  };
-  snapshot_source_ = peer;
-  Call call{.target = std::string(kSnapshotPath),
-            .timeout = kSnapshotTimeout,
-            .max_reply_size = std::size_t{2} << 30};
-  snapshot_call_ = transport_.send(peers_.member(peer).address, std::move(call), install);
 }
 
 void Replica::install_snapshot(std::string_view journal) {
@@ -188,7 +189,7 @@ void Replica::tick() {
     scrubbed_at_ = now;
     journal_.read_back([](const std::optional<Bytes>&) {});
   }
-  if (now - heard_[snapshot_source_].at > kSnapshotSilence) snapshot_call_.reset();
+  snapshot_fetch_.check_progress();
   position_.Set(static_cast<double>(log_.position()));
   advance();
   peers_.beat();

@@ -8,6 +8,7 @@
 #include "origin/election.h"
 #include "origin/journal.h"
 #include "origin/proposer.h"
+#include "origin/snapshot_fetch.h"
 #include "origin/submissions.h"
 
 namespace tidewave::origin {
@@ -22,6 +23,8 @@ class Replica : private Peers::Listener {
     // The ledger has been replaced by a later one.
     virtual void jumped() = 0;
     virtual void joined() = 0;
+    // As in Peers::Listener.
+    virtual void reconnected(std::size_t peer) = 0;
   };
   struct Context {
     Scheduler& scheduler;
@@ -44,6 +47,8 @@ class Replica : private Peers::Listener {
 
   // Succeeds once this origin has caught up, and votes.
   Result<> joined() const;
+  // Succeeds while it has joined, is not far behind, and reaches a peer to commit with.
+  Result<> in_touch() const;
   bool leads() const { return agreement_.owns_ballot(); }
   Position accepted_position() const { return agreement_.accepted_position(); }
   const Peers& peers() const { return peers_; }
@@ -54,17 +59,16 @@ class Replica : private Peers::Listener {
   struct Heard {
     std::vector<Submission> submissions;
     bool forked = false;
-    Instant at;
     Instant bulk_sent_at;
   };
 
   Message compose(std::size_t peer) override;
   void deliver(std::size_t peer, Message message) override;
   void restarted(std::size_t peer) override;
+  void reconnected(std::size_t peer) override { observer_.reconnected(peer); }
 
   void add_missing_entries(std::size_t peer, Message& message);
   bool catch_up(const Message& message);
-  void fetch_snapshot(std::size_t peer);
   void install_snapshot(std::string_view journal);
   Result<> commit(const Bytes& entry);
 
@@ -76,7 +80,6 @@ class Replica : private Peers::Listener {
   void store();
 
   Scheduler& scheduler_;
-  Transport& transport_;
   Journal& journal_;
   CommittedLog& log_;
   Observer& observer_;
@@ -89,6 +92,7 @@ class Replica : private Peers::Listener {
   Election election_{agreement_, peers_};
   Submissions submissions_;
   Proposer proposer_;
+  SnapshotFetch snapshot_fetch_;
   std::array<Heard, kOrigins> heard_;
 
   Instant started_at_;
@@ -103,8 +107,6 @@ class Replica : private Peers::Listener {
   Instant scrubbed_at_;
   std::optional<Error> disk_trouble_;
 
-  Handle snapshot_call_;
-  std::size_t snapshot_source_ = 0;
   Handle tick_;
 };
 

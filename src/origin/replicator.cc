@@ -21,12 +21,20 @@ Duration time_allowed(std::size_t size) {
 
 void Replicator::replicate(VerifiedBody body, Done done) {
   const Duration allowed = time_allowed(body.bytes().size());
-  const auto upload =
-      std::make_shared<Upload>(Upload{std::move(body), scheduler_.now() + allowed, std::move(done)});
-  unfinished_[upload.get()] = upload;
+  const auto upload = std::make_shared<Upload>(
+      Upload{++uploads_, std::move(body), scheduler_.now() + allowed, std::move(done)});
+  unfinished_[upload->number] = upload;
   upload->timeout =
       scheduler_.after(allowed, [this, weak = std::weak_ptr(upload)] { time_out(weak.lock()); });
   for (std::size_t origin = 0; origin < kOrigins; ++origin) copy_to(origin, upload);
+}
+
+void Replicator::resend(std::size_t peer) {
+  Outbox& outbox = outboxes_[peer];
+  for (const auto& [number, call] : std::exchange(outbox.calls, {})) {
+    if (call.first->done) outbox.waiting.push_front(call.first);
+  }
+  pump(peer);
 }
 
 void Replicator::copy_to(std::size_t origin, const Shared& upload) {
@@ -51,11 +59,12 @@ void Replicator::pump(std::size_t peer) {
               .body = upload->body.bytes(),
               .timeout = left};
     const auto answered = [this, peer, upload](const Result<http::Response>& reply) {
-      const auto finished_call = outboxes_[peer].calls.extract(upload.get());
+      const auto finished_call = outboxes_[peer].calls.extract(upload->number);
       copied(peer, upload, cache::body_of(reply).map([](const Bytes&) {}));
       pump(peer);
     };
-    outbox.calls[upload.get()] = transport_.send(fleet_.origins[peer].address, std::move(call), answered);
+    outbox.calls[upload->number] = {upload,
+                                    transport_.send(fleet_.origins[peer].address, std::move(call), answered)};
   }
 }
 
@@ -85,7 +94,7 @@ void Replicator::finish(Upload& upload, Result<std::uint8_t> result) {
   scheduler_.post([done = std::exchange(upload.done, nullptr), result = std::move(result)] { done(result); });
   upload.timeout.reset();
   upload.retries = {};
-  unfinished_.erase(&upload);
+  unfinished_.erase(upload.number);
 }
 
 }  // namespace tidewave::origin

@@ -22,9 +22,12 @@ class Replicator {
 
   // Calls back once, later, within a few seconds. The third copy goes on after that.
   void replicate(VerifiedBody body, Done done);
+  // Drops the calls to `peer`, and makes those anew that an upload still waits for.
+  void resend(std::size_t peer);
 
  private:
   struct Upload {
+    std::uint64_t number = 0;
     VerifiedBody body;
     Instant deadline;
     Done done;  // Empty once called.
@@ -36,7 +39,7 @@ class Replicator {
   using Shared = std::shared_ptr<Upload>;
   struct Outbox {
     std::deque<Shared> waiting;
-    std::map<const Upload*, Handle> calls;
+    std::map<std::uint64_t, std::pair<Shared, Handle>> calls;  // By upload.
   };
 
   void copy_to(std::size_t origin, const Shared& upload);
@@ -51,7 +54,8 @@ class Replicator {
   std::size_t self_;
   ObjectStore& store_;
   std::array<Outbox, kOrigins> outboxes_;
-  std::map<const Upload*, Shared> unfinished_;
+  std::map<std::uint64_t, Shared> unfinished_;
+  std::uint64_t uploads_ = 0;
 };
 
 }  // namespace tidewave::origin
