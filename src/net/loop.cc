@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <csignal>
 #include <ctime>
+#include <thread>
 
 namespace tidewave::net {
 namespace {
@@ -54,7 +55,12 @@ Loop::Loop() : context_(std::make_unique<asio::io_context>(1)), random_(fresh_se
 Loop::~Loop() = default;
 
 void Loop::run() {
-  context_->run();
+  while (context_->run_one() > 0) {
+    if (!gathering_) continue;
+    context_->poll();
+    gathering_ = false;
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
 void Loop::stop() {

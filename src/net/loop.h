@@ -31,11 +31,17 @@ class Loop final : public Scheduler {
   [[nodiscard]] Handle after(Duration delay, std::function<void()> task) override;
   void post(std::function<void()> task) override;
 
+  // Asks run() to sleep for a millisecond when it next has nothing to do, instead of waking for the next
+  // event. Work that keeps arriving is then done in batches, which costs much less. A saturated loop never
+  // sleeps.
+  void gather_work() { gathering_ = true; }
+
   boost::asio::io_context& context() { return *context_; }
 
  private:
   std::unique_ptr<boost::asio::io_context> context_;
   std::mt19937_64 random_;
+  bool gathering_ = false;
 };
 
 }  // namespace tidewave::net

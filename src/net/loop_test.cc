@@ -34,6 +34,20 @@ TEST(Loop, ATimerThatIsAlreadyDueCanStillBeCancelled) {
   EXPECT_EQ(runs, 1);
 }
 
+TEST(Loop, GatheringLosesNoWork) {
+  Loop loop;
+  int left = 5;
+  Handle timer;
+  const std::function<void()> step = [&] {
+    loop.gather_work();
+    if (--left == 0) return loop.post([&] { loop.stop(); });
+    timer = loop.after(100us, step);
+  };
+  loop.post(step);
+  loop.run();
+  EXPECT_EQ(left, 0);
+}
+
 TEST(Loop, WaitsForWorkFromAnotherThread) {
   Loop loop;
   bool ran = false;

@@ -20,6 +20,8 @@ namespace asio = boost::asio;
 
 // How long connections are served before the loop's timers and other sockets get a turn.
 constexpr Duration kSlice = 2ms;
+// With fewer connections, clients that ask again as soon as they are answered would be slowed by gathering.
+constexpr std::size_t kCrowdToGather = 500;
 constexpr int kAcceptsPerRound = 32;
 constexpr double kCrowded = 0.9;
 
@@ -107,7 +109,10 @@ class EpollServer final : public Server, private Connection::Owner {
     round_due_ = true;
     collect_events();
     const Instant end = loop_.now() + kSlice;
+    const std::uint64_t requests_before = service_.stats.requests;
     while (!ready_.empty() && loop_.now() < end) advance_first(ready_);
+    if (connections_.size() >= kCrowdToGather && service_.stats.requests > requests_before + 1)
+      loop_.gather_work();
     if (!handshakes_.empty()) advance_first(handshakes_);
     const bool more_to_accept = may_accept_ && accept_some();
     round_due_ = false;

@@ -9,9 +9,9 @@
 namespace tidewave::net {
 namespace {
 
-constexpr std::size_t kLargestBatch = 256 << 10;
+constexpr std::size_t kLargestBatch = 128 << 10;
 // More can only pile up for a client that provokes alerts and never reads them.
-constexpr std::size_t kMostUnsent = 2 * kLargestBatch;
+constexpr std::size_t kMostUnsent = 4 * kLargestBatch;
 
 // Empty on return.
 Buffer& wire_buffer() {
