@@ -5,6 +5,7 @@
 #include "ops/cluster_fixture.h"
 #include "ops/hosts_file.h"
 #include "ops/membership.h"
+#include "ops/ports.h"
 #include "ops/provision.h"
 #include "ops/supervisor.h"
 
@@ -47,6 +48,14 @@ TEST_F(Init, KeepsSecretsOutOfTheConfigurationAndFromOtherUsers) {
     EXPECT_EQ(entry.status().permissions(), fs::perms::owner_read | fs::perms::owner_write) << entry.path();
   }
   EXPECT_EQ(error_of(check_secrets(cluster)), "no error");
+}
+
+TEST(FreePorts, RunsThatAreNotYetInUseDoNotOverlap) {
+  std::set<int> ports;
+  for (int run = 0; run < 60; ++run) {
+    const int first = must(find_free_ports(20));
+    for (int port = first; port < first + 20; ++port) EXPECT_TRUE(ports.insert(port).second) << port;
+  }
 }
 
 TEST_F(Init, RefusesAFolderThatIsInUse) {

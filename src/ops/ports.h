@@ -7,9 +7,7 @@
 
 namespace tidewave::ops {
 
-bool port_is_free(int port);
-
-// The first of `count` free ports in a row, below the range that outgoing connections use.
+// The first of `count` free ports in a row, which no recent call has given, in any process of this user.
 Result<std::uint16_t> find_free_ports(int count);
 
 }  // namespace tidewave::ops
