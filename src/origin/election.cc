@@ -7,6 +7,8 @@ namespace {
 
 // An origin that has just woken regains its two links at slightly different times.
 constexpr Duration kSteadyContact = 2 * kHeartbeat;
+// Each move for this reason is to a clearly shorter link, so the lead cannot go round in a circle.
+constexpr Duration kMuchSlower = 100ms;
 
 }  // namespace
 
@@ -21,7 +23,12 @@ std::optional<std::size_t> Election::leader() const {
 
 bool Election::leaderless() const {
   const auto steady = [&](std::size_t peer) { return peers_.contact(peer) >= kSteadyContact; };
-  return agreement_.voting() && !leader() && std::ranges::any_of(peers_.others(), steady);
+  const auto lead = leader();
+  const auto would_do_better = [&](std::size_t peer) {
+    return steady(peer) && (!lead || peers_.round_trip(*lead) > peers_.round_trip(peer) + kMuchSlower);
+  };
+  return agreement_.voting() && !agreement_.owns_ballot() &&
+         std::ranges::any_of(peers_.others(), would_do_better);
 }
 
 bool Election::should_campaign() const {

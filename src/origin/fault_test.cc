@@ -34,6 +34,13 @@ void stutter(Trio& trio, std::size_t victim) {
   }
 }
 
+void move_far_away(Trio& trio, std::size_t victim) {
+  for (const std::size_t step : {1, 2}) {
+    sim::Host& peer = trio.host((victim + step) % kOrigins);
+    trio.world.link(trio.host(victim), peer).delay = trio.world.link(peer, trio.host(victim)).delay = 200ms;
+  }
+}
+
 void roll_back(Trio& trio, std::size_t victim) {
   sim::Host& host = trio.host(victim);
   trio.world.schedule(2s, [&trio, &host, victim, old = host.disk().image()] {
@@ -65,6 +72,7 @@ const Fault kFaults[] = {
     {"Deaf", [](Trio& trio, std::size_t at) { cut(trio, at + 1, at), cut(trio, at + 2, at); }},
     {"OneLinkCut", [](Trio& trio, std::size_t at) { cut(trio, at, at + 1), cut(trio, at + 1, at); }},
     {"OneLinkCutOneWay", [](Trio& trio, std::size_t at) { cut(trio, at + 1, at); }},
+    {"Distant", move_far_away},
     {"RolledBack", roll_back},
     {"Emptied", [](Trio& trio, std::size_t at) { trio.host(at).kill(), trio.host(at).disk().restore({}); },
      restart},

@@ -56,7 +56,7 @@ struct Message {
   Envelope envelope;
   Stance stance;
   Digest chain;             // The timeline's, at `stance.committed`.
-  bool leaderless = false;  // The sender cannot reach its ballot's owner.
+  bool leaderless = false;  // The sender reaches its ballot's owner badly or not at all.
 
   // Committed entries that the addressee lacked when last heard, or else a hint to fetch a snapshot.
   Position first_entry = 0;

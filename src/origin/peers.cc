@@ -119,6 +119,9 @@ void Peers::send(std::size_t peer) {
             .body = Bytes(codec::encode(message)),
             .timeout = kCallTimeout};
   const auto finished = [this, peer, sent_at = link.sent_at](const Result<http::Response>&) {
+    auto& round_trips = links_[peer].round_trips;
+    std::shift_left(round_trips.begin(), round_trips.end(), 1);
+    round_trips.back() = scheduler_.now() - sent_at;
     if (links_[peer].stale) tell(peer);
     links_[peer].calls.erase(Instant(sent_at));
   };

@@ -4,6 +4,7 @@
 // restarts too, and was sent after its sender had stopped listening to this origin's earlier runs.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <optional>
@@ -39,6 +40,8 @@ class Peers {
   // Whether messages have lately passed both ways, and if so for how long.
   std::optional<Duration> contact(std::size_t peer) const;
   bool any_contact() const { return contact(others()[0]) || contact(others()[1]); }
+  // The shortest of the last few, so that one lost packet does not count.
+  Duration round_trip(std::size_t peer) const { return std::ranges::min(links_[peer].round_trips); }
 
   // Sends soon, once for many calls.
   void tell(std::size_t peer);
@@ -61,6 +64,7 @@ class Peers {
     bool told_heard = false;
     bool stale = false;  // There is news that it has not been sent.
     std::map<Instant, Handle> calls;
+    std::array<Duration, 3> round_trips{};  // Oldest first.
   };
 
   bool hears(const Link& link) const;
