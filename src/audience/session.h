@@ -62,6 +62,8 @@ class Session {
   Duration deadline() const { return progressed_ + kPatience; }
   Duration asked_at() const { return asked_at_; }
   Duration retry_after() const { return retry_after_; }
+  // Of the request in progress.
+  std::string target() const;
   // What last went wrong, if anything has.
   const std::string& last_failure() const { return last_failure_; }
 
@@ -82,7 +84,6 @@ class Session {
   enum class Asked : std::uint8_t { kNothing, kMaster, kPlaylist, kSegment };
 
   void ask(Duration now, Asked what, std::size_t bytes_per_second);
-  std::string target() const;
   std::string master_path() const;
   Outcome judge_status(Duration now, Asked what);
   Result<> take_master(std::string_view text);

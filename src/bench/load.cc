@@ -31,8 +31,13 @@ std::size_t rendition_of(std::size_t connection, const std::vector<audience::Run
 // One connection's ticks, in order.
 class Ticker final : public audience::Client {
  public:
-  Ticker(audience::Venue& venue, audience::Link& link, std::size_t rendition, bool rejoin, Sample& sample)
-      : venue_(venue), session_(venue, link, 0, rendition, 0), rejoin_(rejoin), sample_(sample) {}
+  Ticker(audience::Venue& venue, audience::Link& link, std::size_t rendition, const Load::Options& options,
+         Sample& sample)
+      : venue_(venue),
+        session_(venue, link, 0, rendition, 0),
+        rejoin_(options.rejoin),
+        record_targets_(options.record_targets),
+        sample_(sample) {}
 
   void add_tick(Duration now) { due_.push_back(now); }
   Duration open_for(Duration now) const { return due_.empty() ? 0s : now - due_.front(); }
@@ -69,14 +74,21 @@ class Ticker final : public audience::Client {
  private:
   void ask(Duration now) {
     if (!session_.admitted()) return session_.ask_for_master(now);
-    if (!listed_) return session_.ask_for_playlist(now);
+    if (!listed_) {
+      session_.ask_for_playlist(now);
+      if (record_targets_) playlist_target_ = session_.target();
+      return;
+    }
     const auto& entries = session_.listing()->entries;
     session_.ask_for_segment(now, entries.rbegin()[venue_.random() % std::min(kHotSegments, entries.size())]);
+    if (record_targets_) sample_.targets.insert(sample_.targets.end(), {playlist_target_, session_.target()});
   }
 
   audience::Venue& venue_;
   audience::Session session_;
   bool rejoin_;
+  bool record_targets_;
+  std::string playlist_target_;
   Sample& sample_;
   bool listed_ = false;
   std::vector<Duration> due_;
@@ -93,6 +105,7 @@ void Sample::merge(const Sample& other) {
   waits.merge(other.waits);
   longest_open = std::max(longest_open, other.longest_open);
   tally.merge(other.tally);
+  targets.insert(targets.end(), other.targets.begin(), other.targets.end());
   busiest_thread = std::max(busiest_thread, other.busiest_thread);
 }
 
@@ -107,8 +120,8 @@ class Load::Thread {
         stand_{*loop_, loop_->now(), venue_, dialer_, copies_} {
     for (std::size_t i = index; i < options.connections; i += options.cores.size()) {
       audience::Seat& seat = *seats_.emplace_back(std::make_unique<audience::Seat>(stand_, seats_.size()));
-      auto ticker = std::make_unique<Ticker>(venue_, seat, rendition_of(i, options.plan.ladder),
-                                             options.rejoin, sample_);
+      auto ticker =
+          std::make_unique<Ticker>(venue_, seat, rendition_of(i, options.plan.ladder), options, sample_);
       tickers_.push_back(ticker.get());
       seat.seat_client(std::move(ticker));
     }

@@ -21,6 +21,7 @@ struct Sample {
   audience::Histogram waits;        // From when a tick was due to its last verified byte.
   Duration longest_open{};          // The wait so far of the oldest tick that is not done.
   std::string last_failure;
+  std::vector<std::string> targets;  // If asked for: each tick's playlist, and then its segment.
   audience::Tally tally;
   Duration busiest_thread{};  // How long the load's own busiest thread had work to do.
 
@@ -34,6 +35,7 @@ class Load {
     std::size_t connections = 1;
     Cores cores;          // A thread on each.
     bool rejoin = false;  // Each tick makes a new connection and session. Otherwise the first does only that.
+    bool record_targets = false;
   };
 
   // It sends nothing until it is given a pace.

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cmath>
 
+#include "bench/http2_load.h"
 #include "bench/load.h"
 
 namespace tidewave::bench {
@@ -18,12 +19,14 @@ constexpr double kLeastBitrate = 0.95;
 
 constexpr Duration kPoll = 100ms;
 constexpr Duration kLongestStart = 30s;
+// Any longer, and the first connections would be closed as idle.
+constexpr Duration kLongestWarmUp = 70s;
 constexpr Duration kCalibrationStep = 400ms;
 constexpr int kCalibrationSteps = 12;
 constexpr double kFirstRate = 50;        // Ticks a second.
 constexpr double kFirstTickRate = 4000;  // With small segments.
 constexpr double kFastestWarmUp = 4000;
-constexpr double kWarmUpBusy = 0.4;
+constexpr double kWarmUpBusy = 0.45;
 constexpr Duration kBacklog = 100ms;
 constexpr double kBusiestLoadThread = 0.85;
 
@@ -50,6 +53,7 @@ class Trial {
     family_ = edge_.family();
     family_.pin(setup_.edge_cores);
 
+    if (method_.measure == Measure::kHttp2) return measure_over_http2();
     const auto load = start_load(connections_, method_.measure == Measure::kJoins);
     if (!load) return fail(load.error());
     return method_.measure == Measure::kMemory ? measure_memory(**load) : measure_cost(**load);
@@ -65,9 +69,13 @@ class Trial {
   }
 
   Result<std::unique_ptr<Load>> start_load(std::size_t connections, bool rejoin) const {
+    return Load::start({plan(), connections, method_.load_cores, rejoin});
+  }
+
+  audience::Plan plan() const {
     audience::Plan plan = edge_.plan;
     plan.channels = {{.name = kChannel}};
-    return Load::start({std::move(plan), connections, method_.load_cores, rejoin});
+    return plan;
   }
 
   // Plays until `count` has reached the number of connections. The pace is kept low enough to put
@@ -76,7 +84,12 @@ class Trial {
   Result<> warm_up(Load& load, std::size_t connections, std::uint64_t Sample::*count) {
     Sample seen;
     double rate = kFirstRate;
+    const auto deadline = std::chrono::steady_clock::now() + kLongestWarmUp;
     for (Duration idle{}; seen.*count < connections;) {
+      if (std::chrono::steady_clock::now() > deadline) {
+        return fail("only {} of {} connections were ready after {} s: use fewer", seen.*count, connections,
+                    kLongestWarmUp / 1s);
+      }
       if (idle > kLongestStart) return fail("it served nothing for {} s: {}", idle / 1s, seen.last_failure);
       load.pace(std::min(rate, 5.0 * static_cast<double>(connections)), connections);
       const Result<Window> window = watch(load, kPoll);
@@ -175,6 +188,30 @@ class Trial {
         1000 * static_cast<double>(sample.received_kbit) / static_cast<double>(sample.ticks) / mix;
     if (bitrate < kLeastBitrate) return fail("it delivered only {:.0f}% of the mix's bitrate", 100 * bitrate);
     return {};
+  }
+
+  // The URLs of one tick of each of some viewers. One thread keeps them in the order that spreads the mix.
+  Result<std::vector<std::string>> collect_urls() {
+    constexpr std::size_t kViewers = 60;
+    const auto load = Load::start({plan(), kViewers, {method_.load_cores.front()}, false, true});
+    if (!load) return fail(load.error());
+    if (const Result<> joined = warm_up(**load, kViewers, &Sample::ticks); !joined)
+      return fail(joined.error());
+    (*load)->pace(2 * kViewers, kViewers);
+    const Result<Window> window = watch(**load, 2s);
+    if (!window) return fail(window.error());
+    std::vector<std::string> urls = window->sample.targets;
+    if (urls.size() < 2 * kViewers) return fail("it served too few ticks: {}", window->sample.last_failure);
+    urls.erase(urls.begin(), urls.end() - 2 * kViewers);
+    const Address& address = edge_.plan.edges.front().address;
+    for (std::string& url : urls) url = fmt::format("https://{}:{}{}", address.host, address.port, url);
+    return urls;
+  }
+
+  Result<Figures> measure_over_http2() {
+    if (!setup_.cell.tls) return fail("HTTP/2 needs --protocols tls");
+    return collect_urls().and_then(
+        [&](const auto& urls) { return measure_http2(setup_, method_, family_, urls); });
   }
 
   Result<Figures> measure_memory(Load& load) {

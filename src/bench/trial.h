@@ -12,6 +12,7 @@ enum class Measure : std::uint8_t {
   kViewers,  // Each connection stands for several viewers.
   kCadence,  // A connection is one viewer, with a tick every 2 s.
   kJoins,    // Each tick is a new connection and session.
+  kHttp2,    // As kViewers, with h2load as the client.
   kMemory,   // Of viewers who have played and are now idle.
 };
 

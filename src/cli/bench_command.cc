@@ -10,6 +10,7 @@ namespace {
 const std::map<std::string, bench::Measure> kMeasures{{"viewers", bench::Measure::kViewers},
                                                       {"cadence", bench::Measure::kCadence},
                                                       {"joins", bench::Measure::kJoins},
+                                                      {"http2", bench::Measure::kHttp2},
                                                       {"memory", bench::Measure::kMemory}};
 
 struct Arguments {
@@ -68,7 +69,8 @@ void add_bench(CLI::App& app) {
       "A folder with a newer OpenSSL for ats, haproxy and varnish")
       ->check(CLI::ExistingDirectory);
   add("--measure", arguments->measure, "",
-      "viewers: per core; cadence: the same with a connection for each; joins: per core second; memory: per "
+      "viewers: per core; cadence: the same with a connection for each; http2: the same over HTTP/2; joins: "
+      "per core second; memory: per "
       "idle viewer")
       ->check(CLI::IsMember(kMeasures))
       ->capture_default_str();
