@@ -53,6 +53,8 @@ void Connection::wind_down(Unanswered unanswered) {
 }
 
 bool Connection::advance() {
+  // A client that gave up in the queue can never finish, and work for it would only lengthen the queue.
+  if (handshaking() && hung_up_ && !handshake_begun_) return false;
   advancing_ = true;
   bool moved = true;
   for (int step = 0; moved && step < kStepsPerTurn; ++step) {
@@ -75,6 +77,7 @@ bool Connection::read() {
   readable_ = received.more || hung_up_;
   input_ended_ = received.ended;
   if (handshaking()) {
+    handshake_begun_ = true;
     if (stream_->handshaking()) return true;
     protocol_ = stream_->chose_http2() ? make_http2(service_, *this) : make_http1(service_, *this);
   }

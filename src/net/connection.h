@@ -33,6 +33,7 @@ class Connection final : private Protocol::Carrier {
 
   const Socket& socket() const { return socket_; }
   bool handshaking() const { return !protocol_; }
+  bool handshake_begun() const { return handshake_begun_; }
   // Bytes of replies that the client has not acknowledged.
   std::size_t backlog() const override;
 
@@ -75,6 +76,7 @@ class Connection final : private Protocol::Carrier {
   bool hung_up_ = false;  // The end of the input is in the socket, perhaps behind data.
   bool input_ended_ = false;
   bool output_ended_ = false;
+  bool handshake_begun_ = false;
   bool advancing_ = false;
   bool drop_unanswered_ = false;
 };

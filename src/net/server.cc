@@ -97,10 +97,15 @@ class EpollServer final : public Server, private Connection::Owner {
   }
 
   void schedule(Connection& connection) override {
-    if (!connection.queue_hook.is_linked()) {
-      (connection.handshaking() ? handshakes_ : ready_).push_back(connection);
-    }
     serve_soon();
+    if (connection.queue_hook.is_linked()) return;
+    if (!connection.handshaking()) {
+      ready_.push_back(connection);
+    } else if (connection.handshake_begun()) {
+      handshakes_.push_front(connection);  // Finishing is cheap, and frees tens of kilobytes.
+    } else {
+      handshakes_.push_back(connection);
+    }
   }
 
   // One round. A handshake costs as much as a hundred small replies, so a round does one step of one: a burst

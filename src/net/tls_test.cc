@@ -157,6 +157,16 @@ TEST_F(TlsTest, PlayingViewersGoBeforeABurstOfHandshakes) {
   for (SecureClient& client : newcomers) EXPECT_EQ(client.ask(get("/")).status, 200);
 }
 
+TEST_F(TlsTest, DoesNoHandshakeForAClientThatHasLeft) {
+  start_tls();
+  SecureClient client = connect();
+  SSL_do_handshake(client.ssl());
+  client.socket().close_output();
+  ASSERT_TRUE(all_closed());
+  std::array<char, 1> answer{};
+  EXPECT_EQ(client.socket().receive(answer).bytes, 0);
+}
+
 TEST_F(TlsTest, IdleAndStuckClientsHoldLittleMemory) {
   start_tls();
   constexpr std::size_t kClients = 20;
