@@ -22,6 +22,8 @@ class Hearing {
     if (track_.take == 0) return take_over({listing_.first});
     const Evidence evidence = examine(channel_, track_, listing_, origin_);
     if (evidence.straggles) return straggle();
+    if (evidence.premature) return hold();
+    if (evidence.went_back && copy_.standing == Standing::kStraggling) catch_up();
     if (evidence.conflicts) return weigh_conflict(evidence);
     if (evidence.jumps) return challenge(copy_.standing == Standing::kTaken);
     if (evidence.agrees) trust();
@@ -43,10 +45,12 @@ class Hearing {
   void weigh_conflict(const Evidence& evidence) {
     const bool starts_anew = evidence.first_conflicts ? evidence.overwrites || is_behind() || !has_rival()
                                                       : is_behind() && !copy_.whole && !has_rival();
-    if (evidence.went_back || (starts_anew && !was_refused())) return challenge(true);
-    if (!evidence.overwrites || copy_.astray) return challenge(false);
-    // The packager rewrote a segment and went on. The published bytes stay.
+    const bool was_waiting = copy_.astray && copy_.standing == Standing::kTaken;
+    const bool went_back = evidence.went_back && (in_take() || was_refused() || is_behind());
+    if (went_back || was_waiting || (starts_anew && !was_refused())) return challenge(true);
     const bool adds = listing_.next() > track_.unlisted;
+    if (copy_.astray || !(evidence.overwrites || (adds && !has_rival()))) return challenge(false);
+    // The packager rewrote a segment and went on. The published bytes stay.
     take();
     if (!adds) copy_.standing = Standing::kRefused;
   }
@@ -122,6 +126,11 @@ class Hearing {
     if (std::exchange(copy_.astray, {})) copy_.trusted_from = opening().began;
   }
 
+  void catch_up() {
+    trust();
+    copy_.standing = Standing::kTaken;
+  }
+
   void straggle() {
     copy_.astray = channel_.now();
     copy_.take = 0;
@@ -173,7 +182,7 @@ void hear(ChannelDraft& channel, TrackNote& track, const Listing& listing, const
 std::optional<StreamClock> reconsider_held(ChannelDraft& channel, TrackNote& track) {
   const auto reconsider = [&](OriginIndex origin) {
     Copy& copy = track.copies[origin];
-    if (channel.now() > copy.heard + 3 * track.silence()) copy.held.reset();
+    if (channel.now() > copy.heard + (copy.astray ? 3 * track.silence() : kPatience)) copy.held.reset();
     if (const auto listing = std::exchange(copy.held, {})) Hearing(channel, track, *listing, origin).decide();
   };
   TakeId take = 0;

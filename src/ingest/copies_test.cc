@@ -179,6 +179,19 @@ TEST_F(Copies, AnOriginThatWakesWithTheStreamFromBeforeARestartAddsNothing) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7 | b0 b1 b2 b3 b4");
 }
 
+TEST_F(Copies, RequestsThatWereStuckInTheNetworkDuringARestartAddNothing) {
+  broadcast({a}, 0, 8);
+  broadcast({b.at(1)}, 0, 2);
+  a.upload(2);
+  a.list(7);
+  wait(2s);
+  b.at(1).upload(2);
+  EXPECT_EQ(b.list(2), 200);
+  a.at(2).push(8);
+  EXPECT_TRUE(broadcast({b.at(1)}, 3, 5));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7 | b0 b1 b2 b3 b4");
+}
+
 TEST_F(Copies, ACopyThatDivergesIsRefusedEvenWhenItIsFirst) {
   broadcast({a, a.at(1)}, 0, 2);
   broadcast({a}, 2, 3);

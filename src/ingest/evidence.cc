@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/files.h"
+#include "ingest/limits.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -28,11 +29,15 @@ class Examiner {
       : channel_(channel), track_(track), listing_(listing), origin_(origin), copy_(track.copies[origin]) {}
 
   Evidence examine() const {
-    Evidence found{.repeats = listing_.next() <= track_.unlisted, .went_back = went_back(), .jumps = jumps()};
+    Evidence found{.repeats = listing_.next() <= track_.unlisted,
+                   .went_back = went_back(),
+                   .premature = premature(),
+                   .jumps = jumps()};
     for (Sequence sequence = listing_.first; sequence < listing_.next(); ++sequence) {
       const Match match = compare(sequence);
       const bool conflicts = match == Match::kOther || match == Match::kOverwritten;
-      found.conflicts |= conflicts;
+      // Only the newest can be overtaken. A conflict further back is a stray upload, or else a stray listing.
+      found.conflicts |= conflicts && sequence + 2 >= std::min(listing_.next(), track_.unlisted);
       found.first_conflicts |= conflicts && sequence == listing_.first;
       found.overwrites |= match == Match::kOverwritten;
       found.repeats &= match == Match::kRepeated;
@@ -46,6 +51,20 @@ class Examiner {
 
  private:
   bool went_back() const { return listing_.next() < copy_.next; }
+
+  bool premature() const {
+    const Sequence skipped = std::min<Sequence>(listing_.next() - track_.unlisted - 1, kMostUploads);
+    if (skipped <= 0 || copy_.heard >= track_.advanced + skipped * track_.target_duration / 2) return false;
+    for (Sequence sequence = std::max(listing_.first, track_.unlisted); sequence < listing_.next();
+         ++sequence) {
+      const FileNote* file = channel_.file(listing_.at(sequence).path);
+      if (file == nullptr || file->take == 0 || file->take == track_.take || file->sequence != sequence)
+        continue;
+      const auto has_come = [&](OriginIndex origin) { return unspent(track_, *file, origin) != nullptr; };
+      if (std::ranges::none_of(std::array<OriginIndex, kOrigins>{0, 1, 2}, has_come)) return true;
+    }
+    return false;
+  }
 
   bool jumps() const {
     // The other tracks may have published numbers that this one has missed.
@@ -78,11 +97,10 @@ class Examiner {
     }
     if (is_published(*upload)) {
       if (!redated(*file, segment)) return is_echo(*upload) ? Match::kEchoed : Match::kRepeated;
+    } else if (same_place && file->missed && file->came_late == upload->object.digest) {
+      return Match::kUnknown;
     } else if (is_echo(*upload)) {
       return straggles(*upload) ? Match::kStraggler : Match::kDiscarded;
-    } else if (same_place && file->missed &&
-               file->came_late.value_or(upload->object.digest) == upload->object.digest) {
-      return Match::kUnknown;
     }
     const bool had_published = !file->versions.empty() && file->versions.back().was_received_by(origin_);
     return had_published && !is_echo(*upload) ? Match::kOverwritten : Match::kOther;
@@ -103,7 +121,7 @@ class Examiner {
     if (!may_be_its_own) return nullptr;
     for (OriginIndex other = 0; other < kOrigins; ++other) {
       const Upload* upload = unspent(track_, file, other);
-      if (upload == nullptr || is_astray(channel_, track_, other)) continue;
+      if (upload == nullptr || track_.copies[other].standing != Copy::Standing::kTaken) continue;
       if (upload->novelty == Upload::Novelty::kNew) return upload;
     }
     return nullptr;
@@ -149,7 +167,11 @@ bool is_whole(const ChannelDraft& channel, const TrackNote& track, const Listing
   const Copy& copy = track.copies[origin];
   const bool unbroken =
       listing.segments.size() == 1 || (copy.take == track.take && copy.next + 1 >= listing.next());
-  return (unbroken && only_elsewhere == 0) || here_and_elsewhere >= 2;
+  const bool alone = std::ranges::none_of(track.copies, [&](const Copy& other) {
+    return &other != &copy && other.take != 0 && !other.astray && channel.now() < other.heard + kMostLag;
+  });
+  return (unbroken && alone && only_elsewhere == 0) ||
+         here_and_elsewhere >= std::min<Sequence>(2, end - listing.first);
 }
 
 Evidence examine(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,

@@ -15,7 +15,8 @@ struct Evidence {
   bool confirmed = false;        // The newest listed segment has just come here, with the published bytes.
   bool straggles = false;        // It comes from an earlier take, and its bytes were published then.
   bool went_back = false;        // It lists less than this origin's last listing.
-  bool jumps = false;            // It does not connect with what has been listed.
+  bool premature = false;  // It lists more than the take can have made by now, under an earlier take's names.
+  bool jumps = false;      // It does not connect with what has been listed.
 };
 
 // Whether the name was last listed with another date: equal bytes, but another broadcast.
@@ -24,7 +25,7 @@ bool redated(const FileNote& file, const ListedSegment& segment);
 // Whether another origin is receiving a whole copy of the take.
 bool has_rival(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin);
 
-// Whether the origin has itself received the listing's newer segments, and the listing before it.
+// Whether the origin gets all of the stream: as one of several copies, or as the only origin that gets any.
 bool is_whole(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
               OriginIndex origin);
 

@@ -16,16 +16,26 @@ class Finder {
   Finder(const ChannelDraft& channel, const TrackNote& track, const Awaited& awaited)
       : channel_(channel), track_(track), awaited_(awaited) {}
 
-  // Prefers the origin that received the listing.
+  // Bytes that were published before are most likely a stray from an earlier take, and so are those that came
+  // long before their listing. Otherwise the origin that received the listing knows best.
   const Upload* segment() const {
     const FileNote* file = channel_.file(awaited_.segment.path);
-    for (OriginIndex step = 0; file != nullptr && step < kOrigins; ++step) {
-      const OriginIndex origin = (awaited_.origin + step) % kOrigins;
+    const Upload* best = nullptr;
+    std::tuple<bool, bool, StreamClock> best_rank;
+    for (OriginIndex origin = 0; file != nullptr && origin < kOrigins; ++origin) {
       const Upload* upload = unspent(track_, *file, origin);
       if (upload == nullptr || is_astray(channel_, track_, origin)) continue;
-      if (upload->novelty != Upload::Novelty::kEcho || track_.replays) return upload;
+      const bool is_new = upload->novelty == Upload::Novelty::kNew;
+      const bool came_with_listing =
+          origin == awaited_.origin && upload->clock + track_.silence() > awaited_.listed;
+      if (!is_new && !track_.replays && !(came_with_listing && upload->novelty == Upload::Novelty::kRepeat))
+        continue;
+      const std::tuple rank(is_new, came_with_listing, upload->clock);
+      if (best != nullptr && rank <= best_rank) continue;
+      best = upload;
+      best_rank = rank;
     }
-    return nullptr;
+    return best;
   }
 
   // An init segment or a key is sent once, perhaps long before, and perhaps to another origin.
@@ -95,7 +105,6 @@ void note_place(FileNote& file, const TrackNote& track, const ListedSegment& seg
   file.take = track.take;
   file.sequence = sequence;
   file.date = segment.date;
-  file.came_late.reset();
 }
 
 // Makes `object` the bytes for a shared name, in place of all that have come so far.
@@ -145,7 +154,11 @@ bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& s
     upload.novelty =
         version->was_received_by(stamp.origin) ? Upload::Novelty::kRepeat : Upload::Novelty::kEcho;
     version->received_by |= 1 << stamp.origin;
+  } else if (file.came_late == uploaded.object.digest) {
+    upload.novelty = Upload::Novelty::kEcho;
   }
+  if (file.missed && !file.came_late && upload.novelty != Upload::Novelty::kEcho)
+    file.came_late = uploaded.object.digest;
   file.uploads[stamp.origin] = upload;
   return true;
 }
@@ -197,6 +210,10 @@ void note_missed(ChannelDraft& channel, const TrackNote& track, const ListedSegm
   FileNote& file = channel.edit_file(segment.path);
   note_place(file, track, segment, sequence);
   file.missed = true;
+  file.came_late.reset();
+  for (OriginIndex origin = 0; origin < kOrigins; ++origin) {
+    if (const Upload* upload = unspent(track, file, origin)) file.came_late = upload->object.digest;
+  }
 }
 
 void discard_uploads(ChannelDraft& channel, const Listing& listing, OriginIndex origin, Sequence end) {
@@ -205,12 +222,7 @@ void discard_uploads(ChannelDraft& channel, const Listing& listing, OriginIndex 
     const FileNote* file = channel.file(path);
     if (file == nullptr) continue;
     if (const auto& upload = file->uploads[origin]; upload && !upload->spent) {
-      Upload discarded = *upload;
-      discarded.spent = true;
-      FileNote& edited = channel.edit_file(path);
-      edited.uploads[origin] = discarded;
-      if (edited.missed && !edited.came_late && discarded.novelty == Upload::Novelty::kNew)
-        edited.came_late = discarded.object.digest;
+      if (auto& edited = channel.edit_file(path).uploads[origin]) edited->spent = true;
     }
   }
 }

@@ -27,7 +27,7 @@ using TakeId = std::uint64_t;
 struct Upload {
   enum class Novelty : std::uint8_t {
     kNew,
-    kEcho,    // They were published from another origin: this is a copy.
+    kEcho,    // They were published from another origin, or have come too late before.
     kRepeat,  // They were published, and this origin has had them before.
   };
 
@@ -55,9 +55,9 @@ struct FileNote {
   TakeId take = 0;
   Sequence sequence = 0;
   std::optional<WallTime> date;
-  bool missed = false;  // It did not come in time for that place.
-  std::optional<Digest> came_late;
-  StreamClock due{};  // When this note is forgotten.
+  bool missed = false;              // It did not come in time for that place.
+  std::optional<Digest> came_late;  // The bytes that came after all.
+  StreamClock due{};                // When this note is forgotten.
 
   bool is_newest(const Digest& digest) const {
     return !versions.empty() && versions.back().object.digest == digest;

@@ -116,7 +116,10 @@ void extend_take(ChannelDraft& channel, TrackNote& track, const Listing& listing
     if (sequence >= listing.first && sequence < listing.next())
       awaited.segment.path = listing.at(sequence).path;
   }
-  if (listing.ended && listing.next() == track.unlisted && !track.ended) track.ended = channel.now();
+  if (listing.ended && listing.next() == track.unlisted && !track.ended) {
+    track.ended = channel.now();
+    channel.note.end_postponed = {};
+  }
   discard_uploads(channel, listing, origin, track.head);
 }
 

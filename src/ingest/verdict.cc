@@ -19,9 +19,12 @@ bool was_passed_over(const ChannelDraft& channel, const TrackNote& track, const 
                      OriginIndex origin) {
   const FileNote* file = channel.file(path);
   if (file == nullptr) return false;
-  if (track.copies[origin].take == track.take) return file->missed && file->take == track.take;
+  if (file->missed && file->take == track.take && (file->came_late || !track.copies[origin].held))
+    return true;
+  // Bytes that nobody has seen, from a copy that is still in an earlier take.
   const auto& upload = file->uploads[origin];
-  return upload && upload->novelty == Upload::Novelty::kNew && !file->is_newest(upload->object.digest);
+  return track.copies[origin].standing == Copy::Standing::kStraggling && upload &&
+         upload->novelty == Upload::Novelty::kNew && !file->is_newest(upload->object.digest);
 }
 
 Verdict verdict_on_awaited(const ChannelDraft& channel, const TrackNote& track, const Listing& listing) {
@@ -51,17 +54,17 @@ Verdict verdict_on(const ChannelDraft& channel, const TrackNote& track, const Li
     return {Verdict::Kind::kUndecided, "this is either a restart or a copy that has diverged"};
   }
   const std::string& newest = listing.segments.back().path;
+  if (copy.standing == Copy::Standing::kRefused && !copy.held) {
+    return {Verdict::Kind::kDiverged, "these segments differ from those already published for this playlist"};
+  }
+  if (was_passed_over(channel, track, newest, origin) && !track.awaited.contains(listing.next() - 1)) {
+    return {Verdict::Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", newest)};
+  }
   if (copy.held && !was_just_published(channel, track, newest, origin)) {
     return {Verdict::Kind::kAwaitingBytes, "waiting for the listed segments"};
   }
-  if (copy.standing == Copy::Standing::kRefused) {
-    return {Verdict::Kind::kDiverged, "these segments differ from those already published for this playlist"};
-  }
   if (copy.take == track.take && !track.awaited.empty() && track.awaited.begin()->first < listing.next()) {
     return verdict_on_awaited(channel, track, listing);
-  }
-  if (was_passed_over(channel, track, newest, origin)) {
-    return {Verdict::Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", newest)};
   }
   return {};
 }
