@@ -1,0 +1,37 @@
+# The hot segment
+
+**The problem.** All edges want the new 2 MB segment at once. From one shield, 2,000 edges on 10 Gbit/s take 3.2 s, which is
+longer than the segment, while most shields idle. Scaled bytes hide it. So it was tried apart: 200 edges, 40 shields of
+1 Gbit/s each, six renditions at full size, every edge fetching all six.
+
+## Options, in the simulator
+
+The real shields and the edges' real caches, 30 rounds after 3 to learn from, one seed. The time is from the commit until an edge
+has a segment, and is never counted as less than 400 ms, when it would be listed. The simulated link has no TCP: replies take turns.
+"Stopped" pauses the 2 MB segment's top shield for the whole round.
+
+| Edges go to | p99 | p99, top shield stopped |
+|---|---|---|
+| The top shield (plain) | 4.43 s | 7.11 s |
+| The top 8 | 1.24 s | 2.73 s |
+| The top 15, √edges | 0.89 s | 1.76 s |
+| The top 20 | 0.78 s | 1.78 s |
+| The top 30 | 0.72 s | 1.76 s |
+| All 40 | 0.75 s | 2.13 s |
+| Ranks 3 to 15 | 0.73 s | 1.18 s |
+| **Ranks 3 to 22** | **0.64 s** | **1.29 s** |
+
+With the spread, every healthy segment cost one origin fetch, and none more than two with the top shield stopped.
+
+The first guess was the top √edges: k copies to hand out, then edges / k to serve. It missed that the two shields which hand out
+the copies were serving their own edges over the same link, so every other shield waited for those too. Leaving the two keepers
+out gained more than any k. With two feeders the best k is √(2 × edges).
+
+The stand-in is harsher than what it stands for, because a copy between shields takes ten times as long at 1 Gbit/s. With 2,000 edges
+on 10 Gbit/s, six rounds, every edge had every segment within the 400 ms.
+
+Small segments are not spread further than it takes to bring a shield's burst down to 8 MiB, counting 32 KiB for each request. A
+spread costs a hop and copies in memory, and a small fleet would gain nothing for them.
+
+Reasoned only: passing a body on while it is still arriving would save the copy's time, but a shield may send nothing before it has
+checked the whole. Letting all k shields fetch at publication would save a few milliseconds, and copy every unwatched channel k times.
