@@ -1,0 +1,231 @@
+// Checks for wrong answers and losses. No fault and no slow machine excuses these.
+import { groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
+import { checksumIn } from "./playlist.mjs";
+import { SEGMENT_MS } from "./stage.mjs";
+
+/** @typedef {(history: import("./history.mjs").History, expect: import("./types.js").Expect) => void} Check */
+
+/** @type {Check} */
+export function bytes({ run, made }, expect) {
+  for (const get of run.get.filter(({ what }) => what !== "master")) {
+    if (get.status !== 200) continue;
+    const right = get.what === "playlist" || made.get(checksumIn(get.path))?.sha === get.body;
+    expect(right, get.t, () => `Not the uploaded bytes: ${replyOf(get)}`);
+    expect(!get.badDigest, get.t, () => `Repr-Digest is not the body's: ${replyOf(get)}`);
+  }
+}
+
+/** @type {Check} */
+export function wholeBodies(history, expect) {
+  for (const get of history.run.get.filter(({ status, cut }) => status === 200 || cut)) {
+    expect(!get.cut || !history.sound(get.edge, get.t, get.end), get.t, () => `A cut body: ${replyOf(get)}`);
+  }
+}
+
+/** @type {Check} */
+export function storedTwice({ run, faulty }, expect) {
+  for (const { t, sha, count } of run.copies) {
+    // A disk may have been damaged between the upload and the look.
+    const damaged = faulty.some((fault) => /disk|rot/.test(fault.kind) && overlaps(fault, t - 5000, t));
+    expect(count >= (damaged ? 1 : 2), t, () => `${sha} was on ${count} disks when it was acknowledged`);
+  }
+}
+
+/** @type {Check} */
+export function nothingLost(history, expect) {
+  const { run, published, firstListed, made, setup } = history;
+  for (const [segment, t] of published) {
+    const listed = firstListed.has(segment.sha.slice(0, 16)) || history.loweredAt(t);
+    expect(listed, t, () => `${nameOf(segment)} was acknowledged and never listed`);
+  }
+  const swept = new Set(
+    run.get.filter((get) => get.who === "sweep" && get.status === 200).map((get) => get.body),
+  );
+  const last = run.sweep[0]?.end ?? -Infinity;
+  expect(run.sweep.length > 0, run.made[0]?.t, () => "The run has no sweep");
+  for (const checksum of firstListed.keys()) {
+    const segment = made.get(checksum);
+    if (!segment || last - segment.t > setup.retention) continue;
+    expect(swept.has(segment.sha), last, () => `The sweep could not fetch ${nameOf(segment)}`);
+  }
+}
+
+/** An admitted viewer gets no error, but for a 503 on a segment when too much has failed. @type {Check} */
+export function noErrors(history, expect) {
+  for (const get of history.run.get.filter(({ what, status }) => what !== "master" && status)) {
+    const cut = history.made.get(checksumIn(get.path))?.t ?? Infinity;
+    if (get.end - cut > history.setup.retention) continue;
+    const excused = () => get.status === 503 && get.what === "segment" && get.end - get.t > 15_000;
+    expect(get.status === 200 || excused(), get.t, () => replyOf(get));
+  }
+}
+
+/** @type {Check} */
+export function neverBackwards({ playlists }, expect) {
+  for (const replies of groupBy(playlists, ({ get }) => `${get.session} ${get.path}`).values()) {
+    const seen = { first: -1, last: -1, ended: false };
+    let answered = 0;
+    for (const { get, list } of [...replies].sort((a, b) => a.get.t - b.get.t)) {
+      for (; replies[answered].get.end < get.t; answered++) {
+        const earlier = replies[answered].list;
+        seen.first = Math.max(seen.first, earlier.first);
+        seen.last = Math.max(seen.last, earlier.last);
+        seen.ended ||= earlier.ended;
+      }
+      const holds = list.first >= seen.first && list.last >= seen.last;
+      const same = !seen.ended || (list.ended && list.last === seen.last);
+      const change = () => `${JSON.stringify(seen)}, then ${list.first}-${list.last}, ended ${list.ended}`;
+      expect(holds && same, get.t, () => `${change()}: ${replyOf(get)}`);
+    }
+  }
+}
+
+/** Sessions of different sites may differ once one is lowered. @type {Check} */
+export function entriesStay({ playlists, versions, lowered }, expect) {
+  const known = new Map();
+  for (const { get, list } of lowered.length ? playlists : versions) {
+    const scope = `${lowered.length ? get.session : ""} ${get.path.replace("-rewind", "")}`;
+    for (const [name, value] of [
+      ["target", list.target],
+      ...list.entries.map((entry) => [entry.number, entry]),
+    ]) {
+      const [key, text] = [`${scope} ${name}`, JSON.stringify(value)];
+      if (!known.has(key)) known.set(key, text);
+      expect(known.get(key) === text, get.t, () => `${known.get(key)} became ${text}: ${replyOf(get)}`);
+    }
+  }
+}
+
+/** Playlists list what was uploaded, once and in order, with a discontinuity at each break. @type {Check} */
+export function faithful({ versions, made, firstSent }, expect) {
+  const places = new Map();
+  const numbers = new Map();
+  for (const { get, list } of versions) {
+    const event = get.path.replace(/[^/]*$/, "");
+    list.entries.forEach((entry, i) => {
+      /** @param {boolean} holds @param {string} text */
+      const demand = (holds, text) => expect(holds, get.t, () => `${entry.uri} ${text}: ${replyOf(get)}`);
+      const segment = made.get(entry.checksum);
+      const sent = segment?.channel === get.channel && Number(firstSent.get(segment.sha)) < get.end;
+      demand(sent && entry.duration === SEGMENT_MS, "is not what this channel's packager sent");
+      if (!segment) return;
+      const [place, key] = [`slot ${segment.slot}, period ${entry.period}`, event + entry.number];
+      if (!places.has(key)) places.set(key, place);
+      demand(places.get(key) === place, `is ${place}, and another rendition has ${places.get(key)}`);
+      const slot = `${get.channel} ${segment.slot}`;
+      if (!numbers.has(slot)) numbers.set(slot, key);
+      demand(
+        numbers.get(slot) === key,
+        `is slot ${segment.slot}, which is also listed as ${numbers.get(slot)}`,
+      );
+      const before = made.get(list.entries[i - 1]?.checksum);
+      if (!before) return;
+      demand(before.slot < segment.slot, `is slot ${segment.slot}, after slot ${before.slot}`);
+      const unbroken = before.take === segment.take && before.slot + 1 === segment.slot;
+      demand(unbroken || entry.period > list.entries[i - 1].period, "follows a break with no discontinuity");
+    });
+    const enough = list.first === 0 || list.entries.length * SEGMENT_MS >= 30_000;
+    expect(enough || get.path.includes("-rewind"), get.t, () => `Less than 30 s are listed: ${replyOf(get)}`);
+  }
+}
+
+/** An end marker needs one from the packager, after that take's segments. @type {Check} */
+export function endsAreReal({ versions, made, run }, expect) {
+  const ends = run.put.filter((put) => put.ends);
+  for (const { get, list } of versions.filter(({ list }) => list.ended)) {
+    const take = made.get(list.entries.at(-1)?.checksum ?? "")?.take;
+    const sent = ends.some(
+      (put) =>
+        put.channel === get.channel && put.t < get.end && made.get(put.shas[0]?.slice(0, 16))?.take === take,
+    );
+    expect(sent, get.t, () => `An end that the packager did not send: ${replyOf(get)}`);
+  }
+}
+
+/** A place is held for 7 s, so no edge may admit more than its 85% in less. @type {Check} */
+export function admission(history, expect) {
+  const masters = history.run.get.filter(({ what, status }) => what === "master" && status);
+  for (const get of masters) {
+    const told = get.status === 503 && Number(get.retryAfter) >= 2 && Number(get.retryAfter) <= 15;
+    const first =
+      history.versions.find((version) => version.get.channel === get.channel)?.get.end ?? Infinity;
+    const early =
+      get.status === 404 &&
+      (get.t < first ||
+        history.run.mishap.some(
+          (one) => one.kind === "end" && one.channel === get.channel && overlaps(one, get.t - 20_000, get.t),
+        ));
+    expect(
+      get.status === 200 || told || early,
+      get.t,
+      () => `${replyOf(get)}, Retry-After ${get.retryAfter}`,
+    );
+  }
+  const room = Math.ceil(history.setup.maxViewers * 0.85) || Infinity;
+  const admitted = masters.filter(({ status }) => status === 200).sort((a, b) => a.t - b.t);
+  for (const [edge, gets] of groupBy(admitted, (get) => get.edge)) {
+    gets.slice(room).forEach((get, i) => {
+      const { t } = gets[i];
+      const last = Math.max(...gets.slice(i, i + room + 1).map(({ end }) => end));
+      expect(
+        last - t > 6000 || !history.sound(edge, t, last),
+        t,
+        () => `${edge} admitted over ${room} at once`,
+      );
+    });
+  }
+}
+
+/** An origin says that it is repaired only when its files are whole. @type {Check} */
+export function repairIsReal({ run }, expect) {
+  for (const { t, node, lacked } of run.repair) {
+    expect(
+      lacked <= 0,
+      t,
+      () => `${node} was ready with copies_missing 0, and had no good copy of ${lacked}`,
+    );
+  }
+}
+
+/** @type {Check} */
+export function noCrashes({ run, setup }, expect) {
+  for (const { name } of setup.nodes) {
+    const exit = run.exit.find(({ node }) => node === name);
+    expect(!exit, exit?.t ?? 0, () => `${name} exited by itself: ${exit?.how}`);
+  }
+}
+
+/** @param {number[]} values */
+const median = (values) => values.sort((a, b) => a - b)[values.length >> 1];
+
+/**
+ * From when the window is full, a third of the time against the last third: each process's memory and
+ * descriptors, and each origin's disk. A tenth more, and a little besides, counts as flat.
+ * @type {Check}
+ */
+export function flat({ run, setup }, expect) {
+  // A segment stays for twice the retention, and is deleted soon after.
+  const full = run.made[0]?.t + 2 * setup.retention + 90_000;
+  const samples = run.sample.filter(({ t }) => setup.soak && t > full);
+  const slack = { memory: 2 << 20, descriptors: 16, disk: 1 << 20 };
+  for (const what of /** @type {const} */ (["memory", "descriptors", "disk"])) {
+    for (const series of groupBy(samples, ({ node, life }) =>
+      what === "disk" ? node : `${node} ${life}`,
+    ).values()) {
+      // A restarted process has to fill its window again.
+      const born = run.sample.find(({ node, life }) => node === series[0].node && life === series[0].life);
+      const values = series
+        .filter(({ t }) => what === "disk" || t - Number(born?.t) > 2 * setup.retention)
+        .map((one) => one[what]);
+      const third = Math.floor(values.length / 3);
+      if (third < 5) continue;
+      const [early, late] = [median(values.slice(0, third)), median(values.slice(-third))];
+      const { t, node } = series[0];
+      expect(
+        late <= early * 1.1 + slack[what],
+        t,
+        () => `The ${what} of ${node} grew from ${early} to ${late}`,
+      );
+    }
+  }
+}

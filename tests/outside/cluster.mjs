@@ -1,0 +1,113 @@
+// A cluster on this machine: its processes, started from nodes.json, and its origins' folders.
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import fs from "node:fs";
+import net from "node:net";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { now } from "./record.mjs";
+import { request } from "./request.mjs";
+
+/** @typedef {import("./types.js").Node & { command: string[], data_dir: string, group?: number }} LocalNode */
+
+const PORTS = 48;
+
+/** The first of a range of free ports, below those that the kernel gives to clients. */
+async function freePorts() {
+  for (;;) {
+    const base = 10_000 + PORTS * Math.floor(Math.random() * 400);
+    const servers = Array.from({ length: PORTS }, (_, i) => net.createServer().listen(base + i, "127.0.0.1"));
+    const results = await Promise.allSettled(servers.map((server) => once(server, "listening")));
+    await Promise.all(servers.map((server) => new Promise((closed) => server.close(closed))));
+    if (results.every((result) => result.status === "fulfilled")) return base;
+  }
+}
+
+export class LocalCluster {
+  /** @type {Map<string, import("node:child_process").ChildProcess>} */
+  #running = new Map();
+
+  /** @param {string} dir @param {import("./record.mjs").RecordWriter} record */
+  constructor(dir, record) {
+    const described = JSON.parse(fs.readFileSync(join(dir, "nodes.json"), "utf8"));
+    this.dir = dir;
+    this.record = record;
+    /** @type {string} */
+    this.token = described.ingest_token;
+    /** @type {LocalNode[]} */
+    this.nodes = described.nodes;
+    process.on("exit", () => this.#running.forEach((child) => child.kill("SIGKILL")));
+  }
+
+  /**
+   * @param {string} program @param {string} dir @param {import("./record.mjs").RecordWriter} record
+   * @param {{ shields: number, edges: number, maxViewers: number, retention: number }} shape
+   */
+  static async create(program, dir, record, { shields, edges, maxViewers, retention }) {
+    const base = await freePorts();
+    const options = { dir, origins: 3, shields, edges, "base-port": base, "edge-max-viewers": maxViewers };
+    execFileSync(program, [
+      "init",
+      ...Object.entries(options).flatMap(([name, value]) => [`--${name}`, `${value}`]),
+    ]);
+    const config = join(dir, "cluster.toml");
+    const window = `$&\nretention = "${retention / 1000}s"\nrewind_window = "${retention / 1000}s"`;
+    fs.writeFileSync(config, fs.readFileSync(config, "utf8").replace(/^\[channels\]$/m, window));
+    return new LocalCluster(dir, record);
+  }
+
+  /** @param {LocalNode["role"]} role */
+  all(role) {
+    return this.nodes.filter((node) => node.role === role);
+  }
+
+  /** @param {{ name: string }} node */
+  pid(node) {
+    return this.#running.get(node.name)?.pid;
+  }
+
+  /** @param {LocalNode} node */
+  start(node) {
+    const log = fs.openSync(join(this.dir, `${node.name}.log`), "a");
+    const child = spawn(node.command[0], node.command.slice(1), {
+      stdio: ["ignore", log, log],
+      gid: node.group,
+    });
+    fs.closeSync(log);
+    this.#running.set(node.name, child);
+    child.on("exit", (code, signal) => {
+      if (this.#running.get(node.name) !== child) return;
+      this.#running.delete(node.name);
+      this.record.add("exit", { t: now(), node: node.name, how: `${signal ?? code}` });
+    });
+  }
+
+  /** @param {LocalNode} node @param {NodeJS.Signals} signal */
+  async stop(node, signal = "SIGKILL") {
+    const child = this.#running.get(node.name);
+    this.#running.delete(node.name);
+    if (child?.kill(signal)) await once(child, "exit");
+  }
+
+  /** @param {LocalNode} node @param {"SIGSTOP" | "SIGCONT"} signal */
+  signal(node, signal) {
+    this.#running.get(node.name)?.kill(signal);
+  }
+
+  /** @param {LocalNode} node */
+  async isReady(node) {
+    return (await request(`${node.admin_url}/readyz`, { patience: 1000 })).status === 200;
+  }
+
+  /** Waits up to 30 s, and says whether all are ready. @param {LocalNode[]} nodes */
+  async ready(nodes) {
+    const limit = now() + 30_000;
+    for (const node of nodes) {
+      while (!(await this.isReady(node))) {
+        if (now() > limit) return false;
+        await sleep(100);
+      }
+    }
+    return true;
+  }
+}

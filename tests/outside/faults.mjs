@@ -1,0 +1,144 @@
+// Rounds of faults, drawn from the seed. Most stay within one origin, one shield and some edges.
+import { setTimeout as sleep } from "node:timers/promises";
+import * as disks from "./disks.mjs";
+import { metricsOf } from "./observe.mjs";
+import { now } from "./record.mjs";
+
+/** @import { LocalCluster, LocalNode } from "./cluster.mjs" */
+/** @import { Random } from "./random.mjs" */
+
+export const CALM_START_MS = 10_000;
+const CALM_END_MS = 12_000;
+const REPAIR_LIMIT_MS = 60_000;
+
+/** Which packets each kind of cut loses. */
+const CUTS = {
+  isolate: { clients: true },
+  "cut-from-nodes": {},
+  "cut-one-link": {},
+  "cut-sent": { received: false },
+  "cut-received": { sent: false },
+  lossy: { percent: 25 },
+};
+const STOPS = ["kill", "kill", "terminate"];
+const DISKS = ["empty-disk", "old-disk", "corrupt-disk"];
+
+export class Faults {
+  /**
+   * @param {import("./stage.mjs").Stage} stage @param {LocalCluster} cluster
+   * @param {import("./network.mjs").Network} [network]
+   */
+  constructor(stage, cluster, network) {
+    this.stage = stage;
+    this.cluster = cluster;
+    this.network = network;
+  }
+
+  /** @param {Random} seed @param {number} beyondPercent */
+  async run(seed, beyondPercent) {
+    const { stage } = this;
+    await Promise.all([stage.rest(CALM_START_MS), sleep(CALM_START_MS / 2).then(() => this.#backUp())]);
+    for (let round = 0; stage.open && stage.left > CALM_END_MS; round++) {
+      const random = seed.fork(round);
+      const victims = random.chance(beyondPercent) ? this.#beyond(random) : this.#covered(random);
+      const together = random.chance(40);
+      const struck = victims.map(async (node, i) => {
+        const own = random.fork(i);
+        await sleep(together ? 0 : own.between(0, 2000));
+        // Two bad disks at once may lose what was published.
+        await this.#strike(node, own.pick(this.#kinds(node, i === 0)), own.between(1000, 7000), own);
+      });
+      await Promise.all(struck);
+      await this.#backUp();
+      await stage.rest(random.between(1000, stage.setup.soak ? 20_000 : 3000));
+    }
+  }
+
+  /** @param {Random} random */
+  #covered(random) {
+    const [origin, shield, edge] = /** @type {const} */ (["origin", "shield", "edge"]).map((role) =>
+      random.pick(this.cluster.all(role)),
+    );
+    return [origin, ...(random.chance(70) ? [shield] : []), ...(random.chance(60) ? [edge] : [])];
+  }
+
+  /** @param {Random} random */
+  #beyond(random) {
+    const [origins, shields] = [this.cluster.all("origin"), this.cluster.all("shield")];
+    origins.push(...origins.splice(0, random.between(0, 2)));
+    return random.pick([origins.slice(0, 2), origins, [origins[0], ...shields], this.cluster.nodes]);
+  }
+
+  /** A soak never restarts the first node of a role, so that a leak can show. @param {LocalNode} node @param {boolean} disk */
+  #kinds(node, disk) {
+    const spared = this.stage.setup.soak && node === this.cluster.all(node.role)[0];
+    const hasDisk = disk && node.role === "origin";
+    return [
+      ...["pause", "pause", "slow"],
+      ...(this.network ? Object.keys(CUTS) : []),
+      ...(spared ? [] : STOPS),
+      ...(hasDisk ? ["rot"] : []),
+      ...(hasDisk && !spared ? [...DISKS, ...DISKS] : []),
+    ];
+  }
+
+  async #backUp() {
+    for (const origin of this.cluster.all("origin")) await disks.backUp(origin.data_dir);
+  }
+
+  /** @param {LocalNode} node @param {string} kind @param {number} length @param {Random} random */
+  async #strike(node, kind, length, random) {
+    const t = now();
+    await this.#inflict(node, kind, length, random);
+    const end = now();
+    this.stage.record.add("fault", { t, end, kind, nodes: [node.name] });
+    await (node.role === "origin" ? this.#awaitRepair(node, kind) : this.cluster.ready([node]));
+  }
+
+  /** @param {LocalNode} node @param {string} kind @param {number} length @param {Random} random */
+  async #inflict(node, kind, length, random) {
+    const { cluster, network } = this;
+    if (kind === "rot") return disks.corrupt(node.data_dir, random);
+    if (kind === "pause" || kind === "slow") {
+      for (const until = now() + length; now() < until; await sleep(20)) {
+        cluster.signal(node, "SIGSTOP");
+        await sleep(kind === "pause" ? length : random.between(50, 600));
+        cluster.signal(node, "SIGCONT");
+      }
+    } else if (network && kind in CUTS) {
+      const others = cluster.nodes.filter((other) => other !== node);
+      const peers = others.filter((other) => other.role === (node.role === "edge" ? "shield" : "origin"));
+      const lost = CUTS[/** @type {keyof CUTS} */ (kind)];
+      const heal = await network.cut(node, kind === "cut-one-link" ? [random.pick(peers)] : others, lost);
+      await sleep(length);
+      await heal();
+    } else {
+      await cluster.stop(node, kind === "terminate" ? "SIGTERM" : "SIGKILL");
+      if (kind === "empty-disk") await disks.empty(node.data_dir);
+      if (kind === "old-disk") await disks.restore(node.data_dir);
+      if (kind === "corrupt-disk") await disks.corrupt(node.data_dir, random);
+      await sleep(random.chance(25) ? 0 : length);
+      cluster.start(node);
+    }
+  }
+
+  /** Believes the origin's files, not its word. @param {LocalNode} origin @param {string} kind */
+  async #awaitRepair(origin, kind) {
+    const { stage, cluster } = this;
+    const t = now();
+    const recent = [...stage.published].filter(([, at]) => t - at < stage.setup.retention - REPAIR_LIMIT_MS);
+    let missing = recent.map(([sha]) => sha);
+    // An origin that kept running has had no cause to look at its disk.
+    let lacked = DISKS.includes(kind) || STOPS.includes(kind) ? -1 : 0;
+    let whole = false;
+    while (!whole && now() < t + REPAIR_LIMIT_MS) {
+      await sleep(200);
+      const ready = await cluster.isReady(origin);
+      const claims = ready && (await metricsOf(origin))?.("tidewave_origin_copies_missing") === 0;
+      missing = await disks.lacking(origin.data_dir, missing);
+      if (claims && lacked < 0) lacked = missing.length;
+      whole = claims && !missing.length;
+    }
+    stage.record.add("repair", { t, end: now(), node: origin.name, lacked, whole });
+  }
+}

@@ -1,0 +1,58 @@
+// Cuts links with nftables. Only for a network namespace that the run has made for itself.
+// Each node runs in a group of its own, by which the connections that it opens are marked.
+import { execFile } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { promisify } from "node:util";
+
+/** @import { LocalCluster, LocalNode } from "./cluster.mjs" */
+
+/** @param {string[]} commands */
+const nft = (commands) => promisify(execFile)("nft", [commands.join("; ")]);
+
+export class Network {
+  #cuts = 0;
+
+  /** @param {LocalCluster} cluster */
+  constructor(cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Must come before the nodes start. */
+  async prepare() {
+    const rules = this.cluster.nodes.map((node, i) => {
+      node.group = 61_000 + i;
+      return `add rule inet outside mark_calls meta skgid ${node.group} ct direction original ct mark set ${node.group}`;
+    });
+    const chain = "add chain inet outside mark_calls { type filter hook output priority 0; }";
+    await nft(["add table inet outside", chain, ...rules]);
+  }
+
+  /**
+   * Drops packets between `node` and `others`, and gives the function that heals the cut.
+   * @param {LocalNode} node @param {LocalNode[]} others
+   * @param {{ sent?: boolean, received?: boolean, clients?: boolean, percent?: number }} lost
+   */
+  async cut(node, others, { sent = true, received = true, clients = false, percent = 100 }) {
+    const [own, theirs] = [this.#ports([node]), this.#ports(others)];
+    const callers = `{ ${[...others.map((other) => other.group), ...(clients ? [0] : [])].join(", ")} }`;
+    const matches = [
+      ...(sent ? [`ct mark ${node.group} tcp dport ${theirs}`, `ct mark ${callers} tcp sport ${own}`] : []),
+      ...(received
+        ? [`ct mark ${node.group} tcp sport ${theirs}`, `ct mark ${callers} tcp dport ${own}`]
+        : []),
+    ];
+    const chain = `inet outside cut${this.#cuts++}`;
+    const share = percent < 100 ? `numgen random mod 100 < ${percent}` : "";
+    const rules = matches.map((match) => `add rule ${chain} ${match} ${share} drop`);
+    await nft([`add chain ${chain} { type filter hook input priority 0; }`, ...rules]);
+    return () => nft([`flush chain ${chain}`, `delete chain ${chain}`]);
+  }
+
+  /** @param {LocalNode[]} nodes */
+  #ports(nodes) {
+    const tables = readFileSync(join(this.cluster.dir, "cluster.toml"), "utf8").split("\n[[node]]");
+    const theirs = tables.filter((table) => nodes.some((node) => table.includes(`name = "${node.name}"`)));
+    return `{ ${[...theirs.join("\n").matchAll(/^(?:peer_)?port = (\d+)/gm)].map(([, port]) => port).join(", ")} }`;
+  }
+}

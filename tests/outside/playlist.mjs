@@ -1,0 +1,56 @@
+// Reads the playlists that edges serve.
+
+/**
+ * @typedef {object} Entry
+ * @property {number} number
+ * @property {string} uri
+ * @property {string} checksum The first 16 hex digits of the SHA-256, from the URI.
+ * @property {number} duration In milliseconds.
+ * @property {number} period The discontinuity sequence number.
+ * @property {string} date
+ */
+
+/** @param {string} uri */
+export const checksumIn = (uri) => /-([0-9a-f]{16})\.\w+$/.exec(uri)?.[1] ?? "";
+
+/** @param {string} text */
+export function parseMedia(text) {
+  /** @param {string} tag */
+  const value = (tag) => Number(new RegExp(`^#EXT-X-${tag}:(\\d+)$`, "m").exec(text)?.[1] ?? 0);
+  const first = value("MEDIA-SEQUENCE");
+  /** @type {Entry[]} */
+  const entries = [];
+  let period = value("DISCONTINUITY-SEQUENCE");
+  let duration = NaN;
+  let date = "";
+  for (const line of text.split("\n")) {
+    if (line === "#EXT-X-DISCONTINUITY") period++;
+    else if (line.startsWith("#EXTINF:")) duration = Math.round(parseFloat(line.slice(8)) * 1000);
+    else if (line.startsWith("#EXT-X-PROGRAM-DATE-TIME:")) date = line.slice(25);
+    else if (line && !line.startsWith("#")) {
+      entries.push({
+        number: first + entries.length,
+        uri: line,
+        checksum: checksumIn(line),
+        duration,
+        period,
+        date,
+      });
+      [duration, date] = [NaN, ""];
+    }
+  }
+  const ended = /^#EXT-X-ENDLIST$/m.test(text);
+  return { first, last: first + entries.length - 1, entries, ended, target: value("TARGETDURATION") };
+}
+
+/** @param {string} text */
+export function parseMaster(text) {
+  const variants = text.matchAll(/^#EXT-X-STREAM-INF:(?:.*,)?BANDWIDTH=(\d+).*\n(.+)$/gm);
+  return [...variants].map(([, bandwidth, uri]) => ({ bandwidth: Number(bandwidth), uri }));
+}
+
+/** The path that `uri` names in the playlist at `path`. @param {string} path @param {string} uri */
+export const follow = (path, uri) => new URL(uri, `http://edge${path}`).pathname;
+
+/** @param {string} path */
+export const withoutToken = (path) => path.replace(/\/s\/[^/]+/, "");

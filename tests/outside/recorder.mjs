@@ -1,0 +1,132 @@
+// Puts a run together: packagers, players and faults, and then the sweep.
+import fs from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { LocalCluster } from "./cluster.mjs";
+import { hasFile } from "./disks.mjs";
+import { Faults } from "./faults.mjs";
+import { Network } from "./network.mjs";
+import { keepSampling, watchForLag } from "./observe.mjs";
+import { Packager } from "./packager.mjs";
+import { probeChannel } from "./probes.mjs";
+import { Random } from "./random.mjs";
+import { now, RecordWriter } from "./record.mjs";
+import { Stage } from "./stage.mjs";
+import { sweep } from "./sweep.mjs";
+import { keepRewinding, keepWatching, sendCrowds } from "./viewers.mjs";
+
+/**
+ * Times are in milliseconds.
+ * @typedef {{ out: string, seed: string, duration: number, viewers: number, retention: number, soak: boolean }} Options
+ */
+
+/** Long enough for the last segment's deadline to pass. */
+const LAST_LOOK_MS = 5000;
+
+/**
+ * @param {Stage} stage @param {Random} random @param {number} viewers
+ * @param {{ cluster?: LocalCluster, faults?: Promise<void>, suffix?: string }} place
+ */
+async function perform(stage, random, viewers, { cluster, faults, suffix = "" }) {
+  stage.record.add("setup", stage.setup);
+  const [match, rough, quiet] = ["match", "rough", "quiet"].map((name) => name + suffix);
+  const ways = /** @type {const} */ (["one", "any", "all"]);
+  const packagers = [match, rough, quiet].map((channel, i) => {
+    const own = random.fork(channel);
+    const sendsTo = channel === match ? "all" : own.pick(ways);
+    return new Packager(stage, own, { channel, sendsTo, dates: own.chance(50), rough: i === 1 }).run();
+  });
+  const audience = [
+    ...[match, rough, quiet].map((channel) => probeChannel(stage, channel)),
+    ...Array.from({ length: viewers }, (_, i) =>
+      keepWatching(stage, random.fork(i), i % 4 ? "viewer" : "hopper", [match, match, rough]),
+    ),
+    keepRewinding(stage, random.fork("rewinder")),
+    sendCrowds(stage, random.fork("crowds"), match),
+    ...stage.setup.nodes.map((node) => keepSampling(stage, node, cluster)),
+    watchForLag(stage, cluster),
+  ];
+  await Promise.all([stage.rest(stage.left), faults]);
+  await stage.rest(LAST_LOOK_MS);
+  stage.close();
+  await Promise.all([...packagers, ...audience]);
+}
+
+/** @param {string} out */
+function openRecord(out) {
+  fs.mkdirSync(out, { recursive: true });
+  if (fs.readdirSync(out).includes("record.jsonl")) throw new Error(`${out} already holds a record`);
+  return new RecordWriter(join(out, "record.jsonl"));
+}
+
+/**
+ * Starts a cluster and causes the faults. `cuts` needs a network namespace of the run's own.
+ * @param {Options & { program: string, cuts: boolean, beyond: number }} options
+ */
+export async function recordLocal({ out, seed, duration, viewers, retention, soak, program, cuts, beyond }) {
+  const random = new Random(seed);
+  const record = openRecord(out);
+  const shape = { shields: random.between(2, 5), edges: 4, maxViewers: 2 * viewers + 16, retention };
+  const cluster = await LocalCluster.create(program, join(out, "cluster"), record, shape);
+  const network = cuts ? new Network(cluster) : undefined;
+  try {
+    await network?.prepare();
+    cluster.nodes.forEach((node) => cluster.start(node));
+    if (!(await cluster.ready(cluster.nodes)))
+      throw new Error(`The cluster did not start: see ${cluster.dir}`);
+    const nodes = cluster.nodes.map(({ name, role, url, admin_url }) => ({ name, role, url, admin_url }));
+    const stage = new Stage(
+      record,
+      { nodes, retention, maxViewers: shape.maxViewers, soak },
+      cluster.token,
+      duration,
+    );
+    const origins = cluster.all("origin");
+    stage.onPublished = (sha) =>
+      record.add("copies", {
+        t: now(),
+        sha,
+        count: origins.filter((one) => hasFile(one.data_dir, sha)).length,
+      });
+    const faults = new Faults(stage, cluster, network).run(random.fork("faults"), beyond);
+    await perform(stage, random, viewers, { cluster, faults });
+
+    // All nodes die at once, and one origin stays away: any two must hold everything.
+    await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));
+    const absent = random.pick(origins);
+    const rest = cluster.nodes.filter((node) => node !== absent);
+    rest.forEach((node) => cluster.start(node));
+    await cluster.ready(rest);
+    await sweep(stage);
+  } finally {
+    await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));
+    await record.close();
+  }
+}
+
+/**
+ * Uses a running cluster, on channels of its own. Someone else causes the faults.
+ * @param {Options & { description: string, sweepAfter: number }} options
+ */
+export async function recordRemote({
+  out,
+  seed,
+  duration,
+  viewers,
+  retention,
+  soak,
+  description,
+  sweepAfter,
+}) {
+  const described = JSON.parse(fs.readFileSync(description, "utf8"));
+  const record = openRecord(out);
+  /** @type {import("./types.js").Node[]} */
+  const all = described.nodes;
+  const nodes = all.map(({ name, role, url, admin_url }) => ({ name, role, url, admin_url }));
+  const setup = { nodes, retention, maxViewers: described.edge_max_viewers ?? 0, soak };
+  const stage = new Stage(record, setup, described.ingest_token, duration);
+  await perform(stage, new Random(seed), viewers, { suffix: `-${Date.now().toString(36)}` });
+  await sleep(sweepAfter);
+  await sweep(stage);
+  await record.close();
+}

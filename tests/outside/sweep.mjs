@@ -1,0 +1,53 @@
+// The last look: every segment that should still be there is fetched once more.
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client } from "./client.mjs";
+import { follow, withoutToken } from "./playlist.mjs";
+import { now } from "./record.mjs";
+
+const AT_ONCE = 8;
+const GIVE_UP_MS = 20_000;
+
+/** @param {import("./stage.mjs").Stage} stage */
+export async function sweep(stage) {
+  const t = now();
+  const edges = stage.all("edge");
+  let turn = 0;
+  let lastSuccess = t;
+  /**
+   * @template T
+   * @param {string} channel
+   * @param {(client: Client, edge: import("./types.js").Node) => Promise<T>} attempt
+   */
+  async function insist(channel, attempt) {
+    const client = new Client(stage, "sweep", channel);
+    client.patience = 5000;
+    const began = now();
+    let got;
+    while (!(got = await attempt(client, edges[turn++ % edges.length]))) {
+      if (now() - Math.min(began, lastSuccess) > GIVE_UP_MS) break;
+      await sleep(250);
+    }
+    if (got) lastSuccess = now();
+    client.close();
+    return got;
+  }
+
+  const wanted = new Map([...stage.listed].filter(([, seen]) => t - seen.t < stage.setup.retention));
+  for (const { channel, rendition, path } of stage.followed.filter(
+    (one) => t - one.t < stage.setup.retention / 2,
+  )) {
+    const rewind = { rendition, path: path.replace(/\.m3u8$/, "-rewind.m3u8") };
+    const list = await insist(channel, (client, edge) => client.playlist(edge, rewind));
+    for (const entry of list?.entries ?? []) {
+      const segment = follow(path, entry.uri);
+      wanted.set(withoutToken(segment), { t, channel, path: segment });
+    }
+  }
+  const queue = wanted.values();
+  const work = async () => {
+    for (const { channel, path } of queue)
+      await insist(channel, (client, edge) => client.segment(edge, path));
+  };
+  await Promise.all(Array.from({ length: AT_ONCE }, work));
+  stage.record.add("sweep", { t, end: now() });
+}

@@ -1,0 +1,113 @@
+// The record of a run: one JSON object a line. Times are Unix milliseconds that follow the monotonic clock.
+
+export interface Node {
+  name: string;
+  role: "origin" | "shield" | "edge";
+  url: string;
+  admin_url?: string;
+}
+
+export interface Span {
+  t: number;
+  end: number;
+}
+
+/** The cluster as the run found it. */
+export interface Setup {
+  nodes: Node[];
+  retention: number;
+  maxViewers: number;
+  soak: boolean;
+}
+
+/** A segment that a packager cut. Slots count a channel's cuts, and takes its packager's restarts. */
+export interface Made {
+  t: number;
+  channel: string;
+  rendition: number;
+  slot: number;
+  take: number;
+  sha: string;
+}
+
+/** Status 0 means that no whole reply came. A playlist's `shas` are those that it lists, oldest first. */
+export interface Put extends Span {
+  channel: string;
+  origin: string;
+  what: "master" | "playlist" | "segment";
+  shas: string[];
+  ends: boolean;
+  status: number;
+  said: string;
+}
+
+/** `path` has no session token, so that it names the same thing in every session. */
+export interface Get extends Span {
+  who: "probe" | "viewer" | "newcomer" | "hopper" | "rewinder" | "sweep";
+  session: number;
+  edge: string;
+  channel: string;
+  rendition: number;
+  what: "master" | "playlist" | "segment";
+  path: string;
+  status: number;
+  /** The SHA-256 of a segment, the id of a playlist's text, or the words of an error. */
+  body: string;
+  cut?: boolean;
+  badDigest?: boolean;
+  retryAfter?: number;
+  lowered?: boolean;
+}
+
+export interface Fault extends Span {
+  kind: string;
+  nodes: string[];
+}
+
+export interface Sample {
+  t: number;
+  node: string;
+  /** Changes when the node restarts. */
+  life: number;
+  memory: number;
+  descriptors: number;
+  disk: number;
+  fetches: number;
+  mostFetches: number;
+}
+
+export interface Events {
+  setup: Setup;
+  made: Made;
+  put: Put;
+  get: Get;
+  text: { id: string; text: string };
+  /** The packager restarted, ended or lost a segment on purpose, so its viewers may have to wait. */
+  mishap: Span & { channel: string; kind: "restart" | "end" | "loss" };
+  /** Probes followed a playlist on every edge. */
+  watch: Span & { path: string };
+  /** More newcomers came than the edges have room for. */
+  crowd: Span;
+  stall: Span & { channel: string; session: number; why: string };
+  /** How many origins had a segment's file when its playlist was acknowledged. */
+  copies: { t: number; sha: string; count: number };
+  fault: Fault;
+  /** From an origin's return until its files were whole. `lacked` counts bad files when it first said so. */
+  repair: Span & { node: string; lacked: number; whole: boolean };
+  /** A node's process ended unasked. */
+  exit: { t: number; node: string; how: string };
+  sample: Sample;
+  /** The clients or their machine fell behind. */
+  lag: Span & { what: string };
+  sweep: Span;
+}
+
+export type Run = { [Kind in keyof Events]: Events[Kind][] };
+
+export interface Finding {
+  t: number;
+  text: string;
+}
+
+/** A check calls `expect` once for each thing that it judges. */
+export type Expect = (holds: boolean, t: number, text: () => string) => void;

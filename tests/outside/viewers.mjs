@@ -1,0 +1,124 @@
+// The audience: plain viewers, hoppers, rewinders, and crowds that the edges have no room for.
+import { Client } from "./client.mjs";
+import { follow } from "./playlist.mjs";
+import { now } from "./record.mjs";
+import { SEGMENT_MS } from "./stage.mjs";
+
+/** @import { Stage } from "./stage.mjs" */
+/** @import { Random } from "./random.mjs" */
+
+const BUFFER_MS = 6000;
+const CROWD_MS = 14_000;
+const BETWEEN_CROWDS_MS = 300_000;
+
+/** The last edge stays idle. @param {Stage} stage */
+const busyEdges = (stage) => stage.all("edge").slice(0, -1);
+
+/**
+ * One session of the reference player. It starts three segments behind live, buffers 6 s, and moves to the
+ * next edge when a request fails. A hopper reloads on another edge every 250 ms.
+ * @param {Stage} stage @param {Random} random @param {Client} client @param {number} until
+ */
+async function play(stage, random, client, until) {
+  const edges = busyEdges(stage);
+  let at = random.between(0, edges.length - 1);
+  const variants = await client.join(edges[at]);
+  if (!variants.length) return;
+  const variant = random.pick(variants);
+  const playing = () => stage.open && now() < until && stage.left > 0;
+  /** @type {Awaited<ReturnType<Client["playlist"]>>} */
+  let list;
+  /** @param {number} failed */
+  const move = (failed) => {
+    if (at === failed) at = (at + 1) % edges.length;
+    return stage.rest(50);
+  };
+  /** @param {number} t @param {string} why */
+  const stall = (t, why) =>
+    stage.record.add("stall", { t, end: now(), channel: client.channel, session: client.session, why });
+
+  async function reload() {
+    while (playing() && !list?.ended) {
+      const [began, asked, before] = [now(), at, list?.last];
+      const got = await client.playlist(edges[asked], variant);
+      list = got ?? list;
+      await (got ? stage.rest(began + (got.last === before ? 1000 : 2000) - now()) : move(asked));
+    }
+  }
+
+  async function hop() {
+    const hops = [];
+    for (let i = at; playing(); i++) {
+      const reloaded = client.playlist(edges[i % edges.length], variant);
+      hops.push(reloaded.then((got) => (list = got && got.last >= (list?.last ?? 0) ? got : list)));
+      await stage.rest(250);
+    }
+    await Promise.all(hops);
+  }
+
+  async function download() {
+    let next = -1;
+    let dryAt = Infinity;
+    while (playing()) {
+      if (list && next < 0 && list.entries.length >= 3) next = list.last - 2;
+      if (list?.ended && (next < 0 || next > list.last)) return void (until = 0);
+      if (list && next >= 0 && next < list.first) return stall(dryAt, `segment ${next} left the playlist`);
+      const entry = list?.entries[next - list.first];
+      const full = dryAt < Infinity && dryAt - now() > BUFFER_MS - SEGMENT_MS;
+      const asked = at;
+      if (!entry || full) await stage.rest(50);
+      else if (!(await client.segment(edges[asked], follow(variant.path, entry.uri)))) await move(asked);
+      else {
+        if (now() > dryAt) stall(dryAt, `segment ${next} came late`);
+        dryAt = (dryAt < Infinity ? Math.max(dryAt, now()) : now()) + entry.duration;
+        next++;
+      }
+    }
+    if (now() > dryAt) stall(dryAt, `segment ${next} never came`);
+  }
+
+  await Promise.all([client.who === "hopper" ? hop() : reload(), download()]);
+}
+
+/**
+ * Watches one session after another.
+ * @param {Stage} stage @param {Random} random @param {"viewer" | "hopper"} who @param {string[]} channels
+ */
+export async function keepWatching(stage, random, who, channels) {
+  while ((await stage.rest(random.between(1000, 4000))) && stage.left > 0) {
+    const client = new Client(stage, who, random.pick(channels));
+    await play(stage, random, client, now() + random.between(20_000, 60_000));
+    client.close();
+  }
+}
+
+/** Fetches segments of any age, listed or not, from any edge. @param {Stage} stage @param {Random} random */
+export async function keepRewinding(stage, random) {
+  const client = new Client(stage, "rewinder", "");
+  client.patience = 5000;
+  while (await stage.rest(250)) {
+    const kept = [...stage.listed.values()].filter(({ t }) => now() - t < stage.setup.retention);
+    if (!kept.length) continue;
+    const { channel, path } = random.pick(random.chance(25) ? kept.slice(0, 50) : kept);
+    client.channel = channel;
+    await client.segment(random.pick(busyEdges(stage)), path);
+  }
+  client.close();
+}
+
+/** Each crowd is a tenth more than the edges hold. @param {Stage} stage @param {Random} random @param {string} channel */
+export async function sendCrowds(stage, random, channel) {
+  const size = Math.ceil(busyEdges(stage).length * stage.setup.maxViewers * 1.1);
+  let pause = Math.min(stage.duration - CROWD_MS, BETWEEN_CROWDS_MS) * (random.between(70, 95) / 100);
+  for (; size && pause < stage.left && (await stage.rest(pause)); pause = BETWEEN_CROWDS_MS) {
+    const t = now();
+    const crowd = Array.from({ length: size }, async (_, i) => {
+      await stage.rest((i * 4000) / size);
+      const client = new Client(stage, "newcomer", channel);
+      await play(stage, random.fork(i), client, t + CROWD_MS);
+      client.close();
+    });
+    await Promise.all(crowd);
+    stage.record.add("crowd", { t, end: now() });
+  }
+}
