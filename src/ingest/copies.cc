@@ -55,16 +55,14 @@ class Hearing {
     if (!adds) copy_.standing = Standing::kRefused;
   }
 
-  // Equal bytes twice are a no-op, but so is a restart on the same input at first. A restart follows an end,
-  // or goes on at the pace of a broadcast while the take does not.
+  // Equal bytes twice are a no-op, but so is a restart on the same input at first. A restart follows an end
+  // or another track's restart, or goes on at the pace of a broadcast while the take does not.
   void weigh_replay() {
-    if (copy_.ended && !listing_.ended) return challenge(true);
-    if (!copy_.replay || track_.advanced > copy_.replay->since) {
-      copy_.replay = {channel_.now(), listing_.next()};
-    } else if (listing_.next() > copy_.replay->next &&
-               channel_.now() >= copy_.replay->since + track_.target_duration / 2) {
-      challenge(true);
-    }
+    if ((copy_.ended && !listing_.ended) || another_track_restarted()) return challenge(true);
+    if (!copy_.replay || track_.advanced > copy_.replay->since) copy_.replay = {copy_.heard, listing_.next()};
+    const bool is_paced = listing_.next() > copy_.replay->next &&
+                          copy_.heard >= copy_.replay->since + track_.target_duration / 2;
+    return is_paced ? challenge(true) : hold();
   }
 
   // `restarted`: the listing by itself looks like the beginning of a take.
@@ -85,9 +83,8 @@ class Hearing {
 
   // Whether another copy can be expected to go on with the take.
   bool is_fed(bool restarted) const {
-    const bool another_track_restarted = restarted && track_.run < channel_.note.run;
-    return has_rival() && channel_.now() < track_.advanced + track_.silence() && !another_track_restarted &&
-           !is_seconded();
+    return has_rival() && channel_.now() < track_.advanced + track_.silence() &&
+           !(restarted && another_track_restarted()) && !is_seconded();
   }
 
   // Whether another origin holds the same challenge. The third may be down, and would never say.
@@ -150,6 +147,7 @@ class Hearing {
   }
 
   static bool is_waiting(const Copy& copy) { return copy.held && copy.standing != Standing::kRefused; }
+  bool another_track_restarted() const { return track_.run < channel_.note.run; }
   bool was_refused() const { return copy_.standing == Standing::kRefused; }
   bool in_take() const { return copy_.take == track_.take; }
   bool is_behind() const { return listing_.next() < track_.unlisted; }

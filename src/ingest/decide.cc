@@ -29,7 +29,11 @@ void settle(ChannelDraft& channel) {
   classify_tracks(channel);
   // Uploads come before restarts, so that the last segment of a take is not left behind.
   publish(channel, end_due(channel).has_value());
-  for (TrackNote& track : channel.tracks) come_back(reconsider_held(channel, track));
+  std::uint64_t run = 0;
+  do {
+    run = note.run;  // One track's restart may explain what another is holding.
+    for (TrackNote& track : channel.tracks) come_back(reconsider_held(channel, track));
+  } while (run != note.run);
   come_back(publish(channel, end_due(channel).has_value()));
   come_back(publish_master(channel, true));
 

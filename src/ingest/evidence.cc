@@ -46,11 +46,34 @@ class Examiner {
       found.agrees = found.confirmed || match == Match::kSame;
       if (match != Match::kDiscarded) found.straggles = match == Match::kStraggler;
     }
+    // What the newest segment shows outweighs a stray upload under an older name.
+    if (newest_is_new()) found.straggles = false;
+    if (newest_is_same() && !found.first_conflicts) found.conflicts = false;
     return found;
   }
 
  private:
   bool went_back() const { return listing_.next() < copy_.next; }
+
+  bool is_recent(const Upload& upload) const { return copy_.heard < upload.clock + track_.silence(); }
+
+  // Whether the listing brings just the take's next segment, and new bytes have come for it.
+  bool newest_is_new() const {
+    const FileNote* file = channel_.file(listing_.segments.back().path);
+    if (file == nullptr || listing_.next() != track_.unlisted + 1 || has_rival(channel_, track_, origin_))
+      return false;
+    return std::ranges::any_of(file->uploads, [&](const auto& upload) {
+      return upload && !upload->spent && upload->novelty == Upload::Novelty::kNew && is_recent(*upload);
+    });
+  }
+
+  bool newest_is_same() const {
+    const FileNote* file = channel_.file(listing_.segments.back().path);
+    const Match match = compare(listing_.next() - 1);
+    if (file == nullptr || listing_.next() != track_.unlisted) return false;
+    const auto& upload = file->uploads[origin_];
+    return (match == Match::kSame || match == Match::kEchoed) && upload && is_recent(*upload);
+  }
 
   bool premature() const {
     const Sequence skipped = std::min<Sequence>(listing_.next() - track_.unlisted - 1, kMostUploads);
@@ -107,9 +130,7 @@ class Examiner {
   }
 
   // An echo that came long before this listing says nothing about it.
-  bool straggles(const Upload& upload) const {
-    return is_echo(upload) && channel_.now() < upload.clock + track_.silence();
-  }
+  bool straggles(const Upload& upload) const { return is_echo(upload) && is_recent(upload); }
 
   static bool is_echo(const Upload& upload) { return upload.novelty == Upload::Novelty::kEcho; }
 

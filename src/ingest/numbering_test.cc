@@ -133,6 +133,16 @@ TEST_F(Numbering, ARestartLevelsTheRenditionsBehindOneDiscontinuity) {
   EXPECT_EQ(listed(2), "en0 en1 en2 | en'0 en'1");
 }
 
+TEST_F(Numbering, ARenditionWhoseBytesAreTheSameAgainRestartsWithTheOthers) {
+  broadcast(all, 0, 3);
+  for (int number = 0; number < 2; ++number) {
+    for (const Encoder& encoder : {en, lo.holding("new"), hi}) EXPECT_EQ(encoder.push(number), 200);
+    EXPECT_EQ(event().tracks[2]->next, 4 + number);
+  }
+  EXPECT_EQ(listed(1), "hi0 hi1 hi2 | hi0 hi1");
+  EXPECT_EQ(listed(2), "en0 en1 en2 | en0 en1");
+}
+
 TEST_F(Numbering, OneRenditionMayRestartAlone) {
   broadcast(all, 0, 5);
   for (int number = 5; number < 8; ++number) {
