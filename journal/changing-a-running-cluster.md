@@ -32,6 +32,21 @@ path in the same process. No supervisor notices, and a newly installed program i
 configuration and keys, and refuses the order if it could not start again. It cannot check that the new program
 works; the command stops at the first node that does not come back.
 
+## What the changes cost
+
+One run of each scenario at its full size: 50,000 viewers, 70 edges and 20 shields, on a busy 32-core machine.
+No promise broke, and no viewer stalled.
+
+| Scenario | Segment wait, p99.9 | Publish to fetched, p99 | Most origin fetches of a segment |
+|---|---|---|---|
+| `change-fleet` | 22 ms | 451 ms | 2 |
+| `change-origins` | 135 ms | 475 ms | 1 |
+| `change-upgrade` | 176 ms | 573 ms | 3 |
+
+The replaced origin had its copies after 0.8 s, with half a minute of stream to fetch. An earlier run of
+`change-fleet` kept the promises, but `remove` failed: it took the edge out of the file before draining it, and the
+supervisor stopped the edge at once. It now checks the edit, drains, and only then writes.
+
 ## One credential, three tokens
 
 An operator holds one secret, and a node is shown its hash with the role's name. With a single token, draining an

@@ -17,7 +17,8 @@ nodes that accept a connection and say nothing. The machine was busy with other 
 | The same, but two nodes of each machine gather its reports over loopback | 1.67 s | 0.5 to 0.6 s | Right in five of five runs, two of them on 2 cores. |
 | Reports ride up the tree on refreshes | reasoned only | | It sees nothing of a node that is cut off, which is when status matters. |
 
-The third is in use. The wall time is the wait for the nodes that hang.
+The third is in use. The wall time is the wait for the nodes that hang. With 81 real nodes it took 0.1 s, and
+1.62 s with three of them paused, which it named.
 
 ## The wrong guess
 
