@@ -26,7 +26,9 @@ export function wholeBodies(history, expect) {
 export function storedTwice({ run, faulty }, expect) {
   for (const { t, sha, count } of run.copies) {
     // A disk may have been damaged between the upload and the look.
-    const damaged = faulty.some((fault) => /disk|rot/.test(fault.kind) && overlaps(fault, t - 5000, t));
+    const damaged = faulty.some(
+      (fault) => /(empty|old|corrupt)-disk|rot/.test(fault.kind) && overlaps(fault, t - 5000, t),
+    );
     expect(count >= (damaged ? 1 : 2), t, () => `${sha} was on ${count} disks when it was acknowledged`);
   }
 }

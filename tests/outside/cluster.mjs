@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { now } from "./record.mjs";
 import { request } from "./request.mjs";
 
-/** @typedef {import("./types.js").Node & { command: string[], data_dir: string, group?: number }} LocalNode */
+/** @typedef {import("./types.js").Node & { command: string[], data_dir: string, group?: number, env?: NodeJS.ProcessEnv, small?: boolean }} LocalNode */
 
 const PORTS = 48;
 
@@ -72,6 +72,7 @@ export class LocalCluster {
     const child = spawn(node.command[0], node.command.slice(1), {
       stdio: ["ignore", log, log],
       gid: node.group,
+      env: node.env,
     });
     fs.closeSync(log);
     this.#running.set(node.name, child);
@@ -92,6 +93,19 @@ export class LocalCluster {
   /** @param {LocalNode} node @param {"SIGSTOP" | "SIGCONT"} signal */
   signal(node, signal) {
     this.#running.get(node.name)?.kill(signal);
+  }
+
+  /** Sets a node's wall clock off, by libfaketime, from its next start on. @param {LocalNode} node @param {number} seconds */
+  shiftClock(node, seconds) {
+    const file = join(this.dir, `${node.name}.clock`);
+    fs.writeFileSync(`${file}.new`, `${seconds < 0 ? "" : "+"}${seconds}\n`);
+    fs.renameSync(`${file}.new`, file);
+    node.env = {
+      LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",
+      FAKETIME_TIMESTAMP_FILE: file,
+      FAKETIME_CACHE_DURATION: "1",
+      FAKETIME_DONT_FAKE_MONOTONIC: "1",
+    };
   }
 
   /** @param {LocalNode} node */

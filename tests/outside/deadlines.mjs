@@ -191,7 +191,7 @@ export function originFetches(history, expect) {
     const judged = series.filter(({ t }) => history.covered(series[0].t - 10_000, t));
     const colds = (/** @type {number} */ t) =>
       history.faulty.filter(
-        (one) => one.role === "shield" && !/pause|slow|cut|isolate|lossy/.test(one.kind) && one.t < t,
+        (one) => one.role === "shield" && !/pause|slow|cut|isolate|lossy|clock/.test(one.kind) && one.t < t,
       ).length;
     const over = judged.find(({ t, mostFetches }) => mostFetches > 4 + colds(t));
     if (judged.length)

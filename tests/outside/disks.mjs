@@ -1,4 +1,5 @@
 // Looks into an origin's data folder, and damages it.
+import { execFileSync } from "node:child_process";
 import { existsSync } from "node:fs";
 import fs from "node:fs/promises";
 import { join } from "node:path";
@@ -20,8 +21,24 @@ export async function lacking(dir, shas) {
 
 /** @param {string} dir */
 export async function empty(dir) {
-  await fs.rm(dir, { recursive: true, force: true });
-  await fs.mkdir(dir);
+  await fs.mkdir(dir, { recursive: true });
+  for (const name of await fs.readdir(dir)) await fs.rm(join(dir, name), { recursive: true });
+}
+
+/** Puts the folder on a file system small enough to fill. Needs a mount namespace. @param {string} dir */
+export async function mountSmall(dir) {
+  await empty(dir);
+  execFileSync("mount", ["-t", "tmpfs", "-o", "size=64m", "small", dir]);
+}
+
+/** Takes all the free space of a small file system, and gives the function that frees it. @param {string} dir */
+export async function fill(dir) {
+  const ballast = await fs.open(join(dir, "ballast"), "w");
+  await fs.rm(join(dir, "ballast"));
+  await ballast.writeFile(Buffer.alloc(64 << 20)).catch((error) => {
+    if (error.code !== "ENOSPC") throw error;
+  });
+  return () => ballast.close();
 }
 
 /** Copies a running origin's folder as a backup would: the journal first. @param {string} dir */
@@ -36,8 +53,8 @@ export async function backUp(dir) {
 
 /** @param {string} dir */
 export async function restore(dir) {
-  await fs.rm(dir, { recursive: true });
-  await fs.rename(`${dir}.old`, dir);
+  await empty(dir);
+  await fs.cp(`${dir}.old`, dir, { recursive: true });
 }
 
 /** Flips a bit in, shortens or deletes a third of the objects, and perhaps the journal. @param {string} dir @param {Random} random */

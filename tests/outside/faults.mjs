@@ -20,6 +20,7 @@ const CUTS = {
   "cut-received": { sent: false },
   lossy: { percent: 25 },
 };
+const CLOCK_ERRORS_S = [30, 3600, 2 * 86_400, 3650 * 86_400];
 const STOPS = ["kill", "kill", "terminate"];
 const DISKS = ["empty-disk", "old-disk", "corrupt-disk"];
 
@@ -78,6 +79,8 @@ export class Faults {
       ...(this.network ? Object.keys(CUTS) : []),
       ...(spared ? [] : STOPS),
       ...(hasDisk ? ["rot"] : []),
+      ...(hasDisk && node.small ? Array(5).fill("full-disk") : []),
+      ...(node.env ? Array(5).fill("wrong-clock") : []),
       ...(hasDisk && !spared ? [...DISKS, ...DISKS] : []),
     ];
   }
@@ -105,6 +108,15 @@ export class Faults {
         await sleep(kind === "pause" ? length : random.between(50, 600));
         cluster.signal(node, "SIGCONT");
       }
+    } else if (kind === "full-disk") {
+      const free = await disks.fill(node.data_dir);
+      await sleep(length);
+      await free();
+    } else if (kind === "wrong-clock") {
+      cluster.shiftClock(node, random.pick([-1, 1]) * random.pick(CLOCK_ERRORS_S));
+      await sleep(length);
+      cluster.shiftClock(node, 0);
+      await sleep(2000);
     } else if (network && kind in CUTS) {
       const others = cluster.nodes.filter((other) => other !== node);
       const peers = others.filter((other) => other.role === (node.role === "edge" ? "shield" : "origin"));

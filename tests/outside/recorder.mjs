@@ -3,7 +3,7 @@ import fs from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { LocalCluster } from "./cluster.mjs";
-import { hasFile } from "./disks.mjs";
+import { hasFile, mountSmall } from "./disks.mjs";
 import { Faults } from "./faults.mjs";
 import { Network } from "./network.mjs";
 import { keepSampling, watchForLag } from "./observe.mjs";
@@ -60,10 +60,11 @@ function openRecord(out) {
 }
 
 /**
- * Starts a cluster and causes the faults. `cuts` needs a network namespace of the run's own.
- * @param {Options & { program: string, cuts: boolean, beyond: number }} options
+ * Starts a cluster and causes the faults. `cuts` and `fullDisks` need namespaces of the run's own.
+ * @param {Options & { program: string, cuts?: boolean, clocks?: boolean, fullDisks?: boolean, beyond: number }} options
  */
-export async function recordLocal({ out, seed, duration, viewers, retention, soak, program, cuts, beyond }) {
+export async function recordLocal(options) {
+  const { out, seed, duration, viewers, retention, soak, program, cuts, clocks, fullDisks, beyond } = options;
   const random = new Random(seed);
   const record = openRecord(out);
   const shape = { shields: random.between(2, 5), edges: 4, maxViewers: 2 * viewers + 16, retention };
@@ -71,6 +72,11 @@ export async function recordLocal({ out, seed, duration, viewers, retention, soa
   const network = cuts ? new Network(cluster) : undefined;
   try {
     await network?.prepare();
+    for (const node of clocks ? cluster.nodes : []) cluster.shiftClock(node, 0);
+    for (const node of fullDisks ? cluster.all("origin") : []) {
+      await mountSmall(node.data_dir);
+      node.small = true;
+    }
     cluster.nodes.forEach((node) => cluster.start(node));
     if (!(await cluster.ready(cluster.nodes)))
       throw new Error(`The cluster did not start: see ${cluster.dir}`);

@@ -18,6 +18,8 @@ const { values, positionals } = parseArgs({
     program: { type: "string", default: process.env.TIDEWAVE ?? "build/tidewave" },
     beyond: { type: "string", default: "15" },
     cuts: { type: "boolean", default: false },
+    clocks: { type: "boolean", default: false },
+    "full-disks": { type: "boolean", default: false },
     cluster: { type: "string" },
     "sweep-after": { type: "string", default: "0" },
     faults: { type: "string" },
@@ -42,8 +44,8 @@ process.on("uncaughtException", (error) => {
   process.exit(2);
 });
 
-if (values.cuts && !process.env.OUTSIDE_IN_NAMESPACE) {
-  const inside = ["--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", ...process.argv];
+if ((values.cuts || values["full-disks"]) && !process.env.OUTSIDE_IN_NAMESPACE) {
+  const inside = ["--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", ...process.argv];
   const env = { ...process.env, OUTSIDE_IN_NAMESPACE: "1" };
   process.exit(spawnSync("unshare", inside, { stdio: "inherit", env }).status ?? 2);
 }
@@ -54,7 +56,14 @@ if (verb === "remote") {
 }
 if (verb === "local") {
   const program = resolve(`${values.program}`);
-  await recordLocal({ ...options, program, cuts: Boolean(values.cuts), beyond: Number(values.beyond) });
+  await recordLocal({
+    ...options,
+    program,
+    cuts: values.cuts,
+    clocks: values.clocks,
+    fullDisks: values["full-disks"],
+    beyond: Number(values.beyond),
+  });
 }
 
 const run = await readRecord(join(options.out, "record.jsonl"));

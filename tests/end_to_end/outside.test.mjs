@@ -1,0 +1,139 @@
+// A short seeded run of the outside check, and proof that each of its checks can fail.
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { test } from "node:test";
+import * as deadlines from "../outside/deadlines.mjs";
+import { CHECKS, judge, report } from "../outside/judge.mjs";
+import { readRecord } from "../outside/record.mjs";
+import { recordLocal } from "../outside/recorder.mjs";
+import { shaOf, specimen, uriOf } from "../outside/specimen.mjs";
+
+/** @import { Get, Run } from "../outside/types.js" */
+
+test("a cluster under seeded faults gives no wrong answer and loses nothing", async () => {
+  const out = fs.mkdtempSync(join(tmpdir(), "outside-"));
+  const program = resolve(process.env.TIDEWAVE ?? "build/tidewave");
+  const load = { seed: "1", duration: 36_000, viewers: 4, retention: 600_000, soak: false };
+  await recordLocal({ out, program, ...load, cuts: false, beyond: 15 });
+  const run = await readRecord(join(out, "record.jsonl"));
+  const verdict = judge(run);
+  const told = `${report(run, verdict)}The record and logs are in ${out}`;
+  assert.ok(run.fault.length > 0, told);
+  for (const { name, findings, judged } of verdict.results) {
+    if (!(name in deadlines)) assert.deepEqual(findings, [], told);
+    if (["bytes", "storedTwice", "nothingLost", "neverBackwards"].includes(name))
+      assert.ok(judged > 20, told);
+  }
+  fs.rmSync(out, { recursive: true });
+});
+
+/** @param {Run} run @param {Get["who"]} who @param {Get["what"]} what */
+const gets = (run, who, what) => run.get.filter((get) => get.who === who && get.what === what);
+
+/** Edits one version of rendition 0's playlist. @param {Run} run @param {number} slot @param {string | RegExp} from @param {string} to */
+const edit = (run, slot, from, to) => (run.text[slot].text = run.text[slot].text.replace(from, to));
+
+/** @param {Run} run @param {Get} get @param {Partial<Get>} change */
+const repeat = (run, get, change) =>
+  run.get.push({ ...get, t: get.t + 10_000, end: get.end + 10_000, ...change });
+
+/** @param {Run} run @param {"memory" | "descriptors" | "disk"} what */
+const leak = (run, what) => run.sample.forEach((sample, i) => (sample[what] *= 1 + i / 20));
+
+/** @param {Run} run */
+const delay = (run) => (gets(run, "probe", "segment")[5].end += 4000);
+
+/** @type {[string, string, (run: Run) => unknown][]} */
+const SPOILS = [
+  ["bytes", "another segment's bytes", (run) => (gets(run, "probe", "segment")[3].body = shaOf(0, 4))],
+  ["bytes", "a wrong digest", (run) => (run.get[0].badDigest = true)],
+  ["wholeBodies", "a cut body", (run) => repeat(run, run.get[1], { status: 0, cut: true })],
+  ["storedTwice", "one copy", (run) => (run.copies[4].count = 1)],
+  ["nothingLost", "a segment that is gone", (run) => (gets(run, "sweep", "segment")[7].status = 0)],
+  ["nothingLost", "a segment never listed", (run) => edit(run, 19, `#EXTINF:2,\n${uriOf(0, 19)}\n`, "")],
+  ["noErrors", "a 404 for a listed segment", (run) => repeat(run, run.get[1], { status: 404 })],
+  ["noErrors", "a refused playlist", (run) => repeat(run, run.get[0], { status: 503 })],
+  ["neverBackwards", "an older playlist", (run) => repeat(run, run.get[0], {})],
+  [
+    "neverBackwards",
+    "an end that goes away",
+    (run) => {
+      run.text.push({ id: "open", text: run.text[19].text.replace("#EXT-X-ENDLIST\n", "") });
+      repeat(run, gets(run, "probe", "playlist")[19], { body: "open" });
+    },
+  ],
+  ["entriesStay", "a changed entry", (run) => edit(run, 8, uriOf(0, 3), uriOf(1, 3))],
+  ["entriesStay", "a changed target duration", (run) => edit(run, 8, "DURATION:2", "DURATION:3")],
+  ["faithful", "an entry before its upload", (run) => (run.put[10].t += 1000)],
+  ["faithful", "a repeated segment", (run) => edit(run, 19, uriOf(0, 19), uriOf(0, 18))],
+  ["faithful", "an unmarked restart", (run) => (run.made[19].take = 2)],
+  [
+    "faithful",
+    "a lone discontinuity",
+    (run) => edit(run, 19, /.*\n.*\n#EXT-X-ENDLIST/, "#EXT-X-DISCONTINUITY\n$&"),
+  ],
+  ["faithful", "a short window", (run) => edit(run, 18, `#EXTINF:2,\n${uriOf(0, 18)}\n`, "")],
+  ["endsAreReal", "an invented end", (run) => edit(run, 8, /$/, "#EXT-X-ENDLIST\n")],
+  ["admission", "no Retry-After", (run) => (gets(run, "viewer", "master")[2].status = 503)],
+  [
+    "admission",
+    "too many",
+    (run) => gets(run, "viewer", "master").map((get) => Object.assign(get, { t: 1, end: 9 })),
+  ],
+  ["repairIsReal", "a false claim", (run) => (run.repair[0].lacked = 3)],
+  ["noCrashes", "a crash", (run) => run.exit.push({ t: 1, node: "edge-0", how: "SIGSEGV" })],
+  ["flat", "growing memory", (run) => leak(run, "memory")],
+  ["flat", "growing descriptors", (run) => leak(run, "descriptors")],
+  ["flat", "a growing disk", (run) => leak(run, "disk")],
+  ["fourSeconds", "a late segment", delay],
+  ["endsShow", "a late end", (run) => (gets(run, "probe", "playlist")[19].end += 4000)],
+  ["publishing", "a slow upload", (run) => (run.put[9].end += 1000)],
+  ["publishing", "a refused upload", (run) => (run.put[9].status = 503)],
+  ["answered", "silence", (run) => (gets(run, "rewinder", "segment")[2].status = 0)],
+  [
+    "noStalls",
+    "a stall",
+    (run) => run.stall.push({ t: 9000, end: 9100, channel: "match", session: 1, why: "" }),
+  ],
+  ["roomIsUsed", "a needless refusal", (run) => (gets(run, "viewer", "master")[2].status = 503)],
+  ["repairedInTime", "a slow repair", (run) => (run.repair[0].end += 30_000)],
+  ["originFetches", "a herd", (run) => (run.sample[3].mostFetches = 5)],
+  ["originFetches", "double fetches", (run) => (run.sample[59].fetches = 120)],
+];
+
+test("the faultless record passes every check, and every check has a record that fails it", () => {
+  const { results, exitCode } = judge(specimen());
+  assert.equal(exitCode, 0);
+  for (const { name, judged } of results) assert.ok(judged > 0, name);
+  assert.deepEqual(new Set(SPOILS.map(([check]) => check)), new Set(Object.keys(CHECKS)));
+});
+
+for (const [check, what, spoil] of SPOILS) {
+  test(`${check} finds ${what}`, () => {
+    const run = specimen();
+    spoil(run);
+    const { results, exitCode } = judge(run);
+    assert.ok(results.find(({ name }) => name === check)?.findings.length);
+    assert.equal(exitCode, 1);
+  });
+}
+
+test("a run that fell behind judges no deadline, but still judges answers", () => {
+  const run = specimen();
+  delay(run);
+  run.lag.push({ t: 0, end: 500, what: "clients" });
+  assert.equal(judge(run).exitCode, 2);
+  run.get[0].badDigest = true;
+  assert.equal(judge(run).exitCode, 1);
+});
+
+test("one faulty origin excuses no delay, and two do", () => {
+  const run = specimen();
+  delay(run);
+  run.fault.push({ t: 9000, end: 12_000, kind: "kill", nodes: ["origin-1"] });
+  assert.equal(judge(run).exitCode, 1);
+  run.fault.push({ t: 9000, end: 12_000, kind: "kill", nodes: ["origin-2"] });
+  assert.equal(judge(run).exitCode, 0);
+});

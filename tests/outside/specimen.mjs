@@ -1,0 +1,70 @@
+// The record of a small, faultless run, written by hand. Tests spoil it to show that each check can fail.
+import { emptyRun, sha256 } from "./record.mjs";
+
+/** @import { Get, Node } from "./types.js" */
+
+const SLOTS = 20;
+const RENDITIONS = [0, 1, 2];
+const [channel, edge, origin] = ["match", "edge-0", "origin-0"];
+
+/** @param {number} rendition @param {number} slot */
+export const shaOf = (rendition, slot) => sha256(`${rendition} ${slot}`);
+
+/** @param {number} rendition @param {number} slot */
+export const uriOf = (rendition, slot) => `${rendition}-${slot}-${shaOf(rendition, slot).slice(0, 16)}.ts`;
+
+/** @param {number} rendition @param {number} last @param {boolean} ended */
+function playlist(rendition, last, ended) {
+  const first = Math.max(0, last - 14);
+  const entries = Array.from(
+    { length: last - first + 1 },
+    (_, i) => `#EXTINF:2,\n${uriOf(rendition, first + i)}\n`,
+  );
+  const head = `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:${first}\n`;
+  return head + entries.join("") + (ended ? "#EXT-X-ENDLIST\n" : "");
+}
+
+/** Slot n is cut at 2n seconds, and listed half a second later. The last one ends the event. */
+export function specimen() {
+  const run = emptyRun();
+  /** @type {Node[]} */
+  const nodes = [0, 1, 2].map((i) => ({ name: `origin-${i}`, role: "origin", url: "" }));
+  nodes.push({ name: edge, role: "edge", url: "" });
+  run.setup.push({ nodes, retention: 600_000, maxViewers: 4, soak: true });
+  /** @param {number} t @param {Get["who"]} who @param {Get["what"]} what @param {string} name */
+  const get = (t, who, what, name, body = "", rendition = -1) => {
+    const path = `/live/match/1/${name}`;
+    run.get.push({ t, end: t + 5, who, what, path, body, rendition, session: 1, edge, channel, status: 200 });
+  };
+  for (const rendition of RENDITIONS) {
+    run.watch.push({ t: 0, end: 60_000, path: `/live/match/1/${rendition}.m3u8` });
+    for (let slot = 0; slot < SLOTS; slot++) {
+      const [t, sha, ends] = [slot * 2000, shaOf(rendition, slot), slot === SLOTS - 1];
+      const put = { channel, origin, shas: [sha], status: 200, said: "" };
+      run.made.push({ t, channel, rendition, slot, take: 1, sha });
+      run.put.push({ ...put, t, end: t + 10, what: "segment", ends: false });
+      run.put.push({ ...put, t: t + 20, end: t + 30, what: "playlist", ends });
+      run.copies.push({ t: t + 30, sha, count: 2 });
+      const id = `${rendition}/${slot}`;
+      run.text.push({ id, text: playlist(rendition, slot, ends) });
+      get(t + 500, "probe", "playlist", `${rendition}.m3u8`, id, rendition);
+      get(t + 600, "probe", "segment", uriOf(rendition, slot), sha);
+      get(t + 900, "rewinder", "segment", uriOf(rendition, slot), sha);
+      get(61_000, "sweep", "segment", uriOf(rendition, slot), sha);
+    }
+  }
+  for (let t = 1000; t < 40_000; t += 4000) get(t, "viewer", "master", "master.m3u8");
+  const use = {
+    node: origin,
+    life: 1,
+    memory: 50e6,
+    descriptors: 40,
+    disk: 100e6,
+    fetches: 0,
+    mostFetches: 1,
+  };
+  for (let t = 0; t < 3_600_000; t += 60_000) run.sample.push({ t, ...use });
+  run.repair.push({ t: 45_000, end: 46_000, node: origin, lacked: 0, whole: true });
+  run.sweep.push({ t: 61_000, end: 62_000 });
+  return run;
+}
