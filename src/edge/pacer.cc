@@ -17,6 +17,9 @@ constexpr double kOverdueShare = 0.2;
 constexpr double kShrinking = 0.85;
 constexpr double kGrowth = 1.08;
 
+// What the link dropped before pacing began must get through first: each further loss doubles its timeout.
+constexpr Duration kLongestClearing = 1200ms;
+
 // Players give up on a silent connection, so a reply that waits sends its head, and then a few bytes at a
 // time.
 constexpr Duration kLongestSilence = 1s;
@@ -33,19 +36,24 @@ void Pacer::update(const Conditions& conditions) {
     const double bytes_in_target = conditions.bytes_per_second * to_seconds(target_);
     window_ = kFirstWindow * bytes_in_target;
     least_window_ = kLeastWindow * bytes_in_target;
+    clearing_until_ = loop_.now() + kLongestClearing;
   }
   engaged_ = conditions.link_is_tight && window_ > 0;
   give_signs_of_life(loop_.now());
 }
 
 void Pacer::sending(Delivery delivery, Duration head_start, Instant now) {
-  if (queue_.empty() && bytes_under_way_ <= window_) {
+  if (queue_.empty() && has_room(now)) {
     let_go({std::move(delivery)}, now);
   } else {
     delivery.connection().limit_output(0);
     queue_.emplace(now - head_start, Reply{std::move(delivery), now});
   }
   if (!timer_) pump_soon();
+}
+
+bool Pacer::has_room(Instant now) const {
+  return bytes_under_way_ <= (now < clearing_until_ ? 0 : window_);
 }
 
 void Pacer::pump_soon() {
@@ -55,8 +63,7 @@ void Pacer::pump_soon() {
 void Pacer::pump() {
   const Instant now = loop_.now();
   follow_replies_under_way(now);
-  while (!queue_.empty() &&
-         (!engaged_ || bytes_under_way_ <= window_ || now - queue_.begin()->first >= kLongestWait)) {
+  while (!queue_.empty() && (!engaged_ || has_room(now) || now - queue_.begin()->first >= kLongestWait)) {
     Reply reply = std::move(queue_.extract(queue_.begin()).mapped());
     reply.delivery.connection().limit_output(std::nullopt);
     reply.delivery.advance();
@@ -81,6 +88,7 @@ void Pacer::follow_replies_under_way(Instant now) {
   std::erase_if(under_way_, [&](Reply& reply) {
     reply.delivery.advance();
     const std::size_t left = reply.delivery.left();
+    if (left == 0) clearing_until_ = now;
     const bool over = left == 0 || now - reply.since > target_;
     if (over) {
       ++(left == 0 ? round_.on_target : round_.overdue);
@@ -93,6 +101,7 @@ void Pacer::follow_replies_under_way(Instant now) {
 
 void Pacer::adapt_window(Instant now) {
   const int verdicts = round_.on_target + round_.overdue;
+  if (now < clearing_until_) round_ = {now};
   if (now - round_.began < target_ || verdicts < kLeastVerdicts) return;
   if (round_.overdue > kOverdueShare * verdicts) {
     window_ = std::max(least_window_, window_ * kShrinking);

@@ -44,6 +44,7 @@ class Pacer {
     bool window_was_full = false;
   };
 
+  bool has_room(Instant now) const;
   void pump_soon();
   void pump();
   void let_go(Reply reply, Instant now);
@@ -53,8 +54,9 @@ class Pacer {
 
   Scheduler& loop_;
   bool engaged_ = false;
-  Duration target_{};  // Replies should be delivered within this time.
-  double window_ = 0;  // The most bytes under way.
+  Instant clearing_until_;  // Until then, or until one is on target, replies go singly.
+  Duration target_{};       // Replies should be delivered within this time.
+  double window_ = 0;       // The most bytes under way.
   double least_window_ = 0;
 
   std::multimap<Instant, Reply> queue_;  // By arrival, less any head start.

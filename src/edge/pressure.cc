@@ -22,7 +22,7 @@ constexpr Duration kProcessorSmoothing = 500ms;
 // A newcomer fetches three segments at once. While many do, a full link says little about the steady load.
 constexpr double kSteadyShareInRush = 0.9;
 constexpr double kSureOverload = 1.35;
-constexpr Duration kLongCongestion = 6s;
+constexpr Duration kRushLasts = 7s;
 
 // Above this share joins are paced, so that their start-up fits into what is left.
 constexpr double kPacedProcessorShare = 0.7;
@@ -131,12 +131,12 @@ bool Pressure::link_is_strained(const Signs& signs, const LinkGauge& link, Insta
       static_cast<double>(signs.admitted - past_.front().admitted) / to_seconds(kMemory);
   const auto viewers = static_cast<double>(signs.viewers + 1);
   const double steady_share = viewers / (viewers + kLinkSecondsPerJoin * joins_per_second);
-  if (!link.congested_since()) {
-    after_rush_ = steady_share < kSteadyShareInRush;
-    return false;
-  }
-  return !after_rush_ || link.use().value_or(0) * steady_share >= kSureOverload ||
-         now - *link.congested_since() >= kLongCongestion;
+  if (steady_share <= rush_.steady_share || now - rush_.at >= kRushLasts) rush_ = {now, steady_share};
+
+  if (!link.congested_since()) return false;
+  return rush_.steady_share >= kSteadyShareInRush ||
+         link.use().value_or(0) * rush_.steady_share >= kSureOverload ||
+         now - *link.congested_since() >= kRushLasts;
 }
 
 Allowance Pressure::allowance(const Signs& signs, const Assessment& assessment, Instant now) const {

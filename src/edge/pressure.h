@@ -62,6 +62,12 @@ class Pressure {
     Duration request_wait{};
   };
 
+  // The recent moment at which joins made up most of the load.
+  struct Rush {
+    Instant at;
+    double steady_share = 1;
+  };
+
   void remember(const Signs& signs, Instant now);
   Duration usual_loop_delay() const;
   bool is_wary(Instant now) const;
@@ -70,8 +76,8 @@ class Pressure {
   Allowance allowance(const Signs& signs, const Assessment& assessment, Instant now) const;
 
   std::deque<Past> past_;
-  double processor_ = 0;     // Smoothed.
-  bool after_rush_ = false;  // Many had just joined when the link was last not congested.
+  double processor_ = 0;  // Smoothed.
+  Rush rush_;
   std::optional<Instant> delayed_at_;
   std::optional<std::size_t> viewers_when_lowered_;
 };

@@ -1,0 +1,64 @@
+# Lowering viewers when a link is full
+
+**The problem.** A site loses half of its bandwidth under a full audience, and nobody may stall. A ceiling touches only segments
+that are not yet committed, so up to 2.4 s of full-size demand must still pass the narrow link, and the reference player has 4 s in
+hand. It also leaves an edge that has sent nothing for 2 s.
+
+The figures are from `tidewave rehearse` with 5,000 viewers on 7 edges at 1/100 size, one run each unless stated. `tc` caps each edge
+at 59% of what it was sending, which is half of a link that was 85% used. Playlists do not shrink with the segments, so the segments
+are left with about half of what they need.
+
+## Noticing
+
+| Signal | Result |
+|---|---|
+| Bytes or connections with a backlog | Reasoned only. Slow clients have one too, and so do healthy viewers on real links. |
+| A configured link rate | Reasoned only. The case to survive is the rate changing. |
+| A running estimate of the usual delivery time, from each verdict | Took an audience on mixed links for congestion, in a unit test: quick verdicts come first, so it overshot at the start. |
+| 40% of sampled deliveries late | Took up to 0.7 s longer on the busiest edge. A drop-tail link delivers most segments at once and some very late. |
+| **20% late, and six deviations above the usual share; the usual time is a median of recent batches** | Chosen. The first edge reports within a few hundred milliseconds, and an origin acts on it 25 to 60 ms later. |
+
+## Surviving until the lower segments come
+
+I expected quick lowering to be enough. It was not: the link dropped packets, TCP's timeouts doubled, viewers left for other edges
+after 2 s of silence, and asked for the same bytes again.
+
+| Design | Stalls | Segment wait p99.9 |
+|---|---|---|
+| Pacing, with no lowering | 10,642 | 5.4 s |
+| Lowering, with no pacing | 331 | 5.6 s |
+| Lowering, and a paced rate that rises until deliveries are late | 32; with a faster start, 108 and 196 | 3.3 to 5.1 s |
+| **Lowering, and a window of bytes under way** | 0 in four runs | 2.3 to 2.6 s |
+
+A rate overshoots, because lateness is known only 200 ms after the harm. A window is clocked by the link's own acknowledgements.
+The rate version was never committed.
+
+**A wrong diagnosis.** The window came first, and collapsed with 17,791 stalls. I blamed delayed acknowledgements and wrote the rate
+version, which collapsed in the same way. The fault was in the measuring: a connection reports the unacknowledged bytes of all its
+replies, and a viewer who is behind asks for the next segment at once, so the last one never seemed to arrive. `Delivery` now
+subtracts what came later.
+
+Three details each came from stalls in a run. A waiting reply sends its head after a second and then 32 bytes a second, so that its
+player stays. Viewers who failed over go first, having lost 2 s already. And when pacing begins, replies go singly until one arrives
+on time, which lets what was dropped get through.
+
+**The limit.** With the cap at 50% of what the edge was sending, at the worst moment of the segment cycle, 50 of 5,000 viewers stalled.
+The bytes already listed then need more than the player's 4 s.
+
+## How far, and coming back
+
+The first cut left 45% of the load, a ceiling of 1.6 Mbit/s. With the playlists that is about the whole halved link, so the backlog
+would never clear (calculated). It now leaves 30%, which is 0.8 Mbit/s on the standard ladder.
+
+An edge cannot see that a link has widened without using it, so a raise is a trial. A ceiling rises after 20 s of calm and then every
+8 s, and a failed raise doubles the wait. With a 20 s fault, the ceiling fell once and rose in four steps, and was gone 52 s after the
+cut. A link that stays narrow costs a failed raise, a few seconds one rung higher, four times in the first ten minutes (unit test).
+Holding segments back for a moment and timing the burst could test a link unseen, but real viewers' own links would swamp the
+measurement (reasoned only).
+
+hls.js in Chromium, pinned to the top rendition beside 80 scripted viewers on a real ffmpeg stream, went from 360p to 108p and back in
+steps through a 20 s cap, with no `waiting` event and no error.
+
+One strained edge lowers its whole site, because its viewers cannot be sent elsewhere while it still answers. That makes false alarms
+costly, and two were found: an edge that kept being paused, and a throttled processor that made deliveries late. A paused loop now
+counts for nothing here, and deliveries are not judged while the loop is behind.
