@@ -15,11 +15,11 @@ decision on the ledger before it, so only one can be under way.
 | A leader that must sync before it commits | Built as a patch. With 2 s syncs or a full disk on the leader, uploads failed outright: it still sends heartbeats, so nobody replaces it. It would need a second detector for slow disks. |
 | **Multi-Paxos where any two disks commit** | Chosen. The leader's disk is one of three, so its being slow or full needs no handling at all. |
 
-Three choices keep it small (`agreement.cc` is about 140 lines):
+Three choices keep it small (`agreement.cc` is about 150 lines):
 
 - **Origins exchange state, not requests.** Each sends its whole stance when it changes, and every 100 ms. There
   are no replies to match, and no retries: the next message is the retry. Everyone sees everyone's votes, so a
-  follower learns of a commit without hearing from the leader. The price is about ten small calls an entry.
+  follower learns of a commit without hearing from the leader. The price is about ten small calls an entry, by count of the code.
 - **A ballot belongs to a process, not to an origin.** A leader can use it before its own disk has it.
 - **Verdicts ride in the entry.** A follower learns the answer to its facts by applying the log, so a change of
   leader loses nothing. The price is an entry even for a duplicate. Answering those from a follower's own ledger
@@ -37,6 +37,10 @@ over a cut link, so it became plain failure detection: 300 ms without contact bo
 
 The second rule costs one more hop, and moves the lead to the origin that reaches both others.
 
+Silence was not the whole story. The simulator found a leader whose links lagged by a few hundred milliseconds: it
+kept contact, and so the lead, and a segment took 1.16 s. An origin now also complains when its last three calls
+to the leader each took 100 ms longer than those to the other peer.
+
 ## What a fault costs
 
 The longest time for a segment's upload and then its playlist's, through a healthy origin. Simulated, with 1 ms
@@ -49,6 +53,7 @@ syncs and 8 seeds: the victim leads in 6, and the stream goes to all three in 3
 | 2 s syncs, or a full disk | 16 ms | 485 ms |
 | Killed, power cut, paused, stopped 900 ms a second, or unheard | 370 ms | 763 ms |
 | Hears nobody | 371 ms | 803 ms |
+| Its links take 400 ms | 639 ms | 926 ms |
 | Restarted at once from an old disk | 14 ms | 668 ms |
 
 On real processes with 1,500 viewers and six channels, the longest wait for an acknowledgement was 418 ms in

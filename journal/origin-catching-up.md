@@ -35,6 +35,16 @@ All of this is reasoned, and then checked by `agreement_test`, `origin_test` and
 - **A killed process leaves unsynced frames that read back.** Telling the peers of them, and then losing power,
   would look like an old disk. The journal is synced after it is read.
 
+The simulator and the outside check then found three more:
+
+- **A healed link is not a working call.** Copies and snapshots begun during a partition sat in TCP's back-off for
+  up to 3.5 s after it ended. Heartbeats are new calls and notice at once, so regained contact now replaces the
+  copies. A snapshot that makes too little progress is dropped for the other peer's, which also covers a source
+  that trickles.
+- **A file that is listed is not a copy.** A kill can leave one unsynced, so the scrub syncs what it inherits.
+- **Nor is it a good one.** An origin restarted on flipped bytes said "no copies missing" until the scrub came
+  round, inviting the next restart. Unchecked files now count as missing, and the first scrub runs at once.
+
 ## Rejected
 
 - **No durable promises, with each acceptor checking what the proposer had seen.** It looked as if amnesia could

@@ -37,9 +37,10 @@ void ObjectStore::open(Disk::Done done) {
     for (const Disk::File& file : *files) {
       const auto digest = Digest::from_hex(file.name);
       if (!digest) continue;
-      index_.emplace_hint(index_.end(), *digest, Copy{.size = file.size, .touched = now});
+      index_.emplace_hint(index_.end(), *digest, Copy{.size = file.size, .touched = now, .checked = false});
       bytes_ += file.size;
     }
+    unchecked_ = index_.size();
     done({});
   };
   disk_.list(Disk::Lane::kPublish, kFolder, take_stock);
@@ -85,6 +86,7 @@ void ObjectStore::read(const Digest& digest, Disk::Lane lane, Found found) {
   const auto check = [this, digest, synced, found = std::move(found)](Result<std::optional<Bytes>> file) {
     auto body = file && *file ? VerifiedBody::check(**file, digest) : std::nullopt;
     const auto copy = index_.find(digest);
+    if (copy != index_.end() && !std::exchange(copy->second.checked, true)) --unchecked_;
     // What was read says nothing about a file that has been replaced meanwhile.
     if (!body && copy != index_.end() && copy->second.synced == synced && copy->second.good) {
       log::error("a stored object is damaged",
@@ -148,7 +150,10 @@ void ObjectStore::remove_file(const Digest& digest) {
 }
 
 void ObjectStore::forget(const Digest& digest) {
-  if (const auto copy = index_.extract(digest)) bytes_ -= copy.mapped().size;
+  const auto copy = index_.extract(digest);
+  if (!copy) return;
+  bytes_ -= copy.mapped().size;
+  if (!copy.mapped().checked) --unchecked_;
 }
 
 }  // namespace tidewave::origin

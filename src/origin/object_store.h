@@ -24,6 +24,7 @@ class ObjectStore {
     Instant touched;                // By a put, or else by the start of this process.
     std::optional<Instant> synced;  // By this process.
     bool good = true;               // As far as is known.
+    bool checked = true;            // By this process.
   };
   using Index = std::map<Digest, Copy>;
 
@@ -42,6 +43,8 @@ class ObjectStore {
   bool holds(const Digest& digest) const;
   bool writing(const Digest& digest) const { return writes_.contains(digest); }
   std::uint64_t bytes() const { return bytes_; }
+  // How many of the files found at the start have not been read yet.
+  std::size_t unchecked() const { return unchecked_; }
   // Of the last write, if it failed.
   const std::optional<Error>& trouble() const { return trouble_; }
 
@@ -69,6 +72,7 @@ class ObjectStore {
   metrics::Counter& write_failures_;
   Index index_;
   std::uint64_t bytes_ = 0;
+  std::size_t unchecked_ = 0;
   std::map<Digest, Write> writes_;
   std::uint64_t bytes_in_writes_ = 0;
   std::set<Digest> removals_;  // A write of the same object waits for its removal.

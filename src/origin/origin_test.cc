@@ -145,6 +145,14 @@ TEST_F(Origins, ACorruptCopyIsServedFromAPeerAndRepaired) {
   EXPECT_EQ(metric(1, "tidewave_origin_fetches_per_segment_max"), 2);
 }
 
+TEST_F(Origins, ARestartedOriginReportsMissingCopiesUntilItsFilesAreGood) {
+  host(1).kill();
+  for (std::size_t number = 0; number < published; number += 3) host(1).disk().corrupt(file_of(number));
+  start(1);
+  ASSERT_TRUE(world.run_until([&] { return origin(1).ready() && figure(1, "copies_missing") == 0; }, 2s));
+  EXPECT_TRUE(has_full_copies(1));
+}
+
 TEST_F(Origins, AWholeWindowIsCopiedBetweenRegionsWithinHalfAMinute) {
   constexpr std::size_t kWindow = 6 * 300;
   while (published < kWindow) ASSERT_EQ(publish(0).status / 100, 2);

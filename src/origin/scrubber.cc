@@ -20,11 +20,13 @@ void Scrubber::tick() {
 
 void Scrubber::check_next() {
   const ObjectStore::Index& index = store_.index();
-  if (reading_ || files_allowed_ == 0 || bytes_allowed_ <= 0 || index.empty()) return;
+  // The first pass is paced by bytes alone, because the origin does not count as repaired until it ends.
+  const bool files_left = files_allowed_ > 0 || store_.unchecked() > 0;
+  if (reading_ || !files_left || bytes_allowed_ <= 0 || index.empty()) return;
   auto next = index.upper_bound(last_checked_);
   if (next == index.end()) next = index.begin();
   last_checked_ = next->first;
-  --files_allowed_;
+  if (files_allowed_ > 0) --files_allowed_;
   bytes_allowed_ -= static_cast<std::int64_t>(next->second.size);
   reading_ = true;
   const bool synced = next->second.synced.has_value();

@@ -7,8 +7,10 @@ namespace {
 
 const metrics::CounterDef kRepaired{"tidewave_origin_copies_repaired_total",
                                     "Missed, lost or corrupt copies that were fetched from another origin."};
-const metrics::GaugeDef kMissing{"tidewave_origin_copies_missing",
-                                 "Objects in use of which this origin has no good copy. Normally zero."};
+const metrics::GaugeDef kMissing{
+    "tidewave_origin_copies_missing",
+    "Objects in use of which this origin has no good copy, or one that it has not "
+    "checked since it started. Normally zero."};
 const metrics::GaugeDef kStored{"tidewave_origin_stored_bytes",
                                 "The size of the objects on this origin's disk."};
 
@@ -70,7 +72,7 @@ void Upkeep::continue_survey(std::size_t budget) {
     delete_unused(slice, in_use);
     done += in_use.size();
   }
-  missing_gauge_.Set(static_cast<double>(missing_.size()));
+  missing_gauge_.Set(static_cast<double>(copies_missing()));
   stored_gauge_.Set(static_cast<double>(store_.bytes()));
 }
 

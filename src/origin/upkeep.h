@@ -28,7 +28,8 @@ class Upkeep {
   // Make it once the replica has joined: before that, the ledger does not say what is in use.
   explicit Upkeep(const Context& context);
 
-  std::size_t copies_missing() const { return missing_.size(); }
+  // A copy from before this process counts as missing until it has been checked.
+  std::size_t copies_missing() const { return missing_.size() + store_.unchecked(); }
 
  private:
   // One comparison of the store with the ledger, spread over ticks in slices: a checksum's first byte.

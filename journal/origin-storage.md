@@ -1,0 +1,65 @@
+# Storage at the origins
+
+## The problem
+
+An origin must sync segments and votes quickly, survive flipped bytes in any file, free space safely, and keep
+publishing while rewinds and repair read from it. `docs/storage.md` has the present figures.
+
+## Files, not a database
+
+Reasoned only. LMDB, SQLite and RocksDB would give atomic batches, which segments do not need: each is immutable
+and named by its checksum, so a torn file is simply a bad copy. With one file each, a flipped bit costs one object,
+where in a database it can cost all. The ledger lives in memory, so its file needs only appends and a checksum.
+
+The price is two syncs for each object, of the file and its folder. Refilling 94,900 small objects took 36 s on
+disk and 17-19 s on tmpfs. One full-size channel takes 3.2 s, against a limit of 30, so objects are not packed.
+
+## Compaction
+
+| Design | Result |
+|---|---|
+| Encode the ledger on the loop (until `c1426e1`) | Fine at 51 channels, with a 23 MB journal. At 510, the benchmark lost a segment after 215 of 300 rounds: it came over 2.5 s after its siblings. The stall was not timed, and the machine was loaded, but this was the only long task on the loop. |
+| The same, with the origins taking turns | Already in place in that run. It keeps two origins free to commit, but the packager talks to the one that stalls. |
+| **A thread replays the journal file into a new one** | The 510-channel run finished. The thread shares nothing with the live ledger. It costs a second copy of the ledger: 351-367 MB at 51 channels, against 203 MB. |
+
+Peers that are far behind now get the journal file itself, so serving them encodes nothing either. A shield's
+snapshot is still encoded on the loop, and so is the checkpoint after damage.
+
+The wrong guess was that anything costing 0.1 s every few minutes is free. The ledger grows with the work, and so
+does the stall, while ingest's patience does not.
+
+Comparing the store with the ledger had the same flaw, walking the whole ledger twice a second. It now walks it
+every 4 s, and compares in slices. The busiest origin went from 0.29 to 0.17 cores at 51 channels, though the first
+figure is from a disk and the second from tmpfs; on disk it is now 0.19.
+
+## Deleting
+
+"Unused and a minute old" is wrong. Bytes are stored before their entry commits, and with two origins down a
+half-accepted entry can wait for any length of time. Using the stream clock instead fails when the deleting origin
+catches up in a jump. So an origin commits an empty submission first. Whatever was proposed before that barrier is
+settled, and the gateway never submits bytes that it stored more than 30 s ago. In a steady stream one barrier
+lasts for the whole retention.
+
+## A full disk
+
+One full disk needs no handling, as two others commit. But all three hold the same bytes and fill together, and
+then nobody could record the expiry or take-down that frees them. Segments therefore leave a reserve. On a 60 MB
+tmpfs, uploads were refused at 54 MB, a take-down committed, and 75 s later the space was free and uploads worked.
+
+## Rewinds against publishing
+
+The loop checks each read's SHA-256, and disk threads deliver faster than it hashes. With 256 connections reading
+full-size segments at 820-850 MB/s from the origin that takes the uploads (two runs each, 48 segments a run):
+
+| Reads | A segment and its playlist, median | Worst | Campaigns |
+|---|---|---|---|
+| None | 30, 64 ms | 61, 102 ms | 2, 3 (at formation) |
+| All at once, as live reads are | 353, 579 ms | 673, 818 ms | 4, 5 |
+| **Four at a time, as rewinds are** | 79, 85 ms | 576, 589 ms | 2, 3 |
+
+Throughput is the same. The worst case was not explained; the flood's opening burst is the suspect.
+
+## Still slow
+
+With 510 channels uploading at one instant, a segment takes about 1 s, and the lead changed hands (12 campaigns in
+the run). Every cost is about ten times that of 51 channels, and one loop carries it all.
