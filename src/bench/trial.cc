@@ -33,7 +33,7 @@ constexpr double kBusiestLoadThread = 0.85;
 std::size_t connections_for(const Method& method) {
   if (method.connections > 0) return method.connections;
   if (method.measure == Measure::kCadence) return 16'000;
-  return method.measure == Measure::kMemory ? 8000 : 2000;
+  return method.measure == Measure::kMemory ? 4000 : 2000;
 }
 
 // A stretch of time under load.
@@ -216,7 +216,9 @@ class Trial {
 
   Result<Figures> measure_memory(Load& load) {
     const auto before = static_cast<double>(family_.memory_bytes());
-    const Result<> idle = warm_up(load, connections_, &Sample::ticks).and_then([] { return rest(2s); });
+    const Result<> idle = warm_up(load, connections_, &Sample::joins)
+                              .and_then([&] { return warm_up(load, connections_, &Sample::ticks); })
+                              .and_then([] { return rest(2s); });
     if (!idle) return fail(idle.error());
     const auto after = static_cast<double>(family_.memory_bytes());
     return Figures{{"bytes_per_idle_viewer", (after - before) / static_cast<double>(connections_)},

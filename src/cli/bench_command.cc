@@ -89,7 +89,7 @@ void add_bench(CLI::App& app) {
       ->check(CLI::Range(1, 600))
       ->capture_default_str();
   add("--connections", options.method.connections, "N",
-      "2,000 unless told; 16,000 for cadence and 8,000 for memory")
+      "2,000 unless told; 16,000 for cadence and 4,000 for memory")
       ->check(CLI::Range(100, 1'000'000));
   add("--busy", options.method.busy, "SHARE",
       "How much of the edge's cores the load aims to use; two thirds unless told")
