@@ -56,10 +56,15 @@ outages, loss, overtaking and repeated facts: 75 of 400 seeds failed.
   with its family if it is at most four numbers below it.
 - A rendition whose segments all came late had no published bytes to conflict with, and so never saw a restart. The checksum of
   late bytes is now kept.
+- **Wrong guess: requests arrive in order.** The simulation delivers a request that timed out many seconds later, after a restart.
+  Such a playlist was taken for a jump, and such an upload for the new take's segment. New bytes now outrank known ones, only a
+  conflict in a playlist's two newest segments counts, and a playlist that lists more than the take can have made is not believed.
+- Shaka Packager's restart test failed once on a loaded machine. Its subtitles had the same bytes again, so they were taken for
+  duplicates while the video restarted. A repeat now restarts with the other renditions.
 
-After that, 1,000 seeds pass. One limit remains. After a run of fewer than five segments, a restart whose first uploads are lost
-or go astray looks like the run going on. For such crash loops the test only requires that nothing is published twice and that
-the stream recovers: with alignment and acknowledgements checked too, 16 of about 140 such seeds failed.
+One limit remains. After a run of fewer than five segments, a restart whose first uploads are lost or go astray looks like the run
+going on. For such crash loops the test only requires that nothing is published twice and that the stream recovers: with alignment
+and acknowledgements checked too, 16 of about 140 such seeds failed. `TIDEWAVE_SEEDS=2000 build/ingest_test` runs more seeds than the usual 100, and passes.
 
 ## Segments that never come
 

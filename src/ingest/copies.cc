@@ -22,7 +22,7 @@ class Hearing {
     if (track_.take == 0) return take_over({listing_.first});
     const Evidence evidence = examine(channel_, track_, listing_, origin_);
     if (evidence.straggles) return straggle();
-    if (evidence.premature) return hold();
+    if (evidence.premature) return copy_.astray || (copy_.whole && !in_take()) ? straggle() : hold();
     if (evidence.went_back && copy_.standing == Standing::kStraggling) catch_up();
     if (evidence.conflicts) return weigh_conflict(evidence);
     if (evidence.jumps) return challenge(copy_.standing == Standing::kTaken);

@@ -6,13 +6,21 @@
 namespace tidewave::ingest {
 namespace {
 
-bool was_just_published(const ChannelDraft& channel, const TrackNote& track, const std::string& path,
+const Upload* just_come(const ChannelDraft& channel, const TrackNote& track, const std::string& path,
                         OriginIndex origin) {
   const FileNote* file = channel.file(path);
-  if (file == nullptr) return false;
+  if (file == nullptr) return nullptr;
   const auto& upload = file->uploads[origin];
-  return upload && file->is_newest(upload->object.digest) &&
-         channel.now() < upload->clock + track.target_duration / 2;
+  return upload && channel.now() < upload->clock + track.target_duration / 2 ? &*upload : nullptr;
+}
+
+// Whether a listing that was not taken may have overtaken its newest segment.
+bool may_have_overtaken(const ChannelDraft& channel, const TrackNote& track, const std::string& path,
+                        OriginIndex origin) {
+  const Copy& copy = track.copies[origin];
+  const Upload* upload = just_come(channel, track, path, origin);
+  if (copy.held) return upload == nullptr || !channel.file(path)->is_newest(upload->object.digest);
+  return copy.standing == Copy::Standing::kStraggling && upload == nullptr;
 }
 
 bool was_passed_over(const ChannelDraft& channel, const TrackNote& track, const std::string& path,
@@ -60,7 +68,7 @@ Verdict verdict_on(const ChannelDraft& channel, const TrackNote& track, const Li
   if (was_passed_over(channel, track, newest, origin) && !track.awaited.contains(listing.next() - 1)) {
     return {Verdict::Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", newest)};
   }
-  if (copy.held && !was_just_published(channel, track, newest, origin)) {
+  if (may_have_overtaken(channel, track, newest, origin)) {
     return {Verdict::Kind::kAwaitingBytes, "waiting for the listed segments"};
   }
   if (copy.take == track.take && !track.awaited.empty() && track.awaited.begin()->first < listing.next()) {
