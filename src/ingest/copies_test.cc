@@ -192,6 +192,19 @@ TEST_F(Copies, RequestsThatWereStuckInTheNetworkDuringARestartAddNothing) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7 | b0 b1 b2 b3 b4");
 }
 
+TEST_F(Copies, AnOldRetryIsNotTakenForTheFirstSegmentOfARestart) {
+  Encoder dated = a;
+  dated.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:00Z";
+  broadcast({dated}, 0, 2);
+  a.at(1).upload(0);
+  broadcast({dated}, 2, 6);
+  dated.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:20Z";
+  wait(4s);
+  EXPECT_EQ(dated.at(1).list(0), 202);
+  b.at(1).upload(0);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 | b0");
+}
+
 TEST_F(Copies, ACopyThatDivergesIsRefusedEvenWhenItIsFirst) {
   broadcast({a, a.at(1)}, 0, 2);
   broadcast({a}, 2, 3);

@@ -40,7 +40,9 @@ void settle(ChannelDraft& channel) {
   if (channel.event() != nullptr) {
     const std::optional<StreamClock> end = end_due(channel);
     const StreamClock at = end.value_or(note.active + kLongestPause);
-    if (at > channel.now()) return come_back(at);
+    // A proposer that restarts knows the clock only from the last record, so a hold is recorded in steps.
+    constexpr Duration kHoldStep = 250ms;
+    if (at > channel.now()) return come_back(end ? std::min(at, channel.now() + kHoldStep) : at);
     end_event(channel, end ? "by the packager" : "after a day without uploads");
   }
   if (note.taken_down) return;

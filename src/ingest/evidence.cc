@@ -119,6 +119,8 @@ class Examiner {
       return is_published(*spent) ? Match::kSame : Match::kDiscarded;
     }
     if (is_published(*upload)) {
+      // A restart on the same input sends its bytes after the take last grew. Earlier ones are an old retry.
+      if (upload->clock < track_.advanced) return Match::kSame;
       if (!redated(*file, segment)) return is_echo(*upload) ? Match::kEchoed : Match::kRepeated;
     } else if (same_place && file->missed && file->came_late == upload->object.digest) {
       return Match::kUnknown;

@@ -43,7 +43,9 @@ class DateRanges {
 const Upload* opening_upload(const TrackNote& track, const FileNote& file, const ListedSegment& segment,
                              OriginIndex origin) {
   if (const Upload* own = unspent(track, file, origin)) {
-    return own->novelty != Novelty::kEcho || redated(file, segment) ? own : nullptr;
+    const bool may_replay =
+        own->clock >= track.advanced && (own->novelty == Novelty::kRepeat || redated(file, segment));
+    if (own->novelty == Novelty::kNew || may_replay) return own;
   }
   for (OriginIndex other = 0; other < kOrigins; ++other) {
     const Upload* upload = unspent(track, file, other);
