@@ -11,6 +11,8 @@ import { request } from "./request.mjs";
 /** @typedef {import("./types.js").Node & { command: string[], data_dir: string, group?: number, env?: NodeJS.ProcessEnv, small?: boolean }} LocalNode */
 
 const PORTS = 48;
+/** All faked clocks run ahead by this, because libfaketime delays timers when a clock is set behind the real one. */
+const CLOCKS_AHEAD_S = 4000 * 86_400;
 
 /** The first of a range of free ports, below those that the kernel gives to clients. */
 async function freePorts() {
@@ -98,7 +100,7 @@ export class LocalCluster {
   /** Sets a node's wall clock off, by libfaketime, from its next start on. @param {LocalNode} node @param {number} seconds */
   shiftClock(node, seconds) {
     const file = join(this.dir, `${node.name}.clock`);
-    fs.writeFileSync(`${file}.new`, `${seconds < 0 ? "" : "+"}${seconds}\n`);
+    fs.writeFileSync(`${file}.new`, `+${CLOCKS_AHEAD_S + seconds}\n`);
     fs.renameSync(`${file}.new`, file);
     node.env = {
       LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",

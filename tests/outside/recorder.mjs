@@ -25,19 +25,25 @@ const LAST_LOOK_MS = 5000;
 
 /**
  * @param {Stage} stage @param {Random} random @param {number} viewers
- * @param {{ cluster?: LocalCluster, faults?: Promise<void>, suffix?: string }} place
+ * @param {{ rough?: number, cluster?: LocalCluster, faults?: Promise<void>, suffix?: string }} place
  */
-async function perform(stage, random, viewers, { cluster, faults, suffix = "" }) {
+async function perform(stage, random, viewers, { rough: more = 0, cluster, faults, suffix = "" }) {
   stage.record.add("setup", stage.setup);
   const [match, rough, quiet] = ["match", "rough", "quiet"].map((name) => name + suffix);
+  const channels = [match, rough, quiet, ...Array.from({ length: more }, (_, i) => `${rough}-${i}`)];
   const ways = /** @type {const} */ (["one", "any", "all"]);
-  const packagers = [match, rough, quiet].map((channel, i) => {
+  const packagers = channels.map((channel) => {
     const own = random.fork(channel);
     const sendsTo = channel === match ? "all" : own.pick(ways);
-    return new Packager(stage, own, { channel, sendsTo, dates: own.chance(50), rough: i === 1 }).run();
+    return new Packager(stage, own, {
+      channel,
+      sendsTo,
+      dates: own.chance(50),
+      rough: channel.startsWith(rough),
+    }).run();
   });
   const audience = [
-    ...[match, rough, quiet].map((channel) => probeChannel(stage, channel)),
+    ...channels.map((channel) => probeChannel(stage, channel)),
     ...Array.from({ length: viewers }, (_, i) =>
       keepWatching(stage, random.fork(i), i % 4 ? "viewer" : "hopper", [match, match, rough]),
     ),
@@ -61,7 +67,7 @@ function openRecord(out) {
 
 /**
  * Starts a cluster and causes the faults. `cuts` and `fullDisks` need namespaces of the run's own.
- * @param {Options & { program: string, cuts?: boolean, clocks?: boolean, fullDisks?: boolean, beyond: number }} options
+ * @param {Options & { program: string, cuts?: boolean, rough?: number, clocks?: boolean, fullDisks?: boolean, beyond: number }} options
  */
 export async function recordLocal(options) {
   const { out, seed, duration, viewers, retention, soak, program, cuts, clocks, fullDisks, beyond } = options;
@@ -95,7 +101,7 @@ export async function recordLocal(options) {
         count: origins.filter((one) => hasFile(one.data_dir, sha)).length,
       });
     const faults = new Faults(stage, cluster, network).run(random.fork("faults"), beyond);
-    await perform(stage, random, viewers, { cluster, faults });
+    await perform(stage, random, viewers, { rough: options.rough, cluster, faults });
 
     // All nodes die at once, and one origin stays away: any two must hold everything.
     await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));

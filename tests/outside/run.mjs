@@ -18,6 +18,7 @@ const { values, positionals } = parseArgs({
     program: { type: "string", default: process.env.TIDEWAVE ?? "build/tidewave" },
     beyond: { type: "string", default: "15" },
     cuts: { type: "boolean", default: false },
+    rough: { type: "string", default: "0" },
     clocks: { type: "boolean", default: false },
     "full-disks": { type: "boolean", default: false },
     cluster: { type: "string" },
@@ -61,6 +62,7 @@ if (verb === "local") {
     program,
     cuts: values.cuts,
     clocks: values.clocks,
+    rough: Number(values.rough),
     fullDisks: values["full-disks"],
     beyond: Number(values.beyond),
   });
