@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kLongestWaitForRoom = 750ms;
 constexpr std::uint64_t kLeastRetrySeconds = 2;
 constexpr std::uint64_t kRetrySpreadSeconds = 14;
+// A refusal costs a connection, which is several requests' worth of the very processor that is short.
+constexpr std::uint64_t kRetrySpreadSecondsWhenBusy = 59;
 
 constexpr std::string_view kMainPathway = "main";
 constexpr std::string_view kBackupPathway = "backup";
@@ -26,8 +28,8 @@ const timeline::Event* open_event(const timeline::State& state, std::string_view
   return channel != nullptr && channel->newest().master ? &channel->newest() : nullptr;
 }
 
-bool passes_soon(Limit limit) {
-  return limit == Limit::kProcessor || limit == Limit::kLoopDelay || limit == Limit::kLink;
+bool is_busy(Limit limit) {
+  return limit == Limit::kProcessor || limit == Limit::kLoopDelay;
 }
 
 bool has_init_segments(const timeline::Event& event) {
@@ -71,7 +73,8 @@ void MasterDesk::admit(Visit& visit, const timeline::Event& event, Instant now) 
   // HEAD gets no token, so it takes no place.
   if (!visit.wishes.head_only) {
     if (const std::optional<Limit> limit = hall_.census.admit(hall_.sighting(visit, event), now)) {
-      if (passes_soon(*limit) && now - visit.arrived < kLongestWaitForRoom)
+      const bool passes_soon = (is_busy(*limit) || limit == Limit::kLink) && !hall_.stance.rationing;
+      if (passes_soon && now - visit.arrived < kLongestWaitForRoom)
         return hall_.hold(visit, Wait::kAdmission);
       return refuse(visit, *limit);
     }
@@ -83,7 +86,8 @@ void MasterDesk::admit(Visit& visit, const timeline::Event& event, Instant now) 
 
 void MasterDesk::refuse(Visit& visit, Limit limit) {
   hall_.meters.refused(limit);
-  const std::uint64_t retry_after = kLeastRetrySeconds + hall_.loop.random() % kRetrySpreadSeconds;
+  const std::uint64_t spread = is_busy(limit) ? kRetrySpreadSecondsWhenBusy : kRetrySpreadSeconds;
+  const std::uint64_t retry_after = kLeastRetrySeconds + hall_.loop.random() % spread;
   hall_.answer(visit,
                error_reply(503, fmt::format("this edge takes no new viewers now ({})", to_string(limit)),
                            fmt::format("Retry-After: {}\r\nConnection: close\r\n", retry_after)));
