@@ -118,7 +118,7 @@ export class History {
       if (put.status < 200 || put.status > 299) continue;
       const first = put.what === "segment" ? stored : announced;
       for (const sha of put.shas) if (!first.has(sha)) first.set(sha, put.end);
-      if (put.what !== "playlist") continue;
+      if (put.what !== "playlist" || put.echo) continue;
       if (put.status !== 200 && !put.shas.every((sha) => stored.get(sha) < put.t)) continue;
       for (const sha of put.shas) {
         const made = this.made.get(sha.slice(0, 16));

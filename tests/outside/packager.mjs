@@ -4,7 +4,7 @@ import { connections, request } from "./request.mjs";
 import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
 
 /** @import { Node, Put } from "./types.js" */
-/** @typedef {Pick<Put, "what" | "shas" | "ends"> & { name: string, body: Buffer | string }} File */
+/** @typedef {Pick<Put, "what" | "shas" | "ends" | "echo"> & { name: string, body: Buffer | string }} File */
 /**
  * @typedef {object} Habits
  * @property {string} channel
@@ -27,6 +27,8 @@ export class Packager {
   /** What each rendition has cut since the last restart. @type {{ sha: string, t: number }[][]} */
   #cuts = [];
   #take = 0;
+  /** The text of each playlist so far. */
+  #texts = new Set();
 
   /**
    * @param {import("./stage.mjs").Stage} stage
@@ -96,7 +98,9 @@ export class Packager {
     this.stage.record.add("made", { ...cut, channel: habits.channel, rendition, slot, take: this.#take });
     /** @type {File[]} */
     const files = [{ what: "segment", name, body, shas: [cut.sha], ends: false }, this.#playlist(rendition)];
-    if (random.chance(15)) files.reverse();
+    const text = files[1].body;
+    if (random.chance(15)) files.reverse()[0].echo = this.#texts.has(text);
+    this.#texts.add(text);
     this.#send(rendition, lost ? files.filter((file) => file.what === "playlist") : files);
   }
 
@@ -179,7 +183,7 @@ export class Packager {
     const { t, end, status } = reply;
     stage.record.add("put", { t, end, channel, origin: origin.name, ...file, status, said: `${reply.body}` });
     const newest = file.shas.at(-1);
-    if (status === 200 && file.what === "playlist" && newest && !stage.published.has(newest)) {
+    if (status === 200 && file.what === "playlist" && !file.echo && newest && !stage.published.has(newest)) {
       stage.published.set(newest, t);
       stage.onPublished(newest);
     }

@@ -37,6 +37,8 @@ export interface Put extends Span {
   what: "master" | "playlist" | "segment";
   shas: string[];
   ends: boolean;
+  /** A playlist that overtakes its segment, in the very words of an earlier take: it reads as a lagging copy. */
+  echo?: boolean;
   status: number;
   said: string;
 }
