@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "timeline/names.h"
+
 namespace tidewave::sim {
 
 void Health::calm(const std::string& node, Duration from) {
@@ -30,7 +32,8 @@ Upload& Judge::made(std::size_t rendition, std::size_t serial, std::string conte
   return upload = {rendition, serial, std::move(content), world_.elapsed()};
 }
 
-void Judge::saw_playlist(std::size_t rendition, const Progress& floor, const hls::MediaPlaylist& playlist) {
+void Judge::saw_playlist(const std::string& edge, std::size_t rendition, const Progress& floor,
+                         const hls::MediaPlaylist& playlist) {
   const Progress seen{playlist.media_sequence, playlist.next_number(), playlist.ended};
   if (seen.first < floor.first || seen.next < floor.next || seen.ended < floor.ended) {
     violation("backwards",
@@ -38,6 +41,7 @@ void Judge::saw_playlist(std::size_t rendition, const Progress& floor, const hls
                           seen.first, seen.next, seen.ended, floor.first, floor.next, floor.ended));
   }
   Playlist& known = playlists_[rendition];
+  if (seen.ended) known.ended_on.insert(edge);
   if (known.progress.ended && seen.next > known.progress.next)
     violation("changed", "a playlist grew after its end");
   known.progress = {std::max(known.progress.first, seen.first), std::max(known.progress.next, seen.next),
@@ -52,13 +56,18 @@ void Judge::saw_playlist(std::size_t rendition, const Progress& floor, const hls
 }
 
 void Judge::saw_segment(const std::string& edge, std::size_t rendition, std::uint64_t number,
-                        std::string_view body) {
+                        std::string_view name, std::string_view body) {
   const auto upload = uploads_.find(std::string(body));
   if (upload == uploads_.end())
     return violation("wrong bytes", fmt::format("{} sent bytes that nobody uploaded", edge));
+  const auto named = timeline::ObjectName::parse(name);
+  if (!named || named->checksum_prefix != Digest::of(body).prefix())
+    return violation("wrong bytes", fmt::format("{} sent {} for {}", edge, body, name));
   Playlist& playlist = playlists_[rendition];
   const Upload* listed = playlist.contents.try_emplace(number, &upload->second).first->second;
-  if (listed != &upload->second && displaced(rendition, number) != &upload->second) {
+  if (displaced(rendition, number) == &upload->second) {
+    check_lowering(upload->second, *listed);
+  } else if (listed != &upload->second) {
     violation("wrong bytes", fmt::format("number {} of rendition {} changed its bytes", number, rendition));
   }
   check_order(playlist, number, upload->second);
@@ -75,6 +84,12 @@ const Upload* Judge::displaced(std::size_t rendition, std::uint64_t number) cons
       return &upload;
   }
   return nullptr;
+}
+
+// Only a ceiling may keep a published segment out of its playlist, and only for a lower one.
+void Judge::check_lowering(const Upload& own, const Upload& listed) {
+  if (listed.rendition < own.rendition && !health.calm_since(kLadder, own.made)) return;
+  violation("displaced", fmt::format("{} is listed in place of {}", listed.content, own.content));
 }
 
 void Judge::check_order(const Playlist& playlist, std::uint64_t number, const Upload& upload) {

@@ -23,6 +23,7 @@ struct Upload {
   std::string content;
   Duration made{};
   std::optional<Duration> published;  // When a playlist that lists it was first acknowledged.
+  bool refused = false;               // As too late, for a reason that the packager accepts.
 };
 
 // Since when a node has been free of faults.
@@ -42,6 +43,8 @@ class Health {
 
 // In Health, the name of the tree as a whole: disturbed while faults go beyond what the promises cover.
 inline const std::string kTree = "tree";
+// In Health, the name of the site's full ladder: disturbed while the origins keep a ceiling on it.
+inline const std::string kLadder = "ladder";
 
 class Judge {
  public:
@@ -65,9 +68,10 @@ class Judge {
 
   Progress progress(std::size_t rendition) const { return playlists_[rendition].progress; }
   // `floor` is progress() when the request was sent. That is stricter than any one session's history.
-  void saw_playlist(std::size_t rendition, const Progress& floor, const hls::MediaPlaylist& playlist);
+  void saw_playlist(const std::string& edge, std::size_t rendition, const Progress& floor,
+                    const hls::MediaPlaylist& playlist);
   void saw_segment(const std::string& edge, std::size_t rendition, std::uint64_t number,
-                   std::string_view body);
+                   std::string_view name, std::string_view body);
   // The published segment that belongs at a number where another rendition's is listed, as after lowering.
   const Upload* displaced(std::size_t rendition, std::uint64_t number) const;
   // The name that the rendition's playlists gave each number.
@@ -75,6 +79,9 @@ class Judge {
     return playlists_[rendition].names;
   }
   bool fetched(const std::string& edge, const Upload& upload) const;
+  bool saw_end(const std::string& edge, std::size_t rendition) const {
+    return playlists_[rendition].ended_on.contains(edge);
+  }
   void forget_fetches() { fetched_.clear(); }
 
   Health health;
@@ -85,8 +92,10 @@ class Judge {
     std::map<std::uint64_t, std::string> names;
     std::map<std::uint64_t, std::string> entries;
     std::map<std::uint64_t, const Upload*> contents;
+    std::set<std::string> ended_on;  // Edges.
   };
 
+  void check_lowering(const Upload& own, const Upload& listed);
   void check_order(const Playlist& playlist, std::uint64_t number, const Upload& upload);
 
   World& world_;

@@ -35,6 +35,7 @@ class Match {
     packager_.emplace(tree_, judge_, static_cast<Packager::Mode>(world_.below(3)));
     watchers_.emplace(tree_, judge_);
     run_for(3s);
+    watch_ceilings();
     check_delivery();
     suffer();
     end_stream();
@@ -165,6 +166,15 @@ class Match {
     world_.schedule(200ms, [=, this] { await_repair(deadline, repaired); });
   }
 
+  // A paused edge reports pressure. Nothing else here is a reason to lower viewers.
+  void watch_ceilings() {
+    world_.schedule(100ms, [this] { watch_ceilings(); });
+    if (!tree_.has_ceiling()) return;
+    if (faults_ == 0) judge_.violation("displaced", "viewers were lowered with no fault");
+    judge_.health.disturb(kLadder);
+    judge_.health.calm(kLadder, world_.elapsed() + 100ms);
+  }
+
   void check_delivery() {
     world_.schedule(100ms, [this] { check_delivery(); });
     const Duration due = world_.elapsed() - kReachesEveryEdgeIn;
@@ -186,8 +196,14 @@ class Match {
     require("no recovery", 5s, [this] {
       return packager_->finished() && packager_->idle() ? "" : "the last uploads are refused";
     });
-    require("late end", kReachesEveryEdgeIn,
-            [this] { return judge_.progress(0).ended ? "" : "no edge lists the end"; });
+    require("late end", kReachesEveryEdgeIn, [this]() -> std::string {
+      for (const std::string& edge : tree_.edges()) {
+        for (std::size_t rendition = 0; rendition < kRenditions; ++rendition) {
+          if (!judge_.saw_end(edge, rendition)) return edge + " does not list the end";
+        }
+      }
+      return "";
+    });
     run_for(kReachesEveryEdgeIn / 2);
   }
 
@@ -216,7 +232,7 @@ class Match {
     require("lost", 2 * kTreeSettlesIn, [this]() -> std::string {
       for (const auto& [content, upload] : judge_.uploads()) {
         for (const std::string& edge : tree_.edges()) {
-          if (upload.published && !judge_.fetched(edge, upload))
+          if ((upload.published || !upload.refused) && !judge_.fetched(edge, upload))
             return fmt::format("{} does not deliver {}. {}", edge, content, not_ready({edge}));
         }
       }

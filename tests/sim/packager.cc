@@ -11,6 +11,7 @@ constexpr Duration kSegmentLength = 2s;
 constexpr std::size_t kListed = 6;
 constexpr Duration kPatience = 1200ms;
 constexpr Duration kLongestPause = 1s;
+constexpr Duration kOriginsWait = 2500ms;  // For a segment that holds up a playlist.
 
 std::string master_playlist() {
   std::string text = "#EXTM3U\n";
@@ -92,7 +93,7 @@ void Packager::on_reply(Lane& lane, Duration sent, const Result<http::Response>&
   if (!reply || reply->status / 100 != 2) {
     judge_.note(fmt::format("{} did not take {}: {}", origin, put.path,
                             reply ? reply->body.view() : reply.error().message));
-    if (reply && reply->status / 100 == 4) return give_up(lane, reply->body.view());
+    if (reply && reply->status / 100 == 4) return give_up(lane, *reply);
     if (mode_ != Mode::kEveryOrigin) lane.origin = (lane.origin + 1) % kOrigins;
     lane.pending = host_.after(50ms, [this, &lane] { send_next(lane); });
     return;
@@ -107,14 +108,27 @@ void Packager::on_reply(Lane& lane, Duration sent, const Result<http::Response>&
   send_next(lane);
 }
 
-// A segment that was held up for seconds may come too late. Nothing else that this packager sends is wrong.
-void Packager::give_up(Lane& lane, std::string_view reason) {
-  const Upload* upload = lane.queue.front().publishes;
-  if (upload == nullptr || tree_.world().elapsed() - upload->made < kSegmentLength) {
-    judge_.violation("upload refused", std::string(reason));
+// A segment that faults held up for seconds may come too late. Nothing else that this packager sends is
+// wrong.
+void Packager::give_up(Lane& lane, const http::Response& refusal) {
+  Upload* upload = lane.queue.front().publishes;
+  const bool says_late =
+      refusal.status == 409 && refusal.body.view().find("too late") != std::string_view::npos;
+  if (!says_late || upload == nullptr || upload->published || had_a_healthy_way(*upload) ||
+      tree_.world().elapsed() - upload->made < kOriginsWait) {
+    return judge_.violation("upload refused", std::string(refusal.body.view()));
   }
+  upload->refused = true;
   lane.queue.pop_front();
   send_next(lane);
+}
+
+// The time spent on a faulty origin is the packager's own loss.
+bool Packager::had_a_healthy_way(const Upload& upload) const {
+  return judge_.health.calm_since(kTree, upload.made) && std::ranges::any_of(lanes_, [&](const Lane& lane) {
+           return lane.rendition == upload.rendition && lane.troubled < upload.made &&
+                  judge_.health.calm_since(origin_name(lane.origin), upload.made);
+         });
 }
 
 void Packager::check_copies(const Upload& upload) {
@@ -127,16 +141,11 @@ void Packager::check_copies(const Upload& upload) {
     judge_.violation("one copy", fmt::format("{} was acknowledged with {} synced", upload.content, copies));
 }
 
-// The time spent on a faulty origin is the packager's own loss. A lane that met none must be quick.
 void Packager::check_delay(const Upload& upload) {
   const Duration delay = *upload.published - upload.made;
-  const bool had_a_healthy_way = std::ranges::any_of(lanes_, [&](const Lane& lane) {
-    return lane.rendition == upload.rendition && lane.troubled < upload.made &&
-           judge_.health.calm_since(origin_name(lane.origin), upload.made);
-  });
   // Up to three uploads, of two round trips and two syncs each, take this long with no fault.
   const Duration usual = 18 * (tree_.world().usual_link.delay + tree_.world().usual_link.jitter);
-  if (delay > kLongestPause + usual && had_a_healthy_way && judge_.health.calm_since(kTree, upload.made)) {
+  if (delay > kLongestPause + usual && had_a_healthy_way(upload)) {
     judge_.violation("publishing paused", fmt::format("{} took {:.3f} s", upload.content, to_seconds(delay)));
   }
 }

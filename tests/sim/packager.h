@@ -49,7 +49,8 @@ class Packager {
   std::string playlist(std::size_t rendition) const;
   void send_next(Lane& lane);
   void on_reply(Lane& lane, Duration sent, const Result<http::Response>& reply);
-  void give_up(Lane& lane, std::string_view reason);
+  void give_up(Lane& lane, const http::Response& refusal);
+  bool had_a_healthy_way(const Upload& upload) const;
   void check_copies(const Upload& upload);
   void check_delay(const Upload& upload);
 

@@ -1,5 +1,7 @@
 #include "sim/tree.h"
 
+#include <algorithm>
+
 #include "edge/edge.h"
 #include "origin/origin.h"
 #include "shield/shield.h"
@@ -87,6 +89,13 @@ void Tree::cut_power(const std::string& node) {
 Result<> Tree::ready(const std::string& node) const {
   const auto process = processes_.find(node);
   return process == processes_.end() ? fail("it is not running") : process->second.node->ready();
+}
+
+bool Tree::has_ceiling() const {
+  return std::ranges::any_of(processes_, [](const auto& named) {
+    const auto* origin = dynamic_cast<const origin::Origin*>(named.second.node.get());
+    return origin != nullptr && !origin->state().ceilings().empty();
+  });
 }
 
 void Tree::start_origin(Host& host, Process& process) const {

@@ -39,6 +39,8 @@ class Tree {
   void cut_power(const std::string& node);
   // The error says what the node is waiting for.
   Result<> ready(const std::string& node) const;
+  // Whether any running origin knows of a ceiling.
+  bool has_ceiling() const;
   std::size_t shield_starts() const { return shield_starts_; }
 
  private:

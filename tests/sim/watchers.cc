@@ -53,7 +53,7 @@ void Watchers::on_playlist(Watcher& watcher, const Judge::Progress& floor, std::
   const auto playlist = hls::parse_media(text);
   if (!playlist) return judge_.violation("malformed playlist", playlist.error().message);
   const Judge::Progress before = judge_.progress(watcher.rendition);
-  judge_.saw_playlist(watcher.rendition, floor, *playlist);
+  judge_.saw_playlist(watcher.edge, watcher.rendition, floor, *playlist);
   if (playlist->next_number() > before.next || playlist->ended > before.ended) {
     judge_.note(fmt::format("{} is first to list up to {} of rendition {}", watcher.edge,
                             playlist->next_number() - 1, watcher.rendition));
@@ -77,7 +77,7 @@ void Watchers::fetch(Watcher& watcher, std::uint64_t number, const std::string& 
   const std::string& playlist = playlists_[watcher.rendition];
   get(watcher.edge, playlist.substr(0, playlist.rfind('/') + 1) + name,
       [this, &watcher, number, name](std::optional<std::string_view> body) {
-        if (body) return judge_.saw_segment(watcher.edge, watcher.rendition, number, *body);
+        if (body) return judge_.saw_segment(watcher.edge, watcher.rendition, number, name, *body);
         watcher.asked.erase(name);
       });
 }
