@@ -32,9 +32,6 @@ class TlsEngine {
   virtual void close(Buffer& wire) = 0;
 };
 
-// Call before any context is made. TLS 1.2 is not served by it yet.
-void plug_in_wide_cipher();
-
 class OpenSslEngine final : public TlsEngine {
  public:
   // Call on a context before it makes connections.
