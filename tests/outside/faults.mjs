@@ -21,6 +21,8 @@ const CUTS = {
   lossy: { percent: 25 },
 };
 const CLOCK_ERRORS_S = [30, 3600, 2 * 86_400, 3650 * 86_400];
+/** Edges' clocks must agree to within a session's lifetime. */
+const EDGE_CLOCK_ERRORS_S = [30, 3600, 11 * 3600];
 const STOPS = ["kill", "kill", "terminate"];
 const DISKS = ["empty-disk", "old-disk", "corrupt-disk"];
 
@@ -113,7 +115,10 @@ export class Faults {
       await sleep(length);
       await free();
     } else if (kind === "wrong-clock") {
-      cluster.shiftClock(node, random.pick([-1, 1]) * random.pick(CLOCK_ERRORS_S));
+      cluster.shiftClock(
+        node,
+        random.pick([-1, 1]) * random.pick(node.role === "edge" ? EDGE_CLOCK_ERRORS_S : CLOCK_ERRORS_S),
+      );
       await sleep(length);
       cluster.shiftClock(node, 0);
       await sleep(2000);
