@@ -4,6 +4,20 @@
 longer than the segment, while most shields idle. Scaled bytes hide it. So it was tried apart: 200 edges, 40 shields of
 1 Gbit/s each, six renditions at full size, every edge fetching all six.
 
+## On real processes
+
+`herd-hot-segment` for 36 s with 20 viewers, in a copy whose probes fetch every rendition. The caps are the kernel's htb. Two
+alternated pairs, while other work kept the load average at 50 to 60 on 32 cores:
+
+| | Median | p99 | Slowest | Fills hedged | Most origin fetches |
+|---|---|---|---|---|---|
+| Plain | 1.15, 0.62 s | 4.46, 3.41 s | 7.6, 4.8 s | 28%, 26% | 2 |
+| Spread | 0.56, 0.54 s | 0.92, 1.08 s | 1.1, 1.3 s | 6%, 13% | 1 |
+
+That is 4.9 and 3.2 times better, so one pair met the goal of 1 s and four times, and one missed it. The first bursts, before
+the edges have learned how long one takes, are included. A first try with 3,000 viewers joining in 5 s measured something else:
+the machine ran out of CPU, the site was lowered, and the large renditions were hardly fetched.
+
 ## Options, in the simulator
 
 The real shields and the edges' real caches, 30 rounds after 3 to learn from, one seed. The time is from the commit until an edge
