@@ -1,6 +1,7 @@
 // One broadcast as the timeline knows it. Plain data: state.cc changes it, and all others only read.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <string>
@@ -24,6 +25,9 @@ struct Slot {
   std::shared_ptr<const std::vector<Marker>> markers;  // Null: none.
   Kind kind = Kind::kSegment;
   TrackId source = 0;  // The track that has the bytes: this one, unless it is a stand-in.
+
+  // What it takes up of a playlist's window. Never nothing, or segments of no length would pile up for ever.
+  Duration span() const { return std::max<Duration>(duration, 10ms); }
 };
 
 // The slots of numbers [first, next). They are kept in shared blocks, so that adding one copies little.

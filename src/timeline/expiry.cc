@@ -9,6 +9,11 @@ namespace {
 // Edges list a version a little after its entry was stamped, and the packager's reply comes later too.
 constexpr Duration kSlack = 10s;
 
+// The least stream time that is sure to cover the retention, though a proposer's clock may run fast.
+Duration retention(const Policy& policy) {
+  return policy.retention * 11 / 10 + kSlack;
+}
+
 // How long a segment stays after it left the longest playlist.
 Duration grace(const Policy& policy) {
   return policy.listed_span(true) + 2 * std::chrono::seconds(policy.target_duration) + kSlack;
@@ -32,7 +37,7 @@ Number lowest_listed(const Event& event, Number next, Number oldest) {
     --next;
     Duration shortest = span;
     for (const auto& track : event.tracks) {
-      if (track->has(next)) shortest = std::min(shortest, track->at(next).duration);
+      if (track->has(next)) shortest = std::min(shortest, track->at(next).span());
     }
     span -= shortest;
   }
@@ -42,7 +47,7 @@ Number lowest_listed(const Event& event, Number next, Number oldest) {
 std::optional<Trim> due_trim(const Event& event, StreamClock clock) {
   if (event.tracks.empty()) return std::nullopt;
   const Number oldest = (*std::ranges::min_element(event.tracks, {}, &Track::first))->first;
-  const Number retained = reached_by(event, clock - event.policy.retention - kSlack);
+  const Number retained = reached_by(event, clock - retention(event.policy));
   const Number first =
       std::min(retained, lowest_listed(event, reached_by(event, clock - grace(event.policy)), oldest));
   return first > oldest ? std::optional(Trim{event.id, first}) : std::nullopt;
@@ -54,7 +59,7 @@ std::vector<Change> due_expiry(const State& state, StreamClock clock) {
   std::vector<Change> due;
   for (const auto& [name, channel] : state.channels()) {
     for (const auto& event : channel->events) {
-      const Duration afterlife = std::max(event->policy.retention + kSlack, grace(event->policy));
+      const Duration afterlife = std::max(retention(event->policy), grace(event->policy));
       if (event->ended && clock - *event->ended >= afterlife) {
         due.push_back({name, ForgetEvent{event->id}});
       } else if (const auto trim = due_trim(*event, clock)) {

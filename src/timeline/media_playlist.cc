@@ -33,7 +33,7 @@ Number next_listed(const Event& event, const View& view) {
 // The highest number from which the entries below `next` last `span`, or else the track's first.
 Number start_of_span(const Event& event, const View& view, Number next, Duration span) {
   const Number oldest = event.tracks[view.track]->first;
-  while (next > oldest && span > Duration::zero()) span -= listed_slot(event, view, --next).duration;
+  while (next > oldest && span > Duration::zero()) span -= listed_slot(event, view, --next).span();
   return next;
 }
 

@@ -150,7 +150,8 @@ TEST(MasterPlaylist, ShortensTheLadderAndSeparatesPathways) {
 }
 
 TEST(Expiry, KeepsASegmentForItsRetentionAndAsTheRfcAsks) {
-  for (const auto& [rewind, kept] : {std::pair(0s, 600s), std::pair(600s, 1202s)}) {
+  // Ten minutes on a clock that runs 10% fast are eleven.
+  for (const auto& [rewind, kept] : {std::pair(0s, 660s), std::pair(600s, 1202s)}) {
     Broadcast match({.rewind_window = rewind});
     while (match.event().tracks[0]->has(0)) {
       match.publish_round();
@@ -159,6 +160,17 @@ TEST(Expiry, KeepsASegmentForItsRetentionAndAsTheRfcAsks) {
     EXPECT_GE(match.clock - 2s, kept);
     EXPECT_LE(match.clock - 2s, kept + 20s);
   }
+}
+
+TEST(Expiry, SegmentsOfNoLengthSlideOutAndExpire) {
+  Broadcast match({.live_window = 6s, .rewind_window = 0s, .retention = 1s});
+  for (int round = 0; round < 1000; ++round) {
+    match.clock += 2s;
+    match.commit({match.next_segment(0, 0s), match.next_segment(1, 0s), match.next_segment(2, 0s)});
+    match.expire();
+  }
+  EXPECT_EQ(first_listed(match.event(), {0}), 401U);
+  EXPECT_GT(match.event().tracks[0]->first, 380U);
 }
 
 TEST(Expiry, KeepsAPausedStreamAndForgetsAnEndedOne) {
