@@ -73,9 +73,8 @@ void write_file(const fs::path& path, int mode, const Bytes& content) {
   OpenFile(path, O_WRONLY | O_CREAT | mode).write(content.view());
 }
 
-void check_reserve(const fs::path& root, std::size_t size) {
+void check_reserve(const fs::path& root, const fs::space_info& space, std::size_t size) {
   constexpr std::uintmax_t kReserve = 512 << 20;
-  const fs::space_info space = fs::space(root);
   if (space.available < size + std::min(kReserve, space.capacity / 10)) {
     throw std::system_error(ENOSPC, std::generic_category(), root.string() + " is down to its reserve");
   }
@@ -114,14 +113,14 @@ Result<Value> attempt(const Operation& operation) try {
 
 class FolderDisk final : public Disk {
  public:
-  FolderDisk(Scheduler& scheduler, const fs::path& root)
-      : scheduler_(scheduler), root_(root), lock_(root, O_RDONLY | O_DIRECTORY) {}
+  FolderDisk(Scheduler& scheduler, const fs::path& root, SpaceGauge gauge)
+      : scheduler_(scheduler), root_(root), gauge_(std::move(gauge)), lock_(root, O_RDONLY | O_DIRECTORY) {}
 
   bool try_lock() const { return lock_.try_lock(); }
 
   void write(Lane lane, std::string path, Bytes content, Done done) override {
     run(lane, std::move(done), [=, this] {
-      if (fs::path(path).has_parent_path()) check_reserve(root_, content.size());
+      if (fs::path(path).has_parent_path()) check_reserve(root_, gauge_(root_), content.size());
       write_file(root_ / path, O_TRUNC, content);
     });
   }
@@ -161,6 +160,7 @@ class FolderDisk final : public Disk {
 
   Scheduler& scheduler_;
   fs::path root_;
+  SpaceGauge gauge_;
   OpenFile lock_;
   // Syncs that wait side by side share one commit of the file system's own journal.
   std::array<Pool, 3> lanes_{Pool(32), Pool(4), Pool(8)};
@@ -168,11 +168,15 @@ class FolderDisk final : public Disk {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_disk(Scheduler& scheduler, const fs::path& folder) {
+fs::space_info free_space(const fs::path& folder) {
+  return fs::space(folder);
+}
+
+Result<std::unique_ptr<Disk>> open_disk(Scheduler& scheduler, const fs::path& folder, SpaceGauge gauge) {
   auto disk = attempt([&] {
     const fs::path root = fs::absolute(folder);
     create_durable_folder(root);
-    return std::make_unique<FolderDisk>(scheduler, root);
+    return std::make_unique<FolderDisk>(scheduler, root, std::move(gauge));
   });
   if (!disk) return fail("the data folder cannot be opened: {}", disk.error().message);
   if (!(*disk)->try_lock()) {

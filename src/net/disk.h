@@ -5,14 +5,20 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "base/ports.h"
 
 namespace tidewave::net {
 
+// Measures the file system that holds a folder. Called on the disk's threads.
+using SpaceGauge = std::function<std::filesystem::space_info(const std::filesystem::path&)>;
+std::filesystem::space_info free_space(const std::filesystem::path& folder);
+
 // Creates the folder if need be, and locks it against other processes. Callbacks run on `scheduler`, which
 // must outlive the disk. Destroying the disk waits for the operations that have begun.
-Result<std::unique_ptr<Disk>> open_disk(Scheduler& scheduler, const std::filesystem::path& folder);
+Result<std::unique_ptr<Disk>> open_disk(Scheduler& scheduler, const std::filesystem::path& folder,
+                                        SpaceGauge gauge = free_space);
 
 }  // namespace tidewave::net

@@ -51,6 +51,23 @@ TEST_F(DiskTest, AMissingFileIsAnErrorOnlyForASync) {
   EXPECT_THAT(run(&Disk::sync, "none").error().message, testing::HasSubstr("none: No such file"));
 }
 
+TEST_F(DiskTest, SegmentsLeaveAReserveInWhichTheJournalCanStillBeWritten) {
+  constexpr std::uintmax_t kMib = 1 << 20;
+  for (const auto& [capacity, reserve] : {std::pair{100 * kMib, 10 * kMib}, {100'000 * kMib, 512 * kMib}}) {
+    const std::filesystem::space_info space{capacity, reserve + 4, reserve + 4};
+    disk_.reset();
+    disk_ = open_disk(loop_, folder_ / "data", [space](const auto&) { return space; }).value();
+    EXPECT_TRUE(run(&Disk::write, "objects/fits", Bytes("four")));
+    const Result<> refused = run(&Disk::write, "objects/more", Bytes("five!"));
+    ASSERT_FALSE(refused);
+    EXPECT_THAT(refused.error().message, testing::HasSubstr("down to its reserve"));
+    EXPECT_FALSE(read("objects/more"));
+    EXPECT_TRUE(run(&Disk::write, "journal.new", Bytes("a checkpoint")));
+    EXPECT_TRUE(run(&Disk::append, "journal", Bytes("an update")));
+    EXPECT_TRUE(run(&Disk::remove, "objects/fits"));
+  }
+}
+
 TEST_F(DiskTest, RefusesAFolderInUse) {
   EXPECT_THAT(open_disk(loop_, folder_ / "data").error().message, testing::HasSubstr("another process"));
 }

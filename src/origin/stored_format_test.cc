@@ -1,11 +1,13 @@
 // Every release must open the folders that earlier ones wrote. Add a folder for a new version; never replace
 // one.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
 #include <fstream>
 #include <sstream>
 
+#include "origin/journal_format.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -44,6 +46,20 @@ TEST(StoredFormat, AVersion1FolderOpensAndItsStreamGoesOn) {
   EXPECT_EQ(studio.tracks.at(0)->at(0).decoding->init.value_or(timeline::Object{}).digest,
             Digest::of("init"));
   EXPECT_EQ(state.ceilings().at("pier").by_operator, 3'000'000U);
+}
+
+TEST(StoredFormat, AFolderOfALaterVersionIsRefusedUntouched) {
+  sim::MemoryDisk::Image folder = read_folder(TIDEWAVE_TEST_DATA "/origin-v1");
+  folder["journal"] = encode_journal({.version = JournalHeader().version + 1}, {Bytes("a later ledger")});
+  Trio trio;
+  trio.host(0).disk().restore(folder);
+  EXPECT_FALSE(trio.form());
+  trio.world.run_for(5min);  // Long enough for a running origin to delete objects that it does not know.
+
+  const Result<> opened = trio.origin(0).opened().value_or(Result<>());
+  ASSERT_FALSE(opened);
+  EXPECT_THAT(opened.error().message, testing::HasSubstr("has storage version 2"));
+  EXPECT_EQ(trio.host(0).disk().image(), folder);
 }
 
 }  // namespace
