@@ -153,6 +153,7 @@ class Gateway::Parts {
     } else if (const auto read = read_playlist(request, where, parcel.fact); !read) {
       return refuse(Reason::kBadPlaylist, read.error().message);
     }
+    if (const auto* listing = std::get_if<Listing>(&parcel.fact.what)) parcel.size = weight_of(*listing);
     return parcel;
   }
 

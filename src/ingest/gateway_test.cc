@@ -42,7 +42,8 @@ class GatewayTest : public testing::Test, public Rig {
 TEST_F(GatewayTest, JudgesCredentialsFromTheHead) {
   const std::string basic = "Basic " + to_base64(fmt::format("anyone:{}", kToken));
   EXPECT_EQ(screen({{"Authorization", basic}}), 100);
-  const auto challenge = gateways[0]->screen({Method::kPut, "/ingest/match/v0.ts", {{{"Expect", "100-continue"}}}});
+  const auto challenge =
+      gateways[0]->screen({Method::kPut, "/ingest/match/v0.ts", {{{"Expect", "100-continue"}}}});
   EXPECT_THAT(challenge.value_or(http::Response{}).header("WWW-Authenticate"), testing::StartsWith("Basic"));
   EXPECT_EQ(refused(), 0);
   EXPECT_EQ(screen({}), 401);
@@ -97,11 +98,13 @@ TEST_F(GatewayTest, RefusesByNameWhatItCannotCarry) {
   const auto media = [&](std::string_view line) {
     return refusal_of(fmt::format("#EXT-X-TARGETDURATION:2\n{}\n#EXTINF:2,\nv0.ts", line));
   };
-  for (const std::string tag : {"EXT-X-BYTERANGE", "EXT-X-PART", "EXT-X-I-FRAMES-ONLY", "EXT-X-DEFINE", "EXT-X-NEW"}) {
+  for (const std::string tag :
+       {"EXT-X-BYTERANGE", "EXT-X-PART", "EXT-X-I-FRAMES-ONLY", "EXT-X-DEFINE", "EXT-X-NEW"}) {
     EXPECT_THAT(media("#" + tag + ":1"), ContainsRegex("^400 .*" + tag + ".* not supported"));
   }
   EXPECT_THAT(media("#EXT-X-PROGRAM-DATE-TIME:noon"), HasSubstr("not an ISO 8601 date"));
-  EXPECT_THAT(media("#EXT-X-DATERANGE:ID=\"a\",START-DATE=\"2027-01-04T21:30:00Z\""), HasSubstr("PROGRAM-DATE-TIME"));
+  EXPECT_THAT(media("#EXT-X-DATERANGE:ID=\"a\",START-DATE=\"2027-01-04T21:30:00Z\""),
+              HasSubstr("PROGRAM-DATE-TIME"));
   EXPECT_THAT(refusal_of("#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-I-FRAME-STREAM-INF:URI=\"i.m3u8\""),
               HasSubstr("400 EXT-X-I-FRAME-STREAM-INF"));
   EXPECT_EQ(refused(), 8);
@@ -118,12 +121,14 @@ TEST_F(GatewayTest, KeepsTheIngestAddressAndPasswordFromViewers) {
   put("v0.ts?key=abc", "v0");
   put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n" + root + "v.m3u8?key=abc\n");
   put("v.m3u8", fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-KEY:METHOD=AES-128,URI=\"{0}k.key\"\n"
-                            "#EXTINF:2,\n{0}v0.ts?key=abc\n", root));
+                            "#EXTINF:2,\n{0}v0.ts?key=abc\n",
+                            root));
   EXPECT_EQ(listed(0), "v0");
   EXPECT_THAT(master_playlist() + media_playlist(0), Not(ContainsRegex("http|token|abc|ingest")));
 
-  for (const std::string& uri : {std::string("https://pub:secret@keys.test/k"), fmt::format("https://keys.test/?t={}", kToken),
-                                std::string("http://origin.test:8000/k")}) {
+  for (const std::string& uri :
+       {std::string("https://pub:secret@keys.test/k"), fmt::format("https://keys.test/?t={}", kToken),
+        std::string("http://origin.test:8000/k")}) {
     v.head = "#EXT-X-KEY:METHOD=AES-128,URI=\"" + uri + "\"\n";
     EXPECT_EQ(v.list(1), 400) << uri;
   }
@@ -134,8 +139,10 @@ TEST_F(GatewayTest, FindsSegmentsBehindABaseUrlOrInASubfolder) {
   put("b%20c.ts", "b");
   put("other/d.ts", "wrong");
   put("other/index.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\nnone.ts\n");
-  EXPECT_EQ(put("v.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\na.ts\n#EXTINF:2,\n"
-                          "https://cdn.test/live/b%20c.ts\n#EXTINF:2,\nd.ts\n"), 202);
+  EXPECT_EQ(put("v.m3u8",
+                "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\na.ts\n#EXTINF:2,\n"
+                "https://cdn.test/live/b%20c.ts\n#EXTINF:2,\nd.ts\n"),
+            202);
   EXPECT_EQ(listed(0), "a b");
 }
 
@@ -163,14 +170,17 @@ TEST_F(GatewayTest, SaysSoWhenAKeyIsNeverUploaded) {
 
 TEST_F(GatewayTest, RotatesKeysAndWritesOutTheIvThatWasTheNumber) {
   v.first = 41;
-  v.tags = {{41, "#EXT-X-KEY:METHOD=AES-128,URI=\"1.key\""},
-            {42, "#EXT-X-KEY:METHOD=AES-128,URI=\"2.key\",IV=0x07"},
-            {43, "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"skd://asset 1\",KEYFORMAT=\"com.apple.streamingkeydelivery\""}};
+  v.tags = {
+      {41, "#EXT-X-KEY:METHOD=AES-128,URI=\"1.key\""},
+      {42, "#EXT-X-KEY:METHOD=AES-128,URI=\"2.key\",IV=0x07"},
+      {43,
+       "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"skd://asset 1\",KEYFORMAT=\"com.apple.streamingkeydelivery\""}};
   put("1.key", "one");
   put("2.key", "two");
   broadcast({v}, 41, 44);
   EXPECT_THAT(shared_files(), testing::ElementsAre("one", "two", "two"));
-  EXPECT_THAT(media_playlist(0), HasSubstr("METHOD=AES-128,IV=0x00000000000000000000000000000029,URI=\"0-x-"));
+  EXPECT_THAT(media_playlist(0),
+              HasSubstr("METHOD=AES-128,IV=0x00000000000000000000000000000029,URI=\"0-x-"));
   EXPECT_THAT(media_playlist(0), HasSubstr("METHOD=AES-128,IV=0x07,URI=\"0-x-"));
   EXPECT_THAT(media_playlist(0), HasSubstr(v.tags[43] + "\n"));
 }
@@ -178,7 +188,9 @@ TEST_F(GatewayTest, RotatesKeysAndWritesOutTheIvThatWasTheNumber) {
 TEST_F(GatewayTest, DatesEverySegmentAndPassesEachMarkerOnOnce) {
   const std::string range = R"(#EXT-X-DATERANGE:ID="ad",START-DATE="2027-01-04T20:30:02Z",DURATION=4)";
   v.window = 10;
-  v.tags = {{0, "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:00.5+0100"}, {1, "#EXT-X-CUE-OUT:4"}, {3, "#EXT-X-CUE-IN"}};
+  v.tags = {{0, "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:00.5+0100"},
+            {1, "#EXT-X-CUE-OUT:4"},
+            {3, "#EXT-X-CUE-IN"}};
   broadcast({v}, 0, 1);
   v.head = range + "\n";
   v.list(1);
@@ -212,6 +224,40 @@ TEST_F(GatewayTest, AnswersClearlyWhileOriginsAreDownAndCatchesUpByItself) {
   EXPECT_THAT(master_playlist(), HasSubstr("BANDWIDTH=7"));
   EXPECT_EQ(metrics.total("tidewave_origin_uploads_abandoned_total"), 2);
   EXPECT_EQ(metrics.total("tidewave_origin_upload_buffer_bytes"), 0);
+}
+
+TEST_F(GatewayTest, RefusesASmallPlaylistThatWouldTakeMuchMemoryOrTime) {
+  const auto refusal = [&](const std::string& playlist) {
+    const http::Response reply = await(start_put("v.m3u8", playlist));
+    return reply.status == 400 ? std::string(reply.body.view()) : "";
+  };
+  v.window = 20'000;
+  EXPECT_EQ(refusal(v.playlist(v.window)), "");
+  v.head = fmt::format("#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.example/{}\"\n", std::string(4000, 'k'));
+  EXPECT_THAT(refusal(v.playlist(v.window)), HasSubstr("over 32 MiB"));
+  for (int copy = 0; copy < v.window; ++copy) v.head += "#EXT-X-MAP:URI=\"init.mp4\"\n";
+  EXPECT_THAT(refusal(v.playlist(0)), HasSubstr("over 32 MiB"));
+
+  v.head = "#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:00Z\n";
+  for (int number = 0; number <= 1024; ++number)
+    v.tags[number] = fmt::format("#EXT-X-DATERANGE:ID=\"{}\"", number);
+  EXPECT_EQ(refusal(v.playlist(1023)), "");
+  EXPECT_THAT(refusal(v.playlist(1024)), HasSubstr("EXT-X-DATERANGE: a playlist may have 1024"));
+}
+
+TEST_F(GatewayTest, NothingIsKeptOfEventsAndChannelsThatAreLongOver) {
+  const std::size_t empty = publisher.ledger().snapshot().size();
+  for (int event = 0; event < 20; ++event) {
+    channel = fmt::format("match-{}", event % 5);
+    const Encoder encoder = v.holding(fmt::format("{}:", event));
+    put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=7\nv.m3u8\n");
+    put("never-listed.ts", encoder.content);
+    ASSERT_TRUE(broadcast({encoder}, 0, 5));
+    encoder.end(4);
+  }
+  wait(2h);
+  EXPECT_LT(publisher.ledger().snapshot().size(), empty + 64);  // The position, chain and clock.
+  EXPECT_FALSE(publisher.ledger().next_deadline());
 }
 
 TEST_F(GatewayTest, OneChannelCannotFillTheBuffer) {

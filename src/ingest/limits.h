@@ -26,10 +26,13 @@ inline constexpr std::size_t kMostAwaited = 4096;     // Segments of one playlis
 inline constexpr std::size_t kMostMissing = 64;       // Of those, the ones that have not been uploaded.
 inline constexpr std::size_t kLongestPath = 512;
 inline constexpr std::size_t kLargestPlaylist = std::size_t{8} << 20;
+// In memory, where each segment has its own copy of the keys in force.
+inline constexpr std::size_t kHeaviestListing = std::size_t{32} << 20;
 inline constexpr std::size_t kLargestMaster = std::size_t{64} << 10;
 inline constexpr std::size_t kLongestTag = 4096;
-inline constexpr std::size_t kMostMarkers = 64;  // Before one segment.
-inline constexpr std::size_t kMostKeys = 8;      // In force at once.
+inline constexpr std::size_t kMostMarkers = 64;       // Before one segment.
+inline constexpr std::size_t kMostDateRanges = 1024;  // In one playlist.
+inline constexpr std::size_t kMostKeys = 8;           // In force at once.
 
 // When segments are next looked at for expiry.
 constexpr timeline::StreamClock next_sweep(timeline::StreamClock after) {

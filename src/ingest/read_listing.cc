@@ -66,6 +66,20 @@ Result<WallTime> end_of_range(const hls::Attributes& range, WallTime segment_dat
   return is_instant ? std::max(*start, segment_date) : *start + kOpenRange;
 }
 
+std::size_t weight_of(const std::vector<ListedKey>& keys) {
+  std::size_t weight = 0;
+  for (const ListedKey& key : keys) weight += sizeof(key) + key.attributes.size() + key.path.size();
+  return weight;
+}
+
+std::size_t weight_of(const ListedSegment& segment) {
+  std::size_t weight = sizeof(segment) + segment.path.size() + segment.init_path.size() +
+                       weight_of(segment.init_keys) + weight_of(segment.keys);
+  for (const timeline::Marker& marker : segment.markers)
+    weight += sizeof(marker) + marker.line.size() + marker.id.size();
+  return weight;
+}
+
 // Walks a playlist from the top, keeping what is in force.
 class ListingReader {
  public:
@@ -86,6 +100,7 @@ class ListingReader {
       if (segment == nullptr) break;
       auto listed = read_segment(*segment);
       if (!listed) return fail("segment {}: {}", segment->number, listed.error().message);
+      if (const auto borne = bear(weight_of(*listed)); !borne) return fail(borne.error());
       segments.push_back(std::move(*listed));
     }
     return segments;
@@ -97,6 +112,13 @@ class ListingReader {
     bool iv_is_sequence = false;
   };
 
+  Result<> bear(std::size_t weight) {
+    weight_ += weight;
+    if (weight_ <= kHeaviestListing) return {};
+    return fail("with each segment's keys written out, the playlist is over {} MiB: list fewer segments",
+                kHeaviestListing >> 20);
+  }
+
   Result<> read_date(const hls::Segment& segment) {
     if (segment.discontinuity) date_.reset();
     if (segment.date.empty()) return {};
@@ -106,7 +128,6 @@ class ListingReader {
   Result<ListedSegment> read_segment(const hls::Segment& segment) {
     auto path = source_.find_uploaded(segment.uri);
     if (!path) return fail(path.error());
-    if (markers_.size() > kMostMarkers) return fail("more than {} markers stand before it", kMostMarkers);
     ListedSegment listed{.path = *path,
                          .format = format_of(*path, !init_path_.empty()),
                          .duration = segment.duration,
@@ -144,12 +165,15 @@ class ListingReader {
   }
 
   Result<> add_marker(timeline::Marker marker) {
+    if (markers_.size() == kMostMarkers)
+      return fail("more than {} markers stand before a segment", kMostMarkers);
     return source_.check_public(marker.line).map([&] { markers_.push_back(std::move(marker)); });
   }
 
   Result<> read_date_range(const hls::Tag& tag, const hls::Attributes& range) {
     const auto id = range.find("ID");
     if (!id) return fail("it has no ID");
+    if (++date_ranges_ > kMostDateRanges) return fail("a playlist may have {} of these", kMostDateRanges);
     const auto has_date = [](const hls::Segment& segment) { return !segment.date.empty(); };
     if (!playlist_.segments.empty() && !date_ && std::ranges::none_of(playlist_.segments, has_date)) {
       return fail("it needs EXT-X-PROGRAM-DATE-TIME in the playlist");
@@ -160,10 +184,11 @@ class ListingReader {
   }
 
   Result<> read_map(const hls::Attributes& map) {
-    return source_.find_uploaded(map.find("URI").value_or("")).map([&](std::string path) {
+    return source_.find_uploaded(map.find("URI").value_or("")).and_then([&](std::string path) {
       init_path_ = std::move(path);
       init_keys_.clear();
       for (const auto& [format, in_force] : keys_) init_keys_.push_back(in_force.key);
+      return bear(weight_of(init_keys_));
     });
   }
 
@@ -200,6 +225,8 @@ class ListingReader {
   std::string init_path_;
   std::vector<ListedKey> init_keys_;
   std::vector<timeline::Marker> markers_;
+  std::size_t date_ranges_ = 0;
+  std::size_t weight_ = 0;
 };
 
 timeline::Policy policy_of(const ChannelSettings& settings, Duration packagers_target) {
@@ -215,6 +242,12 @@ timeline::Policy policy_of(const ChannelSettings& settings, Duration packagers_t
 }
 
 }  // namespace
+
+std::size_t weight_of(const Listing& listing) {
+  std::size_t weight = 0;
+  for (const ListedSegment& segment : listing.segments) weight += weight_of(segment);
+  return weight;
+}
 
 Result<Listing> read_listing(std::string_view text, const Source& source, const ChannelSettings& settings) {
   const auto playlist = hls::parse_media(text);
