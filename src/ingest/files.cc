@@ -9,6 +9,8 @@ using timeline::Object;
 
 // How many restarts behind a copy may be and still be recognised.
 constexpr std::size_t kMostVersions = 8;
+// A playlist follows its segment within this time.
+constexpr Duration kJustCome = 1s;
 
 // An awaited segment, with the means to find its files.
 class Finder {
@@ -221,9 +223,13 @@ void discard_uploads(ChannelDraft& channel, const Listing& listing, OriginIndex 
     const std::string& path = listing.at(sequence).path;
     const FileNote* file = channel.file(path);
     if (file == nullptr) continue;
-    if (const auto& upload = file->uploads[origin]; upload && !upload->spent) {
-      if (auto& edited = channel.edit_file(path).uploads[origin]) edited->spent = true;
-    }
+    const auto& upload = file->uploads[origin];
+    if (!upload || upload->spent) continue;
+    // New bytes under an old name may begin a restart, whose playlist is behind this one.
+    const bool is_old_name = sequence + 2 < listing.next();
+    if (is_old_name && upload->novelty == Upload::Novelty::kNew && channel.now() < upload->clock + kJustCome)
+      continue;
+    if (auto& edited = channel.edit_file(path).uploads[origin]) edited->spent = true;
   }
 }
 

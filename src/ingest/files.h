@@ -29,7 +29,7 @@ timeline::AddSegment spend(ChannelDraft& channel, TrackNote& track, const Awaite
 void note_missed(ChannelDraft& channel, const TrackNote& track, const ListedSegment& segment,
                  Sequence sequence);
 
-// Lets go of what `origin` received for the listed segments below `end`.
+// Lets go of what `origin` received for the listed segments below `end`, unless it may begin a restart.
 void discard_uploads(ChannelDraft& channel, const Listing& listing, OriginIndex origin, Sequence end);
 
 }  // namespace tidewave::ingest

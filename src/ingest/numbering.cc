@@ -215,14 +215,23 @@ StreamClock expected_until(const TrackNote& track) {
   return head == nullptr || track.head < track.slid_out ? StreamClock() : head->listed + kPatience;
 }
 
+// When the event first went past `number`. A track that joined ahead of the others may have begun beyond it.
+StreamClock owed_since(const timeline::Event& event, Number number) {
+  StreamClock since = StreamClock::max();
+  for (const auto& track : event.tracks) {
+    const Number first_past = std::max(number, track->first);
+    if (track->has(first_past)) since = std::min(since, track->at(first_past).added);
+  }
+  return since;
+}
+
 // When to give up the track's head. None: it holds up nothing.
 std::optional<StreamClock> overdue_at(const ChannelDraft& channel, const TrackNote& track, bool ending) {
   const Number number = number_of(track);
   const bool behind = number < channel.frontier();
   if (track.awaited.empty()) {
     if (!behind || !track.id || (ending && track.ended)) return std::nullopt;
-    const Slot* slot = first_slot(channel, number);
-    const StreamClock owed = slot == nullptr ? StreamClock() : slot->added;
+    const StreamClock owed = owed_since(*channel.event(), number);
     // A track that keeps coming is only late, and holds up no playlist.
     return std::clamp(track.advanced + track.silence(), owed + kPatience, owed + kMostLag);
   }

@@ -51,6 +51,28 @@ TEST_F(Numbering, AnotherVariantStandsInForASegmentThatNeverComes) {
   EXPECT_EQ(listed(1), "hi0 lo1 hi2 hi3");
 }
 
+TEST_F(Numbering, ARenditionThatJoinsAheadCostsTheOthersNothing) {
+  wait(1min);
+  lo.push(0);
+  Encoder ahead = hi;
+  ahead.first = 3;
+  ahead.push(3);
+  EXPECT_TRUE(broadcast({lo}, 1, 4));
+  EXPECT_EQ(listed(0), "lo0 lo1 lo2 lo3");
+}
+
+TEST_F(Numbering, APlaylistFromBeforeARestartDoesNotSpoilItsFirstSegment) {
+  broadcast(all, 0, 5);
+  wait(2s);
+  Encoder old = lo;
+  old.window = 6;
+  const Encoder anew = lo.holding("new");
+  anew.upload(0);
+  old.list(4);
+  EXPECT_EQ(anew.list(0), 200);
+  EXPECT_EQ(listed(0), "lo0 lo1 lo2 lo3 lo4 | new0");
+}
+
 TEST_F(Numbering, AudioThatNeverComesLeavesAGap) {
   broadcast(all, 0, 1);
   broadcast({lo, hi}, 1, 2);

@@ -11,7 +11,8 @@ constexpr Duration kSegmentLength = 2s;
 constexpr std::size_t kListed = 6;
 constexpr Duration kPatience = 1200ms;
 constexpr Duration kLongestPause = 1s;
-constexpr Duration kOriginsWait = 2500ms;  // For a segment that holds up a playlist.
+// For a segment that holds up a playlist, on the fastest clock.
+constexpr Duration kOriginsWait = 2500ms * 100 / 105;
 
 std::string master_playlist() {
   std::string text = "#EXTM3U\n";
