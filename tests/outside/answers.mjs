@@ -148,7 +148,8 @@ export function endsAreReal({ versions, made, run }, expect) {
 export function admission(history, expect) {
   const masters = history.run.get.filter(({ what, status }) => what === "master" && status);
   for (const get of masters) {
-    const told = get.status === 503 && Number(get.retryAfter) >= 2 && Number(get.retryAfter) <= 15;
+    const longest = /processor|loop_delay/.test(get.body) ? 60 : 15;
+    const told = get.status === 503 && Number(get.retryAfter) >= 2 && Number(get.retryAfter) <= longest;
     const first =
       history.versions.find((version) => version.get.channel === get.channel)?.get.end ?? Infinity;
     const early =

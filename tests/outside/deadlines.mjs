@@ -92,12 +92,28 @@ export function endsShow(history, expect) {
   }
 }
 
+/**
+ * A restart that reaches only another origin is held until the old copy has been silent for 3 s.
+ * @param {History} history @param {string} origin @param {string} [sha] A segment of the new take.
+ */
+function heldUntil({ run, made }, origin, sha = "") {
+  const segment = made.get(sha.slice(0, 16));
+  const old = run.put.filter(({ channel, what, status, ends, shas }) => {
+    const listed = made.get(shas.at(-1)?.slice(0, 16) ?? "");
+    const before = channel === segment?.channel && listed?.take === segment.take - 1;
+    return before && what === "playlist" && status > 0 && !ends && segment.t - listed.t < 3000;
+  });
+  return old.some((put) => put.origin === origin) ? -Infinity : Math.max(...old.map(({ end }) => end)) + 3000;
+}
+
 /** A sound origin takes each upload in under a second. A late copy may be told so. @type {Check} */
 export function publishing(history, expect) {
   for (const { t, end, origin, channel, what, status, said, shas } of history.run.put) {
     if (!history.covered(t, end) || !history.sound(origin, t - 1000, end)) continue;
     const late = status === 409 && t - Number(history.made.get(shas.at(-1)?.slice(0, 16) ?? "")?.t) > 1000;
-    const fine = (status === 200 || status === 202 || late) && end - t < 1000;
+    const prompt = (status === 200 || status === 202 || late) && end - t < 1000;
+    const fine =
+      prompt || (what === "playlist" && status <= 202 && end < heldUntil(history, origin, shas[0]) + 1000);
     expect(
       fine,
       t,
