@@ -15,6 +15,12 @@ struct NodeClock {
 };
 using Instant = std::chrono::time_point<NodeClock, Duration>;
 
+// At least as long as `span` by any other node's clock, whose rate may differ from this one's by up to a
+// fifth.
+constexpr Duration allowing_for_slew(Duration span) {
+  return span + span / 5;
+}
+
 // Calendar time. It may jump, so no promise depends on it.
 using WallTime = std::chrono::time_point<std::chrono::system_clock, Duration>;
 

@@ -104,7 +104,8 @@ void Follower::on_reply(Shield& shield, const Result<Reply>& reply, Instant sent
   const timeline::State* state = replica_.at(reply->update.position);
   if (state == nullptr) return;
   // The age was taken at some time after the query left, so counting back from then errs on the safe side.
-  const Instant began = sent - reply->age;
+  // It was also taken on another clock, whose error grows with it.
+  const Instant began = sent - allowing_for_slew(reply->age);
   if (began > newest_began_) {
     newest_began_ = began;
     last_heard_ = parent.name;

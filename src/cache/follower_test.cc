@@ -45,13 +45,13 @@ class FollowerTest : public testing::Test {
   Instant newest_began;
 };
 
-TEST_F(FollowerTest, CountsAgeBackFromWhenItAsked) {
+TEST_F(FollowerTest, CountsAgeBackFromWhenItAskedAndAllowsForASlowShieldClock) {
   world.usual_link = {.delay = 100ms, .jitter = 0ms};
   start(1);
   shields[0].age = 30ms;
   world.run_for(1s);
   ASSERT_FALSE(refreshes.empty());
-  for (const Refresh& refresh : refreshes) EXPECT_EQ(refresh.received - refresh.began, 230ms);
+  for (const Refresh& refresh : refreshes) EXPECT_EQ(refresh.received - refresh.began, 200ms + 36ms);
 }
 
 TEST_F(FollowerTest, OneStoppedShieldCostsNothingAndIsReturnedTo) {
