@@ -53,3 +53,11 @@ Tidewave could not be made to serve a wrong byte or a backwards playlist without
 verdicts are shown to fail on nginx, with flipped and with old origin disks. The first plant for promise 3 did
 not fire: nginx shuns a restarted origin for 10 s and serves its stale copy, so the old playlist never reached a
 viewer before the packager overwrote it. The packager now stays silent to the end of that test.
+
+## What the first long and crowded runs found
+
+- Running all eight comparisons at once, 24 clusters, took the machine to a load of 200 and made every figure
+  useless. It did show that the packager sent a segment for ever once the origins had refused it as too late, which
+  cost 10,916 segments in one 660 s run. It now goes on, as a real packager does.
+- Varnish behind a trickling origin crashed the audience in three of the runs. The shared HTTP client assumed that
+  Beast takes a reply's head whole, and it does not when the head comes in two reads. No run on Tidewave had shown it.
