@@ -108,7 +108,7 @@ class EpollServer final : public Server, private Connection::Owner {
     }
   }
 
-  // One round. A handshake costs as much as a hundred small replies, so a round does one step of one: a burst
+  // One round. A handshake costs as much as dozens of small replies, so a round does one step of one: a burst
   // of them gets the time that playing viewers leave, and is never starved.
   void serve() {
     round_due_ = true;
