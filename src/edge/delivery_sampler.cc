@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kTriesPerTick = 12;
 constexpr Duration kLongestFollow = 4s;
 
+constexpr Duration kUnhindered = 40ms;
 constexpr Duration kShortestPrompt = 150ms;
 constexpr Duration kLongestPrompt = 1600ms;
 constexpr Duration kBatchTime = 2s;
@@ -76,6 +77,7 @@ bool DeliverySampler::follow(Sample& sample, Instant now, Deliveries& deliveries
   if (!sample.judged && (undelivered == 0 || now - sample.sent > prompt_.limit())) {
     sample.judged = true;
     ++(undelivered == 0 ? deliveries.prompt : deliveries.late);
+    if (undelivered == 0 && now - sample.sent <= kUnhindered) ++deliveries.unhindered;
   }
   if (undelivered != 0 && now - sample.sent < kLongestFollow) return false;
   prompt_.add(now - sample.sent, now);

@@ -191,8 +191,8 @@ class RunningEdge final : public Edge {
 
   void report(Instant now) {
     reported_at_ = now;
-    follower_.report(
-        {configuration_->name, configuration_->site, assessment_.strained, watched_.ladder(state_, now)});
+    follower_.report({configuration_->name, configuration_->site, assessment_.strained,
+                      watched_.ladder(state_, now), site_.edges_in_site()});
   }
 
   void consider_leaving(Instant now) {

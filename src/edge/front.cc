@@ -175,7 +175,7 @@ void Front::tick() {
   objects_.tick(now, observation);
   // A loop that is behind makes deliveries late by itself, which says nothing about the link.
   if (std::max(observation.timer_delay, observation.request_wait) > kLongestDelayForVerdicts) {
-    observation.deliveries.late = observation.deliveries.prompt = 0;
+    observation.deliveries.late = observation.deliveries.prompt = observation.deliveries.unhindered = 0;
   }
   hall_.flush_sightings(now);
   hall_.meters.flush();

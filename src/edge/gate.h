@@ -46,7 +46,7 @@ class Gate {
   // When settled() will next change for some channel.
   std::optional<Instant> next_settling(Instant now) const;
 
-  static constexpr Duration settling_time(Duration delta) { return delta + delta / 5; }
+  static constexpr Duration settling_time(Duration delta) { return allowing_for_slew(delta); }
 
  private:
   struct Stamped {

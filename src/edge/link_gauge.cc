@@ -17,6 +17,9 @@ constexpr double kCongestedShare = 0.2;
 constexpr double kDeviations = 6;
 constexpr double kLeastUsualShare = 0.015;
 constexpr double kClearShare = 0.08;  // Above the usual one.
+constexpr int kQueueTicks = 2;
+constexpr double kFewestUnhindered = 3;
+constexpr double kUnhinderedShare = 0.15;
 constexpr Duration kLateAgainWithin = 1s;
 constexpr double kUsualFadePerTick = 0.998;
 
@@ -33,6 +36,7 @@ constexpr double kIdleUse = 0.5;
 void LinkGauge::add(const Deliveries& deliveries) {
   Deliveries& sum = ticks_.back().deliveries;
   sum.prompt += deliveries.prompt;
+  sum.unhindered += deliveries.unhindered;
   sum.late += deliveries.late;
   sum.bytes_served += deliveries.bytes_served;
   sum.bytes_delivered += deliveries.bytes_delivered;
@@ -62,12 +66,24 @@ std::optional<Deliveries> LinkGauge::recent_verdicts(Instant now) const {
   return std::nullopt;
 }
 
+// A full link delays everybody. If many have just passed unhindered, the late ones have troubles of their
+// own.
+bool LinkGauge::has_no_queue() const {
+  double unhindered = 0;
+  double verdicts = 0;
+  for (auto tick = ticks_.rbegin(); tick != ticks_.rend() && tick - ticks_.rbegin() < kQueueTicks; ++tick) {
+    unhindered += tick->deliveries.unhindered;
+    verdicts += tick->deliveries.late + tick->deliveries.prompt;
+  }
+  return unhindered >= std::max(kFewestUnhindered, kUnhinderedShare * verdicts);
+}
+
 void LinkGauge::judge(Instant now) {
   const Deliveries recent = recent_verdicts(now).value_or(Deliveries{});
   const double verdicts = recent.late + recent.prompt;
   const double usual = verdicts * std::max(kLeastUsualShare, usual_late_ / (usual_verdicts_ + 1));
   if (ticks_.back().deliveries.late != 0) late_at_ = now;
-  if (recent.late <= usual + kClearShare * verdicts || now - late_at_ > kLateAgainWithin) {
+  if (has_no_queue() || recent.late <= usual + kClearShare * verdicts || now - late_at_ > kLateAgainWithin) {
     congested_since_.reset();
   } else if (!congested_since_ && recent.late >= kCongestedShare * verdicts &&
              recent.late >= usual + kDeviations * std::sqrt(usual + 1)) {

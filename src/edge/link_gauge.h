@@ -27,6 +27,7 @@ class LinkGauge {
   };
 
   std::optional<Deliveries> recent_verdicts(Instant now) const;
+  bool has_no_queue() const;
   void judge(Instant now);
   void learn(Instant now, Duration elapsed);
 

@@ -15,6 +15,10 @@ constexpr double kLeastWindow = 0.25;
 constexpr int kLeastVerdicts = 4;
 constexpr double kOverdueShare = 0.2;
 constexpr double kShrinking = 0.85;
+constexpr Duration kUnhindered = 15ms;
+constexpr double kUnhinderedShare = 0.3;
+constexpr double kGrowthWithoutQueue = 1.4;
+constexpr double kLateLoopShare = 0.15;  // Of the target.
 constexpr double kGrowth = 1.08;
 
 // What the link dropped before pacing began must get through first: each further loss doubles its timeout.
@@ -57,12 +61,16 @@ bool Pacer::has_room(Instant now) const {
 }
 
 void Pacer::pump_soon() {
+  pump_due_ = loop_.now() + target_ / kPumpsPerTarget;
   timer_ = loop_.after(target_ / kPumpsPerTarget, [this] { pump(); });
 }
 
 void Pacer::pump() {
   const Instant now = loop_.now();
   follow_replies_under_way(now);
+  // A loop that comes late must not leave the link idle, so it lets more go at a time.
+  const double missed = to_seconds(now - pump_due_) / to_seconds(target_);
+  if (missed > kLateLoopShare && under_way_.empty() && !queue_.empty()) window_ *= kGrowthWithoutQueue;
   while (!queue_.empty() && (!engaged_ || has_room(now) || now - queue_.begin()->first >= kLongestWait)) {
     Reply reply = std::move(queue_.extract(queue_.begin()).mapped());
     reply.delivery.connection().limit_output(std::nullopt);
@@ -92,6 +100,7 @@ void Pacer::follow_replies_under_way(Instant now) {
     const bool over = left == 0 || now - reply.since > target_;
     if (over) {
       ++(left == 0 ? round_.on_target : round_.overdue);
+      if (left == 0 && now - reply.since <= kUnhindered) ++round_.unhindered;
     } else {
       bytes_under_way_ += static_cast<double>(left);
     }
@@ -103,7 +112,10 @@ void Pacer::adapt_window(Instant now) {
   const int verdicts = round_.on_target + round_.overdue;
   if (now < clearing_until_) round_ = {now};
   if (now - round_.began < target_ || verdicts < kLeastVerdicts) return;
-  if (round_.overdue > kOverdueShare * verdicts) {
+  if (round_.unhindered >= kUnhinderedShare * verdicts) {
+    // The link has no queue, so whatever is overdue is not its doing, and it is the window that hinders.
+    if (round_.window_was_full) window_ *= kGrowthWithoutQueue;
+  } else if (round_.overdue > kOverdueShare * verdicts) {
     window_ = std::max(least_window_, window_ * kShrinking);
   } else if (round_.window_was_full) {
     window_ *= kGrowth;

@@ -41,6 +41,7 @@ class Pacer {
     Instant began;
     int on_target = 0;
     int overdue = 0;
+    int unhindered = 0;  // Of those on target: so quick that they cannot have met a queue.
     bool window_was_full = false;
   };
 
@@ -63,6 +64,7 @@ class Pacer {
   std::vector<Reply> under_way_;
   double bytes_under_way_ = 0;
   Round round_;
+  Instant pump_due_;
   Handle timer_;
 };
 

@@ -110,6 +110,16 @@ TEST(Pressure, AnAudienceOnMixedLinksIsNotCongestion) {
   EXPECT_FALSE(link.gauge.use());
 }
 
+TEST(Pressure, SomeViewersTurningSlowIsNotCongestionWhileOthersPassAtOnce) {
+  LinkGauge gauge;
+  for (int tick = 0; tick < 200; ++tick) {
+    gauge.add(tick < 100 ? Deliveries{.prompt = 12, .unhindered = 9}
+                         : Deliveries{.prompt = 6, .late = 6, .unhindered = 4});
+    gauge.update(Instant(tick * kTick));
+    EXPECT_FALSE(gauge.congested_since());
+  }
+}
+
 TEST(Pressure, AFloodOfSlowClientsIsNotCongestion) {
   SharedLink link;
   link.capacity = 1e6;

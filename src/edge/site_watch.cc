@@ -38,6 +38,7 @@ void SiteWatch::reconfigure(const Fleet& fleet, std::string_view name, std::stri
   for (const Member& edge : fleet.edges) {
     if (edge.site == site && edge.name != name) others.push_back(&edge);
   }
+  edges_in_site_ = others.size() + 1;
   std::vector<Peer> sample(std::min(others.size(), kMostPeers));
   for (std::size_t i = 0; i < sample.size(); ++i) {
     sample[i].address = others[i * others.size() / sample.size()]->address;

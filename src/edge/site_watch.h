@@ -45,6 +45,9 @@ class SiteWatch {
   void reconfigure(const Fleet& fleet, std::string_view name, std::string_view site,
                    std::vector<std::string> keys);
 
+  // This one included.
+  std::uint32_t edges_in_site() const { return edges_in_site_; }
+
   // Call every tick with the edge's reason to leave, if any. Gives it back if the port should be closed.
   Departure update(Departure wish);
 
@@ -61,6 +64,7 @@ class SiteWatch {
   Transport& transport_;
   std::vector<std::string> keys_;
   std::vector<Peer> peers_;  // A sample, spread over the site.
+  std::uint32_t edges_in_site_ = 1;
   std::optional<Instant> asked_at_;
 };
 

@@ -16,6 +16,10 @@ constexpr Duration kProbation = 20s;
 // A cut leaves at most this share of the load, so that a link that has halved can also clear its backlog.
 constexpr double kLoadAfterCut = 0.3;
 
+// In a large site some machine is always having a bad moment, so it takes a good part of the edges.
+constexpr std::uint32_t kSmallSite = 8;
+constexpr std::uint32_t kQuorumOneIn = 3;
+
 // Viewers by bandwidth.
 using Ladder = std::map<std::uint64_t, double>;
 
@@ -48,7 +52,6 @@ std::uint64_t raise(const Ladder& ladder, std::uint64_t ceiling) {
 void Governor::hear(const Report& report, Instant now) {
   Site& site = sites_[report.site];
   site.edges.insert_or_assign(report.edge, Heard{report, now});
-  if (report.strained) site.strained_at = now;
 }
 
 Ceilings Governor::changes(const Ceilings& in_force, Instant now) {
@@ -58,10 +61,21 @@ Ceilings Governor::changes(const Ceilings& in_force, Instant now) {
   for (auto& [name, site] : sites_) {
     std::erase_if(site.edges, [&](const auto& edge) { return now - edge.second.at > kReportLife; });
     const auto current = in_force.find(name);
+    if (is_strained(site, now)) site.strained_at = now;
     observe(site, current == in_force.end() ? 0 : current->second, now);
     if (const std::uint64_t ceiling = wanted(site, now); ceiling != site.ceiling) changes[name] = ceiling;
   }
   return changes;
+}
+
+bool Governor::is_strained(const Site& site, Instant now) {
+  std::uint32_t strained = 0;
+  std::uint32_t edges = 0;
+  for (const auto& [name, heard] : site.edges) {
+    strained += heard.report.strained && now - heard.at < kStrainLife ? 1 : 0;
+    edges = std::max(edges, heard.report.site_edges);
+  }
+  return strained >= (edges <= kSmallSite ? 1 : edges / kQuorumOneIn);
 }
 
 void Governor::observe(Site& site, std::uint64_t in_force, Instant now) {
@@ -81,9 +95,7 @@ void Governor::observe(Site& site, std::uint64_t in_force, Instant now) {
 
 std::uint64_t Governor::wanted(const Site& site, Instant now) {
   Ladder ladder;
-  bool strained = false;
   for (const auto& [name, heard] : site.edges) {
-    strained |= heard.report.strained && now - heard.at < kStrainLife;
     for (const Rung& rung : heard.report.ladder) {
       if (rung.bandwidth != 0) ladder[rung.bandwidth] += rung.viewers;
     }
@@ -91,7 +103,7 @@ std::uint64_t Governor::wanted(const Site& site, Instant now) {
 
   const Duration in_force_for = now - site.changed_at;
   const bool was_raised = site.before_raise != 0;
-  if (strained) {
+  if (site.strained_at == now) {
     if (was_raised && in_force_for < kProbation) return site.before_raise;
     if (site.ceiling != 0 && in_force_for < kSettling) return site.ceiling;
     return cut(ladder, site.ceiling);

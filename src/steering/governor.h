@@ -35,7 +35,7 @@ class Governor {
   };
   struct Site {
     std::map<std::string, Heard> edges;
-    Instant strained_at;
+    Instant strained_at = Instant::min();
     std::uint64_t ceiling = 0;       // As last seen in force.
     std::uint64_t before_raise = 0;  // The ceiling before it, if the last change was a raise.
     Instant changed_at;
@@ -43,6 +43,7 @@ class Governor {
     bool seen = false;
   };
 
+  static bool is_strained(const Site& site, Instant now);
   static void observe(Site& site, std::uint64_t in_force, Instant now);
   static std::uint64_t wanted(const Site& site, Instant now);
 

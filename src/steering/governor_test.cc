@@ -70,6 +70,15 @@ TEST(Governor, ANewProposerCarriesOnFromTheTimeline) {
   EXPECT_THAT(site.run(40s, 4400), ElementsAre(1600, 3000, 5000, 0));
 }
 
+TEST(Governor, AFewStrainedEdgesDoNotLowerALargeSite) {
+  Governor governor;
+  const Instant now(1h);
+  for (int edge = 1; edge <= 33; ++edge) {
+    governor.hear({std::to_string(edge), "north", true, {{400, 1}, {8000, 1}}, 100}, now);
+    EXPECT_EQ(governor.changes({}, now).size(), edge == 33 ? 1 : 0);
+  }
+}
+
 TEST(Governor, LiftsTheCeilingOfASiteThatHasGoneSilent) {
   Site site;
   site.run(5s, 2200);

@@ -21,8 +21,9 @@ struct Rung {
 struct Report {
   std::string edge;
   std::string site;
-  bool strained = false;     // Refusing newcomers is not enough: playing viewers will stall.
-  std::vector<Rung> ladder;  // Of the watched channels, unwatched rungs too, by rising bandwidth.
+  bool strained = false;         // Refusing newcomers is not enough: playing viewers will stall.
+  std::vector<Rung> ladder;      // Of the watched channels, unwatched rungs too, by rising bandwidth.
+  std::uint32_t site_edges = 0;  // How many edges the site has.
 
   bool operator==(const Report&) const = default;
 };
