@@ -30,6 +30,11 @@ ObjectStore::ObjectStore(Scheduler& scheduler, Disk& disk, metrics::Registry& re
       damaged_(registry.counter(kDamaged)),
       write_failures_(registry.counter(kWriteFailures)) {}
 
+template <class Callback, class Value>
+void ObjectStore::soon(Callback callback, Value value) {
+  scheduler_.post([callback = std::move(callback), value = std::move(value)] { callback(value); });
+}
+
 void ObjectStore::open(Disk::Done done) {
   const auto take_stock = [this, done = std::move(done)](const Result<std::vector<Disk::File>>& files) {
     if (!files) return done(fail("the data folder cannot be read: {}", files.error().message));
@@ -59,11 +64,12 @@ void ObjectStore::put(const VerifiedBody& body, Disk::Lane lane, Disk::Done done
   if (holds(digest)) {
     Copy& copy = index_.at(digest);
     copy.touched = scheduler_.now();
-    if (copy.synced && copy.touched - *copy.synced < kTrustFreshCopy) return done({});
+    if (copy.synced && copy.touched - *copy.synced < kTrustFreshCopy)
+      return soon(std::move(done), Result<>());
   }
   if (writes_.size() >= kMaxWrites || bytes_in_writes_ > kMaxBytesInWrites) {
     write_failures_.Increment();
-    return done(fail("the disk is too slow: {} objects are waiting for it", writes_.size()));
+    return soon(std::move(done), fail("the disk is too slow: {} objects are waiting for it", writes_.size()));
   }
   writes_.emplace(digest, Write{body, lane, {std::move(done)}});
   bytes_in_writes_ += body.bytes().size();
@@ -71,8 +77,9 @@ void ObjectStore::put(const VerifiedBody& body, Disk::Lane lane, Disk::Done done
 }
 
 void ObjectStore::get(const Digest& digest, Disk::Lane lane, Found found) {
-  if (const auto write = writes_.find(digest); write != writes_.end()) return found(write->second.body);
-  if (!index_.contains(digest)) return found(std::nullopt);
+  if (const auto write = writes_.find(digest); write != writes_.end())
+    return soon(std::move(found), write->second.body);
+  if (!index_.contains(digest)) return soon(std::move(found), std::nullopt);
   read(digest, lane, std::move(found));
 }
 

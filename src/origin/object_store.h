@@ -33,7 +33,7 @@ class ObjectStore {
   // Lists the folder. Call nothing else before it succeeds.
   void open(Disk::Done done);
 
-  // Both may call back at once.
+  // Neither calls back at once, so a callback may begin the next of a long series.
   void put(const VerifiedBody& body, Disk::Lane lane, Disk::Done done);
   void get(const Digest& digest, Disk::Lane lane, Found found);
   // Does nothing to a copy that was put at or after `untouched_since`, or is being put.
@@ -58,6 +58,8 @@ class ObjectStore {
     std::vector<Disk::Done> waiters;
   };
 
+  template <class Callback, class Value>
+  void soon(Callback callback, Value value);
   void read(const Digest& digest, Disk::Lane lane, Found found);
   void begin_write(const Digest& digest);
   void write_file(const Digest& digest);

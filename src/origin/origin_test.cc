@@ -4,6 +4,7 @@
 #include "cache/wanted.h"
 #include "origin/journal_format.h"
 #include "origin/messages.h"
+#include "origin/object_store.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -265,6 +266,25 @@ TEST_F(Origins, AReplacedMachineIsFoundAfterAReloadAndTheOldOneIgnored) {
 
   std::swap(fleet.origins[0], fleet.origins[1]);
   EXPECT_FALSE(origin(0).reconfigure(fleet, settings));
+}
+
+TEST(Origin, AStoreNeverCallsBackAtOnceSoTheScrubCannotRecurse) {
+  sim::World world(1);
+  sim::Host& host = world.add_host("origin");
+  metrics::Registry registry;
+  ObjectStore store(host, host.disk(), registry);
+  const VerifiedBody body = VerifiedBody::at_ingest(Bytes("x"));
+  int answers = 0;
+  const auto count = [&](const auto&) { ++answers; };
+  store.get(body.digest(), Disk::Lane::kLiveRead, count);  // Absent.
+  store.put(body, Disk::Lane::kPublish, count);
+  store.get(body.digest(), Disk::Lane::kLiveRead, count);  // Being written.
+  EXPECT_EQ(answers, 0);
+  world.run_for(1s);
+  store.put(body, Disk::Lane::kPublish, count);  // Freshly synced.
+  EXPECT_EQ(answers, 3);
+  world.run_for(1s);
+  EXPECT_EQ(answers, 4);
 }
 
 }  // namespace

@@ -24,7 +24,10 @@ void Scrubber::check_next() {
   const bool files_left = files_allowed_ > 0 || store_.unchecked() > 0;
   if (reading_ || !files_left || bytes_allowed_ <= 0 || index.empty()) return;
   auto next = index.upper_bound(last_checked_);
-  if (next == index.end()) next = index.begin();
+  if (next == index.end()) {
+    last_checked_ = {};  // The next pass waits for a tick, or a small store would be read over and over.
+    return;
+  }
   last_checked_ = next->first;
   if (files_allowed_ > 0) --files_allowed_;
   bytes_allowed_ -= static_cast<std::int64_t>(next->second.size);
