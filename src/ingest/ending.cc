@@ -26,7 +26,8 @@ std::optional<StreamClock> end_due(const ChannelDraft& channel) {
   StreamClock due = channel.note.end_postponed;
   for (const TrackNote& track : channel.tracks) {
     if (!track.id) continue;
-    ended |= track.ended && track.reached + kEndSpread >= channel.frontier();
+    // Another track's restart has overruled an end from before it.
+    ended |= track.ended && track.run == channel.note.run && track.reached + kEndSpread >= channel.frontier();
     // A track that has not ended keeps the event alive, until it is plain that its end was lost.
     due = std::max(due, track.ended ? *track.ended + kEndHold : track.advanced + 2 * track.silence());
   }

@@ -122,13 +122,21 @@ class Examiner {
       // A restart on the same input sends its bytes after the take last grew. Earlier ones are an old retry.
       if (upload->clock < track_.advanced) return Match::kSame;
       if (!redated(*file, segment)) return is_echo(*upload) ? Match::kEchoed : Match::kRepeated;
-    } else if (same_place && file->missed && file->came_late == upload->object.digest) {
+    } else if (same_place && file->missed && file->came_late == upload->object.digest &&
+               !opens_a_restart(sequence, *upload)) {
       return Match::kUnknown;
     } else if (is_echo(*upload)) {
       return straggles(*upload) ? Match::kStraggler : Match::kDiscarded;
     }
     const bool had_published = !file->versions.empty() && file->versions.back().was_received_by(origin_);
     return had_published && !is_echo(*upload) ? Match::kOverwritten : Match::kOther;
+  }
+
+  // A restart's first segment may have the name of one that never came, and is then no latecomer.
+  bool opens_a_restart(Sequence sequence, const Upload& upload) const {
+    const bool is_far_behind = listing_.next() + 2 < track_.unlisted;
+    return sequence == listing_.first && is_recent(upload) &&
+           ((went_back() && copy_.take == track_.take) || (is_far_behind && track_.run < channel_.note.run));
   }
 
   // An echo that came long before this listing says nothing about it.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ingest/evidence.h"
+
 namespace tidewave::ingest {
 namespace {
 
@@ -167,7 +169,10 @@ bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& s
 
 bool is_astray(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
   const Copy& copy = track.copies[origin];
-  return copy.astray && channel.now() < copy.heard + 3 * track.silence();
+  if (!copy.astray || channel.now() >= copy.heard + 3 * track.silence()) return false;
+  // If the take has gone on and no copy has all of it, the packager roams, and the straggler was one request.
+  return copy.standing != Copy::Standing::kStraggling || track.advanced <= *copy.astray ||
+         has_rival(channel, track, origin);
 }
 
 const Upload* unspent(const TrackNote& track, const FileNote& file, OriginIndex origin) {

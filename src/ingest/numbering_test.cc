@@ -73,6 +73,40 @@ TEST_F(Numbering, APlaylistFromBeforeARestartDoesNotSpoilItsFirstSegment) {
   EXPECT_EQ(listed(0), "lo0 lo1 lo2 lo3 lo4 | new0");
 }
 
+TEST_F(Numbering, ARestartMayBeginWithANameThatWasGivenUp) {
+  lo.push(0);
+  hi.list(0);
+  broadcast({lo, hi}, 1, 6);
+  wait(2s);
+  EXPECT_EQ(hi.holding("new").push(0), 200);
+  EXPECT_THAT(listed(1), testing::EndsWith("hi5 | new0"));
+}
+
+TEST_F(Numbering, OneStaleRequestDoesNotShutAnOriginToARoamingPackager) {
+  const auto roam = [&](const Encoder& encoder, int number, OriginIndex upload_to, OriginIndex list_at) {
+    wait(2s);
+    encoder.at(upload_to).upload(number);
+    return encoder.at(list_at).list(number);
+  };
+  for (int number = 0; number < 6; ++number) roam(lo, number, number % 2, 1 - number % 2);
+  const Encoder anew = lo.holding("new");
+  roam(anew, 0, 0, 1);
+  lo.at(2).push(5);
+  roam(anew, 1, 1, 0);
+  EXPECT_EQ(roam(anew, 2, 2, 0), 200);
+  EXPECT_EQ(roam(anew, 3, 1, 2), 200);
+  EXPECT_THAT(listed(0), testing::EndsWith("lo5 | new0 new1 new2 new3"));
+}
+
+TEST_F(Numbering, OneRenditionThatResumesOverrulesTheEndOfAll) {
+  broadcast(all, 0, 6);
+  for (const Encoder& encoder : all) encoder.end(5);
+  wait(1s);
+  hi.holding("new").push(0);
+  wait(1min);
+  EXPECT_FALSE(event().ended);
+}
+
 TEST_F(Numbering, AudioThatNeverComesLeavesAGap) {
   broadcast(all, 0, 1);
   broadcast({lo, hi}, 1, 2);

@@ -1,5 +1,8 @@
 #include "ingest/verdict.h"
 
+#include <algorithm>
+
+#include "ingest/evidence.h"
 #include "ingest/files.h"
 #include "ingest/takes.h"
 
@@ -35,6 +38,25 @@ bool was_passed_over(const ChannelDraft& channel, const TrackNote& track, const 
          upload->novelty == Upload::Novelty::kNew && !file->is_newest(upload->object.digest);
 }
 
+// Whether the bytes that the packager has just sent under this name are missing from the timeline. This asks
+// only what came and what was published, so it holds however wrongly the listing was judged.
+bool is_unpublished(const ChannelDraft& channel, const TrackNote& track, const std::string& path,
+                    OriginIndex origin) {
+  const FileNote* file = channel.file(path);
+  if (file == nullptr) return false;
+  const bool may_roam = !track.copies[origin].whole && !has_rival(channel, track, origin);
+  const Upload* latest = nullptr;
+  for (OriginIndex each = 0; each < kOrigins; ++each) {
+    const auto& upload = file->uploads[each];
+    if (!upload || (each != origin && !may_roam)) continue;
+    if (latest == nullptr || upload->clock > latest->clock) latest = &*upload;
+  }
+  return latest != nullptr && channel.now() < latest->clock + track.silence() &&
+         std::ranges::none_of(file->versions, [&](const Version& version) {
+           return version.object.digest == latest->object.digest;
+         });
+}
+
 Verdict verdict_on_awaited(const ChannelDraft& channel, const TrackNote& track, const Listing& listing) {
   const auto first = track.awaited.begin();
   for (auto each = first; each != track.awaited.end() && each->first < listing.next(); ++each) {
@@ -65,8 +87,14 @@ Verdict verdict_on(const ChannelDraft& channel, const TrackNote& track, const Li
   if (copy.standing == Copy::Standing::kRefused && !copy.held) {
     return {Verdict::Kind::kDiverged, "these segments differ from those already published for this playlist"};
   }
+  const bool is_awaited = copy.take == track.take && track.awaited.contains(listing.next() - 1);
   if (was_passed_over(channel, track, newest, origin) && !track.awaited.contains(listing.next() - 1)) {
     return {Verdict::Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", newest)};
+  }
+  if (!is_awaited && is_unpublished(channel, track, newest, origin)) {
+    return {
+        Verdict::Kind::kDiverged,
+        fmt::format("{} is not published: it does not continue this playlist's published segments", newest)};
   }
   if (may_have_overtaken(channel, track, newest, origin)) {
     return {Verdict::Kind::kAwaitingBytes, "waiting for the listed segments"};
