@@ -17,6 +17,9 @@ constexpr double kCongestedShare = 0.2;
 constexpr double kDeviations = 6;
 constexpr double kLeastUsualShare = 0.015;
 constexpr double kClearShare = 0.08;  // Above the usual one.
+// With few viewers that takes too long, and a run of late ones tells as much if they are usually rare.
+constexpr std::uint32_t kTellingRun = 4;
+constexpr double kRarelyLate = 0.025;
 constexpr int kQueueTicks = 2;
 constexpr double kFewestUnhindered = 3;
 constexpr double kUnhinderedShare = 0.15;
@@ -82,16 +85,19 @@ void LinkGauge::judge(Instant now) {
   const Deliveries recent = recent_verdicts(now).value_or(Deliveries{});
   const double verdicts = recent.late + recent.prompt;
   const double usual = verdicts * std::max(kLeastUsualShare, usual_late_ / (usual_verdicts_ + 1));
-  if (ticks_.back().deliveries.late != 0) late_at_ = now;
+  const bool too_many =
+      recent.late >= kCongestedShare * verdicts && recent.late >= usual + kDeviations * std::sqrt(usual + 1);
+  const Deliveries& last = ticks_.back().deliveries;
+  late_in_a_row_ = last.prompt == 0 ? late_in_a_row_ + last.late : 0;
+  if (last.late != 0) late_at_ = now;
   if (has_no_queue() || recent.late <= usual + kClearShare * verdicts || now - late_at_ > kLateAgainWithin) {
     congested_since_.reset();
-  } else if (!congested_since_ && recent.late >= kCongestedShare * verdicts &&
-             recent.late >= usual + kDeviations * std::sqrt(usual + 1)) {
+  } else if (!congested_since_ &&
+             (too_many || (late_in_a_row_ >= kTellingRun && usual <= kRarelyLate * verdicts))) {
     congested_since_ = now;
     delivered_while_congested_ = 0;
   }
   if (congested_since_) return;
-  const Deliveries& last = ticks_.back().deliveries;
   usual_late_ = usual_late_ * kUsualFadePerTick + last.late;
   usual_verdicts_ = usual_verdicts_ * kUsualFadePerTick + last.late + last.prompt;
 }

@@ -38,6 +38,7 @@ class LinkGauge {
   std::optional<Instant> congested_since_;
   Instant congested_at_;
   Instant late_at_;
+  std::uint32_t late_in_a_row_ = 0;
   double delivered_while_congested_ = 0;
   std::optional<double> capacity_;  // In bytes a second.
 };

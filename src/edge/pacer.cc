@@ -97,7 +97,9 @@ void Pacer::follow_replies_under_way(Instant now) {
     reply.delivery.advance();
     const std::size_t left = reply.delivery.left();
     if (left == 0) clearing_until_ = now;
-    const bool over = left == 0 || now - reply.since > target_;
+    // On a narrow link one reply can be larger than the window, and takes that much longer.
+    const bool over =
+        left == 0 || now - reply.since > target_ * std::max(1.0, static_cast<double>(left) / window_);
     if (over) {
       ++(left == 0 ? round_.on_target : round_.overdue);
       if (left == 0 && now - reply.since <= kUnhindered) ++round_.unhindered;
