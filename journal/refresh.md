@@ -33,7 +33,7 @@ Three changes, each aimed at one step of the loop:
 - Polls overlap only towards a parent that has answered in the last second.
 - The connection pool finishes a small call that was given up, and keeps the connection.
 
-The price: an edge that loses nearly all its shields within 4 s of starting, or twice within 4 s, may search for up to 10 s.
+The price was a search of up to 10 s, which the section after this one takes back.
 
 That was not enough. With 200 edges, 40 shields on one 8-core machine and 51 channels, edges that ran out of CPU left the
 shields' machine busy for minutes, with 2.0 million connections accepted. Each call still dialled for itself, so every burst,
@@ -43,6 +43,17 @@ stream, 3,921 connections were accepted in the first 8 s, where one for each pai
 
 The guess of 2 ms was low. A handshake took 6 ms of CPU over both sides, four fifths of it in the key exchange, because the
 host's OpenSSL configuration preferred P-384. Resuming sessions saved only a fifth, so it was not built.
+
+## A slow search breaks the 4 s
+
+An edge is live from the moment it can reach one shield. At 4 shields a second it needed up to 10 s to find that one among
+40: after its start, after two losses within 4 s, and after any cut that outlasted the quick search. Two tests showed it, and
+were at first given 5 s of calm instead.
+
+An edge cannot tell a busy shield from an unreachable one, so it must ask each at least every 3 s or so. No slower search keeps
+the promise, and the test that allowed 80 queries in 10 s to 40 silent shields demanded a slower one. Now any service earns
+the quick search, and later laps take 2.5 s: 16 queries a second, where a healthy edge sends 40. Handshakes are the pool's
+to bound, and the link warmer makes one with every shield anyway.
 
 ## Warm connections
 

@@ -35,7 +35,7 @@ struct Edge {
   double weight = 1;   // Its share of the arrivals. With 0 it gets only viewers who fail over or hop.
   bool probed = true;  // A probe holds one session on the first channel, and one on a side channel if any.
   // When it is stopped or cut off, until it is ready again. It is not probed then, and its viewers' waits are
-  // counted apart. The same goes, with no entry here, for an edge that refuses or breaks connections.
+  // counted apart. So are the waits of viewers whose connection an edge refuses or has closed.
   std::vector<Period> outages;
 };
 
@@ -95,6 +95,9 @@ struct Plan {
   // True for a Tidewave tree, where a segment's URL holds a piece of its SHA-256 and a playlist may list
   // another rendition's segment. Otherwise a segment must be of the rendition that lists it.
   bool urls_hold_checksums = true;
+  // Whether an edge with no outage may be stopped all the same, as by an upgrade. If not, one that refuses a
+  // probe's connection is late and not excused.
+  bool edges_may_stop = false;
 };
 
 }  // namespace tidewave::audience

@@ -19,7 +19,7 @@ constexpr double kSlowBytesPerSecond = 10'000;
 // The first retry is immediate. This keeps later ones from spinning.
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kShortestRetryAfter = 1s;
-// An admitted viewer who has seen nothing by then would have abandoned the session.
+// A viewer who has seen nothing by then would have given up.
 constexpr Duration kLongestStart = 10s;
 
 }  // namespace
@@ -63,7 +63,7 @@ void Player::ask_what_is_due(Duration now) {
   // A segment that keeps failing must not stop the reloads, which in the end skip it.
   const bool reload_first = state_.failures_in_a_row > kErrorsBeforeFailover && now >= state_.reload_at;
   if (!session_.admitted()) {
-    state_.joined_at = now;
+    if (!std::exchange(state_.joining, true)) state_.joined_at = now;
     session_.ask_for_master(now);
   } else if (now >= segment_due() && !reload_first) {
     const double pace =
@@ -111,8 +111,8 @@ void Player::watch_buffer(Duration now) {
   if (state_.playing && now > state_.buffer_end) {
     stall(state_.buffer_end, fmt::format("the buffer ran empty before number {}, which was {}listed",
                                          state_.next, state_.next >= state_.known ? "not " : ""));
-  } else if (!state_.playing && now > state_.joined_at + kLongestStart) {
-    stall(state_.joined_at + kLongestStart, "playback never began");
+  } else if (!state_.playing && now > state_.admitted_at + kLongestStart) {
+    stall(state_.admitted_at + kLongestStart, "playback never began");
   }
 }
 
@@ -125,9 +125,10 @@ void Player::stall(Duration time, std::string_view why) {
 }
 
 void Player::settle(Duration now, Outcome outcome) {
-  watch_buffer(now);
+  if (outcome != Outcome::kAdmitted) watch_buffer(now);
   switch (outcome) {
     case Outcome::kAdmitted:
+      state_.admitted_at = session_.asked_at();
       ++venue_.tally.at(now).admissions;
       ++site().admissions;
       break;
@@ -152,14 +153,18 @@ void Player::settle(Duration now, Outcome outcome) {
   }
 }
 
+void Player::turn_away(Duration now) {
+  if (std::exchange(state_.turned_away, true)) return;
+  ++venue_.tally.at(now).turned_away;
+  ++site().turned_away;
+}
+
 void Player::on_refused(Duration now) {
   Figures& figures = venue_.tally.at(now);
   ++figures.refusals;
   figures.retry_after.add(session_.retry_after());
-  if (!std::exchange(state_.refused, true)) {
-    ++figures.turned_away;
-    ++site().turned_away;
-  }
+  turn_away(now);
+  state_.joining = false;
   state_.resume_at = now + std::max(session_.retry_after(), kShortestRetryAfter);
   session_.hang_up();
   session_.move_to(venue_.another_edge(session_.edge()));
@@ -212,12 +217,13 @@ void Player::record_segment(Duration now) {
 }
 
 void Player::on_failure(Duration now, Outcome outcome) {
+  if (!session_.admitted() && now > state_.joined_at + kLongestStart) turn_away(now);
   if (++state_.failures_in_a_row > 1) state_.resume_at = now + kRetryPause;
   if (outcome == Outcome::kError && ++state_.errors_in_a_row < kErrorsBeforeFailover) return;
 
-  if (outcome == Outcome::kEdgeGone || venue_.is_out(session_.edge(), {session_.asked_at(), now})) {
-    state_.edge_lost_at = now;
-  }
+  const bool out = venue_.is_out(session_.edge(), {session_.asked_at(), now});
+  if (out || outcome == Outcome::kEdgeGone) state_.edge_lost_at = now;
+  if (out) state_.joining = false;
   state_.errors_in_a_row = 0;
   ++venue_.tally.at(now).failovers;
   session_.hang_up();

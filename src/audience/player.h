@@ -43,7 +43,8 @@ class Player final : public Client {
  private:
   // All that a restart forgets.
   struct State {
-    Duration joined_at{};  // When the request that was admitted began.
+    Duration joined_at{};  // When it first asked, not counting refusals and edges that were out.
+    Duration admitted_at{};
     Duration resume_at{};  // Nothing is asked before this.
     Duration reload_at{};
     Duration listed_at{};   // When `next` was first listed.
@@ -56,7 +57,8 @@ class Player final : public Client {
     bool positioned = false;
     bool playing = false;
     bool stalled = false;
-    bool refused = false;
+    bool joining = false;
+    bool turned_away = false;
     bool rewind_owed = false;
     bool rewinding = false;
     bool ended = false;
@@ -69,6 +71,7 @@ class Player final : public Client {
   void watch_buffer(Duration now);
   void stall(Duration time, std::string_view why);
 
+  void turn_away(Duration now);
   void on_refused(Duration now);
   void on_listed(Duration now);
   void on_fetched(Duration now);

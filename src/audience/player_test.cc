@@ -298,5 +298,45 @@ TEST_F(Play, AProbeReportsASegmentThatNeverComesUnlessItsEdgeIsOut) {
   EXPECT_TRUE(tally().spreads.empty());
 }
 
+TEST_F(Play, AnOutageDoesNotExcuseAnEdgeThatStaysStuckAfterIt) {
+  plan_.edges[0].outages = {{0s, 5s}};
+  probe(20s, [](Exchange& it) {
+    if (it.is_playlist()) it.body = playlist(1, 8);
+  });
+  EXPECT_EQ((tally().spreads[{"match", 12}].delay.max()), 14s);
+}
+
+TEST_F(Play, AnEdgeThatClosesItsPortForNoReasonIsLate) {
+  const Fault shut = [](Exchange& it) { it.status = it.at > 1s && it.at < 9s ? kConnectionRefused : 200; };
+  probe(10s, shut);
+  EXPECT_GT((tally().spreads[{"match", 10}].delay.max()), 4s);
+  plan_.edges_may_stop = true;
+  EXPECT_EQ(probe(10s, shut).unprobed, 4);
+}
+
+TEST_F(Play, AProbeReportsAnEdgeThatNeverServesItUnlessItIsRefused) {
+  for (const int status : {404, 500, kNoReply, kConnectionRefused}) {
+    for (const auto what : {Exchange::For::kMaster, Exchange::For::kPlaylist, Exchange::For::kSegment}) {
+      EXPECT_EQ(probe(10s, [&](Exchange& it) { it.status = it.what == what ? status : 200; }).dark_edges, 1);
+    }
+  }
+  EXPECT_EQ(probe(10s, [](Exchange& it) { it.status = 503; }).dark_edges, 0);
+  EXPECT_EQ(probe(10s).dark_edges, 0);
+}
+
+TEST_F(Play, AMasterThatFailsCountsAgainstStartUpAndThenAgainstAdmission) {
+  for (const int status : {404, 500, kNoReply, kConnectionRefused}) {
+    const auto until = [&](Duration end) {
+      return [=](Exchange& it) { it.status = it.at < end ? status : 200; };
+    };
+    const Figures slow = watch(20s, until(3s));
+    EXPECT_GT(slow.start_up.max(), 3s);
+    EXPECT_EQ(slow.turned_away, 0);
+    const Figures failed = watch(20s, until(15s));
+    EXPECT_EQ(failed.turned_away, 1);
+    EXPECT_EQ(failed.stalls, 0);
+  }
+}
+
 }  // namespace
 }  // namespace tidewave::audience

@@ -39,6 +39,7 @@ void Probe::settle(Duration now, Outcome outcome) {
     on_fetched(now);
   } else {
     if (outcome == Outcome::kEdgeGone) edge_gone_at_ = now;
+    if (outcome == Outcome::kRefused) refused_at_ = now;
     if (outcome != Outcome::kError) session_.hang_up();
     poll_at_ = now + (outcome == Outcome::kRefused ? kRejoin : kPoll);
     return;
@@ -70,15 +71,34 @@ void Probe::on_fetched(Duration now) {
   if (next_++ >= first_timed_) record(entry.label.number, {sent, now});
   expected_ = entry.label.number + 1;
   expected_at_ = sent + entry.duration;
+  segment_length_ = std::max<Duration>(entry.duration, kPoll);
+  served_ = true;
 }
 
 void Probe::finish(Duration now) {
   if (!positioned_) ++venue_.tally.at(now).unprobed;
-  if (expected_at_ < now - kOverdue) record(expected_, {expected_at_, now});
+  const Period lately{now - kOverdue, now};
+  if (!served_ && lately.from > Duration{} && refused_at_ < lately.from && edge_is_live(lately)) {
+    session_.report(&Figures::dark_edges, now,
+                    fmt::format("no segment ever came ({})", session_.last_failure()));
+  }
+  if (expected_at_ >= lately.from) return;
+  // An outage excuses the segments that it touched, but not those that came due after it.
+  while (!edge_is_live({expected_at_, now}) && expected_at_ + segment_length_ < lately.from) {
+    ++expected_;
+    expected_at_ += segment_length_;
+  }
+  record(expected_, {expected_at_, now});
+}
+
+bool Probe::edge_is_live(const Period& period) const {
+  const Edge& edge = venue_.plan.edges[session_.edge()];
+  const bool may_be_gone = venue_.plan.edges_may_stop || !edge.outages.empty();
+  return !(may_be_gone && edge_gone_at_ >= period.from) && !venue_.is_out(session_.edge(), period);
 }
 
 void Probe::record(std::uint64_t number, const Period& delay) {
-  if (edge_gone_at_ >= delay.from || venue_.is_out(session_.edge(), delay)) {
+  if (!edge_is_live(delay)) {
     ++venue_.tally.at(delay.until).unprobed;
     return;
   }

@@ -40,6 +40,7 @@ const FigureNames<std::uint64_t>& count_names() {
                                                 {"wrong_segments", &Figures::wrong_segments},
                                                 {"lost_segments", &Figures::lost_segments},
                                                 {"bad_playlists", &Figures::bad_playlists},
+                                                {"dark_edges", &Figures::dark_edges},
                                                 {"stalls", &Figures::stalls},
                                                 {"local_failures", &Figures::local_failures}};
   return names;

@@ -20,7 +20,7 @@ struct Figures {
   std::uint64_t demand = 0;         // Likewise, with those still waiting for one.
   std::uint64_t arrivals = 0;       // Viewers who began, or restarted.
   std::uint64_t admissions = 0;     // Master playlists received.
-  std::uint64_t turned_away = 0;    // Arrivals that were refused at least once.
+  std::uint64_t turned_away = 0;    // Arrivals that were refused, or got only errors for 10 s.
   std::uint64_t refusals = 0;       // 503s to a master playlist, repeats included.
   std::uint64_t requests = 0;       // Of every kind, copies and probes included.
   std::uint64_t errors = 0;         // Other replies than 200, refusals aside.
@@ -38,6 +38,7 @@ struct Figures {
   std::uint64_t wrong_segments = 0;  // Promise 1: bytes, channel, rendition or number.
   std::uint64_t lost_segments = 0;   // Promise 2: 404 or 410 for a segment listed in the last 10 minutes.
   std::uint64_t bad_playlists = 0;   // Promise 3: backwards, changed, end marker gone, or unreadable.
+  std::uint64_t dark_edges = 0;      // Promise 4: probes that a live edge never gave a segment.
   std::uint64_t stalls = 0;          // Promise 5: an empty buffer, a skipped segment, or no start.
 
   // The audience's own health.

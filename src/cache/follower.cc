@@ -1,6 +1,7 @@
 #include "cache/follower.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cache/ranking.h"
 
@@ -10,11 +11,11 @@ namespace {
 constexpr std::size_t kPolledShields = 2;
 // A shield is replaced when it has been silent for this long, or its own refresh is this old.
 constexpr Duration kUsefulFor = 400ms;
-// Looking for a shield may cost both sides a TLS handshake, and a fleet that searched flat out would keep the
-// shields too busy to answer. So a search moves on only this often, apart from one sprint through the list,
-// which has to be earned again by a spell of good service.
-constexpr std::uint64_t kTicksPerSearchStep = 10;
-constexpr double kSprintEarnedPerTick = 0.25;
+// An edge is live as soon as it can reach one shield, and then has 4 s to list and fetch a segment. So
+// however long a search has failed, it passes every shield in this time.
+constexpr Duration kSlowestLap = 2500ms;
+// In shields a tick. One shield is enough to be served, so the search for a second takes its time.
+constexpr double kLeisurelyPace = 0.1;
 // This often an edge that had to move tries its own two shields again, so that the load evens out.
 constexpr std::uint64_t kTicksBetweenVisits = 20;
 
@@ -37,6 +38,7 @@ Follower::Follower(Scheduler& scheduler, Transport& transport, metrics::Registry
 
 void Follower::reconfigure(const Fleet& fleet) {
   cluster_id_ = fleet.cluster_id;
+  search_at_ = 0;
   auto before = std::exchange(shields_, {});
   const Ranking ranking(fleet.shields);
   for (const Member* member : ranking.order(hash_name(name_))) {
@@ -69,24 +71,30 @@ std::vector<Follower::Shield*> Follower::choose(Instant now) {
   for (std::size_t i = 0; i < shields_.size() && chosen.size() < places; ++i) {
     if (now < shields_[i]->useful_until) add(i);
   }
-  ++ticks_;
-  if (search_moves_on(!chosen.empty())) search_at_ += places - chosen.size();
-  for (std::size_t i = search_at_; chosen.size() < places; ++i) add(i);
-  if (ticks_ % kTicksBetweenVisits == 0) {
+  const double pace = search_pace(!chosen.empty());
+  if (chosen.size() < places) {
+    const std::size_t width = std::clamp(static_cast<std::size_t>(std::ceil(pace)), places, shields_.size());
+    for (auto i = static_cast<std::size_t>(search_at_); chosen.size() < width; ++i) add(i);
+    search_at_ += pace;
+  }
+  if (++ticks_ % kTicksBetweenVisits == 0) {
     for (std::size_t home = 0; home < places; ++home) add(home);
   }
   return chosen;
 }
 
-bool Follower::search_moves_on(bool served) {
-  const double whole_list = static_cast<double>(shields_.size()) / kPolledShields + 1;
+// The first lap after losing the last shield is run at the full rate of polls. Later ones are slower, since
+// the shields may be silent because they are too busy.
+double Follower::search_pace(bool served) {
+  const auto lap = static_cast<double>(shields_.size());
   if (served) {
-    sprint_ticks_ = std::min(sprint_ticks_ + kSprintEarnedPerTick, whole_list);
-  } else if (sprint_ticks_ >= 1) {
-    --sprint_ticks_;
-    return true;
+    sprint_left_ = lap + kPolledShields;
+    return kLeisurelyPace;
   }
-  return ticks_ % kTicksPerSearchStep == 0;
+  const double steady = std::max(kLeisurelyPace, lap / (kSlowestLap / kRefreshInterval));
+  if (sprint_left_ <= 0) return steady;
+  sprint_left_ -= kPolledShields;
+  return std::max<double>(steady, kPolledShields);
 }
 
 void Follower::on_reply(Shield& shield, const Result<Reply>& reply, Instant sent) {

@@ -51,7 +51,7 @@ class Follower {
 
   void tick();
   std::vector<Shield*> choose(Instant now);
-  bool search_moves_on(bool served);
+  double search_pace(bool served);
   void on_reply(Shield& shield, const Result<Reply>& reply, Instant sent);
 
   Scheduler& scheduler_;
@@ -63,8 +63,8 @@ class Follower {
   metrics::Counter& failures_;
 
   std::vector<std::unique_ptr<Shield>> shields_;  // In this edge's order of preference.
-  std::size_t search_at_ = 0;
-  double sprint_ticks_ = 0;
+  double search_at_ = 0;
+  double sprint_left_ = 0;  // In shields.
   std::uint64_t ticks_ = 0;
   std::optional<steering::Report> report_;
   Instant newest_began_ = Instant::min();

@@ -12,8 +12,9 @@ namespace {
 class FollowerTest : public testing::Test {
  protected:
   void start(int shield_count) {
-    for (int i = 0; i < shield_count; ++i) {
-      fleet.shields.push_back(shields.emplace_back(world, fmt::format("shield-{}", i), broadcast).member());
+    while (std::ssize(shields) < shield_count) {
+      const std::string name = fmt::format("shield-{}", shields.size());
+      fleet.shields.push_back(shields.emplace_back(world, name, broadcast).member());
     }
     follower.emplace(host, host, metrics, fleet, "edge-0", [this](const Refresh& refresh) {
       refreshes.push_back(refresh);
@@ -76,15 +77,30 @@ TEST_F(FollowerTest, LeavesShieldsThatHaveGoneStale) {
 
 TEST_F(FollowerTest, FindsTheOnlyShieldWithinReach) {
   start(40);
+  world.run_for(1s);
   for (std::size_t reachable = 0; reachable < shields.size(); reachable += 7) {
     world.heal();
-    world.run_for(5s);
     for (Parent& shield : shields) {
       if (&shield != &shields[reachable]) world.cut_both_ways(host, shield.host);
     }
     world.run_for(1600ms);
     EXPECT_LT(staleness(), 100ms);
     EXPECT_EQ(follower->last_heard(), shields[reachable].host.name());
+  }
+}
+
+TEST_F(FollowerTest, FindsAShieldThatComesWithinReachHoweverLongTheSearchHasFailed) {
+  for (const int count : {3, 40, 150}) {
+    start(count);
+    for (std::size_t reachable = 0; reachable < shields.size(); reachable += 1 + count / 10) {
+      for (Parent& shield : shields) world.cut_both_ways(host, shield.host);
+      world.run_for(5s + 130ms * reachable);
+      world.heal();
+      for (Parent& shield : shields) {
+        if (&shield != &shields[reachable]) world.cut_both_ways(host, shield.host);
+      }
+      EXPECT_TRUE(world.run_until([&] { return staleness() < 100ms; }, 2600ms)) << count << ", " << reachable;
+    }
   }
 }
 
@@ -96,7 +112,8 @@ TEST_F(FollowerTest, DoesNotHammerShieldsThatAreAllTooBusyToAnswer) {
   world.run_for(1ms);
   std::size_t queries = 0;
   for (const Parent& shield : shields) queries += shield.queries.size();
-  EXPECT_LT(queries, 80);
+  // Once in 2.5 s each, which an edge needs to be sure of 4 s, and its own two once a second.
+  EXPECT_LE(queries, 40 * 4 + 2 * 10);
 }
 
 TEST_F(FollowerTest, AColdEdgeTakesOneSnapshot) {
@@ -141,7 +158,7 @@ TEST_F(FollowerTest, FollowsAChangedListOfShields) {
   const Member drained = polled().front()->member();
   std::erase(fleet.shields, drained);
   follower->reconfigure(fleet);
-  world.run_for(1200ms);
+  world.run_for(200ms);
   const std::vector<Parent*> now_polled = polled();
   EXPECT_EQ(now_polled.size(), 2);
   for (const Parent* shield : now_polled) EXPECT_NE(shield->member(), drained);

@@ -15,6 +15,7 @@ class UsualTime {
   void add(Duration sample);
   // How long to wait for a parent: `least` on a quick network, and more with distance, size or load.
   Duration patience(Duration least) const;
+  bool known() const { return added_ > 0; }
 
  private:
   std::array<Duration, 16> samples_{};

@@ -165,7 +165,9 @@ bool Race::running() const {
 std::optional<Instant> Race::next_source_due() const {
   if (attempts_.size() == route_.size()) return std::nullopt;
   const Source::When when = route_[attempts_.size()].when;
-  const Duration patience = track_.usual_time(wanted_).patience(patience_);
+  const UsualTime& usual = track_.usual_time(wanted_);
+  const Duration patience =
+      usual.known() ? usual.patience(patience_) : std::max(patience_, route_.front().first_patience);
   Instant due = Instant::min();
   for (const Attempt& attempt : attempts_) {
     if (when == Source::When::kUnreachable && !attempt.unreachable) return std::nullopt;

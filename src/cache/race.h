@@ -26,6 +26,8 @@ struct Source {
   Tier tier = Tier::kShield;
   When when = When::kSlow;
   bool peek = false;  // As in ShieldFill.
+  // For a route's first source: the least patience while the cache does not know how long such fetches take.
+  Duration first_patience{};
 };
 using Route = std::vector<Source>;
 

@@ -13,6 +13,10 @@ constexpr FillPolicy kPolicy{.patience = 30ms,
                              .keep_trying = SegmentCache::kKeepTrying,
                              .rewind_places = 32};
 
+// A segment that needs a spread queues on the shields' links, and hedges make the queues longer. An edge that
+// has yet to learn how long that takes waits for nearly as long as the segment stays unlisted.
+constexpr Duration kFirstBurstPatience = 300ms;
+
 constexpr std::size_t kRankedHedges = 2;
 constexpr std::size_t kLongestRoute = 6;
 
@@ -22,17 +26,19 @@ SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::
                            const Fleet& fleet, std::string_view edge_name, const Follower& follower,
                            std::uint64_t memory_limit)
     : follower_(follower),
-      name_hash_(hash_name(edge_name)),
+      name_(edge_name),
       shields_(fleet.shields),
-      edge_count_(fleet.edges.size()),
       filler_(
           scheduler, transport, metrics, kPolicy,
           [this](const Wanted& wanted) { return Filler::Plan{route(wanted)}; }, memory_limit),
-      warmer_(scheduler, transport, fleet, std::string(edge_name)) {}
+      warmer_(scheduler, transport, fleet, name_) {
+  reconfigure(fleet, memory_limit);
+}
 
 void SegmentCache::reconfigure(const Fleet& fleet, std::uint64_t memory_limit) {
   shields_ = Ranking(fleet.shields);
   edge_count_ = fleet.edges.size();
+  place_ = std::ranges::find(fleet.edges, name_, &Member::name) - fleet.edges.begin();
   warmer_.reconfigure(fleet);
   filler_.set_memory_limit(memory_limit);
 }
@@ -42,13 +48,15 @@ Route SegmentCache::route(const Wanted& wanted) const {
   std::vector<const Member*> order = shields_.order(key);
   if (order.empty()) return {};
 
-  // Only the live end is wanted by every edge at once. Each group of edges starts at its own of the top
-  // shields.
+  // Only the live end is wanted by every edge at once. The edges are dealt to the top shields in turn, since
+  // the largest group decides when the burst is over, and hashing would make it half as large again.
+  bool burst = false;
   if (wanted.live()) {
     const Spread spread = Spread::of(edge_count_, order.size(), wanted.located.object.size);
+    burst = spread.width > 1;
     const auto top = order.begin();
     std::rotate(top, top + spread.first, top + spread.first + spread.width);
-    std::rotate(top, top + score(name_hash_, key) % spread.width, top + spread.width);
+    std::rotate(top, top + (place_ + key % spread.width) % spread.width, top + spread.width);
   }
   // An edge that can reach only a few shields must not search the whole ranking for one.
   const auto heard = std::ranges::find(order, follower_.last_heard(), &Member::name);
@@ -61,6 +69,7 @@ Route SegmentCache::route(const Wanted& wanted) const {
     route.push_back({order[i]->address, Source::Tier::kShield,
                      i <= kRankedHedges ? Source::When::kSlow : Source::When::kFailed});
   }
+  if (burst) route.front().first_patience = kFirstBurstPatience;
   return route;
 }
 

@@ -37,9 +37,10 @@ class SegmentCache {
   Route route(const Wanted& wanted) const;
 
   const Follower& follower_;
-  std::uint64_t name_hash_;
+  std::string name_;
   Ranking shields_;
-  std::size_t edge_count_;
+  std::size_t edge_count_ = 0;
+  std::size_t place_ = 0;  // In the fleet's list of edges.
   Filler filler_;
   LinkWarmer warmer_;
 };

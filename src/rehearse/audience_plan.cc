@@ -155,6 +155,7 @@ audience::Plan audience_plan(const Run& run, const std::vector<Aim>& aims, const
     const auto add_surge = [&](Surge::Kind kind) { plan.surges.push_back({kind, step.period, step.share}); };
     if (step.action == Action::kCrowd) add_crowd(extra_crowd(run, step, aims[index]));
     if (step.action == Action::kRestartPlayers) add_surge(Surge::Kind::kRestart);
+    if (step.action == Action::kCommand) plan.edges_may_stop = true;
     if (step.action == Action::kStorm) add_surge(Surge::Kind::kStorm);
     if (step.action == Action::kRewind) add_surge(Surge::Kind::kRewind);
     for (audience::Channel& channel : plan.channels) {

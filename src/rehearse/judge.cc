@@ -90,12 +90,14 @@ Check on_every_edge(const Findings& findings) {
         delivery.unseen ? "on no edge" : text_of(delivery.delay.max()) + " to " + delivery.slowest_edge));
   }
   const audience::Histogram& delay = findings.judged_publish_delay;
+  const std::uint64_t dark = findings.judged.dark_edges;
   Check check{.name = "4. Fetchable from every live edge in 4 s",
-              .state = held_if(late.empty()),
+              .state = held_if(late.empty() && dark == 0),
               .measured = fmt::format("{} late; the slowest of {} probes took {}", late.size(), delay.count(),
                                       text_of(delay.max()))};
   late.resize(std::min(late.size(), kExamples));
-  check.examples = std::move(late);
+  if (dark > 0) check.measured += fmt::format("; {} probes were never served", dark);
+  check.examples = examples(findings, "dark_edges", late);
   return check;
 }
 
@@ -261,8 +263,8 @@ void conclude(const Findings& findings, Report& report) {
     return std::ranges::count(checks, State::kBroken, &Check::state);
   };
   // A wrong answer is wrong however late the audience was.
-  const bool wrong_answer =
-      report.promises[0].state == State::kBroken || report.promises[2].state == State::kBroken;
+  const bool wrong_answer = findings.total.lost_segments > 0 || report.promises[0].state == State::kBroken ||
+                            report.promises[2].state == State::kBroken;
   if (const std::string why = why_void(findings); !why.empty() && !wrong_answer) {
     report.outcome = Outcome::kVoid;
     report.summary = fmt::format("No verdict: {}.", why);

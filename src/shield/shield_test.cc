@@ -61,7 +61,7 @@ TEST(Shield, EdgesThatHedgeCostTheOriginsNothing) {
 TEST(Shield, TheBoundHoldsWithAnyShieldAndAnyOriginFaulty) {
   constexpr std::array kShieldFaults{Fault::kNone,    Fault::kKilled,    Fault::kPowerCut,
                                      Fault::kStopped, Fault::kTrickling, Fault::kCutFromOrigins};
-  for (std::uint64_t seed = 0; seed < 90; ++seed) {
+  for (std::uint64_t seed = 0; seed < 180; ++seed) {
     SCOPED_TRACE(seed);
     const Fault shield_fault = kShieldFaults[seed % 6];
     const Fault origin_fault = kShieldFaults[seed / 6 % 5];
@@ -168,7 +168,6 @@ TEST(Shield, ShieldsWhoseListsDisagreeMakeNoLoop) {
 
 TEST(Shield, AnEdgeThatReachesOneShieldIsServedInTime) {
   Tree tree(1, 40, 1);
-  tree.world.run_for(5s);  // An edge that has only just started searches more slowly.
   for (std::size_t i = 1; i < tree.shields.size(); ++i) {
     tree.world.cut_both_ways(tree.edges[0].host, tree.shields[i].host);
   }
@@ -182,14 +181,11 @@ TEST(Shield, SpreadingAHotSegmentBeatsOneShieldsLink) {
   Tree tree(1, 20, 100);
   constexpr double kLink = 12.5e6;
   for (Tree::ShieldNode& node : tree.shields) node.host.egress_bytes_per_second = kLink;
-  // The first segments teach the edges how long such a burst takes.
-  std::optional<Duration> last;
   for (int i = 0; i < 3; ++i) {
     const Wanted wanted = tree.broadcast.publish(0, kLarge);
-    last = tree.serve_everywhere({wanted}, 50ms);
+    EXPECT_THAT(tree.serve_everywhere({wanted}, 50ms), Optional(Lt(from_seconds(100 * kLarge / kLink / 4))));
     EXPECT_EQ(tree.origin_fetches(wanted), 1);
   }
-  EXPECT_THAT(last, Optional(Lt(from_seconds(100 * kLarge / kLink / 4))));
 }
 
 TEST(Shield, FetchesNothingThatTheTimelineDoesNotList) {
