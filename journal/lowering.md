@@ -59,6 +59,14 @@ measurement (reasoned only).
 hls.js in Chromium, pinned to the top rendition beside 80 scripted viewers on a real ffmpeg stream, went from 360p to 108p and back in
 steps through a 20 s cap, with no `waiting` event and no error.
 
-One strained edge lowers its whole site, because its viewers cannot be sent elsewhere while it still answers. That makes false alarms
-costly, and two were found: an edge that kept being paused, and a throttled processor that made deliveries late. A paused loop now
-counts for nothing here, and deliveries are not judged while the loop is behind.
+## False alarms
+
+At first one strained edge lowered its whole site, because its viewers cannot be sent elsewhere while it still answers. An edge that
+kept being paused then did so, and so did a throttled processor that made deliveries late. A paused loop now counts for nothing, and
+deliveries are not judged while the loop is behind.
+
+That was not enough for 2,000 edges on 80 busy machines. No link was full, yet 565 edges reported strain, in bursts, and the audience got
+65% of its bitrate. There were 3,045 stalls too, most likely from the pacer shrinking its window over lateness that the link had not
+caused. Three things changed. A large site needs a third of its edges. A full link delays everybody, so deliveries that pass within
+40 ms disprove it. And the pacer opens its window quickly when replies meet no queue. The price is that one narrow link in a large site
+is paced but not lowered.

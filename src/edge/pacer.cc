@@ -24,6 +24,11 @@ constexpr double kGrowth = 1.08;
 // What the link dropped before pacing began must get through first: each further loss doubles its timeout.
 constexpr Duration kLongestClearing = 1200ms;
 
+// A small reply, such as a lowered segment, costs those whom it passes little.
+constexpr double kSmallShare = 0.5;
+constexpr double kSizeSmoothing = 0.05;
+constexpr Duration kSmallHeadStart = 1s;
+
 // Players give up on a silent connection, so a reply that waits sends its head, and then a few bytes at a
 // time.
 constexpr Duration kLongestSilence = 1s;
@@ -47,6 +52,9 @@ void Pacer::update(const Conditions& conditions) {
 }
 
 void Pacer::sending(Delivery delivery, Duration head_start, Instant now) {
+  const auto size = static_cast<double>(delivery.left());
+  usual_size_ += (size - usual_size_) * kSizeSmoothing;
+  if (size < kSmallShare * usual_size_) head_start = std::max(head_start, kSmallHeadStart);
   if (queue_.empty() && has_room(now)) {
     let_go({std::move(delivery)}, now);
   } else {

@@ -59,6 +59,7 @@ class Pacer {
   Duration target_{};       // Replies should be delivered within this time.
   double window_ = 0;       // The most bytes under way.
   double least_window_ = 0;
+  double usual_size_ = 0;
 
   std::multimap<Instant, Reply> queue_;  // By arrival, less any head start.
   std::vector<Reply> under_way_;
