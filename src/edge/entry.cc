@@ -9,6 +9,7 @@ namespace tidewave::edge {
 namespace {
 
 constexpr std::size_t kMaxEntrySize = 4096;
+constexpr double kClockLeewaySeconds = 60;  // Backends set "nbf" to their own present.
 
 // The library's own check parses unsigned JSON, reads the system clock and compares in variable time.
 bool signed_by(const std::string& key, std::string_view entry) {
@@ -27,7 +28,7 @@ Result<> check_claims(const nlohmann::json& claims, std::string_view channel, Wa
   if (claims.value("channel", "") != channel) return fail("its claim \"channel\" does not name this channel");
   if (!claims.contains("exp")) return fail("it has no claim \"exp\"");
   if (claims.at("exp").get<double>() <= seconds) return fail("it has expired");
-  if (claims.value("nbf", 0.0) > seconds) return fail("it is not valid yet");
+  if (claims.value("nbf", 0.0) > seconds + kClockLeewaySeconds) return fail("it is not valid yet");
   return {};
 }
 

@@ -15,7 +15,8 @@ constexpr Duration kLongestDelayForVerdicts = 40ms;
 
 std::string_view entry_of(const http::Request& request) {
   std::string_view authorization = request.header("Authorization");
-  return request.query("entry").value_or(take_prefix(authorization, "Bearer ") ? authorization : "");
+  const bool is_bearer = equal_ignoring_case(take_until(authorization, ' '), "Bearer");
+  return request.query("entry").value_or(is_bearer ? trim(authorization) : "");
 }
 
 bool same_ceilings(const timeline::State& a, const timeline::State& b) {

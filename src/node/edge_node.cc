@@ -29,6 +29,7 @@ const metrics::CounterDef kResumed{"tidewave_edge_tls_resumed_total",
                                    "TLS handshakes that resumed a session."};
 const metrics::CounterDef kFailedHandshakes{"tidewave_edge_tls_failed_total", "TLS handshakes that failed."};
 
+constexpr std::size_t kLargestBody = 1024;  // No request to an edge needs one.
 constexpr Duration kUpkeepPeriod = 500ms;
 // For replies that are under way when the process is told to stop.
 constexpr Duration kLongestFarewell = 1s;
@@ -212,6 +213,7 @@ class EdgeService final : public Service, public Node {
     net::ServerOptions options{.address = setup.listen_address(port),
                                .share_port = doorways_.size() > 1,
                                .tls = tls_,
+                               .limits = {.body_size = kLargestBody},
                                .error_headers = std::string(edge::kCorsHeaders)};
     if (setup.settings<edge::Settings>().access_log) options.on_access = log_access;
     for (std::size_t index = 0; index < doorways_.size(); ++index) {
