@@ -62,9 +62,25 @@ outages, loss, overtaking and repeated facts: 75 of 400 seeds failed.
 - Shaka Packager's restart test failed once on a loaded machine. Its subtitles had the same bytes again, so they were taken for
   duplicates while the video restarted. A repeat now restarts with the other renditions.
 
+## A reply must not rest on a guess
+
+About 200,000 simulated matches gave 12 acknowledged segments that were stood in for, and 6 good playlists that were refused. The
+ones that we traced all had a packager that restarts and sends each request to another origin.
+
+- A delayed playlist discarded the new bytes under the names that it listed, among them a restart's first segment. Bytes that have
+  just come under any but its newest name are now kept.
+- One stale request marked its origin as a straggler for 9 s. The mark now goes when the take goes on with no whole copy.
+- A restart's first segment passed for the late arrival of one that had been given up under that name. **Wrong guess:** any
+  playlist that goes back shows the difference. A lagging copy goes back too, and 2 of 1,200 random broadcasts then restarted twice.
+  The copy must already be in the take.
+
+Each cure is one more guess, so the reply no longer depends on them. `verdict.cc` compares the bytes that have just come under the
+playlist's newest name with those published, and answers 409 if they are missing. 202 was rejected, as it too is an acknowledgement.
+
 One limit remains. After a run of fewer than five segments, a restart whose first uploads are lost or go astray looks like the run
-going on. For such crash loops the test only requires that nothing is published twice and that the stream recovers: with alignment
-and acknowledgements checked too, 16 of about 140 such seeds failed. `TIDEWAVE_SEEDS=2000 build/ingest_test` runs more seeds than the usual 100, and passes.
+going on. With every check applied to such crash loops, about 20 of 240 seeds fail, most by renditions that are a number apart. In
+one of 2,000, a third copy that lagged three restarts got a 200 on the strength of a later upload of the same name. The test makes
+these exceptions and no others. `TIDEWAVE_SEEDS=2000 build/ingest_test` runs more seeds than the usual 100, and passes.
 
 ## Segments that never come
 

@@ -13,8 +13,9 @@ namespace {
 constexpr int kRenditions = 3;
 constexpr int kTroubledSteps = 40;
 constexpr int kCalmSteps = 20;
-// After a shorter run, a restart whose first uploads go astray looks just like the run going on. A packager
-// in such a crash loop may lose segments, but must still have none published twice, and must recover.
+// After a shorter run, a restart whose first uploads go astray looks just like the run going on. Such a crash
+// loop may cost segments and alignment. It must still recover, with nothing published twice. With one copy,
+// a playlist that follows its segment must still get 200 only if that is published.
 constexpr int kShortestRun = 5;
 
 // A segment's bytes are "<rendition>:<step>", where the step counts on through restarts.
@@ -57,10 +58,10 @@ class Broadcast {
     }
     for (int at = 0; at < kRenditions; ++at)
       ASSERT_TRUE(published.contains(fmt::format("{}:{}", at, step_ - 1)));
-    if (crash_loops_) return;
-
-    check_alignment();
+    const bool is_ambiguous = crash_loops_ && (lossy_ || (roams_ && overtakes_));
+    if (!is_ambiguous) check_alignment();
     for (const auto& [content, replies] : acknowledgements_) {
+      if (is_ambiguous && (tee_ || overtaken_.contains(content))) continue;
       const auto got_200 = [](const auto& reply) { return reply->response.status == 200; };
       ASSERT_TRUE(published.contains(content) || !std::ranges::all_of(replies, got_200)) << content;
     }
@@ -157,7 +158,10 @@ class Broadcast {
     };
     add(0, encoder.segment_path(sequence), content);
     add(1, encoder.path(), encoder.playlist(sequence));
-    if (overtakes_ && dice_.chance(0.5)) std::ranges::reverse(uploads);
+    if (overtakes_ && dice_.chance(0.5)) {
+      std::ranges::reverse(uploads);
+      overtaken_.insert(content);
+    }
     Path& path = paths_[origin];
     for (auto& upload : uploads) {
       path.free_at = std::max(path.free_at, rig_.world.elapsed() + path.lag) + dice_.between(5ms, 20ms);
@@ -180,6 +184,7 @@ class Broadcast {
   int run_began_ = 0;
   bool troubled_ = true;
   std::set<int> restarts_;
+  std::set<std::string> overtaken_;  // Segments that came after their playlist.
   // For each segment that was sent, the replies to it and to its playlist.
   std::vector<std::pair<std::string, std::array<std::shared_ptr<Rig::Reply>, 2>>> acknowledgements_;
 };

@@ -43,7 +43,8 @@ class Hearing {
 
  private:
   void weigh_conflict(const Evidence& evidence) {
-    const bool starts_anew = evidence.first_conflicts ? evidence.overwrites || is_behind() || !has_rival()
+    const bool starts_anew = evidence.first_conflicts ? evidence.overwrites || is_behind() || !has_rival() ||
+                                                            another_track_restarted()
                                                       : is_behind() && !copy_.whole && !has_rival();
     const bool was_waiting = copy_.astray && copy_.standing == Standing::kTaken;
     const bool went_back = evidence.went_back && (in_take() || was_refused() || is_behind());

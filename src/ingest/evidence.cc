@@ -77,7 +77,8 @@ class Examiner {
 
   bool premature() const {
     const Sequence skipped = std::min<Sequence>(listing_.next() - track_.unlisted - 1, kMostUploads);
-    if (skipped <= 0 || copy_.heard >= track_.advanced + skipped * track_.target_duration / 2) return false;
+    if (skipped <= 0 || copy_.heard >= track_.advanced + (skipped + 1) * track_.target_duration / 2)
+      return false;
     for (Sequence sequence = std::max(listing_.first, track_.unlisted); sequence < listing_.next();
          ++sequence) {
       const FileNote* file = channel_.file(listing_.at(sequence).path);
@@ -147,7 +148,7 @@ class Examiner {
   // A packager that restarts may send a segment to one origin and its playlist to another.
   const Upload* sent_elsewhere(const FileNote& file) const {
     const bool may_be_its_own = listing_.next() < track_.unlisted
-                                    ? !copy_.whole || went_back()
+                                    ? !copy_.whole || went_back() || track_.run < channel_.note.run
                                     : !copy_.whole && !has_rival(channel_, track_, origin_);
     if (!may_be_its_own) return nullptr;
     for (OriginIndex other = 0; other < kOrigins; ++other) {

@@ -231,7 +231,7 @@ void discard_uploads(ChannelDraft& channel, const Listing& listing, OriginIndex 
     const auto& upload = file->uploads[origin];
     if (!upload || upload->spent) continue;
     // New bytes under an old name may begin a restart, whose playlist is behind this one.
-    const bool is_old_name = sequence + 2 < listing.next();
+    const bool is_old_name = sequence + 1 < listing.next();
     if (is_old_name && upload->novelty == Upload::Novelty::kNew && channel.now() < upload->clock + kJustCome)
       continue;
     if (auto& edited = channel.edit_file(path).uploads[origin]) edited->spent = true;

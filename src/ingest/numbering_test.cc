@@ -107,6 +107,19 @@ TEST_F(Numbering, OneRenditionThatResumesOverrulesTheEndOfAll) {
   EXPECT_FALSE(event().ended);
 }
 
+TEST_F(Numbering, AStalePlaylistCannotClaimNumbersThatARestartHasNotReached) {
+  broadcast({lo}, 0, 4);
+  const Encoder anew = lo.holding("new");
+  broadcast({anew}, 0, 2);
+  wait(1300ms);
+  lo.at(1).list(3);
+  wait(700ms);
+  EXPECT_EQ(anew.push(2), 200);
+  wait(3s);
+  EXPECT_EQ(anew.push(3), 200);
+  EXPECT_EQ(listed(0), "lo0 lo1 lo2 lo3 | new0 new1 new2 new3");
+}
+
 TEST_F(Numbering, AudioThatNeverComesLeavesAGap) {
   broadcast(all, 0, 1);
   broadcast({lo, hi}, 1, 2);

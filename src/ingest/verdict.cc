@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "ingest/evidence.h"
 #include "ingest/files.h"
 #include "ingest/takes.h"
 
@@ -44,15 +43,19 @@ bool is_unpublished(const ChannelDraft& channel, const TrackNote& track, const s
                     OriginIndex origin) {
   const FileNote* file = channel.file(path);
   if (file == nullptr) return false;
-  const bool may_roam = !track.copies[origin].whole && !has_rival(channel, track, origin);
+  const auto is_recent = [&](const std::optional<Upload>& upload) {
+    return upload && channel.now() < upload->clock + track.silence();
+  };
+  // Another origin's bytes may be another copy's, so they count only if this one has had none.
+  const bool has_own = is_recent(file->uploads[origin]);
   const Upload* latest = nullptr;
   for (OriginIndex each = 0; each < kOrigins; ++each) {
     const auto& upload = file->uploads[each];
-    if (!upload || (each != origin && !may_roam)) continue;
+    if (!upload || !is_recent(upload) || (each != origin && (has_own || is_astray(channel, track, each))))
+      continue;
     if (latest == nullptr || upload->clock > latest->clock) latest = &*upload;
   }
-  return latest != nullptr && channel.now() < latest->clock + track.silence() &&
-         std::ranges::none_of(file->versions, [&](const Version& version) {
+  return latest != nullptr && std::ranges::none_of(file->versions, [&](const Version& version) {
            return version.object.digest == latest->object.digest;
          });
 }
