@@ -16,6 +16,7 @@ constexpr Duration kAnswerCountsFor = 100ms;
 constexpr Duration kHandshakeStuckAfter = 2s;
 constexpr Duration kLongestHandshake = 30s;
 constexpr Duration kPauseAfterBadHandshake = 500ms;
+constexpr Duration kPauseAfterShortage = 100ms;
 // A dial that has reached nobody is begun afresh, as TCP's own retries grow too far apart to notice a repair.
 constexpr Duration kRedialAfter = 1500ms;
 
@@ -148,7 +149,7 @@ void PeerPool::remove(Job& job) {
 }
 
 Instant PeerPool::next_dial_at() const {
-  if (options_.tls == nullptr) return Instant::min();
+  if (options_.tls == nullptr) return no_dial_before_;
   Instant due = no_dial_before_;
   if (!running_.empty()) due = std::max(due, waiting_.front()->queued + kWaitBeforeHandshake);
   if (!dials_.empty() && loop_.now() > answering_until_) {
@@ -178,6 +179,12 @@ void PeerPool::on_dialled(Dials::iterator dial, const tl::expected<void, ClientF
   dials_.erase(dial);
   if (result) {
     idle_.push_back({std::move(connection), loop_.now()});
+    return dispatch();
+  }
+  // A lack of descriptors says nothing about the peer, and a shield that took its keepers for gone would go
+  // to the origins.
+  if (result.error().kind == ClientFailure::Kind::kLocal && !running_.empty()) {
+    no_dial_before_ = loop_.now() + kPauseAfterShortage;
     return dispatch();
   }
   if (result.error().kind == ClientFailure::Kind::kBroken)

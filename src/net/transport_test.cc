@@ -102,6 +102,24 @@ TEST_F(TransportTest, EveryWaitingCallHearsThatThePeerIsGone) {
   EXPECT_EQ(burst(transport, 100), 0);
 }
 
+TEST_F(TransportTest, CallsShareTheOpenConnectionWhenThisNodeCanOpenNoMore) {
+  ClientOptions options;
+  PeerPool pool(loop, address, options);
+  std::vector<bool> succeeded;
+  const auto note = [&](const Result<http::Response>& response) {
+    succeeded.push_back(response.has_value());
+  };
+  const Handle first = pool.send({.target = "/never", .timeout = 60s}, note);
+  ASSERT_TRUE(loop.run_until([&] { return !handler.held.empty(); }, 60s));
+
+  options.source_ip = "192.0.2.1";  // Cannot be bound, which is a local shortage like any other.
+  const Handle second = pool.send({.target = "/", .timeout = 60s}, note);
+  EXPECT_FALSE(loop.run_until([&] { return !succeeded.empty(); }, 50ms));
+  handler.held[0].send({});
+  ASSERT_TRUE(loop.run_until([&] { return succeeded.size() == 2; }, 60s));
+  EXPECT_THAT(succeeded, testing::Each(true));
+}
+
 class TlsTransportTest : public TransportTest {
  protected:
   void SetUp() override {
