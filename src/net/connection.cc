@@ -47,8 +47,8 @@ void Connection::limit_output(std::optional<std::size_t> bytes) {
 
 void Connection::wind_down(Unanswered unanswered) {
   drop_unanswered_ = unanswered == Unanswered::kDrop;
+  if (handshaking() || (!advancing_ && current_phase() == Phase::kIdle)) input_ended_ = true;
   if (protocol_) protocol_->wind_down();
-  if (handshaking() || (phase_ == Phase::kIdle && !advancing_)) input_ended_ = true;
   owner_.schedule(*this);
 }
 
@@ -69,10 +69,15 @@ bool Connection::advance() {
 }
 
 // Reads ahead of the protocol by up to a whole request. A packager that pipelines and never reads its replies
-// resets the connection when it closes, and with that goes whatever it had not been able to send.
-bool Connection::read() {
+// resets the connection when it closes, and with that goes whatever it had not been able to send. A body can
+// be hundreds of megabytes, so a stranger gets room for a head only.
+std::size_t Connection::read_ahead() const {
   const ServerLimits& limits = service_.options.limits;
-  if (!readable_ || input_ended_ || held_.size() > limits.head_size + limits.body_size) return false;
+  return limits.head_size + (protocol_ && protocol_->uploads() ? limits.body_size : 0);
+}
+
+bool Connection::read() {
+  if (!readable_ || input_ended_ || held_.size() > read_ahead()) return false;
   Stream::Received received = stream_->receive(socket_);
   readable_ = received.more || hung_up_;
   input_ended_ = received.ended;

@@ -54,6 +54,7 @@ class Connection final : private Protocol::Carrier {
   Stream::Sent send_within_limit(SendQueue& queue);
 
   std::size_t offer(std::string_view input);
+  std::size_t read_ahead() const;
   std::size_t unsent() const;
   Phase current_phase() const;
   bool settle();

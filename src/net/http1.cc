@@ -36,6 +36,7 @@ class Http1 final : public Protocol {
   }
 
   bool answer_outlasts_input() const override { return exchange_ && exchange_->method != http::Method::kGet; }
+  bool uploads() const override { return uploads_; }
 
  private:
   // A request whose body is arriving.
@@ -77,6 +78,7 @@ class Http1 final : public Protocol {
     const http::Request request = request_of(parser);
     std::optional<http::Response> refusal = service().handler.screen(request);
     if (!refusal) {
+      uploads_ = true;
       if (parser.expects_continue()) output().push(Bytes(nullptr, "HTTP/1.1 100 Continue\r\n\r\n"));
       return;
     }
@@ -151,6 +153,7 @@ class Http1 final : public Protocol {
   std::uint64_t ticket_ = 0;
   bool closing_ = false;
   bool http10_ = false;
+  bool uploads_ = false;
 };
 
 }  // namespace

@@ -152,12 +152,14 @@ class Http2 final : public Protocol {
     used_ = true;
     stream.phase = Phase::kBody;
     const ServerLimits& limits = service().options.limits;
-    if (stream.head_too_large) return answer(id, stream, reply_to(Refusal::head_too_large(limits)));
-    if (!has_body) return;
+    if (!has_body && !stream.head_too_large) return;
 
     Headers headers;
     const http::Request request = request_of(stream.head, headers);
-    if (parse_number<std::uint64_t>(request.header("content-length")).value_or(0) > limits.body_size) {
+    stream.exchange.method = request.method;
+    if (stream.head_too_large) {
+      answer(id, stream, reply_to(Refusal::head_too_large(limits)));
+    } else if (parse_number<std::uint64_t>(request.header("content-length")).value_or(0) > limits.body_size) {
       answer(id, stream, reply_to(Refusal::body_too_large(limits)));
     } else if (std::optional<http::Response> refusal = service().handler.screen(request)) {
       stream.exchange = begin_exchange(request);

@@ -183,6 +183,9 @@ TEST_F(Http2Test, ServesRealClients) {
   const std::string curl = fmt::format("curl -sSf --noproxy '*' --cacert {}", authority_file);
   EXPECT_EQ(output_of(fmt::format("{} -w '%{{http_version}}' {}", curl, url("/a"))), "/a 2");
   EXPECT_THAT(output_of(fmt::format("{} -I {}", curl, url("/bytes/7"))), HasSubstr("content-length: 7"));
+  EXPECT_THAT(
+      output_of(fmt::format("{} -I --no-fail -H 'a: {}' {}", curl, std::string(17'000, 'a'), url("/"))),
+      testing::AllOf(HasSubstr("HTTP/2 431"), testing::EndsWith("\r\n\r\n")));
   const std::string body = random_bytes(5'000'000);
   std::ofstream(folder / "body") << body;
   EXPECT_TRUE(output_of(fmt::format("{} -T body {}", curl, url("/up"))) == "/up " + body);

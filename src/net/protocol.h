@@ -58,6 +58,8 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
   virtual Phase phase() const = 0;
   // Whether the answer that is awaited is wanted even by a client that has stopped sending.
   virtual bool answer_outlasts_input() const { return false; }
+  // Whether the handler has agreed to take a body from this client.
+  virtual bool uploads() const { return false; }
 
   std::size_t undelivered() const override { return attached() ? carrier_->backlog() : 0; }
 

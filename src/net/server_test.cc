@@ -87,6 +87,21 @@ TEST_F(ServerTest, DeliversPipelinedUploadsInOrderAfterAReset) {
   EXPECT_THAT(refusals, ElementsAre(400));
 }
 
+TEST_F(ServerTest, ReadsLittleAheadOfAClientWhoseUploadsItRefuses) {
+  options.limits.body_size = 256 << 20;
+  start();
+  RawClient client(loop, server->port());
+  EXPECT_EQ(client.ask(chunked_put("/secret", "a")).status, 401);
+  client.send(get("/hold"));
+  const std::string filler(1 << 20, 'a');
+  std::size_t sent = 0;
+  for (int i = 0; i < 200; ++i) {
+    sent += client.socket().send(filler).bytes;
+    idle_for(500us);
+  }
+  EXPECT_LT(sent, 16 << 20);  // What the kernel's buffers hold.
+}
+
 TEST_F(ServerTest, AnswersAnUploadWhoseClientHasClosedItsOwnSide) {
   start();
   RawClient client(loop, server->port());
