@@ -47,12 +47,21 @@ The replaced origin had its copies after 0.8 s, with half a minute of stream to 
 `change-fleet` kept the promises, but `remove` failed: it took the edge out of the file before draining it, and the
 supervisor stopped the edge at once. It now checks the edit, drains, and only then writes.
 
-## One credential, three tokens
+## One credential, a token for each node
 
-An operator holds one secret, and a node is shown its hash with the role's name. With a single token, draining an
-edge would hand that edge the power to take a channel down. An edge can still replay an order to other edges; it
-already holds their session keys. A token for each node would close that too, at the price of a checksum for each
-in the file.
+An operator holds one secret, and every order shows a node some token. Edges stand in other people's racks, so what
+matters is what a node can do with the token that it was shown.
+
+| Option | A node that has had one order can |
+|---|---|
+| One token (reasoned only) | Take a channel down at the origins |
+| The secret's hash with the role's name (built first) | Stop every node of its role |
+| A hash for each node (reasoned only) | Do nothing more, but the file needs a checksum for each node, and a node can no longer be added by hand |
+| The Ed25519 signature of the node's name (chosen) | Do nothing more. The file holds one public key |
+
+Tokens by role seemed enough, since an edge already holds the other edges' session keys. That was wrong: those keys let
+it give streams away, but `stop` at every control port ends the match for everyone, and each `reload` handed that
+token to every edge.
 
 ## A blocked log
 

@@ -28,6 +28,8 @@ struct TokenCheck {
   bool accepts(const http::Request& request) const;
 };
 
+// Empty if the request has no "Authorization: Bearer".
+std::string_view bearer_token(const http::Request& request);
 // The header line that presents `token`.
 std::string bearer_header(std::string_view token);
 

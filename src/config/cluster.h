@@ -13,6 +13,7 @@
 
 #include "base/fleet.h"
 #include "base/result.h"
+#include "config/admin_key.h"
 
 namespace tidewave::config {
 
@@ -75,9 +76,9 @@ struct Cluster {
   std::string id;
   bool mutual_tls = false;  // Whether calls between nodes use it.
 
-  std::map<Role, TokenCheck> node_tokens;   // Recognise calls made by nodes of a role.
-  std::map<Role, TokenCheck> admin_tokens;  // Recognise an operator's orders to nodes of a role.
+  std::map<Role, TokenCheck> node_tokens;  // Recognise calls made by nodes of a role.
   TokenCheck ingest_token;
+  AdminKey admin_key;
 
   std::map<Role, Values> settings;
   Values channel_defaults;

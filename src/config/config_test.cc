@@ -20,6 +20,7 @@ using testing::Not;
 
 constexpr std::string_view kSample = R"(id = "c1"
 mutual_tls = false
+admin_public_key = "SUM"
 [edge]
 max_viewers = 100  # Ours.
 [channels]
@@ -28,11 +29,8 @@ require_entry = true
 session_lifetime = "90 min"
 [token_checksums]
 origin = "SUM"
-origin_admin = "SUM"
 shield = "SUM"
-shield_admin = "SUM"
 edge = "SUM"
-edge_admin = "SUM"
 ingest = "SUM"
 
 [[node]]
@@ -111,18 +109,18 @@ TEST(Config, ANodeOverridesItsRoleAndAChannelTheDefaults) {
 TEST(Config, AMistakeNamesTheFileTheLineTheSettingAndTheCure) {
   const std::vector<std::array<std::string, 3>> cases{
       {"max_viewers = 100", "max_viewer = 100",
-       "c.toml:4: `max_viewer` is not a setting of this table; did you mean `max_viewers`?"},
+       "c.toml:5: `max_viewer` is not a setting of this table; did you mean `max_viewers`?"},
       {"max_viewers = 100", "max_viewers = \"100\"",
-       "c.toml:4: `max_viewers` must be a whole number from 0 to"},
-      {"max_viewers = 100", "max_viewers = 1.5", "c.toml:4: `max_viewers` must be a whole number"},
-      {"max_viewers = 100", "cache_memory = 512", "c.toml:4: `cache_memory` must be a size with its unit"},
-      {"max_viewers = 100", "listen = \"localhost\"", "c.toml:4: `listen` must be an IP address"},
-      {"max_viewers = 100", "max_viewers 100", "c.toml:4: not valid TOML"},
-      {"\"90 min\"", "90", "c.toml:8: `session_lifetime` must be a time in ms, s, min or h"},
-      {"\\[edge\\]", "[edges]", "c.toml:3: `edges` is not a setting of this table; did you mean `edge`?"},
-      {"port = 14", "port = 12", "c.toml:63: e0 already has the port 12 of 127.0.0.1; choose another `port`"},
-      {"port = 14", "port = 70000", "c.toml:63: `port` must be a whole number from 1 to 65535"},
-      {"port = 14", "", "c.toml:59: `port` is missing"},
+       "c.toml:5: `max_viewers` must be a whole number from 0 to"},
+      {"max_viewers = 100", "max_viewers = 1.5", "c.toml:5: `max_viewers` must be a whole number"},
+      {"max_viewers = 100", "cache_memory = 512", "c.toml:5: `cache_memory` must be a size with its unit"},
+      {"max_viewers = 100", "listen = \"localhost\"", "c.toml:5: `listen` must be an IP address"},
+      {"max_viewers = 100", "max_viewers 100", "c.toml:5: not valid TOML"},
+      {"\"90 min\"", "90", "c.toml:9: `session_lifetime` must be a time in ms, s, min or h"},
+      {"\\[edge\\]", "[edges]", "c.toml:4: `edges` is not a setting of this table; did you mean `edge`?"},
+      {"port = 14", "port = 12", "c.toml:61: e0 already has the port 12 of 127.0.0.1; choose another `port`"},
+      {"port = 14", "port = 70000", "c.toml:61: `port` must be a whole number from 1 to 65535"},
+      {"port = 14", "", "c.toml:57: `port` is missing"},
       {"port = 14", "port = 14\ncontrol_port = 20", "`control_port` needs mutual_tls = true"},
       {"\"e1\"", "\"e0\"", "e0 already has the name e0"},
       {"\"e1\"", "\"../e\"", "`name` must be 1 to 64 letters"},
@@ -130,7 +128,7 @@ TEST(Config, AMistakeNamesTheFileTheLineTheSettingAndTheCure) {
       {"\"shield\"", "\"relay\"", R"(`role` must be "origin", "shield" or "edge")"},
       {"port = 10", "port = 10\ndrained = true", R"(no [[node]] in service has role = "shield")"},
       {"\\[::1\\]:99", "somewhere", "`advertise` must be a host and a port"},
-      {"ingest = .*", "ingest = \"secret\"", "c.toml:16: `ingest` must be the token's SHA-256"},
+      {"ingest = .*", "ingest = \"secret\"", "c.toml:14: `ingest` must be the token's SHA-256"},
   };
   for (const auto& [pattern, with, expected] : cases)
     EXPECT_THAT(error_with(pattern, with), HasSubstr(expected));
@@ -204,6 +202,16 @@ TEST_F(ConfigFile, AnInvalidOrOvertakenEditChangesNothing) {
 
   load_text(sample() + "# Someone else was here.\n");
   EXPECT_THAT(edit_nodes(cluster, {.remove = {"e0"}}).error().message, HasSubstr("has changed meanwhile"));
+}
+
+TEST(AdminKey, ATokenIsGoodAtOneNodeOfOneCluster) {
+  const AdminKey key = AdminKey::from_hex(AdminKey::of("ours").hex()).value_or(AdminKey{});
+  const std::string token = admin_token_for("edge-1", "ours");
+  EXPECT_TRUE(key.accepts("edge-1", token));
+  EXPECT_FALSE(key.accepts("edge-2", token));
+  for (const std::string& wrong :
+       {admin_token_for("edge-1", "theirs"), token.substr(2), token + "00", key.hex(), std::string()})
+    EXPECT_FALSE(key.accepts("edge-1", wrong)) << wrong;
 }
 
 TEST(Units, ReadWhatPeopleWrite) {

@@ -21,10 +21,16 @@ TokenCheck read_token_check(TableReader& table, const std::string& key) {
 void read_token_checks(TableReader table, Cluster& cluster) {
   for (const Role role : kRoles) {
     cluster.node_tokens[role] = read_token_check(table, std::string(to_string(role)));
-    cluster.admin_tokens[role] = read_token_check(table, fmt::format("{}_admin", to_string(role)));
   }
   cluster.ingest_token = read_token_check(table, "ingest");
   table.finish();
+}
+
+AdminKey read_admin_key(TableReader& table) {
+  const auto key = AdminKey::from_hex(table.text("admin_public_key"));
+  if (!key)
+    table.reject("admin_public_key", "`admin_public_key` must be 64 hex digits, as `init` wrote them");
+  return key.value_or(AdminKey{});
 }
 
 std::string read_name(TableReader& table, std::string_view key, std::optional<std::string> fallback = {}) {
@@ -145,6 +151,7 @@ Result<Cluster> parse(const std::filesystem::path& file, std::string text) {
   cluster.revision = revision_of(toml->text);
   cluster.id = read_name(root, "id");
   cluster.mutual_tls = root.flag("mutual_tls", true);
+  cluster.admin_key = read_admin_key(root);
   read_settings_tables(root, cluster);
   read_token_checks(root.table("token_checksums"), cluster);
   read_nodes(root, cluster);

@@ -46,7 +46,6 @@ std::string token_table(const Cluster& cluster) {
       "\n# With these a node can recognise a token that it does not hold.\n[token_checksums]\n";
   for (const Role role : kRoles) {
     text += line(to_string(role), cluster.node_tokens.at(role).digest.hex());
-    text += line(fmt::format("{}_admin", to_string(role)), cluster.admin_tokens.at(role).digest.hex());
   }
   return text + line("ingest", cluster.ingest_token.digest.hex());
 }
@@ -71,6 +70,7 @@ Result<> save(const Cluster& cluster) {
       "# A Tidewave cluster. This file holds no secret, and every machine has the same copy.\n"
       "# `tidewave reference settings` lists the settings. After an edit, run `tidewave reload`.\n\n";
   text += line("id", cluster.id) + line("mutual_tls", cluster.mutual_tls);
+  text += line("admin_public_key", cluster.admin_key.hex());
   text += settings_tables(cluster) + token_table(cluster);
   for (const NodeConfig& node : cluster.nodes) text += to_toml(node);
   return write_file(cluster.file, text);

@@ -48,8 +48,4 @@ std::string make_secret() {
   return to_hex({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
-std::string admin_token_for(Role role, std::string_view admin_token) {
-  return Digest::of(fmt::format("{}:{}", to_string(role), admin_token)).hex();
-}
-
 }  // namespace tidewave::config

@@ -42,8 +42,4 @@ Result<std::string> read_secret(const Cluster& cluster, std::string_view name);
 // 256 random bits, as 64 hex digits.
 std::string make_secret();
 
-// What an operator presents to nodes of one role. It is derived, so that an edge that is given an order
-// learns nothing with which to command an origin.
-std::string admin_token_for(Role role, std::string_view admin_token);
-
 }  // namespace tidewave::config

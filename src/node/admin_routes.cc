@@ -1,5 +1,6 @@
 #include "node/admin_routes.h"
 
+#include "base/fleet.h"
 #include "base/log.h"
 
 namespace tidewave::node {
@@ -37,7 +38,7 @@ http::Response AdminRoutes::read_own(std::string_view path) {
 }
 
 void AdminRoutes::command(const http::Request& request, const http::Responder& responder) {
-  if (!node_.admin_token().accepts(request)) {
+  if (!node_.is_admin_token(bearer_token(request))) {
     log::warn("command refused", {{"reason", "wrong admin token"}});
     return responder.send(http::text_response(401, "the admin token is missing or is not this cluster's",
                                               "WWW-Authenticate: Bearer\r\n"));

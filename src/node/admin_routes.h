@@ -1,10 +1,9 @@
 // What a node answers on its admin and control ports. Reading is open to whoever reaches the port; a command
-// needs the admin token of the node's role.
+// needs the token that the operator made for this node.
 #pragma once
 
 #include <string>
 
-#include "base/fleet.h"
 #include "base/http.h"
 #include "base/node.h"
 #include "ops/admin_messages.h"
@@ -19,7 +18,7 @@ class Administered {
   virtual std::string metrics_text() = 0;
   virtual ops::NodeReport report() = 0;
   virtual void survey_machine(std::function<void(const std::string& json)> done) = 0;
-  virtual const TokenCheck& admin_token() const = 0;
+  virtual bool is_admin_token(std::string_view token) const = 0;
   virtual void obey(const Command& command, Node::CommandDone done) = 0;
 };
 

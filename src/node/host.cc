@@ -78,7 +78,9 @@ class NodeProcess final : public Host, public Administered {
   Result<> serve_peers(http::Handler& handler) override { return links_->serve_peers(handler); }
   std::uint64_t descriptor_limit() const override { return descriptor_limit_; }
 
-  const TokenCheck& admin_token() const override { return admin_token_; }
+  bool is_admin_token(std::string_view token) const override {
+    return admin_key_.accepts(identity_.name, token);
+  }
   Result<> ready() override { return stopping_ ? fail("stopping") : service_->node().ready(); }
 
   std::string metrics_text() override {
@@ -134,11 +136,7 @@ class NodeProcess final : public Host, public Administered {
   Result<> start(const Setup& setup) {
     fixed_part_ = fixed_part(setup);
     command_ = ops::node_command(setup.cluster, setup.self);
-    metrics_
-        .gauge(kNodeInfo, {{"node", identity_.name},
-
-                           {"version", identity_.version}})
-        .Set(1);
+    metrics_.gauge(kNodeInfo, {{"node", identity_.name}, {"version", identity_.version}}).Set(1);
     adopt(setup);
     // The admin port comes first: a second copy of this node then fails before it touches the first one's
     // data.
@@ -154,7 +152,7 @@ class NodeProcess final : public Host, public Administered {
     identity_.cluster_id = setup.cluster.id;
     identity_.revision = setup.cluster.revision;
     machine_survey_.configure(setup);
-    admin_token_ = setup.cluster.admin_tokens.at(role_);
+    admin_key_ = setup.cluster.admin_key;
   }
 
   Result<> reload() {
@@ -183,7 +181,7 @@ class NodeProcess final : public Host, public Administered {
   ops::NodeReport identity_;  // The fields that say who this is.
   std::vector<std::string> command_;
   std::string fixed_part_;
-  TokenCheck admin_token_;
+  config::AdminKey admin_key_;
   Result<> last_reload_;
   bool stopping_ = false;
   bool restarting_ = false;

@@ -89,7 +89,7 @@ class Client final : public AdminClient {
     return ask(nodes, timeout, [&](const NodeConfig& node) {
       return Call{.method = http::Method::kPost,
                   .target = kCommandPath,
-                  .headers = bearer_header(admin_token_for(node.role, *token)),
+                  .headers = bearer_header(config::admin_token_for(node.name, *token)),
                   .body = Bytes(encode_command(command))};
     });
   }

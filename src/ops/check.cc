@@ -50,9 +50,17 @@ Result<std::string> read_node_token(const Cluster& cluster, config::Role role) {
               secret_path(cluster, name).string(), to_string(role), cluster.file.string());
 }
 
+Result<> check_shared_secrets(const Cluster& cluster) {
+  for (const config::Role role : config::kRoles) {
+    if (auto valid = check_role(cluster, role); !valid) return valid;
+  }
+  return {};
+}
+
 Result<> check_secrets(const Cluster& cluster) {
   const auto host = folder_host(cluster);
-  return host || !spans_machines(cluster) ? check_host(cluster, host) : Result<>();
+  if (host || !spans_machines(cluster)) return check_host(cluster, host);
+  return check_shared_secrets(cluster);
 }
 
 }  // namespace tidewave::ops

@@ -5,9 +5,11 @@
 
 namespace tidewave::ops {
 
-// Reads the keys and certificates of the nodes that the folder is for. An operator's folder for many
-// machines is for none.
+// Reads the keys and certificates of the nodes that the folder is for. In an operator's folder for many
+// machines, those are the shared secrets.
 Result<> check_secrets(const config::Cluster& cluster);
+// Reads the tokens and keys that hosts get copies of.
+Result<> check_shared_secrets(const config::Cluster& cluster);
 
 // The token that nodes of `role` present, if it is the one that the configuration recognises.
 Result<std::string> read_node_token(const config::Cluster& cluster, config::Role role);

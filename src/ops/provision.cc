@@ -8,6 +8,7 @@
 #include "config/host_settings.h"
 #include "config/secrets.h"
 #include "net/certificates.h"
+#include "ops/check.h"
 
 namespace tidewave::ops {
 namespace {
@@ -130,9 +131,9 @@ Result<> create_secrets(Cluster& cluster) {
   for (const Role role : config::kRoles) {
     for (const std::string& name : secrets_of(role)) made.emplace(name, config::make_secret());
     cluster.node_tokens[role] = {Digest::of(made_as(secret::node_token(role)))};
-    cluster.admin_tokens[role] = {Digest::of(admin_token_for(role, made_as(secret::kAdminToken)))};
   }
   cluster.ingest_token = {Digest::of(made_as(secret::kIngestToken))};
+  cluster.admin_key = config::AdminKey::of(made_as(secret::kAdminToken));
   cluster.id = config::make_secret().substr(0, 16);
 
   for (const auto& [name, value] : made) {
@@ -143,6 +144,7 @@ Result<> create_secrets(Cluster& cluster) {
 }
 
 Result<> write_host_folders(const Cluster& cluster) {
+  if (auto valid = check_shared_secrets(cluster); !valid) return valid;
   for (const auto& [host, machine] : machines_of(cluster)) {
     if (auto written = write_host_folder(cluster, host, machine); !written) return written;
   }
