@@ -1,4 +1,6 @@
 // The commands that an origin writes into the timeline.
+#include <cmath>
+
 #include "cli/commands.h"
 #include "ops/orders.h"
 
@@ -9,11 +11,24 @@ struct Arguments {
   std::filesystem::path config;
   std::string channel;
   std::string site;
-  std::int64_t bandwidth = 0;
+  double bandwidth = 0;
 };
 
-void commit(const config::Cluster& cluster, const Command& command) {
-  fmt::print("{}\n", check(check(ops::Orders::open(cluster)).order_an_origin(command)));
+// A name that no channel has can be barred too, so a slip of the hand must not look like success.
+void warn_if_unknown(ops::Orders& orders, const config::Cluster& cluster, const std::string& channel) {
+  const auto lists_it = [&](const ops::NodeReport& report) {
+    return report.status.channels.contains(channel);
+  };
+  if (!orders.those_that(cluster.with_role(config::Role::kOrigin), lists_it).empty()) return;
+  fmt::print(stderr, "tidewave: no origin lists a channel \"{}\"; `tidewave status` has the names\n",
+             channel);
+}
+
+void order_for_channel(const std::string& name, const Arguments& arguments) {
+  const auto cluster = check(config::load(arguments.config));
+  ops::Orders orders = check(ops::Orders::open(cluster));
+  warn_if_unknown(orders, cluster, arguments.channel);
+  fmt::print("{}\n", check(orders.order_an_origin({name, {{"channel", arguments.channel}}})));
 }
 
 void add_channel_command(CLI::App& app, const std::string& name, const std::string& help) {
@@ -21,9 +36,7 @@ void add_channel_command(CLI::App& app, const std::string& name, const std::stri
   CLI::App& command = *app.add_subcommand(name, help);
   add_config_option(command, arguments->config);
   command.add_option("channel", arguments->channel, "The channel")->required()->type_name("NAME");
-  command.callback([arguments, name] {
-    commit(check(config::load(arguments->config)), {name, {{"channel", arguments->channel}}});
-  });
+  command.callback([arguments, name] { order_for_channel(name, *arguments); });
 }
 
 void set_ceiling(const Arguments& arguments) {
@@ -32,8 +45,10 @@ void set_ceiling(const Arguments& arguments) {
       0) {
     give_up({fmt::format(R"(no edge has site = "{}"; `tidewave status` lists the sites)", arguments.site)});
   }
-  commit(cluster,
-         {"ceiling", {{"site", arguments.site}, {"bandwidth", std::to_string(arguments.bandwidth)}}});
+  const Command command{
+      "ceiling",
+      {{"site", arguments.site}, {"bandwidth", fmt::format("{:.0f}", std::ceil(arguments.bandwidth))}}};
+  fmt::print("{}\n", check(check(ops::Orders::open(cluster)).order_an_origin(command)));
 }
 
 void add_ceiling(CLI::App& app) {
@@ -42,13 +57,13 @@ void add_ceiling(CLI::App& app) {
       *app.add_subcommand("ceiling", "Limit the renditions that a site's viewers get, playing ones too");
   add_config_option(command, arguments->config);
   command.add_option("site", arguments->site, "The site")->required()->type_name("NAME");
-  const std::map<std::string, std::int64_t> units{{"k", 1000}, {"m", 1'000'000}};
+  const std::map<std::string, double> units{{"k", 1000}, {"m", 1'000'000}};
   command
       .add_option("bandwidth", arguments->bandwidth,
-                  "The highest BANDWIDTH to serve, in bit/s, like 3M or 1600k; 0 lifts the ceiling")
+                  "The highest BANDWIDTH to serve, in bit/s, like 2.5M or 1600k; 0 lifts the ceiling")
       ->required()
       ->transform(CLI::AsNumberWithUnit(units).description(""))
-      ->check(CLI::NonNegativeNumber.description(""))
+      ->check(CLI::Range(0.0, 1e12).description(""))
       ->type_name("RATE");
   command.callback([arguments] { set_ceiling(*arguments); });
 }

@@ -52,8 +52,7 @@ void read_group(TableReader& table, Placement& placement, config::Cluster& clust
         if (!node) return table.reject("names", node.error().message);
         if (role == Role::kEdge && count > 1 && !cluster.settings[role].contains("loops"))
           node->settings["loops"] = 1;
-        // So that a hosts file can be tried on one machine, whose hosts would otherwise share their ports.
-        if (host.starts_with("127.")) node->settings["listen"] = node->settings["admin_listen"] = host;
+        confine_to_loopback_host(*node);
         cluster.nodes.push_back(std::move(*node));
       }
     }

@@ -39,13 +39,15 @@ Result<std::uint16_t> choose_base_port(const InitOptions& options) {
 }
 
 // Writes a placed cluster into an empty folder, and reads it back as a node would.
-Result<Cluster> create(Cluster cluster, const fs::path& dir, Result<> (*finish)(const Cluster&)) {
+Result<Cluster> create(Cluster cluster, const fs::path& given_dir, Result<> (*finish)(const Cluster&)) {
+  // The folder that is checked must be the one that is written, also for "" and "missing/..".
+  const fs::path dir = (fs::current_path() / given_dir).lexically_normal();
   std::error_code error;
   if (fs::exists(dir, error) && !(fs::is_directory(dir, error) && fs::is_empty(dir, error))) {
     return fail("{} is not an empty folder; choose another, so that no cluster's keys are overwritten",
                 dir.string());
   }
-  cluster.file = fs::absolute(dir / "cluster.toml").lexically_normal();
+  cluster.file = dir / "cluster.toml";
   auto created = create_secrets(cluster)
                      .and_then([&] { return save(cluster); })
                      .and_then([&] { return finish(cluster); })

@@ -60,7 +60,11 @@ TEST(FreePorts, RunsThatAreNotYetInUseDoNotOverlap) {
 
 TEST_F(Init, RefusesAFolderThatIsInUse) {
   const auto first = on_one_machine();
-  EXPECT_THAT(error_of(init({.dir = dir()})), HasSubstr("is not an empty folder"));
+  const fs::path previous = fs::current_path();
+  fs::current_path(dir());
+  for (const fs::path& spelling : {dir(), fs::path(), fs::path("missing/..")})
+    EXPECT_THAT(error_of(init({.dir = spelling})), HasSubstr("is not an empty folder")) << spelling;
+  fs::current_path(previous);
   EXPECT_EQ(must(config::load(first.file)).id, first.id);
 }
 
@@ -113,6 +117,13 @@ TEST_F(Init, ANewHostGetsAFolderAndOthersKeepTheirCertificates) {
   EXPECT_EQ(must(config::read_file(dir() / "hosts/mid/secrets/machine.pem")), certificate);
 }
 
+TEST_F(Init, ANodeAddedOnALoopbackHostListensOnlyThere) {
+  ASSERT_EQ(error_of(add_nodes(must(from_hosts(kHosts)), Role::kShield, 1, {.host = "127.0.0.9"})),
+            "no error");
+  EXPECT_EQ(must(config::load(dir() / "cluster.toml")).nodes.back().settings.at("listen"),
+            config::Value("127.0.0.9"));
+}
+
 TEST_F(Init, NamesMistakesInAHostsFile) {
   const auto error_with = [&](std::string_view more) {
     return error_of(from_hosts(std::string(kHosts) + std::string(more)));
@@ -124,6 +135,16 @@ TEST_F(Init, NamesMistakesInAHostsFile) {
   EXPECT_THAT(error_with("[[hosts]]\nnames = 'a{3..1}'"), HasSubstr("must hold a rising range"));
   EXPECT_THAT(error_with("[[hosts]]\nedges = 1"), HasSubstr("`names` is missing"));
   EXPECT_THAT(error_with("[[hosts]]\nnames = 'a{1..60000}'\nedges = 9"), HasSubstr("at most 50,000 nodes"));
+}
+
+TEST_F(Init, ABadKeyInTheOperatorsFolderReachesNoHost) {
+  const auto cluster = must(from_hosts(kHosts));
+  EXPECT_EQ(error_of(check_secrets(cluster)), "no error");
+  const std::string keys = must(config::read_file(dir() / "secrets/session.keys"));
+  ASSERT_TRUE(config::write_file(dir() / "secrets/session.keys", "short\n"));
+  EXPECT_THAT(error_of(check_secrets(cluster)), HasSubstr("session.keys: needs a key"));
+  EXPECT_THAT(error_of(write_host_folders(cluster)), HasSubstr("session.keys: needs a key"));
+  EXPECT_EQ(must(config::read_file(dir() / "hosts/rack09/secrets/session.keys")), keys);
 }
 
 TEST_F(Init, TheCheckFindsATokenOfAnotherCluster) {

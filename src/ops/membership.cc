@@ -57,6 +57,7 @@ Result<std::vector<NodeConfig>> place_nodes(const Cluster& cluster, Role role, i
   while (std::ssize(placed) < count) {
     auto node = placement.place(role, *host, *site);
     if (!node) return fail(node.error());
+    if (spans_machines(cluster)) confine_to_loopback_host(*node);
     placed.push_back(std::move(*node));
   }
   return placed;
@@ -92,7 +93,12 @@ Result<> await_start(Orders& orders, const Cluster& edited, const std::vector<No
   for (const NodeConfig& node : nodes) awaited.push_back(&node);
   fmt::print("Waiting for {}. `tidewave up` starts new nodes by itself; without it, run:\n  {}\n",
              names_of(awaited), fmt::join(node_command(edited, nodes.front()), " "));
-  return orders.await(awaited, limit, is_healthy).map([&] { fmt::print("Ready: {}.\n", names_of(awaited)); });
+  if (const auto ready = orders.await(awaited, limit, is_healthy); !ready) {
+    return fail("{}. The change stands: look at the node's log, and run `tidewave reload` once it is ready",
+                ready.error().message);
+  }
+  fmt::print("Ready: {}.\n", names_of(awaited));
+  return {};
 }
 
 Result<> refuse_origins(const NodeList& nodes) {
@@ -179,7 +185,11 @@ Result<> replace_origin(const Cluster& cluster, const NodeConfig& origin, const 
   if (!placed) return fail(placed.error());
   NodeConfig& successor = placed->front();
   successor.name = origin.name;
-  successor.settings = origin.settings;
+  config::Values inherited = origin.settings;
+  if (successor.host != origin.host) {
+    for (const char* old_address : {"listen", "admin_listen"}) inherited.erase(old_address);
+  }
+  successor.settings.merge(inherited);
   successor.data_dir =
       std::filesystem::path("data") / fmt::format("{}-{}", origin.name, cluster.revision.substr(0, 6));
 

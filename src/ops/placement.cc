@@ -36,4 +36,8 @@ Result<NodeConfig> Placement::place(Role role, const std::string& host, const st
   return node;
 }
 
+void confine_to_loopback_host(NodeConfig& node) {
+  if (node.host.starts_with("127.")) node.settings["listen"] = node.settings["admin_listen"] = node.host;
+}
+
 }  // namespace tidewave::ops

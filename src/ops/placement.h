@@ -28,4 +28,7 @@ class Placement {
   std::map<std::string, int> next_port_;  // By host.
 };
 
+// Lets a cluster of many hosts be tried on one machine, where hosts like 127.0.0.2 would share their ports.
+void confine_to_loopback_host(config::NodeConfig& node);
+
 }  // namespace tidewave::ops

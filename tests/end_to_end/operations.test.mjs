@@ -2,8 +2,10 @@
 import assert from "node:assert/strict";
 import { randomInt } from "node:crypto";
 import { appendFile, copyFile, readFile, readdir, rename, writeFile } from "node:fs/promises";
+import { createServer as createHttpServer } from "node:http";
 import { createServer } from "node:net";
 import { test } from "node:test";
+import { promisify } from "node:util";
 
 import { Cluster } from "./support/cluster.mjs";
 import { Operator, printed } from "./support/operator.mjs";
@@ -115,6 +117,35 @@ test("orders need the admin credential, and logs hold no secret", async (t) => {
     for (const line of log.trim().split("\n")) assert.ok(JSON.parse(line).message);
     for (const secret of secrets) assert.ok(!log.includes(secret));
   }
+});
+
+test("the token that one edge is shown commands no other", async (t) => {
+  const { cluster, operator } = await runningCluster(t);
+  const [hostile, other] = cluster.edges;
+  await hostile.child?.stop("SIGTERM");
+  let shown = "";
+  const listener = createHttpServer((request, response) => {
+    shown = request.headers.authorization ?? "";
+    response.end();
+  }).listen(Number(new URL(hostile.entry.admin_url).port), "127.0.0.1");
+  await operator.run("tidewave undrain edge-0");
+  await promisify(listener.close).call(listener);
+
+  const order = {
+    method: "POST",
+    headers: { Authorization: shown },
+    body: '{"name":"reload","arguments":{}}',
+  };
+  assert.equal((await fetch(`${other.entry.admin_url}/command`, order)).status, 401);
+  await hostile.restart();
+  assert.equal((await fetch(`${hostile.entry.admin_url}/command`, order)).status, 200);
+});
+
+test("an order names a channel that is not there, and takes a rate with a fraction", async (t) => {
+  const { operator } = await runningCluster(t);
+  assert.match(await operator.run("tidewave take-down mtach"), /no origin lists a channel "mtach"/);
+  await operator.run("tidewave ceiling site-0 2.5M");
+  await operator.run("tidewave ceiling site-0 nan", 2);
 });
 
 test("removing the last edges is refused before any is drained", async (t) => {
