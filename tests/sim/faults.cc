@@ -236,6 +236,24 @@ Undo cut_off_a_branch(Stage& stage, const std::string& victim) {
   return all_of({cut(stage, branch[0], rest), cut(stage, branch[1], rest), cut(stage, branch[2], rest)});
 }
 
+// Two origins commit over a slow link, so that one learns of each commit well after the other. A shield and
+// its edge hear only one of them, and the third origin, which knows nothing new.
+Undo hide_commits(Stage& stage, const std::string& victim) {
+  const Names peers = peers_of(stage, victim);
+  Names shields = shuffled(stage, stage.tree.shields());
+  const std::string shield = shields.back();
+  shields.pop_back();
+  std::vector<Undo> undos{cut(stage, victim, peers), cut(stage, shield, {peers[0]}),
+                          cut(stage, shuffled(stage, stage.tree.edges()).front(), shields)};
+  const Duration extra = stage.world.between(100ms, 450ms);
+  for (std::size_t from = 0; from < peers.size(); ++from) {
+    Link& link = stage.world.link(stage.tree.host(peers[from]), stage.tree.host(peers[1 - from]));
+    link.delay += extra;
+    undos.emplace_back([&link, extra] { link.delay -= extra; });
+  }
+  return all_of(std::move(undos));
+}
+
 // Nodes of all tiers stop, and later wake together with what they knew.
 Undo freeze_a_branch(Stage& stage, const std::string& victim) {
   Names frozen = shuffled(stage, stage.tree.nodes());
@@ -295,6 +313,7 @@ constexpr std::array kDisasters{
     Fault{"and a peer lag", Harm::kTree, origins_all_lag},
     Fault{"forgets what only an unreachable peer knows", Harm::kTree, amnesia_ambush},
     Fault{"is cut off with a shield and an edge", Harm::kTree, cut_off_a_branch},
+    Fault{"misses commits that a shield cannot see", Harm::kTree, hide_commits},
     Fault{"and half of all nodes freeze", Harm::kTree, freeze_a_branch},
 };
 
