@@ -13,7 +13,7 @@ target_link_libraries(dependencies INTERFACE
   Boost::url fmt::fmt OpenSSL::SSL PkgConfig::system spdlog::spdlog Threads::Threads)
 target_compile_definitions(dependencies INTERFACE BOOST_ALLOW_DEPRECATED_HEADERS)
 
-# Intel's cipher library exists for x86-64 only.
+# The ciphers that use VAES, which only x86-64 has.
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  target_link_libraries(dependencies INTERFACE IPSec_MB)
+  target_link_libraries(dependencies INTERFACE IPSec_MB gcrypt)
 endif()

@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #ifdef __x86_64__
+#include <gcrypt.h>
 #include <intel-ipsec-mb.h>
 #endif
 
@@ -119,19 +120,68 @@ class Avx512Gcm final : public Aead {
   alignas(64) gcm_key_data key_;
 };
 
+// libgcrypt uses VAES without AVX-512, which ipsec-mb 1.3 does not.
+class Avx2Gcm final : public Aead {
+ public:
+  Avx2Gcm(Cipher cipher, std::string_view key) {
+    [[maybe_unused]] static const char* const initialised = gcry_check_version(nullptr);
+    const int algorithm = cipher == Cipher::kAes128Gcm ? GCRY_CIPHER_AES128 : GCRY_CIPHER_AES256;
+    gcry_cipher_hd_t handle = nullptr;
+    check(gcry_cipher_open(&handle, algorithm, GCRY_CIPHER_MODE_GCM, 0));
+    handle_.reset(handle);
+    check(gcry_cipher_setkey(handle, key.data(), key.size()));
+  }
+
+  void seal(const Nonce& nonce, std::string_view header, std::span<const std::string_view> pieces,
+            char* out) override {
+    begin(nonce, header);
+    for (const std::string_view piece : pieces) {
+      check(gcry_cipher_encrypt(handle_.get(), out, piece.size(), piece.data(), piece.size()));
+      out += piece.size();
+    }
+    check(gcry_cipher_gettag(handle_.get(), out, kTagSize));
+  }
+
+  bool open(const Nonce& nonce, std::string_view header, std::string_view sealed, char* out) override {
+    const std::size_t size = sealed.size() - kTagSize;
+    begin(nonce, header);
+    check(gcry_cipher_decrypt(handle_.get(), out, size, sealed.data(), size));
+    return gcry_cipher_checktag(handle_.get(), sealed.data() + size, kTagSize) == 0;
+  }
+
+ private:
+  static void check(gcry_error_t error) {
+    if (error != 0) throw std::logic_error(std::string("a cipher failed: ") + gcry_strerror(error));
+  }
+
+  void begin(const Nonce& nonce, std::string_view header) {
+    check(gcry_cipher_setiv(handle_.get(), nonce.data(), nonce.size()));
+    check(gcry_cipher_authenticate(handle_.get(), header.data(), header.size()));
+  }
+
+  Owned<gcry_cipher_handle, gcry_cipher_close> handle_;
+};
+
 #endif
 
 }  // namespace
 
 std::unique_ptr<Aead> Aead::make(Cipher cipher, std::string_view key) {
 #ifdef __x86_64__
-  // Every processor that has both also has VAES, which not every compiler can ask for.
-  const bool wide = __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("vpclmulqdq");
-  if (wide && cipher != Cipher::kChaCha20Poly1305) return std::make_unique<Avx512Gcm>(cipher, key);
-  if (std::unique_ptr<Aead> aead = make_avx2(cipher, key)) return aead;
+  // Every processor that has this also has VAES, which not every compiler can ask for.
+  if (__builtin_cpu_supports("vpclmulqdq") && cipher != Cipher::kChaCha20Poly1305) {
+    if (__builtin_cpu_supports("avx512vl")) return std::make_unique<Avx512Gcm>(cipher, key);
+    return make_avx2(cipher, key);
+  }
 #endif
   return make_portable(cipher, key);
 }
+
+#ifdef __x86_64__
+std::unique_ptr<Aead> Aead::make_avx2(Cipher cipher, std::string_view key) {
+  return std::make_unique<Avx2Gcm>(cipher, key);
+}
+#endif
 
 std::unique_ptr<Aead> Aead::make_portable(Cipher cipher, std::string_view key) {
   static const std::array<const EVP_CIPHER*, 3> ciphers{

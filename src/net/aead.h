@@ -22,12 +22,12 @@ class Aead {
   // OpenSSL's code, which runs anywhere.
   static std::unique_ptr<Aead> make_portable(Cipher cipher, std::string_view key);
 #ifdef __x86_64__
-  // Null unless the cipher is AES-128-GCM and the processor has VAES.
+  // libgcrypt's code, for AES-GCM only. It runs on any processor, and is fastest on those with VAES alone.
   static std::unique_ptr<Aead> make_avx2(Cipher cipher, std::string_view key);
 #endif
   virtual ~Aead() = default;
 
-  // `header` is 16 bytes at most. Writes the encryption of all of `pieces` to `out`, and then the tag.
+  // Writes the encryption of all of `pieces` to `out`, and then the tag.
   virtual void seal(const Nonce& nonce, std::string_view header, std::span<const std::string_view> pieces,
                     char* out) = 0;
   // `sealed` ends with the tag. If that is wrong, what was written to `out` must not be used.

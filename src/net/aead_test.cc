@@ -30,7 +30,7 @@ class AeadTest : public testing::TestWithParam<Cipher> {
     std::vector<std::unique_ptr<Aead>> all;
     all.push_back(Aead::make(GetParam(), key));
 #ifdef __x86_64__
-    if (auto aead = Aead::make_avx2(GetParam(), key)) all.push_back(std::move(aead));
+    all.push_back(Aead::make_avx2(GetParam(), key));
 #endif
     return all;
   }
