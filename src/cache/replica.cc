@@ -39,10 +39,14 @@ Result<> Replica::absorb(const Update& update, const Address& sender) {
   const Result<> applied = apply_entries(update);
   const timeline::State* same = at(update.position);
   if (applied && (same == nullptr || same->chain() == update.chain)) return {};
+  return fail(refuse_fork(applied ? fmt::format("by entry {}", update.position) : applied.error().message));
+}
+
+Error Replica::refuse_fork(std::string_view evidence) {
   forks_.Increment();
-  return fail(
+  return {fmt::format(
       "its timeline differs from this node's ({}): if the origins were formed anew, restart this node",
-      applied ? fmt::format("by entry {}", update.position) : applied.error().message);
+      evidence)};
 }
 
 Result<> Replica::apply_entries(const Update& update) {

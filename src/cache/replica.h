@@ -28,6 +28,8 @@ class Replica {
 
   // Fails on a fork. If the update starts too far ahead, asks its sender for a snapshot instead.
   Result<> absorb(const Update& update, const Address& sender);
+  // Counts a fork that `evidence` shows, and says what to do about it.
+  Error refuse_fork(std::string_view evidence);
 
  private:
   Result<> apply_entries(const Update& update);

@@ -76,6 +76,7 @@ std::vector<std::string> Refresher::errors() const {
     if (!origin.error.empty())
       errors.push_back(fmt::format("{}: {}", origin.line->parent().name, origin.error));
   }
+  if (lost_history_) errors.push_back("a majority of origins: " + lost_history_->message);
   return errors;
 }
 
@@ -84,7 +85,7 @@ void Refresher::start_round() {
   last_start_ = scheduler_.now();
   note_laggards(last_start_);
   const std::uint64_t round = ++rounds_started_;
-  open_rounds_[round].began = last_start_;
+  open_rounds_[round] = {last_start_, state().position()};
   if (open_rounds_.size() > kMaxOpenRounds) open_rounds_.erase(open_rounds_.begin());
 
   cache::Query query{cluster_id_, name_, state().position(), state().chain()};
@@ -132,7 +133,13 @@ void Refresher::complete_rounds() {
   for (auto round = open_rounds_.rbegin(); round != open_rounds_.rend(); ++round) {
     const auto floor = round->second.floor();
     if (!floor || *floor > state().position()) continue;
-    began_ = round->second.began;
+    // Origins that are too far behind for their chain to be compared give themselves away like this.
+    if (const timeline::Position known = round->second.known; *floor < known) {
+      lost_history_ = replica_.refuse_fork(fmt::format("it ends at entry {}, before {}", *floor, known));
+    } else {
+      lost_history_.reset();
+      began_ = round->second.began;
+    }
     open_rounds_.erase(open_rounds_.begin(), round.base());
     return;
   }

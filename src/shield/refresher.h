@@ -57,6 +57,7 @@ class Refresher {
   };
   struct Round {
     Instant began;
+    timeline::Position known = 0;              // This shield's position then. No floor can be lower.
     std::vector<timeline::Position> accepted;  // One for each reply.
 
     std::optional<timeline::Position> floor() const;
@@ -82,6 +83,7 @@ class Refresher {
   std::uint64_t rounds_started_ = 0;
   Instant last_start_;
   std::optional<Instant> began_;
+  std::optional<Error> lost_history_;
   std::map<std::string, steering::Report> reports_;  // By edge.
   Handle timer_;
 };

@@ -71,6 +71,20 @@ TEST_F(RefresherTest, AForkedOriginDoesNotCount) {
   EXPECT_FALSE(refreshes());
 }
 
+TEST_F(RefresherTest, OriginsThatHaveLostTheirHistoryGiveNoRefresh) {
+  for (int i = 0; i < 100; ++i) broadcast.publish();
+  ASSERT_TRUE(refreshes());
+  cache::Broadcast anew(1, "other");
+  a.broadcast = b.broadcast = c.broadcast = &anew;
+  EXPECT_FALSE(refreshes());
+  EXPECT_THAT(refresher.errors(), testing::Contains(testing::HasSubstr("restart this node")));
+  EXPECT_GT(metrics.total("tidewave_timeline_forks_refused_total"), 0);
+
+  a.broadcast = b.broadcast = c.broadcast = &broadcast;
+  EXPECT_TRUE(refreshes());
+  EXPECT_THAT(refresher.errors(), testing::IsEmpty());
+}
+
 TEST_F(RefresherTest, SuspectsALateOriginForAWhile) {
   world.run_for(1s);
   a.host.pause();
