@@ -4,8 +4,7 @@
 #include <numeric>
 #include <set>
 
-#include "config/host_settings.h"
-#include "config/settings.h"
+#include "config/secrets.h"
 #include "rehearse/audience_part.h"
 
 namespace tidewave::rehearse {
@@ -138,11 +137,7 @@ audience::Plan audience_plan(const Run& run, const std::vector<Aim>& aims, const
                       .edges = edges(run, aims, host),
                       .channels = channels(run),
                       .urls_hold_checksums = run.software == Software::kTidewave};
-  if (scenario.tls) {
-    const NodeConfig& edge = *run.cluster.with_role(Role::kEdge).front();
-    plan.tls_authority =
-        run.cluster.resolve(config::settings_of<config::HttpsSettings>(run.cluster, edge).certificate);
-  }
+  if (scenario.tls) plan.tls_authority = config::secret_path(run.cluster, config::secret::kAuthority);
 
   const auto add_crowd = [&](const audience::Crowd& whole) {
     audience::Crowd crowd = share_of(whole, run, plan.edges);

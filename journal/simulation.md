@@ -1,0 +1,70 @@
+# Deterministic simulation
+
+## Problem
+
+The bugs that break promises 1 to 3 need two or three faults to line up within milliseconds. A rehearsal on real
+processes tries one alignment in 80 s and cannot replay it.
+
+## Design
+
+The tiers see the world through three injected ports, and the simulator implements them (`tests/sim/world`). The other
+option was protocol objects that return lists of effects. That is stricter, but the code that *performs* the effects
+then exists twice, once for real and once simulated, and the glue is where several of the bugs below were. With ports the
+whole of `Origin`, `Shield` and `Edge` runs unchanged. What it cannot see is `src/net`, threads, and anything about CPU
+time: the handshake collapse in [full-count.md](full-count.md) was invisible to it.
+
+Three choices made it find things:
+
+- **The network is TCP, not datagrams.** A cut link retransmits with back-off, and an abandoned request may still arrive
+  ten seconds later. That found both "a healed origin stays deaf for 3 s" and "a request from before the packager's
+  restart joins the new stream".
+- **The backwards check is global.** Any reply that anybody received is the floor for every later request, and the
+  moment one edge lists something new all the others are asked. A check per session would need a lucky hop.
+- **Clocks run at different rates,** up to 5% either way.
+
+A match costs 0.13 CPU seconds for about 43 simulated seconds and 11 faults.
+
+## What it found
+
+| Seeds | Failed | Causes |
+|---|---|---|
+| First 400 | 63 | Most were the simulator's own (below). The rest: after a packager restart whose requests went to varying origins, a segment was acknowledged but never listed, or published twice |
+| 48,000 | 189 | 161 around a packager restart. Of the rest, 22 late end markers; a copy left unsynced after a kill, which repair counted as done; calls stuck in back-off after a partition healed; five origin fetches against a bound of four |
+| 197,500 | 25, and one crash | 3 backwards playlists (below); 12 acknowledged segments replaced by a stand-in; 6 false refusals; 3 publishing pauses of 1.1 to 1.8 s; an origin that never finished catching up. The crash was the scrub recursing without end through a callback that ran at once |
+FINAL
+
+Agreement itself never forked or lost an entry. We had expected it to be the hard part. Nearly everything was in the
+rules that guess what a packager meant.
+
+### The backwards playlist
+
+All three seeds cut one origin, shield and edge off together, and went wrong about 2 s later. The shield's reply says
+how old its refresh is, and the edge counts that back on its own clock. The 20% margin covered the edge's wait, which is
+at most δ. It did not cover the *age*, which has no bound: 2 s on a clock that is 10% slow is 200 ms too little, so a stale
+refresh passed for a fresh one. The edge now scales the age by the same 1.2. It took about 65,000 seeds to appear, and only
+after that fault had been added to catch a planted bug.
+
+## Planted bugs
+
+Each is a one-line edit to a copy of one source file (`tests/sim/planted/bugs.cmake`), so production code has no switches.
+
+| Bug | Caught as | Seeds |
+|---|---|---|
+| Acknowledge after one copy | one copy | 6 of 200 |
+| Segment not synced | one copy | 200 of 200 |
+| Vote not synced | lost, backwards or changed | 170 of 200 |
+| Vote before catching up | backwards or changed | 3 of 1,500 |
+| A refresh skips the floor | backwards | 1 of 1,500 (492 more fail earlier, with a 404) |
+| A refresh trusts one origin | backwards | 0 of 200 at first; 52 of 1,500 once a whole branch could be cut off |
+| Age counted from the reply's receipt | backwards | 85 of 200 |
+| No bound on staleness | backwards | 190 of 200 |
+| No wait before serving a version | backwards | 139 of 200 |
+| Checksum not checked | wrong bytes | 8 of 1,500 (400 more fail earlier, as never repaired) |
+
+## Where the simulator was wrong
+
+- It reported undelivered segments that had only been *lowered*: one stuttering edge of three made the site lower. The
+  players now also fetch the displaced segment by name, which keeps the check as strict. The needless lowering was a real
+  fault of the edge, and was fixed there.
+- Its packager retried a final "came too late" for ever. It now gives up, and that is a violation unless the upload had
+  been held up for a whole segment.
