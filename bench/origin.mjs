@@ -1,19 +1,20 @@
-// Times ingest, start-up and repair on three real origins, whose disks are under $TMPDIR.
+// Times ingest, start-up and repair on three real origins, whose disks are under $TMPDIR, and an edge's playlist
+// of the whole window. That needs h2load, from nghttp2-client.
 //
 //   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20]
 //
 // The first channel has segments of `scale` times the full size, and the others of a hundredth. Every channel
 // first gets `window` segments of each rendition as fast as they are taken. Then all publish at the same
 // instant every 2 s, which is the worst case.
-import { execFileSync, spawn } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, readdirSync, rmSync, statSync } from "node:fs";
+import { mkdtempSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { Agent, request } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { parseArgs } from "node:util";
+import { parseArgs, promisify } from "node:util";
 
 /** @typedef {{role: string, url: string, admin_url: string, command: string[], data_dir: string}} Origin */
 
@@ -31,6 +32,9 @@ const rounds = Number(values.seconds ?? 20) / 2;
 
 const folder = mkdtempSync(join(tmpdir(), "tidewave-origin-bench-"));
 execFileSync(TIDEWAVE, `init --dir ${folder} --origins 3 --shields 1 --edges 1 --base-port 19500`.split(" "));
+const settings = join(folder, "cluster.toml");
+const windows = `[channels]\nrewind_window = "${2 * window}s"\nretention = "${2 * window}s"\n`;
+writeFileSync(settings, readFileSync(settings, "utf8").replace("[channels]\n", windows));
 /** @type {{ingest_token: string, nodes: Origin[]}} */
 const cluster = JSON.parse(readFileSync(join(folder, "nodes.json"), "utf8"));
 const origins = cluster.nodes.filter((node) => node.role === "origin");
@@ -97,7 +101,7 @@ async function metric(origin, name) {
 async function waitFor(attempt) {
   while ((await attempt().catch(() => false)) === false) {
     if (processes.some((child) => !child.killed && (child.exitCode ?? child.signalCode) !== null)) {
-      throw new Error("an origin ended by itself");
+      throw new Error("a node ended by itself");
     }
     await sleep(10);
   }
@@ -147,6 +151,29 @@ async function timeIngest() {
   show("campaigns", (await Promise.all(origins.map((origin) => metric(origin, "campaigns_total")))).reduce((a, b) => a + b));
 }
 
+/** Gives the edge's processor time for each request, while the stream goes on. */
+async function timePlaylist() {
+  const [shield, edge] = ["shield", "edge"].flatMap((role) => cluster.nodes.filter((node) => node.role === role));
+  const at = processes.push(launch(shield), launch(edge)) - 1;
+  await Promise.all([shield, edge].map(ready));
+  const master = `${edge.url}/live/c0/rewind.m3u8`;
+  await waitFor(() => call(master));
+  const url = new URL((await call(master)).split("\n").filter((line) => /^[^#]/.test(line))[0], master).href;
+  const playlist = await call(url);
+  show("playlist_segments", playlist.split("#EXTINF").length - 1);
+  show("playlist_kb", playlist.length / 1000);
+  let number = window + rounds;
+  for (const encoding of ["identity", "gzip"]) {
+    const before = cpuSeconds()[at];
+    const load = promisify(execFile)("h2load", ["--h1", "-c50", "-D4", `-Haccept-encoding: ${encoding}`, url]);
+    for (let round = 0; round < 2; round++) await Promise.all([publishRound(channels, number++), sleep(2000)]);
+    const served = /(\d+) 2xx, 0 3xx, 0 4xx, 0 5xx/.exec((await load).stdout);
+    if (!served) throw new Error("the edge refused a playlist");
+    show(`playlist_${encoding}_microseconds`, (1e6 * (cpuSeconds()[at] - before)) / Number(served[1]));
+  }
+  await Promise.all([at - 1, at].map(stop));
+}
+
 /** @param {number} at */
 async function stop(at) {
   if (processes[at].kill("SIGKILL")) await once(processes[at], "exit");
@@ -172,10 +199,11 @@ try {
   await Promise.all(origins.map(ready));
   await fillWindow();
   await timeIngest();
+  await timePlaylist();
   await timeReturn(false);
   await timeReturn(true);
 } finally {
   agent.destroy();
-  await Promise.all(origins.map((_, at) => stop(at)));
+  await Promise.all(processes.map((_, at) => stop(at)));
   rmSync(folder, { recursive: true });
 }
