@@ -32,11 +32,11 @@ promise 3 rests on, so a bug in ingest becomes a refused entry and not a changed
 ## Time
 
 Expiry may not depend on wall clocks, and an origin's monotonic clock dies with its process. Each entry carries a
-*stream clock*: the last entry's, plus what the proposer has itself seen pass since. It can only run slow, so an outage
-makes segments stay longer, never shorter.
+*stream clock*: the last entry's, plus what the proposer has itself seen pass since. An outage makes it run slow, so
+segments stay longer. We first overlooked that a proposer's own clock may be slewed fast; retention now has a tenth added.
 
 The rewind playlist lists 600 s, and RFC 8216 keeps a segment for the longest playlist's length *after* it leaves.
-So the default keeps about 1,215 s, not 600. Setting `rewind_window` to 0 brings it to about 610 s.
+So the default keeps about 1,215 s, not 600. Setting `rewind_window` to 0 brings it to about 670 s.
 
 ## A lost segment
 

@@ -268,6 +268,19 @@ TEST_F(Origins, AReplacedMachineIsFoundAfterAReloadAndTheOldOneIgnored) {
   EXPECT_FALSE(origin(0).reconfigure(fleet, settings));
 }
 
+TEST(Origin, ReportsAStalledChannelWhateverTheWallClocksSay) {
+  Trio trio;
+  trio.host(1).wall_offset = 10min;
+  ASSERT_TRUE(trio.form());
+  const auto stalled = [&](std::size_t at) {
+    return trio.origin(at).status().channels.at("match").at("stalled");
+  };
+  trio.keep_publishing(0, 2s);
+  for (std::size_t at = 0; at < kOrigins; ++at) EXPECT_EQ(stalled(at), 0);
+  trio.world.run_for(14s);
+  for (std::size_t at = 0; at < kOrigins; ++at) EXPECT_EQ(stalled(at), 1);
+}
+
 TEST(Origin, AStoreNeverCallsBackAtOnceSoTheScrubCannotRecurse) {
   sim::World world(1);
   sim::Host& host = world.add_host("origin");
