@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: "An origin was asked {{ $value }} times for one segment."
 
+      # The least of the three, since one origin may be behind.
+      - alert: ChannelStalled
+        expr: min(tidewave_origin_channels_stalled) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} live channels get no new segments."
+
       - alert: NodesDown
         expr: count by (role, site) (up{job="tidewave"} == 0) > 0
         for: 15s

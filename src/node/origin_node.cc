@@ -6,10 +6,15 @@
 #include "net/server.h"
 #include "net/tls.h"
 #include "node/host.h"
+#include "ops/fleet_status.h"
 #include "origin/origin.h"
 
 namespace tidewave::node {
 namespace {
+
+const metrics::GaugeDef kStalled{
+    "tidewave_origin_channels_stalled",
+    "Channels that have not ended, yet have had no segment for over three target durations."};
 
 constexpr std::size_t kLargestUpload = std::size_t{256} << 20;  // The gateway has its own, lower limit.
 
@@ -48,6 +53,12 @@ class OriginService final : public Service {
     const Result<> certificate = tls_ ? tls_->reload(tls_options(setup)) : Result<>();
     return certificate.and_then(
         [&] { return origin_->reconfigure(setup.cluster.fleet(), read_settings(setup)); });
+  }
+
+  void collect_metrics() override {
+    double stalled = 0;
+    for (const auto& [name, figures] : origin_->status().channels) stalled += ops::figure(figures, "stalled");
+    host_.metrics().gauge(kStalled).Set(stalled);
   }
 
  private:

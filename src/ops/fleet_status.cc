@@ -86,6 +86,12 @@ void note_fleet_problems(ProblemList& problems, const FleetStatus& status) {
     problems.add(Severity::kCritical,
                  fmt::format("{} of 3 origins are ready, and publishing needs 2", origins.at("ready")));
   }
+  std::vector<std::string> stalled;
+  for (const auto& [name, channel] : status.channels) {
+    if (figure(channel, "stalled") != 0) stalled.push_back(name);
+  }
+  if (!stalled.empty())
+    problems.add(Severity::kWarning, "new segments have stopped in " + list_briefly(stalled));
   const Figures& shields = status.tiers.at("shield");
   const double lost = shields.at("nodes") - shields.at("ready");
   if (shields.at("ready") == 0 || (lost > 1 && lost * 4 >= shields.at("nodes"))) {

@@ -64,6 +64,12 @@ TEST_F(Status, TakesAChannelFromTheFurthestOriginAndItsViewersFromAllEdges) {
   EXPECT_THAT(status_text(status()), HasSubstr("viewers 1,400"));
 }
 
+TEST_F(Status, NamesAChannelWhoseSegmentsHaveStopped) {
+  report("origin-0")->status = {{}, {{"final", {{"stalled", 1}}}, {"studio", {{"stalled", 0}}}}};
+  ASSERT_EQ(status().problems.size(), 1);
+  EXPECT_EQ(status().problems[0].text, "new segments have stopped in final");
+}
+
 TEST_F(Status, GivesSparePlacesOnlyWhereEveryEdgeKnowsItsOwn) {
   for (int i = 0; i < 11; ++i) report(fmt::format("edge-{}", i))->status.figures["spare"] = 5;
   EXPECT_EQ(status().sites["site-0"].at("spare"), 50);

@@ -9,6 +9,8 @@ tests:
       - { series: 'tidewave_ready{role="origin",instance="a"}', values: 1x30 }
       - { series: 'tidewave_ready{role="origin",instance="b"}', values: 1x30 }
       - { series: 'tidewave_ready{role="origin",instance="c"}', values: 0x30 }
+      - { series: 'tidewave_origin_channels_stalled{instance="a"}', values: 0x30 }
+      - { series: 'tidewave_origin_channels_stalled{instance="c"}', values: 1x30 }
       - { series: "tidewave_origin_copies_missing", values: 0x20 9x3 }
       - { series: "tidewave_origin_fetches_per_segment_max", values: 9x30 }
       - { series: 'tidewave_edge_refused_total{limit="draining"}', values: 0+9x30 }
@@ -33,6 +35,7 @@ tests:
       - { series: 'tidewave_edge_refused_total{limit="viewers"}', values: 0+9x30 }
       - { series: "tidewave_origin_fetches_per_segment_max", values: 1x10 9x20 }
       - { series: 'up{job="tidewave"}', values: 0x30 }
+      - { series: "tidewave_origin_channels_stalled", values: 1x30 }
       - { series: "tidewave_reload_failed", values: 1x30 }
     promql_expr_test:
       - expr: 'count by (promise) (ALERTS{alertstate="firing"})'
@@ -43,4 +46,4 @@ tests:
           - { labels: '{promise="3"}', value: 1 }
           - { labels: '{promise="4"}', value: 2 }
           - { labels: '{promise="5"}', value: 3 }
-          - { labels: "{}", value: 2 }
+          - { labels: "{}", value: 3 }

@@ -155,6 +155,18 @@ test("removing the last edges is refused before any is drained", async (t) => {
   assert.equal(await cluster.metric("tidewave_edge_draining"), 0);
 });
 
+test("status and the metrics show a packager that has stopped, until its event is ended", async (t) => {
+  const { cluster, operator } = await runningCluster(t);
+  await cluster.put("match/master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nv.m3u8\n");
+  await cluster.put("match/0.ts", "segment");
+  await cluster.put("match/v.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:1,\n0.ts\n");
+  const stalled = () => cluster.metric("tidewave_origin_channels_stalled");
+  await until("all origins to notice", async () => (await stalled()) === 3);
+  assert.match(await operator.run("tidewave status"), /new segments have stopped in match/);
+  await operator.run("tidewave end match");
+  await until("the alarm to end", async () => (await stalled()) === 0);
+});
+
 test("status names a node that hangs", async (t) => {
   const { cluster, operator } = await runningCluster(t);
   cluster.node("shield-1").pause();
