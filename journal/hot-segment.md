@@ -44,6 +44,12 @@ out gained more than any k. With two feeders the best k is √(2 × edges).
 The stand-in is harsher than what it stands for, because a copy between shields takes ten times as long at 1 Gbit/s. With 2,000 edges
 on 10 Gbit/s, six rounds, every edge had every segment within the 400 ms.
 
+Two things were found when a test judged every burst, not only the third (100 edges, 20 shields of 100 Mbit/s, 500 KB; the limit is
+1 s). The first burst took 2.5 s, because edges that had learned nothing yet hedged after 30 ms, into the same queues. Waiting 300 ms
+for any large first fetch cured that, but made a lone trickling parent cost 667 ms, so it applies only to a segment that is spread.
+Then the second burst took 1.001 s without a single hedge: hashing edges to 7 shields gives one about 20 where the mean is 14. Edges
+are now dealt in turn, by their place in the fleet's list. Lists that disagree only make the groups uneven.
+
 Small segments are not spread further than it takes to bring a shield's burst down to 8 MiB, counting 32 KiB for each request. A
 spread costs a hop and copies in memory, and a small fleet would gain nothing for them.
 

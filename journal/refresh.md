@@ -62,3 +62,9 @@ edge has met yet gets hundreds of handshakes in the same instant. Connecting to 
 above. The first remedy, one further poll a second from each edge, was too slow and left out the links between shields: a
 fleet of 200 edges made its 9,600 connections with the first segments, and viewers waited 6 s. So every cache greets the
 shields in turn from its start, one at a time and four a second.
+
+## Origins that lost everything
+
+The chain can be compared only over the 32 states that a cache keeps. Origins formed anew start far below that, so their replies
+passed, their low floor counted as committed, and shields called a frozen timeline fresh, with no alarm. A floor holds everything
+committed before its round, the shield's own position included. So a lower one is now refused as a fork.

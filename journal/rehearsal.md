@@ -54,6 +54,19 @@ verdicts are shown to fail on nginx, with flipped and with old origin disks. The
 not fire: nginx shuns a restarted origin for 10 s and serves its stale copy, so the old playlist never reached a
 viewer before the packager overwrote it. The packager now stays silent to the end of that test.
 
+## Excuses that were too wide
+
+One plant for each promise shows that a verdict can fail, not that it must. Reading each excuse for what else it lets through
+found five cases that passed. Each is now planted in a unit test.
+
+| What passed | Why | Now |
+|---|---|---|
+| An edge that never served its probe | A probe with no segment had nothing to time | Breaks promise 4, unless it was refused with 503 |
+| An edge stuck for good after a fault | Only the first missing segment was judged, and the fault excused it | The first that came due afterwards is judged |
+| An edge that closed its port for no reason | Any refused connection meant "not live" | Only on an edge with a fault, or in a scenario with commands |
+| A master that hung or gave 404 or 500 | Start-up began again with each try, and only 503 counted against admission | Start-up runs on, and 10 s of failures count as a refusal |
+| A 404 for a listed segment, in a void run | Only promises 1 and 3 overrode "void" | This does too |
+
 ## What the first long and crowded runs found
 
 - Running all eight comparisons at once, 24 clusters, took the machine to a load of 200 and made every figure

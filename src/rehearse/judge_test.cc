@@ -80,6 +80,17 @@ TEST_F(Judge, ASegmentThatNoEdgeListsBreaksTheFourth) {
   EXPECT_THAT(broken_promises(), ElementsAre(4));
 }
 
+TEST_F(Judge, AnEdgeThatNeverServesItsProbeBreaksTheFourth) {
+  at(69).dark_edges = 1;
+  EXPECT_THAT(broken_promises(), ElementsAre(4));
+}
+
+TEST_F(Judge, ALateAudienceDoesNotHideALostSegment) {
+  at(35).lateness.add(5s);
+  at(35).lost_segments = 1;
+  EXPECT_THAT(broken_promises(), ElementsAre(2));
+}
+
 TEST_F(Judge, PublishDelayCountsFromTheAcknowledgement) {
   spread().delay.add(4100ms);
   records_.packager->publications[0].first_acknowledged = 32'500ms;
