@@ -268,6 +268,22 @@ TEST_F(Copies, AnEndIsHeldForThreeSeconds) {
   EXPECT_TRUE(event().ended);
 }
 
+TEST_F(Copies, AShortLastSegmentComesWithTheEndOrWithARestart) {
+  const auto end_shortly = [&](const Encoder& encoder) {
+    broadcast({encoder}, 0, 2);
+    encoder.upload(2);
+    const std::string tail = fmt::format("#EXTINF:0.8,\n{}\n#EXT-X-ENDLIST\n", encoder.segment_path(2));
+    EXPECT_EQ(put(encoder.path(), encoder.playlist(1, tail), encoder.origin), 202);
+  };
+  end_shortly(a);
+  EXPECT_EQ(listed(0), "a0 a1");
+  end_shortly(b);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0 b1");
+  wait(3100ms);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0 b1 b2");
+  EXPECT_TRUE(event().ended);
+}
+
 TEST_F(Copies, AnEndIsDroppedIfUploadsResume) {
   for (int round = 0; round < 2; ++round) {
     broadcast({a}, 0, 2);

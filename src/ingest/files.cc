@@ -28,7 +28,11 @@ class Finder {
     std::tuple<bool, bool, StreamClock> best_rank;
     for (OriginIndex origin = 0; file != nullptr && origin < kOrigins; ++origin) {
       const Upload* upload = unspent(track_, *file, origin);
-      if (upload == nullptr || is_astray(channel_, track_, origin)) continue;
+      if (upload == nullptr) continue;
+      // A restart at this origin casts no doubt on what came before the end marker.
+      const bool came_before_end =
+          origin == awaited_.origin && track_.ended && upload->clock <= *track_.ended;
+      if (!came_before_end && is_astray(channel_, track_, origin)) continue;
       const bool is_new = upload->novelty == Upload::Novelty::kNew;
       const bool came_with_listing =
           origin == awaited_.origin && upload->clock + track_.silence() > awaited_.listed;

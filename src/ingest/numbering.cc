@@ -225,10 +225,21 @@ StreamClock owed_since(const timeline::Event& event, Number number) {
   return since;
 }
 
+// A last segment of under a second is published with the end marker, or with what follows it. Chromium's
+// player finds its place by date, takes so short a segment for new at each reload that ends with it, and then
+// fails.
+// One with an init segment or a key does not wait, because a restart may replace those meanwhile.
+bool waits_for_end(const TrackNote& track, bool ending) {
+  const Awaited* head = awaited_head(track);
+  return ending && track.ended && track.id && track.awaited.size() == 1 && head != nullptr &&
+         head->segment.duration < 1s && head->segment.init_path.empty() && head->segment.keys.empty();
+}
+
 // When to give up the track's head. None: it holds up nothing.
 std::optional<StreamClock> overdue_at(const ChannelDraft& channel, const TrackNote& track, bool ending) {
   const Number number = number_of(track);
   const bool behind = number < channel.frontier();
+  if (waits_for_end(track, ending)) return std::nullopt;
   if (track.awaited.empty()) {
     if (!behind || !track.id || (ending && track.ended)) return std::nullopt;
     const StreamClock owed = owed_since(*channel.event(), number);
@@ -302,7 +313,7 @@ void restart(ChannelDraft& channel, TrackNote& track, const Listing& listing, Se
 std::optional<StreamClock> publish(ChannelDraft& channel, bool ending) {
   while (true) {
     for (TrackNote& track : channel.tracks) {
-      while (head_is_ready(channel, track)) publish_head(channel, track);
+      while (head_is_ready(channel, track) && !waits_for_end(track, ending)) publish_head(channel, track);
     }
     std::optional<StreamClock> earliest;
     TrackNote* next = nullptr;

@@ -75,6 +75,10 @@ Verdict verdict_on_awaited(const ChannelDraft& channel, const TrackNote& track, 
                         "channel under that path",
                         *path)};
   }
+  // Uploads that are pipelined behind this one must not wait for the end as well.
+  if (track.ended && track.awaited.size() == 1 && first->first == track.head) {
+    return {Verdict::Kind::kAwaitingBytes, "the last segment is published when the event ends"};
+  }
   return {Verdict::Kind::kUndecided, "waiting for an earlier segment"};
 }
 
