@@ -7,19 +7,30 @@ import { chromium } from "playwright-core";
 
 import { ROOT, until } from "./process.mjs";
 
+export const CHROMIUM = "/usr/bin/chromium";
+
 /**
- * A page on an origin of its own, as a broadcaster's site is.
+ * Gives a function that opens a page. Pages share no cache or connection, and are on an origin of their own, as a
+ * broadcaster's site is.
  * @param {import("node:test").TestContext} test
+ * @param {import("playwright-core").LaunchOptions} [options]
  */
-export async function openPage(test) {
+export async function openBrowser(test, options = {}) {
   const site = createServer((_, reply) => reply.setHeader("Content-Type", "text/html").end("<video muted></video>"));
   await once(site.listen(0, "127.0.0.1"), "listening");
   test.after(() => site.close());
-  const browser = await chromium.launch({ executablePath: "/usr/bin/chromium" });
+  const browser = await chromium.launch({ executablePath: CHROMIUM, ...options });
   test.after(() => browser.close());
-  const page = await browser.newPage({ ignoreHTTPSErrors: true });
-  await page.goto(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (site.address()).port}/`);
-  return page;
+  return async () => {
+    const page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 640, height: 480 } });
+    await page.goto(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (site.address()).port}/`);
+    return page;
+  };
+}
+
+/** @param {import("node:test").TestContext} test */
+export async function openPage(test) {
+  return (await openBrowser(test))();
 }
 
 /**

@@ -14,6 +14,7 @@ import { TIDEWAVE, Workspace, until } from "./process.mjs";
  * @property {number} [edges]
  * @property {string[]} [init] Further arguments for `tidewave init`.
  * @property {string} [toml] Appended to cluster.toml.
+ * @property {(cluster: Cluster) => Promise<void>} [prepare] Runs before any node starts.
  */
 
 export class Node {
@@ -123,6 +124,7 @@ export class Cluster {
     const workspace = await Workspace.open(test);
     for (;;) {
       const cluster = await Cluster.create(workspace, options);
+      await options?.prepare?.(cluster);
       for (const node of cluster.nodes) node.start();
       try {
         await Promise.all(cluster.nodes.map((node) => node.ready()));

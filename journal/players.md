@@ -1,0 +1,56 @@
+# Testing with real players
+
+The problem: six players have six ways of reporting what they do, and none of them says which rendition it decodes when the edge
+has swapped the segments under it.
+
+## How a test knows what is on the screen
+
+| Option | Outcome |
+|---|---|
+| Each player's own events and logs | Reasoned only. Lowering is invisible to them by design, and each needs code of its own. |
+| Requests, from the access log | Reasoned only. A player that fetches and shows nothing would pass, and one does (below). |
+| Pictures that carry their frame number and rendition as 16 bars | Chosen. One reader serves all players. "Plays on" means that it shows a frame encoded after the event, so no test needs a timing. |
+
+Fifteen players, two encoders and the cluster left two cores over a third idle in one sample, and the test takes two and a half
+minutes. GStreamer is driven from gjs, because `gst-launch` cannot seek, and JavaScript is linted here already.
+
+## The hold on an end killed Chromium
+
+Chromium's own player died at the end of 3 of 8 MPEG-TS streams, with "Parsed buffers not in DTS sequence".
+
+My first guess was wrong. The failures followed a playlist that the browser's cache had turned from a 304 into a 206, so I blamed
+a gzipped length applied to plain text. With 304 turned off, 2 of 6 still died. What the failures shared was a last segment of
+under a second. The same stream from a plain server, with last segments of 0.5 to 0.9 s:
+
+| Playlist | Died |
+|---|---|
+| Dated, end marker with the last segment | 0 of 4 |
+| Undated, end marker 3 s later | 0 of 4 |
+| Dated, end marker 3 s later | 2 of 4, and the other two ended early |
+
+Chromium finds its place in a reloaded playlist by date (`SegmentStream::SetNewPlaylist`), and evidently takes so short a segment
+for the next one. Origins hold an end for 3 s in case the packager is only restarting, which gave it the reloads to do so.
+
+| Option | Outcome |
+|---|---|
+| Drop the hold | Reasoned only. Every routine restart of ffmpeg would end the event. |
+| Drop the short segment | Reasoned only. It loses confirmed data. |
+| Publish it with the end marker, or with the restart | Chosen. Before, 4 of 4 died with last segments of 0.6 to 0.9 s. After, 0 of 4. |
+
+The first version lost the short segment when a restart followed, because a restart's first upload puts its origin's earlier ones
+in doubt. Its unit test showed that. Segments with an init segment or a key are not held, since a restart may replace those.
+
+## Other surprises
+
+- **GStreamer freezes on fMP4 when timestamps begin again**, for as long as the old run had lasted, in spite of the
+  discontinuity. Muxed audio and an init segment with other metadata changed nothing. Timestamps that go on cure it, and only the
+  packager can give those, as Tidewave never reads media.
+- **ffmpeg stalled after a restart** when left to choose its streams, and did not with picture and sound from one variant.
+- **Chromium failed to start** in 6 of 8 tries with `autoplay` alone, and in none since with `play()` called at once.
+- **A machine with only loopback changes the players.** Chromium says that it is offline, and hls.js then does not fail over.
+  GStreamer resolves no name, even from a hosts file.
+- **nss_wrapper** gave the two-address name without a namespace, but GStreamer then failed to connect at 3 starts in about 40.
+  I suspect GLib's two concurrent lookups. A mount namespace has not failed.
+- **Shaka Player on fMP4 missed the end** in 3 of 8 runs in which it had played through two restarts: once it
+  stayed at its last frame, and twice it ended early. Six ends with no restart before them were clean. The cause is unknown, so
+  the test ends that stream with a Shaka that joined after the restarts.

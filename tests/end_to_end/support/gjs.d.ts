@@ -1,0 +1,3 @@
+// The modules that gjs provides. They have no types of their own.
+declare module "gi://*";
+declare module "system";

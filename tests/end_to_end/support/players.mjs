@@ -1,0 +1,247 @@
+// Six real players behind one interface. Each has its default settings and no recovery code, and watches a test card.
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+
+import { CHROMIUM, openBrowser } from "./browser.mjs";
+import { FFMPEG, words } from "./media.mjs";
+import { ROOT, until } from "./process.mjs";
+import { BARS, TOP, readPicture } from "./test-card.mjs";
+
+/** @typedef {import("./test-card.mjs").Picture} Picture */
+
+export class Player {
+  /** @type {Picture[]} What it has shown, in order. */
+  pictures = [];
+  ended = false;
+  /** Why it gave up, if it has. */
+  failure = "";
+
+  /** @param {string} name */
+  constructor(name) {
+    this.name = name;
+  }
+
+  /**
+   * Fails at once if the player gives up, or ends without it.
+   * @param {string} what
+   * @param {() => boolean} done
+   */
+  async until(what, done) {
+    await until(what, () => done() || this.ended || this.failure).catch(() => {});
+    if (done()) return;
+    const state = this.failure || (this.ended ? "it has ended" : "it is stuck");
+    throw new Error(`${this.name} did not ${what}: ${state}, at ${JSON.stringify(this.pictures.at(-1))}`);
+  }
+
+  /**
+   * Waits for ten more pictures of which this is true.
+   * @param {string} what
+   * @param {(picture: Picture) => boolean} wanted
+   */
+  async shows(what, wanted) {
+    const seen = this.pictures.length;
+    await this.until(what, () => this.pictures.slice(seen).filter(wanted).length >= 10);
+  }
+}
+
+/**
+ * Runs in the page.
+ * @param {{library: string, url: string, bars: number}} options
+ */
+function startInPage({ library, url, bars }) {
+  const page = /** @type {any} */ (window);
+  const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
+  const screen = /** @type {OffscreenCanvasRenderingContext2D} */ (
+    new OffscreenCanvas(bars, 1).getContext("2d", { willReadFrequently: true })
+  );
+  screen.imageSmoothingEnabled = false;
+  video.requestVideoFrameCallback(function look() {
+    screen.drawImage(video, 0, 0, bars, 1);
+    page.onPicture([...screen.getImageData(0, 0, bars, 1).data].filter((_, index) => index % 4 === 0));
+    video.requestVideoFrameCallback(look);
+  });
+  video.onended = () => page.onEnd();
+  video.onerror = () => page.onFailure(video.error?.message);
+  video.autoplay = true;
+  // A machine that has only loopback counts as offline, and hls.js then waits where it would fail over.
+  Object.defineProperty(navigator, "onLine", { value: true });
+
+  if (library === "hls.js") {
+    const hls = new page.Hls();
+    hls.on(page.Hls.Events.ERROR, (/** @type {string} */ _, /** @type {any} */ error) => {
+      if (error.fatal) page.onFailure(error.details);
+    });
+    page.choose = (/** @type {number} */ rendition) => (hls.nextLevel = rendition);
+    page.oldest = () => hls.latestLevelDetails.fragmentStart;
+    hls.loadSource(url);
+    hls.attachMedia(video);
+  } else if (library === "Shaka") {
+    const shaka = new page.shaka.Player();
+    const report = (/** @type {any} */ error) => {
+      if (error.severity === page.shaka.util.Error.Severity.CRITICAL)
+        page.onFailure(`${error.code} ${error.data}`);
+    };
+    shaka.addEventListener("error", (/** @type {any} */ event) => report(event.detail));
+    page.choose = (/** @type {number} */ rendition) => {
+      const tracks = shaka
+        .getVariantTracks()
+        .sort((/** @type {any} */ a, /** @type {any} */ b) => a.height - b.height);
+      shaka.configure("abr.enabled", false);
+      shaka.selectVariantTrack(tracks[rendition]);
+    };
+    page.oldest = () => shaka.seekRange().start;
+    shaka
+      .attach(video)
+      .then(() => shaka.load(url))
+      .catch(report);
+  } else {
+    video.crossOrigin = "anonymous";
+    video.src = url;
+    // A live stream that loads while paused, as it does with autoplay alone, often fails to start.
+    video.play();
+  }
+}
+
+const SCRIPTS = {
+  "hls.js": "hls.js/dist/hls.min.js",
+  Shaka: "shaka-player/dist/shaka-player.compiled.js",
+  Chromium: "",
+};
+
+class BrowserPlayer extends Player {
+  /** Where its latest MPEG-TS segment came from, such as "http://127.0.0.1:9000". */
+  source = "";
+
+  /**
+   * @param {string} name
+   * @param {import("playwright-core").Page} page
+   */
+  constructor(name, page) {
+    super(name);
+    this.page = page;
+    page.on("response", (reply) => {
+      if (reply.url().endsWith(".ts")) this.source = new URL(reply.url()).origin;
+    });
+  }
+
+  /**
+   * @param {keyof typeof SCRIPTS} library
+   * @param {string} url
+   */
+  async play(library, url) {
+    const { page } = this;
+    await page.exposeFunction("onPicture", (/** @type {number[]} */ bars) =>
+      this.pictures.push(readPicture(bars)),
+    );
+    await page.exposeFunction("onEnd", () => (this.ended = true));
+    await page.exposeFunction(
+      "onFailure",
+      (/** @type {string} */ why) => (this.failure ||= why || "media error"),
+    );
+    if (SCRIPTS[library]) await page.addScriptTag({ path: join(ROOT, "node_modules", SCRIPTS[library]) });
+    await page.evaluate(startInPage, { library, url, bars: BARS });
+    return this;
+  }
+
+  /** @param {number} rendition */
+  async choose(rendition) {
+    await this.page.evaluate(`choose(${rendition})`);
+  }
+
+  async rewind() {
+    await this.page.evaluate(`document.querySelector("video").currentTime = oldest() + 4`);
+  }
+
+  async close() {
+    await this.page.close();
+  }
+}
+
+/** A program that writes each picture to its standard output, as a byte for each bar. */
+class ProgramPlayer extends Player {
+  /**
+   * @param {string} name
+   * @param {import("./process.mjs").Child} child
+   */
+  constructor(name, child) {
+    super(name);
+    this.child = child;
+    const screen = child.process.stdout.removeAllListeners("data");
+    screen.on("readable", () => {
+      for (let bars; (bars = screen.read(BARS));) this.pictures.push(readPicture(bars));
+    });
+    child.ended.then((code) => {
+      if (code === 0) this.ended = true;
+      else this.failure = `exit code ${code}\n${child.output.slice(-1000)}`;
+    });
+  }
+
+  async close() {
+    await this.child.stop();
+  }
+}
+
+/** @typedef {(command: string[]) => import("./process.mjs").Child} Start */
+
+/** It plays the top variant and its sound, as fast as they come. */
+class Ffmpeg extends ProgramPlayer {
+  /**
+   * @param {string} name
+   * @param {Start} start
+   * @param {string} url
+   * @param {string[]} [inputOptions]
+   */
+  constructor(name, start, url, inputOptions = []) {
+    const output =
+      words(`-map 0:p:${TOP}:v -vf scale=${BARS}:1:flags=neighbor -pix_fmt gray -fps_mode passthrough
+      -threads 1 -flush_packets 1 -f rawvideo pipe:1 -map 0:p:${TOP}:a -f null /dev/null`);
+    super(name, start([...FFMPEG, "-threads", "1", ...inputOptions, "-i", url, ...output]));
+  }
+}
+
+class GStreamer extends ProgramPlayer {
+  /**
+   * @param {string} name
+   * @param {Start} start
+   * @param {"playbin" | "playbin3"} element
+   * @param {string} url
+   */
+  constructor(name, start, element, url) {
+    const sink = `videoconvertscale method=bilinear add-borders=false
+      ! video/x-raw,format=GRAY8,width=${BARS},height=1 ! fdsink sync=true`;
+    super(name, start(["gjs", "-m", join(ROOT, "tests/end_to_end/support/playbin.js"), element, url, sink]));
+  }
+
+  /** @param {number} rendition */
+  choose(rendition) {
+    this.child.process.stdin.write(`speed ${[200, 600, 100_000][rendition]}\n`);
+  }
+
+  rewind() {
+    this.child.process.stdin.write("rewind\n");
+  }
+}
+
+/**
+ * Gives the functions that start each player on a URL.
+ * @param {import("node:test").TestContext} test
+ * @param {import("./process.mjs").Workspace} workspace
+ * @param {string[]} prefix Goes before every player's command.
+ */
+export async function openPlayers(test, workspace, prefix) {
+  const executablePath = workspace.path("chromium");
+  const quoted = [...prefix, CHROMIUM].map((word) => `'${word}'`).join(" ");
+  await writeFile(executablePath, `#!/bin/sh\nexec ${quoted} "$@"\n`, { mode: 0o755 });
+  // Chromium's built-in resolver does not try a name's second address.
+  const newPage = await openBrowser(test, { executablePath, args: ["--disable-features=AsyncDns"] });
+  const start = (/** @type {string[]} */ command) => workspace.start([...prefix, ...command]);
+  return {
+    /** @param {keyof typeof SCRIPTS} library @param {string} url */
+    browser: async (library, url) =>
+      new BrowserPlayer(`${library} on ${url}`, await newPage()).play(library, url),
+    /** @param {"playbin" | "playbin3"} element @param {string} url */
+    gstreamer: (element, url) => new GStreamer(`${element} on ${url}`, start, element, url),
+    /** @param {string} url @param {string[]} [options] */
+    ffmpeg: (url, options) => new Ffmpeg(`ffmpeg on ${url}`, start, url, options),
+  };
+}

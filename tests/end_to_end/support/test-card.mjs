@@ -1,0 +1,99 @@
+// A live stream whose pictures say what they are, so that a test can read any player's screen.
+//
+// A picture is a row of black and white bars: the bits of its frame number, and then those of its rendition.
+import { FFMPEG, words } from "./media.mjs";
+
+export const BARS = 16;
+export const FRAME_RATE = 10;
+export const [LOWEST, MIDDLE, TOP] = [0, 1, 2];
+const FRAME_NUMBERS = 2 ** (BARS - 2);
+const LADDER = [
+  { size: "64x36", rate: "100k" },
+  { size: "128x72", rate: "300k" },
+  { size: "256x144", rate: "900k" },
+];
+
+const FORMATS = {
+  ts: ["-map", "0:a", "-map", "0:a", "-var_stream_map", "v:0,a:0 v:1,a:1 v:2,a:2"],
+  fmp4: [
+    ...words("-hls_segment_type fmp4 -hls_segment_options movflags=+frag_discont -var_stream_map"),
+    "v:0,agroup:a v:1,agroup:a v:2,agroup:a a:0,agroup:a,default:yes",
+  ],
+};
+
+/** @typedef {{frame: number, rendition: number}} Picture */
+
+/**
+ * @param {Iterable<number>} bars The brightness of each, from 0 to 255.
+ * @returns {Picture}
+ */
+export function readPicture(bars) {
+  const code = [...bars].reduce((sum, brightness, bit) => sum + (brightness > 127 ? 2 ** bit : 0), 0);
+  return { frame: code % FRAME_NUMBERS, rendition: Math.floor(code / FRAME_NUMBERS) };
+}
+
+/**
+ * ffmpeg's input and mapping for one rendition. It is padded to its rate, so that players can measure their link.
+ * @param {number} rendition
+ * @param {number} firstFrame
+ */
+function video(rendition, firstFrame) {
+  const { size, rate } = LADDER[rendition];
+  const bars = `geq=lum='255*mod(floor((${rendition * FRAME_NUMBERS + firstFrame}+N)/2^X),2)':cb=128:cr=128`;
+  const source = `color=size=${BARS}x2:rate=${FRAME_RATE},${bars},scale=${size}:flags=neighbor,setsar=1`;
+  return {
+    input: ["-re", "-f", "lavfi", "-i", source],
+    output: words(
+      `-map ${rendition + 1} ${["b", "maxrate", "bufsize"].map((key) => `-${key}:v:${rendition} ${rate}`).join(" ")}`,
+    ),
+  };
+}
+
+/** ffmpeg pushes it twice: as MPEG-TS to the channel "ts", and as fMP4 with an audio group to "fmp4". */
+export class TestCard {
+  #began = performance.now();
+  /** @type {import("./process.mjs").Child[]} */
+  #packagers = [];
+
+  /** @param {import("./cluster.mjs").Cluster} cluster */
+  constructor(cluster) {
+    this.cluster = cluster;
+    this.start();
+  }
+
+  /** No frame that has been encoded so far has a higher number. */
+  get liveFrame() {
+    return Math.ceil(((performance.now() - this.#began) / 1000) * FRAME_RATE);
+  }
+
+  /**
+   * Frame numbers follow the clock. Segment names and sequence numbers begin again.
+   * @param {"from zero" | "by the clock"} [timestamps]
+   */
+  start(timestamps = "from zero") {
+    const offset = timestamps === "from zero" ? 0 : this.liveFrame / FRAME_RATE;
+    const videos = LADDER.map((_, rendition) => video(rendition, this.liveFrame));
+    const encode = [
+      ...words("-re -f lavfi -i sine=sample_rate=48000"),
+      ...videos.flatMap(({ input }) => input),
+      ...videos.flatMap(({ output }) => output),
+      ...words(`-map 0:a -c:v libx264 -pix_fmt yuv420p -preset ultrafast -tune zerolatency -threads 1
+        -x264-params nal-hrd=cbr -g ${2 * FRAME_RATE} -sc_threshold 0 -flags +global_header
+        -c:a aac -aac_coder fast -b:a 32k -f hls -hls_time 2 -hls_flags program_date_time
+        -output_ts_offset ${offset} -master_pl_name master.m3u8 -method PUT -http_persistent 1`),
+    ];
+    this.#packagers = Object.entries(FORMATS).map(([channel, format]) =>
+      this.cluster.workspace.start([
+        ...FFMPEG,
+        ...encode,
+        ...format,
+        `${this.cluster.ingestUrl(channel)}/r%v_.m3u8`,
+      ]),
+    );
+  }
+
+  /** @param {NodeJS.Signals} signal On SIGTERM ffmpeg ends its playlists. */
+  async stop(signal) {
+    await Promise.all(this.#packagers.map((packager) => packager.stop(signal)));
+  }
+}
