@@ -174,9 +174,11 @@ void Front::tick() {
   observation.waiting = hall_.held();
   playlists_.tick(now, observation);
   objects_.tick(now, observation);
-  // A loop that is behind makes deliveries late by itself, which says nothing about the link.
   if (std::max(observation.timer_delay, observation.request_wait) > kLongestDelayForVerdicts) {
-    observation.deliveries.late = observation.deliveries.prompt = observation.deliveries.unhindered = 0;
+    Deliveries& deliveries = observation.deliveries;
+    deliveries.doubtful_late = std::exchange(deliveries.late, 0);
+    deliveries.doubtful_prompt = std::exchange(deliveries.prompt, 0);
+    deliveries.unhindered = 0;
   }
   hall_.flush_sightings(now);
   hall_.meters.flush();

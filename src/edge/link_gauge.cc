@@ -25,6 +25,8 @@ constexpr double kFewestUnhindered = 3;
 constexpr double kUnhinderedShare = 0.15;
 constexpr Duration kLateAgainWithin = 1s;
 constexpr double kUsualFadePerTick = 0.998;
+// Pacing makes a full link look clear now and then, often before its capacity has been learnt.
+constexpr Duration kSuspectFor = 3s;
 
 constexpr Duration kShortestLesson = 400ms;
 // A learnt capacity may be out of date. It is doubted more and more, and dropped once it is plainly wrong or
@@ -41,6 +43,8 @@ void LinkGauge::add(const Deliveries& deliveries) {
   sum.prompt += deliveries.prompt;
   sum.unhindered += deliveries.unhindered;
   sum.late += deliveries.late;
+  sum.doubtful_prompt += deliveries.doubtful_prompt;
+  sum.doubtful_late += deliveries.doubtful_late;
   sum.bytes_served += deliveries.bytes_served;
   sum.bytes_delivered += deliveries.bytes_delivered;
 }
@@ -54,16 +58,20 @@ void LinkGauge::update(Instant now) {
 
   learn(now, now - ticks_.back().began);
   judge(now);
+  if (congested_since_ || (ticks_.back().deliveries.doubtful_late != 0 && !has_no_queue() &&
+                           too_many_late(recent_verdicts(now, true).value_or(Deliveries{})))) {
+    suspected_at_ = now;
+  }
 
   ticks_.push_back({now});
   while (now - ticks_.front().began > kMemory) ticks_.pop_front();
 }
 
-std::optional<Deliveries> LinkGauge::recent_verdicts(Instant now) const {
+std::optional<Deliveries> LinkGauge::recent_verdicts(Instant now, bool doubtful_too) const {
   Deliveries sum;
   for (auto tick = ticks_.rbegin(); tick != ticks_.rend(); ++tick) {
-    sum.late += tick->deliveries.late;
-    sum.prompt += tick->deliveries.prompt;
+    sum.late += tick->deliveries.late + (doubtful_too ? tick->deliveries.doubtful_late : 0);
+    sum.prompt += tick->deliveries.prompt + (doubtful_too ? tick->deliveries.doubtful_prompt : 0);
     if (sum.late + sum.prompt >= kFewestVerdicts && now - tick->began >= kShortestWindow) return sum;
   }
   return std::nullopt;
@@ -81,19 +89,31 @@ bool LinkGauge::has_no_queue() const {
   return unhindered >= std::max(kFewestUnhindered, kUnhinderedShare * verdicts);
 }
 
+double LinkGauge::usually_late(const Deliveries& recent) const {
+  return (recent.late + recent.prompt) * std::max(kLeastUsualShare, usual_late_ / (usual_verdicts_ + 1));
+}
+
+bool LinkGauge::too_many_late(const Deliveries& recent) const {
+  const double usual = usually_late(recent);
+  return recent.late >= kCongestedShare * (recent.late + recent.prompt) &&
+         recent.late >= usual + kDeviations * std::sqrt(usual + 1);
+}
+
+bool LinkGauge::is_suspect(Instant now) const {
+  return suspected_at_ && now - *suspected_at_ < kSuspectFor;
+}
+
 void LinkGauge::judge(Instant now) {
-  const Deliveries recent = recent_verdicts(now).value_or(Deliveries{});
+  const Deliveries recent = recent_verdicts(now, false).value_or(Deliveries{});
   const double verdicts = recent.late + recent.prompt;
-  const double usual = verdicts * std::max(kLeastUsualShare, usual_late_ / (usual_verdicts_ + 1));
-  const bool too_many =
-      recent.late >= kCongestedShare * verdicts && recent.late >= usual + kDeviations * std::sqrt(usual + 1);
+  const double usual = usually_late(recent);
   const Deliveries& last = ticks_.back().deliveries;
   late_in_a_row_ = last.prompt == 0 ? late_in_a_row_ + last.late : 0;
   if (last.late != 0) late_at_ = now;
   if (has_no_queue() || recent.late <= usual + kClearShare * verdicts || now - late_at_ > kLateAgainWithin) {
     congested_since_.reset();
   } else if (!congested_since_ &&
-             (too_many || (late_in_a_row_ >= kTellingRun && usual <= kRarelyLate * verdicts))) {
+             (too_many_late(recent) || (late_in_a_row_ >= kTellingRun && usual <= kRarelyLate * verdicts))) {
     congested_since_ = now;
     delivered_while_congested_ = 0;
   }

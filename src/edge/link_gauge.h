@@ -16,6 +16,9 @@ class LinkGauge {
   void update(Instant now);
 
   std::optional<Instant> congested_since() const { return congested_since_; }
+  // The link was full a moment ago, or looks so to a loop that is behind. That is reason enough to be careful
+  // with newcomers, but not to lower anybody.
+  bool is_suspect(Instant now) const;
   // The load as a share of the capacity. None while the link has not been seen to be full.
   std::optional<double> use() const;
   double bytes_per_second() const { return bytes_per_second_; }
@@ -26,7 +29,9 @@ class LinkGauge {
     Deliveries deliveries;
   };
 
-  std::optional<Deliveries> recent_verdicts(Instant now) const;
+  std::optional<Deliveries> recent_verdicts(Instant now, bool doubtful_too) const;
+  double usually_late(const Deliveries& recent) const;
+  bool too_many_late(const Deliveries& recent) const;
   bool has_no_queue() const;
   void judge(Instant now);
   void learn(Instant now, Duration elapsed);
@@ -38,6 +43,7 @@ class LinkGauge {
   std::optional<Instant> congested_since_;
   Instant congested_at_;
   Instant late_at_;
+  std::optional<Instant> suspected_at_;
   std::uint32_t late_in_a_row_ = 0;
   double delivered_while_congested_ = 0;
   std::optional<double> capacity_;  // In bytes a second.

@@ -20,6 +20,7 @@ constexpr double kUnhinderedShare = 0.3;
 constexpr double kGrowthWithoutQueue = 1.4;
 constexpr double kLateLoopShare = 0.15;  // Of the target.
 constexpr double kGrowth = 1.08;
+constexpr double kMostPatience = 8;
 
 // What the link dropped before pacing began must get through first: each further loss doubles its timeout.
 constexpr Duration kLongestClearing = 1200ms;
@@ -54,7 +55,7 @@ void Pacer::update(const Conditions& conditions) {
 void Pacer::sending(Delivery delivery, Duration head_start, Instant now) {
   const auto size = static_cast<double>(delivery.left());
   usual_size_ += (size - usual_size_) * kSizeSmoothing;
-  if (size < kSmallShare * usual_size_) head_start = std::max(head_start, kSmallHeadStart);
+  if (size < kSmallShare * usual_size_) head_start += kSmallHeadStart;
   if (queue_.empty() && has_room(now)) {
     let_go({std::move(delivery)}, now);
   } else {
@@ -99,15 +100,17 @@ void Pacer::let_go(Reply reply, Instant now) {
 }
 
 // An overdue reply is written off, so that a viewer with a slow link of its own does not hold the window.
+// If none at all arrives they are stuck in the link's queue, and each write-off would only lengthen that.
 void Pacer::follow_replies_under_way(Instant now) {
   bytes_under_way_ = 0;
+  const Round before = round_;
   std::erase_if(under_way_, [&](Reply& reply) {
     reply.delivery.advance();
     const std::size_t left = reply.delivery.left();
     if (left == 0) clearing_until_ = now;
     // On a narrow link one reply can be larger than the window, and takes that much longer.
     const bool over =
-        left == 0 || now - reply.since > target_ * std::max(1.0, static_cast<double>(left) / window_);
+        left == 0 || now - reply.since > target_ * std::max(patience_, static_cast<double>(left) / window_);
     if (over) {
       ++(left == 0 ? round_.on_target : round_.overdue);
       if (left == 0 && now - reply.since <= kUnhindered) ++round_.unhindered;
@@ -116,6 +119,11 @@ void Pacer::follow_replies_under_way(Instant now) {
     }
     return over;
   });
+  if (round_.on_target != before.on_target) {
+    patience_ = 1;
+  } else if (round_.overdue != before.overdue && under_way_.empty()) {
+    patience_ = std::min(kMostPatience, 2 * patience_);
+  }
 }
 
 void Pacer::adapt_window(Instant now) {

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kUnwantedAfter = 10s;
 constexpr int kLongestBlockInTargetDurations = 3;
+constexpr Duration kRepeatWithin = 400ms;  // Sooner than any player that follows the standard reloads.
+constexpr Duration kLongestHoldOfRepeat = 400ms;
 
 std::optional<timeline::PlaylistVersion> version_in(const timeline::State& state, const PlaylistId& id) {
   const timeline::Event* event = state.event(id.channel, id.event);
@@ -37,6 +39,7 @@ void PlaylistDesk::serve_from(const timeline::Event& event, Visit& visit, Instan
     playlist.version = version;
     playlist.replies = {};
     playlist.unblock_at = now;
+    playlist.lately_served.clear();
   }
 
   if (const auto wanted = visit.wishes.block_until; wanted && *wanted >= version.next && !version.ended) {
@@ -46,21 +49,28 @@ void PlaylistDesk::serve_from(const timeline::Event& event, Visit& visit, Instan
     // When the stream pauses, the last playlist is the answer: a 503 would end some players.
     const Instant deadline =
         visit.arrived + kLongestBlockInTargetDurations * std::chrono::seconds(event.policy.target_duration);
-    if (now < deadline) {
-      playlist.unblock_at = playlist.blocked.empty() ? deadline : std::min(playlist.unblock_at, deadline);
-      hall_.note_wait(visit, Wait::kNextSegment);
-      if (playlist.blocked.size() == playlist.blocked.capacity()) {
-        std::erase_if(playlist.blocked, is_abandoned);
-        playlist.blocked.reserve(2 * playlist.blocked.size());
-      }
-      playlist.blocked.push_back(std::move(visit));
-      return;
-    }
+    if (now < deadline) return block(playlist, visit, Wait::kNextSegment, deadline);
+  }
+  // On a tight link, a player that polls is not sent the same text over and over. News still comes at once.
+  if (hall_.stance.pacing && !playlist.lately_served.insert(visit.session).second &&
+      now < visit.arrived + kLongestHoldOfRepeat) {
+    return block(playlist, visit, Wait::kRationing, visit.arrived + kLongestHoldOfRepeat);
   }
 
   ++playlist.requests;
   hall_.sight(visit, event);
   hall_.answer(visit, replies(playlist, event, visit).reply(visit.wishes));
+}
+
+// Until the playlist changes, or at the latest until `deadline`.
+void PlaylistDesk::block(Playlist& playlist, Visit& visit, Wait reason, Instant deadline) {
+  playlist.unblock_at = playlist.blocked.empty() ? deadline : std::min(playlist.unblock_at, deadline);
+  hall_.note_wait(visit, reason);
+  if (playlist.blocked.size() == playlist.blocked.capacity()) {
+    std::erase_if(playlist.blocked, is_abandoned);
+    playlist.blocked.reserve(2 * playlist.blocked.size());
+  }
+  playlist.blocked.push_back(std::move(visit));
 }
 
 TextReplies& PlaylistDesk::replies(Playlist& playlist, const timeline::Event& event,
@@ -92,12 +102,16 @@ void PlaylistDesk::release(Instant now) {
     const timeline::State* settled = hall_.gate.settled(hall_.delta(id.channel), now);
     const bool changed = settled != nullptr && version_in(*settled, id) != playlist.version;
     if (!changed && now < playlist.unblock_at) continue;
-    for (Visit& visit : std::exchange(playlist.blocked, {})) hall_.hold(visit, Wait::kNextSegment);
+    for (Visit& visit : std::exchange(playlist.blocked, {}))
+      hall_.hold(visit, visit.waiting_for.value_or(Wait::kNextSegment));
   }
 }
 
 void PlaylistDesk::tick(Instant now, Observation& observation) {
+  const bool forget = now - forgot_at_ >= kRepeatWithin;
+  if (forget) forgot_at_ = now;
   for (auto& [id, playlist] : playlists_) {
+    if (forget) playlist.lately_served.clear();
     observation.waiting += playlist.blocked.size();
     if (playlist.requests != 0) observation.demand.push_back({id, std::exchange(playlist.requests, 0)});
   }

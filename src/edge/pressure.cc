@@ -33,6 +33,12 @@ constexpr double kLeastPace = 2;
 constexpr Duration kWaryAfterDelay = 10s;
 constexpr double kStillDelayedShare = 0.3;
 constexpr double kWaryGrowthPerSecond = 0.01;
+constexpr double kSuspectLinkGrowthPerSecond = 0.02;
+
+constexpr Duration kPacedAfterFull = 3s;
+// An edge with few viewers takes seconds to see that its link is full, so it also takes its site's word for
+// it, until the segments listed before the cut have been delivered.
+constexpr Duration kPacedAfterLowering = 8s;
 
 void limit_places(Allowance& allowance, std::size_t places, Limit limit) {
   if (places >= allowance.places) return;
@@ -52,6 +58,10 @@ double pace_for(std::size_t viewers, double use, double seconds_per_join) {
   return std::max(kLeastPace, spare_places / seconds_per_join);
 }
 
+double growth(std::size_t viewers, double share) {
+  return std::max(kLeastPace, share * static_cast<double>(viewers));
+}
+
 }  // namespace
 
 Limit Assessment::tightest() const {
@@ -64,10 +74,13 @@ double Assessment::level() const {
 
 Assessment Pressure::assess(const Signs& signs, const LinkGauge& link, Instant now) {
   remember(signs, now);
-  if (!signs.lowered) {
+  if (link.congested_since()) link_full_at_ = now;
+  if (signs.lowered) {
+    if (!lowered_at_) lowered_at_ = now;
+    if (link.use() && !viewers_when_lowered_) viewers_when_lowered_ = signs.viewers;
+  } else {
+    lowered_at_.reset();
     viewers_when_lowered_.reset();
-  } else if (link.use() && !viewers_when_lowered_) {
-    viewers_when_lowered_ = signs.viewers;
   }
 
   Assessment assessment;
@@ -81,14 +94,14 @@ Assessment Pressure::assess(const Signs& signs, const LinkGauge& link, Instant n
   assessment[Limit::kDescriptors] = signs.vitals.descriptors;
   if (assessment[Limit::kLoopDelay] >= (is_wary(now) ? kStillDelayedShare : kAdmissionShare))
     delayed_at_ = now;
-  assessment.allowance = allowance(signs, assessment, now);
+  assessment.allowance = allowance(signs, link, assessment, now);
 
   // Fewer bytes help only where bytes are what costs.
   const double work =
       std::max({assessment[Limit::kProcessor], assessment[Limit::kLoopDelay], assessment[Limit::kLink]});
   assessment.short_ladder = work >= kShortLadderShare;
   assessment.rationing = work >= kRationingShare;
-  assessment.pacing = assessment[Limit::kLink] > 0;
+  assessment.pacing = must_pace(assessment, now);
   const bool bytes_cost =
       link.bytes_per_second() >= kHeavyBytesPerViewerSecond * static_cast<double>(signs.viewers);
   assessment.strained = link_is_strained(signs, link, now) || (bytes_cost && processor_is_strained());
@@ -116,6 +129,13 @@ bool Pressure::is_wary(Instant now) const {
   return delayed_at_ && now - *delayed_at_ < kWaryAfterDelay;
 }
 
+bool Pressure::must_pace(const Assessment& assessment, Instant now) const {
+  if (assessment[Limit::kLink] > 0 || (link_full_at_ && now - *link_full_at_ < kPacedAfterFull)) return true;
+  // Pacing costs processor time, which may be what the site is short of.
+  const bool is_busy = is_wary(now) || assessment[Limit::kProcessor] >= kPacedProcessorShare;
+  return lowered_at_ && now - *lowered_at_ < kPacedAfterLowering && !is_busy;
+}
+
 // Requests wait although the loops run on time. A process that keeps being paused gains nothing from fewer
 // bytes.
 bool Pressure::processor_is_strained() const {
@@ -131,7 +151,10 @@ bool Pressure::link_is_strained(const Signs& signs, const LinkGauge& link, Insta
       static_cast<double>(signs.admitted - past_.front().admitted) / to_seconds(kMemory);
   const auto viewers = static_cast<double>(signs.viewers + 1);
   const double steady_share = viewers / (viewers + kLinkSecondsPerJoin * joins_per_second);
-  if (steady_share <= rush_.steady_share || now - rush_.at >= kRushLasts) rush_ = {now, steady_share};
+  // A rush that the link carried is over, and explains nothing that comes later.
+  if (steady_share <= rush_.steady_share || now - rush_.at >= kRushLasts || !link.is_suspect(now)) {
+    rush_ = {now, steady_share};
+  }
 
   if (!link.congested_since()) return false;
   return rush_.steady_share >= kSteadyShareInRush ||
@@ -139,7 +162,8 @@ bool Pressure::link_is_strained(const Signs& signs, const LinkGauge& link, Insta
          now - *link.congested_since() >= kRushLasts;
 }
 
-Allowance Pressure::allowance(const Signs& signs, const Assessment& assessment, Instant now) const {
+Allowance Pressure::allowance(const Signs& signs, const LinkGauge& link, const Assessment& assessment,
+                              Instant now) const {
   Allowance allowance;
   if (signs.draining) limit_places(allowance, 0, Limit::kDraining);
   for (const Limit limit : {Limit::kMemory, Limit::kDescriptors}) {
@@ -161,9 +185,9 @@ Allowance Pressure::allowance(const Signs& signs, const Assessment& assessment, 
   if (const double use = assessment[Limit::kProcessor]; use >= kPacedProcessorShare) {
     limit_pace(allowance, pace_for(signs.viewers, use, kProcessorSecondsPerJoin), Limit::kProcessor);
   }
-  if (is_wary(now)) {
-    limit_pace(allowance, std::max(kLeastPace, kWaryGrowthPerSecond * static_cast<double>(signs.viewers)),
-               Limit::kLoopDelay);
+  if (is_wary(now)) limit_pace(allowance, growth(signs.viewers, kWaryGrowthPerSecond), Limit::kLoopDelay);
+  if (link.is_suspect(now)) {
+    limit_pace(allowance, growth(signs.viewers, kSuspectLinkGrowthPerSecond), Limit::kLink);
   }
   return allowance;
 }

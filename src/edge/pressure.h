@@ -71,14 +71,18 @@ class Pressure {
   void remember(const Signs& signs, Instant now);
   Duration usual_loop_delay() const;
   bool is_wary(Instant now) const;
+  bool must_pace(const Assessment& assessment, Instant now) const;
   bool processor_is_strained() const;
   bool link_is_strained(const Signs& signs, const LinkGauge& link, Instant now);
-  Allowance allowance(const Signs& signs, const Assessment& assessment, Instant now) const;
+  Allowance allowance(const Signs& signs, const LinkGauge& link, const Assessment& assessment,
+                      Instant now) const;
 
   std::deque<Past> past_;
   double processor_ = 0;  // Smoothed.
   Rush rush_;
   std::optional<Instant> delayed_at_;
+  std::optional<Instant> link_full_at_;
+  std::optional<Instant> lowered_at_;
   std::optional<std::size_t> viewers_when_lowered_;
 };
 

@@ -38,8 +38,11 @@ struct Deliveries {
   std::uint32_t prompt = 0;
   std::uint32_t late = 0;
   std::uint32_t unhindered = 0;  // Of the prompt ones: so quick that they cannot have met a queue.
-  double bytes_served = 0;       // Of all segments.
-  double bytes_delivered = 0;    // Of all segments, estimated from the sample.
+  // Verdicts of a loop that was behind, and so may have made deliveries late by itself. Not counted above.
+  std::uint32_t doubtful_prompt = 0;
+  std::uint32_t doubtful_late = 0;
+  double bytes_served = 0;     // Of all segments.
+  double bytes_delivered = 0;  // Of all segments, estimated from the sample.
 };
 
 // From a front, about its last tick.
