@@ -54,3 +54,5 @@ in doubt. Its unit test showed that. Segments with an init segment or a key are 
 - **Shaka Player on fMP4 missed the end** in 3 of 8 runs in which it had played through two restarts: once it
   stayed at its last frame, and twice it ended early. Six ends with no restart before them were clean. The cause is unknown, so
   the test ends that stream with a Shaka that joined after the restarts.
+- **Chromium on fMP4 froze** in 1 of 11 runs, at the second restart, with no error. The cause is unknown, and the test still
+  demands that it plays on.
