@@ -32,12 +32,26 @@ going: 250,304 reconnections on two edges, and in a larger run 734 stalls. Refus
 minute, left 547.
 
 What remains: a refusal costs a connection. A crowd that connects faster than the edge can refuse fills the listen queue, where
-viewers who must reconnect wait with it.
+viewers who must reconnect wait with it. `overload-processor` at full size shows this, and misses its goal: 95,000 came to 7 edges in
+4 s, each could refuse about 2,100 a second, and there were 124 stalls among some 35,000 viewers. Hoppers, who keep opening connections,
+are the likely victims: on a single edge, where they open none, nobody stalled. Three remedies were tried on that single edge.
+
+| Option | Result |
+|---|---|
+| Accept 64 or 128 connections a round instead of 32 | 2,175 and 3,358 stalls instead of none: refusals took the time of connected viewers. |
+| Pace joins once two ticks in a row are 30 ms late | The same 2,000 got in during the first second, in three runs. Dropped, as it could refuse a restarting audience. |
+| A listen queue of 2,048 instead of 4,096 | 2,162 reconnections instead of 2,919, in one run each. Too little to tell. |
+| Refuse straight after `accept`, by a look at the first bytes | Reasoned only. It would make refusals cheaper, but not with TLS. |
 
 ## The link and descriptors
 
 A newcomer fetches three segments at once, so a rush fills a link long before its steady load would. The edge takes what the full link
 delivers as its capacity, and paces joins to what is left. The 70 links of one run carried about 50,000 viewers, and 40,140 played. In
 that run one newcomer stalled, probably on a packet lost before the link was known to be full.
+
+A loop that is behind cannot tell its own lateness from the link's, so its verdicts were thrown away. On a very busy machine 73,000
+were then admitted to links for 50,000. Such verdicts now slow joins to 2% a second, and still neither pace nor lower anybody.
+
+With `max_viewers = 900` on 70 edges and twice that demand, 52,696 played: 83.6%, with no stall and a segment wait p99.9 of 7 ms.
 
 With 1,200 descriptors an edge, of which 900 are for connections, 52,626 viewers played on 70 edges: 83.5%, with no stall.

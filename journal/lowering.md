@@ -45,6 +45,24 @@ on time, which lets what was dropped get through.
 **The limit.** With the cap at 50% of what the edge was sending, at the worst moment of the segment cycle, 50 of 5,000 viewers stalled.
 The bytes already listed then need more than the player's 4 s.
 
+## Few viewers on a link with a deep queue
+
+At `--small` size an edge has about 25 viewers, and the capped link's queue holds over 3 s. The slowest probe took nearly all of the 4 s
+that a new segment is allowed, and sometimes more. Each row adds to the one before; runs were made three or four at a time.
+
+| Change | Slowest probe | Segment wait p99.9 |
+|---|---|---|
+| None (3 runs) | 3.3 to 3.8 s | 2.4 to 2.5 s |
+| Every edge paces once its site is lowered (4) | 3.3 to 3.8 s | 2.6 to 2.8 s |
+| Repeated reloads wait for news (4) | 3.1 to 3.8 s | 2.4 to 2.5 s |
+| A rush that the link carried is forgotten; slower write-offs while nothing arrives; small replies of laggards go first (4) | 2.6 to 2.8 s | 1.1 s |
+| **The usual size of a reply is known from the first few** (4) | 2.4 to 2.6 s | 1.0 to 1.1 s |
+
+My first two guesses, edges that had not noticed and polling that ate the link, were small causes at best. A log of every reply showed
+that the site was lowered up to 2.3 s after the cap, so that one more full segment was listed. The edges had noticed, but still excused
+the congestion by a rush of joins that had ended seconds before. The pacer also wrote off replies that were stuck in the link's queue
+and sent more after them. The three changes of the fourth row were not measured apart.
+
 ## How far, and coming back
 
 The first cut left 45% of the load, a ceiling of 1.6 Mbit/s. With the playlists that is about the whole halved link, so the backlog

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/text.h"
+#include "base/fleet.h"
 #include "edge/entry.h"
 #include "edge/route.h"
 #include "edge/site_watch.h"
@@ -14,9 +14,7 @@ namespace {
 constexpr Duration kLongestDelayForVerdicts = 40ms;
 
 std::string_view entry_of(const http::Request& request) {
-  std::string_view authorization = request.header("Authorization");
-  const bool is_bearer = equal_ignoring_case(take_until(authorization, ' '), "Bearer");
-  return request.query("entry").value_or(is_bearer ? trim(authorization) : "");
+  return request.query("entry").value_or(bearer_token(request));
 }
 
 bool same_ceilings(const timeline::State& a, const timeline::State& b) {

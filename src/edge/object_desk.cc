@@ -125,7 +125,6 @@ void ObjectDesk::tick(Instant now, Observation& observation) {
   observation.waiting += pacer_.waiting();
   for (auto& [digest, waiting] : awaited_) {
     // The first stays, as the sign that a fetch is under way.
-
     waiting.erase(std::remove_if(waiting.begin() + 1, waiting.end(), is_abandoned), waiting.end());
     observation.waiting += waiting.size();
   }

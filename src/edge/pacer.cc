@@ -54,7 +54,7 @@ void Pacer::update(const Conditions& conditions) {
 
 void Pacer::sending(Delivery delivery, Duration head_start, Instant now) {
   const auto size = static_cast<double>(delivery.left());
-  usual_size_ += (size - usual_size_) * kSizeSmoothing;
+  usual_size_ += (size - usual_size_) * std::max(kSizeSmoothing, 1 / ++sizes_seen_);
   if (size < kSmallShare * usual_size_) head_start += kSmallHeadStart;
   if (queue_.empty() && has_room(now)) {
     let_go({std::move(delivery)}, now);

@@ -60,6 +60,7 @@ class Pacer {
   double window_ = 0;       // The most bytes under way.
   double least_window_ = 0;
   double usual_size_ = 0;
+  double sizes_seen_ = 0;
   double patience_ = 1;  // In targets. Above 1 while replies are written off and none arrives.
 
   std::multimap<Instant, Reply> queue_;  // By arrival, less any head start.

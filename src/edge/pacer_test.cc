@@ -82,6 +82,14 @@ TEST_F(PacedLink, AHeadStartPassesThoseWhoHaveWaitedLess) {
   EXPECT_LT(laggard->delivered, viewers[20]->delivered);
 }
 
+TEST_F(PacedLink, AddsLittleToAQueueThatTheLinkAlreadyHas) {
+  run(1500ms);
+  link_free = host.now() + 1500ms;
+  for (int i = 0; i < 100; ++i) send();
+  run(1400ms);
+  EXPECT_GE(pacer.waiting(), 70);
+}
+
 TEST_F(PacedLink, LetsEverythingGoWhenTheLinkIsNoLongerTight) {
   run(50ms);
   for (int i = 0; i < 100; ++i) send();

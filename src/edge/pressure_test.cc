@@ -30,7 +30,7 @@ class SharedLink {
       now_ += kTick;
       gauge.add(sampler_.tick(now_));
       gauge.update(now_);
-      assessment = pressure_.assess({.viewers = viewers_.size()}, gauge, now_);
+      assessment = pressure_.assess({.viewers = viewers_.size(), .admitted = admitted}, gauge, now_);
       if (assessment.strained && !strained_after) strained_after = now_ - start;
     }
     return strained_after;
@@ -40,6 +40,7 @@ class SharedLink {
   void keep_viewers(std::size_t count) { viewers_.resize(count); }
 
   double capacity = 1000;  // In viewers.
+  std::uint64_t admitted = 0;
   LinkGauge gauge;
   Assessment assessment;
 
@@ -85,6 +86,29 @@ TEST(Pressure, ALinkThatHalvesIsNoticedWithinASecond) {
   link.capacity = 500;
   EXPECT_LE(link.run(3s).value(), 1s);
   EXPECT_TRUE(link.refuses());
+}
+
+TEST(Pressure, ARushThatTheLinkCarriedDoesNotDelayLowering) {
+  SharedLink link;
+  link.add_viewers(850);
+  link.run(30s);
+  link.admitted = 400;
+  link.run(2500ms);
+  link.capacity = 500;
+  EXPECT_LE(link.run(3s).value(), 1s);
+}
+
+TEST(Pressure, ALateLoopsVerdictsSlowJoinsAndLowerNobody) {
+  LinkGauge gauge;
+  Pressure pressure;
+  Assessment last;
+  for (int tick = 0; tick < 300; ++tick) {
+    gauge.add(tick < 100 ? Deliveries{.prompt = 12} : Deliveries{.doubtful_prompt = 2, .doubtful_late = 10});
+    gauge.update(Instant(tick * kTick));
+    last = pressure.assess({.viewers = 1000}, gauge, Instant(tick * kTick));
+    ASSERT_FALSE(last.strained || last.pacing);
+  }
+  EXPECT_EQ(last.allowance.joins_per_second, 20);
 }
 
 TEST(Pressure, AFullLinksCapacityIsLearntAndInTimeForgotten) {
@@ -141,6 +165,11 @@ Assessment assessed(const std::function<Signs(int)>& signs_at) {
 TEST(Pressure, ALoopMustBeLateAgainAndAgainToCount) {
   EXPECT_EQ(assessed([](int tick) { return Signs{.timer_delay = tick % 3 == 0 ? 5s : 0s}; }).level(), 0);
   EXPECT_EQ(assessed([](int) { return Signs{.request_wait = 200ms}; }).allowance.joins_per_second, 0);
+}
+
+TEST(Pressure, AnEdgePacesWhenItsSiteIsLoweredUnlessItIsBusy) {
+  EXPECT_TRUE(assessed([](int) { return Signs{.lowered = true}; }).pacing);
+  EXPECT_FALSE(assessed([](int) { return Signs{.vitals = {.processor = 0.9}, .lowered = true}; }).pacing);
 }
 
 TEST(Pressure, OnlyALoopThatRunsAndIsBehindAsksForLowering) {

@@ -22,6 +22,25 @@ TEST_F(Serving, ASessionWorksOnEveryEdgeWithTheSameText) {
   EXPECT_EQ(get(segment).body.view(), StandInShield::content(2, 0));
 }
 
+TEST_F(Serving, WhilePacingARepeatedReloadWaitsBrieflyForNews) {
+  // Of three requests, the first and the last go to the same loop.
+  const auto repeated_reload = [&] {
+    ask(playlist);
+    ask(playlist);
+    auto repeat = ask(playlist);
+    world.run_for(kTick);
+    return repeat;
+  };
+  EXPECT_TRUE(repeated_reload()->response);
+
+  shield.commit({timeline::SetCeiling{.site = "north", .bandwidth = 1'000'000}});
+  world.run_for(1s);
+  const auto unchanged = repeated_reload();
+  EXPECT_FALSE(unchanged->response);
+  world.run_for(450ms);
+  EXPECT_EQ(unchanged->response.value().status, 200);
+}
+
 TEST_F(Serving, AllLoopsShareOneFetchWhateverTheRequestsSay) {
   const std::string segment = beside(playlist, uris(get(playlist)).back());
   current = 1;
