@@ -33,20 +33,29 @@ The kernel reads lent pages after the call returns, so they are never reused, on
 | nginx 1.31 | 43,603 (38,390 to 47,389) |
 
 We expected the parser and allocations to matter. No function of ours reaches 1% of the profile, and waking up does. The sleep is
-network cards' interrupt moderation, done in the loop. Its gain did not repeat in full: the later series below puts it at 13%.
+network cards' interrupt moderation, done in the loop. Its gain did not repeat in full: the two series below put it at 13 and 25%.
 It starts at 500 connections, because a few clients that ask again at once would each wait for it. Sleeping right after a round, or only once
 the loop has nothing ready, made no difference (50,047 and 49,694). We kept the second, which cannot starve another port.
 
+A later series tried two more changes at 1/100 size. Against 56,509 (51,046 to 71,241), a sleep of 3 ms gave 60,578 (52,899 to 68,399), and a
+fixed `SO_SNDBUF` 74,965 (68,810 to 76,648). The second looks like a gain, and on the Xeon it gave 114,856 (98,719 to 120,349) against
+97,117 (85,686 to 117,693). But the ranges overlap, the unchanged program reached 75,219 on other cores of the same machine, and we know no cause.
+A fixed size also ends the kernel's tuning for distant viewers. We kept neither, and the buffer deserves a longer series.
+
 ## Against the baseline
 
-The tag `baseline` already had this server, splicing and our own TLS records. It lacks the sleep and the cipher for Zen 3.
+The tag `baseline` already had this server, splicing and our own TLS records. It lacks the sleep, and on Zen 3 it takes its cipher
+from OpenSSL. Three alternated rounds on Zen 3:
 
-| Cell | Baseline | Commit 2648627 | Ratio |
+| Cell | Baseline | Commit 6f935ed | Ratio |
 |---|---|---|---|
-| Full size, TLS | 2,331 (2,156 to 2,354) | 3,255 (3,179 to 3,763) | 1.40 |
-| 1/100, TLS | 37,397 (34,623 to 45,097) | 51,029 (50,992 to 69,349) | 1.36 |
-| Full size, HTTP | 7,647 (7,636 to 8,522) | 8,378 (7,996 to 9,272) | 1.10, within the noise |
-| 1/100, HTTP | 46,424 (45,989 to 48,133) | 52,247 (48,651 to 60,577) | 1.13 |
+| Full size, TLS | 2,542 (2,393 to 2,601) | 2,988 (2,846 to 3,321) | 1.18 |
+| 1/100, TLS | 38,005 (35,448 to 41,621) | 49,449 (48,009 to 54,124) | 1.30 |
+| Full size, HTTP | 8,704 (8,489 to 8,892) | 9,118 (8,321 to 9,410) | 1.05, within the noise |
+| 1/100, HTTP | 52,532 (47,396 to 56,085) | 65,892 (57,708 to 75,219) | 1.25 |
+
+An earlier series, at commit 2648627 with [a cipher since removed](tls-records.md), gave 1.40, 1.36, 1.10 and 1.13. Its ratio to the best peer at
+1/100 in plain HTTP was 1.48, and this one's is 1.76. We made that path no faster in between, so the gap shows how far series differ.
 
 ## What the machine adds
 

@@ -18,7 +18,8 @@ Viewers per core, median and range of three alternated rounds of `tidewave bench
 | The same, with ipsec-mb as an OpenSSL provider | 2,274 (2,070 to 2,440) | 38,184 (30,956 to 38,737) | 3,601 (3,467 to 3,780) |
 | Own records, OpenSSL 3.0's cipher | 2,856 (2,778 to 3,343) | 47,669 (47,145 to 51,665) | |
 | Own records, ipsec-mb | 3,114 (2,809 to 3,284) | 51,061 (49,367 to 58,532) | **4,566** (4,462 to 4,667) |
-| Own records, own VAES cipher | **3,752** (3,007 to 4,285) | **55,376** (44,662 to 64,794) | |
+| Own records, own VAES cipher (removed) | 3,752 (3,007 to 4,285) | 55,376 (44,662 to 64,794) | |
+| Own records, libgcrypt (a later series) | **2,988** (2,846 to 3,321) | **49,449** (48,009 to 54,124) | |
 | Kernel TLS | Not measured: the kernel was built without it | | |
 
 The provider is in commit bb43044, and was removed in the next. Batched `SSL_write` still carries TLS 1.2.
@@ -27,25 +28,35 @@ The provider is in commit bb43044, and was removed in the next. Batched `SSL_wri
 
 Own records for TLS 1.3. With the same cipher they beat the provider by 27 to 37%. OpenSSL copies each record into its own
 buffer and then out to ours, while we seal from the cached segment straight into the send buffer. Memory settles it:
-freeing OpenSSL's state after the handshake leaves 2 to 4 KB a viewer.
+freeing OpenSSL's state after the handshake leaves 4 to 6 KB a viewer.
 
 The price is about 200 lines of protocol: key updates, alerts, padding and the record limit. OpenSSL gives the secrets only through its key
 log, and has already sent the ticket under the server's secret, so we count its records to find our first sequence number. A client that
 asks for small records stays with OpenSSL.
 
-## A cipher of our own, reluctantly
+## The cipher on Zen 3: we wrote one, and took it out
 
 We assumed that ipsec-mb covered VAES. Version 1.3 uses it for GCM only with AVX-512. On Zen 3 the lead over nginx was then
-1.4 to 1.55, with over half of the time in user code, nearly all of it the cipher. A 16 KB record takes, in ns:
+1.4 to 1.55, with over half of the time in user code, nearly all of it the cipher. So commit 9379831 added an AES-128-GCM of our own.
+It brought the full-size figure to 3,255 (3,179 to 3,763), 1.9 times the best peer, and an idle viewer to 2.1 KB.
 
-| | OpenSSL 3.0 | `gcm_avx2.cc` | ipsec-mb with AVX-512 |
-|---|---|---|---|
-| Zen 3 | 4,208 | 2,236 | |
-| Xeon | 3,234 | 1,875 | 1,263 |
+We removed it in ed1ce34. It matched OpenSSL at every record size, but that shows right answers, not the absence of leaks, and nobody
+outside had reviewed it. An operator should not have to trust a home-made cipher, and it would get no one else's fixes.
+Then we timed the libraries, three runs of 100,000 records each, in ns a record:
 
-Writing cryptography is a last resort. We did it because the risk is narrow: one mode and one key size, made of processor
-instructions with no table or branch on a secret, and a wrong byte fails at every client. A test compares it with OpenSSL at every
-record size. It has had no outside review. Delete it when Debian's OpenSSL or ipsec-mb has VAES for AVX2.
+| Zen 3 | 16 KB | 1 KB |
+|---|---|---|
+| OpenSSL 3.0 | 4,272 (4,236 to 4,371) | 563 (561 to 571) |
+| ipsec-mb 1.3, AVX2 | 4,049 (4,014 to 4,168) | 300 (297 to 302) |
+| **libgcrypt 1.10** | 3,367 (3,346 to 3,375) | 355 (351 to 361) |
+| Our own, in an earlier test where OpenSSL took 4,208 | 2,236 | |
+
+libgcrypt has VAES for the counter mode, and wins by 17 to 21% on the full records that carry nearly all bytes. We kept it for
+processors with VAES alone. On the Xeon ipsec-mb takes 1,263 ns against OpenSSL's 3,234, and stays. The three libraries were not
+compared end to end in one series, and the rows of the first table differ by less than their noise.
+
+The price: the ratio at full size fell from 1.9 to 1.5, and an idle viewer grew to 6.1 KB. Not all of that fall is the cipher. Our figure fell
+by 8%, and the best peer's was 17% higher in the later series. At the real cadence the ratio fell from 2.1 to 1.3.
 
 ## The size of a batch
 
@@ -53,6 +64,23 @@ On Zen 3, 48, 128, 256 and 1,024 KB gave 3,587, 3,950, 3,350 and 3,914, inside e
 4% ahead of 128. Twelve rounds of it beside the peers then gave 3,298 (2,563 to 3,573) and a ratio of 1.93, against 1.92. We kept 128 KB.
 
 A batch is never larger than the socket's free room (`SO_MEMINFO`). Otherwise each slow reader would hold a whole sealed batch.
+
+## Sending: nothing more to gain
+
+Viewers per core at full size, three alternated rounds. The Xeon's other cores were busy. We kept none of these.
+
+| Change | Zen 3 | Xeon |
+|---|---|---|
+| **None** | 3,160 (3,008 to 3,162) | 5,317 (4,796 to 5,640) |
+| `SO_SNDBUF` of 4 MB asked for | 3,032 (2,659 to 3,142) | 5,461 (4,182 to 5,682) |
+| `TCP_NOTSENT_LOWAT` of 128 KB | 2,986 (2,796 to 3,093) | 5,405 (4,383 to 5,406) |
+| Batches of 16 KB | | 4,760 (4,579 to 4,780) |
+| Batches of 512 KB | | 4,839 (3,781 to 4,845) |
+| Sealing into fresh huge pages and splicing them, with no copy | | 4,097 (3,982 to 4,264) |
+
+We expected the last to win, and it lost 23%. Our reading, not profiled: lent pages can never be reused, so each is zeroed and written
+outside the processor's cache, while the copy reads a buffer that is still in it. Reusing them once acknowledged would corrupt replies on
+loopback, where the receiver's queue still refers to them (reasoned only).
 
 ## Handshakes
 
@@ -66,5 +94,5 @@ overloaded the benchmark's warm-up until that was paced.
 - Three series of comparisons measured nothing. The variants were chosen by a wrapper script, but the benchmark starts the program named
   in `nodes.json`. We believed a 10% "gain" from them, and noticed only when a send for each record tied with the best design.
   Put a variant that must lose into every comparison.
-- The 2x goal at full size was missed: 1.9 on Zen 3 and 1.4 on the Xeon, where OpenSSL 3.6 gives the peers VAES too.
-  Two thirds of what is left is the kernel. Kernel TLS with a network card that encrypts is the next thing to try.
+- The 2x goal at full size was missed: 1.5 on Zen 3 and 1.4 on the Xeon, where OpenSSL 3.6 gives the peers VAES too.
+  Over half of what is left is the kernel. Kernel TLS with a network card that encrypts is the next thing to try.
