@@ -46,8 +46,10 @@ are the likely victims: on a single edge, where they open none, nobody stalled. 
 ## The link and descriptors
 
 A newcomer fetches three segments at once, so a rush fills a link long before its steady load would. The edge takes what the full link
-delivers as its capacity, and paces joins to what is left. The 70 links of one run carried about 50,000 viewers, and 40,140 played. In
-that run one newcomer stalled, probably on a packet lost before the link was known to be full.
+delivers as its capacity, and paces joins to what is left. On 70 links that carried about 50,000 viewers, 47,220 played,
+with 97% of their bitrate and no lowering. One viewer stalled, 2.3 s after the crowd came, so it was a newcomer with one segment in
+hand. Its second was probably lost in the link's queue before the link was known to be full; an earlier run had one such stall too.
+Pacing from the start of any rush might prevent it, at a cost to every restarting audience (reasoned only).
 
 A loop that is behind cannot tell its own lateness from the link's, so its verdicts were thrown away. On a very busy machine 73,000
 were then admitted to links for 50,000. Such verdicts now slow joins to 2% a second, and still neither pace nor lower anybody.

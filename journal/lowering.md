@@ -63,6 +63,10 @@ that the site was lowered up to 2.3 s after the cap, so that one more full segme
 the congestion by a rush of joins that had ended seconds before. The pacer also wrote off replies that were stuck in the link's queue
 and sent more after them. The three changes of the fourth row were not measured apart.
 
+At full size, 50,000 viewers on 70 edges, the slack is still thin. On a quiet machine the fourth row had no stall, a longest wait of 2.7 s
+and a slowest probe of 2.6 s. The fifth ran on a busy one, where the audience itself was up to 340 ms late during the cap, and had 36
+stalls within one second, 4.4 s after the cap. Lowering came equally soon in both runs. I suspect the machine, but have not shown it.
+
 ## How far, and coming back
 
 The first cut left 45% of the load, a ceiling of 1.6 Mbit/s. With the playlists that is about the whole halved link, so the backlog
