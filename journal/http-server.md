@@ -38,9 +38,8 @@ It starts at 500 connections, because a few clients that ask again at once would
 the loop has nothing ready, made no difference (50,047 and 49,694). We kept the second, which cannot starve another port.
 
 A later series tried two more changes at 1/100 size. Against 56,509 (51,046 to 71,241), a sleep of 3 ms gave 60,578 (52,899 to 68,399), and a
-fixed `SO_SNDBUF` 74,965 (68,810 to 76,648). The second looks like a gain, and on the Xeon it gave 114,856 (98,719 to 120,349) against
-97,117 (85,686 to 117,693). But the ranges overlap, the unchanged program reached 75,219 on other cores of the same machine, and we know no cause.
-A fixed size also ends the kernel's tuning for distant viewers. We kept neither, and the buffer deserves a longer series.
+fixed `SO_SNDBUF` 74,965 (68,810 to 76,648). The second looked like a gain, and did so on the Xeon too. It was noise: 15 more alternated pairs gave
+57,064 (49,069 to 66,524) with it and 58,474 (54,694 to 63,025) without. We kept neither. Three rounds can show a gain of 30% that is not there.
 
 ## Against the baseline
 

@@ -56,7 +56,7 @@ processors with VAES alone. On the Xeon ipsec-mb takes 1,263 ns against OpenSSL'
 compared end to end in one series, and the rows of the first table differ by less than their noise.
 
 The price: the ratio at full size fell from 1.9 to 1.5, and an idle viewer grew to 6.1 KB. Not all of that fall is the cipher. Our figure fell
-by 8%, and the best peer's was 17% higher in the later series. At the real cadence the ratio fell from 2.1 to 1.3.
+by 8%, and the best peer's was 17% higher in the later series. At the real cadence the ratio fell from 2.1 to 1.3, and eight cores from 6.8 times one core to 5.9.
 
 ## The size of a batch
 
