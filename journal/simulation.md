@@ -31,7 +31,7 @@ A match costs 0.13 CPU seconds for about 43 simulated seconds and 11 faults.
 | First 400 | 63 | Most were the simulator's own (below). The rest: after a packager restart whose requests went to varying origins, a segment was acknowledged but never listed, or published twice |
 | 48,000 | 189 | 161 around a packager restart. Of the rest, 22 late end markers; a copy left unsynced after a kill, which repair counted as done; calls stuck in back-off after a partition healed; five origin fetches against a bound of four |
 | 197,500 | 25, and one crash | 3 backwards playlists (below); 12 acknowledged segments replaced by a stand-in; 6 false refusals; 3 publishing pauses of 1.1 to 1.8 s; an origin that never finished catching up. The crash was the scrub recursing without end through a callback that ran at once |
-FINAL
+| 200,000, on f559490 (2.2 million faults, 2,400 simulated hours) | 10 | No wrong byte, loss or backwards playlist. Still open: 8 publishing pauses of 1.05 to 1.8 s (such as seed 30116838), a late end marker (30141386) and a false refusal (30240966) |
 
 Agreement itself never forked or lost an entry. We had expected it to be the hard part. Nearly everything was in the
 rules that guess what a packager meant.
@@ -68,3 +68,4 @@ Each is a one-line edit to a copy of one source file (`tests/sim/planted/bugs.cm
   fault of the edge, and was fixed there.
 - Its packager retried a final "came too late" for ever. It now gives up, and that is a violation unless the upload had
   been held up for a whole segment.
+- A review found both of those replacements laxer than the originals, and they were tightened.

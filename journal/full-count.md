@@ -1,0 +1,56 @@
+# Growing to four million viewers
+
+Current figures are in [sizing](../docs/sizing.md). This is the order in which things gave way.
+
+## A tenth, at 100,000 viewers a machine: collapse
+
+The plan was 50 edges and 100,000 viewers on each 8-core machine, which had held on 8 cores of one large one. Between real
+machines it ran out of processor at about 80,000. Polls and fills now crossed tunnels, and the hoppers alone opened 6,600
+connections a second.
+
+The failure was worse than the shortage. The shields' machine sat at 69% user time for minutes, and had accepted 2 million
+connections and reset 1.8 million. A slow fill was hedged, the hedge opened a TLS connection, the loser was dropped in the
+middle of its handshake, and the handshakes made the next fill slow. The simulator has no processor, so it could not show this.
+Handshakes now belong to the pool and not to a call, one or two for each peer, and are never abandoned.
+
+The audience also looked up a host name for each connection, and crashed once it was late.
+
+## A tenth, at 50,000 a machine: a cold mesh
+
+This held for 220 of its 250 s. All 1,106 stalls came at the start, when the first segments made 9,600 connections at once:
+6 ms each, as those machines prefer P-384. Caches now greet every shield at four a second from their start. At full count the
+shields' machines then showed one 10 s burst at 44% user time, a minute before the stream.
+
+Resuming sessions would have saved only 20%, since the key exchange remains. We left the machines' TLS policy alone.
+
+## Full count, first run: the cure was the disease
+
+Refreshes, fills and agreement, which we had expected to give way, did nothing of note: one origin fetch for each segment, and
+a publish delay of 516 ms at p99 against 459 ms on 20 edges. What broke was the newest mechanism, the edge's sense of a full
+link. It judges by how soon deliveries are acknowledged. After 100 edges died, busy machines made deliveries late, edges
+reported full links, and the origins lowered site after site to 11% of the bitrate. No link was full.
+
+## Second run: half a cure
+
+A site is now lowered only when a third of its edges are strained, and quick deliveries veto the verdict. The bitrate came back
+to 99.5%. Stalls rose from 3,053 to 84,840, and the run was void because the audience was late. Our reading, not proven: the
+needless lowering had been relieving the machines, and the pacer still engaged on the false signal. Probes on loopback waited up
+to 9 s on machines that were 13 to 25% idle, beside 6,400 warnings of a full link, so they were waiting in our own queue.
+
+## What to try next
+
+The pacer removed 331 stalls on one capped link, and may have caused 80,000 here. It must be unable to do harm: bound the wait in
+its queue to a few hundred milliseconds unless nearly *all* deliveries are slow. Then run the night once without it, to tell its
+share from the machines'. The fault has not been reproduced on one machine. A congested path for a fifth of one edge's viewers is
+the case to build first.
+
+## Distance
+
+With 80 ms and 1% loss between the tiers nothing needed tuning. 13% of playlist requests were held, for 279 ms at p99, so δ stays
+at 300 ms. Two segments of 816 cost a second origin fetch, probably because a lost packet looks like a slow parent.
+
+## Origins on three machines
+
+Under 5,000 viewers and 11 channels, each origin lost power in turn, each was partitioned (one of them one way), one was
+replaced by a blank machine, and then all three lost power while every cache restarted. An upload waited 660 ms at most outside
+that last step, and all 7,854 acknowledged segments were fetched afterwards.
