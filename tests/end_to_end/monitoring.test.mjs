@@ -49,6 +49,7 @@ test("a live cluster shows in Prometheus and on the status page", async (t) => {
   await HlsJs.play(await openPage(t), (await printed(up, /player: +(\S+)/))[1]);
 
   const page = await openPage(t);
+  await page.setViewportSize({ width: 1280, height: 720 });
   const pageUrl = (await printed(up, /Status page: +(\S+)/))[1];
   /** @type {string[]} */
   const mishaps = [];
