@@ -51,8 +51,35 @@ in doubt. Its unit test showed that. Segments with an init segment or a key are 
   GStreamer resolves no name, even from a hosts file.
 - **nss_wrapper** gave the two-address name without a namespace, but GStreamer then failed to connect at 3 starts in about 40.
   I suspect GLib's two concurrent lookups. A mount namespace has not failed.
-- **Shaka Player on fMP4 missed the end** in 3 of 8 runs in which it had played through two restarts: once it
-  stayed at its last frame, and twice it ended early. Six ends with no restart before them were clean. The cause is unknown, so
-  the test ends that stream with a Shaka that joined after the restarts.
-- **Chromium on fMP4 froze** in 1 of 11 runs, at the second restart, with no error. The cause is unknown, and the test still
-  demands that it plays on.
+
+## Three faults at a restart on fMP4
+
+Chromium seemed to freeze at a restart in 1 of 11 runs, and Shaka Player missed the end in 3 of 8. The guess for both was a kill
+between the audio's and the video's upload, which leaves an `EXT-X-GAP`. It was wrong for both: with that case forced, Chromium,
+Shaka, hls.js and ffmpeg played to the end in 4 of 4 runs. Logging every jump in frame numbers, with a proxy that rewrote the
+playlists for some players, showed three separate faults.
+
+**Shaka misplaces segments after a delta update** near a discontinuity. It then skips or replays seconds, and misses the end.
+
+| Option | Outcome |
+|---|---|
+| Deltas that stop skipping at the first discontinuity | No cure: 12 of 12 still missed the end. I do not know why. |
+| No dates | Cured it, but dates are the packager's to give. |
+| No deltas at all | 6 of 6 clean. |
+| The whole playlist while it lists a discontinuity | Chosen. 6 of 6 clean, beside 6 of 6 with deltas that skipped or ended short. It costs the saving until the discontinuity slides out. |
+
+**A gap in the audio can stop Shaka**, with error 1011: 7 of 23 players through two restarts. With the last audio segment listed again
+in its place, 0 of 11. So audio that lacks only the newest number repeats once. The rule cannot wait for the discontinuity, because
+the wait for the segment may end before the restart shows. Repeating video replayed two seconds of picture, so video keeps its gap.
+A repeat in the middle of a stream is not measured, and is not done. With both changes, 20 of 20 Shaka players ended cleanly after two
+restarts, 12 of them with the audio left short.
+
+**Chromium did not freeze. It jumped back to where it had joined**, and was still replaying when the test gave up. It did so in 4 of
+40 players, with and without a gap or dates, as its buffer ran dry. From a plain server, with no restart and no discontinuity, a
+playlist that paused for 8 s made 10 of 15 do it, depending on the segment at which they joined. In `HlsRenditionImpl::CheckState`, a
+clock exactly at the buffer's end is neither in the range nor after it, so it is taken to be before it: that fits, but is only read
+from the source. Chromium ignores `HOLD-BACK`, and I found no playlist that prevents it. The test still demands that it plays on, so
+it can fail for this reason.
+
+**Still open:** in the full test, where Shaka's choice of rendition is fixed, it stopped with error 1011 at a restart in 2 of 5 runs,
+one of them with the audio's repeat in place. I suspect a gap in the video, which it survived when free to choose. That is not checked.
