@@ -82,4 +82,5 @@ from the source. Chromium ignores `HOLD-BACK`, and I found no playlist that prev
 it can fail for this reason.
 
 **Still open:** in the full test, where Shaka's choice of rendition is fixed, it stopped with error 1011 at a restart in 2 of 5 runs,
-one of them with the audio's repeat in place. I suspect a gap in the video, which it survived when free to choose. That is not checked.
+one of them with the audio's repeat in place, and in a third run it stuck with no error. With both changes, 2 of 4 runs
+passed both restarts, and none has been seen through its end step. I suspect a gap in the video, which it survived when free to choose. That is not checked.
