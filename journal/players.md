@@ -84,3 +84,10 @@ it can fail for this reason.
 **Still open:** in the full test, where Shaka's choice of rendition is fixed, it stopped with error 1011 at a restart in 2 of 5 runs,
 one of them with the audio's repeat in place, and in a third run it stuck with no error. With both changes, 2 of 4 runs
 passed both restarts, and none has been seen through its end step. I suspect a gap in the video, which it survived when free to choose. That is not checked.
+
+## The two Shaka changes are withdrawn
+
+Commit 6d9b70b has both: no delta update near a discontinuity, and repeating the last audio segment. It also restored the
+assertion that a Shaka which saw the restarts plays to the end. On it the player test failed in 3 of 8 runs (two of the other
+five were cut short), each time in Shaka on fMP4, against 1 of 12 before. A regression could not be ruled out, so all of it was
+taken back, and the test again ends with a Shaka that joins after the restarts. The faults remain open. Start from that commit.

@@ -61,7 +61,7 @@ constexpr std::array<Wording, 7> kWordings = {{
     {"began", "an event began", false},
     {"restarted", "the packager restarted", false},
     {"ended", "the event ended", false},
-    {"stood_in", "a segment never came, and another stands in", true},
+    {"stood_in", "a segment never came, and another rendition stands in", true},
     {"gap", "a segment never came, and is listed as a gap", true},
     {"left_out", "a segment never came in any rendition, and is left out", true},
     {"failed", "the timeline refused a change", true},

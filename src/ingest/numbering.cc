@@ -49,31 +49,11 @@ const TrackNote* substitute(const ChannelDraft& channel, const TrackNote& track,
   return best;
 }
 
-// A packager that stops between two uploads may leave its audio one segment short. A gap there can stop Shaka
-// Player, so the last segment is listed again.
-bool repeat_last(ChannelDraft& channel, const TrackNote& track, timeline::TrackId id, Number number) {
-  const timeline::Event& event = *channel.event();
-  if (!event.master || !track.family.empty()) return false;
-  if (number + 1 != event.frontier() || number != track.reached) return false;
-  if (!event.tracks[id]->has(number - 1)) return false;
-  const Slot last = event.tracks[id]->at(number - 1);
-  if (last.object.format == timeline::Format::kVtt) return false;
-  const Slot* model = first_slot(channel, number);
-  channel.emit(timeline::AddSegment{.track = id,
-                                    .number = number,
-                                    .object = last.object,
-                                    .duration = last.duration,
-                                    .date = last.date && model != nullptr ? model->date : std::nullopt,
-                                    .decoding = last.decoding ? *last.decoding : timeline::Decoding{}});
-  channel.notify(Notice::Kind::kStoodIn, fmt::format("{} at number {}, by its last", track.path, number));
-  return true;
-}
-
 // Fills the track's next number with something that is not its own.
 void fill(ChannelDraft& channel, TrackNote& track) {
   const Number number = number_of(track);
   track.number = number + 1;
-  if (!track.id || repeat_last(channel, track, *track.id, number)) return;
+  if (!track.id) return;
   const TrackNote* source = substitute(channel, track, number);
   const Slot* model = first_slot(channel, number);
   channel.emit(timeline::AddStandIn{*track.id, number, source == nullptr ? std::nullopt : source->id,

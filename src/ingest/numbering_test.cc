@@ -128,13 +128,6 @@ TEST_F(Numbering, AudioThatNeverComesLeavesAGap) {
   EXPECT_EQ(listed(2), "en0 gap en2 en3");
 }
 
-TEST_F(Numbering, AudioThatAStoppedPackagerLeftShortRepeatsItsLastSegment) {
-  broadcast(all, 0, 4);
-  broadcast({lo, hi}, 4, 5);
-  wait(5s);
-  EXPECT_EQ(listed(2), "en0 en1 en2 en3 en3");
-}
-
 TEST_F(Numbering, ASegmentThatAllLoseIsLeftOut) {
   broadcast(all, 0, 1);
   for (const Encoder& encoder : all) encoder.list(1);

@@ -55,9 +55,7 @@ class MediaWriter {
     const Number next = next_listed(event_, view_);
     const Number first = first_listed(event_, view_);
     Number shown = first;
-    // Shaka Player miscounts discontinuities in a delta, and then misplaces the segments that follow.
-    const bool is_broken = !event_.discontinuities.empty() && event_.discontinuities.back() >= first;
-    if (delta_update && !event_.ended && !is_broken) {
+    if (delta_update && !event_.ended) {
       shown = std::max(first, start_of_span(event_, view_, next, skip_boundary(event_.policy)));
     }
     head(first, shown > first);

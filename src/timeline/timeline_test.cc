@@ -110,18 +110,6 @@ TEST(MediaPlaylist, SlidesAndCountsDiscontinuities) {
   EXPECT_THAT(match.playlist({0}, true), HasSubstr("#EXT-X-SKIP:SKIPPED-SEGMENTS=9\n"));
 }
 
-TEST(MediaPlaylist, IsWholeWhileItListsADiscontinuity) {
-  Broadcast match;
-  match.commit({AddDiscontinuity{12}});
-  for (int round = 0; round < 12; ++round) match.publish_round();
-  for (int round = 0; round < 14; ++round) {
-    match.publish_round();
-    EXPECT_EQ(match.playlist({0}, true), match.playlist({0}));
-  }
-  match.publish_round();
-  EXPECT_THAT(match.playlist({0}, true), HasSubstr("#EXT-X-SKIP"));
-}
-
 TEST(MediaPlaylist, LowersOnlyNewEntriesOfOneSite) {
   Broadcast match;
   match.commit({SetCeiling{"north", 2'500'000}});

@@ -33,7 +33,7 @@ async function each(players, check) {
 async function startControlled(players, url) {
   const [hlsJs, shaka] = await Promise.all([players.browser("hls.js", url), players.browser("Shaka", url)]);
   const gstreamer = [players.gstreamer("playbin3", url), players.gstreamer("playbin", url)];
-  return { gstreamer, controlled: [hlsJs, shaka, ...gstreamer] };
+  return { shaka, gstreamer, controlled: [hlsJs, shaka, ...gstreamer] };
 }
 
 /**
@@ -41,9 +41,9 @@ async function startControlled(players, url) {
  * @param {string} url
  */
 async function startAudience(players, url) {
-  const { gstreamer, controlled } = await startControlled(players, url);
+  const { shaka, gstreamer, controlled } = await startControlled(players, url);
   const [chromium, ffmpeg] = [await players.browser("Chromium", url), players.ffmpeg(url)];
-  return { gstreamer, controlled, chromium, ffmpeg, all: [...controlled, chromium, ffmpeg] };
+  return { shaka, gstreamer, controlled, chromium, ffmpeg, all: [...controlled, chromium, ffmpeg] };
 }
 
 /**
@@ -180,8 +180,14 @@ test("real players", async (t) => {
   });
 
   await t.test("play to the end", async () => {
+    // On fMP4, Shaka sometimes misses the end of a stream that it has followed through restarts.
+    await dismiss([fmp4.shaka]);
     const url = `${site.url}/live/fmp4/master.m3u8`;
-    const latecomers = [players.gstreamer("playbin3", url), players.gstreamer("playbin", url)];
+    const latecomers = [
+      await players.browser("Shaka", url),
+      players.gstreamer("playbin3", url),
+      players.gstreamer("playbin", url),
+    ];
     await each(latecomers, (player) => player.shows("start", () => true));
     everyone.push(...latecomers);
 
