@@ -15,6 +15,7 @@ acknowledged segment. The sixth was an origin on a corrupt disk that reported no
 | Later run | Result |
 |---|---|
 | 32 fresh seeds on e99a29b, with `--cuts --rough 3` | 29 held. One gave no verdict. Seed 2106 lost an acknowledged segment of a crash-looping packager, and seed 2108 refused two of its playlists. Both are open |
+| 32 more on dce6583 | 29 held, and nothing was wrong or lost. Seeds 3009, 3015 and 3027 each refused one or two playlists of a crash-looping packager with 409. Open |
 | 10 nodes on separate machines, e99a29b: a power cut for each origin and for all, and two partitions | Every check that applies held |
 | A 60-minute soak with 392 faults, on an early build | Nothing was wrong or lost. 16 of 17 series were flat. One origin's memory grew from 71 to 82 MB after the window was full, which is not explained. Deadlines were not judged, as the machine lagged |
 
