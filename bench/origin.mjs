@@ -1,7 +1,7 @@
 // Times ingest, start-up and repair on three real origins, whose disks are under $TMPDIR, and an edge's playlist
 // of the whole window. That needs h2load, from nghttp2-client.
 //
-//   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20]
+//   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20] [--port 19500]
 //
 // The first channel has segments of `scale` times the full size, and the others of a hundredth. Every channel
 // first gets `window` segments of each rendition as fast as they are taken. Then all publish at the same
@@ -24,14 +24,15 @@ const LISTED = 6;
 const CHANNELS_FILLED_AT_ONCE = 51;
 
 const text = /** @type {const} */ ({ type: "string" });
-const { values } = parseArgs({ options: { channels: text, window: text, scale: text, seconds: text } });
+const { values } = parseArgs({ options: { channels: text, window: text, scale: text, seconds: text, port: text } });
 const channels = [...Array(Number(values.channels ?? 51)).keys()];
 const window = Number(values.window ?? 300);
 const scale = Number(values.scale ?? 1);
 const rounds = Number(values.seconds ?? 20) / 2;
 
 const folder = mkdtempSync(join(tmpdir(), "tidewave-origin-bench-"));
-execFileSync(TIDEWAVE, `init --dir ${folder} --origins 3 --shields 1 --edges 1 --base-port 19500`.split(" "));
+const port = values.port ?? 19500;
+execFileSync(TIDEWAVE, `init --dir ${folder} --origins 3 --shields 1 --edges 1 --base-port ${port}`.split(" "));
 const settings = join(folder, "cluster.toml");
 const windows = `[channels]\nrewind_window = "${2 * window}s"\nretention = "${2 * window}s"\n`;
 writeFileSync(settings, readFileSync(settings, "utf8").replace("[channels]\n", windows));

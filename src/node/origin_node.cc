@@ -1,6 +1,9 @@
 // Wires an Origin to its process: a data folder, and the ports for packagers.
+#include <malloc.h>
+
 #include <algorithm>
-#include <thread>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 
 #include "net/disk.h"
 #include "net/server.h"
@@ -17,6 +20,14 @@ const metrics::GaugeDef kStalled{
     "Channels that have not ended, yet have had no segment for over three target durations."};
 
 constexpr std::size_t kLargestUpload = std::size_t{256} << 20;  // The gateway has its own, lower limit.
+
+// Left alone, glibc raises both limits to fit the largest block freed so far. Each disk thread's arena then
+// keeps room for the largest journal that it has ever read.
+void give_back_large_blocks() {
+  constexpr int kLarge = 1 << 20;
+  mallopt(M_MMAP_THRESHOLD, kLarge);
+  mallopt(M_TRIM_THRESHOLD, kLarge);
+}
 
 origin::Settings read_settings(const Setup& setup) {
   auto settings = setup.settings<origin::Settings>();
@@ -71,12 +82,21 @@ class OriginService final : public Service {
     const Fleet fleet = setup.cluster.fleet();
     const auto index =
         std::ranges::find(fleet.origins, setup.self.name, &Member::name) - fleet.origins.begin();
-    const auto offload = [this](std::function<void()> work) { worker_ = std::jthread(std::move(work)); };
+    const auto offload = std::bind_front(&OriginService::offload, this);
     origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics(), offload},
                                     fleet, index, read_settings(setup));
     host_.loop().run_until([&] { return origin_->opened().has_value(); }, 10min);
     const Result<> opened = origin_->opened().value_or(fail("the data folder was not read to its end"));
     return opened ? opened : fail("{}: {}", folder.string(), opened.error().message);
+  }
+
+  // The work builds a second ledger. Always the same thread does it, so that only one arena grows to that
+  // size.
+  void offload(std::function<void()> work) {
+    boost::asio::post(worker_, [work = std::move(work)]() mutable {
+      std::exchange(work, nullptr)();
+      malloc_trim(0);
+    });
   }
 
   Result<> serve_packagers(const Address& address, std::shared_ptr<const net::TlsServer> tls) {
@@ -99,7 +119,7 @@ class OriginService final : public Service {
   Host& host_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<origin::Origin> origin_;
-  std::jthread worker_;
+  boost::asio::thread_pool worker_{1};
   std::shared_ptr<net::TlsServer> tls_;
   std::vector<std::unique_ptr<net::Server>> servers_;
 };
@@ -107,6 +127,7 @@ class OriginService final : public Service {
 }  // namespace
 
 Started start_origin(Host& host, const Setup& setup) {
+  give_back_large_blocks();
   auto service = std::make_unique<OriginService>(host);
   if (const Result<> started = service->start(setup); !started) return fail(started.error());
   return service;

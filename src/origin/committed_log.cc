@@ -11,10 +11,11 @@ Result<LogEntry> CommittedLog::append(const Bytes& entry) {
   auto decoded = codec::decode<LogEntry>(entry.view());
   if (!decoded) return decoded;
   if (const auto applied = ledger_.apply(decoded->record); !applied) return fail(applied.error());
-  history_.push_back(entry);
+  history_.push_back({entry, state().clock()});
   history_size_ += entry.size();
-  while (history_size_ > history_limit_ && history_.size() > 1) {
-    history_size_ -= history_.front().size();
+  while (history_.size() > 1 &&
+         (history_size_ > history_limit_ || state().clock() - history_.front().clock > kOldestHistory)) {
+    history_size_ -= history_.front().entry.size();
     history_.pop_front();
   }
   return decoded;
@@ -34,7 +35,7 @@ std::vector<Bytes> CommittedLog::entries_after(Position position, std::size_t bu
   assert(has_entries_after(position));
   std::vector<Bytes> entries;
   for (std::size_t size = 0; position < this->position() && size < budget; ++position) {
-    entries.push_back(history_[history_.size() - (this->position() - position)]);
+    entries.push_back(history_[history_.size() - (this->position() - position)].entry);
     size += entries.back().size();
   }
   return entries;

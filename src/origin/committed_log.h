@@ -13,6 +13,9 @@ namespace tidewave::origin {
 
 class CommittedLog {
  public:
+  // An origin that is further behind copies a snapshot. So a quiet stream's history stops growing too.
+  static constexpr Duration kOldestHistory = 5min;
+
   // `history_size` is in bytes.
   explicit CommittedLog(std::uint64_t history_size) : history_limit_(history_size) {}
 
@@ -32,8 +35,13 @@ class CommittedLog {
   std::vector<Bytes> entries_after(Position position, std::size_t budget) const;
 
  private:
+  struct Past {
+    Bytes entry;
+    timeline::StreamClock clock{};
+  };
+
   ingest::Ledger ledger_;
-  std::deque<Bytes> history_;
+  std::deque<Past> history_;
   std::uint64_t history_size_ = 0;
   std::uint64_t history_limit_;
 };

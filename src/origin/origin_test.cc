@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "cache/wanted.h"
 #include "origin/journal_format.h"
@@ -189,6 +190,25 @@ TEST_F(Origins, SegmentsStayTenMinutesThroughClockJumpsAndThenFreeTheirSpace) {
     EXPECT_TRUE(has_file(at, file_of(published - 300)));
     EXPECT_LT(host(at).disk().image()["journal"].size(), 600'000U);
   }
+}
+
+TEST_F(Origins, MemoryStaysFlatOnceTheWindowIsFull) {
+  // The least over five minutes, as the journals on the simulated disks grow and shrink.
+  const auto heap_in_use = [this] {
+    std::size_t least = SIZE_MAX;
+    for (int sample = 0; sample < 30; ++sample) {
+      EXPECT_LT(keep_publishing(0, 10s, 2s), 1s);
+      EXPECT_EQ(fill(0, published - 1).status, 200);
+      const struct mallinfo2 heap = mallinfo2();
+      least = std::min(least, heap.uordblks + heap.hblkhd);
+    }
+    return least;
+  };
+  if (mallinfo2().uordblks == 0) GTEST_SKIP() << "a sanitizer has replaced malloc";
+  for (int filling = 0; filling < 5; ++filling) heap_in_use();
+  const std::size_t full = heap_in_use();
+  ASSERT_LT(keep_publishing(0, 20min, 2s), 1s);
+  EXPECT_LT(heap_in_use(), full * 11 / 10);
 }
 
 TEST_F(Origins, BytesOutliveAnEntryThatStaysHalfAcceptedForLong) {

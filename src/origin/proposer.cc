@@ -45,7 +45,9 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, boo
   entry.record =
       decision.record ? std::move(*decision.record) : ingest::empty_record(ledger_, clock(now), wall_time);
   made_ = Made{entry.record.entry, now, std::move(decision.notices)};
-  return Bytes(codec::encode(entry));
+  std::string encoded = codec::encode(entry);
+  encoded.shrink_to_fit();  // The history keeps it, and counts only its size.
+  return Bytes(std::move(encoded));
 }
 
 std::vector<ingest::Notice> Proposer::committed(const LogEntry& entry, Instant now) {

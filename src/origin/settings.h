@@ -18,8 +18,8 @@ struct Settings {
                "as often as this allows.");
     visit.size(
         "log_history", log_history, {1 << 10, 1 << 30},
-        "Recent log entries kept in memory for an origin that falls behind. One that is further behind "
-        "copies a snapshot. A change needs a restart.");
+        "Log entries of the last five minutes kept in memory for an origin that falls behind. One that is "
+        "further behind copies a snapshot. A change needs a restart.");
   }
 };
 
