@@ -1,11 +1,13 @@
 #include "bench/trial.h"
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cmath>
+#include <functional>
 
-#include "bench/http2_load.h"
 #include "bench/load.h"
+#include "bench/outside_load.h"
 
 namespace tidewave::bench {
 namespace {
@@ -33,6 +35,7 @@ constexpr double kBusiestLoadThread = 0.85;
 std::size_t connections_for(const Method& method) {
   if (method.connections > 0) return method.connections;
   if (method.measure == Measure::kCadence) return 16'000;
+  if (method.measure == Measure::kHandshakes) return 500;
   return method.measure == Measure::kMemory ? 4000 : 2000;
 }
 
@@ -53,10 +56,26 @@ class Trial {
     family_ = edge_.family();
     family_.pin(setup_.edge_cores);
 
-    if (method_.measure == Measure::kHttp2) return measure_over_http2();
+    switch (method_.measure) {
+      case Measure::kHttp2:
+        return collect_urls().and_then(
+            [&](const auto& urls) { return measure_http2(setup_, method_, family_, urls); });
+      case Measure::kMemoryHttp2:
+      case Measure::kMemoryTls12:
+        return collect_urls().and_then([&](const auto& urls) { return measure_outsiders_memory(urls); });
+      case Measure::kHandshakes:
+        return measure_handshakes();
+      default:
+        break;
+    }
     const auto load = start_load(connections_, method_.measure == Measure::kJoins);
     if (!load) return fail(load.error());
-    return method_.measure == Measure::kMemory ? measure_memory(**load) : measure_cost(**load);
+    if (method_.measure != Measure::kMemory) return measure_cost(**load);
+    return measure_memory([&] {
+      return warm_up(**load, connections_, &Sample::joins).and_then([&] {
+        return warm_up(**load, connections_, &Sample::ticks);
+      });
+    });
   }
 
  private:
@@ -104,9 +123,13 @@ class Trial {
 
   // Fails on what no edge may do at any time.
   Result<Window> watch(Load& load, Duration length) {
+    return watch_during(load, [&] { return rest(length); });
+  }
+
+  Result<Window> watch_during(Load& load, const std::function<Result<>()>& event) {
     const auto began = std::chrono::steady_clock::now();
     const CpuTime before = family_.cpu_time();
-    if (const Result<> rested = rest(length); !rested) return fail(rested.error());
+    if (const Result<> over = event(); !over) return fail(over.error());
     const CpuTime after = family_.cpu_time();
     Window window{load.take_sample(),
                   std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began),
@@ -125,7 +148,7 @@ class Trial {
   }
 
   // Moves the pace towards the one at which the edge is as busy as asked, or the load as busy as it can be.
-  Result<> calibrate(Load& load) {
+  Result<> calibrate(Load& load, double busy) {
     const bool cadence = method_.measure == Measure::kCadence;
     double rate =
         method_.measure == Measure::kJoins ? kFirstRate : kFirstTickRate / (setup_.cell.full_size ? 10 : 1);
@@ -136,7 +159,7 @@ class Trial {
       if (!window) return fail(window.error());
       if (step == kCalibrationSteps) return {};
       const double load_busy = to_seconds(window->sample.busiest_thread) / to_seconds(window->length);
-      const double room = std::min(method_.busy / std::max(busy_share(*window), 0.01),
+      const double room = std::min(busy / std::max(busy_share(*window), 0.01),
                                    kBusiestLoadThread / std::max(load_busy, 0.01));
       // An edge that shares its core falls behind before it is ever that busy.
       const double change = window->sample.waits.quantile(0.5) > kBacklog ? 0.5 : std::clamp(room, 0.5, 2.0);
@@ -149,7 +172,7 @@ class Trial {
   Result<Figures> measure_cost(Load& load) {
     const bool joins = method_.measure == Measure::kJoins;
     const Result<Window> window = (joins ? Result<>() : warm_up(load, connections_, &Sample::joins))
-                                      .and_then([&] { return calibrate(load); })
+                                      .and_then([&] { return calibrate(load, method_.busy); })
                                       .and_then([&] { return watch(load, method_.length); });
     if (!window) return fail(window.error());
     const Sample& sample = window->sample;
@@ -203,23 +226,60 @@ class Trial {
     std::vector<std::string> urls = window->sample.targets;
     if (urls.size() < 2 * kViewers) return fail("it served too few ticks: {}", window->sample.last_failure);
     urls.erase(urls.begin(), urls.end() - 2 * kViewers);
-    const Address& address = edge_.plan.edges.front().address;
-    for (std::string& url : urls) url = fmt::format("https://{}:{}{}", address.host, address.port, url);
+    for (std::string& url : urls) url = url_of(url);
     return urls;
   }
 
-  Result<Figures> measure_over_http2() {
-    if (!setup_.cell.tls) return fail("HTTP/2 needs --protocols tls");
-    return collect_urls().and_then(
-        [&](const auto& urls) { return measure_http2(setup_, method_, family_, urls); });
+  std::string url_of(std::string_view target) const {
+    const Address& address = edge_.plan.edges.front().address;
+    return fmt::format("https://{}:{}{}", address.host, address.port, target);
   }
 
-  Result<Figures> measure_memory(Load& load) {
+  // Half of the load's cores play, and the others bring the newcomers.
+  Result<Figures> measure_handshakes() {
+    constexpr int kNewcomers = 2000;
+    const Cores& cores = method_.load_cores;
+    const auto middle = cores.begin() + std::ssize(cores) / 2;
+    Method joining = method_;
+    joining.load_cores = {middle, cores.end()};
+    Burst burst;
+    const auto join = [&] {
+      return run_burst(setup_, joining, url_of(fmt::format("/live/{}/master.m3u8", kChannel)), kNewcomers)
+          .map([&](const Burst& done) { burst = done; });
+    };
+    const auto playing =
+        Load::start({plan(), connections_, {cores.begin(), std::max(middle, cores.begin() + 1)}});
+    if (!playing) return fail(playing.error());
+    Load& load = **playing;
+    const Result<Window> alone =
+        warm_up(load, connections_, &Sample::joins).and_then([&] { return rest(1s); }).and_then([&] {
+          return watch_during(load, join);
+        });
+    if (!alone) return fail(alone.error());
+    const double joins_per_core_second = (burst.admitted + burst.refused) / to_seconds(alone->edge.total());
+    const Result<Window> beside =
+        calibrate(load, method_.busy / 2).and_then([&] { return watch_during(load, join); });
+    if (!beside) return fail(beside.error());
+    if (const Result<> held = check_guards(beside->sample); !held) return fail(held.error());
+    return Figures{{"joins_per_core_second", joins_per_core_second},
+                   {"burst_ms", 1000 * to_seconds(burst.length)},
+                   {"refused", static_cast<double>(burst.refused)},
+                   {"unanswered", static_cast<double>(kNewcomers - burst.admitted - burst.refused)},
+                   {"wait_p999_ms", 1000 * to_seconds(beside->sample.waits.quantile(0.999))}};
+  }
+
+  Result<Figures> measure_outsiders_memory(const std::vector<std::string>& urls) {
+    std::optional<ops::Process> viewers;
+    return measure_memory([&] {
+      return start_idle_viewers(setup_, method_, connections_, urls, edge_.plan.tls_authority)
+          .map([&](ops::Process started) { viewers = std::move(started); });
+    });
+  }
+
+  // `play` has every connection play, and leaves it open.
+  Result<Figures> measure_memory(const std::function<Result<>()>& play) {
     const auto before = static_cast<double>(family_.memory_bytes());
-    const Result<> idle = warm_up(load, connections_, &Sample::joins)
-                              .and_then([&] { return warm_up(load, connections_, &Sample::ticks); })
-                              .and_then([] { return rest(2s); });
-    if (!idle) return fail(idle.error());
+    if (const Result<> idle = play().and_then([] { return rest(2s); }); !idle) return fail(idle.error());
     const auto after = static_cast<double>(family_.memory_bytes());
     return Figures{{"bytes_per_idle_viewer", (after - before) / static_cast<double>(connections_)},
                    {"megabytes_before", before / 1e6}};
@@ -235,6 +295,11 @@ class Trial {
 }  // namespace
 
 Result<Figures> run_trial(const Setup& setup, const Method& method) {
+  constexpr std::array kOnlyWithTls{Measure::kHttp2, Measure::kMemoryHttp2, Measure::kMemoryTls12,
+                                    Measure::kHandshakes};
+  if (!setup.cell.tls && std::ranges::count(kOnlyWithTls, method.measure) > 0) {
+    return fail("this measure needs --protocols tls");
+  }
   Result<RunningEdge> edge =
       setup.contender.kind == Contender::Kind::kTidewave ? start_tidewave(setup) : start_peer(setup);
   if (!edge) return fail(edge.error());

@@ -14,14 +14,18 @@ enum class Measure : std::uint8_t {
   kJoins,    // Each tick is a new connection and session.
   kHttp2,    // As kViewers, with h2load as the client.
   kMemory,   // Of viewers who have played and are now idle.
+  kMemoryHttp2,
+  kMemoryTls12,
+  kHandshakes,  // A burst of newcomers, on an idle edge and then beside viewers.
 };
 
 struct Method {
   Measure measure = Measure::kViewers;
   Cores load_cores;
-  std::size_t connections = 0;  // 0 for what suits the measure.
-  double busy = 2.0 / 3;        // The share of the edge's cores that the load aims to use.
-  Duration length = 6s;         // Of the measurement itself.
+  std::size_t connections = 0;   // 0 for what suits the measure.
+  double busy = 2.0 / 3;         // The share of the edge's cores that the load aims to use.
+  Duration length = 6s;          // Of the measurement itself.
+  std::string group = "X25519";  // The key exchange that h2load offers.
 };
 
 struct Figure {

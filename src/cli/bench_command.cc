@@ -11,7 +11,10 @@ const std::map<std::string, bench::Measure> kMeasures{{"viewers", bench::Measure
                                                       {"cadence", bench::Measure::kCadence},
                                                       {"joins", bench::Measure::kJoins},
                                                       {"http2", bench::Measure::kHttp2},
-                                                      {"memory", bench::Measure::kMemory}};
+                                                      {"memory", bench::Measure::kMemory},
+                                                      {"memory-http2", bench::Measure::kMemoryHttp2},
+                                                      {"memory-tls12", bench::Measure::kMemoryTls12},
+                                                      {"handshakes", bench::Measure::kHandshakes}};
 
 struct Arguments {
   bench::Options options;
@@ -70,8 +73,8 @@ void add_bench(CLI::App& app) {
       ->check(CLI::ExistingDirectory);
   add("--measure", arguments->measure, "",
       "viewers: per core; cadence: the same with a connection for each; http2: the same over HTTP/2; joins: "
-      "per core second; memory: per "
-      "idle viewer")
+      "per core second; handshakes: a burst of 2,000 joins; memory, memory-http2, memory-tls12: per idle "
+      "viewer")
       ->check(CLI::IsMember(kMeasures))
       ->capture_default_str();
   add("--sizes", arguments->sizes, "", "Of the segments; small is 1/100")
@@ -89,8 +92,11 @@ void add_bench(CLI::App& app) {
       ->check(CLI::Range(1, 600))
       ->capture_default_str();
   add("--connections", options.method.connections, "N",
-      "2,000 unless told; 16,000 for cadence and 4,000 for memory")
+      "2,000 unless told; 16,000 for cadence, 4,000 for memory and 500 for handshakes")
       ->check(CLI::Range(100, 1'000'000));
+  add("--group", options.method.group, "NAME",
+      "The key exchange that the clients of handshakes and http2 offer")
+      ->capture_default_str();
   add("--busy", options.method.busy, "SHARE",
       "How much of the edge's cores the load aims to use; two thirds unless told")
       ->check(CLI::Range(0.05, 0.95));
