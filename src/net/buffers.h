@@ -11,6 +11,12 @@
 
 namespace tidewave::net {
 
+inline std::size_t size_of(std::span<const std::string_view> pieces) {
+  std::size_t size = 0;
+  for (const std::string_view piece : pieces) size += piece.size();
+  return size;
+}
+
 // Contiguous bytes, added at the back and taken from the front.
 class Buffer {
  public:

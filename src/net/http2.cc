@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/text.h"
+#include "net/http2_session.h"
 #include "net/protocol.h"
 
 namespace tidewave::net {
@@ -35,23 +36,23 @@ nghttp2_nv field(std::string_view name, std::string_view value) {
 
 class Http2 final : public Protocol {
  public:
-  Http2(Service& service, Carrier& carrier) : Protocol(service, carrier) {
-    nghttp2_session* session = nullptr;
-    if (nghttp2_session_server_new2(&session, callbacks(), this, options()) != 0) throw std::bad_alloc();
-    session_.reset(session);
+  Http2(Service& service, Carrier& carrier)
+      : Protocol(service, carrier), session_(service.http2_memory, callbacks(), this) {
+    const auto session = session_.use();
     const ServerLimits& limits = service.options.limits;
     const std::array<nghttp2_settings_entry, 3> settings{{
         {NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, static_cast<std::uint32_t>(limits.streams)},
         {NGHTTP2_SETTINGS_MAX_HEADER_LIST_SIZE, static_cast<std::uint32_t>(limits.head_size)},
         {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kUploadWindow},
     }};
-    nghttp2_submit_settings(session, NGHTTP2_FLAG_NONE, settings.data(), settings.size());
-    nghttp2_session_set_local_window_size(session, NGHTTP2_FLAG_NONE, 0, kUploadWindow);
+    nghttp2_submit_settings(session.get(), NGHTTP2_FLAG_NONE, settings.data(), settings.size());
+    nghttp2_session_set_local_window_size(session.get(), NGHTTP2_FLAG_NONE, 0, kUploadWindow);
   }
 
   std::size_t receive(std::string_view input) override {
     const auto* bytes = reinterpret_cast<const std::uint8_t*>(input.data());
-    if (const ssize_t status = nghttp2_session_mem_recv(session_.get(), bytes, input.size()); status < 0) {
+    if (const ssize_t status = nghttp2_session_mem_recv(session_.use().get(), bytes, input.size());
+        status < 0) {
       reply_to({400, fmt::format("malformed request: {}", nghttp2_strerror(static_cast<int>(status)))});
       failed_ = true;
     }
@@ -59,9 +60,10 @@ class Http2 final : public Protocol {
   }
 
   void produce() override {
+    const auto session = session_.use();
     while (!failed_ && output().size() < kMostOutput) {
       const std::uint8_t* frame = nullptr;
-      const ssize_t size = nghttp2_session_mem_send(session_.get(), &frame);
+      const ssize_t size = nghttp2_session_mem_send(session.get(), &frame);
       failed_ = size < 0;
       if (size <= 0) return;
       output().push(Bytes(std::string(text_of(frame, size))));
@@ -69,14 +71,14 @@ class Http2 final : public Protocol {
   }
 
   void wind_down() override {
-    nghttp2_submit_goaway(session_.get(), NGHTTP2_FLAG_NONE,
-                          nghttp2_session_get_last_proc_stream_id(session_.get()), NGHTTP2_NO_ERROR, nullptr,
-                          0);
+    nghttp2_submit_goaway(session_.use().get(), NGHTTP2_FLAG_NONE,
+                          nghttp2_session_get_last_proc_stream_id(session_.use().get()), NGHTTP2_NO_ERROR,
+                          nullptr, 0);
   }
 
   Phase phase() const override {
-    const bool finished =
-        nghttp2_session_want_read(session_.get()) == 0 && nghttp2_session_want_write(session_.get()) == 0;
+    const bool finished = nghttp2_session_want_read(session_.use().get()) == 0 &&
+                          nghttp2_session_want_write(session_.use().get()) == 0;
     if (failed_ || finished) return Phase::kClose;
     // Nothing else can arrive in the middle of a head, and only the newest stream can be in one.
     if (streams_.empty() ? !used_ : streams_.rbegin()->second.phase == Phase::kHead) return Phase::kHead;
@@ -105,9 +107,6 @@ class Http2 final : public Protocol {
     Bytes unsent;
   };
   using Headers = boost::container::small_vector<http::Header, 24>;
-  struct SessionDeleter {
-    void operator()(nghttp2_session* session) const { nghttp2_session_del(session); }
-  };
 
   // The request points into `head` and `headers`.
   static http::Request request_of(std::string_view head, Headers& headers) {
@@ -166,7 +165,7 @@ class Http2 final : public Protocol {
       answer(id, stream, std::move(*refusal));
     } else if (equal_ignoring_case(request.header("expect"), "100-continue")) {
       const nghttp2_nv status = field(":status", "100");
-      nghttp2_submit_headers(session_.get(), NGHTTP2_FLAG_NONE, id, nullptr, &status, 1, nullptr);
+      nghttp2_submit_headers(session_.use().get(), NGHTTP2_FLAG_NONE, id, nullptr, &status, 1, nullptr);
     }
   }
 
@@ -205,7 +204,7 @@ class Http2 final : public Protocol {
     stream.phase = Phase::kSend;
     stream.unsent = end_exchange(std::move(stream.exchange), response);
     const nghttp2_data_provider provider{{.ptr = &stream}, measure_frame};
-    nghttp2_submit_response(session_.get(), id, fields.data(), fields.size(),
+    nghttp2_submit_response(session_.use().get(), id, fields.data(), fields.size(),
                             stream.unsent.empty() ? nullptr : &provider);
     if (asks_to_close(response)) wind_down();
   }
@@ -214,8 +213,8 @@ class Http2 final : public Protocol {
   void on_frame_sent(const nghttp2_frame_hd& frame) {
     const bool last = (frame.flags & NGHTTP2_FLAG_END_STREAM) != 0;
     if (last && frame.stream_id != 0 &&
-        nghttp2_session_get_stream_remote_close(session_.get(), frame.stream_id) == 0) {
-      nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, frame.stream_id, NGHTTP2_NO_ERROR);
+        nghttp2_session_get_stream_remote_close(session_.use().get(), frame.stream_id) == 0) {
+      nghttp2_submit_rst_stream(session_.use().get(), NGHTTP2_FLAG_NONE, frame.stream_id, NGHTTP2_NO_ERROR);
     }
   }
 
@@ -239,16 +238,6 @@ class Http2 final : public Protocol {
   }
 
   static Http2& self(void* user) { return *static_cast<Http2*>(user); }
-
-  static const nghttp2_option* options() {
-    static const nghttp2_option* const shared = [] {
-      nghttp2_option* made = nullptr;
-      nghttp2_option_new(&made);
-      nghttp2_option_set_no_closed_streams(made, 1);
-      return made;
-    }();
-    return shared;
-  }
 
   static const nghttp2_session_callbacks* callbacks() {
     static const nghttp2_session_callbacks* const shared = make_callbacks();
@@ -299,7 +288,7 @@ class Http2 final : public Protocol {
   }
 
   std::map<std::int32_t, Stream> streams_;
-  std::unique_ptr<nghttp2_session, SessionDeleter> session_;
+  mutable Http2Session session_;
   bool used_ = false;
   bool failed_ = false;
 };

@@ -1,5 +1,7 @@
 #include <nghttp2/nghttp2.h>
 
+#include <list>
+
 #include "net/tls_fixture.h"
 
 namespace tidewave::net {
@@ -175,6 +177,36 @@ TEST_F(Http2Test, AClosedPortSaysGoodbyeAndFinishesItsRequests) {
   handler.held[0].send({});
   EXPECT_THAT(busy.next(), HasSubstr("1 :status=200"));
   EXPECT_EQ(busy.next(), "closed");
+}
+
+TEST_F(Http2Test, IdleClientsHoldLittleMemory) {
+  start_tls();
+  std::list<FrameClient> clients;
+  for (int i = 0; i < 50; ++i) {
+    FrameClient& client = clients.emplace_back(loop, server->port(), trusting->new_connection("localhost"));
+    client.send(head(1, "/"));
+    ASSERT_THAT(client.next(), HasSubstr("1 :status=200"));
+  }
+  EXPECT_LT(memory_of_server(), clients.size() * 10'000);
+}
+
+TEST_F(Http2Test, OneClientsRequestCanReleaseAnothersReply) {
+  struct Releasing final : http::Handler {
+    void handle(const http::Request& /*request*/, http::Responder responder) override {
+      if (auto earlier = std::exchange(held, std::move(responder))) earlier->send({.status = 304});
+    }
+    std::optional<http::Responder> held;
+  } releasing;
+  start_tls();
+  server = *Server::listen(loop, releasing, options);
+  FrameClient first = connect2();
+  FrameClient second = connect2();
+  first.send(head(1, "/"));
+  ASSERT_TRUE(eventually([&] { return releasing.held.has_value(); }));
+  second.send(head(1, "/") + head(3, "/"));
+  EXPECT_THAT(first.next(), HasSubstr("1 :status=304"));
+  EXPECT_THAT(second.next(), HasSubstr("1 :status=304"));
+  server.reset();
 }
 
 TEST_F(Http2Test, ServesRealClients) {

@@ -8,6 +8,7 @@
 #include "base/http.h"
 #include "net/buffers.h"
 #include "net/server.h"
+#include "net/workbench.h"
 
 namespace tidewave::net {
 
@@ -18,6 +19,7 @@ struct Service {
   ServerOptions options;
   ServerStats stats;
   bool crowded = false;  // Descriptors are running out.
+  std::shared_ptr<Workbench> http2_memory = std::make_shared<Workbench>();
 };
 
 // What a connection is waiting for, which decides how long it may wait.

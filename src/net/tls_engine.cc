@@ -6,7 +6,8 @@
 
 #include "base/text.h"
 #include "net/openssl.h"
-#include "net/tls_records.h"
+#include "net/tls12_records.h"
+#include "net/tls13_records.h"
 
 namespace tidewave::net {
 namespace {
@@ -19,17 +20,32 @@ OpenSslEngine& engine_of(BIO* bio) {
   return *static_cast<OpenSslEngine*>(BIO_get_data(bio));
 }
 
-std::optional<Cipher> tls13_cipher(const SSL* ssl) {
-  switch (SSL_CIPHER_get_id(SSL_get_current_cipher(ssl))) {
-    case TLS1_3_CK_AES_128_GCM_SHA256:
+std::optional<Cipher> cipher_of(const SSL* ssl) {
+  switch (SSL_CIPHER_get_cipher_nid(SSL_get_current_cipher(ssl))) {
+    case NID_aes_128_gcm:
       return Cipher::kAes128Gcm;
-    case TLS1_3_CK_AES_256_GCM_SHA384:
+    case NID_aes_256_gcm:
       return Cipher::kAes256Gcm;
-    case TLS1_3_CK_CHACHA20_POLY1305_SHA256:
+    case NID_chacha20_poly1305:
       return Cipher::kChaCha20Poly1305;
     default:
       return std::nullopt;
   }
+}
+
+std::unique_ptr<TlsEngine> tls12_records(const SSL* ssl, Cipher cipher) {
+  std::array<char, SSL3_MASTER_SECRET_SIZE> master{};
+  std::array<char, SSL3_RANDOM_SIZE> ours{};
+  std::array<char, SSL3_RANDOM_SIZE> theirs{};
+  SSL_SESSION_get_master_key(SSL_get_session(ssl), as_octets(master.data()), master.size());
+  SSL_get_server_random(ssl, as_octets(ours.data()), ours.size());
+  SSL_get_client_random(ssl, as_octets(theirs.data()), theirs.size());
+  auto records =
+      std::make_unique<Tls12Records>(cipher, Tls12Records::Secrets{{master.data(), master.size()},
+                                                                   {ours.data(), ours.size()},
+                                                                   {theirs.data(), theirs.size()}});
+  OPENSSL_cleanse(master.data(), master.size());
+  return records;
 }
 
 }  // namespace
@@ -158,11 +174,13 @@ bool OpenSslEngine::chose_http2() const {
 }
 
 std::unique_ptr<TlsEngine> OpenSslEngine::hand_over() {
-  const std::optional<Cipher> cipher = tls13_cipher(ssl_.get());
+  const std::optional<Cipher> cipher = cipher_of(ssl_.get());
   const std::uint8_t fragment_code = SSL_SESSION_get_max_fragment_length(SSL_get_session(ssl_.get()));
   const bool small_records =
       fragment_code >= TLSEXT_max_fragment_length_512 && fragment_code <= TLSEXT_max_fragment_length_4096;
-  if (!cipher || small_records || client_secret_.empty() || server_secret_.empty()) return nullptr;
+  if (!cipher || small_records) return nullptr;
+  if (SSL_version(ssl_.get()) == TLS1_2_VERSION) return tls12_records(ssl_.get(), *cipher);
+  if (client_secret_.empty() || server_secret_.empty()) return nullptr;
   return std::make_unique<Tls13Records>(TrafficKeys(*cipher, client_secret_, 0),
                                         TrafficKeys(*cipher, server_secret_, records_under_server_secret_));
 }

@@ -1,5 +1,5 @@
-// The server's side of one TLS connection, without I/O. OpenSSL does every handshake and all of TLS 1.2.
-// After a TLS 1.3 handshake it hands the keys to net/tls_records.h, and its own state is freed.
+// The server's side of one TLS connection, without I/O. OpenSSL does every handshake. It then hands the keys
+// to a RecordLayer and its own state is freed, unless the client has asked for small records.
 #pragma once
 
 #include <memory>

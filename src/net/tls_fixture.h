@@ -1,6 +1,7 @@
 // For tests: a real HTTPS server, an OpenSSL client on the test's thread, and a way to run other clients.
 #pragma once
 
+#include <malloc.h>
 #include <openssl/ssl.h>
 
 #include <filesystem>
@@ -73,6 +74,13 @@ class TlsFixture : public ServerFixture {
   SecureClient connect() { return {loop, server->port(), trusting->new_connection("127.0.0.1")}; }
   std::string url(std::string_view path) const {
     return fmt::format("https://127.0.0.1:{}{}", server->port(), path);
+  }
+
+  // Ends the server, to see how much that frees.
+  std::size_t memory_of_server() {
+    const std::size_t before = mallinfo2().uordblks;
+    server.reset();
+    return before - mallinfo2().uordblks;
   }
 
   // Runs a shell command while the server serves, and gives what it printed.

@@ -1,5 +1,3 @@
-#include <malloc.h>
-
 #include <list>
 
 #include "net/tls_fixture.h"
@@ -15,10 +13,11 @@ struct Suite {
   int version;
   const char* cipher;
 };
-constexpr std::array<Suite, 5> kSuites{{{TLS1_3_VERSION, "TLS_AES_128_GCM_SHA256"},
+constexpr std::array<Suite, 6> kSuites{{{TLS1_3_VERSION, "TLS_AES_128_GCM_SHA256"},
                                         {TLS1_3_VERSION, "TLS_AES_256_GCM_SHA384"},
                                         {TLS1_3_VERSION, "TLS_CHACHA20_POLY1305_SHA256"},
                                         {TLS1_2_VERSION, "ECDHE-ECDSA-AES128-GCM-SHA256"},
+                                        {TLS1_2_VERSION, "ECDHE-ECDSA-AES256-GCM-SHA384"},
                                         {TLS1_2_VERSION, "ECDHE-ECDSA-CHACHA20-POLY1305"}}};
 
 void insist_on(SSL* ssl, const Suite& suite) {
@@ -65,6 +64,40 @@ TEST_F(TlsTest, AnswersAForgedRecordWithAnAlert) {
   client.socket().send(std::string("\x17\3\3\0\x20", 5) + random_bytes(32));
   EXPECT_TRUE(client.is_closed());
   EXPECT_THAT(client.last_reason, HasSubstr("bad record mac"));
+}
+
+// The second request goes through a buffer, so that the test can change it.
+TEST_F(TlsTest, RefusesATls12RecordThatIsChangedOrRepeated) {
+  start_tls();
+  for (const Suite& suite : std::span(kSuites).last(3)) {
+    for (std::size_t at = 0, size = 1; at <= size; ++at) {
+      if (at == 3 || at == 4) continue;  // With another length, the server waits for the rest.
+      SecureClient client = connect();
+      insist_on(client.ssl(), suite);
+      client.ask(get("/"));
+      BIO* buffer = BIO_new(BIO_s_mem());
+      SSL_set0_wbio(client.ssl(), buffer);
+      client.send(get("/hold"));
+      std::string record(BIO_ctrl_pending(buffer), '\0');
+      size = BIO_read(buffer, record.data(), static_cast<int>(record.size()));
+      if (at < size) record[at] ^= 1;
+      client.socket().send(at < size ? record : record + record);
+      EXPECT_TRUE(client.is_closed());
+      EXPECT_THAT(client.last_reason, HasSubstr("bad record mac")) << suite.cipher << " " << at;
+      EXPECT_EQ(std::exchange(handler.held, {}).size(), at < size ? 0 : 1);
+    }
+  }
+}
+
+TEST_F(TlsTest, DeclinesToRenegotiate) {
+  start_tls();
+  SecureClient client = connect();
+  insist_on(client.ssl(), kSuites.back());
+  client.ask(get("/"));
+  SSL_clear_options(client.ssl(), SSL_OP_NO_RENEGOTIATION);
+  ASSERT_EQ(SSL_renegotiate(client.ssl()), 1);
+  EXPECT_TRUE(client.is_closed());
+  EXPECT_THAT(client.last_reason, HasSubstr("no renegotiation"));
 }
 
 TEST_F(TlsTest, RefusesPlainTextAndOldVersions) {
@@ -180,9 +213,30 @@ TEST_F(TlsTest, IdleAndStuckClientsHoldLittleMemory) {
     ASSERT_TRUE(eventually([&] { return server->stats().requests == kClients; }));
     for (const http::Responder& responder : std::exchange(handler.held, {})) responder.send({.body = body});
     idle_for(200ms);
-    const std::size_t before = mallinfo2().uordblks;
-    server.reset();
-    EXPECT_LT(before - mallinfo2().uordblks, kClients * most) << target;
+    EXPECT_LT(memory_of_server(), kClients * most) << target;
+  }
+}
+
+TEST_F(TlsTest, IdleTls12ClientsHoldLittleMemory) {
+  start_tls();
+  std::list<SecureClient> clients;
+  for (int i = 0; i < 50; ++i) {
+    SecureClient& client = clients.emplace_back(loop, server->port(), trusting->new_connection("localhost"));
+    insist_on(client.ssl(), kSuites[3]);
+    ASSERT_EQ(client.ask(get("/bytes/100000")).status, 200);
+  }
+  EXPECT_LT(memory_of_server(), clients.size() * 6500);
+}
+
+TEST_F(TlsTest, GnuTlsReadsTls12) {
+  start_tls();
+  std::ofstream(folder / "script") << get("/first") << get("/bytes/300000", "Connection: close\r\n");
+  for (const char* cipher : {"AES-128-GCM", "AES-256-GCM", "CHACHA20-POLY1305"}) {
+    const std::string command = fmt::format(
+        "gnutls-cli --logfile log --x509cafile {} --priority NORMAL:-VERS-ALL:+VERS-TLS1.2:-CIPHER-ALL:+{} "
+        "-p {} 127.0.0.1 < script",
+        authority_file, cipher, server->port());
+    EXPECT_TRUE(output_of(command).ends_with(random_bytes(300'000))) << cipher;
   }
 }
 

@@ -5,8 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "net/aead.h"
-#include "net/tls_engine.h"
+#include "net/record_layer.h"
 
 namespace tidewave::net {
 
@@ -19,7 +18,7 @@ class TrafficKeys {
   ~TrafficKeys();
 
   Aead& aead() { return *aead_; }
-  Aead::Nonce take_nonce();
+  Aead::Nonce take_nonce() { return nonce_for(iv_, sequence_++); }
   std::uint64_t sequence() const { return sequence_; }
   // Moves on to the next secret.
   void update();
@@ -36,44 +35,21 @@ class TrafficKeys {
   std::array<char, 48> secret_{};
 };
 
-class Tls13Records final : public TlsEngine {
+class Tls13Records final : public RecordLayer {
  public:
-  // AES-GCM is safe for 2^24.5 full records under one key.
-  static constexpr std::uint64_t kRecordsPerKey = 1 << 24;
-
   Tls13Records(TrafficKeys reading, TrafficKeys writing)
       : reading_(std::move(reading)), writing_(std::move(writing)) {}
 
-  // Takes whole records only.
-  State open(std::string_view& input, Buffer& plain, Buffer& wire) override;
-  bool seal(SendQueue& plain, Buffer& wire) override;
-  void close(Buffer& wire) override;
-
  private:
-  enum class Type : char { kAlert = 21, kHandshake = 22, kData = 23 };
-  enum class Alert : char {
-    kCloseNotify = 0,
-    kUnexpectedMessage = 10,
-    kBadRecordMac = 20,
-    kRecordOverflow = 22,
-    kIllegalParameter = 47,
-    kDecodeError = 50,
-    kUserCanceled = 90,
-  };
-
-  State open_record(std::string_view header, std::string_view sealed, Buffer& plain, Buffer& wire);
-  State on_alert(std::string_view content, Buffer& wire);
-  State on_handshake(std::string_view content, Buffer& wire);
-  State fail_with(Alert alert, Buffer& wire);
-
-  // The last of `pieces` ends with the content's type.
-  void write_record(std::span<const std::string_view> pieces, Buffer& wire);
-  void write_control(Type type, std::string_view content, Buffer& wire);
+  State open_record(std::string_view header, std::string_view sealed, Buffer& plain, Buffer& wire) override;
+  State on_handshake(std::string_view content, Buffer& wire) override;
+  bool survives(Level /*level*/, Alert alert) const override { return alert == Alert::kUserCanceled; }
+  bool prepare_to_write(Buffer& wire) override;
+  void write_record(Type type, std::span<const std::string_view> pieces, Buffer& wire) override;
 
   TrafficKeys reading_;
   TrafficKeys writing_;
   std::string key_update_;  // The part of one that has come: it may span records.
-  int records_without_data_ = 0;
   bool owes_key_update_ = false;
 };
 

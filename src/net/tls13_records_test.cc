@@ -1,5 +1,5 @@
 // What no real client can be made to send. tls_test.cc checks the record layer against OpenSSL and GnuTLS.
-#include "net/tls_records.h"
+#include "net/tls13_records.h"
 
 #include <gtest/gtest.h>
 

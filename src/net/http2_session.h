@@ -1,0 +1,33 @@
+// An nghttp2 server session that costs little memory while it is idle.
+#pragma once
+
+#include <nghttp2/nghttp2.h>
+
+#include "net/workbench.h"
+
+namespace tidewave::net {
+
+class Http2Session {
+ public:
+  // The session, and whatever a call on it points to, can be used while this lives.
+  class Use {
+   public:
+    explicit Use(Http2Session& owner) : turn_(owner.memory_), session_(owner.session_) {}
+    nghttp2_session* get() const { return session_; }
+
+   private:
+    Workbench::Turn turn_;
+    nghttp2_session* session_;
+  };
+
+  Http2Session(std::shared_ptr<Workbench> bench, const nghttp2_session_callbacks* callbacks, void* user);
+  ~Http2Session() { nghttp2_session_del(use().get()); }
+
+  Use use() { return Use(*this); }
+
+ private:
+  Workbench::Tenant memory_;
+  nghttp2_session* session_ = nullptr;
+};
+
+}  // namespace tidewave::net
