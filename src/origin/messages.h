@@ -64,6 +64,8 @@ struct Message {
   bool too_far_behind = false;
 
   std::vector<Submission> submissions;  // The sender's oldest, if the addressee is its leader.
+
+  Duration clock_gain{};  // How far the sender's stream clock has run since the entry at `stance.committed`.
 };
 
 }  // namespace tidewave::origin

@@ -192,6 +192,32 @@ TEST_F(Origins, SegmentsStayTenMinutesThroughClockJumpsAndThenFreeTheirSpace) {
   }
 }
 
+TEST_F(Origins, TheStreamClockKeepsTimeWhoeverLeadsAfterARestart) {
+  const auto lag = [this] { return world.elapsed() - origin(0).state().clock(); };
+  ASSERT_EQ(publish(0).status / 100, 2);
+  const Duration at_first = lag();
+  for (int round = 0; round < 20; ++round) {
+    world.run_for(2s);
+    const std::size_t lead = leader();
+    host(lead).kill();
+    world.run_for(world.between(0s, 200ms));
+    start(lead);
+    world.run_for(1s);
+    ASSERT_EQ(publish(0).status / 100, 2);
+  }
+  EXPECT_LT(std::chrono::abs(lag() - at_first), 200ms);
+}
+
+TEST_F(Origins, AnEndIsCommittedAsSoonAsItsHoldIsOver) {
+  const std::string last = fmt::format(
+      "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{0}\n#EXTINF:2,\n{0}.ts\n#EXT-X-ENDLIST\n",
+      published - 1);
+  ASSERT_EQ(upload(0, "video.m3u8", last).status / 100, 2);
+  const auto ended = [this] { return origin(0).state().channel("match")->newest().ended.has_value(); };
+  EXPECT_FALSE(world.run_until(ended, 2990ms));
+  EXPECT_TRUE(world.run_until(ended, 20ms));
+}
+
 TEST_F(Origins, MemoryStaysFlatOnceTheWindowIsFull) {
   // The least over five minutes, as the journals on the simulated disks grow and shrink.
   const auto heap_in_use = [this] {

@@ -1,5 +1,7 @@
 #include "origin/peers.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 
 namespace tidewave::origin {
@@ -26,6 +28,14 @@ std::optional<Duration> Peers::contact(std::size_t peer) const {
   const Instant now = scheduler_.now();
   if (!link.answered_at || now - *link.answered_at > kSilence) return std::nullopt;
   return now - link.contact_since;
+}
+
+Duration Peers::round_trip(std::size_t peer) const {
+  const Link& link = links_[peer];
+  const Duration ended = std::ranges::min(link.round_trips);
+  if (link.calls.size() < link.round_trips.size()) return ended;
+  const Instant sent_at = std::next(link.calls.begin(), std::ssize(link.round_trips) - 1)->first;
+  return std::max(ended, scheduler_.now() - sent_at);
 }
 
 bool Peers::hears(const Link& link) const {

@@ -4,7 +4,6 @@
 // restarts too, and was sent after its sender had stopped listening to this origin's earlier runs.
 #pragma once
 
-#include <algorithm>
 #include <functional>
 #include <map>
 #include <optional>
@@ -40,8 +39,8 @@ class Peers {
   // Whether messages have lately passed both ways, and if so for how long.
   std::optional<Duration> contact(std::size_t peer) const;
   bool any_contact() const { return contact(others()[0]) || contact(others()[1]); }
-  // The shortest of the last few, so that one lost packet does not count.
-  Duration round_trip(std::size_t peer) const { return std::ranges::min(links_[peer].round_trips); }
+  // What a few calls have all taken, the last to end or some still under way. One lost packet does not count.
+  Duration round_trip(std::size_t peer) const;
 
   // Sends soon, once for many calls.
   void tell(std::size_t peer);

@@ -10,9 +10,9 @@ constexpr Duration kLongestRound = 500ms;
 
 }  // namespace
 
-bool Proposer::deadline_due(Instant now) const {
+std::optional<Duration> Proposer::until_deadline(Instant now) const {
   const auto deadline = ledger_.next_deadline();
-  return deadline && *deadline <= clock(now);
+  return deadline ? std::optional(*deadline - clock(now)) : std::nullopt;
 }
 
 std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, bool forced, Instant now,

@@ -6,6 +6,7 @@
 // Does no I/O and reads no clock.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 
@@ -26,7 +27,8 @@ class Proposer {
   // `ledger` must outlive this.
   Proposer(const ingest::Ledger& ledger, Instant now) : ledger_(ledger), clock_set_at_(now) {}
 
-  bool deadline_due(Instant now) const;
+  // How long it is until the ledger needs an entry though nothing is submitted.
+  std::optional<Duration> until_deadline(Instant now) const;
   // An encoded LogEntry. None if nothing is undecided, unless `forced`.
   std::optional<Bytes> next_entry(std::span<const Backlog> backlogs, bool forced, Instant now,
                                   WallTime wall_time);
@@ -35,6 +37,10 @@ class Proposer {
   std::vector<ingest::Notice> committed(const LogEntry& entry, Instant now);
   // Call once the ledger has jumped to a snapshot.
   void jumped(Instant now) { clock_set_at_ = now; }
+  // How far the stream clock has run since the last entry. An origin that learned of that entry late takes
+  // over a peer's count, or the clock would lose the difference when it leads.
+  Duration clock_gain(Instant now) const { return now - clock_set_at_; }
+  void hear_clock_gain(Duration gain, Instant now) { clock_set_at_ = std::min(clock_set_at_, now - gain); }
 
  private:
   struct Made {
@@ -47,7 +53,7 @@ class Proposer {
     std::uint64_t serial = 0;
   };
 
-  timeline::StreamClock clock(Instant now) const { return ledger_.state().clock() + (now - clock_set_at_); }
+  timeline::StreamClock clock(Instant now) const { return ledger_.state().clock() + clock_gain(now); }
 
   const ingest::Ledger& ledger_;
   Instant clock_set_at_;

@@ -95,8 +95,10 @@ void Replica::add_status(NodeStatus& status) const {
 }
 
 Message Replica::compose(std::size_t peer) {
-  Message message{
-      .stance = agreement_.mine(), .chain = log_.state().chain(), .leaderless = election_.leaderless()};
+  Message message{.stance = agreement_.mine(),
+                  .chain = log_.state().chain(),
+                  .leaderless = election_.leaderless(),
+                  .clock_gain = proposer_.clock_gain(scheduler_.now())};
   if (peers_.contact(peer)) add_missing_entries(peer, message);
   if (election_.leader() == peer) message.submissions = submissions_.batch();
   return message;
@@ -123,6 +125,8 @@ void Replica::deliver(std::size_t peer, Message message) {
     message.stance = {.committed = std::min(message.stance.committed, log_.position())};
     message.submissions.clear();
   }
+  if (!heard.forked && message.stance.committed == log_.position())
+    proposer_.hear_clock_gain(message.clock_gain, scheduler_.now());
   const bool first_word = !agreement_.stances()[peer];
   agreement_.hear(peer, std::move(message.stance));
   election_.hear(peer, message.leaderless);
@@ -175,7 +179,6 @@ Result<> Replica::commit(const Bytes& entry) {
   for (const Receipt& receipt : applied->receipts) {
     if (receipt.incarnation == peers_.incarnation(peers_.self())) submissions_.answer(receipt);
   }
-  deadline_due_ = false;
   observer_.committed(applied->record, proposer_.committed(*applied, scheduler_.now()));
   return {};
 }
@@ -184,7 +187,6 @@ void Replica::tick() {
   tick_ = scheduler_.after(kHeartbeat, [this] { tick(); });
   const Instant now = scheduler_.now();
   submissions_.expire();
-  deadline_due_ = leads() && proposer_.deadline_due(now);
   if (now - scrubbed_at_ >= kJournalScrub) {
     scrubbed_at_ = now;
     journal_.read_back([](const std::optional<Bytes>&) {});
@@ -246,7 +248,13 @@ void Replica::propose() {
       backlogs.push_back({origin, peers_.incarnation(origin), heard_[origin].submissions});
     }
   }
-  auto entry = proposer_.next_entry(backlogs, deadline_due_, scheduler_.now(), scheduler_.wall_time());
+  const Instant now = scheduler_.now();
+  // A deadline that its entry fails to meet must not make entries without pause.
+  const Duration wait =
+      std::max(proposer_.until_deadline(now).value_or(kHeartbeat), forced_at_ + kHeartbeat - now);
+  if (wait <= 0s) forced_at_ = now;
+  if (wait > 0s && wait < kHeartbeat) deadline_ = scheduler_.after(wait, [this] { advance(); });
+  auto entry = proposer_.next_entry(backlogs, /*forced=*/wait <= 0s, now, scheduler_.wall_time());
   if (entry) agreement_.propose(std::move(*entry));
 }
 

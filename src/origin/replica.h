@@ -99,8 +99,8 @@ class Replica : private Peers::Listener {
   std::pair<Position, Digest> known_to_shields_;
   Vote announced_;  // As leader.
   bool announced_leaderless_ = false;
-  bool deadline_due_ = false;
   bool advance_posted_ = false;
+  Instant forced_at_;  // When it last made an entry for a deadline.
 
   Position stored_position_ = 0;
   Instant stored_at_;
@@ -108,6 +108,7 @@ class Replica : private Peers::Listener {
   std::optional<Error> disk_trouble_;
 
   Handle tick_;
+  Handle deadline_;
 };
 
 }  // namespace tidewave::origin
