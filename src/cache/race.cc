@@ -13,6 +13,7 @@ constexpr Duration kLongestSilence = 3s;
 constexpr Duration kLongestShieldSilence = kLongestHold + 1s;
 constexpr Duration kLongestTransfer = 30s;
 constexpr Duration kBudgetRetry = 20ms;
+constexpr Duration kLeastOriginPatience = 30ms;
 constexpr std::size_t kLongestErrorBody = 4096;
 // A timer this late shows that this process was held up itself, and a reply may lie unread in its socket.
 constexpr Duration kOwnStall = 10ms;
@@ -161,19 +162,26 @@ bool Race::running() const {
   return std::ranges::any_of(attempts_, [](const Attempt& attempt) { return attempt.call != nullptr; });
 }
 
+Duration Race::patience_with(const Attempt& attempt) const {
+  const UsualTime& usual = track_.usual_time(wanted_);
+  if (attempt.source.tier == Source::Tier::kShield) {
+    return usual.known() ? usual.patience(patience_) : std::max(patience_, route_.front().first_patience);
+  }
+  // A shield's patience is the time until edges list the segment, so an origin gets only what is left of it.
+  const Duration left = patience_ - (attempt.progress.began - attempts_.front().progress.began);
+  return usual.patience(std::max(left, kLeastOriginPatience));
+}
+
 // None if, as things stand, the next source is not to be asked at all.
 std::optional<Instant> Race::next_source_due() const {
   if (attempts_.size() == route_.size()) return std::nullopt;
   const Source::When when = route_[attempts_.size()].when;
-  const UsualTime& usual = track_.usual_time(wanted_);
-  const Duration patience =
-      usual.known() ? usual.patience(patience_) : std::max(patience_, route_.front().first_patience);
   Instant due = Instant::min();
   for (const Attempt& attempt : attempts_) {
     if (when == Source::When::kUnreachable && !attempt.unreachable) return std::nullopt;
     if (!attempt.call) continue;
     if (when == Source::When::kFailed) return std::nullopt;
-    due = std::max({due, attempt.progress.slow_at(patience), budget_retry_at_});
+    due = std::max({due, attempt.progress.slow_at(patience_with(attempt)), budget_retry_at_});
   }
   return due;
 }

@@ -82,6 +82,7 @@ class Race {
   void consider_next(Instant now);
   void set_timer(Instant now);
   bool running() const;
+  Duration patience_with(const Attempt& attempt) const;
   std::optional<Instant> next_source_due() const;
 
   RaceTrack& track_;

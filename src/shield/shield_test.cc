@@ -71,8 +71,7 @@ TEST(Shield, TheBoundHoldsWithAnyShieldAndAnyOriginFaulty) {
     strike(tree, shield, shield_fault);
     strike(tree, tree.origins[tree.world.below(2)].host, origin_fault);
 
-    const bool both = shield_fault != Fault::kNone && origin_fault != Fault::kNone;
-    EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(Lt(both ? 500ms : 100ms)));
+    EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(Lt(100ms)));
     if (shield.paused()) shield.resume();
     tree.world.run_for(4s);
     EXPECT_LE(tree.origin_fetches(wanted), 4);
