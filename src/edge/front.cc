@@ -37,8 +37,9 @@ Front::Front(Scheduler& loop, metrics::Registry& registry, std::shared_ptr<const
       tick_timer_(loop.after(kTick, [this] { tick(); })) {}
 
 void Front::handle(const http::Request& request, http::Responder responder) {
-  if (!request_wait_) request_wait_ = responder.input_age();
   const Route route = parse_route(request.path());
+  // Newcomers are kept waiting on purpose.
+  if (!request_wait_ && route.resource != Resource::kMaster) request_wait_ = responder.input_age();
   hall_.meters.request(route.resource);
   Visit visit{.responder = std::move(responder),
               .arrived = hall_.loop.now(),

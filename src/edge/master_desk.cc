@@ -12,7 +12,7 @@ namespace tidewave::edge {
 namespace {
 
 // Load comes in spikes, so a newcomer waits a little for room before it is refused.
-constexpr Duration kLongestWaitForRoom = 750ms;
+constexpr Duration kLongestWaitForRoom = 1s;
 constexpr std::uint64_t kLeastRetrySeconds = 2;
 constexpr std::uint64_t kRetrySpreadSeconds = 14;
 // A refusal costs a connection, which is several requests' worth of the very processor that is short.
@@ -72,10 +72,16 @@ void MasterDesk::admit(Visit& visit, const timeline::Event& event, Instant now) 
   visit.session = hall_.loop.random();
   // HEAD gets no token, so it takes no place.
   if (!visit.wishes.head_only) {
+    if (!visit.put_off_until) {
+      // The server gives newcomers only spare time. When they queue for too long, refusing is the cheap way to
+      // shorten the queue.
+      const Duration queued = visit.responder.input_age() - (now - visit.arrived);
+      if (queued >= kLongestWaitForRoom) return refuse(visit, Limit::kLoopDelay);
+      visit.put_off_until = visit.arrived - queued + kLongestWaitForRoom;
+    }
     if (const std::optional<Limit> limit = hall_.census.admit(hall_.sighting(visit, event), now)) {
       const bool passes_soon = (is_busy(*limit) || limit == Limit::kLink) && !hall_.stance.rationing;
-      if (passes_soon && now - visit.arrived < kLongestWaitForRoom)
-        return hall_.hold(visit, Wait::kAdmission);
+      if (passes_soon && now < *visit.put_off_until) return hall_.hold(visit, Wait::kAdmission);
       return refuse(visit, *limit);
     }
     hall_.meters.admitted(hall_.stance.short_ladder);

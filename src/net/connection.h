@@ -40,6 +40,7 @@ class Connection final : private Protocol::Carrier {
   // The owner's.
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> queue_hook;
   std::size_t index = 0;
+  enum class Turn : std::uint8_t { kUnknown, kAfterOthers, kUsual } turn = Turn::kUsual;
 
  private:
   void wake() override;

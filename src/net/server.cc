@@ -12,6 +12,7 @@
 #include <boost/asio/post.hpp>
 
 #include "net/connection.h"
+#include "net/first_bytes.h"
 
 namespace tidewave::net {
 namespace {
@@ -22,7 +23,10 @@ namespace asio = boost::asio;
 constexpr Duration kSlice = 2ms;
 // With fewer connections, clients that ask again as soon as they are answered would be slowed by gathering.
 constexpr std::size_t kCrowdToGather = 500;
-constexpr int kAcceptsPerRound = 32;
+constexpr std::size_t kEventsPerRound = 256;
+// Fewer, so that the events of new connections cannot push those of the others back.
+constexpr int kAcceptsPerRound = 128;
+constexpr std::size_t kLongestHello = 4096;
 constexpr double kCrowded = 0.9;
 
 std::atomic<std::size_t> connections_in_process{0};
@@ -68,6 +72,7 @@ class EpollServer final : public Server, private Connection::Owner {
   }
 
  private:
+  using Turn = Connection::Turn;
   using Queue = boost::intrusive::list<
       Connection,
       boost::intrusive::member_hook<Connection, decltype(Connection::queue_hook), &Connection::queue_hook>,
@@ -99,7 +104,10 @@ class EpollServer final : public Server, private Connection::Owner {
   void schedule(Connection& connection) override {
     serve_soon();
     if (connection.queue_hook.is_linked()) return;
-    if (!connection.handshaking()) {
+    if (connection.turn == Turn::kAfterOthers) {
+      // A handshake is wasted on a client that is about to give up, so of those the latest goes first.
+      connection.handshaking() ? newcomers_.push_front(connection) : newcomers_.push_back(connection);
+    } else if (!connection.handshaking()) {
       ready_.push_back(connection);
     } else if (connection.handshake_begun()) {
       handshakes_.push_front(connection);  // Finishing is cheap, and frees tens of kilobytes.
@@ -108,42 +116,67 @@ class EpollServer final : public Server, private Connection::Owner {
     }
   }
 
-  // One round. A handshake costs as much as dozens of small replies, so a round does one step of one: a burst
-  // of them gets the time that playing viewers leave, and is never starved.
+  // One round. A handshake or a newcomer costs as much as dozens of small replies. So a round does one step of
+  // one, which keeps them from starving, and more only if nobody else is waiting.
   void serve() {
     round_due_ = true;
-    collect_events();
+    const bool more_events = collect_events();
     const Instant end = loop_.now() + kSlice;
     const std::uint64_t requests_before = service_.stats.requests;
     while (!ready_.empty() && loop_.now() < end) advance_first(ready_);
     if (connections_.size() >= kCrowdToGather && service_.stats.requests > requests_before + 1)
       loop_.gather_work();
-    if (!handshakes_.empty()) advance_first(handshakes_);
     const bool more_to_accept = may_accept_ && accept_some();
+    if (!handshakes_.empty()) {
+      advance_first(handshakes_);
+    } else if (!newcomers_.empty()) {
+      advance_first(newcomers_);
+      while (!more_events && !more_to_accept && !newcomers_.empty() && loop_.now() < end) advance_first(newcomers_);
+    }
     round_due_ = false;
-    if (more_to_accept || !ready_.empty() || !handshakes_.empty()) {
+    if (more_to_accept || !ready_.empty() || !handshakes_.empty() || !newcomers_.empty()) {
       serve_soon();
     } else {
       await_events();
     }
   }
 
-  void collect_events() {
-    std::array<epoll_event, 256> events;
+  // Says whether there may be more.
+  bool collect_events() {
+    std::array<epoll_event, kEventsPerRound> events;
     const int count = epoll_wait(epoll_.native_handle(), events.data(), events.size(), 0);
     for (int i = 0; i < count; ++i) {
       if (auto* connection = static_cast<Connection*>(events[i].data.ptr)) {
-        connection->note_events(events[i].events);
-        schedule(*connection);
+        on_events(*connection, events[i].events);
       } else {
         may_accept_ = true;
       }
     }
+    return count == std::ssize(events);
+  }
+
+  void on_events(Connection& connection, std::uint32_t events) {
+    connection.note_events(events);
+    const bool hung_up = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+    if (connection.turn == Turn::kAfterOthers && hung_up) return remove(connection);
+    if (connection.turn == Turn::kUnknown && (events & EPOLLIN) != 0) connection.turn = turn_of(connection);
+    if (connection.turn != Turn::kUnknown || hung_up) schedule(connection);
+  }
+
+  Turn turn_of(const Connection& connection) const {
+    std::array<char, kLongestHello> buffer;
+    const std::string_view bytes = peek(connection.socket(), buffer);
+    if (!service_.options.tls)
+      return service_.options.is_newcomer(first_path(bytes)) ? Turn::kAfterOthers : Turn::kUsual;
+    const std::optional<bool> resumes = offers_ticket(bytes);
+    if (!resumes && bytes.size() < buffer.size()) return Turn::kUnknown;
+    return resumes == true ? Turn::kUsual : Turn::kAfterOthers;
   }
 
   void advance_first(Queue& queue) {
     Connection& connection = queue.front();
     queue.pop_front();
+    connection.turn = Turn::kUsual;
     if (!connection.advance()) remove(connection);
   }
 
@@ -170,6 +203,7 @@ class EpollServer final : public Server, private Connection::Owner {
     Connection& connection =
         *connections_.emplace_back(std::make_unique<Connection>(owner, service_, std::move(socket)));
     connection.index = connections_.size() - 1;
+    if (service_.options.is_newcomer) connection.turn = Turn::kUnknown;
     ++connections_in_process;
     ++service_.stats.connections;
     ++service_.stats.accepted;
@@ -207,6 +241,7 @@ class EpollServer final : public Server, private Connection::Owner {
   std::vector<std::unique_ptr<Connection>> connections_;
   Queue ready_;
   Queue handshakes_;
+  Queue newcomers_;
   Handle sweep_timer_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // For callbacks that Asio has already queued.
   bool may_accept_ = false;

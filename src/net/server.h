@@ -46,6 +46,9 @@ struct ServerOptions {
   std::shared_ptr<const TlsServer> tls;  // Plain HTTP without it.
   ServerLimits limits;
   std::string error_headers;  // Whole lines, added to the refusals that the server makes by itself.
+  // Whether a connection that begins by asking for this path is a newcomer's. Newcomers get the time that the
+  // others leave over. With TLS the path is hidden, and whoever has no session ticket counts as one.
+  std::function<bool(std::string_view path)> is_newcomer;
   std::function<void(const Access&)> on_access;
   // Told of each request that the server refuses by itself, or that ends before its body does (status 400).
   std::function<void(int status, std::string_view reason)> on_refusal;

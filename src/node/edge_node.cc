@@ -7,6 +7,7 @@
 #include "config/secrets.h"
 #include "edge/edge.h"
 #include "edge/replies.h"
+#include "edge/route.h"
 #include "edge/session.h"
 #include "net/server.h"
 #include "net/tls.h"
@@ -61,6 +62,10 @@ Result<net::TlsServerOptions> read_tls_options(const Setup& setup) {
   return net::TlsServerOptions{
       .files = {setup.cluster.resolve(https.certificate), setup.cluster.resolve(https.key)},
       .ticket_secret = fmt::format("{} {}", *ticket_key, setup.self.site)};
+}
+
+bool asks_for_master(std::string_view path) {
+  return edge::parse_route(path).resource == edge::Resource::kMaster;
 }
 
 void log_access(const net::Access& access) {
@@ -214,7 +219,8 @@ class EdgeService final : public Service, public Node {
                                .share_port = doorways_.size() > 1,
                                .tls = tls_,
                                .limits = {.body_size = kLargestBody},
-                               .error_headers = std::string(edge::kCorsHeaders)};
+                               .error_headers = std::string(edge::kCorsHeaders),
+                               .is_newcomer = asks_for_master};
     if (setup.settings<edge::Settings>().access_log) options.on_access = log_access;
     for (std::size_t index = 0; index < doorways_.size(); ++index) {
       if (Result<> listening = doorways_[index].listen(edge_->front(index), options); !listening)
