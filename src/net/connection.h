@@ -34,6 +34,7 @@ class Connection final : private Protocol::Carrier {
   const Socket& socket() const { return socket_; }
   bool handshaking() const { return !protocol_; }
   bool handshake_begun() const { return handshake_begun_; }
+  bool output_ended() const { return output_ended_; }
   // Bytes of replies that the client has not acknowledged.
   std::size_t backlog() const override;
 
@@ -41,6 +42,7 @@ class Connection final : private Protocol::Carrier {
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> queue_hook;
   std::size_t index = 0;
   enum class Turn : std::uint8_t { kUnknown, kAfterOthers, kUsual } turn = Turn::kUsual;
+  bool watched = false;
 
  private:
   void wake() override;

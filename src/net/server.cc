@@ -126,12 +126,14 @@ class EpollServer final : public Server, private Connection::Owner {
     while (!ready_.empty() && loop_.now() < end) advance_first(ready_);
     if (connections_.size() >= kCrowdToGather && service_.stats.requests > requests_before + 1)
       loop_.gather_work();
-    const bool more_to_accept = may_accept_ && accept_some();
+    // A newcomer that hears nothing soon connects again, so answering it is the least work.
+    for (int i = 0; i < kAcceptsPerRound && newcomer_is_overdue(); ++i) serve_newcomer();
+    const bool more_to_accept = may_accept_ && (newcomer_is_overdue() || accept_some());
     if (!handshakes_.empty()) {
       advance_first(handshakes_);
     } else if (!newcomers_.empty()) {
-      advance_first(newcomers_);
-      while (!more_events && !more_to_accept && !newcomers_.empty() && loop_.now() < end) advance_first(newcomers_);
+      serve_newcomer();
+      while (!more_events && !more_to_accept && !newcomers_.empty() && loop_.now() < end) serve_newcomer();
     }
     round_due_ = false;
     if (more_to_accept || !ready_.empty() || !handshakes_.empty() || !newcomers_.empty()) {
@@ -158,7 +160,7 @@ class EpollServer final : public Server, private Connection::Owner {
   void on_events(Connection& connection, std::uint32_t events) {
     connection.note_events(events);
     const bool hung_up = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
-    if (connection.turn == Turn::kAfterOthers && hung_up) return remove(connection);
+    if (connection.turn == Turn::kAfterOthers && hung_up) connection.turn = Turn::kUsual, connection.queue_hook.unlink();
     if (connection.turn == Turn::kUnknown && (events & EPOLLIN) != 0) connection.turn = turn_of(connection);
     if (connection.turn != Turn::kUnknown || hung_up) schedule(connection);
   }
@@ -166,6 +168,7 @@ class EpollServer final : public Server, private Connection::Owner {
   Turn turn_of(const Connection& connection) const {
     std::array<char, kLongestHello> buffer;
     const std::string_view bytes = peek(connection.socket(), buffer);
+    if (bytes.empty()) return Turn::kUnknown;
     if (!service_.options.tls)
       return service_.options.is_newcomer(first_path(bytes)) ? Turn::kAfterOthers : Turn::kUsual;
     const std::optional<bool> resumes = offers_ticket(bytes);
@@ -178,6 +181,28 @@ class EpollServer final : public Server, private Connection::Owner {
     queue.pop_front();
     connection.turn = Turn::kUsual;
     if (!connection.advance()) remove(connection);
+  }
+
+  bool newcomer_is_overdue() const {
+    return !service_.options.tls && !newcomers_.empty() &&
+           newcomers_.front().socket().input_age() >= service_.options.limits.newcomer_wait;
+  }
+
+  // One that is sent away costs only a single packet, and no place in the epoll set.
+  void serve_newcomer() {
+    Connection& connection = newcomers_.front();
+    if (connection.watched) return advance_first(newcomers_);
+    newcomers_.pop_front();
+    connection.turn = Turn::kUsual;
+    connection.note_events(EPOLLIN);
+    connection.socket().cork(true);
+    const std::uint64_t malformed_before = service_.stats.refused;
+    const bool goes_on = connection.advance();
+    // More of a malformed request may be on its way, and closing over that would destroy the reply.
+    if (!goes_on || (connection.output_ended() && service_.stats.refused == malformed_before))
+      return remove(connection);
+    connection.socket().cork(false);
+    begin_watching(connection);
   }
 
   // Says whether to go on at once. With no descriptor to spare, a later round or sweep tries again.
@@ -203,16 +228,22 @@ class EpollServer final : public Server, private Connection::Owner {
     Connection& connection =
         *connections_.emplace_back(std::make_unique<Connection>(owner, service_, std::move(socket)));
     connection.index = connections_.size() - 1;
-    if (service_.options.is_newcomer) connection.turn = Turn::kUnknown;
     ++connections_in_process;
     ++service_.stats.connections;
     ++service_.stats.accepted;
-    if (!watch(EPOLL_CTL_ADD, connection.socket(), &connection)) remove(connection);
+    if (service_.options.is_newcomer) connection.turn = turn_of(connection);
+    if (connection.turn == Turn::kAfterOthers && !connection.handshaking()) return schedule(connection);
+    begin_watching(connection);
+  }
+
+  void begin_watching(Connection& connection) {
+    connection.watched = watch(EPOLL_CTL_ADD, connection.socket(), &connection);
+    if (!connection.watched) remove(connection);
   }
 
   void remove(Connection& connection) {
     // Closing alone would leave it in the set while a child process, between fork and exec, holds a copy.
-    watch(EPOLL_CTL_DEL, connection.socket(), nullptr);
+    if (connection.watched) watch(EPOLL_CTL_DEL, connection.socket(), nullptr);
     connections_.back()->index = connection.index;
     std::swap(connections_[connection.index], connections_.back());
     connections_.pop_back();
