@@ -39,9 +39,12 @@ Result<> Dialer::look_up(const std::string& host) {
   return {};
 }
 
-std::unique_ptr<net::ClientConnection> Dialer::dial(const Address& to, bool slow) {
-  net::ClientOptions options{
-      .tls = tls_.get(), .receive_buffer = slow ? kSlowReceiveBuffer : 0, .reset_on_close = true};
+std::unique_ptr<net::ClientConnection> Dialer::dial(const Address& to, bool slow, bool resume) {
+  net::ClientOptions options{.tls = tls_.get(),
+                             .receive_buffer = slow ? kSlowReceiveBuffer : 0,
+                             .reset_on_close = true,
+                             .ticket = &ticket_,
+                             .resume = resume};
   const auto known = ip_by_host_.find(to.host);
   options.ip = known == ip_by_host_.end() ? to.host : known->second;
   if (options.ip.starts_with("127.")) {

@@ -19,7 +19,8 @@ class Dialer {
   Result<> look_up(const std::string& host);
 
   // A `slow` connection has a small receive buffer, so that the server feels how slowly it is read.
-  std::unique_ptr<net::ClientConnection> dial(const Address& to, bool slow = false);
+  // A viewer that has been admitted can `resume` TLS, as browsers do. One ticket stands for all of theirs.
+  std::unique_ptr<net::ClientConnection> dial(const Address& to, bool slow = false, bool resume = false);
 
  private:
   Dialer(net::Loop& loop, std::size_t process) : loop_(loop), process_(process) {}
@@ -27,6 +28,7 @@ class Dialer {
   net::Loop& loop_;
   std::size_t process_;
   std::shared_ptr<net::TlsClient> tls_;
+  net::TlsTicket ticket_;
   std::unordered_map<std::string, std::string> ip_by_host_;
   std::size_t dialed_ = 0;
 };

@@ -62,7 +62,8 @@ void Seat::connect(std::size_t edge) {
   }
   if (spares_.size() > kHopperSpares) spares_.erase(spares_.begin());
   if (!connection_ || !connection_->usable()) {
-    connection_ = stand_.dialer.dial(stand_.venue.plan.edges[edge].address, slow_);
+    connection_ = stand_.dialer.dial(stand_.venue.plan.edges[edge].address, slow_,
+                                     client_ && client_->session().admitted());
   }
 }
 

@@ -15,12 +15,11 @@
 #include "base/http.h"
 #include "base/ports.h"
 #include "base/result.h"
+#include "net/tls.h"
 
 namespace tidewave::net {
 
 class Loop;
-class TlsClient;
-
 struct ClientOptions {
   const TlsClient* tls = nullptr;  // Must outlive the connection. None for plain HTTP.
   std::string tls_name;            // The name that the server's certificate must hold; the host if empty.
@@ -28,6 +27,8 @@ struct ClientOptions {
   std::string source_ip;           // The local address; any if empty.
   int receive_buffer = 0;          // In bytes; the kernel's choice if 0.
   bool reset_on_close = false;     // Leaves no TIME_WAIT behind, and drops whatever is unsent.
+  TlsTicket* ticket = nullptr;     // If it is empty, it gets the server's. Must outlive the connection.
+  bool resume = false;             // With that ticket, which stands in for the check of the certificate.
 };
 
 // The views need to live only during send(). Host and Content-Length are added.

@@ -33,6 +33,11 @@ ClientSocket::Transfer plain_transfer(ssize_t result) {
   return {.error = std::generic_category().message(errno)};
 }
 
+// OpenSSL spoils the session of a connection that is closed without a goodbye.
+TlsTicket copy_of(const SSL_SESSION* session) {
+  return {SSL_SESSION_dup(session), SSL_SESSION_free};
+}
+
 ClientSocket::Transfer closed_by_server() {
   return {.closed = true, .error = "the server closed the connection"};
 }
@@ -116,6 +121,8 @@ error_code ClientSocket::open(const Tcp::endpoint& to, const ClientOptions& opti
 void ClientSocket::begin_tls(std::shared_ptr<Attempt> attempt) {
   const ClientOptions& options = attempt->options;
   ssl_ = options.tls->new_connection(options.tls_name.empty() ? attempt->to.host : options.tls_name);
+  ticket_ = options.ticket;
+  if (options.resume && ticket_ && *ticket_) SSL_set_session(ssl_.get(), copy_of(ticket_->get()).get());
   SSL_set_fd(ssl_.get(), socket_.native_handle());
   SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE |
                                SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
@@ -148,7 +155,9 @@ void ClientSocket::close() {
 ClientSocket::Transfer ClientSocket::read(std::span<char> into) {
   if (ssl_) {
     ERR_clear_error();
-    return tls_transfer(SSL_read(ssl_.get(), into.data(), static_cast<int>(into.size())));
+    Transfer got = tls_transfer(SSL_read(ssl_.get(), into.data(), static_cast<int>(into.size())));
+    if (ticket_ && !*ticket_ && got.bytes > 0) *ticket_ = copy_of(SSL_get_session(ssl_.get()));
+    return got;
   }
   const ssize_t result = recv(socket_.native_handle(), into.data(), into.size(), 0);
   return result == 0 ? closed_by_server() : plain_transfer(result);

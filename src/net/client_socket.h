@@ -54,6 +54,7 @@ class ClientSocket {
 
   Socket socket_;
   Ssl ssl_;
+  TlsTicket* ticket_ = nullptr;
   bool closed_ = false;
 };
 

@@ -24,7 +24,6 @@ constexpr Duration kSlice = 2ms;
 // With fewer connections, clients that ask again as soon as they are answered would be slowed by gathering.
 constexpr std::size_t kCrowdToGather = 500;
 constexpr std::size_t kEventsPerRound = 256;
-// Fewer, so that the events of new connections cannot push those of the others back.
 constexpr int kAcceptsPerRound = 128;
 constexpr std::size_t kLongestHello = 4096;
 constexpr double kCrowded = 0.9;
@@ -116,8 +115,8 @@ class EpollServer final : public Server, private Connection::Owner {
     }
   }
 
-  // One round. A handshake or a newcomer costs as much as dozens of small replies. So a round does one step of
-  // one, which keeps them from starving, and more only if nobody else is waiting.
+  // One round. A handshake or a newcomer costs as much as dozens of small replies. So a round does one step
+  // of one, which keeps them from starving, and more only if nobody else is waiting.
   void serve() {
     round_due_ = true;
     const bool more_events = collect_events();
@@ -126,14 +125,17 @@ class EpollServer final : public Server, private Connection::Owner {
     while (!ready_.empty() && loop_.now() < end) advance_first(ready_);
     if (connections_.size() >= kCrowdToGather && service_.stats.requests > requests_before + 1)
       loop_.gather_work();
-    // A newcomer that hears nothing soon connects again, so answering it is the least work.
+    // A newcomer that hears nothing soon connects again, so answering it is less work than letting it wait.
     for (int i = 0; i < kAcceptsPerRound && newcomer_is_overdue(); ++i) serve_newcomer();
-    const bool more_to_accept = may_accept_ && (newcomer_is_overdue() || accept_some());
+    bool more_to_accept = may_accept_ && (newcomer_is_overdue() || accept_some());
     if (!handshakes_.empty()) {
       advance_first(handshakes_);
     } else if (!newcomers_.empty()) {
-      serve_newcomer();
-      while (!more_events && !more_to_accept && !newcomers_.empty() && loop_.now() < end) serve_newcomer();
+      const bool has_spare_time = ready_.empty() && !more_events && !more_to_accept;
+      do {
+        serve_newcomer();
+      } while (has_spare_time && !newcomers_.empty() && loop_.now() < end);
+      more_to_accept = may_accept_;  // Those who were sent away have left descriptors.
     }
     round_due_ = false;
     if (more_to_accept || !ready_.empty() || !handshakes_.empty() || !newcomers_.empty()) {
@@ -160,7 +162,8 @@ class EpollServer final : public Server, private Connection::Owner {
   void on_events(Connection& connection, std::uint32_t events) {
     connection.note_events(events);
     const bool hung_up = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
-    if (connection.turn == Turn::kAfterOthers && hung_up) connection.turn = Turn::kUsual, connection.queue_hook.unlink();
+    if (connection.turn == Turn::kAfterOthers && connection.handshaking() && hung_up)
+      return remove(connection);
     if (connection.turn == Turn::kUnknown && (events & EPOLLIN) != 0) connection.turn = turn_of(connection);
     if (connection.turn != Turn::kUnknown || hung_up) schedule(connection);
   }
@@ -191,10 +194,9 @@ class EpollServer final : public Server, private Connection::Owner {
   // One that is sent away costs only a single packet, and no place in the epoll set.
   void serve_newcomer() {
     Connection& connection = newcomers_.front();
-    if (connection.watched) return advance_first(newcomers_);
+    if (connection.handshaking()) return advance_first(newcomers_);
     newcomers_.pop_front();
     connection.turn = Turn::kUsual;
-    connection.note_events(EPOLLIN);
     connection.socket().cork(true);
     const std::uint64_t malformed_before = service_.stats.refused;
     const bool goes_on = connection.advance();
@@ -202,7 +204,7 @@ class EpollServer final : public Server, private Connection::Owner {
     if (!goes_on || (connection.output_ended() && service_.stats.refused == malformed_before))
       return remove(connection);
     connection.socket().cork(false);
-    begin_watching(connection);
+    if (!connection.watched) begin_watching(connection);
   }
 
   // Says whether to go on at once. With no descriptor to spare, a later round or sweep tries again.
@@ -231,9 +233,11 @@ class EpollServer final : public Server, private Connection::Owner {
     ++connections_in_process;
     ++service_.stats.connections;
     ++service_.stats.accepted;
-    if (service_.options.is_newcomer) connection.turn = turn_of(connection);
-    if (connection.turn == Turn::kAfterOthers && !connection.handshaking()) return schedule(connection);
-    begin_watching(connection);
+    if (service_.options.is_newcomer) {
+      connection.turn = Turn::kUnknown;
+      on_events(connection, EPOLLIN);
+    }
+    if (connection.turn != Turn::kAfterOthers || connection.handshaking()) begin_watching(connection);
   }
 
   void begin_watching(Connection& connection) {

@@ -8,6 +8,7 @@
 #include "base/result.h"
 
 struct ssl_ctx_st;
+struct ssl_session_st;
 struct ssl_st;
 
 namespace tidewave::net {
@@ -25,6 +26,7 @@ struct SslDeleter {
   void operator()(ssl_st* ssl) const;
 };
 using Ssl = std::unique_ptr<ssl_st, SslDeleter>;
+using TlsTicket = std::shared_ptr<ssl_session_st>;
 
 struct TlsServerOptions {
   TlsFiles files;

@@ -2,6 +2,7 @@
 // The first byte chooses the protocol and the size of the pieces.
 #include <cassert>
 
+#include "net/first_bytes.h"
 #include "net/protocol.h"
 
 namespace tidewave::net {
@@ -67,6 +68,8 @@ void feed(bool http2, std::size_t piece_size, std::string_view input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   if (size == 0) return 0;
+  tidewave::net::offers_ticket({reinterpret_cast<const char*>(data), size});
+  tidewave::net::first_path({reinterpret_cast<const char*>(data), size});
   tidewave::net::feed(data[0] % 2 == 1, data[0] / 2 * 4 + 1,
                       {reinterpret_cast<const char*>(data) + 1, size - 1});
   return 0;
