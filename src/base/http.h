@@ -49,6 +49,13 @@ struct Response {
 // A plain-text reply of one line. `headers` are further whole lines.
 Response text_response(int status, std::string_view message, std::string_view headers = {});
 
+// The handler's record of whose requests a connection has carried.
+struct Tenant {
+  std::uint64_t id = 0;
+  bool came_again = false;
+  bool shares = false;  // With somebody else, as behind a proxy.
+};
+
 // Where replies go: a connection, or the simulator's stand-in for one.
 class ReplySink {
  public:
@@ -62,8 +69,9 @@ class ReplySink {
   // Lets the connection send only this many more bytes, until the next call. No value lifts the limit.
   virtual void limit_output(std::optional<std::size_t> /*bytes*/) {}
 
-  // The handler's own note about this connection, such as whose session it carries. Starts as zero.
+  // The handler's own note about this connection. Starts as zero.
   std::uint64_t note = 0;
+  Tenant tenant;
 };
 
 // The right to answer one request, at once or later, on the loop that received it.
@@ -79,6 +87,7 @@ class Responder {
   Duration input_age() const { return sink_->input_age(); }
   void limit_output(std::optional<std::size_t> bytes) const { sink_->limit_output(bytes); }
   std::uint64_t& connection_note() const { return sink_->note; }
+  Tenant& tenant() const { return sink_->tenant; }
 
  private:
   std::shared_ptr<ReplySink> sink_;
@@ -94,6 +103,8 @@ class Handler {
   // Sees the head of a request that has a body, before the body is read. A reply refuses the request.
   virtual std::optional<Response> screen(const Request& /*head*/) { return std::nullopt; }
   virtual void handle(const Request& request, Responder responder) = 0;
+  // A connection that was given a tenant has closed.
+  virtual void on_vacated(const Tenant& /*tenant*/) {}
 };
 
 }  // namespace tidewave::http

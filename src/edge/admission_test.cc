@@ -7,6 +7,13 @@ namespace {
 
 using testing::HasSubstr;
 
+struct QueuedAnswer : Answer {
+  explicit QueuedAnswer(Duration queued) : queued(queued) {}
+  Duration input_age() const override { return queued; }
+
+  Duration queued;
+};
+
 class Admission : public EdgeFixture {
  protected:
   int admitted_of(int newcomers) {
@@ -16,6 +23,15 @@ class Admission : public EdgeFixture {
   }
   void set_capacity(int viewers) {
     reconfigure([&](Configuration& configuration) { configuration.settings.max_viewers = viewers; });
+  }
+  // On a connection that has carried the requests of `tenant`.
+  int status_on(http::Tenant& tenant, std::string_view target, Duration queued = 0s) {
+    const auto answer = std::make_shared<QueuedAnswer>(queued);
+    answer->tenant = tenant;
+    here().edge->front(0).handle({http::Method::kGet, target}, http::Responder(answer, 0));
+    world.run_until([&] { return answer->response.has_value(); }, 20s);
+    tenant = answer->tenant;
+    return answer->response.value().status;
   }
   double viewers() { return here().edge->status().figures.at("viewers"); }
 };
@@ -52,6 +68,38 @@ TEST_F(Admission, APlaceIsKeptWhileItsViewerPlaysAndFreedSoonAfter) {
   }
   world.run_for(9s);
   EXPECT_EQ(admitted_of(1), 1);
+}
+
+TEST_F(Admission, APlayerThatRestartsGetsItsOwnPlaceBack) {
+  set_capacity(1);
+  for (const bool on_the_same_connection : {false, true}) {
+    const std::string segment = newest_segment(join());
+    world.run_for(100ms);
+    http::Tenant connection;
+    for (int request = 0; request < 2; ++request) status_on(connection, segment);
+    EXPECT_EQ(admitted_of(1), 0);
+    if (!on_the_same_connection) here().edge->front(0).on_vacated(std::exchange(connection, {}));
+    EXPECT_EQ(status_on(connection, kMaster), 200);
+    world.run_for(100ms);
+    EXPECT_EQ(viewers(), 1);
+    world.run_for(9s);
+  }
+}
+
+TEST_F(Admission, TheEndOfASharedOrSingleUseConnectionFreesNoPlace) {
+  const std::array playlists{join(), join()};
+  http::Tenant single_use;
+  status_on(single_use, playlists[0]);
+  http::Tenant shared;
+  for (const int viewer : {0, 1, 1, 1}) status_on(shared, playlists[viewer]);
+  for (const http::Tenant& closed : {single_use, shared}) here().edge->front(0).on_vacated(closed);
+  EXPECT_EQ(viewers(), 2);
+}
+
+TEST_F(Admission, ANewcomerForWhomThereWasNoSpareTimeIsRefused) {
+  http::Tenant connection;
+  EXPECT_EQ(status_on(connection, kMaster, 900ms), 200);
+  EXPECT_EQ(status_on(connection, kMaster, 1s), 503);
 }
 
 TEST_F(Admission, AHoppersReloadsTakeNoPlace) {

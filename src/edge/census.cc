@@ -42,6 +42,11 @@ void Census::note(std::span<const Sighting> sightings, Instant now) {
   }
 }
 
+void Census::leave(SessionId session) {
+  const std::lock_guard lock(mutex_);
+  viewers_.erase(session);
+}
+
 void Census::allow(const Allowance& allowance, Instant now) {
   const std::lock_guard lock(mutex_);
   const double pace = allowance.joins_per_second.value_or(0);

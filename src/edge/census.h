@@ -1,10 +1,10 @@
 // Counts an edge's viewers and gives newcomers their places.
 //
-// A session counts from when it is admitted here, or fetches a segment here, until it has been silent for a
-// few seconds. Playlist requests keep only the first kind counted: a player that reloads on a different edge
-// each time would otherwise take a place on all of them.
+// A session counts from when it is admitted here, or fetches a segment here, until it is seen to leave or has
+// been silent for a few seconds. Playlist requests keep only the first kind counted: a player that reloads on
+// a different edge each time would otherwise take a place on all of them.
 //
-// Safe on any thread. Joins take its lock, and each front takes it once a tick.
+// Safe on any thread. Joins and leaves take its lock, and each front takes it once a tick.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -51,6 +51,7 @@ class Census {
   // Takes a place, or says what stands in the way.
   std::optional<Limit> admit(const Sighting& newcomer, Instant now);
   void note(std::span<const Sighting> sightings, Instant now);
+  void leave(SessionId session);
   // Also frees the places of those who have left. Call it every tick.
   void allow(const Allowance& allowance, Instant now);
 

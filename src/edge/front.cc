@@ -92,6 +92,7 @@ Result<> Front::check_session(const Route& route, Visit& visit) const {
     return fail("this channel needs a signed entry, and the session began without one");
   }
   visit.session = session->id;
+  note_tenant(visit);
   visit.where.site = std::move(session->site);
   return {};
 }

@@ -30,6 +30,7 @@ class Front final : public http::Handler {
         Links links);
 
   void handle(const http::Request& request, http::Responder responder) override;
+  void on_vacated(const http::Tenant& tenant) override { hall_.vacate(tenant); }
 
   void refresh(const cache::Refresh& refresh);
   void take_stance(const Stance& stance);

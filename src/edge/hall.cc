@@ -13,6 +13,12 @@ constexpr std::uint32_t kMostLingerSeconds = 300;
 
 }  // namespace
 
+void note_tenant(const Visit& visit) {
+  http::Tenant& tenant = visit.responder.tenant();
+  if (tenant.id != 0) (tenant.id == visit.session ? tenant.came_again : tenant.shares) = true;
+  tenant.id = visit.session;
+}
+
 void Hall::answer(Visit& visit, http::Response response) {
   note_wait(visit, std::nullopt);
   if (response.status >= 400) meters.error(response.status);
@@ -48,6 +54,13 @@ void Hall::flush_sightings(Instant now) {
   if (sightings_.empty()) return;
   census.note(sightings_, now);
   sightings_.clear();
+}
+
+void Hall::vacate(const http::Tenant& tenant) {
+  // Some players open a connection for each request.
+  if (!tenant.came_again || tenant.shares) return;
+  flush_sightings(loop.now());
+  census.leave(tenant.id);
 }
 
 }  // namespace tidewave::edge

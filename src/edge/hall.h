@@ -37,6 +37,9 @@ inline bool is_abandoned(const Visit& visit) {
   return visit.responder.client_gone();
 }
 
+// Remembers on the visit's connection whose session it carries.
+void note_tenant(const Visit& visit);
+
 class Hall {
  public:
   Hall(Scheduler& loop, Census& census, metrics::Registry& registry,
@@ -60,6 +63,9 @@ class Hall {
     sightings_.push_back(sighting(visit, event));
   }
   void flush_sightings(Instant now);
+  // Frees the place of a player that has closed a connection of its own, or begins another session on it. If
+  // it plays on after all, its next segment takes the place again.
+  void vacate(const http::Tenant& tenant);
 
   Scheduler& loop;
   Census& census;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "edge/delivery.h"
 #include "edge/replies.h"
@@ -73,14 +74,17 @@ void MasterDesk::admit(Visit& visit, const timeline::Event& event, Instant now) 
   // HEAD gets no token, so it takes no place.
   if (!visit.wishes.head_only) {
     if (!visit.put_off_until) {
-      // The server gives newcomers only spare time. When they queue for too long, refusing is the cheap way to
-      // shorten the queue.
+      http::Tenant& tenant = visit.responder.tenant();
+      hall_.vacate(std::exchange(tenant, {.shares = tenant.shares}));
+      // The server gives newcomers only spare time. When they queue for too long, refusing is the cheap way
+      // to shorten the queue.
       const Duration queued = visit.responder.input_age() - (now - visit.arrived);
       if (queued >= kLongestWaitForRoom) return refuse(visit, Limit::kLoopDelay);
       visit.put_off_until = visit.arrived - queued + kLongestWaitForRoom;
     }
     if (const std::optional<Limit> limit = hall_.census.admit(hall_.sighting(visit, event), now)) {
-      const bool passes_soon = (is_busy(*limit) || limit == Limit::kLink) && !hall_.stance.rationing;
+      const bool passes_soon =
+          (limit == Limit::kProcessor || limit == Limit::kLink) && !hall_.stance.rationing;
       if (passes_soon && now < *visit.put_off_until) return hall_.hold(visit, Wait::kAdmission);
       return refuse(visit, *limit);
     }

@@ -29,10 +29,11 @@ constexpr double kPacedProcessorShare = 0.7;
 constexpr double kProcessorSecondsPerJoin = 2;
 constexpr double kLinkSecondsPerJoin = 6;
 constexpr double kLeastPace = 2;
-// Delay shows only once the processor is used up, so for a while after it the audience may grow only slowly.
+// Delay shows only once the processor is used up, so for a while after it a smaller one counts too.
 constexpr Duration kWaryAfterDelay = 10s;
 constexpr double kStillDelayedShare = 0.3;
-constexpr double kWaryGrowthPerSecond = 0.01;
+// Load swings with each round of segments, so a lull within one shows no room.
+constexpr Duration kClosedAfterDelay = 2s;
 constexpr double kSuspectLinkGrowthPerSecond = 0.02;
 
 constexpr Duration kPacedAfterFull = 3s;
@@ -176,7 +177,7 @@ Allowance Pressure::allowance(const Signs& signs, const LinkGauge& link, const A
   // The room that lowering makes is owed to those who were lowered.
   if (viewers_when_lowered_) limit_places(allowance, *viewers_when_lowered_, Limit::kLink);
 
-  for (const Limit limit : {Limit::kLink, Limit::kProcessor, Limit::kLoopDelay}) {
+  for (const Limit limit : {Limit::kLink, Limit::kProcessor}) {
     if (assessment[limit] >= kAdmissionShare) limit_pace(allowance, 0, limit);
   }
   if (const double use = assessment[Limit::kLink]; use > 0) {
@@ -185,7 +186,7 @@ Allowance Pressure::allowance(const Signs& signs, const LinkGauge& link, const A
   if (const double use = assessment[Limit::kProcessor]; use >= kPacedProcessorShare) {
     limit_pace(allowance, pace_for(signs.viewers, use, kProcessorSecondsPerJoin), Limit::kProcessor);
   }
-  if (is_wary(now)) limit_pace(allowance, growth(signs.viewers, kWaryGrowthPerSecond), Limit::kLoopDelay);
+  if (delayed_at_ && now - *delayed_at_ < kClosedAfterDelay) limit_pace(allowance, 0, Limit::kLoopDelay);
   if (link.is_suspect(now)) {
     limit_pace(allowance, growth(signs.viewers, kSuspectLinkGrowthPerSecond), Limit::kLink);
   }

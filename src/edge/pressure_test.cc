@@ -167,6 +167,19 @@ TEST(Pressure, ALoopMustBeLateAgainAndAgainToCount) {
   EXPECT_EQ(assessed([](int) { return Signs{.request_wait = 200ms}; }).allowance.joins_per_second, 0);
 }
 
+TEST(Pressure, ALoopThatHasBeenBehindAdmitsAgainOnlyAfterAQuietRoundOfSegments) {
+  const auto refuses = [](int late_ticks, Duration wait_afterwards) {
+    const auto signs = [&](int tick) {
+      return Signs{.request_wait = tick < late_ticks ? 200ms : wait_afterwards};
+    };
+    return assessed(signs).allowance.joins_per_second == 0;
+  };
+  EXPECT_FALSE(refuses(0, 80ms));
+  EXPECT_TRUE(refuses(10, 80ms));
+  EXPECT_TRUE(refuses(30, 0ms));
+  EXPECT_FALSE(refuses(10, 0ms));
+}
+
 TEST(Pressure, AnEdgePacesWhenItsSiteIsLoweredUnlessItIsBusy) {
   EXPECT_TRUE(assessed([](int) { return Signs{.lowered = true}; }).pacing);
   EXPECT_FALSE(assessed([](int) { return Signs{.vitals = {.processor = 0.9}, .lowered = true}; }).pacing);
