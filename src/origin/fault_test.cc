@@ -126,5 +126,45 @@ INSTANTIATE_TEST_SUITE_P(Origins, OneFault,
                                               std::get<1>(test.param));
                          });
 
+// Stops one origin after `step` events of a publish. False if the publish had fewer.
+bool stop_during_a_publish(std::size_t step, std::size_t entrance, std::size_t victim, bool power) {
+  Trio trio;
+  EXPECT_TRUE(trio.form());
+  EXPECT_LT(trio.keep_publishing(0, 300ms), 1s);
+  const std::size_t lead = trio.leader();
+  entrance = (lead + entrance) % kOrigins;
+  victim = (lead + victim) % kOrigins;
+
+  std::size_t events = 0;
+  trio.between_events = [&] {
+    if (events++ == step) power ? trio.host(victim).cut_power() : trio.host(victim).kill();
+  };
+  const Duration begun = trio.world.elapsed();
+  const bool taken = trio.publish(entrance).status / 100 == 2;
+  trio.between_events = [] {};
+  if (events <= step) return false;
+  EXPECT_TRUE(taken || victim == entrance);
+  if (victim != entrance) {
+    EXPECT_LT(trio.world.elapsed() - begun, 1s);
+  }
+  EXPECT_LT(trio.keep_publishing((victim + 1) % kOrigins, 1us), 1s);
+  trio.start(victim);
+  EXPECT_TRUE(trio.repaired_within(10s)) << trio.summary();
+  return true;
+}
+
+TEST(Origin, MayDieAtAnyStepOfAPublish) {
+  // Counted from the leader: who takes the upload, and who dies.
+  for (const auto& [entrance, victim] : {std::pair(0, 0), {0, 1}, {1, 0}, {1, 1}, {1, 2}}) {
+    for (const bool power : {false, true}) {
+      std::size_t step = 0;
+      for (; stop_during_a_publish(step, entrance, victim, power); ++step) {
+        ASSERT_FALSE(HasFailure()) << fmt::format("step {}, entrance {}, victim {}", step, entrance, victim);
+      }
+      EXPECT_GT(step, 50U);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tidewave::origin

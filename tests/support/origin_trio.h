@@ -65,7 +65,11 @@ class Trio {
     const Handle pending = client.send(
         {host(at).name(), port}, std::move(call),
         [&](Result<http::Response> result) { reply = result.value_or(http::Response{.status = 0}); });
-    world.run_until([&] { return reply.has_value(); }, 2min);
+    const auto answered = [&] {
+      between_events();
+      return reply.has_value();
+    };
+    world.run_until(answered, 2min);
     return reply.value_or(http::Response{.status = 0});
   }
 
@@ -148,6 +152,7 @@ class Trio {
   Settings settings;
   std::size_t published = 0;
   bool to_all_three = false;  // Each upload also goes to the other origins, at their own pace.
+  std::function<void()> between_events = [] {};  // Of the world, while a call is under way.
 
  private:
   struct Process {
