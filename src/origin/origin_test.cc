@@ -155,6 +155,13 @@ TEST_F(Origins, ARestartedOriginReportsMissingCopiesUntilItsFilesAreGood) {
   EXPECT_TRUE(has_full_copies(1));
 }
 
+TEST_F(Origins, OneBadFileSpeedsUpTheSearchForOthers) {
+  while (published < 600) ASSERT_EQ(publish(0).status / 100, 2);
+  world.run_for(1s);
+  for (std::size_t number = 0; number < published; number += 3) host(1).disk().corrupt(file_of(number));
+  EXPECT_TRUE(repaired_within(3s));
+}
+
 TEST_F(Origins, AWholeWindowIsCopiedBetweenRegionsWithinHalfAMinute) {
   constexpr std::size_t kWindow = 6 * 300;
   while (published < kWindow) ASSERT_EQ(publish(0).status / 100, 2);

@@ -20,8 +20,9 @@ void Scrubber::tick() {
 
 void Scrubber::check_next() {
   const ObjectStore::Index& index = store_.index();
-  // The first pass is paced by bytes alone, because the origin does not count as repaired until it ends.
-  const bool files_left = files_allowed_ > 0 || store_.unchecked() > 0;
+  // Bytes alone pace the first pass, which the origin needs in order to count as repaired, and the pass after
+  // a bad file, which is seldom the only one.
+  const bool files_left = files_allowed_ > 0 || store_.unchecked() > 0 || suspects_ > 0;
   if (reading_ || !files_left || bytes_allowed_ <= 0 || index.empty()) return;
   auto next = index.upper_bound(last_checked_);
   if (next == index.end()) {
@@ -30,14 +31,19 @@ void Scrubber::check_next() {
   }
   last_checked_ = next->first;
   if (files_allowed_ > 0) --files_allowed_;
+  if (suspects_ > 0) --suspects_;
   bytes_allowed_ -= static_cast<std::int64_t>(next->second.size);
   reading_ = true;
   const bool synced = next->second.synced.has_value();
-  store_.get(last_checked_, Disk::Lane::kBackground, [this, synced](const std::optional<VerifiedBody>& body) {
-    if (body && !synced) sync(*body);
-    reading_ = false;
-    check_next();
-  });
+  const bool was_good = next->second.good;
+  store_.get(last_checked_, Disk::Lane::kBackground,
+             [this, synced, was_good](const std::optional<VerifiedBody>& body) {
+               if (body && !synced) sync(*body);
+               if (!body && was_good && store_.index().contains(last_checked_))
+                 suspects_ = store_.index().size();
+               reading_ = false;
+               check_next();
+             });
 }
 
 // An earlier process may have been killed between writing a file and syncing it. Those that a slow disk has

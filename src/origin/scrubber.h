@@ -26,6 +26,7 @@ class Scrubber {
   // What may still be read before the next tick. A large object is paid for over several.
   std::int64_t bytes_allowed_ = 0;
   std::size_t files_allowed_ = 0;
+  std::size_t suspects_ = 0;  // The files that are left of a whole pass since the last bad one.
   bool reading_ = false;
   std::size_t syncs_ = 0;
   Handle tick_;
