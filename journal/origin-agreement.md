@@ -41,6 +41,15 @@ Silence was not the whole story. The simulator found a leader whose links lagged
 kept contact, and so the lead, and a segment took 1.16 s. An origin now also complains when its last three calls
 to the leader each took 100 ms longer than those to the other peer.
 
+Waiting for those three to end was itself most of the pause. Three calls that are still under way now count too. To see
+the tail, we ran the simulator with origins alone, and with every fault a lag of 50 to 600 ms that begins just before a
+segment. Segments that took this much longer than a faultless one may, in 4,000 seeds:
+
+| Calls that count | 450-499 ms | 500-599 ms | 600-699 ms | Longer | Longest |
+|---|---|---|---|---|---|
+| Ended ones | 93 | 74 | 16 | 3 | 801 ms |
+| **Also those under way** | 1 | 0 | 0 | 0 | 474 ms |
+
 ## What a fault costs
 
 The longest time for a segment's upload and then its playlist's, through a healthy origin. Simulated, with 1 ms
@@ -49,12 +58,12 @@ syncs and 8 seeds: the victim leads in 6, and the stream goes to all three in 3
 
 | Fault | 1 ms round trip | 80 ms round trip |
 |---|---|---|
-| None | 15 ms | 405 ms |
-| 2 s syncs, or a full disk | 16 ms | 485 ms |
-| Killed, power cut, paused, stopped 900 ms a second, or unheard | 370 ms | 763 ms |
-| Hears nobody | 371 ms | 803 ms |
-| Its links take 400 ms | 639 ms | 926 ms |
-| Restarted at once from an old disk | 14 ms | 668 ms |
+| None | 11 ms | 405 ms |
+| 2 s syncs, or a full disk | 12 ms | 485 ms |
+| Killed, power cut, paused, stopped 900 ms a second, or unheard | 403 ms | 803 ms |
+| Hears nobody | 371 ms | 714 ms |
+| Its links take 400 ms | 377 ms | 683 ms |
+| Restarted at once from an old disk | 13 ms | 539 ms |
 
 On real processes with 1,500 viewers and six channels, the longest wait for an acknowledgement was 418 ms in
 `origin-disks`, 631 ms in `origin-stalls` and 632 ms in `origin-links` (one run each, side by side on a busy
@@ -66,6 +75,12 @@ The obvious estimate, the highest "entry's clock plus time since I saw it", lets
 the clock over an outage of the other two, and expire segments early. Restarting the count at each commit instead
 loses every round trip, and nearly stops the clock under load. So a leader counts on from when it made its own
 last entry, but from at most 500 ms before the commit, and from the commit for anybody else's.
+
+We took a clock that runs slow for harmless, as it only keeps segments longer. But ingest's holds run on it too. An origin
+that led soon after its start counted from that start, and so lost all the time since the last entry: 24 s in 20 restarts.
+The simulator showed it as a restarted packager held for a second. Messages now say how far the sender's clock has run
+since its last entry, and an origin at the same entry takes the higher count. Each count obeys the rule above, so the
+highest does too.
 
 ## Testing
 

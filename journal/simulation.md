@@ -36,6 +36,22 @@ A match costs 0.13 CPU seconds for about 43 simulated seconds and 11 faults.
 Agreement itself never forked or lost an entry. We had expected it to be the hard part. Nearly everything was in the
 rules that guess what a packager meant.
 
+### The last pauses
+
+Waiting for one seed in 25,000 is slow. Printing every slow segment, leaving out the caches and starting faults just before
+a segment showed the tail in a minute. It had four parts:
+
+| Cause | Outcome |
+|---|---|
+| A lagging leader was replaced late | Fixed ([origin-agreement.md](origin-agreement.md#who-takes-over)) |
+| The stream clock lost time, which lengthened ingest's holds | Fixed ([the same](origin-agreement.md#the-stream-clock)) |
+| A packager restarted just after its retries, and its own last copy passed for a rival | See [ingest.md](ingest.md) |
+| The packager had drawn a paused origin five times running. It then took 1.8 s to send its own backlog over 80 ms links, each upload in the usual time (seed 30116838) | The check counts from when a segment is made, so it blames the origins |
+
+The late end marker had no single cause. The 3 s hold on a clock that is 5% slow, 1.2δ and two round trips leave little of
+the 4 s. Deadlines also fired at the next heartbeat, up to 100 ms late, and now fire on time. Of 2,000 matches, 39 took 3.75 s or
+longer before, and 12 after. Nearly all that are left have 80 ms links and a δ above the default.
+
 ### The backwards playlist
 
 All three seeds cut one origin, shield and edge off together, and went wrong about 2 s later. The shield's reply says
