@@ -12,6 +12,12 @@
 
 namespace tidewave::edge {
 
+// How long this audience's quicker and slower deliveries take when the link is not full.
+struct UsualDelivery {
+  Duration quick{};
+  Duration slow{};
+};
+
 class Delivery {
  public:
   enum class Stage : std::uint8_t { kStarting, kPlaying, kFailingOver };
@@ -32,9 +38,10 @@ class Delivery {
 
   // Make it before count().
   Delivery(const http::Responder& responder, const http::Response& response)
-      : responder_(responder), left_(size_of(response)), end_(bytes_given(responder) + left_) {}
+      : responder_(responder), size_(size_of(response)), left_(size_), end_(bytes_given(responder) + left_) {}
 
   const http::Responder& connection() const { return responder_; }
+  std::size_t size() const { return size_; }
   // Bytes not yet acknowledged, as of the last advance(). Zero also if the viewer has gone.
   std::size_t left() const { return left_; }
 
@@ -59,6 +66,7 @@ class Delivery {
   }
 
   http::Responder responder_;
+  std::size_t size_;
   std::size_t left_;
   std::uint64_t end_;
 };

@@ -10,36 +10,33 @@ namespace {
 constexpr std::size_t kTriesPerTick = 12;
 constexpr Duration kLongestFollow = 4s;
 
-constexpr Duration kUnhindered = 40ms;
 constexpr Duration kShortestPrompt = 150ms;
-constexpr Duration kLongestPrompt = 1600ms;
 constexpr Duration kBatchTime = 2s;
 constexpr std::size_t kLeastBatch = 20;
 constexpr std::size_t kBatchesKept = 15;
 
-Duration quantile(std::vector<Duration> values, double share) {
+Duration quantile(std::vector<UsualDelivery> values, Duration UsualDelivery::*kind, double share) {
   const auto nth = values.begin() + static_cast<std::ptrdiff_t>(share * static_cast<double>(values.size()));
-  std::ranges::nth_element(values, nth);
-  return *nth;
+  std::ranges::nth_element(values, nth, {}, kind);
+  return (*nth).*kind;
 }
 
 }  // namespace
 
-void PromptTime::add(Duration delivery, Instant now) {
+void PromptTime::add(Duration at_least, Duration at_most, Instant now) {
   if (batch_.empty()) batch_began_ = now;
-  batch_.push_back(delivery);
+  batch_.push_back({at_least, at_most});
   if (batch_.size() < kLeastBatch || now - batch_began_ < kBatchTime) return;
-  slow_of_batches_.push_back(quantile(std::exchange(batch_, {}), 0.9));
-  if (slow_of_batches_.size() > kBatchesKept) slow_of_batches_.pop_front();
-  usual_slow_ = quantile({slow_of_batches_.begin(), slow_of_batches_.end()}, 0.5);
+  batches_.push_back(
+      {quantile(batch_, &UsualDelivery::quick, 0.3), quantile(batch_, &UsualDelivery::slow, 0.9)});
+  batch_.clear();
+  if (batches_.size() > kBatchesKept) batches_.erase(batches_.begin());
+  usual_ = {quantile(batches_, &UsualDelivery::quick, 0.5),
+            std::min(quantile(batches_, &UsualDelivery::slow, 0.5), kLongestPrompt)};
 }
 
 Duration PromptTime::limit() const {
-  return std::clamp(usual_slow() * 3 / 2, kShortestPrompt, kLongestPrompt);
-}
-
-Duration PromptTime::usual_slow() const {
-  return std::min(usual_slow_.value_or(kLongestPrompt), kLongestPrompt);
+  return std::clamp(usual_.slow * 3 / 2, kShortestPrompt, kLongestPrompt);
 }
 
 void DeliverySampler::sending(const http::Responder& responder, const http::Response& response, bool keeps_up,
@@ -77,10 +74,11 @@ bool DeliverySampler::follow(Sample& sample, Instant now, Deliveries& deliveries
   if (!sample.judged && (undelivered == 0 || now - sample.sent > prompt_.limit())) {
     sample.judged = true;
     ++(undelivered == 0 ? deliveries.prompt : deliveries.late);
-    if (undelivered == 0 && now - sample.sent <= kUnhindered) ++deliveries.unhindered;
+    if (undelivered == 0 && sample.at_least <= usual().quick) ++deliveries.unhindered;
   }
-  if (undelivered != 0 && now - sample.sent < kLongestFollow) return false;
-  prompt_.add(now - sample.sent, now);
+  if (undelivered != 0) sample.at_least = now - sample.sent;
+  if (undelivered != 0 && sample.at_least < kLongestFollow) return false;
+  prompt_.add(sample.at_least, now - sample.sent, now);
   return true;
 }
 

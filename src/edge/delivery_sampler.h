@@ -4,8 +4,6 @@
 // keeping up are sampled, and "late" is measured against what is usual for this audience.
 #pragma once
 
-#include <deque>
-#include <optional>
 #include <vector>
 
 #include "edge/delivery.h"
@@ -17,15 +15,18 @@ namespace tidewave::edge {
 // over tens of seconds, and so does not get used to a link that is filling up.
 class PromptTime {
  public:
-  void add(Duration delivery, Instant now);
+  // A delivery ended between these two times after it began.
+  void add(Duration at_least, Duration at_most, Instant now);
   Duration limit() const;
-  Duration usual_slow() const;
+  const UsualDelivery& usual() const { return usual_; }
 
  private:
-  std::vector<Duration> batch_;
+  static constexpr Duration kLongestPrompt = 1600ms;
+
+  std::vector<UsualDelivery> batch_;
   Instant batch_began_;
-  std::deque<Duration> slow_of_batches_;
-  std::optional<Duration> usual_slow_;
+  std::vector<UsualDelivery> batches_;
+  UsualDelivery usual_{.slow = kLongestPrompt};
 };
 
 class DeliverySampler {
@@ -34,13 +35,14 @@ class DeliverySampler {
   void sending(const http::Responder& responder, const http::Response& response, bool keeps_up, Instant now);
   // What has been learnt since the last tick.
   Deliveries tick(Instant now);
-  Duration usual_slow_delivery() const { return prompt_.usual_slow(); }
+  const UsualDelivery& usual() const { return prompt_.usual(); }
 
  private:
   struct Sample {
     Delivery delivery;
     Instant sent;
-    double weight = 0;  // How many bytes of all segments each of its bytes stands for.
+    Duration at_least{};  // It was last seen under way this long after.
+    double weight = 0;    // How many bytes of all segments each of its bytes stands for.
     bool judged = false;
   };
 

@@ -15,8 +15,8 @@ const metrics::CounterDef kLookups{"tidewave_edge_segment_lookups_total",
 const metrics::CounterDef kWaits{
     "tidewave_edge_waits_total",
     "Requests that were held, by `reason`: gate (no playlist was safe to serve yet), next_segment (a "
-    "blocking "
-    "reload), fill, rationing (a repeat or rewind under pressure) or admission."};
+    "blocking reload), fill, rationing (a repeat or rewind under pressure), admission or link (a segment "
+    "queued for a full link)."};
 const metrics::HistogramDef kGateWait{"tidewave_edge_gate_wait_seconds",
                                       "How long requests were held until a playlist was safe to serve."};
 const metrics::CounterDef kAdmitted{"tidewave_edge_admitted_total",
@@ -35,7 +35,7 @@ constexpr std::array<std::string_view, sizeof...(Texts)> names(Texts... texts) {
 
 constexpr auto kResourceNames =
     names("unknown", "master", "playlist", "segment", "steering", "watch_page", "asset", "standing");
-constexpr auto kWaitNames = names("gate", "next_segment", "fill", "rationing", "admission");
+constexpr auto kWaitNames = names("gate", "next_segment", "fill", "rationing", "admission", "link");
 constexpr auto kErrorNames = names("400", "403", "404", "405", "416", "503", "other");
 
 enum Buffer : std::uint8_t { kStarved, kUnder2s, kUnder4s, kAmple, kUnknown };

@@ -12,7 +12,7 @@
 namespace tidewave::edge {
 
 // Why a request waits.
-enum class Wait : std::uint8_t { kGate, kNextSegment, kFill, kRationing, kAdmission };
+enum class Wait : std::uint8_t { kGate, kNextSegment, kFill, kRationing, kAdmission, kLink };
 
 class Meters {
  public:

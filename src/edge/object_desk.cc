@@ -113,15 +113,16 @@ void ObjectDesk::send(Visit& visit, http::Response response, const timeline::Loc
     const Delivery::Stage stage = Delivery::note_segment(visit.responder);
     sampler_.sending(visit.responder, response, stage == Delivery::Stage::kPlaying && near_live(located),
                      now);
-    if (pacer_.engaged()) pacer_.sending({visit.responder, response}, head_start(stage, located), now);
+    if (pacer_.engaged() && pacer_.sending({visit.responder, response}, head_start(stage, located), now))
+      hall_.meters.wait_began(Wait::kLink);
   }
   hall_.answer(visit, std::move(response));
 }
 
 void ObjectDesk::tick(Instant now, Observation& observation) {
   observation.deliveries = sampler_.tick(now);
-  bytes_per_second_ += observation.deliveries.bytes_served - bytes_per_second_ * to_seconds(kTick);
-  pacer_.update({hall_.stance.pacing, sampler_.usual_slow_delivery(), bytes_per_second_});
+  bytes_per_second_ += observation.deliveries.bytes_delivered - bytes_per_second_ * to_seconds(kTick);
+  pacer_.update({hall_.stance.pacing, sampler_.usual(), bytes_per_second_});
   observation.waiting += pacer_.waiting();
   for (auto& [digest, waiting] : awaited_) {
     // The first stays, as the sign that a fetch is under way.

@@ -42,7 +42,7 @@ class ObjectDesk {
   Fetch fetch_;
   DeliverySampler sampler_;
   Pacer pacer_;
-  double bytes_per_second_ = 0;  // Smoothed.
+  double bytes_per_second_ = 0;  // Delivered, and smoothed.
   boost::unordered_flat_map<Digest, Ready, std::hash<Digest>> ready_;
   std::map<Digest, std::vector<Visit>> awaited_;
   std::vector<std::uint64_t> lately_asked_;  // Marks of session and object, kept only while rationing.

@@ -3,27 +3,29 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/log.h"
+
 namespace tidewave::edge {
 namespace {
 
 constexpr int kPumpsPerTarget = 16;      // Each asks the kernel about every reply under way.
 constexpr Duration kLeastTarget = 70ms;  // Leaves room for a delayed acknowledgement.
+constexpr Duration kNoQueue = 10ms;
 
-// The window, as shares of what the loop was sending in one target time when pacing began.
-constexpr double kFirstWindow = 0.4;
-constexpr double kLeastWindow = 0.25;
+// The window, as shares of what the link was carrying.
+constexpr double kFirstWindow = 0.45;
+constexpr double kLeastWindow = 0.08;
 constexpr int kLeastVerdicts = 4;
 constexpr double kOverdueShare = 0.2;
-constexpr double kShrinking = 0.85;
-constexpr Duration kUnhindered = 15ms;
-constexpr double kUnhinderedShare = 0.3;
-constexpr double kGrowthWithoutQueue = 1.4;
-constexpr double kLateLoopShare = 0.15;  // Of the target.
+constexpr double kShrinkingIfAllOverdue = 0.4;
 constexpr double kGrowth = 1.08;
-constexpr double kMostPatience = 8;
+constexpr double kUnhinderedShare = 0.05;
+constexpr double kGrowthWithoutQueue = 1.4;
+constexpr int kMostPatience = 8;
 
-// What the link dropped before pacing began must get through first: each further loss doubles its timeout.
-constexpr Duration kLongestClearing = 1200ms;
+// Long enough for what the link dropped before pacing began to get through.
+constexpr Duration kLongestTrickle = 1s;
+constexpr Duration kStandDown = 10s;
 
 // A small reply, such as a lowered segment, costs those whom it passes little.
 constexpr double kSmallShare = 0.5;
@@ -41,51 +43,73 @@ constexpr Duration kLongestWait = 5s;
 }  // namespace
 
 void Pacer::update(const Conditions& conditions) {
-  target_ = std::max(kLeastTarget, conditions.usual_delivery);
-  if (conditions.link_is_tight && !engaged_) {
-    const double bytes_in_target = conditions.bytes_per_second * to_seconds(target_);
-    window_ = kFirstWindow * bytes_in_target;
-    least_window_ = kLeastWindow * bytes_in_target;
-    clearing_until_ = loop_.now() + kLongestClearing;
+  const Instant now = loop_.now();
+  target_ = std::max(kLeastTarget, conditions.usual.slow);
+  unhindered_ = conditions.usual.quick + kNoQueue;
+  if (!is_trickling()) trickling_since_.reset();
+  if (engaged_ && trickling_since_ && now - *trickling_since_ >= kLongestTrickle + target_) {
+    log::info("segments are late however few are sent, so they are not paced");
+    stood_down_until_ = now + kStandDown;
   }
-  engaged_ = conditions.link_is_tight && window_ > 0;
-  give_signs_of_life(loop_.now());
+
+  if (!conditions.link_is_tight || now < stood_down_until_) {
+    engaged_ = false;
+  } else if (!engaged_ && conditions.bytes_per_second > 0) {
+    engage(conditions.bytes_per_second, now);
+  }
+  give_signs_of_life(now);
 }
 
-void Pacer::sending(Delivery delivery, Duration head_start, Instant now) {
-  const auto size = static_cast<double>(delivery.left());
+void Pacer::engage(double bytes_per_second, Instant now) {
+  carried_ = bytes_per_second * to_seconds(target_);
+  window_ = kFirstWindow * carried_;
+  engaged_ = clearing_ = true;
+  trickling_since_.reset();
+  round_ = {now};
+}
+
+bool Pacer::sending(Delivery delivery, Duration head_start, Instant now) {
+  const auto size = static_cast<double>(delivery.size());
   usual_size_ += (size - usual_size_) * std::max(kSizeSmoothing, 1 / ++sizes_seen_);
   if (size < kSmallShare * usual_size_) head_start += kSmallHeadStart;
-  if (queue_.empty() && has_room(now)) {
-    let_go({std::move(delivery)}, now);
-  } else {
+  const bool waits = !queue_.empty() || !has_room(now);
+  if (waits) {
     delivery.connection().limit_output(0);
     queue_.emplace(now - head_start, Reply{std::move(delivery), now});
+  } else {
+    let_go({std::move(delivery)}, now);
   }
   if (!timer_) pump_soon();
+  return waits;
 }
 
+// Now and then one goes regardless, in case all those under way are for viewers with slow links of their own.
 bool Pacer::has_room(Instant now) const {
-  return bytes_under_way_ <= (now < clearing_until_ ? 0 : window_);
+  return bytes_under_way_ <= (clearing_ ? 0 : window_) ||
+         (under_way_.back().overdue && now - last_let_go_ >= target_ * patience_);
+}
+
+bool Pacer::is_trickling() const {
+  return clearing_ || window_ < 2 * kLeastWindow * carried_;
 }
 
 void Pacer::pump_soon() {
-  pump_due_ = loop_.now() + target_ / kPumpsPerTarget;
   timer_ = loop_.after(target_ / kPumpsPerTarget, [this] { pump(); });
 }
 
 void Pacer::pump() {
   const Instant now = loop_.now();
   follow_replies_under_way(now);
-  // A loop that comes late must not leave the link idle, so it lets more go at a time.
-  const double missed = to_seconds(now - pump_due_) / to_seconds(target_);
-  if (missed > kLateLoopShare && under_way_.empty() && !queue_.empty()) window_ *= kGrowthWithoutQueue;
   while (!queue_.empty() && (!engaged_ || has_room(now) || now - queue_.begin()->first >= kLongestWait)) {
     Reply reply = std::move(queue_.extract(queue_.begin()).mapped());
     reply.delivery.connection().limit_output(std::nullopt);
     reply.delivery.advance();
     // A viewer who has gone takes no room.
     if (reply.delivery.left() != 0) let_go(std::move(reply), now);
+  }
+  if (!engaged_) {
+    under_way_.clear();
+    bytes_under_way_ = 0;
   }
   round_.window_was_full |= !queue_.empty();
   adapt_window(now);
@@ -94,47 +118,58 @@ void Pacer::pump() {
 }
 
 void Pacer::let_go(Reply reply, Instant now) {
-  reply.since = now;
+  if (!under_way_.empty() && under_way_.back().overdue) patience_ = std::min(kMostPatience, 2 * patience_);
+  last_let_go_ = reply.since = now;
   bytes_under_way_ += static_cast<double>(reply.delivery.left());
   under_way_.push_back(std::move(reply));
 }
 
-// An overdue reply is written off, so that a viewer with a slow link of its own does not hold the window.
-// If none at all arrives they are stuck in the link's queue, and each write-off would only lengthen that.
+// An overdue reply is written off once a later one has arrived. Until then it may be in the link's queue, and
+// to send more in its place would only lengthen that.
 void Pacer::follow_replies_under_way(Instant now) {
-  bytes_under_way_ = 0;
-  const Round before = round_;
-  std::erase_if(under_way_, [&](Reply& reply) {
+  for (Reply& reply : under_way_) {
     reply.delivery.advance();
-    const std::size_t left = reply.delivery.left();
-    if (left == 0) clearing_until_ = now;
-    // On a narrow link one reply can be larger than the window, and takes that much longer.
-    const bool over =
-        left == 0 || now - reply.since > target_ * std::max(patience_, static_cast<double>(left) / window_);
-    if (over) {
-      ++(left == 0 ? round_.on_target : round_.overdue);
-      if (left == 0 && now - reply.since <= kUnhindered) ++round_.unhindered;
-    } else {
-      bytes_under_way_ += static_cast<double>(left);
+    if (reply.delivery.left() == 0) {
+      note_arrival(reply, now);
+      continue;
     }
-    return over;
-  });
-  if (round_.on_target != before.on_target) {
-    patience_ = 1;
-  } else if (round_.overdue != before.overdue && under_way_.empty()) {
-    patience_ = std::min(kMostPatience, 2 * patience_);
+    reply.at_least = now - reply.since;
+    // On a narrow link one reply can be larger than the window, and takes that much longer.
+    const double windows =
+        static_cast<double>(reply.delivery.size()) / std::max(window_, kFirstWindow * carried_);
+    if (!reply.overdue && reply.at_least > target_ * std::max(1.0, windows)) {
+      reply.overdue = true;
+      ++round_.overdue;
+    }
   }
+  std::erase_if(under_way_, [&](const Reply& reply) {
+    return reply.delivery.left() == 0 || (reply.overdue && reply.since <= overtaken_until_) ||
+           reply.at_least > kLongestWait;
+  });
+  bytes_under_way_ = 0;
+  for (const Reply& reply : under_way_) bytes_under_way_ += static_cast<double>(reply.delivery.left());
+}
+
+void Pacer::note_arrival(const Reply& reply, Instant now) {
+  patience_ = 1;
+  overtaken_until_ = std::max(overtaken_until_, reply.since);
+  if (!trickling_since_) trickling_since_ = now;
+  if (reply.overdue) return;
+  clearing_ = false;
+  ++round_.on_target;
+  if (reply.at_least <= unhindered_) ++round_.unhindered;
 }
 
 void Pacer::adapt_window(Instant now) {
-  const int verdicts = round_.on_target + round_.overdue;
-  if (now < clearing_until_) round_ = {now};
+  const double verdicts = round_.on_target + round_.overdue;
+  if (clearing_) round_ = {now};
   if (now - round_.began < target_ || verdicts < kLeastVerdicts) return;
   if (round_.unhindered >= kUnhinderedShare * verdicts) {
     // The link has no queue, so whatever is overdue is not its doing, and it is the window that hinders.
     if (round_.window_was_full) window_ *= kGrowthWithoutQueue;
   } else if (round_.overdue > kOverdueShare * verdicts) {
-    window_ = std::max(least_window_, window_ * kShrinking);
+    window_ =
+        std::max(kLeastWindow * carried_, window_ * (1 - kShrinkingIfAllOverdue * round_.overdue / verdicts));
   } else if (round_.window_was_full) {
     window_ *= kGrowth;
   }
