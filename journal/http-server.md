@@ -41,6 +41,23 @@ A later series tried two more changes at 1/100 size. Against 56,509 (51,046 to 7
 fixed `SO_SNDBUF` 74,965 (68,810 to 76,648). The second looked like a gain, and did so on the Xeon too. It was noise: 15 more alternated pairs gave
 57,064 (49,069 to 66,524) with it and 58,474 (54,694 to 63,025) without. We kept neither. Three rounds can show a gain of 30% that is not there.
 
+## An idle HTTP/2 viewer
+
+Browsers use HTTP/2, and there an idle viewer took 35.2 KB, against 25.5 KB in nginx 1.22 and 32.4 KB in nginx 1.31 (one round, Zen 5). The goal is
+half of nginx's. Logging nghttp2 1.52's allocations showed 25.5 KB before any request: a frame buffer of 16,394 bytes, a table of streams of
+4,096, two rings of 1,024 and the session's 2,928. No option shrinks them.
+
+| Option | An idle viewer | |
+|---|---|---|
+| Our own framing, with nghttp2's header compression | Not built | We would own flow control and the defences against floods |
+| One frame buffer for all sessions | About 14 KB, by adding up | Misses the goal, and relies on when nghttp2 reads that buffer |
+| The same, and asking clients to keep no header table | About 11 KB, by adding up | nghttp2 then drops a client that fails to announce the new size |
+| **Sessions take turns in one block, and keep only what is not zero** | **9.2 KB**, measured | Relies on nothing inside the library |
+
+The last is `net/workbench.h`. Its one rule is that the library is called only during a session's turn, and the only way to the
+session's pointer begins one. Turns nest, because one viewer's request can release another's reply. We also stopped remembering
+our own headers, as each second's `Date` took a place in that table. Of the 9.2 KB, 3.4 are the connection and its keys.
+
 ## Against the baseline
 
 The tag `baseline` already had this server, splicing and our own TLS records. It lacks the sleep, and on Zen 3 it takes its cipher

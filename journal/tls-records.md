@@ -22,7 +22,7 @@ Viewers per core, median and range of three alternated rounds of `tidewave bench
 | Own records, libgcrypt (a later series) | **2,988** (2,846 to 3,321) | **49,449** (48,009 to 54,124) | |
 | Kernel TLS | Not measured: the kernel was built without it | | |
 
-The provider is in commit bb43044, and was removed in the next. Batched `SSL_write` still carries TLS 1.2.
+The provider is in commit bb43044, and was removed in the next.
 
 ## Decision
 
@@ -33,6 +33,12 @@ freeing OpenSSL's state after the handshake leaves 4 to 6 KB a viewer.
 The price is about 200 lines of protocol: key updates, alerts, padding and the record limit. OpenSSL gives the secrets only through its key
 log, and has already sent the ticket under the server's secret, so we count its records to find our first sequence number. A client that
 asks for small records stays with OpenSSL.
+
+### TLS 1.2 followed, for memory
+
+Left inside OpenSSL, an idle TLS 1.2 viewer took 14.3 KB, against 13.8 KB in nginx 1.22 and 21.0 KB in nginx 1.31. The same library
+cannot give half of its own figure, so TLS 1.2 now leaves it too, and takes 3.4 KB (one round each, Zen 5). That took about 80 lines,
+because we offer only AEAD suites, and the master secret and both randoms have public getters. Framing and alerts are shared with TLS 1.3.
 
 ## The cipher on Zen 3: we wrote one, and took it out
 
@@ -86,8 +92,25 @@ loopback, where the receiver's queue still refers to them (reasoned only).
 
 They run on the loop, behind established connections, one step a round. Worker threads would only move the cost to a core
 that another loop has (reasoned only). Begun handshakes go first, and a client that has already left gets none.
-Key exchange follows the machine's OpenSSL configuration. On ours that preferred P-384, at about 3 ms a handshake, which
-overloaded the benchmark's warm-up until that was paced.
+
+**"Five times slower than nginx" was our benchmark's client.** The test machine's OpenSSL configuration lists
+`P-384:P-521:P-256:X25519`. We had read that as the server insisting on P-384. It does not: with `openssl s_client -groups`, a client that
+sent an X25519 key got X25519, and one that sent P-256 got that, with no second hello. Our own load reads the same configuration, so it sent
+P-384, which no browser does. The newer nginx has another OpenSSL with its own defaults, so the two were not doing the same work. With the group fixed by
+`--measure handshakes --group`, Tidewave and nginx on the same library are level. We changed nothing in the server. It could ask a P-384 client to
+start again with X25519, but that overrules both the client and the operator, and costs a round trip (reasoned only).
+
+**"A sixth got no reply" did not repeat.** With P-384 and a core a third busy, all 2,000 were answered in 4.2 s, 1,831 of them with a
+refusal, as the processor was full. With half of the core taken away, all were answered in 11 s. `h2load` counts a refusal as a
+failed request, which may be what was seen. The benchmark now counts the two apart.
+
+## Other processors
+
+Commit 20efd2d's code was built for arm64 with Debian 12's cross compiler and arm64 packages, with no change, and run under `qemu-aarch64` 7.2.
+The x86-64 program ran under `qemu-x86_64 -cpu qemu64`, which has no AES-NI, AVX or SSE4. On each, a tree of six nodes took a stream from ffmpeg,
+and curl fetched a segment with the right checksum over HTTP/1.1, HTTP/2, TLS 1.2 and ChaCha20. On each, 78 of the 79 tests of `net` passed.
+The other reads `TCP_INFO`, of which that emulator passes on 4 bytes out of 104. The unit tests of `base`, `hls`, `timeline`, `steering`, `cache`, `ingest`,
+`origin`, `shield`, `edge` and `config` passed on arm64 too. Emulation says nothing of speed, or of arm64's weaker ordering of memory.
 
 ## What went wrong
 
