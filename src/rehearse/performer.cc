@@ -95,13 +95,7 @@ Result<> Performer::act() {
 
 void Performer::begin() {
   const bool in_time = run_.sleep_until(step_.period.from);
-  if (step_.on.kind == Kind::kSame) {
-    nodes_ = previous_.get();
-  } else if (step_.on.kind == Kind::kLeader || step_.on.kind == Kind::kFollower) {
-    nodes_ = choose_origin();
-  } else {
-    nodes_ = local(aim_.on);
-  }
+  nodes_ = choose(step_.on.kind, aim_.on);
   chosen_.set_value(nodes_);
   if (!in_time || (nodes_.empty() && step_.on.kind != Kind::kNone)) return;
   const std::string which =
@@ -118,9 +112,15 @@ Performer::Nodes Performer::local(const NodeSet& places) const {
   return nodes;
 }
 
-Performer::Nodes Performer::choose_origin() const {
-  const Nodes origins = local(aim_.on);
-  const bool all_here = origins.size() == aim_.on.size();
+Performer::Nodes Performer::choose(Kind kind, const NodeSet& candidates) const {
+  if (kind == Kind::kSame) return previous_.get();
+  if (kind == Kind::kLeader || kind == Kind::kFollower) return choose_origin(kind, candidates);
+  return local(candidates);
+}
+
+Performer::Nodes Performer::choose_origin(Kind kind, const NodeSet& candidates) const {
+  const Nodes origins = local(candidates);
+  const bool all_here = origins.size() == candidates.size();
   // Where other machines have origins too, only the first answers count: a later one may be a successor's.
   const bool may_wait = all_here && run_.software == Software::kTidewave;
   Nodes followers;
@@ -135,9 +135,9 @@ Performer::Nodes Performer::choose_origin() const {
   } while (leader == nullptr && may_wait && run_.now() < step_.period.from + kElectionTime &&
            run_.sleep_until(run_.now() + 50ms));
 
-  if (step_.on.kind == Kind::kLeader && leader != nullptr) return {leader};
+  if (kind == Kind::kLeader && leader != nullptr) return {leader};
   if (!all_here || followers.empty()) return {};
-  return {step_.on.kind == Kind::kLeader ? followers.front() : followers.back()};
+  return {kind == Kind::kLeader ? followers.front() : followers.back()};
 }
 
 bool Performer::await_end() const {
@@ -274,9 +274,11 @@ Result<> Performer::cap() {
 }
 
 Result<> Performer::spoil_links(LinkFault fault) {
-  fault.senders.insert(aim_.with.begin(), aim_.with.end());
+  const Nodes others = choose(step_.with.kind, aim_.with);
+  if (others.empty()) return fail("no node was what `with` asks for");
   for (const auto& [place, node] : stage_.by_place_) {
     if (std::ranges::count(nodes_, node) > 0) fault.receivers.insert(place);
+    if (std::ranges::count(others, node) > 0) fault.senders.insert(place);
   }
   const auto inward = step_.direction == Direction::kOut ? nullptr : stage_.relay_.impose(fault);
   std::swap(fault.senders, fault.receivers);

@@ -28,7 +28,8 @@ class Performer {
   // Waits for the step's beginning, and finds its nodes.
   void begin();
   Nodes local(const NodeSet& places) const;
-  Nodes choose_origin() const;
+  Nodes choose(Target::Kind kind, const NodeSet& candidates) const;
+  Nodes choose_origin(Target::Kind kind, const NodeSet& candidates) const;
   // False if the step lasts to the end of the run, and so is never undone.
   bool await_end() const;
 

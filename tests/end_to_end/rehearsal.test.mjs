@@ -142,12 +142,20 @@ async function checkMistake(t) {
   assert.match(child.output, /test\.toml:9: `do` must be one of kill, /);
 }
 
+/** @param {import("node:test").TestContext} t */
+async function checkOneOriginCutOff(t) {
+  const workspace = await workspaceWith(t, { at: "5s", do: "drop", on: "all shields", with: "leading origin", for: "10s" });
+  const { output, result } = await rehearse(workspace, ["test.toml"]);
+  assert.deepEqual(brokenPromises(result), [], output);
+}
+
 test("tidewave rehearse", { concurrency: true }, async (t) => {
   await Promise.all([
     ...PLANTED.map((planted) => t.test(planted.name, (subtest) => checkPlanted(subtest, planted))),
     t.test("leaves nothing running after Ctrl-C", (subtest) => checkInterrupted(subtest, "SIGINT")),
     t.test("leaves nothing running when it is killed", (subtest) => checkInterrupted(subtest, "SIGKILL")),
     t.test("merges the parts of three machines into one page", checkManyMachines),
+    t.test("cuts only one origin off when `with` names the leading one", checkOneOriginCutOff),
     t.test("gives no verdict on a scenario with a mistake", checkMistake),
   ]);
 });
