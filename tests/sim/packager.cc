@@ -57,10 +57,11 @@ void Packager::make_segments() {
                     fmt::format("<rendition {}, segment {}, {:x}>", rendition, serial_, host_.random()));
     for (Lane& lane : lanes_) {
       if (lane.rendition != rendition) continue;
+      const auto backlog = lane.behind ? std::ranges::count_if(lane.queue, &Put::publishes) : 0;
       if (count_ == 1 && rendition == 0) lane.queue.push_back({"master.m3u8", Bytes(master_playlist())});
       lane.queue.push_back({fmt::format("v{}_{}.ts", rendition, count_ - 1), Bytes(upload.content), &upload});
       lane.queue.push_back(
-          {fmt::format("v{}.m3u8", rendition), Bytes(playlist(rendition)), nullptr, &upload});
+          {fmt::format("v{}.m3u8", rendition), Bytes(playlist(rendition)), nullptr, &upload, backlog});
       if (!lane.pending) send_next(lane);
     }
   }
@@ -90,7 +91,10 @@ void Packager::on_reply(Lane& lane, Duration sent, const Result<http::Response>&
   const Put& put = lane.queue.front();
   const Duration now = tree_.world().elapsed();
   const std::string origin = origin_name(lane.origin);
-  if (!judge_.health.calm_since(origin, sent)) lane.troubled = now;
+  if (!judge_.health.calm_since(origin, sent)) {
+    lane.troubled = now;
+    lane.behind = true;
+  }
   if (!reply || reply->status / 100 != 2) {
     judge_.note(fmt::format("{} did not take {}: {}", origin, put.path,
                             reply ? reply->body.view() : reply.error().message));
@@ -103,9 +107,15 @@ void Packager::on_reply(Lane& lane, Duration sent, const Result<http::Response>&
   if (put.stores != nullptr) check_copies(*put.stores);
   if (put.publishes != nullptr && !put.publishes->published) {
     put.publishes->published = now;
-    check_delay(*put.publishes);
+    check_delay(lane, *put.publishes);
   }
+  advance(lane);
+}
+
+void Packager::advance(Lane& lane) {
+  if (lane.queue.front().publishes != nullptr) lane.advanced = tree_.world().elapsed();
   lane.queue.pop_front();
+  if (lane.queue.empty()) lane.behind = false;
   send_next(lane);
 }
 
@@ -120,16 +130,18 @@ void Packager::give_up(Lane& lane, const http::Response& refusal) {
     return judge_.violation("upload refused", std::string(refusal.body.view()));
   }
   upload->refused = true;
-  lane.queue.pop_front();
-  send_next(lane);
+  advance(lane);
 }
 
 // The time spent on a faulty origin is the packager's own loss.
+bool Packager::healthy_since(const Lane& lane, const Upload& upload, Duration time) const {
+  return lane.rendition == upload.rendition && judge_.health.calm_since(kTree, upload.made) &&
+         lane.troubled < time && judge_.health.calm_since(origin_name(lane.origin), time);
+}
+
 bool Packager::had_a_healthy_way(const Upload& upload) const {
-  return judge_.health.calm_since(kTree, upload.made) && std::ranges::any_of(lanes_, [&](const Lane& lane) {
-           return lane.rendition == upload.rendition && lane.troubled < upload.made &&
-                  judge_.health.calm_since(origin_name(lane.origin), upload.made);
-         });
+  return std::ranges::any_of(lanes_,
+                             [&](const Lane& lane) { return healthy_since(lane, upload, upload.made); });
 }
 
 void Packager::check_copies(const Upload& upload) {
@@ -142,13 +154,23 @@ void Packager::check_copies(const Upload& upload) {
     judge_.violation("one copy", fmt::format("{} was acknowledged with {} synced", upload.content, copies));
 }
 
-void Packager::check_delay(const Upload& upload) {
-  const Duration delay = *upload.published - upload.made;
+// A segment is timed from when it was made, and again from when its turn came. The backlog that a faulty
+// origin has left in the packager gets the time that it takes with no fault, and no more.
+void Packager::check_delay(const Lane& publisher, const Upload& upload) {
   // Up to three uploads, of two round trips and two syncs each, take this long with no fault.
   const Duration usual = 18 * (tree_.world().usual_link.delay + tree_.world().usual_link.jitter);
-  if (delay > kLongestPause + usual && had_a_healthy_way(upload)) {
-    judge_.violation("publishing paused", fmt::format("{} took {:.3f} s", upload.content, to_seconds(delay)));
+  const auto check = [&](const Lane& lane, Duration from, std::ptrdiff_t segments) {
+    const Duration delay = *upload.published - from;
+    if (delay > kLongestPause + segments * usual && healthy_since(lane, upload, from)) {
+      judge_.violation("publishing paused",
+                       fmt::format("{} took {:.3f} s", upload.content, to_seconds(delay)));
+    }
+  };
+  for (const Lane& lane : lanes_) {
+    const auto put = std::ranges::find(lane.queue, &upload, &Put::publishes);
+    check(lane, upload.made, 1 + (put == lane.queue.end() ? 0 : put->backlog));
   }
+  check(publisher, std::max(upload.made, publisher.advanced), 1);
 }
 
 }  // namespace tidewave::sim

@@ -35,6 +35,7 @@ class Packager {
     Bytes body;
     Upload* stores = nullptr;
     Upload* publishes = nullptr;
+    std::ptrdiff_t backlog = 0;  // The segments ahead of it when it was made, if its lane was behind.
   };
   // Sends its uploads in order, each until it is acknowledged.
   struct Lane {
@@ -43,6 +44,8 @@ class Packager {
     std::deque<Put> queue;
     Handle pending;
     std::optional<Duration> troubled;  // When it last sent to an origin that was not healthy throughout.
+    bool behind = false;               // Its queue has not been empty since then.
+    Duration advanced{};               // When it was last done with a segment.
   };
 
   void make_segments();
@@ -50,9 +53,11 @@ class Packager {
   void send_next(Lane& lane);
   void on_reply(Lane& lane, Duration sent, const Result<http::Response>& reply);
   void give_up(Lane& lane, const http::Response& refusal);
+  void advance(Lane& lane);
+  bool healthy_since(const Lane& lane, const Upload& upload, Duration time) const;
   bool had_a_healthy_way(const Upload& upload) const;
   void check_copies(const Upload& upload);
-  void check_delay(const Upload& upload);
+  void check_delay(const Lane& publisher, const Upload& upload);
 
   Tree& tree_;
   Judge& judge_;
