@@ -96,10 +96,22 @@ TEST_F(Admission, TheEndOfASharedOrSingleUseConnectionFreesNoPlace) {
   EXPECT_EQ(viewers(), 2);
 }
 
-TEST_F(Admission, ANewcomerForWhomThereWasNoSpareTimeIsRefused) {
-  http::Tenant connection;
-  EXPECT_EQ(status_on(connection, kMaster, 900ms), 200);
-  EXPECT_EQ(status_on(connection, kMaster, 1s), 503);
+TEST_F(Admission, OfACrowdThatHadToQueueOnlyAFewGetInButAllWhoRestart) {
+  const auto admitted_after_queueing = [&](int newcomers) {
+    int admitted = 0;
+    for (http::Tenant none; newcomers > 0; --newcomers)
+      admitted += status_on(none, kMaster, 300ms) == 200 ? 1 : 0;
+    return admitted;
+  };
+  EXPECT_NEAR(admitted_after_queueing(500), 100, 5);
+
+  std::vector<http::Tenant> connections(500);
+  for (http::Tenant& connection : connections) {
+    const std::string playlist = join();
+    for (int request = 0; request < 2; ++request) status_on(connection, playlist);
+  }
+  for (const http::Tenant& connection : connections) here().edge->front(0).on_vacated(connection);
+  EXPECT_EQ(admitted_after_queueing(500), 500);
 }
 
 TEST_F(Admission, AHoppersReloadsTakeNoPlace) {

@@ -1,12 +1,16 @@
 #include "edge/census.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tidewave::edge {
 namespace {
 
 constexpr Duration kSweepPeriod = 500ms;
 constexpr double kBurstSeconds = 0.25;
+constexpr double kPlacesForQueued = 100;
+constexpr double kShareForQueued = 0.03;
+constexpr Duration kPlacesForQueuedRenew = 5s;
 
 Instant leaving_time(const Sighting& sighting, Instant now) {
   return now + std::chrono::seconds(sighting.linger_seconds);
@@ -18,14 +22,16 @@ std::uint32_t channel_mark(std::string_view channel) {
   return static_cast<std::uint32_t>(std::hash<std::string_view>()(channel));
 }
 
-std::optional<Limit> Census::admit(const Sighting& newcomer, Instant now) {
+std::optional<Limit> Census::admit(const Sighting& newcomer, bool queued, Instant now) {
   const std::lock_guard lock(mutex_);
   if (viewers_.size() >= allowance_.places) return allowance_.places_limit;
+  if (queued && places_for_queued_ < 1) return Limit::kLoopDelay;
   if (allowance_.joins_per_second) {
     if (join_credit_ < 1) return allowance_.pace_limit;
     --join_credit_;
   }
   viewers_[newcomer.session] = {leaving_time(newcomer, now), newcomer.channel, true};
+  places_for_queued_ -= queued ? 1 : 0;
   ++admitted_;
   return std::nullopt;
 }
@@ -44,7 +50,7 @@ void Census::note(std::span<const Sighting> sightings, Instant now) {
 
 void Census::leave(SessionId session) {
   const std::lock_guard lock(mutex_);
-  viewers_.erase(session);
+  places_for_queued_ += static_cast<double>(viewers_.erase(session));
 }
 
 void Census::allow(const Allowance& allowance, Instant now) {
@@ -52,6 +58,10 @@ void Census::allow(const Allowance& allowance, Instant now) {
   const double pace = allowance.joins_per_second.value_or(0);
   const double most_credit = pace == 0 ? 0 : 1 + pace * kBurstSeconds;
   join_credit_ = std::min(most_credit, join_credit_ + pace * to_seconds(now - allowed_at_));
+  const double standing = kPlacesForQueued + kShareForQueued * static_cast<double>(viewers_.size());
+  places_for_queued_ =
+      std::lerp(standing, places_for_queued_,
+                std::exp(-to_seconds(now - allowed_at_) / to_seconds(kPlacesForQueuedRenew)));
   allowance_ = allowance;
   allowed_at_ = now;
   if (now - swept_at_ < kSweepPeriod) return;

@@ -48,8 +48,10 @@ std::uint32_t channel_mark(std::string_view channel);
 
 class Census {
  public:
-  // Takes a place, or says what stands in the way.
-  std::optional<Limit> admit(const Sighting& newcomer, Instant now);
+  // Takes a place, or says what stands in the way. Those who `queued` for the processor get the places that
+  // have just been left, and a few more: enough for an audience that restarts or a pause, but not for a
+  // crowd.
+  std::optional<Limit> admit(const Sighting& newcomer, bool queued, Instant now);
   void note(std::span<const Sighting> sightings, Instant now);
   void leave(SessionId session);
   // Also frees the places of those who have left. Call it every tick.
@@ -71,6 +73,7 @@ class Census {
   boost::unordered_flat_map<SessionId, Viewer> viewers_;
   Allowance allowance_;
   double join_credit_ = 0;
+  double places_for_queued_ = 0;
   std::uint64_t admitted_ = 0;
   Instant allowed_at_;
   Instant swept_at_;

@@ -29,6 +29,7 @@ struct Visit {
 
   bool entered = false;         // A newcomer that showed a signed entry.
   bool keeps_its_init = false;  // A newcomer whose player cannot follow a change of init segment.
+  Duration queued{};            // A newcomer's, before it arrived.
   std::optional<Instant> put_off_until;
   std::optional<Wait> waiting_for;
 };

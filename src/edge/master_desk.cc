@@ -13,7 +13,9 @@ namespace tidewave::edge {
 namespace {
 
 // Load comes in spikes, so a newcomer waits a little for room before it is refused.
-constexpr Duration kLongestWaitForRoom = 1s;
+constexpr Duration kLongestWaitForRoom = 750ms;
+// The server gives newcomers only spare time, so this shows that there is none.
+constexpr Duration kLongQueue = 250ms;
 constexpr std::uint64_t kLeastRetrySeconds = 2;
 constexpr std::uint64_t kRetrySpreadSeconds = 14;
 // A refusal costs a connection, which is several requests' worth of the very processor that is short.
@@ -53,7 +55,14 @@ bool keeps_its_init(std::string_view user_agent) {
   return user_agent.starts_with("Lavf/") || user_agent.starts_with("GStreamer");
 }
 
+void MasterDesk::greet(Visit& visit) {
+  visit.queued = visit.responder.input_age();
+  http::Tenant& tenant = visit.responder.tenant();
+  hall_.vacate(std::exchange(tenant, {.shares = tenant.shares}));
+}
+
 void MasterDesk::serve(Visit& visit, Instant now) {
+  if (!visit.waiting_for) greet(visit);
   const std::string& channel = visit.where.channel;
   const auto version_of = [&](const timeline::State& state) {
     const timeline::Event* event = open_event(state, channel);
@@ -73,19 +82,12 @@ void MasterDesk::admit(Visit& visit, const timeline::Event& event, Instant now) 
   visit.session = hall_.loop.random();
   // HEAD gets no token, so it takes no place.
   if (!visit.wishes.head_only) {
-    if (!visit.put_off_until) {
-      http::Tenant& tenant = visit.responder.tenant();
-      hall_.vacate(std::exchange(tenant, {.shares = tenant.shares}));
-      // The server gives newcomers only spare time. When they queue for too long, refusing is the cheap way
-      // to shorten the queue.
-      const Duration queued = visit.responder.input_age() - (now - visit.arrived);
-      if (queued >= kLongestWaitForRoom) return refuse(visit, Limit::kLoopDelay);
-      visit.put_off_until = visit.arrived - queued + kLongestWaitForRoom;
-    }
-    if (const std::optional<Limit> limit = hall_.census.admit(hall_.sighting(visit, event), now)) {
+    if (const std::optional<Limit> limit =
+            hall_.census.admit(hall_.sighting(visit, event), visit.queued >= kLongQueue, now)) {
       const bool passes_soon =
           (limit == Limit::kProcessor || limit == Limit::kLink) && !hall_.stance.rationing;
-      if (passes_soon && now < *visit.put_off_until) return hall_.hold(visit, Wait::kAdmission);
+      if (passes_soon && visit.queued + (now - visit.arrived) < kLongestWaitForRoom)
+        return hall_.hold(visit, Wait::kAdmission);
       return refuse(visit, *limit);
     }
     hall_.meters.admitted(hall_.stance.short_ladder);

@@ -16,6 +16,7 @@ class MasterDesk {
   http::Response steering_manifest() const;
 
  private:
+  void greet(Visit& visit);
   void admit(Visit& visit, const timeline::Event& event, Instant now);
   void refuse(Visit& visit, Limit limit);
   std::string master_playlist(const Visit& visit, const timeline::Event& event) const;

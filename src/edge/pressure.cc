@@ -29,9 +29,11 @@ constexpr double kPacedProcessorShare = 0.7;
 constexpr double kProcessorSecondsPerJoin = 2;
 constexpr double kLinkSecondsPerJoin = 6;
 constexpr double kLeastPace = 2;
-// Delay shows only once the processor is used up, so for a while after it a smaller one counts too.
+// Delay shows only once the processor is used up. An edge that has seen that happen takes the first signs
+// of it for the limit, which keeps a reserve.
+constexpr Duration kLimitRemembered = 60s;
+constexpr double kStillDelayedShare = 0.2;
 constexpr Duration kWaryAfterDelay = 10s;
-constexpr double kStillDelayedShare = 0.3;
 // Load swings with each round of segments, so a lull within one shows no room.
 constexpr Duration kClosedAfterDelay = 2s;
 constexpr double kSuspectLinkGrowthPerSecond = 0.02;
@@ -93,7 +95,8 @@ Assessment Pressure::assess(const Signs& signs, const LinkGauge& link, Instant n
   assessment[Limit::kLink] = link.congested_since() ? 1 : std::min(link.use().value_or(0), kAdmissionShare);
   assessment[Limit::kMemory] = signs.vitals.memory;
   assessment[Limit::kDescriptors] = signs.vitals.descriptors;
-  if (assessment[Limit::kLoopDelay] >= (is_wary(now) ? kStillDelayedShare : kAdmissionShare))
+  const bool knows_limit = delayed_at_ && now - *delayed_at_ < kLimitRemembered;
+  if (assessment[Limit::kLoopDelay] >= (knows_limit ? kStillDelayedShare : kAdmissionShare))
     delayed_at_ = now;
   assessment.allowance = allowance(signs, link, assessment, now);
 

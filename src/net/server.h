@@ -25,7 +25,7 @@ struct ServerLimits {
   Duration answer_time = 120s;  // For the handler.
   Duration send_silence = 30s;  // For the client to take any of its reply.
   Duration idle_time = 75s;     // Between requests.
-  Duration newcomer_wait = 1s;  // For spare time. Then a plain request goes to the handler, to be refused.
+  Duration newcomer_wait = 1s;  // For spare time. Then a plain request takes its turn like any other.
 };
 
 // One answered request. The target may hold a session token or a key.
