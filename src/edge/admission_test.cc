@@ -104,6 +104,9 @@ TEST_F(Admission, OfACrowdThatHadToQueueOnlyAFewGetInButAllWhoRestart) {
     return admitted;
   };
   EXPECT_NEAR(admitted_after_queueing(500), 100, 5);
+  world.run_for(100ms);
+  EXPECT_EQ(admitted_of(1), 0);
+  world.run_for(3s);
 
   std::vector<http::Tenant> connections(500);
   for (http::Tenant& connection : connections) {

@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kSweepPeriod = 500ms;
 constexpr double kBurstSeconds = 0.25;
-constexpr double kPlacesForQueued = 100;
 constexpr double kShareForQueued = 0.03;
 constexpr Duration kPlacesForQueuedRenew = 5s;
 
@@ -77,6 +76,11 @@ std::size_t Census::viewers() const {
 std::uint64_t Census::admitted() const {
   const std::lock_guard lock(mutex_);
   return admitted_;
+}
+
+bool Census::is_mobbed() const {
+  const std::lock_guard lock(mutex_);
+  return places_for_queued_ < 1;
 }
 
 std::map<std::uint32_t, std::size_t> Census::viewers_by_channel() const {

@@ -59,10 +59,14 @@ class Census {
 
   std::size_t viewers() const;
   std::uint64_t admitted() const;
+  // Those who queued have taken all the places that there are for them.
+  bool is_mobbed() const;
   // By channel_mark().
   std::map<std::uint32_t, std::size_t> viewers_by_channel() const;
 
  private:
+  static constexpr double kPlacesForQueued = 100;
+
   struct Viewer {
     Instant leaves;
     std::uint32_t channel = 0;
@@ -73,7 +77,7 @@ class Census {
   boost::unordered_flat_map<SessionId, Viewer> viewers_;
   Allowance allowance_;
   double join_credit_ = 0;
-  double places_for_queued_ = 0;
+  double places_for_queued_ = kPlacesForQueued;
   std::uint64_t admitted_ = 0;
   Instant allowed_at_;
   Instant swept_at_;

@@ -176,7 +176,8 @@ class RunningEdge final : public Edge {
                 .admitted = census_.admitted(),
                 .max_viewers = static_cast<std::size_t>(configuration_->settings.max_viewers),
                 .lowered = ceiling().automatic != 0,
-                .draining = draining_since_.has_value()};
+                .draining = draining_since_.has_value(),
+                .mobbed = census_.is_mobbed()};
     for (const LoopState& loop : loops_) {
       signs.timer_delay = std::max({signs.timer_delay, loop.timer_delay, now - loop.heard_at - kTick});
       signs.request_wait = std::max(signs.request_wait, loop.request_wait);

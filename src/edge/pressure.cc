@@ -96,7 +96,7 @@ Assessment Pressure::assess(const Signs& signs, const LinkGauge& link, Instant n
   assessment[Limit::kMemory] = signs.vitals.memory;
   assessment[Limit::kDescriptors] = signs.vitals.descriptors;
   const bool knows_limit = delayed_at_ && now - *delayed_at_ < kLimitRemembered;
-  if (assessment[Limit::kLoopDelay] >= (knows_limit ? kStillDelayedShare : kAdmissionShare))
+  if (signs.mobbed || assessment[Limit::kLoopDelay] >= (knows_limit ? kStillDelayedShare : kAdmissionShare))
     delayed_at_ = now;
   assessment.allowance = allowance(signs, link, assessment, now);
 

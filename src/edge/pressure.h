@@ -30,6 +30,7 @@ struct Signs {
   std::size_t max_viewers = 0;  // Zero: not configured.
   bool lowered = false;         // The site has an automatic ceiling.
   bool draining = false;
+  bool mobbed = false;  // Newcomers come faster than the processor can take them.
 };
 
 struct Assessment {
