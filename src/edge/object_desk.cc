@@ -53,7 +53,8 @@ void ObjectDesk::serve_unknown(Visit& visit) {
   if (hall_.gate.floor(hall_.delta(visit.where.channel), visit.arrived) == nullptr) {
     return hall_.hold(visit, Wait::kGate);
   }
-  hall_.answer(visit, error_reply(404, "there is no such segment"));
+  hall_.answer(visit,
+               absent_reply(hall_.gate.newest().event(visit.where.channel, visit.where.event), visit.object));
 }
 
 // Under pressure, rewinds and repeats wait a little. That slows their senders, and live requests go first.

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "timeline/names.h"
+#include "timeline/gaps.h"
 
 namespace tidewave::edge {
 namespace {
@@ -45,6 +45,12 @@ http::Response preflight_reply() {
                                  "Access-Control-Allow-Headers: *, Authorization\r\n"
                                  "Access-Control-Max-Age: 86400\r\nAllow: GET, HEAD, OPTIONS\r\n",
                                  kCorsHeaders))};
+}
+
+http::Response absent_reply(const timeline::Event* event, const timeline::ObjectName& name) {
+  const auto body = event == nullptr ? std::nullopt : timeline::gap_body(*event, name);
+  if (!body) return error_reply(404, "there is no such segment");
+  return private_reply(timeline::content_type(name.format), std::string(*body), false);
 }
 
 http::Response private_reply(std::string_view content_type, std::string text, bool gzip,

@@ -2,7 +2,9 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "base/text.h"
 #include "timeline/expiry.h"
+#include "timeline/gaps.h"
 #include "timeline/names.h"
 #include "timeline/playlist.h"
 
@@ -110,6 +112,58 @@ TEST(MediaPlaylist, SlidesAndCountsDiscontinuities) {
   EXPECT_THAT(match.playlist({0}, true), HasSubstr("#EXT-X-SKIP:SKIPPED-SEGMENTS=9\n"));
 }
 
+TEST(MediaPlaylist, ShowsAnOutageInItsDatesOneEntryAfterTheDiscontinuity) {
+  for (const Duration outage : {-5s + 0ms, 0ms, 800ms, 1000ms, 60s + 0ms}) {
+    Broadcast match;
+    match.commit({AddDiscontinuity{1}});
+    for (int round = 0; round < 2; ++round) {
+      AddSegment segment = match.next_segment(0);
+      segment.date = segment.date.value_or(WallTime()) + outage;
+      match.commit({segment});
+    }
+    EXPECT_THAT(match.playlist({0}), HasSubstr(outage < 1s ? "DISCONTINUITY\n#EXT-X-PROGRAM-DATE-TIME"
+                                                           : "DISCONTINUITY\n#EXTINF"));
+    EXPECT_THAT(match.playlist({0}), HasSubstr("Z\n#EXTINF:2.000,\n" + match.name(0, 2)));
+  }
+}
+
+TEST(MediaPlaylist, ListsAFewGapsOnlyWithTheSegmentThatFollowsThem) {
+  Broadcast match;
+  const std::string before = match.playlist({0});
+  match.commit({AddStandIn{0, 1, std::nullopt, 2s}});
+  EXPECT_EQ(match.playlist({0}), before);
+  match.commit({match.next_segment(0)});
+  EXPECT_THAT(match.playlist({0}), HasSubstr("#EXT-X-GAP\n#EXTINF:2.000,\n" + match.name(0, 1)));
+  EXPECT_EQ(gap_body(match.event(), *ObjectName::parse(match.name(0, 1))), "");
+  EXPECT_FALSE(gap_body(match.event(), *ObjectName::parse(match.name(0, 2))));
+
+  for (Number number = 3; number < 10; ++number) {
+    match.commit({AddStandIn{0, number, std::nullopt, 2s}});
+    EXPECT_EQ(playlist_version(match.event(), {0})->next, number < 7 ? 3 : number + 1);
+  }
+}
+
+TEST(MediaPlaylist, RepeatsTheLastSegmentOfATrackThatARestartLeftAWholeSegmentShort) {
+  Broadcast match;
+  match.commit({AddStandIn{0, 1, std::nullopt, 2s}, AddStandIn{1, 1, std::nullopt, 300ms},
+                match.next_segment(2), AddDiscontinuity{2}});
+  match.publish_round();
+  const Object last = match.event().tracks[0]->at(0).object;
+  const ObjectName again = ObjectName::of(0, 1, last);
+  EXPECT_THAT(match.playlist({0}), HasSubstr("Z\n#EXTINF:2.000,\n" + again.text()));
+  EXPECT_EQ(locate(match.event(), again)->object, last);
+  EXPECT_THAT(match.playlist({1}), HasSubstr("#EXT-X-GAP\n#EXTINF:0.300,\n"));
+}
+
+TEST(MediaPlaylist, ListsLostSubtitlesAtOnceAsASegmentWithNoCues) {
+  Broadcast match;
+  AddSegment subtitles = match.next_segment(0);
+  subtitles.object.format = Format::kVtt;
+  match.commit({subtitles, AddStandIn{0, 2, std::nullopt, 2s}});
+  EXPECT_THAT(match.playlist({0}), HasSubstr("Z\n#EXTINF:2.000,\n" + match.name(0, 2)));
+  EXPECT_EQ(gap_body(match.event(), *ObjectName::parse(match.name(0, 2))), "WEBVTT\n\n");
+}
+
 TEST(MediaPlaylist, LowersOnlyNewEntriesOfOneSite) {
   Broadcast match;
   match.commit({SetCeiling{"north", 2'500'000}});
@@ -211,6 +265,20 @@ void take_random_step(Broadcast& match) {
   }
 }
 
+// The lines of each entry, by number.
+std::map<Number, std::string> entries_of(const Event& event, const View& view) {
+  const std::string text = write_media_playlist(event, view);
+  std::string_view rest = std::string_view(text).substr(text.find("#EXT-X-DISCONTINUITY-SEQUENCE"));
+  take_until(rest, '\n');
+  std::map<Number, std::string> entries;
+  for (Number number = first_listed(event, view); !rest.empty();) {
+    const std::string_view line = take_until(rest, '\n');
+    entries[number].append("\n").append(line);
+    if (!line.starts_with('#')) ++number;
+  }
+  return entries;
+}
+
 RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ()) {
   Broadcast match({.live_window = 6s, .rewind_window = 0s, .retention = 0s});
   const View view{2, "north"};
@@ -224,11 +292,11 @@ RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ())
     RC_ASSERT(is >= was);
     RC_ASSERT(first_listed(after, view) >= first_listed(before, view));
     RC_ASSERT((is != was || write_media_playlist(after, view) == write_media_playlist(before, view)));
-    for (Number number = first_listed(after, view); number < is.next; ++number) {
-      const Slot& slot = listed_slot(after, view, number);
-      RC_ASSERT((number >= was.next || listed_slot(before, view, number).position == slot.position));
-      RC_ASSERT(
-          (slot.kind == Slot::Kind::kGap || locate(after, ObjectName::of(slot.source, number, slot.object))));
+    const auto earlier_entries = entries_of(before, view);
+    for (const auto& [number, lines] : entries_of(after, view)) {
+      RC_ASSERT((number >= was.next || earlier_entries.at(number) == lines));
+      const ObjectName name = ObjectName::parse(lines.substr(lines.rfind('\n') + 1)).value();
+      RC_ASSERT((locate(after, name) || gap_body(after, name)));
     }
   }
   RC_ASSERT(State::from_snapshot(match.state.snapshot()).has_value());
