@@ -252,11 +252,11 @@ TEST_F(Copies, ACopyThatDivergedAndLagsDoesNotUndoTheEnd) {
   EXPECT_TRUE(event().ended);
 }
 
-TEST_F(Copies, ARewrittenSegmentKeepsItsPublishedBytes) {
+TEST_F(Copies, ARewrittenSegmentFollowsItsPublishedBytes) {
   broadcast({a}, 0, 3);
-  EXPECT_EQ(b.push(2), 409);
-  EXPECT_TRUE(broadcast({a}, 3, 4));
-  EXPECT_EQ(listed(0), "a0 a1 a2 a3");
+  EXPECT_EQ(b.push(2), 200);
+  EXPECT_TRUE(broadcast({b}, 3, 4));
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b2 b3");
 }
 
 TEST_F(Copies, AnEndIsHeldForThreeSeconds) {

@@ -27,8 +27,6 @@ void settle(ChannelDraft& channel) {
     if (at && (!note.due || *at < *note.due)) note.due = at;
   };
   classify_tracks(channel);
-  // Uploads come before restarts, so that the last segment of a take is not left behind.
-  publish(channel, end_due(channel).has_value());
   std::uint64_t run = 0;
   do {
     run = note.run;  // One track's restart may explain what another is holding.

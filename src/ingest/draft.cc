@@ -67,6 +67,18 @@ Number ChannelDraft::frontier() const {
   return live == nullptr ? 0 : live->frontier();
 }
 
+const timeline::Slot* ChannelDraft::first_slot(Number number) const {
+  const timeline::Event* live = event();
+  if (live == nullptr) return nullptr;
+  const timeline::Slot* first = nullptr;
+  for (const auto& track : live->tracks) {
+    if (track->has(number) && (first == nullptr || track->at(number).added < first->added)) {
+      first = &track->at(number);
+    }
+  }
+  return first;
+}
+
 const FileNote* ChannelDraft::file(std::string_view path) const {
   return find(&Notes::files, &NoteEdits::files, file_key(name_, path));
 }

@@ -37,6 +37,8 @@ class ChannelDraft {
   // The channel's newest event, live or not.
   const timeline::Event* last_event() const;
   Number frontier() const;
+  // The first slot that any track got at `number`, or null.
+  const timeline::Slot* first_slot(Number number) const;
 
   const FileNote* file(std::string_view path) const;
   FileNote& edit_file(std::string_view path);

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "ingest/files.h"
 #include "ingest/limits.h"
 #include "ingest/master.h"
 #include "ingest/numbering.h"
+#include "ingest/rivals.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -14,8 +14,9 @@ namespace {
 constexpr Number kEndSpread = 2;
 
 bool is_awaited(const TrackNote& track, const std::string& path) {
-  return std::ranges::any_of(track.awaited,
-                             [&](const auto& each) { return each.second.segment.path == path; });
+  return std::ranges::any_of(track.awaited, [&](const auto& each) {
+    return !each.second.bytes && each.second.segment.path == path;
+  });
 }
 
 }  // namespace

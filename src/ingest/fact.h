@@ -5,6 +5,7 @@
 // further effect. Paths are relative to the channel.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -17,6 +18,7 @@ namespace tidewave::ingest {
 
 using OriginIndex = std::uint8_t;
 inline constexpr OriginIndex kOrigins = 3;
+inline constexpr std::array<OriginIndex, kOrigins> kEveryOrigin{0, 1, 2};
 
 // The packager's media sequence number. Viewers never see it.
 using Sequence = std::int64_t;

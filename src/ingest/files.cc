@@ -1,8 +1,10 @@
 #include "ingest/files.h"
 
 #include <algorithm>
+#include <bit>
 
-#include "ingest/evidence.h"
+#include "ingest/limits.h"
+#include "ingest/rivals.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -11,40 +13,12 @@ using timeline::Object;
 
 // How many restarts behind a copy may be and still be recognised.
 constexpr std::size_t kMostVersions = 8;
-// A playlist follows its segment within this time.
-constexpr Duration kJustCome = 1s;
 
 // An awaited segment, with the means to find its files.
 class Finder {
  public:
   Finder(const ChannelDraft& channel, const TrackNote& track, const Awaited& awaited)
       : channel_(channel), track_(track), awaited_(awaited) {}
-
-  // Bytes that were published before are most likely a stray from an earlier take, and so are those that came
-  // long before their listing. Otherwise the origin that received the listing knows best.
-  const Upload* segment() const {
-    const FileNote* file = channel_.file(awaited_.segment.path);
-    const Upload* best = nullptr;
-    std::tuple<bool, bool, StreamClock> best_rank;
-    for (OriginIndex origin = 0; file != nullptr && origin < kOrigins; ++origin) {
-      const Upload* upload = unspent(track_, *file, origin);
-      if (upload == nullptr) continue;
-      // A restart at this origin casts no doubt on what came before the end marker.
-      const bool came_before_end =
-          origin == awaited_.origin && track_.ended && upload->clock <= *track_.ended;
-      if (!came_before_end && is_astray(channel_, track_, origin)) continue;
-      const bool is_new = upload->novelty == Upload::Novelty::kNew;
-      const bool came_with_listing =
-          origin == awaited_.origin && upload->clock + track_.silence() > awaited_.listed;
-      if (!is_new && !track_.replays && !(came_with_listing && upload->novelty == Upload::Novelty::kRepeat))
-        continue;
-      const std::tuple rank(is_new, came_with_listing, upload->clock);
-      if (best != nullptr && rank <= best_rank) continue;
-      best = upload;
-      best_rank = rank;
-    }
-    return best;
-  }
 
   // An init segment or a key is sent once, perhaps long before, and perhaps to another origin.
   std::optional<Object> shared(const std::string& path) const {
@@ -115,6 +89,16 @@ void note_place(FileNote& file, const TrackNote& track, const ListedSegment& seg
   file.date = segment.date;
 }
 
+// When these bytes first came under this name, as far as a delayed request could bring them again.
+StreamClock note_seen(FileNote& file, const Digest& digest, StreamClock now) {
+  std::erase_if(file.seen, [&](const auto& each) { return each.second + 2 * kMostLag < now; });
+  const auto known =
+      std::ranges::find_if(file.seen, [&](const auto& each) { return each.first == digest.prefix(); });
+  if (known != file.seen.end()) return known->second;
+  if (file.seen.size() == 2 * kMostVersions) file.seen.erase(file.seen.begin());
+  return file.seen.emplace_back(digest.prefix(), now).second;
+}
+
 // Makes `object` the bytes for a shared name, in place of all that have come so far.
 void adopt(ChannelDraft& channel, const std::string& path, const Object& object) {
   const FileNote* before = channel.file(path);
@@ -158,37 +142,46 @@ bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& s
   }
   FileNote& file = channel.edit_file(uploaded.path);
   Upload upload{uploaded.object, stamp, channel.now()};
+  const StreamClock first_came = note_seen(file, uploaded.object.digest, channel.now());
   if (const auto version = find_version(file, uploaded.object.digest); version != file.versions.end()) {
     upload.novelty =
         version->was_received_by(stamp.origin) ? Upload::Novelty::kRepeat : Upload::Novelty::kEcho;
     version->received_by |= 1 << stamp.origin;
+    if (upload.novelty == Upload::Novelty::kEcho && std::popcount(version->received_by) == kOrigins)
+      channel.note.lags[stamp.origin] = {channel.now() - first_came, channel.now()};
   } else if (file.came_late == uploaded.object.digest) {
     upload.novelty = Upload::Novelty::kEcho;
+  } else if (first_came < channel.now()) {
+    upload.repeated = std::exchange(upload.clock, first_came);
   }
-  if (file.missed && !file.came_late && upload.novelty != Upload::Novelty::kEcho)
-    file.came_late = uploaded.object.digest;
+  Lag& lag = channel.note.lags[stamp.origin];
+  if (first_came < channel.now()) lag.behind = std::min(lag.behind, channel.now() - first_came);
+  const auto& before = file.uploads[stamp.origin];
+  if (before && !before->spent && !file.shared) {
+    // A stale request does not displace new bytes that are waiting for their playlist.
+    const bool is_stale = upload.novelty != Upload::Novelty::kNew || upload.clock < before->clock;
+    if (is_stale && before->novelty == Upload::Novelty::kNew && channel.now() < before->clock + kPatience)
+      return true;
+    // One that is sent again says no more than it did the first time.
+    if (before->object == upload.object && before->novelty == Upload::Novelty::kEcho)
+      upload.novelty = before->novelty;
+  }
   file.uploads[stamp.origin] = upload;
   return true;
 }
 
-bool is_astray(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
-  const Copy& copy = track.copies[origin];
-  if (!copy.astray || channel.now() >= copy.heard + 3 * track.silence()) return false;
-  // If the take has gone on and no copy has all of it, the packager roams, and the straggler was one request.
-  return copy.standing != Copy::Standing::kStraggling || track.advanced <= *copy.astray ||
-         has_rival(channel, track, origin);
-}
-
 const Upload* unspent(const TrackNote& track, const FileNote& file, OriginIndex origin) {
   const auto& upload = file.uploads[origin];
-  const StreamClock earliest = std::max(track.began, track.copies[origin].trusted_from);
-  return upload && !upload->spent && upload->clock >= earliest ? &*upload : nullptr;
+  // Bytes that a take has been missing are its own, however closely the next take follows them.
+  const StreamClock earliest = track.began + (file.missed && track.began > 0s ? kMostOvertaking : 0s);
+  if (!upload || upload->spent) return nullptr;
+  return upload->clock >= earliest || (track.replays && upload->repeated >= earliest) ? &*upload : nullptr;
 }
 
 std::optional<std::string> lacking(const ChannelDraft& channel, const TrackNote& track,
                                    const Awaited& awaited) {
+  if (!awaited.bytes) return awaited.segment.path;
   const Finder finder(channel, track, awaited);
-  if (finder.segment() == nullptr) return awaited.segment.path;
   for (const std::string& path : shared_paths(awaited.segment)) {
     if (!finder.shared(path)) return path;
   }
@@ -198,17 +191,12 @@ std::optional<std::string> lacking(const ChannelDraft& channel, const TrackNote&
 timeline::AddSegment spend(ChannelDraft& channel, TrackNote& track, const Awaited& awaited) {
   const ListedSegment& segment = awaited.segment;
   const Finder finder(channel, track, awaited);
-  const Object object = as(segment.format, finder.segment()->object);
+  const Object object = as(segment.format, awaited.bytes.value_or(Object{}));
   std::map<std::string, Object> shared;
   for (const std::string& path : shared_paths(segment)) shared[path] = finder.shared(path).value_or(Object{});
   for (const auto& [path, bytes] : shared) adopt(channel, path, bytes);
   track.shared_files = std::move(shared);
   track.opening = false;
-
-  FileNote& file = channel.edit_file(segment.path);
-  note_published(file, object);
-  note_place(file, track, segment, track.head);
-  file.missed = false;
   return {.object = object,
           .duration = segment.duration,
           .date = segment.date,
@@ -216,30 +204,38 @@ timeline::AddSegment spend(ChannelDraft& channel, TrackNote& track, const Awaite
           .markers = segment.markers};
 }
 
+void note_accepted(ChannelDraft& channel, const TrackNote& track, const ListedSegment& segment,
+                   Sequence sequence, const Object& bytes) {
+  FileNote& file = channel.edit_file(segment.path);
+  note_published(file, bytes);
+  note_place(file, track, segment, sequence);
+  file.missed = false;
+}
+
 void note_missed(ChannelDraft& channel, const TrackNote& track, const ListedSegment& segment,
-                 Sequence sequence) {
+                 Sequence sequence, const std::optional<Object>& bytes) {
   FileNote& file = channel.edit_file(segment.path);
   note_place(file, track, segment, sequence);
   file.missed = true;
   file.came_late.reset();
-  for (OriginIndex origin = 0; origin < kOrigins; ++origin) {
-    if (const Upload* upload = unspent(track, file, origin)) file.came_late = upload->object.digest;
+  if (!bytes) return;
+  if (file.is_newest(bytes->digest)) file.versions.pop_back();
+  file.came_late = bytes->digest;
+}
+
+void note_late(ChannelDraft& channel, const std::string& path, const Digest& digest) {
+  FileNote& file = channel.edit_file(path);
+  file.came_late = digest;
+  for (auto& upload : file.uploads) {
+    if (upload && upload->object.digest == digest) upload->spent = true;
   }
 }
 
-void discard_uploads(ChannelDraft& channel, const Listing& listing, OriginIndex origin, Sequence end) {
-  for (Sequence sequence = listing.first; sequence < std::min(end, listing.next()); ++sequence) {
-    const std::string& path = listing.at(sequence).path;
-    const FileNote* file = channel.file(path);
-    if (file == nullptr) continue;
-    const auto& upload = file->uploads[origin];
-    if (!upload || upload->spent) continue;
-    // New bytes under an old name may begin a restart, whose playlist is behind this one.
-    const bool is_old_name = sequence + 1 < listing.next();
-    if (is_old_name && upload->novelty == Upload::Novelty::kNew && channel.now() < upload->clock + kJustCome)
-      continue;
-    if (auto& edited = channel.edit_file(path).uploads[origin]) edited->spent = true;
-  }
+void discard_upload(ChannelDraft& channel, const std::string& path, OriginIndex origin) {
+  const FileNote* file = channel.file(path);
+  if (file == nullptr) return;
+  if (const auto& upload = file->uploads[origin]; !upload || upload->spent) return;
+  if (auto& upload = channel.edit_file(path).uploads[origin]) upload->spent = true;
 }
 
 }  // namespace tidewave::ingest

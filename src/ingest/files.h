@@ -12,9 +12,6 @@ namespace tidewave::ingest {
 // False if the fact is a duplicate.
 bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& stamp);
 
-// Whether the copy contradicts the take. One that falls silent is given a fresh start.
-bool is_astray(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin);
-
 // The upload, if it can still be published in this take.
 const Upload* unspent(const TrackNote& track, const FileNote& file, OriginIndex origin);
 
@@ -22,14 +19,21 @@ const Upload* unspent(const TrackNote& track, const FileNote& file, OriginIndex 
 std::optional<std::string> lacking(const ChannelDraft& channel, const TrackNote& track,
                                    const Awaited& awaited);
 
-// Spends the files of a segment that lacks none. Gives all of the change but the track and the number.
+// Gives all of the change for a segment that lacks no file, but the track and the number.
 timeline::AddSegment spend(ChannelDraft& channel, TrackNote& track, const Awaited& awaited);
 
-// Notes that the take has gone past this place without the segment.
-void note_missed(ChannelDraft& channel, const TrackNote& track, const ListedSegment& segment,
-                 Sequence sequence);
+// Notes that the take has these bytes in this place. They are no longer new, wherever they come again.
+void note_accepted(ChannelDraft& channel, const TrackNote& track, const ListedSegment& segment,
+                   Sequence sequence, const timeline::Object& bytes);
 
-// Lets go of what `origin` received for the listed segments below `end`, unless it may begin a restart.
-void discard_uploads(ChannelDraft& channel, const Listing& listing, OriginIndex origin, Sequence end);
+// Notes that the take has gone past this place without the segment, even if it had accepted `bytes` for it.
+void note_missed(ChannelDraft& channel, const TrackNote& track, const ListedSegment& segment,
+                 Sequence sequence, const std::optional<timeline::Object>& bytes = {});
+
+// Notes that these bytes will never be published.
+void note_late(ChannelDraft& channel, const std::string& path, const Digest& digest);
+
+// Lets go of what `origin` received under the name. The same bytes may still count at another origin.
+void discard_upload(ChannelDraft& channel, const std::string& path, OriginIndex origin);
 
 }  // namespace tidewave::ingest

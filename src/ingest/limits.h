@@ -9,6 +9,11 @@ namespace tidewave::ingest {
 
 // For bytes that hold up a playlist. Players start three segments behind, so they ride this out.
 inline constexpr Duration kPatience = 2500ms;
+// For the request that would show where some bytes belong: their own playlist, or another rendition's
+// restart.
+inline constexpr Duration kDoubt = 500ms;
+// Uploads that are sent together may be stored this far out of order.
+inline constexpr Duration kMostOvertaking = 1s;
 // For renditions that hold up the master.
 inline constexpr Duration kMasterPatience = 7s;
 // How far a rendition that keeps coming may fall behind the others.

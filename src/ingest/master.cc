@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "hls/attributes.h"
-#include "ingest/files.h"
 #include "ingest/limits.h"
+#include "ingest/rivals.h"
 
 namespace tidewave::ingest {
 namespace {

@@ -5,6 +5,7 @@
 // receives it. A track's *take* is an unbroken stretch of it: a restart begins the next take.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <optional>
@@ -33,12 +34,15 @@ struct Upload {
 
   timeline::Object object;
   Stamp stamp;
-  StreamClock clock{};
+  StreamClock clock{};  // When they came. For new bytes, when they first did, to any origin.
   Novelty novelty = Novelty::kNew;
-  bool spent = false;  // Published, or known never to be.
+  bool spent = false;      // Published, or known never to be.
+  StreamClock repeated{};  // When new bytes came once more.
+
+  StreamClock last_came() const { return std::max(clock, repeated); }
 };
 
-// Bytes that were published under a name.
+// Bytes that a take has accepted under a name.
 struct Version {
   timeline::Object object;
   std::uint8_t received_by = 0;  // Bit i: origin i has had them from the packager.
@@ -55,10 +59,20 @@ struct FileNote {
   TakeId take = 0;
   Sequence sequence = 0;
   std::optional<WallTime> date;
-  bool missed = false;              // It did not come in time for that place.
-  std::optional<Digest> came_late;  // The bytes that came after all.
-  StreamClock due{};                // When this note is forgotten.
+  bool missed = false;                                      // It did not come in time for that place.
+  std::optional<Digest> came_late;                          // The bytes that came after all.
+  StreamClock due{};                                        // When this note is forgotten.
+  std::vector<std::pair<std::uint64_t, StreamClock>> seen;  // The last checksums, and when each first came.
 
+  bool is_at(TakeId in_take, Sequence place) const { return take == in_take && sequence == place; }
+  StreamClock first_came(const Upload& upload) const {
+    const auto known =
+        std::ranges::find(seen, upload.object.digest.prefix(), &decltype(seen)::value_type::first);
+    return known == seen.end() ? upload.clock : known->second;
+  }
+  bool has_version(const Digest& digest) const {
+    return std::ranges::any_of(versions, [&](const Version& each) { return each.object.digest == digest; });
+  }
   bool is_newest(const Digest& digest) const {
     return !versions.empty() && versions.back().object.digest == digest;
   }
@@ -69,11 +83,16 @@ struct Awaited {
   ListedSegment segment;
   OriginIndex origin = 0;
   StreamClock listed{};
+  std::optional<timeline::Object>
+      bytes;  // Once it has them, it is given up only for want of an init or a key.
 };
 
 struct Copy {
-  // What became of its last listing that was not held.
-  enum class Standing : std::uint8_t { kTaken, kRefused, kStraggling };
+  enum class Standing : std::uint8_t {
+    kTaken,
+    kRefused,  // It has diverged.
+    kTooLate,  // Its last listing brought bytes whose place the take had passed.
+  };
 
   struct Replay {
     StreamClock since{};
@@ -87,10 +106,11 @@ struct Copy {
   Stamp stamp;         // Of its last listing.
   StreamClock heard{};
   std::optional<StreamClock> astray;  // Since when it has contradicted the take.
-  StreamClock trusted_from{};         // Its uploads before this came while it was astray.
+  StreamClock retired{};              // Unused. It keeps the numbers of the fields below.
   Standing standing = Standing::kTaken;
-  std::optional<Listing> held;   // Its last listing, while that may yet prove to be a restart.
+  std::optional<Listing> held;   // Its last listing, while bytes may yet come for it or are in doubt.
   std::optional<Replay> replay;  // It has gone back, and is sending the same bytes again.
+  std::optional<Digest> meant;   // Its last listing gets no 2xx unless a take has accepted these bytes.
 };
 
 struct TrackNote {
@@ -122,8 +142,19 @@ struct TrackNote {
   std::vector<timeline::Marker> carried;                 // From segments that were given up.
   std::set<std::uint64_t> date_ranges;                   // Checksums of those already passed on.
 
+  Sequence arrived = 0;          // One past the take's last segment whose bytes have come, in time or not.
+  StreamClock fed{};             // When they came.
+  std::optional<WallTime> date;  // Of the take's newest segment.
+  StreamClock doubting_until{};  // Bytes are waiting for their place, so nothing is given up before this.
+
   // How long a healthy track may go without listing anything new.
   Duration silence() const { return target_duration + 1s; }
+  // Whether some copy's bytes are waiting for the others to fall silent.
+  bool is_contested() const {
+    return std::ranges::any_of(copies, [](const Copy& copy) {
+      return copy.held && copy.astray && copy.standing != Copy::Standing::kRefused;
+    });
+  }
 };
 
 // The last master that one origin received.
@@ -131,6 +162,24 @@ struct OfferNote {
   Offering offering;
   Stamp stamp;
   StreamClock clock{};
+};
+
+// The takes that the tracks begin together. In it, number = sequence + offset.
+struct Run {
+  std::uint64_t id = 0;
+  Number base = 0;  // The number from which `offset` holds.
+  Number end = 0;   // One past its last.
+  Sequence offset = 0;
+  // Its first segment, when the bytes for that came, and its date.
+  Sequence first = 0;
+  StreamClock began{};
+  std::optional<WallTime> date;
+};
+
+// How far an origin's copy was behind both others, when that was last seen.
+struct Lag {
+  Duration behind{};
+  StreamClock seen{};
 };
 
 struct ChannelNote {
@@ -141,10 +190,10 @@ struct ChannelNote {
   bool taken_down = false;
   std::array<Stamp, kOrigins> last_orders;
 
-  // A *run* is the takes that the tracks begin together. In it, number = sequence + offset.
+  // The newest run, as in Run.
   std::uint64_t run = 0;
   std::optional<Sequence> offset;  // None: no track has a place.
-  Number base = 0;                 // The number from which `offset` holds.
+  Number base = 0;
 
   StreamClock opened{};
   bool master_stale = false;
@@ -153,6 +202,12 @@ struct ChannelNote {
   StreamClock counting_since{};
   std::uint32_t uploads_counted = 0;
   std::optional<StreamClock> due;  // When time alone will change something.
+
+  Sequence run_first = 0;
+  StreamClock run_began{};
+  std::optional<WallTime> run_date;
+  std::vector<Run> earlier_runs;  // For tracks that lag. The oldest is first.
+  std::array<Lag, kOrigins> lags{};
 };
 
 template <class Note>

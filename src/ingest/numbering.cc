@@ -10,25 +10,9 @@ namespace {
 
 using timeline::Slot;
 
-// How far a rendition's first playlist may be ahead of the others, and still be taken to count as they do.
-constexpr Sequence kMostLead = 64;
-
 // Here every track has a place, so its number can be read without a check.
 Number number_of(const TrackNote& track) {
   return track.number.value_or(0);
-}
-
-// The first slot that any track got at `number`.
-const Slot* first_slot(const ChannelDraft& channel, Number number) {
-  const timeline::Event* event = channel.event();
-  if (event == nullptr) return nullptr;
-  const Slot* first = nullptr;
-  for (const auto& track : event->tracks) {
-    if (track->has(number) && (first == nullptr || track->at(number).added < first->added)) {
-      first = &track->at(number);
-    }
-  }
-  return first;
 }
 
 // The variant that best replaces `track` at `number`: the nearest below it in its family, else above.
@@ -55,7 +39,7 @@ void fill(ChannelDraft& channel, TrackNote& track) {
   track.number = number + 1;
   if (!track.id) return;
   const TrackNote* source = substitute(channel, track, number);
-  const Slot* model = first_slot(channel, number);
+  const Slot* model = channel.first_slot(number);
   channel.emit(timeline::AddStandIn{*track.id, number, source == nullptr ? std::nullopt : source->id,
                                     model == nullptr ? track.target_duration : model->duration});
   channel.notify(source == nullptr ? Notice::Kind::kGap : Notice::Kind::kStoodIn,
@@ -68,7 +52,7 @@ void skip(ChannelDraft& channel, TrackNote& track, Sequence count) {
   while (!track.awaited.empty() && track.awaited.begin()->first < track.head) {
     const auto given_up = track.awaited.extract(track.awaited.begin());
     const ListedSegment& segment = given_up.mapped().segment;
-    note_missed(channel, track, segment, given_up.key());
+    note_missed(channel, track, segment, given_up.key(), given_up.mapped().bytes);
     track.carried.insert(track.carried.end(), segment.markers.begin(), segment.markers.end());
   }
   if (track.carried.size() > kMostMarkers)
@@ -120,7 +104,7 @@ void draw_level(ChannelDraft& channel, TrackNote& track) {
     return other.family == track.family && other.id && other.reached > channel.note.base && slip > 0 &&
            slip <= kMostSlip;
   };
-  while (std::ranges::any_of(channel.tracks, is_above) &&
+  while (track.run == channel.note.run && std::ranges::any_of(channel.tracks, is_above) &&
          substitute(channel, track, number_of(track)) != nullptr) {
     fill(channel, track);
   }
@@ -240,14 +224,15 @@ std::optional<StreamClock> overdue_at(const ChannelDraft& channel, const TrackNo
   const Number number = number_of(track);
   const bool behind = number < channel.frontier();
   if (waits_for_end(track, ending)) return std::nullopt;
-  if (track.awaited.empty()) {
-    if (!behind || !track.id || (ending && track.ended)) return std::nullopt;
+  if (track.awaited.size() <= kMostMissing && !any_is_ready(channel, track)) {
+    const Awaited* head = awaited_head(track);
+    if (!behind || (head == nullptr && (!track.id || (ending && track.ended)))) return std::nullopt;
     const StreamClock owed = owed_since(*channel.event(), number);
     // A track that keeps coming is only late, and holds up no playlist.
-    return std::clamp(track.advanced + track.silence(), owed + kPatience, owed + kMostLag);
+    const StreamClock expected = head == nullptr ? track.advanced + track.silence() : expected_until(track);
+    return std::clamp(expected, owed + kPatience, owed + kMostLag);
   }
   if (behind) return expected_until(track);
-  if (track.awaited.size() <= kMostMissing && !any_is_ready(channel, track)) return std::nullopt;
   StreamClock until = expected_until(track);
   for (const TrackNote& other : channel.tracks) {
     if (track.id && other.number == number) until = std::max(until, expected_until(other));
@@ -266,48 +251,59 @@ void drain(ChannelDraft& channel, TrackNote& track) {
   }
 }
 
-// Whether the packager's numbers for this track fit the run's offset.
-bool follows_run(const ChannelDraft& channel, const Listing& listing) {
-  if (!channel.note.offset) return false;
-  const Sequence newest = listing.next() - 1 + *channel.note.offset;
-  const auto frontier = static_cast<Sequence>(channel.frontier());
-  if (newest < static_cast<Sequence>(channel.note.base) || newest > frontier + kMostLead) return false;
-  const Slot* slot = first_slot(channel, newest);
-  return slot == nullptr ? newest >= frontier || channel.now() < channel.note.opened + kMostLag
-                         : channel.now() < slot->added + kMostLag;
+void place_at(ChannelDraft& channel, TrackNote& track, Sequence start, Sequence offset, Number base) {
+  while (track.id && number_of(track) < base) replace_head(channel, track);
+  for (const auto& [sequence, awaited] : std::exchange(track.awaited, {})) {
+    if (awaited.bytes) note_missed(channel, track, awaited.segment, sequence, awaited.bytes);
+  }
+  if (!track.id) track.number = std::max(static_cast<Sequence>(base), start + offset);
+  track.head = static_cast<Sequence>(number_of(track)) - offset;
 }
 
 }  // namespace
 
-void place(ChannelDraft& channel, TrackNote& track, const Listing& listing, Sequence start) {
+Sequence numbers_owed(const ChannelDraft& channel, const TrackNote& track) {
+  const Number frontier = channel.frontier();
+  return static_cast<Sequence>(frontier - std::min(frontier, track.number.value_or(frontier)));
+}
+
+void place(ChannelDraft& channel, TrackNote& track, const Sighting& start) {
   ChannelNote& note = channel.note;
   const auto base = static_cast<Sequence>(note.base);
-  Sequence offset = base - start;
+  Sequence offset = base - start.sequence;
   if (!note.offset) {
     note.offset = offset;
-  } else if (follows_run(channel, listing)) {
+    note.run_first = start.sequence;
+    note.run_began = start.came;
+    note.run_date = start.segment().date;
+  } else if (follows_run(channel, start.listing)) {
     offset = *note.offset;
   } else {
-    offset = std::max(base, static_cast<Sequence>(channel.frontier()) - 1) - (listing.next() - 1);
+    offset = std::max(base, static_cast<Sequence>(channel.frontier()) - 1) - (start.listing.next() - 1);
   }
-  if (!track.id) track.number = std::max(base, start + offset);
-  track.head = static_cast<Sequence>(number_of(track)) - offset;
+  place_at(channel, track, start.sequence, offset, note.base);
   track.run = note.run;
 }
 
-void restart(ChannelDraft& channel, TrackNote& track, const Listing& listing, Sequence start) {
+void restart(ChannelDraft& channel, TrackNote& track, const Sighting& start, const std::optional<Run>& run) {
   ChannelNote& note = channel.note;
-  const bool joins =
-      !track.id || (track.run < note.run && (follows_run(channel, listing) || track.number == note.base));
-  if (!joins) {
+  drain(channel, track);
+  if (run && run->id != note.run) {
+    place_at(channel, track, start.sequence, run->offset, run->base);
+    track.run = run->id;
+    return;
+  }
+  const bool follows = follows_run(channel, start.listing);
+  const bool has_own_numbers = track.run < note.run && !follows && number_of(track) <= note.base;
+  if (channel.event() == nullptr) {
+    if (!follows || track.take != 0) open_run(channel);
+  } else if (track.number && !has_own_numbers && !(run && follows)) {
     channel.notify(Notice::Kind::kRestarted, track.path);
     for (TrackNote& each : channel.tracks) drain(channel, each);
-    break_all(channel);
-    ++note.run;
-    note.offset.reset();
+    add_discontinuity(channel);
+    open_run(channel);
   }
-  track.awaited.clear();
-  place(channel, track, listing, start);
+  place(channel, track, start);
 }
 
 std::optional<StreamClock> publish(ChannelDraft& channel, bool ending) {
@@ -318,7 +314,8 @@ std::optional<StreamClock> publish(ChannelDraft& channel, bool ending) {
     std::optional<StreamClock> earliest;
     TrackNote* next = nullptr;
     for (TrackNote& track : channel.tracks) {
-      const auto at = track.number ? overdue_at(channel, track, ending) : std::nullopt;
+      auto at = track.number ? overdue_at(channel, track, ending) : std::nullopt;
+      if (at) at = std::max(*at, track.doubting_until);
       if (!at || (earliest && *earliest <= *at)) continue;
       earliest = at;
       next = &track;
@@ -341,9 +338,10 @@ void publish_rest(ChannelDraft& channel) {
 void unplace(ChannelDraft& channel) {
   channel.note.offset.reset();
   channel.note.base = 0;
+  channel.note.earlier_runs.clear();
   for (TrackNote& track : channel.tracks) {
     if (track.head < track.unlisted) skip(channel, track, track.unlisted - track.head);
-    track.head = track.unlisted;
+    track.unlisted = track.head;
     track.number.reset();
     track.id.reset();
     track.carried.clear();

@@ -7,15 +7,19 @@
 #include <optional>
 
 #include "ingest/draft.h"
+#include "ingest/runs.h"
 
 namespace tidewave::ingest {
 
-// Finds the number for `start`, a listed segment of a track that has no place in the event.
-void place(ChannelDraft& channel, TrackNote& track, const Listing& listing, Sequence start);
+// How many numbers other tracks have published, and this one has not.
+Sequence numbers_owed(const ChannelDraft& channel, const TrackNote& track);
 
-// Closes the track's take, and places the next at `start`. The first track to restart begins a run, behind a
-// discontinuity, and the others join it.
-void restart(ChannelDraft& channel, TrackNote& track, const Listing& listing, Sequence start);
+// Finds the number for a listed segment of a track that has no place in the event.
+void place(ChannelDraft& channel, TrackNote& track, const Sighting& start);
+
+// Closes the track's take, and places the next at `start`, in `run` if other tracks have begun one for it.
+// The first track to restart begins a run, behind a discontinuity.
+void restart(ChannelDraft& channel, TrackNote& track, const Sighting& start, const std::optional<Run>& run);
 
 // Publishes what is ready, and gives up what is overdue. Gives the time at which more may be overdue. While
 // the event is `ending`, a track that has ended is not made to keep up.

@@ -1,25 +1,19 @@
-// Begins a track's takes, and adds to them what trusted listings bring.
+// Begins a track's takes, and adds to them what listings and uploads bring.
 #pragma once
 
 #include "ingest/draft.h"
+#include "ingest/runs.h"
 
 namespace tidewave::ingest {
 
-// How a take would begin with some listing: at its oldest segment that has not been dealt with.
-struct Opening {
-  Sequence start = 0;
-  StreamClock began{};     // When the first of its uploads came.
-  bool has_bytes = false;  // Something in it could be published.
-  bool replays = false;
-};
+// Closes the track's take, if it has one, and begins the next at `start`. `run` is as for restart().
+void begin_take(ChannelDraft& channel, TrackNote& track, const Sighting& start,
+                const std::optional<Run>& run);
 
-Opening opening_of(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
-                   OriginIndex origin);
+// Awaits the listed segments that have no bytes yet, as this listing describes them.
+void describe(ChannelDraft& channel, TrackNote& track, const Listing& listing, OriginIndex origin);
 
-// Closes the track's take, if it has one. The new one has no segments until extend_take().
-void begin_take(ChannelDraft& channel, TrackNote& track, const Listing& listing, const Opening& opening);
-
-// Awaits the listing's new segments, and notes its end marker.
-void extend_take(ChannelDraft& channel, TrackNote& track, const Listing& listing, OriginIndex origin);
+// Gives an awaited segment its bytes.
+void accept(ChannelDraft& channel, TrackNote& track, Sequence sequence, const timeline::Object& bytes);
 
 }  // namespace tidewave::ingest

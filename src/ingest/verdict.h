@@ -5,6 +5,10 @@
 
 namespace tidewave::ingest {
 
+// The bytes that a listing, which is about to be heard, means by its newest name. None: they have not come.
+std::optional<Digest> bytes_meant(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
+                                  OriginIndex origin);
+
 Verdict verdict_on(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
                    OriginIndex origin);
 

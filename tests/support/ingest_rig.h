@@ -87,10 +87,14 @@ class Rig {
  public:
   // Holds no response until the gateway has answered.
   struct Reply : http::ReplySink {
-    void reply(std::uint64_t /*ticket*/, http::Response given) override { response = std::move(given); }
+    void reply(std::uint64_t /*ticket*/, http::Response given) override {
+      response = std::move(given);
+      if (on_reply) on_reply(response);
+    }
     bool wants(std::uint64_t /*ticket*/) const override { return true; }
 
     http::Response response{.status = 0};
+    std::function<void(const http::Response&)> on_reply;
   };
   static constexpr std::string_view kToken = "the-ingest-token";
 

@@ -1,0 +1,75 @@
+#include "ingest/rivals.h"
+
+#include <algorithm>
+
+#include "ingest/limits.h"
+
+namespace tidewave::ingest {
+
+bool is_astray(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
+  const Copy& copy = track.copies[origin];
+  return copy.astray && channel.now() < copy.heard + 3 * track.silence();
+}
+
+bool is_refused(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
+  return track.copies[origin].standing == Copy::Standing::kRefused && is_astray(channel, track, origin);
+}
+
+bool feeds(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
+  const Copy& copy = track.copies[origin];
+  return copy.take == track.take && copy.whole && !copy.astray && !track.ended &&
+         channel.now() < copy.heard + track.silence();
+}
+
+bool has_rival(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
+  return std::ranges::any_of(
+      kEveryOrigin, [&](OriginIndex other) { return other != origin && feeds(channel, track, other); });
+}
+
+bool is_alone(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
+  return std::ranges::none_of(track.copies, [&](const Copy& other) {
+    return &other != &track.copies[origin] && other.take != 0 && !other.astray &&
+           channel.now() < other.heard + kMostLag;
+  });
+}
+
+bool is_whole(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
+              OriginIndex origin) {
+  constexpr Sequence kSample = 3;
+  const auto in_take = [&](const std::optional<Upload>& upload) {
+    return upload && upload->clock >= track.began;
+  };
+  int only_elsewhere = 0;
+  int here_and_elsewhere = 0;
+  // The newest may still be on its way.
+  const Sequence end = std::max(listing.first + 1, listing.next() - 1);
+  for (Sequence sequence = std::max(listing.first, end - kSample); sequence < end; ++sequence) {
+    const FileNote* file = channel.file(listing.at(sequence).path);
+    if (file == nullptr) continue;
+    const bool here = in_take(file->uploads[origin]);
+    if (std::ranges::count_if(file->uploads, in_take) > (here ? 1 : 0))
+      ++(here ? here_and_elsewhere : only_elsewhere);
+  }
+  const Copy& copy = track.copies[origin];
+  const bool unbroken =
+      listing.segments.size() == 1 || (copy.take == track.take && copy.next + 1 >= listing.next());
+  return (unbroken && is_alone(channel, track, origin) && only_elsewhere == 0) ||
+         here_and_elsewhere >= std::min<Sequence>(2, end - listing.first);
+}
+
+bool disagrees_before(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
+                      Sequence sequence, OriginIndex origin) {
+  while (--sequence >= listing.first) {
+    const FileNote* file = channel.file(listing.at(sequence).path);
+    if (file == nullptr || !file->uploads[origin]) continue;
+    const Upload& upload = *file->uploads[origin];
+    if (upload.clock + 3 * track.silence() < channel.now()) continue;
+    if (upload.spent && upload.novelty == Upload::Novelty::kNew && upload.clock < track.began) continue;
+    if (file->is_at(track.take, sequence) && !file->missed) return !file->is_newest(upload.object.digest);
+    // The take has nothing here, so bytes that were published are another take's.
+    if (file->has_version(upload.object.digest)) return true;
+  }
+  return false;
+}
+
+}  // namespace tidewave::ingest
