@@ -32,7 +32,7 @@ constexpr double kLeastPace = 2;
 // Delay shows only once the processor is used up. An edge that has seen that happen takes the first signs
 // of it for the limit, which keeps a reserve.
 constexpr Duration kLimitRemembered = 60s;
-constexpr double kStillDelayedShare = 0.2;
+constexpr double kStillDelayedShare = 0.3;
 constexpr Duration kWaryAfterDelay = 10s;
 // Load swings with each round of segments, so a lull within one shows no room.
 constexpr Duration kClosedAfterDelay = 2s;
