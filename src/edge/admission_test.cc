@@ -58,6 +58,23 @@ TEST_F(Admission, RefusalsSpreadTheRetries) {
   EXPECT_GE(delays.size(), 10);
 }
 
+TEST_F(Admission, RetriesAreSpreadFurtherOnlyWhileManyAreRefused) {
+  command("drain");
+  world.run_for(100ms);
+  const auto longest_retry = [&](int refusals, Duration gap) {
+    int longest = 0;
+    for (; refusals > 0; --refusals) {
+      longest = std::max(longest, parse_number<int>(get(kMaster).header("Retry-After")).value());
+      world.run_for(gap);
+    }
+    return longest;
+  };
+  EXPECT_EQ(longest_retry(300, 100ms), 15);
+  EXPECT_EQ(longest_retry(2000, 1ms), 60);
+  world.run_for(10s);
+  EXPECT_EQ(longest_retry(300, 100ms), 15);
+}
+
 TEST_F(Admission, APlaceIsKeptWhileItsViewerPlaysAndFreedSoonAfter) {
   set_capacity(1);
   const std::string playlist = join();

@@ -11,6 +11,15 @@ constexpr double kBurstSeconds = 0.25;
 constexpr double kShareForQueued = 0.03;
 constexpr Duration kPlacesForQueuedRenew = 5s;
 
+// Enough to refill the places of those who leave within seconds.
+constexpr double kRetriesPerViewerSecond = 0.03;
+constexpr double kLeastRetriesPerSecond = 20;
+constexpr Duration kShortAbsence = 15s;
+constexpr Duration kLongAbsence = 60s;
+// More than two, so that a sudden crowd meets the long absence before most of it has been given the short
+// one.
+constexpr int kAbsencePerBooked = 6;
+
 Instant leaving_time(const Sighting& sighting, Instant now) {
   return now + std::chrono::seconds(sighting.linger_seconds);
 }
@@ -33,6 +42,15 @@ std::optional<Limit> Census::admit(const Sighting& newcomer, bool queued, Instan
   places_for_queued_ -= queued ? 1 : 0;
   ++admitted_;
   return std::nullopt;
+}
+
+Duration Census::refuse(Instant now) {
+  const std::lock_guard lock(mutex_);
+  const double rate =
+      std::max(kLeastRetriesPerSecond, kRetriesPerViewerSecond * static_cast<double>(viewers_.size()));
+  const Duration booked = std::max(retries_booked_until_, now) - now + from_seconds(1 / rate);
+  retries_booked_until_ = now + std::min(booked, kLongAbsence / kAbsencePerBooked);
+  return std::clamp(kAbsencePerBooked * booked, kShortAbsence, kLongAbsence);
 }
 
 void Census::note(std::span<const Sighting> sightings, Instant now) {

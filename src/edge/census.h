@@ -52,6 +52,9 @@ class Census {
   // have just been left, and a few more: enough for an audience that restarts or a pause, but not for a
   // crowd.
   std::optional<Limit> admit(const Sighting& newcomer, bool queued, Instant now);
+  // Counts a refusal, and gives the longest that the newcomer should stay away. Each retry costs a
+  // connection, so this grows while they come faster than a few for each hundred viewers and second.
+  Duration refuse(Instant now);
   void note(std::span<const Sighting> sightings, Instant now);
   void leave(SessionId session);
   // Also frees the places of those who have left. Call it every tick.
@@ -81,6 +84,7 @@ class Census {
   std::uint64_t admitted_ = 0;
   Instant allowed_at_;
   Instant swept_at_;
+  Instant retries_booked_until_;
 };
 
 }  // namespace tidewave::edge

@@ -17,9 +17,6 @@ constexpr Duration kLongestWaitForRoom = 750ms;
 // The server gives newcomers only spare time, so this shows that there is none.
 constexpr Duration kLongQueue = 250ms;
 constexpr std::uint64_t kLeastRetrySeconds = 2;
-constexpr std::uint64_t kRetrySpreadSeconds = 14;
-// A refusal costs a connection, which is several requests' worth of the very processor that is short.
-constexpr std::uint64_t kRetrySpreadSecondsWhenBusy = 59;
 
 constexpr std::string_view kMainPathway = "main";
 constexpr std::string_view kBackupPathway = "backup";
@@ -29,10 +26,6 @@ constexpr std::string_view kBackupPathway = "backup";
 const timeline::Event* open_event(const timeline::State& state, std::string_view name) {
   const timeline::Channel* channel = state.channel(name);
   return channel != nullptr && channel->newest().master ? &channel->newest() : nullptr;
-}
-
-bool is_busy(Limit limit) {
-  return limit == Limit::kProcessor || limit == Limit::kLoopDelay;
 }
 
 bool has_init_segments(const timeline::Event& event) {
@@ -98,7 +91,7 @@ void MasterDesk::admit(Visit& visit, const timeline::Event& event, Instant now) 
 
 void MasterDesk::refuse(Visit& visit, Limit limit) {
   hall_.meters.refused(limit);
-  const std::uint64_t spread = is_busy(limit) ? kRetrySpreadSecondsWhenBusy : kRetrySpreadSeconds;
+  const std::uint64_t spread = hall_.census.refuse(hall_.loop.now()) / 1s - kLeastRetrySeconds + 1;
   const std::uint64_t retry_after = kLeastRetrySeconds + hall_.loop.random() % spread;
   hall_.answer(visit,
                error_reply(503, fmt::format("this edge takes no new viewers now ({})", to_string(limit)),
