@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <vector>
 
 namespace tidewave::edge {
 namespace {
@@ -33,7 +32,6 @@ constexpr double kLeastPace = 2;
 // of it for the limit, which keeps a reserve.
 constexpr Duration kLimitRemembered = 60s;
 constexpr double kStillDelayedShare = 0.3;
-constexpr Duration kWaryAfterDelay = 10s;
 // Load swings with each round of segments, so a lull within one shows no room.
 constexpr Duration kClosedAfterDelay = 2s;
 constexpr double kSuspectLinkGrowthPerSecond = 0.02;
@@ -42,6 +40,7 @@ constexpr Duration kPacedAfterFull = 3s;
 // An edge with few viewers takes seconds to see that its link is full, so it also takes its site's word for
 // it, until the segments listed before the cut have been delivered.
 constexpr Duration kPacedAfterLowering = 8s;
+constexpr Duration kBusyAfterDelay = 10s;
 
 void limit_places(Allowance& allowance, std::size_t places, Limit limit) {
   if (places >= allowance.places) return;
@@ -61,8 +60,8 @@ double pace_for(std::size_t viewers, double use, double seconds_per_join) {
   return std::max(kLeastPace, spare_places / seconds_per_join);
 }
 
-double growth(std::size_t viewers, double share) {
-  return std::max(kLeastPace, share * static_cast<double>(viewers));
+bool is_within(Duration span, std::optional<Instant> since, Instant now) {
+  return since && now - *since < span;
 }
 
 }  // namespace
@@ -95,7 +94,7 @@ Assessment Pressure::assess(const Signs& signs, const LinkGauge& link, Instant n
   assessment[Limit::kLink] = link.congested_since() ? 1 : std::min(link.use().value_or(0), kAdmissionShare);
   assessment[Limit::kMemory] = signs.vitals.memory;
   assessment[Limit::kDescriptors] = signs.vitals.descriptors;
-  const bool knows_limit = delayed_at_ && now - *delayed_at_ < kLimitRemembered;
+  const bool knows_limit = is_within(kLimitRemembered, delayed_at_, now);
   if (signs.mobbed || assessment[Limit::kLoopDelay] >= (knows_limit ? kStillDelayedShare : kAdmissionShare))
     delayed_at_ = now;
   assessment.allowance = allowance(signs, link, assessment, now);
@@ -129,15 +128,12 @@ Duration Pressure::usual_loop_delay() const {
   return delays[kLoopDelayTicks / 2];
 }
 
-bool Pressure::is_wary(Instant now) const {
-  return delayed_at_ && now - *delayed_at_ < kWaryAfterDelay;
-}
-
 bool Pressure::must_pace(const Assessment& assessment, Instant now) const {
-  if (assessment[Limit::kLink] > 0 || (link_full_at_ && now - *link_full_at_ < kPacedAfterFull)) return true;
+  if (assessment[Limit::kLink] > 0 || is_within(kPacedAfterFull, link_full_at_, now)) return true;
   // Pacing costs processor time, which may be what the site is short of.
-  const bool is_busy = is_wary(now) || assessment[Limit::kProcessor] >= kPacedProcessorShare;
-  return lowered_at_ && now - *lowered_at_ < kPacedAfterLowering && !is_busy;
+  const bool is_busy =
+      is_within(kBusyAfterDelay, delayed_at_, now) || assessment[Limit::kProcessor] >= kPacedProcessorShare;
+  return is_within(kPacedAfterLowering, lowered_at_, now) && !is_busy;
 }
 
 // Requests wait although the loops run on time. A process that keeps being paused gains nothing from fewer
@@ -189,9 +185,10 @@ Allowance Pressure::allowance(const Signs& signs, const LinkGauge& link, const A
   if (const double use = assessment[Limit::kProcessor]; use >= kPacedProcessorShare) {
     limit_pace(allowance, pace_for(signs.viewers, use, kProcessorSecondsPerJoin), Limit::kProcessor);
   }
-  if (delayed_at_ && now - *delayed_at_ < kClosedAfterDelay) limit_pace(allowance, 0, Limit::kLoopDelay);
+  if (is_within(kClosedAfterDelay, delayed_at_, now)) limit_pace(allowance, 0, Limit::kLoopDelay);
   if (link.is_suspect(now)) {
-    limit_pace(allowance, growth(signs.viewers, kSuspectLinkGrowthPerSecond), Limit::kLink);
+    const double growth = kSuspectLinkGrowthPerSecond * static_cast<double>(signs.viewers);
+    limit_pace(allowance, std::max(kLeastPace, growth), Limit::kLink);
   }
   return allowance;
 }
