@@ -34,6 +34,18 @@ reply may be lying in its socket, so it is excused once.
 Origins are the exception to "no statistics". A shield polls each one every 50 ms, so it knows a late one, and tries the
 other holder first for 2 s.
 
+## Two faults at once
+
+`slow-both` waited 197 and 213 ms at p99.9, all of it in the first second. The second shield gave the stopped top shield 300 ms, and then
+as much again to an origin that had stopped in the same instant, and so was not yet known to be late when the route was planned.
+
+| Option | Result |
+|---|---|
+| Choose the origin when it is asked, not when the fetch begins | Reasoned only. It misses a trickling origin, whose polls pass. |
+| **An origin gets what is left of the fetch's 300 ms, and 30 ms at least** | Chosen: 3 ms. The simulated test of every pair of faults now demands 100 ms, where it allowed 500. |
+
+The long patience exists to keep a healthy tree at one origin fetch. Once it has run out there is a fault, and the bound is four.
+
 ## The budget
 
 A flat 10% of fetches fails the very case it is for: with four shields, a slow one owns a quarter of the fetches. So a

@@ -24,6 +24,15 @@ one run each. "Far" adds 40 ms each way to every link of the shields. No playlis
 request is work done twice. At δ = 0 the prefetch also has no time to hide in: near, segment wait p99.9 was 65 ms against 6 ms. In
 one data centre 150 ms is better in every figure, and the channel setting `delta` allows it.
 
+**240 ms was tried later, and not taken.** It would bring publish to edge p99 under half of Varnish's in every scenario. At 50,000 viewers, one run each:
+
+| δ | Publish to edge p99, near / far | `slow-both`'s wait p99.9 | Held, over a run that is far for 30 of 70 s | Playlist wait p99 in that run |
+|---|---|---|---|---|
+| 300 ms | 451 / 541 ms | 3 ms | 9% | 262 ms |
+| 240 ms | 377 / 467 ms | 27 ms | 19% | 254 ms |
+
+It holds about three times as many requests at a distance, and leaves a full-size prefetch 72 ms less to hide in. No viewer notices the 74 ms that it gains.
+
 A larger δ holds more requests, not fewer, once it exceeds the age of a refresh. The holds that remain come just after a new version:
 it is already under the floor, and has not settled. That gap is the refresh's age plus the margin of 0.2 δ.
 
