@@ -3,11 +3,14 @@
 import assert from "node:assert/strict";
 import { createCipheriv, createDecipheriv, createHash } from "node:crypto";
 import { readFile } from "node:fs/promises";
+import { join } from "node:path";
 import { test } from "node:test";
 
-import { HlsJs, openPage } from "./support/browser.mjs";
+import { HlsJs, openBrowser, openPage } from "./support/browser.mjs";
 import { Cluster } from "./support/cluster.mjs";
 import { FFMPEG, makeClip, words } from "./support/media.mjs";
+import { SCRIPTS } from "./support/players.mjs";
+import { ROOT, until } from "./support/process.mjs";
 import { Session, download } from "./support/viewer.mjs";
 
 const OWN_KEY = "the final's own ingest key";
@@ -171,4 +174,88 @@ test("a sports broadcast stays right through sliding, a restart and lowering", a
   assert.deepEqual(offered, [["en", "fr"], ["en"]]);
   const { time, audioBytes } = await player.until("the end", ({ ended }) => ended);
   assert.ok(time > END - 1 && audioBytes > 0);
+});
+
+/**
+ * Runs in the page. Plays with subtitles and the second language, and notes each cue as it is shown.
+ * @param {{library: string, url: string}} options
+ */
+async function playInFrench({ library, url }) {
+  const page = /** @type {any} */ (window);
+  const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
+  page.seen = new Set();
+  video.ontimeupdate = () => {
+    for (const track of video.textTracks) {
+      for (const cue of track.activeCues ?? []) page.seen.add(/** @type {VTTCue} */ (cue).text);
+    }
+  };
+  if (library === "hls.js") {
+    const hls = new page.Hls({ audioPreference: { lang: "fr" } });
+    hls.on(page.Hls.Events.ERROR, (/** @type {string} */ _, /** @type {any} */ error) => error.fatal && page.seen.add(error.details));
+    hls.loadSource(url);
+    hls.attachMedia(video);
+  } else {
+    const shaka = new page.shaka.Player();
+    shaka.addEventListener("error", (/** @type {any} */ { detail }) => page.seen.add(`error ${detail.code}`));
+    shaka.configure({ preferredAudio: [{ language: "fr" }], preferredText: [{ language: "en" }] });
+    // Or else its subtitles come early after an outage: see docs/players.md.
+    shaka.configure("manifest.hls.ignoreManifestProgramDateTime", true);
+    await shaka.attach(video);
+    await shaka.load(url);
+  }
+  video.playbackRate = 8;
+  await video.play();
+}
+
+test("a broadcast in 6 s segments stays right through lost sound, lost subtitles and an outage", async (t) => {
+  const [cluster, newPage] = await Promise.all([Cluster.start(t, { shields: 1 }), openBrowser(t)]);
+  const { workspace } = cluster;
+  const cut = words("-map 0 -c copy -f hls -hls_time 6 -hls_list_size 0 -var_stream_map");
+  await workspace.start([...FFMPEG, "-i", await makeClip(workspace, 24), ...cut, "v:0 v:1 a:0 a:1", "%v-.m3u8"]).finished();
+  const OUTAGE = 10;
+  /** The packager loses French and the subtitles at number 1, and dies before it has sent French at number 3. */
+  const runs = [
+    { began: 0, count: 4, lost: ["fr1.ts", "text1.vtt"], unsent: "fr3.ts" },
+    { began: 24 + OUTAGE, count: 3 },
+  ];
+  for (const { began, count, lost, unsent } of runs) {
+    await cluster.put("derby/master.m3u8", MASTER);
+    for (let number = 0; number < count; number++) {
+      for (const [track, rendition] of RENDITIONS.entries()) {
+        const nameOf = (/** @type {number} */ each) => `${rendition}${each}.${rendition === "text" ? "vtt" : "ts"}`;
+        if (nameOf(number) === unsent) continue;
+        const [from, to] = [1, 5].map((second) => `00:${`${6 * number + second}`.padStart(2, "0")}.000`);
+        const subtitles = `WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.000,MPEGTS:126000\n\n${from} --> ${to}\n${began + 6 * number}\n`;
+        const body = rendition === "text" ? subtitles : await readFile(workspace.path(`${track}-${number}.ts`));
+        if (!lost?.includes(nameOf(number))) await cluster.put(`derby/${nameOf(number)}`, body);
+        const entries = Array.from({ length: number + 1 }, (_, each) => `#EXTINF:6,\n${nameOf(each)}\n`).join("");
+        const date = new Date(KICK_OFF + began * 1000).toISOString();
+        await cluster.put(`derby/${rendition}.m3u8`, `#EXTM3U\n#EXT-X-TARGETDURATION:6\n#EXT-X-PROGRAM-DATE-TIME:${date}\n${entries}`);
+      }
+    }
+    await (await Session.join(cluster.masterUrl("derby"))).watchUntil("the losses", ({ entries }) => entries.length >= 3);
+  }
+  await cluster.command("end", "derby");
+
+  const url = cluster.masterUrl("derby").replace("master", "rewind");
+  const session = await Session.join(url);
+  await session.watchToEnd();
+  for (const { playlist, entries, discontinuities } of session.all) {
+    assert.deepEqual([playlist?.targetDuration, discontinuities], [6, [4]]);
+    const seconds = entries.map(({ dateTimeObject }) => dateTimeObject && (dateTimeObject.getTime() - KICK_OFF) / 1000);
+    assert.deepEqual(seconds, [0, 6, 12, 18, undefined, 30 + OUTAGE, 36 + OUTAGE]);
+  }
+  const [french, text] = [session.audio[1], session.subtitles[0]];
+  assert.equal(french.playlist?.text.match(/#EXT-X-GAP/g)?.length, 1);
+  assert.deepEqual([french.entries[1].bytes.length, french.entries[3].bytes], [0, french.entries[2].bytes]);
+  assert.equal(text.entries[1].bytes.toString(), "WEBVTT\n\n");
+
+  const plays = /** @type {const} */ (["hls.js", "Shaka"]).map(async (library) => {
+    const page = await newPage();
+    await page.addScriptTag({ path: join(ROOT, "node_modules", SCRIPTS[library]) });
+    await page.evaluate(playInFrench, { library, url });
+    await until(`${library} to end`, () => page.evaluate('document.querySelector("video").ended'));
+    assert.deepEqual(await page.evaluate("[...seen]"), ["0", "12", "18", "34", "40", "46"], library);
+  });
+  await Promise.all(plays);
 });

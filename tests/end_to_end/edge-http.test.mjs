@@ -1,7 +1,10 @@
 // The HLS and HTTP features of an edge, on the wire.
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
+import { connect } from "node:http2";
+import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { gunzipSync } from "node:zlib";
 
@@ -65,26 +68,44 @@ test("an edge's HTTP", async (t) => {
     assert.match((await blocked).text, /^0-20-/m);
   });
 
-  await t.test("every reply has CORS, errors too", async () => {
-    /** @type {[number, string, import("node:https").RequestOptions?][]} */
+  await t.test("playlists tell players the site's ceiling", async () => {
+    await cluster.command("ceiling", "site-0", "800k");
+    await until("CMSD", async () => (await ask(playlist)).headers["cmsd-dynamic"] === '"tidewave";mb=800');
+  });
+
+  const ca = await readFile(cluster.workspace.path("cluster/secrets/authority.pem"));
+
+  await t.test("every reply has CORS, errors too, and is the same over HTTP/2", async (t) => {
+    const connection = connect(`${edge.entry.tls_url}`, { ca });
+    t.after(() => connection.destroy());
+    /** @type {[number, string, {method?: string, headers?: Record<string, string>}?][]} */
     const cases = [
       [200, master],
+      [200, playlist, { headers: { "Accept-Encoding": "gzip" } }],
+      [200, segment, { method: "HEAD" }],
       [204, segment, { method: "OPTIONS" }],
+      [206, segment, { headers: { Range: "bytes=70000-" } }],
+      [304, segment, { headers: { "If-None-Match": "*" } }],
       [400, `${playlist}?_HLS_msn=999`],
       [403, playlist.replace("/s/", "/s/x")],
       [404, cluster.masterUrl("nothing")],
       [405, master, { method: "DELETE" }],
+      [413, master, { method: "POST", headers: { "Content-Length": "2000" } }],
       [416, segment, { headers: { Range: "bytes=100000-" } }],
       [431, master, { headers: { Cookie: "x".repeat(17_000) } }],
     ];
     for (const [status, url, options] of cases) {
       const reply = await ask(url, options);
+      const stream = connection.request({ ":path": url.replace(edge.url, ""), ":method": options?.method ?? "GET", ...options?.headers }, { endStream: status !== 413 });
+      const [headers] = await once(stream, "response");
       assert.deepEqual([reply.status, reply.headers["access-control-allow-origin"]], [status, "*"]);
+      assert.deepEqual([headers[":status"], headers["access-control-allow-origin"]], [status, "*"]);
+      // Each master is a new session.
+      if (url !== master) assert.deepEqual(await buffer(stream), reply.body);
     }
   });
 
   await t.test("a session goes on over HTTPS, and a bad certificate on reload changes nothing", async () => {
-    const ca = await readFile(cluster.workspace.path("cluster/secrets/authority.pem"));
     const secure = segment.replace(edge.url, `${edge.entry.tls_url}`);
     assert.deepEqual((await ask(secure, { ca })).body, bytes);
     await assert.rejects(editAndReload(cluster, "secrets/https.pem", () => "spoilt"), /https\.pem/);

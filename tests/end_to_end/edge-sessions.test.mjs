@@ -1,7 +1,7 @@
 // Paid channels, key rotation, admission, and edges that send their viewers to their neighbours.
 import assert from "node:assert/strict";
 import { createHmac } from "node:crypto";
-import { readFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 
@@ -31,7 +31,7 @@ const isRefusingConnections = (url) => ask(url).then(() => false, (error) => err
 describe("sessions", { concurrency: true }, () => {
   test("a paid channel takes standard entries only, and its keys rotate with nobody dropped", async (t) => {
     const cluster = await Cluster.start(t, { shields: 1, toml: "[channels.match]\nrequire_entry = true\n" });
-    const channel = await RandomChannel.start(cluster);
+    const channel = await RandomChannel.start(cluster, "match", 3, "encrypted");
     const free = await (await RandomChannel.start(cluster, "free")).join();
     const master = cluster.masterUrl("match");
     const key = (await readFile(cluster.workspace.path("cluster/secrets/entry.keys"), "utf8")).match(/^\w+$/m)?.[0] ?? "";
@@ -52,8 +52,13 @@ describe("sessions", { concurrency: true }, () => {
       signedEntry(key, ["match"]),
     ];
     for (const entry of bad) assert.equal((await ask(`${master}?entry=${entry}`)).status, 403, entry);
-    const withFreeToken = paid.segment.replace(/\/s\/[^/]+/, `/s/${free.playlist.split("/s/")[1].split("/")[0]}`);
-    assert.equal((await ask(withFreeToken)).status, 403);
+    const decryptionKey = new URL(`${(await readPlaylist(paid.playlist)).segments[0].key?.uri}`, paid.playlist).href;
+    assert.match(`${(await ask(decryptionKey)).headers["cache-control"]}`, /^private/);
+    for (const url of [paid.playlist, paid.segment, decryptionKey]) {
+      for (const token of [free.playlist.split("/s/")[1].split("/")[0], "none"]) {
+        assert.equal((await ask(url.replace(/\/s\/[^/]+/, `/s/${token}`))).status, 403, url);
+      }
+    }
 
     for (const file of ["entry", "session"]) {
       await editAndReload(cluster, `secrets/${file}.keys`, (keys) => `${"0123456789abcdef".repeat(4)}\n${keys}`);
@@ -62,6 +67,26 @@ describe("sessions", { concurrency: true }, () => {
     const later = await channel.join(fromCommand);
     await editAndReload(cluster, "secrets/session.keys", (keys) => keys.split("\n")[0]);
     assert.deepEqual([(await ask(paid.segment)).status, (await ask(later.segment)).status], [403, 200]);
+  });
+
+  test("a session expires", async (t) => {
+    const cluster = await Cluster.start(t, { shields: 1, toml: '[channels.match]\nsession_lifetime = "10s"\n' });
+    const { playlist, segment } = await (await RandomChannel.start(cluster)).join();
+    await until("the session to expire", async () => (await ask(playlist)).status === 403);
+    assert.match((await ask(segment)).text, /the session has expired/);
+  });
+
+  test("an edge that alone reaches no shield closes its port, until it does again", async (t) => {
+    const cluster = await Cluster.start(t, { shields: 1, edges: 3 });
+    const [edge] = cluster.edges;
+    const { playlist } = await (await RandomChannel.start(cluster)).join();
+    const right = await readFile(cluster.config, "utf8");
+    const reloadEdge = (/** @type {string} */ text) => writeFile(cluster.config, text).then(() => edge.child?.process.kill("SIGHUP"));
+    await reloadEdge(right.replace('name = "shield-0"', '$&\nadvertise = "127.0.0.2:' + new URL(cluster.shields[0].url).port + '"'));
+    await until("the port to close", () => isRefusingConnections(playlist));
+    await listed(playlist.replace(edge.url, cluster.edges[1].url));
+    await reloadEdge(right);
+    await until("the port to open", () => listed(playlist));
   });
 
   test("a full edge refuses newcomers, and takes its neighbour's viewers", async (t) => {

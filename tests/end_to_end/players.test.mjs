@@ -3,9 +3,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
+import { LossyUplink } from "./support/lossy-uplink.mjs";
 import { openPlayers } from "./support/players.mjs";
 import { configure, shareName, sharedName } from "./support/site.mjs";
-import { FRAME_RATE, LOWEST, MIDDLE, TOP, TestCard } from "./support/test-card.mjs";
+import { FRAME_RATE, LOWEST, MIDDLE, SOUND, TOP, TestCard } from "./support/test-card.mjs";
 import { Session } from "./support/viewer.mjs";
 
 /** @typedef {import("./support/players.mjs").Player} Player */
@@ -33,7 +34,7 @@ async function each(players, check) {
 async function startControlled(players, url) {
   const [hlsJs, shaka] = await Promise.all([players.browser("hls.js", url), players.browser("Shaka", url)]);
   const gstreamer = [players.gstreamer("playbin3", url), players.gstreamer("playbin", url)];
-  return { shaka, gstreamer, controlled: [hlsJs, shaka, ...gstreamer] };
+  return { gstreamer, controlled: [hlsJs, shaka, ...gstreamer] };
 }
 
 /**
@@ -41,9 +42,9 @@ async function startControlled(players, url) {
  * @param {string} url
  */
 async function startAudience(players, url) {
-  const { shaka, gstreamer, controlled } = await startControlled(players, url);
+  const { gstreamer, controlled } = await startControlled(players, url);
   const [chromium, ffmpeg] = [await players.browser("Chromium", url), players.ffmpeg(url)];
-  return { shaka, gstreamer, controlled, chromium, ffmpeg, all: [...controlled, chromium, ffmpeg] };
+  return { gstreamer, controlled, chromium, ffmpeg, all: [...controlled, chromium, ffmpeg] };
 }
 
 /**
@@ -59,7 +60,8 @@ test("real players", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1, edges: 3, init: ["--tls"], prepare: layOutEdges });
   const [first, second, withBackup] = cluster.edges;
   const site = sharedName(cluster);
-  const card = new TestCard(cluster);
+  const uplink = await LossyUplink.open(t, cluster);
+  const card = new TestCard(cluster, uplink);
   const players = await openPlayers(t, cluster.workspace, site.prefix);
   await each(CHANNELS, async (channel) => {
     const session = await Session.join(cluster.masterUrl(channel));
@@ -165,29 +167,37 @@ test("real players", async (t) => {
     }
   });
 
-  await t.test("play through a restart of the packager, whose timestamps go on", async () => {
-    await card.stop("SIGKILL");
-    card.start("by the clock");
+  await t.test("play past a lost segment of sound", async () => {
+    await uplink.loseSegment(SOUND);
     await playOn();
   });
+
+  /**
+   * On fMP4 the packager dies between its uploads of sound and of pictures.
+   * @param {number[]} short
+   * @param {Parameters<TestCard["start"]>[0]} timestamps
+   */
+  async function playThroughRestart(short, timestamps) {
+    await uplink.cutLeavingShort(short);
+    await card.stop("SIGKILL");
+    await uplink.mend();
+    card.start(timestamps);
+    await playOn();
+  }
+
+  await t.test("play through a restart of the packager, whose timestamps go on", () =>
+    playThroughRestart([SOUND], "by the clock"),
+  );
 
   await t.test("play through a restart of the packager, whose timestamps begin again", async () => {
     // On fMP4 these wait until the new timestamps have passed the old ones.
     await dismiss(fmp4.gstreamer);
-    await card.stop("SIGKILL");
-    card.start("from zero");
-    await playOn();
+    await playThroughRestart([LOWEST, MIDDLE, TOP], "from zero");
   });
 
   await t.test("play to the end", async () => {
-    // On fMP4, Shaka sometimes misses the end of a stream that it has followed through restarts.
-    await dismiss([fmp4.shaka]);
     const url = `${site.url}/live/fmp4/master.m3u8`;
-    const latecomers = [
-      await players.browser("Shaka", url),
-      players.gstreamer("playbin3", url),
-      players.gstreamer("playbin", url),
-    ];
+    const latecomers = [players.gstreamer("playbin3", url), players.gstreamer("playbin", url)];
     await each(latecomers, (player) => player.shows("start", () => true));
     everyone.push(...latecomers);
 
@@ -203,4 +213,13 @@ test("real players", async (t) => {
       assert.ok(last(player) > lastOfAll - 2 * FRAME_RATE, `${player.name} ended early`),
     );
   });
+
+  await t.test("never went back further than a segment that is listed twice", () =>
+    each([...ts.all, ...fmp4.all, secure], ({ name, pictures }) => {
+      const at = pictures.findIndex(
+        ({ frame }, index) => frame < pictures[index - 1]?.frame - 2 * FRAME_RATE,
+      );
+      assert.equal(at, -1, `${name} went from frame ${pictures[at - 1]?.frame} to ${pictures[at]?.frame}`);
+    }),
+  );
 });

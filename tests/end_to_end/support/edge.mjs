@@ -50,6 +50,7 @@ export async function editAndReload(cluster, file, change) {
 export class RandomChannel {
   /** @type {Buffer[]} */
   segments = [];
+  #keyLine = "";
 
   /**
    * @param {Cluster} cluster
@@ -63,9 +64,14 @@ export class RandomChannel {
   /**
    * Every edge knows the channel on return.
    * @param {Cluster} cluster
+   * @param {"clear" | "encrypted"} [kind]
    */
-  static async start(cluster, name = "match", segments = 3) {
+  static async start(cluster, name = "match", segments = 3, kind = "clear") {
     const channel = new RandomChannel(cluster, name);
+    if (kind === "encrypted") {
+      await channel.#put("low.key", randomBytes(16));
+      channel.#keyLine = '#EXT-X-KEY:METHOD=AES-128,URI="low.key"\n';
+    }
     await channel.#put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=400000\nlow.m3u8\n");
     while (channel.segments.length < segments) await channel.publish();
     for (const edge of cluster.edges) {
@@ -81,7 +87,7 @@ export class RandomChannel {
     this.segments.push(randomBytes(100_000));
     await this.#put(`${this.segments.length - 1}.ts`, this.segments[this.segments.length - 1]);
     const entries = this.segments.map((_, number) => `#EXTINF:2.0,\n${number}.ts\n`).join("");
-    await this.#put("low.m3u8", `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:0\n${entries}`);
+    await this.#put("low.m3u8", `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:0\n${this.#keyLine}${entries}`);
   }
 
   /**

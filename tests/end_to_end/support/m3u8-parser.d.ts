@@ -6,6 +6,7 @@ declare module "m3u8-parser" {
     timeline: number;
     discontinuity?: boolean;
     programDateTime?: number;
+    dateTimeObject?: Date;
     map?: { uri: string };
     key?: { method: string; uri: string; iv?: Uint32Array };
     cueOut?: string;

@@ -102,7 +102,7 @@ function startInPage({ library, url, bars }) {
   }
 }
 
-const SCRIPTS = {
+export const SCRIPTS = {
   "hls.js": "hls.js/dist/hls.min.js",
   Shaka: "shaka-player/dist/shaka-player.compiled.js",
   Chromium: "",

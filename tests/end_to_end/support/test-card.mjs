@@ -5,7 +5,7 @@ import { FFMPEG, words } from "./media.mjs";
 
 export const BARS = 16;
 export const FRAME_RATE = 10;
-export const [LOWEST, MIDDLE, TOP] = [0, 1, 2];
+export const [LOWEST, MIDDLE, TOP, SOUND] = [0, 1, 2, 3];
 const FRAME_NUMBERS = 2 ** (BARS - 2);
 const LADDER = [
   { size: "64x36", rate: "100k" },
@@ -16,6 +16,8 @@ const LADDER = [
 const FORMATS = {
   ts: ["-map", "0:a", "-map", "0:a", "-var_stream_map", "v:0,a:0 v:1,a:1 v:2,a:2"],
   fmp4: [
+    // With a separate sound track at 48 kHz, Chromium may jump back to its start on any server: see docs/players.md.
+    ...words("-ar 44100"),
     ...words("-hls_segment_type fmp4 -hls_segment_options movflags=+frag_discont -var_stream_map"),
     "v:0,agroup:a v:1,agroup:a v:2,agroup:a a:0,agroup:a,default:yes",
   ],
@@ -55,9 +57,14 @@ export class TestCard {
   /** @type {import("./process.mjs").Child[]} */
   #packagers = [];
 
-  /** @param {import("./cluster.mjs").Cluster} cluster */
-  constructor(cluster) {
+  /**
+   * @param {import("./cluster.mjs").Cluster} cluster
+   * @param {import("./lossy-uplink.mjs").LossyUplink} uplink Carries the fMP4.
+   */
+  constructor(cluster, uplink) {
     this.cluster = cluster;
+    /** @type {Record<string, string>} */
+    this.folders = { ts: cluster.ingestUrl("ts"), fmp4: `${uplink.url}/fmp4` };
     this.start();
   }
 
@@ -83,12 +90,7 @@ export class TestCard {
         -output_ts_offset ${offset} -master_pl_name master.m3u8 -method PUT -http_persistent 1`),
     ];
     this.#packagers = Object.entries(FORMATS).map(([channel, format]) =>
-      this.cluster.workspace.start([
-        ...FFMPEG,
-        ...encode,
-        ...format,
-        `${this.cluster.ingestUrl(channel)}/r%v_.m3u8`,
-      ]),
+      this.cluster.workspace.start([...FFMPEG, ...encode, ...format, `${this.folders[channel]}/r%v_.m3u8`]),
     );
   }
 

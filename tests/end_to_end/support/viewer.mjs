@@ -75,8 +75,7 @@ export class Rendition {
     const known = this.entries.find((entry) => entry.number === number);
     if (known) return assert.deepEqual([segment.uri, segment.timeline], [known.uri, known.timeline]);
     const url = new URL(segment.uri, this.url).href;
-    const isGap = new RegExp(`#EXT-X-GAP\n.*\n${segment.uri}`).test(this.playlist?.text ?? "");
-    this.entries.push({ ...segment, number, url, bytes: isGap ? Buffer.alloc(0) : await download(url) });
+    this.entries.push({ ...segment, number, url, bytes: await download(url) });
   }
 }
 
