@@ -1,7 +1,9 @@
 // Paid channels, key rotation, admission, and edges that send their viewers to their neighbours.
 import assert from "node:assert/strict";
 import { createHmac } from "node:crypto";
+import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:net";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 
@@ -82,7 +84,11 @@ describe("sessions", { concurrency: true }, () => {
     const { playlist } = await (await RandomChannel.start(cluster)).join();
     const right = await readFile(cluster.config, "utf8");
     const reloadEdge = (/** @type {string} */ text) => writeFile(cluster.config, text).then(() => edge.child?.process.kill("SIGHUP"));
-    await reloadEdge(right.replace('name = "shield-0"', '$&\nadvertise = "127.0.0.2:' + new URL(cluster.shields[0].url).port + '"'));
+    const deadEnd = createServer((connection) => connection.destroy());
+    await once(deadEnd.listen(0, "127.0.0.1"), "listening");
+    t.after(() => deadEnd.close());
+    const { port } = /** @type {import("node:net").AddressInfo} */ (deadEnd.address());
+    await reloadEdge(right.replace('name = "shield-0"', `$&\nadvertise = "127.0.0.1:${port}"`));
     await until("the port to close", () => isRefusingConnections(playlist));
     await listed(playlist.replace(edge.url, cluster.edges[1].url));
     await reloadEdge(right);
