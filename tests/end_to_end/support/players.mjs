@@ -76,7 +76,7 @@ function startInPage({ library, url, bars }) {
     hls.loadSource(url);
     hls.attachMedia(video);
   } else if (library === "Shaka") {
-    const shaka = (page.player = new page.shaka.Player());
+    const shaka = new page.shaka.Player();
     const report = (/** @type {any} */ error) => {
       if (error.severity === page.shaka.util.Error.Severity.CRITICAL)
         page.onFailure(`${error.code} ${error.data}`);
