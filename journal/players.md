@@ -42,9 +42,6 @@ in doubt. Its unit test showed that. Segments with an init segment or a key are 
 
 ## Other surprises
 
-- **GStreamer freezes on fMP4 when timestamps begin again**, for as long as the old run had lasted, in spite of the
-  discontinuity. Muxed audio and an init segment with other metadata changed nothing. Timestamps that go on cure it, and only the
-  packager can give those, as Tidewave never reads media.
 - **ffmpeg stalled after a restart** when left to choose its streams, and did not with picture and sound from one variant.
 - **Chromium failed to start** in 6 of 8 tries with `autoplay` alone, and in none since with `play()` called at once.
 - **A machine with only loopback changes the players.** Chromium says that it is offline, and hls.js then does not fail over.
@@ -52,42 +49,80 @@ in doubt. Its unit test showed that. Segments with an init segment or a key are 
 - **nss_wrapper** gave the two-address name without a namespace, but GStreamer then failed to connect at 3 starts in about 40.
   I suspect GLib's two concurrent lookups. A mount namespace has not failed.
 
-## Three faults at a restart on fMP4
+## Restarts on fMP4
 
-Chromium seemed to freeze at a restart in 1 of 11 runs, and Shaka Player missed the end in 3 of 8. The guess for both was a kill
-between the audio's and the video's upload, which leaves an `EXT-X-GAP`. It was wrong for both: with that case forced, Chromium,
-Shaka, hls.js and ffmpeg played to the end in 4 of 4 runs. Logging every jump in frame numbers, with a proxy that rewrote the
-playlists for some players, showed three separate faults.
+Chromium failed the test in 1 of 12 runs, and Shaka Player missed the end in 3 of 8. Guessing from the outside went badly. Commit
+6d9b70b sent whole playlists near a discontinuity and repeated short audio. It was clean in isolation, failed 3 of 8 full runs, and
+was withdrawn: deltas were never the cause, they only brought it on sooner.
 
-**Shaka misplaces segments after a delta update** near a discontinuity. It then skips or replays seconds, and misses the end.
+What worked was to read the source of the very versions in use, predict a failure, and force it on a plain server with hand-made
+playlists and a fixed schedule (`bench/players-lab.mjs` in 8ae02a1). Each cell below is one run. There were five faults.
 
-| Option | Outcome |
+### Shaka Player loses count of an outage
+
+When dates jump by over 1 s at a discontinuity, `createSegments_` closes the jump. If dates and durations have ever differed by a
+millisecond, it also rebuilds its index at each reload, cannot find its first entry, and takes the jump off once more each time.
+Rounding of 2.005333 s audio is enough for that, and so is an earlier jump of under 1 s. A rendition that it loads after the
+discontinuity has slid out does not get the correction at all.
+
+| Dates | Two outages of 2.5 s | 0.6 s, and then 1.5 or 2.5 s | A switch 30 s after an outage |
+|---|---|---|---|
+| The packager's | Stalls of 12 to 19 s in all; 1 of 3 ended early | 3 of 5 stuck or ended early | Sound and picture 2.5 s apart |
+| Durations rounded so that they add up to the dates | 3 of 3 clean | 2 of 5 stuck, the others stalled | |
+| That, and small jumps spread over a few entries | 2 of 2 clean | 4 of 4 clean | 2.5 s apart |
+| None | Clean | Clean | Together |
+| **None on the entry after the discontinuity** | 2 of 2 clean | 4 of 4 clean | Together |
+
+The last is chosen. Shaka then meets the jump where there is no discontinuity, and leaves it alone: it pauses there for 2 to 4 s. It is
+the only form that cures all three, keeps dates, and states no false one. hls.js, switching at eight different times, and the others
+were not troubled.
+
+It has two costs. The specification says that such an entry *should* have a date, so it keeps one where that matters most: with a date
+range, or with no jump, as at an ad. And Shaka fixes its subtitles' offset at that entry, so they come early by the outage. I found
+that only afterwards, with a test of subtitles. I kept the choice, because with the date a switch moves picture away from subtitles
+too (read from the source), and sound with it. One setting of Shaka's cures both. A filler entry before the discontinuity, to carry the
+jump, should cure everything. It is not tried: it takes a number, and a gap in every rendition at every restart.
+
+### Gaps
+
+A kill between two uploads leaves sound or pictures one segment short. An earlier trial had cleared gaps of blame, but it left out GStreamer.
+
+| A track is short at a restart | Shaka | Chromium | GStreamer |
+|---|---|---|---|
+| `EXT-X-GAP`, 404 | Error 1011, for sound | Skips its time, so the tracks part | Dies or sticks, 2 of 2 |
+| The same, listed with the next segment | Plays on | The same | Dies or sticks, 4 of 4 |
+| `EXT-X-GAP`, empty 200 | | | Plays on, 4 of 4 |
+| **The last segment again** | Plays on | Plays on | Plays on, 4 of 4 |
+
+hls.js and ffmpeg played on in every form. Shaka's `handleStreamingError_` steps over a gap only if it already knows a later segment.
+
+In the middle of a stream a repeat is worse: `playbin3` stuck, as `gst_hlsdemux_handle_internal_time` seeks back and forth for the time that it
+expects. An empty segment with no mark killed hls.js and stuck Shaka when six came in a row. So there it is a marked gap, held for the next segment,
+with an empty 200. All this is in how playlists are written. The timeline still records a plain gap, so nothing stored changes.
+
+### Chromium jumps back
+
+`CheckState` asks whether the time is in the buffer (before its end) or after its end, and otherwise seeks to its start. The time is that of
+the last frame read from either track, and both tracks count from 0 at the join. So it needs a dry buffer, and one track's frame exactly at the
+other's end. No playlist can prevent either: it ignores `HOLD-BACK`, and checks the time before it looks for new segments.
+
+| A pause of 8 s, no restart | Jumped back |
 |---|---|
-| Deltas that stop skipping at the first discontinuity | No cure: 12 of 12 still missed the end. I do not know why. |
-| No dates | Cured it, but dates are the packager's to give. |
-| No deltas at all | 6 of 6 clean. |
-| The whole playlist while it lists a discontinuity | Chosen. 6 of 6 clean, beside 6 of 6 with deltas that skipped or ended short. It costs the saving until the discontinuity slides out. |
+| An audio group at 48 kHz | 5 of 5, each at 8 or 16 s after its first frame |
+| At 44.1 kHz | 0 of 5 |
+| Sound in the video's segments, fMP4 or MPEG-TS, at 48 kHz | 0 of 6 |
 
-**A gap in the audio can stop Shaka**, with error 1011: 7 of 23 players through two restarts. With the last audio segment listed again
-in its place, 0 of 11. So audio that lacks only the newest number repeats once. The rule cannot wait for the discontinuity, because
-the wait for the segment may end before the restart shows. Repeating video replayed two seconds of picture, so video keeps its gap.
-A repeat in the middle of a stream is not measured, and is not done. With both changes, 20 of 20 Shaka players ended cleanly after two
-restarts, 12 of them with the audio left short.
+The test demanded what this player cannot do, so its fMP4 now has 44.1 kHz. It also fails any player that jumps back, where it had failed only one that took 90 s to catch up.
 
-**Chromium did not freeze. It jumped back to where it had joined**, and was still replaying when the test gave up. It did so in 4 of
-40 players, with and without a gap or dates, as its buffer ran dry. From a plain server, with no restart and no discontinuity, a
-playlist that paused for 8 s made 10 of 15 do it, depending on the segment at which they joined. In `HlsRenditionImpl::CheckState`, a
-clock exactly at the buffer's end is neither in the range nor after it, so it is taken to be before it: that fits, but is only read
-from the source. Chromium ignores `HOLD-BACK`, and I found no playlist that prevents it. The test still demands that it plays on, so
-it can fail for this reason.
+### GStreamer and timestamps that begin again
 
-**Still open:** in the full test, where Shaka's choice of rendition is fixed, it stopped with error 1011 at a restart in 2 of 5 runs,
-one of them with the audio's repeat in place, and in a third run it stuck with no error. With both changes, 2 of 4 runs
-passed both restarts, and none has been seen through its end step. I suspect a gap in the video, which it survived when free to choose. That is not checked.
+Both players froze for 18 to 20 s after a run of 16 s, in all seven forms: the same `EXT-X-MAP`, that one stated again, or a new one; true, unbroken or no dates;
+muxed sound; and no discontinuity. With timestamps that go on they did not. Only the packager can give those, as Tidewave never reads media.
 
-## The two Shaka changes are withdrawn
+### The old playbin at its start
 
-Commit 6d9b70b has both: no delta update near a discontinuity, and repeating the last audio segment. It also restored the
-assertion that a Shaka which saw the restarts plays to the end. On it the player test failed in 3 of 8 runs (two of the other
-five were cut short), each time in Shaka on fMP4, against 1 of 12 before. A regression could not be ruled out, so all of it was
-taken back, and the test again ends with a Shaka that joins after the restarts. The faults remain open. Start from that commit.
+It once never started, in 8 runs of the test. Starting it hundreds of times showed two faults, and I first took them for one, and blamed buffering.
+
+- On fMP4 it waits as long as the playlist has slid: 1, 11 and 31 s after 0, 10 and 30 s, with or without dates or muxed sound. On MPEG-TS, and with `playbin3`, it took under 2 s.
+- With nothing slid, 5 of 445 starts hung, 8 of 528 when it ignored buffering, and 1 of 358 on ffmpeg's own files. The one that I looked into had switched
+  rendition before it began to play. With `connection-speed` set, 0 of 655 hung.
