@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "ingest/arrivals.h"
+#include "ingest/fate.h"
 #include "ingest/files.h"
 #include "ingest/limits.h"
-#include "ingest/numbering.h"
+#include "ingest/replay.h"
 #include "ingest/rivals.h"
 #include "ingest/takes.h"
 #include "ingest/verdict.h"
@@ -13,30 +13,31 @@
 namespace tidewave::ingest {
 namespace {
 
-using Novelty = Upload::Novelty;
 using Standing = Copy::Standing;
 
 void note_arrival(TrackNote& track, const Arrival& arrival) {
   track.arrived = std::max(track.arrived, arrival.sequence + 1);
-  track.fed = std::max(track.fed, arrival.upload.clock);
-  track.replays |= arrival.upload.novelty != Novelty::kNew;
+  track.fed = std::max(track.fed, arrival.came());
+  track.replays |= !arrival.upload.is_new();
+}
+
+void note_doubt(TrackNote& track, const Claim& claim, const Arrival& arrival) {
+  track.doubting_until = std::max(track.doubting_until, doubt_ends(claim, arrival));
 }
 
 // Bytes may come after the listing that named them has been answered and replaced. They can then only
-// continue the take: anything else takes a listing.
-void fill_awaited(ChannelDraft& channel, TrackNote& track, StreamClock sure_before = {}) {
+// continue the take. If it is `closing` at some time, those that came before can wait no longer.
+void fill_awaited(ChannelDraft& channel, TrackNote& track, std::optional<StreamClock> closing = {}) {
   for (const auto& [sequence, awaited] : track.awaited) {
     if (awaited.bytes || channel.file(awaited.segment.path) == nullptr) continue;
-    const Copy& copy = track.copies[awaited.origin];
-    const bool is_held = copy.held && copy.held->first <= sequence && sequence < copy.held->next();
-    if (is_held && sure_before == StreamClock()) continue;
+    const auto& held = track.copies[awaited.origin].held;
+    if (!closing && held && held->first <= sequence && sequence < held->next()) continue;
     const Listing listing{.first = sequence, .segments = {awaited.segment}};
-    const Arrivals arrivals(channel, track, listing, awaited.origin, awaited.listed);
-    const auto arrival = arrivals.find(sequence);
-    if (!arrival || (sure_before != StreamClock() && arrival->upload.clock >= sure_before)) continue;
-    const Fate fate = arrivals.fate_of(*arrival, arrival->upload.clock >= sure_before);
-    if (fate == Fate::kInDoubt)
-      track.doubting_until = std::max(track.doubting_until, arrivals.doubt_ends(*arrival));
+    const Claim claim{channel, track, listing, awaited.origin, awaited.listed};
+    const auto arrival = find_arrival(claim, sequence);
+    if (!arrival || (closing && arrival->came() >= *closing)) continue;
+    const Fate fate = fate_of(claim, *arrival, !closing);
+    if (fate == Fate::kInDoubt) note_doubt(track, claim, *arrival);
     if (fate != Fate::kContinues) continue;
     accept(channel, track, sequence, arrival->upload.object);
     note_arrival(track, *arrival);
@@ -52,14 +53,14 @@ class Hearing {
         listing_(listing),
         origin_(origin),
         copy_(track.copies[origin]),
-        arrivals_(channel, track, listing, origin, copy_.heard) {}
+        claim_{channel, track, listing, origin, copy_.heard} {}
 
   void decide() {
     if (copy_.standing != Standing::kRefused) copy_.astray.reset();
-    const bool replayed = is_replay();
+    const bool replayed = is_replay(claim_, copy_.replay);
     const TakeId take = track_.take;
     for (Sequence sequence = listing_.first; sequence < listing_.next(); ++sequence) {
-      const auto arrival = arrivals_.find(sequence, replayed && track_.take == take);
+      const auto arrival = find_arrival(claim_, sequence, replayed && track_.take == take);
       if (arrival && !deal_with(*arrival)) return;
     }
     if (track_.take == 0) begin_take(channel_, track_, {listing_, listing_.first, channel_.now()}, {});
@@ -67,29 +68,27 @@ class Hearing {
   }
 
  private:
-  // False if the rest of the listing must wait, or is refused.
+  // False if nothing more is to be made of the listing for now.
   bool deal_with(const Arrival& arrival) {
-    switch (arrivals_.fate_of(arrival)) {
+    switch (fate_of(claim_, arrival)) {
       case Fate::kBegins:
         begin(arrival);
-        take(arrival);
-        return true;
+        return take(arrival);
       case Fate::kContinues:
-        take(arrival);
-        return true;
+        return take(arrival);
       case Fate::kLate:
-        pass_over(arrival);
-        return true;
+        return pass_over(arrival);
       case Fate::kNotMeant:
+        if (may_be_meant(arrival)) report_missing(arrival);
         return true;
       case Fate::kDiverged:
         refuse();
         return false;
       case Fate::kContested:
-        copy_.astray = arrival.upload.clock;
+        copy_.astray = arrival.came();
         break;
       case Fate::kInDoubt:
-        track_.doubting_until = std::max(track_.doubting_until, arrivals_.doubt_ends(arrival));
+        note_doubt(track_, claim_, arrival);
         break;
     }
     copy_.held = listing_;
@@ -97,15 +96,13 @@ class Hearing {
   }
 
   void begin(const Arrival& arrival) {
-    const auto run = arrivals_.run_of(arrival);
-    const Sighting start{listing_, track_.take == 0 ? listing_.first : arrival.sequence,
-                         arrival.upload.clock};
-    if (!track_.awaited.contains(arrival.sequence) || track_.awaited.at(arrival.sequence).bytes)
-      fill_awaited(channel_, track_, start.came);
-    begin_take(channel_, track_, start, run);
+    const auto run = run_of(claim_, arrival);
+    if (!claim_.is_open(arrival.sequence)) fill_awaited(channel_, track_, arrival.came());
+    begin_take(channel_, track_,
+               {listing_, track_.take == 0 ? listing_.first : arrival.sequence, arrival.came()}, run);
   }
 
-  void take(const Arrival& arrival) {
+  bool take(const Arrival& arrival) {
     trust();
     // Another track may have stood in for the first segments of a take that joins a run.
     if (arrival.sequence < track_.head) return pass_over(arrival);
@@ -113,28 +110,46 @@ class Hearing {
     accept(channel_, track_, arrival.sequence, arrival.upload.object);
     note_arrival(track_, arrival);
     track_.slid_out = std::max(track_.slid_out, listing_.first);
-    brought_newest_ = arrival.sequence + 1 == listing_.next();
+    brought_newest_ = arrival.sequence == claim_.newest();
+    hold_if_ahead(arrival);
+    return true;
   }
 
-  void pass_over(const Arrival& arrival) {
-    const std::string& path = listing_.at(arrival.sequence).path;
-    const bool is_newest = arrival.sequence + 1 == listing_.next();
-    // An older segment was reported missing by the reply to the listing that first named it.
-    if (is_newest || !channel_.file(path)->is_at(track_.take, arrival.sequence) ||
-        arrival.sequence >= listed_before_) {
-      if (copy_.standing == Standing::kTaken) copy_.standing = Standing::kTooLate;
-    }
+  bool pass_over(const Arrival& arrival) {
+    report_missing(arrival);
     const bool is_in_take =
-        arrival.sequence >= track_.arrived && arrival.sequence < track_.head && arrivals_.fits_take();
+        arrival.sequence >= track_.arrived && arrival.sequence < track_.head && claim_.fits_take();
     if (is_in_take) {
       describe(channel_, track_, listing_, origin_);
       note_arrival(track_, arrival);
     }
-    note_late(channel_, path, arrival.upload.object.digest);
-    brought_newest_ = is_newest && is_in_take;
-    is_stray_ = is_newest && !is_in_take;
-    // The listing may have overtaken newer bytes.
-    if (is_newest && arrival.upload.clock + track_.target_duration / 2 < copy_.heard) copy_.held = listing_;
+    note_late(channel_, listing_.at(arrival.sequence).path, arrival.upload.object.digest);
+    hold_if_ahead(arrival);
+    if (arrival.sequence < claim_.newest()) return true;
+    brought_newest_ = is_in_take;
+    return is_in_take;
+  }
+
+  // Bytes that came before the listing, and after all that the take has, may be what it means after all.
+  bool may_be_meant(const Arrival& arrival) const {
+    return arrival.upload.is_new() && arrival.came() >= track_.fed && arrival.came() <= copy_.heard &&
+           (arrival.origin == origin_ || !feeds(channel_, track_, origin_));
+  }
+
+  // The reply speaks for the newest segment, and for older ones that no listing had named before.
+  void report_missing(const Arrival& arrival) {
+    const FileNote& file = *claim_.file(arrival.sequence);
+    const bool was_given_up =
+        file.missed && file.is_at(track_.take, arrival.sequence) && arrival.sequence < listed_before_;
+    if (was_given_up && arrival.sequence < claim_.newest()) return;
+    if (copy_.standing == Standing::kTaken) copy_.standing = Standing::kTooLate;
+  }
+
+  // Bytes that came long before the listing may be an earlier run's, and its own still on their way.
+  void hold_if_ahead(const Arrival& arrival) {
+    if (arrival.sequence == claim_.newest() && arrival.sequence <= kLastYoung &&
+        arrival.came() + track_.moment() < copy_.heard)
+      copy_.held = listing_;
   }
 
   void refuse() {
@@ -144,32 +159,33 @@ class Hearing {
     note_progress();
   }
 
+  // Bytes that are not new, and that came here with the listing under its newest name.
+  const Upload* known_newest(const FileNote* file) const {
+    if (file == nullptr) return nullptr;
+    const auto& upload = file->uploads[origin_];
+    if (!upload || upload->last_came() + track_.moment() < copy_.heard) return nullptr;
+    return !upload->is_new() || file->has_version(upload->object.digest) ? &*upload : nullptr;
+  }
+
   // Deals with what the listing says beside its new bytes.
   void conclude() {
-    if (is_stray_) return;
-    const FileNote* file = channel_.file(listing_.segments.back().path);
-    const Upload* known = file == nullptr || !file->uploads[origin_] ? nullptr : &*file->uploads[origin_];
-    const auto is_known = [&] {
-      return known->novelty != Novelty::kNew || file->has_version(known->object.digest);
-    };
-    if (known != nullptr && (!is_known() || known->last_came() + track_.target_duration / 2 < copy_.heard))
-      known = nullptr;
+    const FileNote* file = claim_.file(claim_.newest());
+    const Upload* known = known_newest(file);
     const bool agrees =
-        known != nullptr && !arrivals_.is_redated() && file->is_at(track_.take, listing_.next() - 1) &&
+        known != nullptr && !claim_.is_redated() && file->is_at(track_.take, claim_.newest()) &&
         (file->missed ? file->came_late == known->object.digest : file->is_newest(known->object.digest));
     if (agrees && !copy_.replay) trust();
-    const bool has_newest = brought_newest_ || (agrees && !known->spent);
-    const bool is_behind = listing_.next() < track_.arrived;
     // Under a name that has been used before, only bytes show that a track goes on after its end.
     const bool reopens = (track_.ended || !track_.number) && listing_.next() > track_.unlisted &&
                          file != nullptr && file->take != 0;
-    const bool is_the_takes = brought_newest_ || (!copy_.replay && arrivals_.fits_take() &&
-                                                  (agrees || (known == nullptr && !is_behind && !reopens)));
+    const bool is_current = known == nullptr && listing_.next() >= track_.arrived && !reopens;
+    const bool is_the_takes =
+        brought_newest_ || (!copy_.replay && (agrees || is_current) && claim_.fits_take());
+    const bool has_newest = brought_newest_ || (agrees && !known->spent);
     if (is_the_takes) follow();
-    // It may have overtaken its newest segment, and a restart's first listings read just as the last take's
-    // did.
-    const bool is_resent = is_the_takes && listing_.next() <= track_.arrived &&
-                           (listing_.next() > kLastYoung + 1 || listing_.ended);
+    // It may have overtaken its newest segment. A restart's first listings read just as the last take's did.
+    const bool is_resent =
+        is_the_takes && listing_.next() <= track_.arrived && (claim_.newest() > kLastYoung || listing_.ended);
     if (copy_.replay || (!has_newest && !is_resent)) copy_.held = listing_;
   }
 
@@ -180,47 +196,15 @@ class Hearing {
       channel_.note.end_postponed = {};
     }
     for (Sequence sequence = listing_.first; sequence < std::min(listing_.next(), track_.head); ++sequence) {
-      const Upload* upload = own_upload(sequence);
-      if (upload != nullptr && upload->novelty != Novelty::kNew)
+      const FileNote* file = claim_.file(sequence);
+      const Upload* upload = file == nullptr ? nullptr : unspent(track_, *file, origin_);
+      if (upload != nullptr && !upload->is_new())
         discard_upload(channel_, listing_.at(sequence).path, origin_);
     }
     copy_.whole =
         is_whole(channel_, track_, listing_, origin_) || (copy_.whole && listing_.next() == copy_.next);
     copy_.take = track_.take;
     note_progress();
-  }
-
-  // Equal bytes twice are a no-op, but so is a restart on the same input at first. A restart has other dates,
-  // follows an end or another track's restart, or goes on at the pace of a broadcast while the take does not.
-  bool is_replay() {
-    const auto before = std::exchange(copy_.replay, {});
-    bool all_repeated = true;
-    bool starts_over = before || arrivals_.went_back();
-    for (Sequence sequence = listing_.first; sequence < listing_.next(); ++sequence) {
-      const Upload* upload = own_upload(sequence);
-      if (upload == nullptr || upload->novelty == Novelty::kNew || upload->clock < track_.fed) return false;
-      if (sequence + 1 == listing_.next() && upload->clock + track_.target_duration / 2 < copy_.heard)
-        return false;
-      const bool is_the_takes = channel_.file(listing_.at(sequence).path)->is_newest(upload->object.digest);
-      // A copy that lags behind a restart has other dates too.
-      if (!is_the_takes && upload->novelty == Novelty::kEcho) return false;
-      all_repeated &= upload->novelty == Novelty::kRepeat;
-      starts_over |= !is_the_takes;
-    }
-    // One segment may be a stale request, unless no other origin could have had it first.
-    const bool is_sure = listing_.segments.size() > 1 || is_alone(channel_, track_, origin_);
-    if (arrivals_.is_dated_later() && is_sure) return true;
-    if (!all_repeated || !starts_over) return false;
-    const Copy::Replay first =
-        before && before->since >= track_.advanced ? *before : Copy::Replay{copy_.heard, listing_.next()};
-    copy_.replay = first;
-    return (copy_.ended && !listing_.ended) || (track_.run < channel_.note.run && is_sure) ||
-           (listing_.next() > first.next && copy_.heard >= first.since + track_.target_duration / 2);
-  }
-
-  const Upload* own_upload(Sequence sequence) const {
-    const FileNote* file = channel_.file(listing_.at(sequence).path);
-    return file == nullptr ? nullptr : unspent(track_, *file, origin_);
   }
 
   void trust() {
@@ -239,10 +223,9 @@ class Hearing {
   const Listing& listing_;
   OriginIndex origin_;
   Copy& copy_;  // It holds nothing while it is heard.
-  Arrivals arrivals_;
-  Sequence listed_before_ = track_.unlisted;
+  const Claim claim_;
+  const Sequence listed_before_ = track_.unlisted;
   bool brought_newest_ = false;
-  bool is_stray_ = false;  // Its newest segment is no part of the take, and never will be.
 };
 
 }  // namespace
@@ -255,16 +238,16 @@ void hear(ChannelDraft& channel, TrackNote& track, const Listing& listing, const
   copy.stamp = stamp;
   copy.heard = channel.now();
   copy.held.reset();
-  copy.meant = bytes_meant(channel, track, listing, stamp.origin);
+  copy.meant = bytes_meant({channel, track, listing, stamp.origin, copy.heard});
   Hearing(channel, track, listing, stamp.origin).decide();
 }
 
 std::optional<StreamClock> reconsider_held(ChannelDraft& channel, TrackNote& track) {
-  const bool was_doubting = std::exchange(track.doubting_until, {}) != StreamClock();
+  const bool was_doubting = std::exchange(track.doubting_until, {}) > 0s;
   // The listing that came last has the first claim.
   auto origins = kEveryOrigin;
-  std::ranges::stable_sort(origins, std::greater(),
-                           [&](OriginIndex each) { return track.copies[each].heard; });
+  std::ranges::sort(origins, std::greater(),
+                    [&](OriginIndex each) { return std::pair(track.copies[each].heard, each); });
   TakeId take = 0;
   do {
     take = track.take;

@@ -91,12 +91,12 @@ void note_place(FileNote& file, const TrackNote& track, const ListedSegment& seg
 
 // When these bytes first came under this name, as far as a delayed request could bring them again.
 StreamClock note_seen(FileNote& file, const Digest& digest, StreamClock now) {
-  std::erase_if(file.seen, [&](const auto& each) { return each.second + 2 * kMostLag < now; });
-  const auto known =
-      std::ranges::find_if(file.seen, [&](const auto& each) { return each.first == digest.prefix(); });
-  if (known != file.seen.end()) return known->second;
+  std::erase_if(file.seen, [&](const Seen& each) { return each.first_came + 2 * kMostLag < now; });
+  const auto known = std::ranges::find(file.seen, digest.prefix(), &Seen::checksum);
+  if (known != file.seen.end()) return known->first_came;
   if (file.seen.size() == 2 * kMostVersions) file.seen.erase(file.seen.begin());
-  return file.seen.emplace_back(digest.prefix(), now).second;
+  file.seen.push_back({digest.prefix(), now});
+  return now;
 }
 
 // Makes `object` the bytes for a shared name, in place of all that have come so far.

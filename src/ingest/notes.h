@@ -39,6 +39,7 @@ struct Upload {
   bool spent = false;      // Published, or known never to be.
   StreamClock repeated{};  // When new bytes came once more.
 
+  bool is_new() const { return novelty == Novelty::kNew; }
   StreamClock last_came() const { return std::max(clock, repeated); }
 };
 
@@ -50,6 +51,12 @@ struct Version {
   bool was_received_by(OriginIndex origin) const { return (received_by >> origin & 1) != 0; }
 };
 
+// Bytes that have come under a name, whatever became of them.
+struct Seen {
+  std::uint64_t checksum = 0;
+  StreamClock first_came{};
+};
+
 // One of the packager's names.
 struct FileNote {
   std::array<std::optional<Upload>, kOrigins> uploads;
@@ -59,20 +66,21 @@ struct FileNote {
   TakeId take = 0;
   Sequence sequence = 0;
   std::optional<WallTime> date;
-  bool missed = false;                                      // It did not come in time for that place.
-  std::optional<Digest> came_late;                          // The bytes that came after all.
-  StreamClock due{};                                        // When this note is forgotten.
-  std::vector<std::pair<std::uint64_t, StreamClock>> seen;  // The last checksums, and when each first came.
+  bool missed = false;              // It did not come in time for that place.
+  std::optional<Digest> came_late;  // The bytes that came after all.
+  StreamClock due{};                // When this note is forgotten.
+  std::vector<Seen> seen;           // The oldest is first.
 
   bool is_at(TakeId in_take, Sequence place) const { return take == in_take && sequence == place; }
   StreamClock first_came(const Upload& upload) const {
-    const auto known =
-        std::ranges::find(seen, upload.object.digest.prefix(), &decltype(seen)::value_type::first);
-    return known == seen.end() ? upload.clock : known->second;
+    const auto known = std::ranges::find(seen, upload.object.digest.prefix(), &Seen::checksum);
+    return known == seen.end() ? upload.clock : known->first_came;
   }
-  bool has_version(const Digest& digest) const {
-    return std::ranges::any_of(versions, [&](const Version& each) { return each.object.digest == digest; });
+  bool has_version(std::uint64_t checksum) const {
+    return std::ranges::any_of(versions,
+                               [&](const Version& each) { return each.object.digest.prefix() == checksum; });
   }
+  bool has_version(const Digest& digest) const { return has_version(digest.prefix()); }
   bool is_newest(const Digest& digest) const {
     return !versions.empty() && versions.back().object.digest == digest;
   }
@@ -110,7 +118,8 @@ struct Copy {
   Standing standing = Standing::kTaken;
   std::optional<Listing> held;   // Its last listing, while bytes may yet come for it or are in doubt.
   std::optional<Replay> replay;  // It has gone back, and is sending the same bytes again.
-  std::optional<Digest> meant;   // Its last listing gets no 2xx unless a take has accepted these bytes.
+  // Checksums. Its last listing gets no 2xx unless a take has accepted all of these bytes.
+  std::vector<std::uint64_t> meant;
 };
 
 struct TrackNote {
@@ -149,6 +158,8 @@ struct TrackNote {
 
   // How long a healthy track may go without listing anything new.
   Duration silence() const { return target_duration + 1s; }
+  // Requests that are no further apart than this came together.
+  Duration moment() const { return target_duration / 2; }
   // Whether some copy's bytes are waiting for the others to fall silent.
   bool is_contested() const {
     return std::ranges::any_of(copies, [](const Copy& copy) {

@@ -21,9 +21,14 @@ bool feeds(const ChannelDraft& channel, const TrackNote& track, OriginIndex orig
          channel.now() < copy.heard + track.silence();
 }
 
-bool has_rival(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
-  return std::ranges::any_of(
-      kEveryOrigin, [&](OriginIndex other) { return other != origin && feeds(channel, track, other); });
+int count_rivals(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
+  return static_cast<int>(std::ranges::count_if(
+      kEveryOrigin, [&](OriginIndex other) { return other != origin && feeds(channel, track, other); }));
+}
+
+Duration lag_of(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
+  const Lag& lag = channel.note.lags[origin];
+  return channel.now() < lag.seen + kMostLag && lag.behind >= track.moment() ? lag.behind : 0s;
 }
 
 bool is_alone(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
@@ -46,15 +51,22 @@ bool is_whole(const ChannelDraft& channel, const TrackNote& track, const Listing
   for (Sequence sequence = std::max(listing.first, end - kSample); sequence < end; ++sequence) {
     const FileNote* file = channel.file(listing.at(sequence).path);
     if (file == nullptr) continue;
-    const bool here = in_take(file->uploads[origin]);
-    if (std::ranges::count_if(file->uploads, in_take) > (here ? 1 : 0))
-      ++(here ? here_and_elsewhere : only_elsewhere);
+    const auto& own = file->uploads[origin];
+    // A request that was retried comes to a second origin long after the first.
+    const auto elsewhere = [&](bool together) {
+      return std::ranges::any_of(file->uploads, [&](const auto& other) {
+        return &other != &own && in_take(other) &&
+               (!together || own->last_came() < other->last_came() + track.moment());
+      });
+    };
+    only_elsewhere += !in_take(own) && elsewhere(false) ? 1 : 0;
+    here_and_elsewhere += in_take(own) && elsewhere(true) ? 1 : 0;
   }
   const Copy& copy = track.copies[origin];
   const bool unbroken =
       listing.segments.size() == 1 || (copy.take == track.take && copy.next + 1 >= listing.next());
-  return (unbroken && is_alone(channel, track, origin) && only_elsewhere == 0) ||
-         here_and_elsewhere >= std::min<Sequence>(2, end - listing.first);
+  return only_elsewhere == 0 && ((unbroken && is_alone(channel, track, origin)) ||
+                                 here_and_elsewhere >= std::min<Sequence>(2, end - listing.first));
 }
 
 bool disagrees_before(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
@@ -64,7 +76,7 @@ bool disagrees_before(const ChannelDraft& channel, const TrackNote& track, const
     if (file == nullptr || !file->uploads[origin]) continue;
     const Upload& upload = *file->uploads[origin];
     if (upload.clock + 3 * track.silence() < channel.now()) continue;
-    if (upload.spent && upload.novelty == Upload::Novelty::kNew && upload.clock < track.began) continue;
+    if (upload.spent && upload.is_new() && upload.clock < track.began) continue;
     if (file->is_at(track.take, sequence) && !file->missed) return !file->is_newest(upload.object.digest);
     // The take has nothing here, so bytes that were published are another take's.
     if (file->has_version(upload.object.digest)) return true;

@@ -14,8 +14,14 @@ bool is_refused(const ChannelDraft& channel, const TrackNote& track, OriginIndex
 // Whether the origin is receiving a whole copy of the take.
 bool feeds(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin);
 
-// Whether another origin is.
-bool has_rival(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin);
+// How many other origins are.
+int count_rivals(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin);
+inline bool has_rival(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
+  return count_rivals(channel, track, origin) > 0;
+}
+
+// How far the origin has lately been behind both others. Zero if that is only a moment.
+Duration lag_of(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin);
 
 // Whether no other origin has had any of the track lately.
 bool is_alone(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin);

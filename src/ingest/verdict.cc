@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ingest/arrivals.h"
+#include "ingest/fate.h"
 #include "ingest/files.h"
 #include "ingest/limits.h"
 #include "ingest/rivals.h"
@@ -12,35 +12,66 @@ namespace {
 
 using Kind = Verdict::Kind;
 
-// The bytes that the packager last sent under this name. New ones outrank those of a stale request.
-const Upload* last_sent(const ChannelDraft& channel, const TrackNote& track, const FileNote& file,
-                        OriginIndex origin) {
-  const auto& own = file.uploads[origin];
+// Whether the origin gets a copy of its own, so that other origins' bytes are not what its listings mean.
+bool is_a_copy(const Claim& claim) {
+  return lag_of(claim.channel, claim.track, claim.origin) > 0s ||
+         has_rival(claim.channel, claim.track, claim.origin);
+}
+
+// Whether what has come to `other` is a diverged copy's, beside this one.
+bool is_beside(const Claim& claim, OriginIndex other) {
+  return other != claim.origin && claim.listing.next() >= claim.track.arrived &&
+         is_astray(claim.channel, claim.track, other) && feeds(claim.channel, claim.track, claim.origin);
+}
+
+// The bytes that the packager last sent under this name. A stale request counts as of its first coming.
+const Upload* last_sent(const Claim& claim, const FileNote& file) {
+  const auto& own = file.uploads[claim.origin];
   const Upload* latest = own ? &*own : nullptr;
-  // Another origin's bytes may be another copy's.
-  const bool has_own = own && channel.now() < own->last_came() + 2 * track.silence();
-  const bool lags = channel.now() < channel.note.lags[origin].seen + kMostLag;
-  if (has_own && (lags || has_rival(channel, track, origin))) return latest;
+  if (own && is_a_copy(claim)) {
+    const bool may_be_earlier = file.has_version(own->object.digest) && !claim.listing.ended;
+    if (claim.heard < own->last_came() + (may_be_earlier ? claim.track.moment() : 2 * claim.track.silence()))
+      return latest;
+  }
   for (const OriginIndex other : kEveryOrigin) {
     const auto& upload = file.uploads[other];
-    if (!upload || is_astray(channel, track, other)) continue;
+    if (!upload || is_beside(claim, other)) continue;
     if (latest == nullptr || file.first_came(*upload) > file.first_came(*latest)) latest = &*upload;
   }
   return latest;
 }
 
+// A listing that may have overtaken its segment does not mean what an earlier take left under the name.
+bool may_be_ahead_of(const Claim& claim, const FileNote& file, const Upload& sent) {
+  const TrackNote& track = claim.track;
+  const bool continues = claim.newest() >= track.head && claim.fits_take();
+  const bool restarts = claim.newest() <= kLastYoung && file.first_came(sent) < track.fed;
+  const StreamClock came = continues || !is_a_copy(claim) ? file.first_came(sent) : sent.last_came();
+  return (continues || restarts) && came + 2 * track.silence() < claim.heard;
+}
+
 // Whether the listing is held for the sake of bytes that have come.
-bool is_pending(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
-                OriginIndex origin) {
-  const Copy& copy = track.copies[origin];
+bool is_pending(const Claim& claim) {
+  const Copy& copy = claim.track.copies[claim.origin];
   if (!copy.held) return false;
   if (copy.astray && copy.standing != Copy::Standing::kRefused) return true;
-  const Arrivals arrivals(channel, track, listing, origin, copy.heard);
-  for (Sequence sequence = listing.first; sequence < listing.next(); ++sequence) {
-    const auto arrival = arrivals.find(sequence);
-    if (arrival && arrivals.fate_of(*arrival) != Fate::kNotMeant) return true;
+  for (Sequence sequence = claim.listing.first; sequence < claim.listing.next(); ++sequence) {
+    const auto arrival = find_arrival(claim, sequence);
+    if (arrival && fate_of(claim, *arrival) != Fate::kNotMeant) return true;
   }
   return false;
+}
+
+// Whether the listing's newest segment may be still to come.
+bool may_have_overtaken(const Claim& claim, const FileNote* file) {
+  if (file == nullptr) return true;
+  const TrackNote& track = claim.track;
+  const bool has_just_come = std::ranges::any_of(file->uploads, [&](const auto& upload) {
+    return upload && claim.heard < upload->last_came() + track.moment() &&
+           file->has_version(upload->object.digest);
+  });
+  return !has_just_come &&
+         (track.copies[claim.origin].held || file->missed || !file->is_at(track.take, claim.newest()));
 }
 
 Verdict verdict_on_awaited(const ChannelDraft& channel, const TrackNote& track, const Listing& listing) {
@@ -67,55 +98,54 @@ Verdict verdict_on_awaited(const ChannelDraft& channel, const TrackNote& track, 
 
 }  // namespace
 
-std::optional<Digest> bytes_meant(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
-                                  OriginIndex origin) {
-  const Sequence newest = listing.next() - 1;
-  const Arrivals arrivals(channel, track, listing, origin, channel.now());
-  if (const auto arrival = arrivals.find(newest)) return arrival->upload.object.digest;
-  const FileNote* file = channel.file(listing.at(newest).path);
-  const Upload* sent = file == nullptr ? nullptr : last_sent(channel, track, *file, origin);
-  if (sent == nullptr) return std::nullopt;
-  // A listing that may have overtaken its segment does not mean what an earlier take left under the name.
-  const bool continues = newest >= track.head && arrivals.fits_take();
-  const StreamClock came = continues ? file->first_came(*sent) : sent->last_came();
-  const bool may_overtake = continues || (newest <= kLastYoung && file->first_came(*sent) < track.fed);
-  if (may_overtake && came + 2 * track.silence() < channel.now()) return std::nullopt;
-  return sent->object.digest;
+std::vector<std::uint64_t> bytes_meant(const Claim& claim) {
+  const FileNote* file = claim.file(claim.newest());
+  if (file == nullptr) return {};
+  std::vector<std::uint64_t> meant;
+  if (const auto arrival = find_arrival(claim, claim.newest())) {
+    meant.push_back(arrival->upload.object.digest.prefix());
+  } else if (const Upload* sent = last_sent(claim, *file); sent && !may_be_ahead_of(claim, *file, *sent)) {
+    meant.push_back(sent->object.digest.prefix());
+  }
+  if (is_a_copy(claim)) return meant;
+  // Of two runs' bytes that have both just come under the name, it may mean either.
+  for (const auto& seen : file->seen) {
+    const auto is_another_copys = [&](OriginIndex other) {
+      const auto& upload = file->uploads[other];
+      return upload && upload->object.digest.prefix() == seen.checksum && is_beside(claim, other);
+    };
+    const bool is_recent = claim.heard < seen.first_came + claim.track.silence() + kDoubt;
+    if (is_recent && std::ranges::count(meant, seen.checksum) == 0 &&
+        std::ranges::none_of(kEveryOrigin, is_another_copys))
+      meant.push_back(seen.checksum);
+  }
+  return meant;
 }
 
 Verdict verdict_on(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
                    OriginIndex origin) {
   const Copy& copy = track.copies[origin];
-  if (is_pending(channel, track, listing, origin)) {
-    return {Kind::kUndecided, "it is not yet clear where the listed segments belong"};
-  }
+  const Claim claim{channel, track, listing, origin, copy.heard};
+  if (is_pending(claim)) return {Kind::kUndecided, "it is not yet clear where the listed segments belong"};
   if (copy.standing == Copy::Standing::kRefused && !copy.held) {
     return {Kind::kDiverged, "these segments differ from those already published for this playlist"};
   }
-  // This asks only what came and what was accepted, so it holds however wrongly the bytes were judged.
   const std::string& newest = listing.segments.back().path;
   const FileNote* file = channel.file(newest);
-  const bool is_awaited = track.awaited.contains(listing.next() - 1) && copy.take == track.take;
-  if (copy.meant && (file == nullptr || !file->has_version(*copy.meant))) {
+  const auto is_accepted = [&](std::uint64_t checksum) {
+    return file != nullptr && file->has_version(checksum);
+  };
+  if (!std::ranges::all_of(copy.meant, is_accepted)) {
     return {Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", newest)};
   }
   if (copy.standing == Copy::Standing::kTooLate) {
-    return {
-        Kind::kLate,
-        "a segment that this playlist is the first to list came too late: viewers have gone on without it"};
+    return {Kind::kLate, "a newly listed segment came too late: viewers have gone on without it"};
   }
-  if (copy.take == track.take && !track.awaited.empty() && track.awaited.begin()->first < listing.next() &&
-      (is_awaited || !copy.held)) {
+  const bool awaits_some =
+      copy.take == track.take && !track.awaited.empty() && track.awaited.begin()->first < listing.next();
+  if (awaits_some && (track.awaited.contains(claim.newest()) || !copy.held))
     return verdict_on_awaited(channel, track, listing);
-  }
-  const bool has_just_come = file != nullptr && std::ranges::any_of(file->uploads, [&](const auto& upload) {
-                               return upload &&
-                                      copy.heard < upload->last_came() + track.target_duration / 2 &&
-                                      file->has_version(upload->object.digest);
-                             });
-  const bool lacks_newest = file == nullptr || !file->is_at(track.take, listing.next() - 1) || file->missed;
-  if (!has_just_come && (copy.held || lacks_newest))
-    return {Kind::kAwaitingBytes, fmt::format("waiting for {}", newest)};
+  if (may_have_overtaken(claim, file)) return {Kind::kAwaitingBytes, fmt::format("waiting for {}", newest)};
   return {};
 }
 

@@ -1,13 +1,15 @@
 // Says what has become of a listing, once it has been heard and all that can be published has been.
+//
+// A 2xx rests on no guess about where bytes belong. What the listing may mean is noted before it is heard,
+// and the verdict asks only whether a take has accepted all of that.
 #pragma once
 
-#include "ingest/draft.h"
+#include "ingest/claim.h"
 
 namespace tidewave::ingest {
 
-// The bytes that a listing, which is about to be heard, means by its newest name. None: they have not come.
-std::optional<Digest> bytes_meant(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
-                                  OriginIndex origin);
+// The checksums of all bytes that a listing, which is about to be heard, may mean by its newest name.
+std::vector<std::uint64_t> bytes_meant(const Claim& claim);
 
 Verdict verdict_on(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
                    OriginIndex origin);
