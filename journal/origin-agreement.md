@@ -82,6 +82,10 @@ The simulator showed it as a restarted packager held for a second. Messages now 
 since its last entry, and an origin at the same entry takes the higher count. Each count obeys the rule above, so the
 highest does too.
 
+That made another case common. One origin stayed up while two were down for 7 s, and its count then passed every one of
+ingest's deadlines at once: a rendition whose playlist was merely stuck in the outage got a stand-in (seed 40011648 on
+8945389). The clock now stands still from 500 ms after an origin last heard a voting peer.
+
 ## Testing
 
 `agreement_test` runs the state machine under an adversary, with duels, restarts and lost disks. Its first

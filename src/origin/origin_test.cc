@@ -215,6 +215,18 @@ TEST_F(Origins, TheStreamClockKeepsTimeWhoeverLeadsAfterARestart) {
   EXPECT_LT(std::chrono::abs(lag() - at_first), 200ms);
 }
 
+TEST_F(Origins, TheStreamClockStandsStillWhileTwoAreAway) {
+  for (const bool killed : {true, false}) {
+    ASSERT_EQ(publish(0).status / 100, 2);
+    const timeline::StreamClock before = origin(0).state().clock();
+    for (const std::size_t at : {1, 2}) killed ? host(at).kill() : host(at).pause();
+    world.run_for(1min);
+    for (const std::size_t at : {1, 2}) killed ? start(at) : host(at).resume();
+    ASSERT_EQ(publish(0).status / 100, 2);
+    EXPECT_LT(origin(0).state().clock() - before, 1s);
+  }
+}
+
 TEST_F(Origins, AnEndIsCommittedAsSoonAsItsHoldIsOver) {
   const std::string last = fmt::format(
       "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{0}\n#EXTINF:2,\n{0}.ts\n#EXT-X-ENDLIST\n",

@@ -7,8 +7,14 @@ namespace {
 
 // The most time between making an entry and committing it that the stream clock counts.
 constexpr Duration kLongestRound = 500ms;
+// How long the stream clock runs on without a word from a peer.
+constexpr Duration kLongestAlone = 500ms;
 
 }  // namespace
+
+Duration Proposer::clock_gain(Instant now) const {
+  return std::min(now, in_touch_at_ + kLongestAlone) - clock_set_at_;
+}
 
 std::optional<Duration> Proposer::until_deadline(Instant now) const {
   const auto deadline = ledger_.next_deadline();
@@ -56,10 +62,10 @@ std::vector<ingest::Notice> Proposer::committed(const LogEntry& entry, Instant n
   }
   std::optional<Made> made = std::exchange(made_, std::nullopt);
   if (!made || made->entry != entry.record.entry) {
-    clock_set_at_ = now;
+    set_clock(now, now);
     return {};
   }
-  clock_set_at_ = std::max(made->at, now - kLongestRound);
+  set_clock(std::max(made->at, now - kLongestRound), now);
   return std::move(made->notices);
 }
 

@@ -1,7 +1,9 @@
 // Makes the next entry from the origins' submissions. Every origin keeps one up to date, ready to lead.
 //
 // It also keeps the stream clock. Between the commit of one entry and the making of a later one, that clock
-// gains at most half a second on real time, so that no pause or restart can expire a segment early.
+// gains at most half a second on real time, so that no pause or restart can expire a segment early. It stands
+// still while no two origins are in touch, so that ingest does not take their outage for a packager's
+// silence.
 //
 // Does no I/O and reads no clock.
 #pragma once
@@ -25,7 +27,8 @@ struct Backlog {
 class Proposer {
  public:
   // `ledger` must outlive this.
-  Proposer(const ingest::Ledger& ledger, Instant now) : ledger_(ledger), clock_set_at_(now) {}
+  Proposer(const ingest::Ledger& ledger, Instant now)
+      : ledger_(ledger), clock_set_at_(now), in_touch_at_(now) {}
 
   // How long it is until the ledger needs an entry though nothing is submitted.
   std::optional<Duration> until_deadline(Instant now) const;
@@ -36,11 +39,15 @@ class Proposer {
   // Call once the ledger has applied `entry`. Gives its notices, if it was made here.
   std::vector<ingest::Notice> committed(const LogEntry& entry, Instant now);
   // Call once the ledger has jumped to a snapshot.
-  void jumped(Instant now) { clock_set_at_ = now; }
+  void jumped(Instant now) { set_clock(now, now); }
+  // Call whenever a peer is heard with which this origin could commit.
+  void in_touch(Instant now) { set_clock(now - clock_gain(now), now); }
   // How far the stream clock has run since the last entry. An origin that learned of that entry late takes
   // over a peer's count, or the clock would lose the difference when it leads.
-  Duration clock_gain(Instant now) const { return now - clock_set_at_; }
-  void hear_clock_gain(Duration gain, Instant now) { clock_set_at_ = std::min(clock_set_at_, now - gain); }
+  Duration clock_gain(Instant now) const;
+  void hear_clock_gain(Duration gain, Instant now) {
+    clock_set_at_ -= std::max(gain - clock_gain(now), Duration::zero());
+  }
 
  private:
   struct Made {
@@ -53,10 +60,15 @@ class Proposer {
     std::uint64_t serial = 0;
   };
 
+  void set_clock(Instant at, Instant now) {
+    clock_set_at_ = at;
+    in_touch_at_ = now;
+  }
   timeline::StreamClock clock(Instant now) const { return ledger_.state().clock() + clock_gain(now); }
 
   const ingest::Ledger& ledger_;
   Instant clock_set_at_;
+  Instant in_touch_at_;
   std::optional<Made> made_;
   std::array<Decided, kOrigins> decided_;  // Each origin's submissions are decided in order.
 };

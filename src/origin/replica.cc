@@ -20,6 +20,7 @@ constexpr std::size_t kUsualCatchUp = 16 << 10;  // Bytes in any message.
 constexpr std::size_t kBulkCatchUp = 1 << 20;    // Bytes once a heartbeat.
 constexpr Duration kLazyStore = 1s;              // For what no vote depends on, and after a failure.
 constexpr Duration kJournalScrub = 10s;
+constexpr Duration kShortestWait = 5ms;  // The stream clock may stand still just short of a deadline.
 
 }  // namespace
 
@@ -125,6 +126,8 @@ void Replica::deliver(std::size_t peer, Message message) {
     message.stance = {.committed = std::min(message.stance.committed, log_.position())};
     message.submissions.clear();
   }
+  if (peers_.contact(peer) && agreement_.voting() && message.stance.phase == Phase::kVoting)
+    proposer_.in_touch(scheduler_.now());
   if (!heard.forked && message.stance.committed == log_.position())
     proposer_.hear_clock_gain(message.clock_gain, scheduler_.now());
   const bool first_word = !agreement_.stances()[peer];
@@ -253,7 +256,8 @@ void Replica::propose() {
   const Duration wait =
       std::max(proposer_.until_deadline(now).value_or(kHeartbeat), forced_at_ + kHeartbeat - now);
   if (wait <= 0s) forced_at_ = now;
-  if (wait > 0s && wait < kHeartbeat) deadline_ = scheduler_.after(wait, [this] { advance(); });
+  if (wait > 0s && wait < kHeartbeat)
+    deadline_ = scheduler_.after(std::max(wait, kShortestWait), [this] { advance(); });
   auto entry = proposer_.next_entry(backlogs, /*forced=*/wait <= 0s, now, scheduler_.wall_time());
   if (entry) agreement_.propose(std::move(*entry));
 }
