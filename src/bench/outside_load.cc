@@ -34,7 +34,7 @@ std::filesystem::path report_of(const Setup& setup) {
 }
 
 Result<std::string> write_urls(const Setup& setup, const std::vector<std::string>& urls) {
-  const std::string file = setup.folder / "urls.txt";
+  std::string file = setup.folder / "urls.txt";
   return config::write_file(file, fmt::format("{}\n", fmt::join(urls, "\n"))).map([&] { return file; });
 }
 
