@@ -67,7 +67,7 @@ discontinuity has slid out does not get the correction at all.
 
 | Dates | Two outages of 2.5 s | 0.6 s, and then 1.5 or 2.5 s | A switch 30 s after an outage |
 |---|---|---|---|
-| The packager's | Stalls of 12 to 19 s in all; 1 of 3 ended early | 3 of 5 stuck or ended early | Sound and picture 2.5 s apart |
+| The packager's | Stalls of 14 to 19 s in all; 1 of 3 ended early | 3 of 5 stuck or ended early | Sound and picture 2.5 s apart |
 | Durations rounded so that they add up to the dates | 3 of 3 clean | 2 of 5 stuck, the others stalled | |
 | That, and small jumps spread over a few entries | 2 of 2 clean | 4 of 4 clean | 2.5 s apart |
 | None | Clean | Clean | Together |
@@ -89,7 +89,7 @@ A kill between two uploads leaves sound or pictures one segment short. An earlie
 
 | A track is short at a restart | Shaka | Chromium | GStreamer |
 |---|---|---|---|
-| `EXT-X-GAP`, 404 | Error 1011, for sound | Skips its time, so the tracks part | Dies or sticks, 2 of 2 |
+| `EXT-X-GAP`, 404 | Error 1011, for sound | Skips its time, so the tracks part | Dies or sticks |
 | The same, listed with the next segment | Plays on | The same | Dies or sticks, 4 of 4 |
 | `EXT-X-GAP`, empty 200 | | | Plays on, 4 of 4 |
 | **The last segment again** | Plays on | Plays on | Plays on, 4 of 4 |
@@ -121,7 +121,7 @@ muxed sound; and no discontinuity. With timestamps that go on they did not. Only
 
 ### The old playbin at its start
 
-It once never started, in 8 runs of the test. Starting it hundreds of times showed two faults, and I first took them for one, and blamed buffering.
+It once never started, in 9 runs of the test. Starting it hundreds of times showed two faults, and I first took them for one, and blamed buffering.
 
 - On fMP4 it waits as long as the playlist has slid: 1, 11 and 31 s after 0, 10 and 30 s, with or without dates or muxed sound. On MPEG-TS, and with `playbin3`, it took under 2 s.
 - With nothing slid, 5 of 445 starts hung, 8 of 528 when it ignored buffering, and 1 of 358 on ffmpeg's own files. The one that I looked into had switched
