@@ -17,6 +17,11 @@ namespace tidewave::origin {
 inline constexpr std::string_view kMessagePath = "/peer/message";    // POST a Message.
 inline constexpr std::string_view kSnapshotPath = "/peer/snapshot";  // GET the ledger, as a journal file.
 inline constexpr std::string_view kCopyPath = "/peer/objects/";      // GET or PUT, with the SHA-256 in hex.
+// POST a list of checksums, for a list of the objects' bytes. The reply ends early once it holds kBatchBytes,
+// and has nothing in the place of an object with no good copy.
+inline constexpr std::string_view kBatchPath = "/peer/batch";
+inline constexpr std::size_t kBatchObjects = 128;
+inline constexpr std::size_t kBatchBytes = 512 << 10;
 
 // A fact that waits for the leader's decision.
 struct Submission {

@@ -1,5 +1,7 @@
 #include "origin/object_server.h"
 
+#include "base/codec.h"
+
 namespace tidewave::origin {
 namespace {
 
@@ -15,26 +17,46 @@ http::Response to_response(const std::optional<VerifiedBody>& body) {
   return http::text_response(404, "no good copy of this object was found");
 }
 
+Found reply_to(const http::Responder& responder) {
+  return [responder](const std::optional<VerifiedBody>& body) { responder.send(to_response(body)); };
+}
+
 }  // namespace
 
 ObjectServer::ObjectServer(ObjectStore& store, PeerFetcher& fetcher, metrics::Registry& registry)
     : store_(store), fetcher_(fetcher), shed_(registry.counter(kShed)) {}
 
 void ObjectServer::serve_shield(const cache::OriginFill& fill, const http::Responder& responder) {
-  const auto ask_peers = [this, fill, responder] {
-    fetcher_.fetch(fill.digest, !fill.rewind, [responder](const std::optional<VerifiedBody>& body) {
-      responder.send(to_response(body));
-    });
+  const auto found = [this, fill, responder](const std::optional<VerifiedBody>& body) {
+    body ? responder.send(to_response(body)) : fetcher_.fetch(fill.digest, !fill.rewind, reply_to(responder));
   };
-  read(!fill.rewind, {fill.digest, responder, ask_peers});
+  read(!fill.rewind, {fill.digest, responder, found});
 }
 
 void ObjectServer::serve_peer(const http::Request& request, const http::Responder& responder) {
   const auto digest = Digest::from_hex(request.path().substr(kCopyPath.size()));
   if (!digest) return responder.send(http::text_response(400, "an object's name is its SHA-256 in hex"));
   if (request.method == http::Method::kPut) return take_copy(*digest, request.body, responder);
-  read(request.query("urgent").has_value(),
-       {*digest, responder, [responder] { responder.send(to_response(std::nullopt)); }});
+  read(request.query("urgent").has_value(), {*digest, responder, reply_to(responder)});
+}
+
+void ObjectServer::serve_batch(const http::Request& request, const http::Responder& responder) {
+  auto digests = codec::decode<std::vector<Digest>>(request.body.view());
+  if (!digests || digests->size() > kBatchObjects) {
+    return responder.send(
+        http::text_response(400, fmt::format("a batch is a list of up to {} checksums", kBatchObjects)));
+  }
+  continue_batch(std::make_shared<Batch>(Batch{std::move(*digests)}), responder);
+}
+
+void ObjectServer::continue_batch(const std::shared_ptr<Batch>& batch, const http::Responder& responder) {
+  if (batch->parts.size() == batch->digests.size() || batch->size >= kBatchBytes)
+    return responder.send({.body = Bytes(codec::encode(batch->parts))});
+  const auto found = [this, batch, responder](const std::optional<VerifiedBody>& body) {
+    batch->size += batch->parts.emplace_back(body ? body->bytes() : Bytes()).size();
+    continue_batch(batch, responder);
+  };
+  read(/*urgent=*/false, {batch->digests[batch->parts.size()], responder, found});
 }
 
 void ObjectServer::take_copy(const Digest& digest, const Bytes& bytes, const http::Responder& responder) {
@@ -58,7 +80,7 @@ void ObjectServer::read(bool urgent, Read read) {
 
 void ObjectServer::start(Disk::Lane lane, const Read& read) {
   store_.get(read.digest, lane, [this, lane, read](const std::optional<VerifiedBody>& body) {
-    body ? read.responder.send(to_response(body)) : read.if_missing();
+    read.found(body);
     if (lane != Disk::Lane::kBackground) return;
     --background_reads_;
     start_waiting_reads();

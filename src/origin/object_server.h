@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 
 #include "cache/wanted.h"
 #include "origin/peer_fetcher.h"
@@ -19,15 +20,23 @@ class ObjectServer {
   void serve_shield(const cache::OriginFill& fill, const http::Responder& responder);
   // A GET or PUT under kCopyPath.
   void serve_peer(const http::Request& request, const http::Responder& responder);
+  // A POST to kBatchPath.
+  void serve_batch(const http::Request& request, const http::Responder& responder);
 
  private:
   struct Read {
     Digest digest;
     http::Responder responder;
-    std::function<void()> if_missing;
+    Found found;
+  };
+  struct Batch {
+    std::vector<Digest> digests;
+    std::vector<Bytes> parts;
+    std::size_t size = 0;
   };
 
   void take_copy(const Digest& digest, const Bytes& bytes, const http::Responder& responder);
+  void continue_batch(const std::shared_ptr<Batch>& batch, const http::Responder& responder);
   void read(bool urgent, Read read);
   void start(Disk::Lane lane, const Read& read);
   void start_waiting_reads();

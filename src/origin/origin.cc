@@ -146,6 +146,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   void handle(const http::Request& request, http::Responder responder) override {
     if (auto refusal = screen(request)) return responder.send(std::move(*refusal));
     if (request.path().starts_with(kCopyPath)) return object_server_->serve_peer(request, responder);
+    if (request.path() == kBatchPath) return object_server_->serve_batch(request, responder);
     if (request.path() == kSnapshotPath) return serve_snapshot(responder);
     if (is_from_origin(request)) return responder.send(answer_origin(request));
     if (const auto fill = cache::OriginFill::parse(request)) {

@@ -175,6 +175,22 @@ TEST_F(Origins, AWholeWindowIsCopiedBetweenRegionsWithinHalfAMinute) {
   EXPECT_TRUE(repaired_within(27s));
 }
 
+TEST_F(Origins, RepairDoesNotPayARoundTripForEachSmallObject) {
+  while (published < 3000) ASSERT_EQ(publish(0).status / 100, 2);
+  world.usual_link.delay = 40ms;
+  host(1).kill();
+  host(1).disk().restore({});
+  // Whichever peer is asked, its batches have holes that only the other can fill.
+  for (std::size_t number = 0; number < published; number += 50)
+    host(number % 100 == 0 ? 0 : 2).disk().corrupt(file_of(number));
+  start(1);
+  const Duration begun = world.elapsed();
+  EXPECT_TRUE(world.run_until(
+      [&] { return origin(1).ready() && metric(1, "tidewave_origin_copies_repaired_total") >= 3000; }, 30s));
+  EXPECT_LT(world.elapsed() - begun, 4s);
+  EXPECT_TRUE(has_full_copies(1));
+}
+
 TEST_F(Origins, ADamagedJournalIsRewrittenWhileRunning) {
   host(1).disk().corrupt("journal");
   world.run_for(11s);

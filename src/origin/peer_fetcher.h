@@ -3,6 +3,7 @@
 // Invariant: an object has at most one fetch, and each waiter is answered exactly once.
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "origin/object_store.h"
@@ -12,11 +13,16 @@ namespace tidewave::origin {
 
 class PeerFetcher {
  public:
+  using Bodies = std::vector<std::optional<VerifiedBody>>;
+
   PeerFetcher(Scheduler& scheduler, Transport& transport, const Peers& peers)
       : scheduler_(scheduler), transport_(transport), peers_(peers) {}
 
   // `urgent`: a playing viewer may be waiting, so the peers read at once and a slow one is bypassed sooner.
   void fetch(const Digest& digest, bool urgent, Found found);
+  // Asks one peer once, and gives a place for each digest. Try fetch() for those that stay empty.
+  void fetch_batch(const std::vector<Digest>& digests, std::function<void(Bodies)> done);
+  bool has_source() const { return peers_.any_contact(); }
 
  private:
   struct Fetch {
@@ -28,6 +34,7 @@ class PeerFetcher {
     Handle hedge;
   };
 
+  std::array<std::size_t, 2> sources(const Digest& digest) const;
   void ask_next(const Digest& digest);
   void answered(const Digest& digest, const Result<http::Response>& reply);
 
@@ -35,6 +42,7 @@ class PeerFetcher {
   Transport& transport_;
   const Peers& peers_;
   std::map<Digest, Fetch> fetches_;
+  std::list<Handle> batches_;
 };
 
 }  // namespace tidewave::origin

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kDeadline = 3s;
 constexpr std::size_t kMaxWaiting = 20'000;
 constexpr std::size_t kBatchFacts = 512;
-constexpr std::size_t kBatchBytes = 512 << 10;
+constexpr std::size_t kBatchFactBytes = 512 << 10;
 
 }  // namespace
 
@@ -28,7 +28,7 @@ std::vector<Submission> Submissions::batch() const {
   std::vector<Submission> batch;
   std::size_t size = 0;
   for (const Waiting& waiting : waiting_) {
-    if (batch.size() == kBatchFacts || size >= kBatchBytes) break;
+    if (batch.size() == kBatchFacts || size >= kBatchFactBytes) break;
     if (waiting.since < oldest) continue;
     batch.push_back(waiting.submission);
     size += waiting.submission.fact.value_or(Bytes()).size();

@@ -5,8 +5,6 @@
 namespace tidewave::origin {
 namespace {
 
-const metrics::CounterDef kRepaired{"tidewave_origin_copies_repaired_total",
-                                    "Missed, lost or corrupt copies that were fetched from another origin."};
 const metrics::GaugeDef kMissing{
     "tidewave_origin_copies_missing",
     "Objects in use of which this origin has no good copy, or one that it has not "
@@ -20,8 +18,6 @@ constexpr std::size_t kSurveyedPerTick = 20'000;
 
 // Longer than from a put to the last moment at which its fact can be proposed.
 constexpr Duration kGrace = 60s;
-constexpr std::size_t kRepairsAtOnce = 16;
-constexpr Duration kPauseForDisk = 2s;
 
 std::uint8_t first_byte(const Digest& digest) {
   return digest.bytes[0];
@@ -38,12 +34,11 @@ Upkeep::Upkeep(const Context& context)
       ledger_(context.ledger),
       replica_(context.replica),
       store_(context.store),
-      fetcher_(context.fetcher),
-      repaired_(context.registry.counter(kRepaired)),
+      repair_(scheduler_, store_, context.fetcher, context.registry),
       missing_gauge_(context.registry.gauge(kMissing)),
       stored_gauge_(context.registry.gauge(kStored)),
       tick_(scheduler_.after(0s, [this] { tick(); })) {
-  store_.on_damage = [this](const Digest& digest) { want(digest); };
+  store_.on_damage = [this](const Digest& digest) { repair_.want(digest, store_.index().at(digest).size); };
   begin_survey();
   continue_survey(SIZE_MAX);
 }
@@ -52,21 +47,20 @@ void Upkeep::tick() {
   tick_ = scheduler_.after(kTick, [this] { tick(); });
   if (survey_.in_use.empty() && scheduler_.now() - survey_.begun >= kSurveyInterval) begin_survey();
   continue_survey(kSurveyedPerTick);
-  start_repairs();
+  repair_.start_batches();
 }
 
 void Upkeep::begin_survey() {
   survey_ = {.begun = scheduler_.now(), .deletable_before = deletable_before_};
   survey_.in_use.resize(UINT8_MAX + 1);
-  ledger_.for_each_object([&](const timeline::Object& object) {
-    survey_.in_use[first_byte(object.digest)].push_back(object.digest);
-  });
+  ledger_.for_each_object(
+      [&](const timeline::Object& object) { survey_.in_use[first_byte(object.digest)].push_back(object); });
 }
 
 void Upkeep::continue_survey(std::size_t budget) {
   for (std::size_t done = 0; done < budget && !survey_.in_use.empty(); survey_.in_use.pop_back()) {
-    std::vector<Digest>& in_use = survey_.in_use.back();
-    std::ranges::sort(in_use);
+    std::vector<timeline::Object>& in_use = survey_.in_use.back();
+    std::ranges::sort(in_use, {}, &timeline::Object::digest);
     const auto slice = static_cast<std::uint8_t>(survey_.in_use.size() - 1);
     find_missing(slice, in_use);
     delete_unused(slice, in_use);
@@ -76,20 +70,20 @@ void Upkeep::continue_survey(std::size_t budget) {
   stored_gauge_.Set(static_cast<double>(store_.bytes()));
 }
 
-void Upkeep::find_missing(std::uint8_t slice, std::span<const Digest> in_use) {
-  auto at = missing_.lower_bound(lowest_with(slice));
-  while (at != missing_.end() && first_byte(*at) == slice) at = missing_.erase(at);
-  for (const Digest& digest : in_use) {
-    if (!store_.holds(digest) && !store_.writing(digest)) want(digest);
+void Upkeep::find_missing(std::uint8_t slice, std::span<const timeline::Object> in_use) {
+  repair_.forget(slice);
+  for (const timeline::Object& object : in_use) {
+    if (!store_.holds(object.digest) && !store_.writing(object.digest))
+      repair_.want(object.digest, object.size);
   }
 }
 
-void Upkeep::delete_unused(std::uint8_t slice, std::span<const Digest> in_use) {
+void Upkeep::delete_unused(std::uint8_t slice, std::span<const timeline::Object> in_use) {
   const ObjectStore::Index& index = store_.index();
   for (auto at = index.lower_bound(lowest_with(slice));
        at != index.end() && first_byte(at->first) == slice;) {
     const auto [digest, copy] = *at++;
-    if (std::ranges::binary_search(in_use, digest)) continue;
+    if (std::ranges::binary_search(in_use, digest, {}, &timeline::Object::digest)) continue;
     store_.discard(digest, survey_.deletable_before);
     if (copy.touched >= deletable_before_ && survey_.begun - copy.touched > kGrace) pass_barrier();
   }
@@ -101,45 +95,6 @@ void Upkeep::pass_barrier() {
     barrier_under_way_ = false;
     if (passed) deletable_before_ = begun - kGrace;
   });
-}
-
-void Upkeep::want(const Digest& digest) {
-  missing_.insert(digest);
-  if (claimed_.insert(digest).second) queue_.push_back(digest);
-}
-
-void Upkeep::start_repairs() {
-  while (!queue_.empty() && repairs_ < kRepairsAtOnce && scheduler_.now() >= paused_until_) {
-    const Digest digest = queue_.front();
-    queue_.pop_front();
-    if (store_.holds(digest)) missing_.erase(digest);
-    if (missing_.contains(digest)) {
-      repair(digest);
-    } else {
-      claimed_.erase(digest);
-    }
-  }
-}
-
-void Upkeep::repair(const Digest& digest) {
-  ++repairs_;
-  fetcher_.fetch(digest, /*urgent=*/false, [this, digest](const std::optional<VerifiedBody>& body) {
-    if (!body) return repair_ended(digest, false);
-    store_.put(*body, Disk::Lane::kBackground, [this, digest](const Result<>& stored) {
-      if (!stored) paused_until_ = scheduler_.now() + kPauseForDisk;
-      repair_ended(digest, stored.has_value());
-    });
-  });
-}
-
-// A copy that could not be had is queued again by the next survey.
-void Upkeep::repair_ended(const Digest& digest, bool success) {
-  --repairs_;
-  claimed_.erase(digest);
-  if (!success) return;
-  repaired_.Increment();
-  missing_.erase(digest);
-  start_repairs();
 }
 
 }  // namespace tidewave::origin

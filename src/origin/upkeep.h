@@ -5,11 +5,9 @@
 // submission, whose commit shows that every earlier proposal has been settled.
 #pragma once
 
-#include <deque>
-#include <set>
 #include <span>
 
-#include "origin/peer_fetcher.h"
+#include "origin/repair.h"
 #include "origin/replica.h"
 
 namespace tidewave::origin {
@@ -29,43 +27,33 @@ class Upkeep {
   explicit Upkeep(const Context& context);
 
   // A copy from before this process counts as missing until it has been checked.
-  std::size_t copies_missing() const { return missing_.size() + store_.unchecked(); }
+  std::size_t copies_missing() const { return repair_.missing() + store_.unchecked(); }
 
  private:
   // One comparison of the store with the ledger, spread over ticks in slices: a checksum's first byte.
   struct Survey {
     Instant begun;
-    Instant deletable_before;                 // As it was when the ledger was read.
-    std::vector<std::vector<Digest>> in_use;  // The slices that are left.
+    Instant deletable_before;                           // As it was when the ledger was read.
+    std::vector<std::vector<timeline::Object>> in_use;  // The slices that are left.
   };
 
   void tick();
   void begin_survey();
   void continue_survey(std::size_t budget);
-  void find_missing(std::uint8_t slice, std::span<const Digest> in_use);
-  void delete_unused(std::uint8_t slice, std::span<const Digest> in_use);
+  void find_missing(std::uint8_t slice, std::span<const timeline::Object> in_use);
+  void delete_unused(std::uint8_t slice, std::span<const timeline::Object> in_use);
 
   void pass_barrier();
-  void want(const Digest& digest);
-  void start_repairs();
-  void repair(const Digest& digest);
-  void repair_ended(const Digest& digest, bool success);
 
   Scheduler& scheduler_;
   const ingest::Ledger& ledger_;
   Replica& replica_;
   ObjectStore& store_;
-  PeerFetcher& fetcher_;
-  metrics::Counter& repaired_;
+  Repair repair_;
   metrics::Gauge& missing_gauge_;
   metrics::Gauge& stored_gauge_;
 
   Survey survey_;
-  std::set<Digest> missing_;
-  std::set<Digest> claimed_;  // Queued or being repaired.
-  std::deque<Digest> queue_;
-  std::size_t repairs_ = 0;
-  Instant paused_until_;
   Instant deletable_before_ = Instant::min();
   bool barrier_under_way_ = false;
   Handle tick_;
