@@ -15,6 +15,15 @@ machine, one each.
 | Sessions seen lately | Reasoned only. A hopper visits 28 edges in 7 s, so 2% of them would add half to the count. |
 | **Sessions admitted here, or fetching segments here** | Chosen. With `max_viewers = 840` on 70 edges the audience stopped at 49,988, which is 85.0%. |
 
+A session used to keep its place until it had been silent for 7 s, so a player that restarted counted twice, and a full edge refused
+its own audience.
+
+| Freeing a place sooner | Result |
+|---|---|
+| A shorter silence | Reasoned only. A blocking reload is silent for 6 s. |
+| Whenever its connection closes | Reasoned only. Players that open a connection for each request, and all behind a proxy, would hardly count. |
+| **When a connection that carried only this session, more than once, closes or asks for a master** | Chosen. A wrong guess lasts until the session's next segment. |
+
 Fronts hand their sightings to one table once a tick, so a request takes no lock and a join takes one.
 
 ## Sensing the processor
@@ -31,17 +40,24 @@ listen queue together passed the player's 2 s, so it reconnected at once instead
 going: 250,304 reconnections on two edges, and in a larger run 734 stalls. Refusing at once above 95%, and spreading the retries over a
 minute, left 547.
 
-What remains: a refusal costs a connection. A crowd that connects faster than the edge can refuse fills the listen queue, where
-viewers who must reconnect wait with it. `overload-processor` at full size shows this, and misses its goal: 95,000 came to 7 edges in
-4 s, each could refuse about 2,100 a second, and there were 124 stalls among some 35,000 viewers. Hoppers, who keep opening connections,
-are the likely victims: on a single edge, where they open none, nobody stalled. Three remedies were tried on that single edge.
+What a crowd does to the listen queue is in [a crowd at a busy edge](crowd.md).
 
-| Option | Result |
-|---|---|
-| Accept 64 or 128 connections a round instead of 32 | 2,175 and 3,358 stalls instead of none: refusals took the time of connected viewers. |
-| Pace joins once two ticks in a row are 30 ms late | The same 2,000 got in during the first second, in three runs. Dropped, as it could refuse a restarting audience. |
-| A listen queue of 2,048 instead of 4,096 | 2,162 reconnections instead of 2,919, in one run each. Too little to tell. |
-| Refuse straight after `accept`, by a look at the first bytes | Reasoned only. It would make refusals cheaper, but not with TLS. |
+**Where to stop.** Under a quota that the edge cannot read, delay shows only at about 93% of what it can play. The first rule, growth of 1% a second
+after a delay, both left a third of the capacity unused after a crowd and crept up to 100% in the end. Now an edge that has met its limit
+admits freely, but closes for 2 s, a round of segments, at each smaller delay. Seven edges at 0.15 of a core play 76,000 to 80,000 in a slow ramp.
+
+| Closes at | Viewers after 35 s of crowd | Publish to edge p99 |
+|---|---|---|
+| 1% growth instead | 54,000 | 1,540 ms |
+| 60 ms, forgotten after 10 s | 78,300 | 1,245 ms |
+| 40 ms, remembered for a minute | 54,100 | 623 ms |
+| **60 ms, likewise** | 64,500 | 705 ms |
+| 80 ms, likewise | 68,500 | 1,049 ms |
+
+The first two rows also admitted more at the start of the crowd. A quota that the edge can read stops it at 85% of the processor time, but that
+was only 6,700 of 11,000 viewers: a loop that gathers requests for 1 ms finds five of them, and pays mostly for waking. Gathering for longer,
+in proportion to the quota, made it 8,800 on two edges. On seven, with more refusals
+to pay for, it was 7,000.
 
 ## The link and descriptors
 
@@ -54,6 +70,4 @@ Pacing from the start of any rush might prevent it, at a cost to every restartin
 A loop that is behind cannot tell its own lateness from the link's, so its verdicts were thrown away. On a very busy machine 73,000
 were then admitted to links for 50,000. Such verdicts now slow joins to 2% a second, and still neither pace nor lower anybody.
 
-With `max_viewers = 900` on 70 edges and twice that demand, 52,696 played: 83.6%, with no stall and a segment wait p99.9 of 7 ms.
-
-With 1,200 descriptors an edge, of which 900 are for connections, 52,626 viewers played on 70 edges: 83.5%, with no stall.
+The runs with a configured capacity and with too few descriptors are in [the rehearsal's table](../docs/rehearsal.md#the-scenarios).
