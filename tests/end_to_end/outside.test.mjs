@@ -17,7 +17,7 @@ test("a cluster under seeded faults gives no wrong answer and loses nothing", as
   const program = resolve(process.env.TIDEWAVE ?? "build/tidewave");
   const load = { seed: "1", duration: 36_000, viewers: 4, retention: 600_000, soak: false };
   await recordLocal({ out, program, ...load, cuts: false, beyond: 15 });
-  const run = await readRecord(join(out, "record.jsonl"));
+  const run = await readRecord(out);
   const verdict = judge(run);
   const told = `${report(run, verdict)}The record and logs are in ${out}`;
   assert.ok(run.fault.length > 0, told);
@@ -45,6 +45,28 @@ const leak = (run, what) => run.sample.forEach((sample, i) => (sample[what] *= 1
 /** @param {Run} run */
 const delay = (run) => (gets(run, "probe", "segment")[5].end += 4000);
 
+/** Two more viewers fill the edge from 0 to 20 s. @param {Run} run */
+function fill(run) {
+  for (const get of gets(run, "probe", "segment").slice(0, 10)) {
+    for (const session of [2, 3]) run.get.push({ ...get, who: "viewer", session });
+  }
+}
+
+/** A slot's playlist comes before its segment. @param {Run} run @param {number} slot */
+function overtake(run, slot) {
+  Object.assign(run.put[2 * slot + 1], { t: slot * 2000 - 20, end: slot * 2000 - 10, status: 202 });
+}
+
+/** @param {Run} run @param {number} retryAfter */
+const refuse = (run, retryAfter) =>
+  Object.assign(gets(run, "viewer", "master")[2], { status: 503, retryAfter });
+
+/** Rendition 0's packager restarts at slot 10, and its playlist takes `ms` at another origin. @param {Run} run @param {number} ms */
+function restartElsewhere(run, ms) {
+  for (const made of run.made.filter(({ slot }) => slot >= 10)) made.take = 2;
+  Object.assign(run.put[21], { origin: "origin-1", end: run.put[21].t + ms });
+}
+
 /** @type {[string, string, (run: Run) => unknown][]} */
 const SPOILS = [
   ["bytes", "another segment's bytes", (run) => (gets(run, "probe", "segment")[3].body = shaOf(0, 4))],
@@ -53,6 +75,14 @@ const SPOILS = [
   ["storedTwice", "one copy", (run) => (run.copies[4].count = 1)],
   ["nothingLost", "a segment that is gone", (run) => (gets(run, "sweep", "segment")[7].status = 0)],
   ["nothingLost", "a segment never listed", (run) => edit(run, 19, `#EXTINF:2,\n${uriOf(0, 19)}\n`, "")],
+  [
+    "nothingLost",
+    "an overtaken segment never listed",
+    (run) => [overtake(run, 19), edit(run, 19, `#EXTINF:2,\n${uriOf(0, 19)}\n`, "")],
+  ],
+  ["neverRefused", "a refusal of what is listed", (run) => (run.put[9].status = 409)],
+  ["neverRefused", "a refused segment", (run) => (run.put[8].status = 400)],
+  ["reloadsBlock", "an early answer", (run) => (gets(run, "blocker", "playlist")[0].awaited = 2)],
   ["noErrors", "a 404 for a listed segment", (run) => repeat(run, run.get[1], { status: 404 })],
   ["noErrors", "a refused playlist", (run) => repeat(run, run.get[0], { status: 503 })],
   ["neverBackwards", "an older playlist", (run) => repeat(run, run.get[0], {})],
@@ -74,30 +104,35 @@ const SPOILS = [
     "a lone discontinuity",
     (run) => edit(run, 19, /.*\n.*\n#EXT-X-ENDLIST/, "#EXT-X-DISCONTINUITY\n$&"),
   ],
+  [
+    "faithful",
+    "a discontinuity for nothing",
+    (run) => [19, 39, 59].map((i) => edit(run, i, /.*\n.*\n#EXT-X-ENDLIST/, "#EXT-X-DISCONTINUITY\n$&")),
+  ],
   ["faithful", "a short window", (run) => edit(run, 18, `#EXTINF:2,\n${uriOf(0, 18)}\n`, "")],
   ["endsAreReal", "an invented end", (run) => edit(run, 8, /$/, "#EXT-X-ENDLIST\n")],
   ["admission", "no Retry-After", (run) => (gets(run, "viewer", "master")[2].status = 503)],
-  [
-    "admission",
-    "too many",
-    (run) => gets(run, "viewer", "master").map((get) => Object.assign(get, { t: 1, end: 9 })),
-  ],
+  ["admission", "a long Retry-After with no crowd", (run) => refuse(run, 16)],
+  ["reserveIsKept", "one too many", fill],
   ["repairIsReal", "a false claim", (run) => (run.repair[0].lacked = 3)],
   ["noCrashes", "a crash", (run) => run.exit.push({ t: 1, node: "edge-0", how: "SIGSEGV" })],
   ["flat", "growing memory", (run) => leak(run, "memory")],
   ["flat", "growing descriptors", (run) => leak(run, "descriptors")],
   ["flat", "a growing disk", (run) => leak(run, "disk")],
   ["fourSeconds", "a late segment", delay],
+  ["fourSeconds", "a late segment that was overtaken", (run) => [overtake(run, 5), delay(run)]],
   ["endsShow", "a late end", (run) => (gets(run, "probe", "playlist")[19].end += 4000)],
   ["publishing", "a slow upload", (run) => (run.put[9].end += 1000)],
+  ["publishing", "a restart that is held too long", (run) => restartElsewhere(run, 2100)],
   ["publishing", "a refused upload", (run) => (run.put[9].status = 503)],
   ["answered", "silence", (run) => (gets(run, "rewinder", "segment")[2].status = 0)],
+  ["answered", "a broken connection", (run) => (gets(run, "viewer", "master")[2].status = 0)],
   [
     "noStalls",
     "a stall",
     (run) => run.stall.push({ t: 9000, end: 9100, channel: "match", session: 1, why: "" }),
   ],
-  ["roomIsUsed", "a needless refusal", (run) => (gets(run, "viewer", "master")[2].status = 503)],
+  ["roomIsUsed", "a needless refusal", (run) => [refuse(run, 2), (run.setup[0].maxViewers = 100)]],
   ["repairedInTime", "a slow repair", (run) => (run.repair[0].end += 30_000)],
   ["originFetches", "a herd", (run) => (run.sample[3].mostFetches = 5)],
   ["originFetches", "double fetches", (run) => (run.sample[59].fetches = 120)],
@@ -120,13 +155,24 @@ for (const [check, what, spoil] of SPOILS) {
   });
 }
 
-test("a run that fell behind judges no deadline, but still judges answers", () => {
+test("a lag of the machine excuses only the deadlines near it, and no wrong answer", () => {
   const run = specimen();
   delay(run);
-  run.lag.push({ t: 0, end: 500, what: "clients" });
-  assert.equal(judge(run).exitCode, 2);
-  run.get[0].badDigest = true;
+  run.lag.push({ t: 30_000, end: 30_500, what: "clients" });
   assert.equal(judge(run).exitCode, 1);
+  run.lag.push({ t: 9000, end: 9500, what: "clients" });
+  assert.equal(judge(run).exitCode, 2);
+  gets(run, "probe", "segment")[5].badDigest = true;
+  assert.equal(judge(run).exitCode, 1);
+});
+
+test("a restart may be held only at an origin that the old copy did not reach", () => {
+  const run = specimen();
+  const misses = () => judge(run).results.find(({ name }) => name === "publishing")?.findings.length;
+  restartElsewhere(run, 1500);
+  assert.equal(misses(), 0);
+  run.put[21].origin = "origin-0";
+  assert.equal(misses(), 1);
 });
 
 test("one faulty origin excuses no delay, and two do", () => {

@@ -1,9 +1,14 @@
 // Checks for wrong answers and losses. No fault and no slow machine excuses these.
 import { groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
+import { countBefore, leastTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
 import { SEGMENT_MS } from "./stage.mjs";
 
 /** @typedef {(history: import("./history.mjs").History, expect: import("./types.js").Expect) => void} Check */
+
+const RUSH = 20;
+/** A rate has to be measured over some time. */
+const RUSH_REMEMBERED_MS = 3000;
 
 /** @type {Check} */
 export function bytes({ run, made }, expect) {
@@ -35,8 +40,8 @@ export function storedTwice({ run, faulty }, expect) {
 
 /** @type {Check} */
 export function nothingLost(history, expect) {
-  const { run, published, firstListed, made, setup } = history;
-  for (const [segment, t] of published) {
+  const { run, published, owed, firstListed, made, setup } = history;
+  for (const [segment, t] of new Map([...owed, ...published])) {
     const listed = firstListed.has(segment.sha.slice(0, 16)) || history.loweredAt(t);
     expect(listed, t, () => `${nameOf(segment)} was acknowledged and never listed`);
   }
@@ -49,6 +54,32 @@ export function nothingLost(history, expect) {
     const segment = made.get(checksum);
     if (!segment || last - segment.t > setup.retention) continue;
     expect(swept.has(segment.sha), last, () => `The sweep could not fetch ${nameOf(segment)}`);
+  }
+}
+
+/**
+ * Each channel has one packager, which sends nothing wrong. So the one refusal that it can earn is for a playlist
+ * whose newest segment came too late to be listed. `publishing` judges a 503.
+ * @type {Check}
+ */
+export function neverRefused(history, expect) {
+  for (const { t, origin, what, status, said, shas } of history.run.put.filter((put) => put.status)) {
+    const newest = history.segment(shas.at(-1));
+    const missed = newest && !history.owed.has(newest) && !history.firstListed.has(newest.sha.slice(0, 16));
+    const tooLate = status === 409 && missed && !/differ/.test(said);
+    expect(
+      tooLate || [200, 202, 503].includes(status),
+      t,
+      () => `${origin} refused a ${what}${newest ? ` at ${nameOf(newest)}` : ""}: ${status} ${said.trim()}`,
+    );
+  }
+}
+
+/** A blocking reload is answered when its number is listed, at the end, or after three target durations. @type {Check} */
+export function reloadsBlock({ playlists }, expect) {
+  for (const { get, list } of playlists.filter(({ get }) => get.awaited !== undefined)) {
+    const due = list.last >= Number(get.awaited) || list.ended || get.end - get.t >= 3 * SEGMENT_MS;
+    expect(due, get.t, () => `Number ${get.awaited} was not waited for: ${replyOf(get)}`);
   }
 }
 
@@ -99,7 +130,7 @@ export function entriesStay({ playlists, versions, lowered }, expect) {
 }
 
 /** Playlists list what was uploaded, once and in order, with a discontinuity at each break. @type {Check} */
-export function faithful({ versions, made, firstSent }, expect) {
+export function faithful({ versions, made, firstSent, setup }, expect) {
   const places = new Map();
   const numbers = new Map();
   for (const { get, list } of versions) {
@@ -124,10 +155,12 @@ export function faithful({ versions, made, firstSent }, expect) {
       if (!before) return;
       demand(before.slot < segment.slot, `is slot ${segment.slot}, after slot ${before.slot}`);
       const unbroken = before.take === segment.take && before.slot + 1 === segment.slot;
-      demand(unbroken || entry.period > list.entries[i - 1].period, "follows a break with no discontinuity");
+      const marked = entry.period > list.entries[i - 1].period;
+      demand(marked !== unbroken, marked ? "has a discontinuity for nothing" : "follows an unmarked break");
     });
-    const enough = list.first === 0 || list.entries.length * SEGMENT_MS >= 30_000;
-    expect(enough || get.path.includes("-rewind"), get.t, () => `Less than 30 s are listed: ${replyOf(get)}`);
+    const window = get.path.includes("-rewind") ? setup.retention : 30_000;
+    const enough = list.first === 0 || list.entries.length * SEGMENT_MS >= window;
+    expect(enough, get.t, () => `Less than ${window / 1000} s are listed: ${replyOf(get)}`);
   }
 }
 
@@ -144,12 +177,23 @@ export function endsAreReal({ versions, made, run }, expect) {
   }
 }
 
-/** A place is held for 7 s, so no edge may admit more than its 85% in less. @type {Check} */
+/** A refusal is a 503 with `Retry-After`, of over 15 s only after 20 others in a second. @type {Check} */
 export function admission(history, expect) {
-  const masters = history.run.get.filter(({ what, status }) => what === "master" && status);
+  const { masters } = history;
+  // A request that its client gave up may have been refused too.
+  const unserved = history.run.get.filter(({ what, status }) => what === "master" && status !== 200);
+  const rushes = groupBy(unserved, (get) => get.edge);
+  const rushed = new Map(
+    [...rushes].map(([edge, gets]) => {
+      const ends = gets.map(({ end }) => end).sort((a, b) => a - b);
+      return [edge, Float64Array.from(ends.filter((t, i) => t - ends[i - RUSH] <= 1000))];
+    }),
+  );
   for (const get of masters) {
-    const longest = /processor|loop_delay/.test(get.body) ? 60 : 15;
-    const told = get.status === 503 && Number(get.retryAfter) >= 2 && Number(get.retryAfter) <= longest;
+    const rush = rushed.get(get.edge) ?? new Float64Array();
+    const many = countBefore(rush, get.end + 100) > countBefore(rush, get.t - RUSH_REMEMBERED_MS);
+    const retryAfter = Number(get.retryAfter);
+    const told = get.status === 503 && retryAfter >= 2 && retryAfter <= (many ? 60 : 15);
     const first =
       history.versions.find((version) => version.get.channel === get.channel)?.get.end ?? Infinity;
     const early =
@@ -164,18 +208,17 @@ export function admission(history, expect) {
       () => `${replyOf(get)}, Retry-After ${get.retryAfter}`,
     );
   }
+}
+
+/** Nobody is admitted to an edge with 85% of its places taken. @type {Check} */
+export function reserveIsKept(history, expect) {
   const room = Math.ceil(history.setup.maxViewers * 0.85) || Infinity;
-  const admitted = masters.filter(({ status }) => status === 200).sort((a, b) => a.t - b.t);
-  for (const [edge, gets] of groupBy(admitted, (get) => get.edge)) {
-    gets.slice(room).forEach((get, i) => {
-      const { t } = gets[i];
-      const last = Math.max(...gets.slice(i, i + room + 1).map(({ end }) => end));
-      expect(
-        last - t > 6000 || !history.sound(edge, t, last),
-        t,
-        () => `${edge} admitted over ${room} at once`,
-      );
-    });
+  const taken = leastTaken(history.run.get);
+  for (const get of history.masters.filter(({ status }) => status === 200)) {
+    // A player that gives up a request closes its connection, and so frees its place.
+    const from = get.t - 5000;
+    if (!history.sound(get.edge, from, get.end) || !history.covered(from, get.end)) continue;
+    expect(taken(get) < room, get.t, () => `${taken(get)} of ${room} places were taken: ${replyOf(get)}`);
   }
 }
 

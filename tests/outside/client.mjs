@@ -7,6 +7,17 @@ import { BANDWIDTHS } from "./stage.mjs";
 /** @import { Get, Node } from "./types.js" */
 /** @typedef {{ path: string, rendition: number }} Variant */
 
+/** Thousands of players get the same text. @type {Map<string, ReturnType<typeof parseMedia>>} */
+const parsed = new Map();
+
+/** @param {string} text */
+function parseOnce(text) {
+  if (parsed.size > 500) parsed.clear();
+  const list = parsed.get(text) ?? parseMedia(text);
+  parsed.set(text, list);
+  return list;
+}
+
 export class Client {
   #agent = connections();
   patience = 2000;
@@ -20,8 +31,8 @@ export class Client {
   }
 
   /** Starts a session. No variants means none. @param {Node} edge @returns {Promise<Variant[]>} */
-  async join(edge) {
-    const path = `/live/${this.channel}/master.m3u8`;
+  async join(edge, master = "master") {
+    const path = `/live/${this.channel}/${master}.m3u8`;
     const reply = await this.#get(edge, "master", { path, rendition: -1 });
     return parseMaster(reply.status === 200 ? `${reply.body}` : "").map(({ bandwidth, uri }) => ({
       path: follow(path, uri),
@@ -29,10 +40,10 @@ export class Client {
     }));
   }
 
-  /** @param {Node} edge @param {Variant} variant */
-  async playlist(edge, variant) {
-    const reply = await this.#get(edge, "playlist", variant);
-    return reply.status === 200 ? parseMedia(`${reply.body}`) : undefined;
+  /** @param {Node} edge @param {Variant} variant @param {number} [awaited] Makes it a blocking reload. */
+  async playlist(edge, variant, awaited) {
+    const reply = await this.#get(edge, "playlist", variant, awaited);
+    return reply.status === 200 ? parseOnce(`${reply.body}`) : undefined;
   }
 
   /** Says whether it came. @param {Node} edge @param {string} path */
@@ -44,17 +55,18 @@ export class Client {
     this.#agent.destroy();
   }
 
-  /** @param {Node} edge @param {Get["what"]} what @param {Variant} target */
-  async #get(edge, what, { path, rendition }) {
+  /** @param {Node} edge @param {Get["what"]} what @param {Variant} target @param {number} [awaited] */
+  async #get(edge, what, { path, rendition }, awaited) {
     const { stage, who, session, channel, patience } = this;
-    const reply = await request(edge.url + path, { agent: this.#agent, patience });
+    const query = awaited === undefined ? "" : `?_HLS_msn=${awaited}`;
+    const reply = await request(edge.url + path + query, { agent: this.#agent, patience });
     const { t, end, status, headers } = reply;
     const sha = sha256(reply.body);
     let body = status === 200 ? sha : `${reply.body}`.trim();
-    if (status === 200 && what === "playlist") body = stage.record.intern(`${reply.body}`);
+    if (status === 200 && what === "playlist") body = stage.record.intern(sha, reply.body);
     const digest = `sha-256=:${Buffer.from(sha, "hex").toString("base64")}:`;
     stage.record.add("get", {
-      ...{ t, end, who, session, edge: edge.name, channel, rendition, what, status, body },
+      ...{ t, end, who, session, edge: edge.name, channel, rendition, what, status, body, awaited },
       path: withoutToken(path),
       cut: reply.cut || undefined,
       badDigest: (status === 200 && what !== "master" && headers["repr-digest"] !== digest) || undefined,

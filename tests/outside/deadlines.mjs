@@ -1,5 +1,6 @@
 // Checks that depend on time. They count only within the promises, and if the clients and machine kept up.
 import { groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
+import { mostTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
 import { PROBE_MS } from "./probes.mjs";
 
@@ -8,6 +9,10 @@ import { PROBE_MS } from "./probes.mjs";
 
 /** The promise's 4 s, and the time until a probe looks again. */
 const VISIBLE_MS = 4000 + PROBE_MS;
+/** A restart that reaches only another origin waits for this much silence. */
+const HOLD_MS = 3000;
+/** A missing segment is waited for this long. */
+const GIVE_UP_MS = 2500;
 
 /**
  * When an edge must have shown what was published at `t`: the first 4 s in which it was live and probed.
@@ -17,8 +22,8 @@ const VISIBLE_MS = 4000 + PROBE_MS;
 function dueAt(history, edge, path, t) {
   const watch = history.run.watch.find((one) => one.path === path);
   let from = Math.max(t, watch?.t ?? NaN);
-  // An edge that has lost one shield is still live.
-  const faults = history.faulty.filter(({ node, kind }) => node === edge && kind !== "cut-one-link");
+  // An edge that has lost one shield, or whose wall clock is wrong, is still live.
+  const faults = history.faulty.filter(({ node, kind }) => node === edge && !/one-link|clock/.test(kind));
   const oneLink = history.faulty.filter(({ node, kind }) => node === edge && kind === "cut-one-link");
   const bothWays = oneLink.filter((cut) =>
     history.faulty.some((one) => one.role === "shield" && overlaps(one, cut.t, cut.end)),
@@ -29,13 +34,31 @@ function dueAt(history, edge, path, t) {
   return from - t < 20_000 && from + VISIBLE_MS < Number(watch?.end) ? from + VISIBLE_MS : NaN;
 }
 
+/**
+ * The latest time of each segment's publication. One that its playlist overtook is published when it comes, or
+ * after the waits for a restart and for missing segments.
+ * @param {History} history
+ */
+function publications(history) {
+  const { run, owed, published } = history;
+  const upsets = [...run.mishap, ...run.made.filter((made) => !owed.has(made))];
+  const times = new Map(published);
+  for (const [segment, t] of owed) {
+    const upset = upsets.some((one) => one.channel === segment.channel && one.t < t && one.t > t - 8000);
+    const latest = upset ? t + HOLD_MS + GIVE_UP_MS : t;
+    if (history.covered(t - 8000, latest))
+      times.set(segment, Math.min(latest, times.get(segment) ?? Infinity));
+  }
+  return times;
+}
+
 /** @type {Check} */
 export function fourSeconds(history, expect) {
   const fetched = history.run.get.filter(
     (get) => get.who === "probe" && get.what === "segment" && get.status === 200,
   );
   const fetches = groupBy(fetched, (get) => `${get.edge} ${checksumIn(get.path)}`);
-  for (const [segment, acknowledged] of history.published) {
+  for (const [segment, acknowledged] of publications(history)) {
     const checksum = segment.sha.slice(0, 16);
     const listed = history.firstListed.get(checksum);
     if (!listed || history.loweredAt(acknowledged)) continue;
@@ -82,7 +105,7 @@ export function endsShow(history, expect) {
       (one) => one.kind === "loss" && one.channel === channel && overlaps(one, t - 4000, t),
     );
     if (renditions.length < 3 || lossy || next.some((put) => put.t < t + VISIBLE_MS)) continue;
-    const path = history.firstListed.get(puts[0].shas[0].slice(0, 16))?.path ?? "";
+    const path = history.firstListed.get(puts[0].shas[0].slice(0, 16))?.path.replace("-rewind", "") ?? "";
     for (const edge of history.names("edge")) {
       const due = dueAt(history, edge, path, t);
       const got = shown.find(({ get }) => get.edge === edge && get.path === path)?.get.end ?? Infinity;
@@ -93,27 +116,42 @@ export function endsShow(history, expect) {
 }
 
 /**
- * A restart that reaches only another origin is held until the old copy has been silent for 3 s.
- * @param {History} history @param {string} origin @param {string} [sha] A segment of the new take.
+ * Until when a playlist may be held: if it is of a restart that is not yet published, and goes to an origin that the
+ * old copy did not reach, until that copy has been silent for 3 s.
+ * @param {History} history @param {import("./types.js").Put} put
  */
-function heldUntil({ run, made }, origin, sha = "") {
-  const segment = made.get(sha.slice(0, 16));
-  const old = run.put.filter(({ channel, what, status, ends, shas }) => {
-    const listed = made.get(shas.at(-1)?.slice(0, 16) ?? "");
-    const before = channel === segment?.channel && listed?.take === segment.take - 1;
-    return before && what === "playlist" && status > 0 && !ends && segment.t - listed.t < 3000;
+function heldUntil(history, put) {
+  const segment = history.segment(put.shas[0]);
+  if (!segment) return -Infinity;
+  const earlier = history.run.put.flatMap((one) => {
+    const newest = history.segment(one.shas.at(-1));
+    const counts =
+      one.what === "playlist" && one.status > 0 && one.t < put.end && one.channel === put.channel;
+    return counts && newest ? [{ ...one, newest }] : [];
   });
-  return old.some((put) => put.origin === origin) ? -Infinity : Math.max(...old.map(({ end }) => end)) + 3000;
+  const published = earlier.some(
+    ({ newest, status, end, echo }) =>
+      newest.take === segment.take &&
+      newest.rendition === segment.rendition &&
+      status === 200 &&
+      !echo &&
+      end < put.t,
+  );
+  const old = earlier.filter(
+    ({ newest, ends }) => newest.take === segment.take - 1 && !ends && segment.t - newest.t < HOLD_MS,
+  );
+  if (published || old.some(({ origin }) => origin === put.origin)) return -Infinity;
+  return Math.max(...old.map(({ end }) => end)) + HOLD_MS;
 }
 
-/** A sound origin takes each upload in under a second. A late copy may be told so. @type {Check} */
+/** A sound origin answers each upload in under a second. `neverRefused` judges a 4xx. @type {Check} */
 export function publishing(history, expect) {
-  for (const { t, end, origin, channel, what, status, said, shas } of history.run.put) {
+  for (const put of history.run.put) {
+    const { t, end, origin, channel, what, status, said } = put;
     if (!history.covered(t, end) || !history.sound(origin, t - 1000, end)) continue;
-    const late = status === 409 && t - Number(history.made.get(shas.at(-1)?.slice(0, 16) ?? "")?.t) > 1000;
-    const prompt = (status === 200 || status === 202 || late) && end - t < 1000;
-    const fine =
-      prompt || (what === "playlist" && status <= 202 && end < heldUntil(history, origin, shas[0]) + 1000);
+    const answered = status > 0 && status < 500;
+    const held = () => what === "playlist" && end < heldUntil(history, put) + 1000;
+    const fine = (answered && end - t < 1000) || ((answered || said === "no progress") && held());
     expect(
       fine,
       t,
@@ -122,10 +160,13 @@ export function publishing(history, expect) {
   }
 }
 
-/** A sound edge answers an admitted viewer before the player gives up. @type {Check} */
+/** A sound edge breaks no player's connection, and gives an old segment before a rewinder gives up. @type {Check} */
 export function answered(history, expect) {
-  for (const get of history.run.get.filter(({ who }) => who === "rewinder")) {
-    const excused = () => !history.covered(get.t, get.end) || !history.sound(get.edge, get.t - 4000, get.end);
+  for (const get of history.run.get.filter(({ who }) => who !== "probe" && who !== "sweep")) {
+    const excused = () =>
+      (get.who !== "rewinder" && get.body === "no progress") ||
+      !history.covered(get.t, get.end) ||
+      !history.sound(get.edge, get.t - 4000, get.end);
     expect(get.status > 0 || excused(), get.t, () => replyOf(get));
   }
 }
@@ -137,10 +178,17 @@ export function noStalls(history, expect) {
   const copied = new Set(
     run.made.map(({ channel }) => channel).filter((channel) => channel.startsWith("match")),
   );
-  const excuses = [...run.mishap, ...slow.filter(({ channel }) => !copied.has(channel))];
+  // A restart excuses nothing if the next segments were published at once.
+  const tardy = run.made.filter((made) => !(Number(history.owed.get(made)) < made.t + 1000));
+  const mishaps = run.mishap.filter(
+    (one) =>
+      one.kind !== "restart" ||
+      tardy.some(({ channel, t }) => channel === one.channel && Math.abs(t - one.t) < HOLD_MS),
+  );
+  const excuses = [...mishaps, ...slow.filter(({ channel }) => !copied.has(channel))];
   const stalls = groupBy(run.stall, ({ session }) => session);
   for (const { session, who, what, status, t } of run.get) {
-    if (what !== "master" || status !== 200 || who === "probe") continue;
+    if (what !== "master" || status !== 200 || who === "probe" || who === "blocker") continue;
     const stall = stalls
       .get(session)
       ?.find(
@@ -157,13 +205,18 @@ export function noStalls(history, expect) {
   }
 }
 
-/** With no crowd, the edges have room. @type {Check} */
+/** Nobody is refused by an edge with less than 85% of its places taken. @type {Check} */
 export function roomIsUsed(history, expect) {
-  for (const get of history.run.get.filter(({ what, status }) => what === "master" && status)) {
-    const crowded = history.run.crowd.some((crowd) => overlaps(crowd, get.t - 8000, get.end));
-    if (crowded || !history.covered(get.t, get.end) || !history.sound(get.edge, get.t - 4000, get.end))
-      continue;
-    expect(get.status !== 503, get.t, () => replyOf(get));
+  const room = Math.floor(history.setup.maxViewers * 0.85) || Infinity;
+  const taken = mostTaken(history.run.get);
+  for (const get of history.masters) {
+    if (!history.covered(get.t, get.end) || !history.sound(get.edge, get.t - 4000, get.end)) continue;
+    const full = () => taken(get) >= room;
+    expect(
+      get.status !== 503 || full(),
+      get.t,
+      () => `With ${taken(get)} of ${room} places taken, ${replyOf(get)}`,
+    );
   }
 }
 
@@ -176,7 +229,7 @@ export function repairedInTime(history, expect) {
     const from = Math.max(t, ...others.map((fault) => fault.end));
     expect(
       whole && end - from <= 30_000,
-      t,
+      Math.min(end, from + 30_000),
       () => `${node} was ${whole ? "" : "not "}whole after ${Math.round(end - from)} ms`,
     );
   }

@@ -31,6 +31,8 @@ export const replyOf = (get) => `${get.edge} gave a ${get.who} ${get.status} ${g
 export class History {
   /** When each segment was acknowledged as published. @type {Map<Made, number>} */
   published = new Map();
+  /** When each segment that came on time had been both stored and announced. @type {Map<Made, number>} */
+  owed = new Map();
   /** When the first upload of each segment began. @type {Map<string, number>} */
   firstSent = new Map();
   /** Where and when each checksum was first listed, in its own rendition. @type {Map<string, Get>} */
@@ -52,6 +54,7 @@ export class History {
     this.versions = [...groupBy(this.playlists, ({ get }) => get.path + get.body).values()].map(
       ([first]) => first,
     );
+    this.masters = run.get.filter(({ what, status }) => what === "master" && status);
     this.lowered = run.get.filter((get) => get.lowered);
     this.faulty = this.#findFaulty();
     this.beyond = this.#findBeyond();
@@ -67,6 +70,11 @@ export class History {
   /** @param {string} role */
   names(role) {
     return this.setup.nodes.filter((node) => node.role === role).map((node) => node.name);
+  }
+
+  /** @param {string} [sha] A whole SHA-256, or the part of it in a URL. */
+  segment(sha = "") {
+    return this.made.get(sha.slice(0, 16));
   }
 
   /** Whether the promises covered all of this time. @param {number} t @param {number} end */
@@ -110,7 +118,7 @@ export class History {
    * It also publishes older ones, unless they came so late that something may stand in for them.
    */
   #findPublished() {
-    const [stored, announced] = [new Map(), new Map()];
+    const [stored, announced, told] = [new Map(), new Map(), new Map()];
     for (const put of [...this.run.put].sort((a, b) => a.end - b.end)) {
       const [sha] = put.shas;
       if (put.what === "segment")
@@ -119,6 +127,7 @@ export class History {
       const first = put.what === "segment" ? stored : announced;
       for (const sha of put.shas) if (!first.has(sha)) first.set(sha, put.end);
       if (put.what !== "playlist" || put.echo) continue;
+      for (const sha of put.shas) if (!told.has(sha)) told.set(sha, put.end);
       if (put.status !== 200 && !put.shas.every((sha) => stored.get(sha) < put.t)) continue;
       for (const sha of put.shas) {
         const made = this.made.get(sha.slice(0, 16));
@@ -126,6 +135,10 @@ export class History {
         const prompt = Math.max(stored.get(sha), announced.get(sha)) < made.t + PROMPT_MS;
         if (prompt || sha === put.shas.at(-1)) this.published.set(made, put.end);
       }
+    }
+    for (const made of this.run.made) {
+      const t = Math.max(stored.get(made.sha), told.get(made.sha));
+      if (t < made.t + PROMPT_MS) this.owed.set(made, t);
     }
   }
 }

@@ -11,6 +11,7 @@ import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
  * @property {"one" | "any" | "all"} sendsTo One origin until it fails, any for each file, or all three.
  * @property {boolean} dates
  * @property {boolean} rough Whether it restarts, loses segments and ends.
+ * @property {boolean} loops Whether it crashes every few segments, from its first one on.
  */
 
 const PATIENCE = 1500;
@@ -24,7 +25,7 @@ export class Packager {
   #lanes = new Map();
   /** When each origin last failed. @type {Map<Node, number>} */
   #failed = new Map();
-  /** What each rendition has cut since the last restart. @type {{ sha: string, t: number }[][]} */
+  /** What each rendition has cut since the last restart. @type {{ sha: string, t: number, lost: boolean }[][]} */
   #cuts = [];
   #take = 0;
   /** The text of each playlist so far. */
@@ -51,8 +52,9 @@ export class Packager {
     this.#start();
     for (let slot = 0; slot < slots; slot++) {
       if (!(await stage.rest(stage.began + phase + slot * SEGMENT_MS - now()))) break;
-      const mayStumble = this.habits.rough && this.#cuts[0].length > LISTED;
-      if (mayStumble && random.chance(8)) {
+      const { rough, loops } = this.habits;
+      const mayStumble = rough && this.#cuts[0].length > (loops ? 0 : LISTED);
+      if (mayStumble && random.chance(loops ? 30 : 8)) {
         this.#mishap("restart");
         if (random.chance(50)) await this.#sendEnds();
         this.#start();
@@ -61,7 +63,7 @@ export class Packager {
       if (lost >= 0) this.#mishap("loss");
       if (this.#cuts[0].length % 5 === 0) this.#send(0, [this.#master()]);
       BANDWIDTHS.forEach((_, rendition) => this.#cut(slot, rendition, rendition === lost));
-      if (this.habits.rough && slot % SLOTS_BETWEEN_ENDS === endAt) {
+      if (rough && slot % SLOTS_BETWEEN_ENDS === endAt) {
         this.#mishap("end");
         await this.#sendEnds();
         this.#start();
@@ -94,14 +96,13 @@ export class Packager {
     const usual = BANDWIDTHS[rendition] / 200;
     const body = random.bytes(random.between(usual / 2, usual * (random.chance(3) ? 40 : 2)));
     const cut = { sha: sha256(body), t: now() };
-    const name = `v${rendition}_${this.#cuts[rendition].push(cut) - 1}.ts`;
+    const name = `v${rendition}_${this.#cuts[rendition].push({ ...cut, lost }) - 1}.ts`;
     this.stage.record.add("made", { ...cut, channel: habits.channel, rendition, slot, take: this.#take });
-    /** @type {File[]} */
-    const files = [{ what: "segment", name, body, shas: [cut.sha], ends: false }, this.#playlist(rendition)];
-    const text = files[1].body;
-    if (random.chance(15)) files.reverse()[0].echo = this.#texts.has(text);
-    this.#texts.add(text);
-    this.#send(rendition, lost ? files.filter((file) => file.what === "playlist") : files);
+    /** @type {File} */
+    const segment = { what: "segment", name, body, shas: [cut.sha], ends: false };
+    const overtakes = random.chance(15);
+    const playlist = this.#playlist(rendition, false, overtakes);
+    this.#send(rendition, lost ? [playlist] : overtakes ? [playlist, segment] : [segment, playlist]);
   }
 
   /** @returns {File} */
@@ -119,7 +120,7 @@ export class Packager {
   }
 
   /** @param {number} rendition @returns {File} */
-  #playlist(rendition, ends = false) {
+  #playlist(rendition, ends = false, overtakes = false) {
     const listed = this.#cuts[rendition].slice(-LISTED);
     const first = this.#cuts[rendition].length - listed.length;
     const lines = [
@@ -135,7 +136,10 @@ export class Packager {
     });
     if (ends) lines.push("#EXT-X-ENDLIST");
     const shas = listed.map((cut) => cut.sha);
-    return { what: "playlist", name: `v${rendition}.m3u8`, body: lines.join("\n") + "\n", shas, ends };
+    const body = lines.join("\n") + "\n";
+    const echo = ((overtakes || listed.at(-1)?.lost) && this.#texts.has(body)) || undefined;
+    this.#texts.add(body);
+    return { what: "playlist", name: `v${rendition}.m3u8`, body, shas, ends, echo };
   }
 
   /** Queues files behind the rendition's earlier ones. @param {number} rendition @param {File[]} files */

@@ -1,6 +1,7 @@
 // Writes and reads the record of a run.
 import { createHash } from "node:crypto";
-import { createReadStream, createWriteStream } from "node:fs";
+import { createReadStream, createWriteStream, readdirSync } from "node:fs";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { finished } from "node:stream/promises";
 
@@ -29,10 +30,10 @@ export class RecordWriter {
     if (!this.#file.writableEnded) this.#file.write(JSON.stringify([kind, event]) + "\n");
   }
 
-  /** Stores a text once, and gives its id. @param {string} text */
-  intern(text) {
-    const id = sha256(text).slice(0, 16);
-    if (!this.#texts.has(id)) this.add("text", { id, text });
+  /** Stores a text once, and gives its id. @param {string} sha @param {Buffer} text */
+  intern(sha, text) {
+    const id = sha.slice(0, 16);
+    if (!this.#texts.has(id)) this.add("text", { id, text: `${text}` });
     this.#texts.add(id);
     return id;
   }
@@ -49,12 +50,14 @@ export function emptyRun() {
   return { ...clients, ...cluster };
 }
 
-/** @param {string} path */
-export async function readRecord(path) {
+/** Each process of a run writes a file of its own. @param {string} folder */
+export async function readRecord(folder) {
   const run = emptyRun();
-  for await (const line of createInterface({ input: createReadStream(path) })) {
-    const [kind, event] = /** @type {[keyof Run, never]} */ (JSON.parse(line));
-    run[kind].push(event);
+  for (const name of readdirSync(folder).filter((name) => /^record.*\.jsonl$/.test(name))) {
+    for await (const line of createInterface({ input: createReadStream(join(folder, name)) })) {
+      const [kind, event] = /** @type {[keyof Run, never]} */ (JSON.parse(line));
+      run[kind].push(event);
+    }
   }
   return run;
 }

@@ -12,8 +12,9 @@ import { probeChannel } from "./probes.mjs";
 import { Random } from "./random.mjs";
 import { now, RecordWriter } from "./record.mjs";
 import { Stage } from "./stage.mjs";
+import { playAudience } from "./stand.mjs";
 import { sweep } from "./sweep.mjs";
-import { keepRewinding, keepWatching, sendCrowds } from "./viewers.mjs";
+import { keepBlocking, keepRewinding } from "./viewers.mjs";
 
 /**
  * Times are in milliseconds.
@@ -24,15 +25,15 @@ import { keepRewinding, keepWatching, sendCrowds } from "./viewers.mjs";
 const LAST_LOOK_MS = 5000;
 
 /**
- * @param {Stage} stage @param {Random} random @param {number} viewers
+ * @param {Stage} stage @param {Random} random @param {Options} options
  * @param {{ rough?: number, cluster?: LocalCluster, faults?: Promise<void>, suffix?: string }} place
  */
-async function perform(stage, random, viewers, { rough: more = 0, cluster, faults, suffix = "" }) {
+async function perform(stage, random, { out, viewers }, { rough: more = 0, cluster, faults, suffix = "" }) {
   stage.record.add("setup", stage.setup);
   const [match, rough, quiet] = ["match", "rough", "quiet"].map((name) => name + suffix);
   const channels = [match, rough, quiet, ...Array.from({ length: more }, (_, i) => `${rough}-${i}`)];
   const ways = /** @type {const} */ (["one", "any", "all"]);
-  const packagers = channels.map((channel) => {
+  const packagers = channels.map((channel, i) => {
     const own = random.fork(channel);
     const sendsTo = channel === match ? "all" : own.pick(ways);
     return new Packager(stage, own, {
@@ -40,15 +41,14 @@ async function perform(stage, random, viewers, { rough: more = 0, cluster, fault
       sendsTo,
       dates: own.chance(50),
       rough: channel.startsWith(rough),
+      loops: i > 2 && i % 2 === 1,
     }).run();
   });
   const audience = [
     ...channels.map((channel) => probeChannel(stage, channel)),
-    ...Array.from({ length: viewers }, (_, i) =>
-      keepWatching(stage, random.fork(i), i % 4 ? "viewer" : "hopper", [match, match, rough]),
-    ),
+    playAudience(stage, random, out, viewers, [match, match, rough]),
+    keepBlocking(stage, random.fork("blocker"), channels),
     keepRewinding(stage, random.fork("rewinder")),
-    sendCrowds(stage, random.fork("crowds"), match),
     ...stage.setup.nodes.map((node) => keepSampling(stage, node, cluster)),
     watchForLag(stage, cluster),
   ];
@@ -73,7 +73,8 @@ export async function recordLocal(options) {
   const { out, seed, duration, viewers, retention, soak, program, cuts, clocks, fullDisks, beyond } = options;
   const random = new Random(seed);
   const record = openRecord(out);
-  const shape = { shields: random.between(2, 5), edges: 4, maxViewers: 2 * viewers + 16, retention };
+  const maxViewers = 40 + Math.ceil(viewers / 2);
+  const shape = { shields: random.between(2, 5), edges: 4, maxViewers, retention };
   const cluster = await LocalCluster.create(program, join(out, "cluster"), record, shape);
   const network = cuts ? new Network(cluster) : undefined;
   try {
@@ -101,7 +102,7 @@ export async function recordLocal(options) {
         count: origins.filter((one) => hasFile(one.data_dir, sha)).length,
       });
     const faults = new Faults(stage, cluster, network).run(random.fork("faults"), beyond);
-    await perform(stage, random, viewers, { rough: options.rough, cluster, faults });
+    await perform(stage, random, options, { rough: options.rough, cluster, faults });
 
     // All nodes die at once, and one origin stays away: any two must hold everything.
     await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));
@@ -120,16 +121,8 @@ export async function recordLocal(options) {
  * Uses a running cluster, on channels of its own. Someone else causes the faults.
  * @param {Options & { description: string, sweepAfter: number }} options
  */
-export async function recordRemote({
-  out,
-  seed,
-  duration,
-  viewers,
-  retention,
-  soak,
-  description,
-  sweepAfter,
-}) {
+export async function recordRemote(options) {
+  const { out, seed, duration, retention, soak, description, sweepAfter } = options;
   const described = JSON.parse(fs.readFileSync(description, "utf8"));
   const record = openRecord(out);
   /** @type {import("./types.js").Node[]} */
@@ -137,7 +130,7 @@ export async function recordRemote({
   const nodes = all.map(({ name, role, url, admin_url }) => ({ name, role, url, admin_url }));
   const setup = { nodes, retention, maxViewers: described.edge_max_viewers ?? 0, soak };
   const stage = new Stage(record, setup, described.ingest_token, duration);
-  await perform(stage, new Random(seed), viewers, { suffix: `-${Date.now().toString(36)}` });
+  await perform(stage, new Random(seed), options, { suffix: `-${Date.now().toString(36)}` });
   await sleep(sweepAfter);
   await sweep(stage);
   await record.close();

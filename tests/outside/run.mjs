@@ -68,7 +68,7 @@ if (verb === "local") {
   });
 }
 
-const run = await readRecord(join(options.out, "record.jsonl"));
+const run = await readRecord(options.out);
 for (const { from, to, kind, nodes } of values.faults
   ? JSON.parse(fs.readFileSync(values.faults, "utf8"))
   : []) {

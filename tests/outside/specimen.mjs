@@ -30,7 +30,7 @@ export function specimen() {
   /** @type {Node[]} */
   const nodes = [0, 1, 2].map((i) => ({ name: `origin-${i}`, role: "origin", url: "" }));
   nodes.push({ name: edge, role: "edge", url: "" });
-  run.setup.push({ nodes, retention: 600_000, maxViewers: 4, soak: true });
+  run.setup.push({ nodes, retention: 600_000, maxViewers: 2, soak: true });
   /** @param {number} t @param {Get["who"]} who @param {Get["what"]} what @param {string} name */
   const get = (t, who, what, name, body = "", rendition = -1) => {
     const path = `/live/match/1/${name}`;
@@ -54,6 +54,7 @@ export function specimen() {
     }
   }
   for (let t = 1000; t < 40_000; t += 4000) get(t, "viewer", "master", "master.m3u8");
+  run.get.push({ ...run.get[4], who: "blocker", t: 600, awaited: 1 });
   const use = {
     node: origin,
     life: 1,

@@ -1,6 +1,4 @@
 // What the actors of one run share: the nodes, the record and the running time.
-import { setMaxListeners } from "node:events";
-import { setTimeout as sleep } from "node:timers/promises";
 import { now } from "./record.mjs";
 
 /** @import { Node } from "./types.js" */
@@ -9,7 +7,9 @@ export const SEGMENT_MS = 2000;
 export const BANDWIDTHS = [400_000, 1_600_000, 5_000_000];
 
 export class Stage {
-  #curtain = new AbortController();
+  open = true;
+  /** @type {Set<() => void>} */
+  #sleepers = new Set();
   sessions = 0;
   /** Acknowledged segments, and when they were cut. @type {Map<string, number>} */
   published = new Map();
@@ -32,11 +32,6 @@ export class Stage {
     this.token = token;
     this.duration = duration;
     this.began = now();
-    setMaxListeners(0, this.#curtain.signal);
-  }
-
-  get open() {
-    return !this.#curtain.signal.aborted;
   }
 
   /** How much of the duration is left. */
@@ -45,12 +40,24 @@ export class Stage {
   }
 
   close() {
-    this.#curtain.abort();
+    this.open = false;
+    this.#sleepers.forEach((wake) => wake());
   }
 
-  /** Sleeps, at most until the stage closes, and says whether it is still open. @param {number} ms */
+  /**
+   * Sleeps, at most until the stage closes, and says whether it is still open.
+   * @param {number} ms @returns {Promise<boolean>}
+   */
   rest(ms) {
-    return sleep(Math.max(0, ms), true, { signal: this.#curtain.signal }).catch(() => false);
+    return new Promise((resolve) => {
+      const wake = () => {
+        clearTimeout(timer);
+        this.#sleepers.delete(wake);
+        resolve(this.open);
+      };
+      const timer = setTimeout(wake, this.open ? Math.max(0, ms) : 0);
+      this.#sleepers.add(wake);
+    });
   }
 
   /** @param {Node["role"]} role */

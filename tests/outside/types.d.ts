@@ -37,7 +37,7 @@ export interface Put extends Span {
   what: "master" | "playlist" | "segment";
   shas: string[];
   ends: boolean;
-  /** A playlist that overtakes its segment, in the very words of an earlier take: it reads as a lagging copy. */
+  /** A playlist that comes without its newest segment, in the very words of an earlier take: it reads as a lagging copy. */
   echo?: boolean;
   status: number;
   said: string;
@@ -45,7 +45,7 @@ export interface Put extends Span {
 
 /** `path` has no session token, so that it names the same thing in every session. */
 export interface Get extends Span {
-  who: "probe" | "viewer" | "newcomer" | "hopper" | "rewinder" | "sweep";
+  who: "probe" | "viewer" | "newcomer" | "hopper" | "blocker" | "rewinder" | "sweep";
   session: number;
   edge: string;
   channel: string;
@@ -55,6 +55,8 @@ export interface Get extends Span {
   status: number;
   /** The SHA-256 of a segment, the id of a playlist's text, or the words of an error. */
   body: string;
+  /** The number that a blocking reload asked for. */
+  awaited?: number;
   cut?: boolean;
   badDigest?: boolean;
   retryAfter?: number;

@@ -28,6 +28,7 @@ async function play(stage, random, client, until) {
   const playing = () => stage.open && now() < until && stage.left > 0;
   /** @type {Awaited<ReturnType<Client["playlist"]>>} */
   let list;
+  let onNews = () => {};
   /** @param {number} failed */
   const move = (failed) => {
     if (at === failed) at = (at + 1) % edges.length;
@@ -42,6 +43,7 @@ async function play(stage, random, client, until) {
       const [began, asked, before] = [now(), at, list?.last];
       const got = await client.playlist(edges[asked], variant);
       list = got ?? list;
+      onNews();
       await (got ? stage.rest(began + (got.last === before ? 1000 : 2000) - now()) : move(asked));
     }
   }
@@ -50,7 +52,11 @@ async function play(stage, random, client, until) {
     const hops = [];
     for (let i = at; playing(); i++) {
       const reloaded = client.playlist(edges[i % edges.length], variant);
-      hops.push(reloaded.then((got) => (list = got && got.last >= (list?.last ?? 0) ? got : list)));
+      hops.push(
+        reloaded
+          .then((got) => (list = got && got.last >= (list?.last ?? 0) ? got : list))
+          .then(() => onNews()),
+      );
       await stage.rest(250);
     }
     await Promise.all(hops);
@@ -64,9 +70,10 @@ async function play(stage, random, client, until) {
       if (list?.ended && (next < 0 || next > list.last)) return void (until = 0);
       if (list && next >= 0 && next < list.first) return stall(dryAt, `segment ${next} left the playlist`);
       const entry = list?.entries[next - list.first];
-      const full = dryAt < Infinity && dryAt - now() > BUFFER_MS - SEGMENT_MS;
+      const roomIn = dryAt < Infinity ? dryAt - (BUFFER_MS - SEGMENT_MS) - now() : 0;
       const asked = at;
-      if (!entry || full) await stage.rest(50);
+      if (!entry) await new Promise((resolve) => (onNews = () => resolve(undefined)));
+      else if (roomIn > 0) await stage.rest(roomIn);
       else if (!(await client.segment(edges[asked], follow(variant.path, entry.uri)))) await move(asked);
       else {
         if (now() > dryAt) stall(dryAt, `segment ${next} came late`);
@@ -77,17 +84,40 @@ async function play(stage, random, client, until) {
     if (now() > dryAt) stall(dryAt, `segment ${next} never came`);
   }
 
-  await Promise.all([client.who === "hopper" ? hop() : reload(), download()]);
+  const reloading = client.who === "hopper" ? hop() : reload();
+  await Promise.all([reloading.then(() => onNews()), download()]);
 }
 
 /**
  * Watches one session after another.
  * @param {Stage} stage @param {Random} random @param {"viewer" | "hopper"} who @param {string[]} channels
  */
-export async function keepWatching(stage, random, who, channels) {
+async function keepWatching(stage, random, who, channels) {
   while ((await stage.rest(random.between(1000, 4000))) && stage.left > 0) {
     const client = new Client(stage, who, random.pick(channels));
     await play(stage, random, client, now() + random.between(20_000, 60_000));
+    client.close();
+  }
+}
+
+/**
+ * Waits for each new number on one edge, and at once asks all edges: the sharpest test of going backwards.
+ * @param {Stage} stage @param {Random} random @param {string[]} channels
+ */
+export async function keepBlocking(stage, random, channels) {
+  const edges = stage.all("edge");
+  while (await stage.rest(1000)) {
+    const client = new Client(stage, "blocker", random.pick(channels));
+    client.patience = 8000;
+    const variants = await client.join(random.pick(edges), random.pick(["master", "master", "rewind"]));
+    const variant = random.pick(variants);
+    const looks = [];
+    let list = variant && (await client.playlist(random.pick(edges), variant));
+    for (let i = 0; i < 8 && list && !list.ended && stage.open; i++) {
+      list = await client.playlist(random.pick(edges), variant, list.last + 1);
+      looks.push(...edges.map((edge) => client.playlist(edge, variant)));
+    }
+    await Promise.all(looks);
     client.close();
   }
 }
@@ -106,15 +136,35 @@ export async function keepRewinding(stage, random) {
   client.close();
 }
 
-/** Each crowd is a tenth more than the edges hold. @param {Stage} stage @param {Random} random @param {string} channel */
-export async function sendCrowds(stage, random, channel) {
-  const size = Math.ceil(busyEdges(stage).length * stage.setup.maxViewers * 1.1);
+/**
+ * @typedef {object} Share One process's part of the audience: every `parts`-th viewer.
+ * @property {number} viewers In all processes.
+ * @property {string[]} channels Crowds come to the first.
+ * @property {number} part
+ * @property {number} parts
+ */
+
+/** @param {number} count @param {Share} share */
+const indices = (count, { part, parts }) =>
+  Array.from({ length: count }, (_, i) => i).filter((i) => i % parts === part);
+
+/** One in four of the first 64 viewers hops, and one in 19 of the rest. @param {Stage} stage @param {Random} random @param {Share} share */
+export async function playShare(stage, random, share) {
+  const viewers = indices(share.viewers, share).map((i) =>
+    keepWatching(stage, random.fork(i), i % (i < 64 ? 4 : 19) ? "viewer" : "hopper", share.channels),
+  );
+  await Promise.all([...viewers, sendCrowds(stage, random.fork("crowds"), share)]);
+}
+
+/** Each crowd brings the audience to a fifth more than the edges hold. @param {Stage} stage @param {Random} random @param {Share} share */
+async function sendCrowds(stage, random, share) {
+  const size = Math.max(0, Math.ceil(busyEdges(stage).length * stage.setup.maxViewers * 1.2) - share.viewers);
   let pause = Math.min(stage.duration - CROWD_MS, BETWEEN_CROWDS_MS) * (random.between(70, 95) / 100);
   for (; size && pause < stage.left && (await stage.rest(pause)); pause = BETWEEN_CROWDS_MS) {
     const t = now();
-    const crowd = Array.from({ length: size }, async (_, i) => {
+    const crowd = indices(size, share).map(async (i) => {
       await stage.rest((i * 4000) / size);
-      const client = new Client(stage, "newcomer", channel);
+      const client = new Client(stage, "newcomer", share.channels[0]);
       await play(stage, random.fork(i), client, t + CROWD_MS);
       client.close();
     });

@@ -1,0 +1,63 @@
+// How many of an edge's places were taken at a time, as far as clients can tell: at least, and at most.
+import { groupBy } from "./history.mjs";
+
+/** @import { Get, Span } from "./types.js" */
+
+/** A place is free 7 s after its last request at the latest. The edge gets a second to notice. */
+const HELD_MS = 8000;
+const SURELY_HELD_MS = 5000;
+
+/** How many of the sorted `times` are before `t`. @param {Float64Array} times @param {number} t */
+export function countBefore(times, t) {
+  let [low, high] = [0, times.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    [low, high] = times[middle] < t ? [middle + 1, high] : [low, middle];
+  }
+  return low;
+}
+
+/**
+ * @param {Get[]} gets @param {(gets: Get[]) => Span[]} spansOf One session's times on one edge, in order.
+ * @returns {(edge: string) => { starts: Float64Array, ends: Float64Array }}
+ */
+function stays(gets, spansOf) {
+  const edges = new Map();
+  for (const [edge, its] of groupBy(gets, (get) => get.edge)) {
+    /** @type {Span[]} */
+    const all = [];
+    // A rewinder borrows the URLs of many sessions.
+    for (const own of groupBy(its, (get) => (get.who === "rewinder" ? get : get.session)).values()) {
+      let last = { t: -Infinity, end: -Infinity };
+      for (const span of spansOf(own.sort((a, b) => a.t - b.t))) {
+        if (span.t <= last.end) last.end = Math.max(last.end, span.end);
+        else all.push((last = span));
+      }
+    }
+    const starts = Float64Array.from(all, ({ t }) => t).sort();
+    edges.set(edge, { starts, ends: Float64Array.from(all, ({ end }) => end).sort() });
+  }
+  return (edge) => edges.get(edge) ?? { starts: new Float64Array(), ends: new Float64Array() };
+}
+
+/** The sessions that surely held a place throughout a request: they were served before it and after it. @param {Get[]} gets */
+export function leastTaken(gets) {
+  const served = gets.filter(
+    ({ who, what, status }) => /viewer|newcomer|hopper/.test(who) && what !== "playlist" && status === 200,
+  );
+  const on = stays(served, (own) =>
+    own
+      .slice(1)
+      .flatMap((get, i) => (get.end - own[i].t < SURELY_HELD_MS ? [{ t: own[i].end, end: get.t }] : [])),
+  );
+  return (/** @type {Get} */ { edge, t, end }) =>
+    countBefore(on(edge).starts, t) - countBefore(on(edge).ends, end);
+}
+
+/** The sessions that may have held a place during a request. @param {Get[]} gets */
+export function mostTaken(gets) {
+  const asked = gets.filter(({ what, status }) => what !== "master" || status < 400);
+  const on = stays(asked, (own) => own.map(({ t, end }) => ({ t, end: end + HELD_MS })));
+  return (/** @type {Get} */ { edge, t, end }) =>
+    countBefore(on(edge).starts, end) - countBefore(on(edge).ends, t);
+}

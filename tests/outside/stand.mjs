@@ -1,0 +1,41 @@
+// A process that plays a part of a large audience, with a record file of its own.
+import { fork } from "node:child_process";
+import { once } from "node:events";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { watchForLag } from "./observe.mjs";
+import { Random } from "./random.mjs";
+import { RecordWriter } from "./record.mjs";
+import { Stage } from "./stage.mjs";
+import { playShare } from "./viewers.mjs";
+
+/** With their share of a crowd, this many viewers keep a core about half busy. */
+const VIEWERS_EACH = 1000;
+const SESSIONS_EACH = 100_000_000;
+const self = fileURLToPath(import.meta.url);
+
+/** @param {Stage} stage @param {Random} random @param {string} out @param {number} viewers @param {string[]} channels */
+export async function playAudience(stage, random, out, viewers, channels) {
+  const parts = Math.ceil(viewers / VIEWERS_EACH);
+  if (viewers <= VIEWERS_EACH / 10) return playShare(stage, random, { viewers, channels, part: 0, parts: 1 });
+  const { setup, duration, began } = stage;
+  const stands = Array.from({ length: parts }, async (_, part) => {
+    const share = { viewers, channels, part, parts };
+    const stand = fork(self, [JSON.stringify({ out, seed: random.seed, setup, duration, began, share })]);
+    const [code] = await once(stand, "exit");
+    if (code !== 0) throw new Error(`Part ${part} of the audience failed`);
+  });
+  await Promise.all(stands);
+}
+
+if (process.argv[1] === self) {
+  process.on("disconnect", () => process.exit(2));
+  const { out, seed, setup, duration, began, share } = JSON.parse(process.argv[2]);
+  const record = new RecordWriter(join(out, `record-${share.part}.jsonl`));
+  const stage = new Stage(record, setup, "", duration);
+  Object.assign(stage, { began, sessions: (share.part + 1) * SESSIONS_EACH });
+  const closing = stage.rest(stage.left).then(() => stage.close());
+  await Promise.all([playShare(stage, new Random(seed), share), watchForLag(stage), closing]);
+  await record.close();
+  process.exit(0);
+}
