@@ -12,20 +12,10 @@ namespace {
 using Dating = Claim::Dating;
 
 // A packager may send a segment to one origin and its playlist to another. A copy gets both.
-bool may_borrow(const Claim& claim, const Arrival& arrival, const FileNote& file) {
+bool may_borrow(const Claim& claim, const Arrival& arrival) {
   const auto& [channel, track, listing, origin, heard] = claim;
-  const auto& own = file.uploads[origin];
-  const bool has_own = own && !own->spent && own->clock + track.moment() > heard;
-  const bool came_after = arrival.came() > heard;
-  const bool is_in_take = claim.is_open(arrival.sequence) && claim.fits_take();
-  if (lag_of(channel, track, origin) > 0s &&
-      (has_own || arrival.sequence < claim.newest() || has_rival(channel, track, origin)))
-    return false;
-  if (is_refused(channel, track, arrival.origin))
-    return !has_own && listing.next() < track.arrived && arrival.sequence == claim.newest();
-  if (is_in_take)
-    return arrival.sequence == claim.newest() || !came_after || !feeds(channel, track, arrival.origin);
-  if (has_own && (came_after || feeds(channel, track, arrival.origin))) return false;
+  if (is_refused(channel, track, arrival.origin) || lag_of(channel, track, origin) > 0s) return false;
+  if (claim.is_open(arrival.sequence) && claim.fits_take()) return true;
   const Copy& theirs = track.copies[arrival.origin];
   const bool both_are_copies =
       theirs.whole && channel.now() < theirs.heard + kMostLag && feeds(channel, track, origin);
@@ -37,10 +27,7 @@ bool may_speak_for(const Claim& claim, const Arrival& arrival) {
   const TrackNote& track = claim.track;
   const bool is_own = arrival.origin == claim.origin;
   const bool came_after = (is_own ? arrival.upload.last_came() : arrival.came()) > claim.heard;
-  const bool missed = claim.was_missed(arrival.sequence);
-  // They have lain unlisted while the take went on.
-  if (!missed && arrival.came() < track.fed && arrival.upload.last_came() + 2 * track.silence() < claim.heard)
-    return false;
+
   if (is_own && !came_after) return true;
   // A playlist overtakes only its newest segment, and one that is the take's own begins no other.
   const bool is_newest = arrival.sequence == claim.newest();
@@ -48,8 +35,16 @@ bool may_speak_for(const Claim& claim, const Arrival& arrival) {
   if (came_after && (!is_newest || claim.listing.ended)) return false;
   const bool is_the_takes =
       dates == Dating::kSame || (is_newest && claim.listing.ended && claim.listing.next() == track.arrived);
-  if (is_the_takes && (came_after || !missed)) return false;
+  if (is_the_takes && (came_after || !claim.was_missed(arrival.sequence))) return false;
   return dates != Dating::kEarlier || claim.channel.now() >= track.fed + 3 * track.silence();
+}
+
+// Whether the bytes have lain unlisted, under a name that has been used before, while the take went on.
+bool is_left_over(const Claim& claim, const Arrival& arrival, const FileNote& file) {
+  const TrackNote& track = claim.track;
+  return file.take != 0 && arrival.came() + kMostOvertaking < track.fed &&
+         arrival.upload.last_came() + 2 * track.silence() < claim.heard &&
+         !claim.was_missed(arrival.sequence);
 }
 
 // A take may have the same bytes as an earlier one in places: silence, say, or empty subtitles.
@@ -82,7 +77,9 @@ std::optional<Arrival> find_arrival(const Claim& claim, Sequence sequence, bool 
     const bool is_in_take = claim.is_open(sequence) && claim.fits_take();
     const bool counts = upload->is_new() || (is_in_take && comes_again(claim, arrival)) ||
                         (replayed && from == claim.origin && upload->clock >= track.fed);
-    if (!counts || (from != claim.origin && !may_borrow(claim, arrival, *file))) continue;
+    if (!counts || is_left_over(claim, arrival, *file) ||
+        (from != claim.origin && !may_borrow(claim, arrival)))
+      continue;
     if (!is_in_take && !may_speak_for(claim, arrival)) continue;
     if (!best || rank(arrival) > rank(*best)) best = arrival;
   }

@@ -19,15 +19,12 @@ bool Claim::was_missed(Sequence sequence) const {
   if (is_open(sequence)) return false;
   const FileNote* note = file(sequence);
   if (note != nullptr && note->is_at(track.take, sequence)) return note->missed && !note->came_late;
-  // Notes that have no `fed` are from a version that did not count arrivals.
-  return sequence >= (track.fed > 0s ? std::min(track.unlisted, track.arrived) : track.unlisted);
+  return sequence >= std::min(track.unlisted, track.arrived);
 }
 
 bool Claim::is_out_of_reach(Sequence sequence) const {
   const Sequence skipped = sequence - std::max(track.arrived, track.head + numbers_owed(channel, track));
-  if (skipped <= 1 || sequence == listing.first || channel.now() >= track.fed + track.silence()) return false;
-  const auto run = newest_run(channel);
-  if (run && run->id == track.run && is_on_time(*run, {listing, sequence, channel.now()})) return false;
+  if (skipped <= 1 || sequence == listing.first || heard >= track.fed + track.silence()) return false;
   const FileNote* before = file(sequence - 1);
   if (before == nullptr || before->take == 0 || before->take == track.take) return false;
   return std::ranges::none_of(kEveryOrigin, [&](OriginIndex from) {
@@ -58,24 +55,15 @@ Claim::Dating Claim::dating() const {
     const FileNote* note = file(sequence);
     if (!date || note == nullptr || !note->date || note->missed || !note->is_at(track.take, sequence))
       continue;
-    if (keeps_date(sequence)) return Dating::kSame;
+    if (std::chrono::abs(*date - *note->date) <= kDateTolerance) return Dating::kSame;
     return *date < *note->date ? Dating::kEarlier : Dating::kLater;
   }
-  const auto& first = listing.segments.front().date;
-  const bool is_past =
-      first && track.date && listing.first >= track.arrived && *first + kDateTolerance < *track.date;
-  return is_past ? Dating::kEarlier : Dating::kUnknown;
+  return Dating::kUnknown;
 }
 
 bool Claim::is_redated() const {
   const Dating dates = dating();
   return dates == Dating::kEarlier || dates == Dating::kLater;
-}
-
-bool Claim::keeps_date(Sequence sequence) const {
-  const FileNote* note = file(sequence);
-  const auto& date = listing.at(sequence).date;
-  return note != nullptr && note->date && date && std::chrono::abs(*note->date - *date) <= kDateTolerance;
 }
 
 bool Claim::fits_take() const {

@@ -26,8 +26,6 @@ struct Claim {
   // How its dates compare with the take's.
   Dating dating() const;
   bool is_redated() const;
-  // Whether this segment has the date under which its name was last listed.
-  bool keeps_date(Sequence sequence) const;
   // Whether the listing may be the take's own.
   bool fits_take() const;
 

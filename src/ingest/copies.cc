@@ -109,8 +109,8 @@ class Hearing {
     describe(channel_, track_, listing_, origin_);
     accept(channel_, track_, arrival.sequence, arrival.upload.object);
     note_arrival(track_, arrival);
-    track_.slid_out = std::max(track_.slid_out, listing_.first);
     brought_newest_ = arrival.sequence == claim_.newest();
+    if (brought_newest_) track_.slid_out = std::max(track_.slid_out, listing_.first);
     hold_if_ahead(arrival);
     return true;
   }
@@ -261,7 +261,7 @@ std::optional<StreamClock> reconsider_held(ChannelDraft& channel, TrackNote& tra
   fill_awaited(channel, track);
 
   if (track.doubting_until > channel.now()) return track.doubting_until;
-  const StreamClock silent_at = track.advanced + track.silence();
+  const StreamClock silent_at = track.contested_until();
   return track.is_contested() && silent_at > channel.now() ? std::optional(silent_at) : std::nullopt;
 }
 

@@ -32,6 +32,7 @@ void settle(ChannelDraft& channel) {
     run = note.run;  // One track's restart may explain what another is holding.
     for (TrackNote& track : channel.tracks) come_back(reconsider_held(channel, track));
   } while (run != note.run);
+  classify_tracks(channel);  // A held listing may have been a track's first.
   come_back(publish(channel, end_due(channel).has_value()));
   come_back(publish_master(channel, true));
 

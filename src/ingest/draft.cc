@@ -47,7 +47,10 @@ ChannelDraft::ChannelDraft(Draft& parent, std::string name)
   }
   for (const std::string& path : note.tracks) {
     if (const auto* before = find(&Notes::tracks, &NoteEdits::tracks, track_key(name_, path))) {
-      tracks.push_back(*before);
+      TrackNote& track = tracks.emplace_back(*before);
+      // The first release did not note arrivals.
+      if (track.fed == 0s && !track.opening)
+        std::tie(track.arrived, track.fed) = std::pair(track.head, track.advanced);
     }
   }
 }

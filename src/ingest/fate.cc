@@ -47,8 +47,6 @@ class Judge {
     if (claim_.dating() == Dating::kEarlier && is_live()) return Fate::kNotMeant;
     if (claim_.is_out_of_reach(sequence_)) return Fate::kLate;
     if (!is_newest()) return may_be_unlisted_opening() ? Fate::kBegins : Fate::kNotMeant;
-    // Their own listing never came, and this one is of the next restart.
-    if (is_young() && arrival_.upload.last_came() + 2 * track_.silence() < claim_.heard) return Fate::kLate;
     return had_time_to_restart() ? Fate::kBegins : Fate::kLate;
   }
 
@@ -62,7 +60,7 @@ class Judge {
 
   // A restart's first segment may have the name of one that never came, and is then no latecomer.
   bool may_share_a_missed_name() const {
-    if ((claim_.keeps_date(sequence_) || claim_.dating() == Dating::kSame)) return false;
+    if (claim_.dating() == Dating::kSame) return false;
     if (!track_.number) return is_young();
     return sequence_ < track_.arrived &&
            (claim_.went_back() || (is_young() && !has_rival(channel_, track_, claim_.origin)));
@@ -80,7 +78,7 @@ class Judge {
     if (came_ < track_.fed) return false;
     if (const auto found = run(); found && is_on_time(*found, sighting())) return true;
     if (listing_.ended && listing_.next() == track_.arrived) return false;
-    if (!file_.missed && claim_.keeps_date(sequence_)) return false;
+
     for (Sequence later = sequence_ + 1; later < listing_.next(); ++later) {
       if (find_arrival(claim_, later, !arrival_.upload.is_new())) continue;
       return claim_.heard - track_.fed + duration() / 2 >= std::ssize(listing_.segments) * duration();
@@ -97,7 +95,7 @@ class Judge {
     const auto is_rival = [&](OriginIndex other) {
       return other != arrival_.origin && other != claim_.origin && feeds(channel_, track_, other);
     };
-    if (channel_.now() >= track_.advanced + track_.silence() || std::ranges::none_of(kEveryOrigin, is_rival))
+    if (channel_.now() >= track_.contested_until() || std::ranges::none_of(kEveryOrigin, is_rival))
       return false;
     if (was_refused()) return true;
     if (alone == Fate::kLate) return sequence_ < track_.arrived && !claim_.was_missed(sequence_);
@@ -142,36 +140,27 @@ class Judge {
   }
 
   bool is_doubtful(Fate alone) const {
-    const bool is_own = arrival_.origin == claim_.origin;
-    const bool came_after = came_ > claim_.heard;
     // Known bytes may be a stale request, and new ones on their way.
     if (!arrival_.upload.is_new() && !track_.replays &&
         (alone == Fate::kContinues || !is_alone(channel_, track_, claim_.origin)))
       return true;
     // The listing may be from before a restart, and the bytes' own about to come.
     if (came_ > claim_.heard + track_.moment() && (file_.take != 0 || is_young())) return true;
-    if (came_after && is_young() && listing_.ended) return true;
-    if (alone == Fate::kBegins && !is_own &&
-        (came_after ? feeds(channel_, track_, arrival_.origin)
-                    : feeds(channel_, track_, claim_.origin) && !claim_.went_back()))
-      return true;
     if (!is_young()) return false;
+    if (came_ > claim_.heard && listing_.ended) return true;
     // The bytes may be from before a restart, and the listing's own about to come.
     if (came_ + track_.moment() < claim_.heard && is_newest() && !listing_.ended && track_.take != 0)
       return true;
-    // Another track may bring the first segments, which this one has lost.
-    if (alone == Fate::kBegins && track_.number && !run()) return sequence_ > listing_.first;
-    return may_open_the_next_run();
+    return (alone != Fate::kBegins || !track_.number || run()) && may_open_the_next_run();
   }
 
   // Bytes that are late for the newest run may be the first of one that other tracks are about to begin.
   bool may_open_the_next_run() const {
     const auto newest = newest_run(channel_);
     if (!newest || lateness(*newest, sighting()) <= duration() / 2) return false;
-    return sequence_ + newest->offset < static_cast<Sequence>(newest->end) ||
-           std::ranges::any_of(channel_.tracks, [&](const TrackNote& other) {
-             return &other != &track_ && (other.is_contested() || other.doubting_until > 0s);
-           });
+    // A track that is catching up is not held at every segment.
+    if (came_ < track_.fed + track_.moment()) return false;
+    return sequence_ + newest->offset < static_cast<Sequence>(newest->end);
   }
 
   Sighting sighting() const {
@@ -210,7 +199,7 @@ StreamClock doubt_ends(const Claim& claim, const Arrival& arrival) {
   // Another track's restart may be waiting for a copy to fall silent.
   for (const TrackNote& other : claim.channel.tracks) {
     if (other.is_contested() && &other != &claim.track)
-      ends = std::max(ends, std::min(other.advanced + 1ms, began) + other.silence());
+      ends = std::max(ends, std::min(other.contested_until() + 1ms, began + other.silence()));
   }
   return ends;
 }

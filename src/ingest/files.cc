@@ -89,14 +89,34 @@ void note_place(FileNote& file, const TrackNote& track, const ListedSegment& seg
   file.date = segment.date;
 }
 
-// When these bytes first came under this name, as far as a delayed request could bring them again.
-StreamClock note_seen(FileNote& file, const Digest& digest, StreamClock now) {
+// Remembers the bytes for as long as a delayed request could bring them again.
+Seen note_seen(FileNote& file, const Digest& digest, OriginIndex origin, StreamClock now) {
   std::erase_if(file.seen, [&](const Seen& each) { return each.first_came + 2 * kMostLag < now; });
-  const auto known = std::ranges::find(file.seen, digest.prefix(), &Seen::checksum);
-  if (known != file.seen.end()) return known->first_came;
-  if (file.seen.size() == 2 * kMostVersions) file.seen.erase(file.seen.begin());
-  file.seen.push_back({digest.prefix(), now});
-  return now;
+  auto seen = std::ranges::find(file.seen, digest.prefix(), &Seen::checksum);
+  if (seen == file.seen.end()) {
+    if (file.seen.size() == 2 * kMostVersions) file.seen.erase(file.seen.begin());
+    seen = file.seen.insert(file.seen.end(), {digest.prefix(), now});
+  }
+  if (now < seen->first_came + kDoubt) seen->came_at_once |= 1 << origin;
+  return *seen;
+}
+
+void note_lag(Lag& lag, const Seen& seen, OriginIndex origin, StreamClock now) {
+  const unsigned others = seen.came_at_once & ~(1U << origin);
+  if (others == 0) return;
+  const Duration behind = now - seen.first_came;
+  if (std::popcount(others) < kOrigins - 1 || others != seen.came_at_once) {
+    lag.behind = std::min(lag.behind, behind);
+    return;
+  }
+  if (lag.seen == 0s || now >= lag.seen + kMostLag) lag = {.since = seen.first_came};
+  lag = {behind, now, lag.since, lag.is_sure || seen.first_came >= lag.since + kMostOvertaking};
+}
+
+// A stale request does not displace new bytes that are waiting for their playlist.
+bool keeps_its_place(const Upload& before, const Upload& upload, StreamClock now) {
+  const bool is_stale = !upload.is_new() || upload.clock < before.clock;
+  return is_stale && before.is_new() && now < before.clock + kPatience;
 }
 
 // Makes `object` the bytes for a shared name, in place of all that have come so far.
@@ -142,31 +162,26 @@ bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& s
   }
   FileNote& file = channel.edit_file(uploaded.path);
   Upload upload{uploaded.object, stamp, channel.now()};
-  const StreamClock first_came = note_seen(file, uploaded.object.digest, channel.now());
+  const Seen seen = note_seen(file, uploaded.object.digest, stamp.origin, channel.now());
   if (const auto version = find_version(file, uploaded.object.digest); version != file.versions.end()) {
     upload.novelty =
         version->was_received_by(stamp.origin) ? Upload::Novelty::kRepeat : Upload::Novelty::kEcho;
     version->received_by |= 1 << stamp.origin;
-    if (upload.novelty == Upload::Novelty::kEcho && std::popcount(version->received_by) == kOrigins)
-      channel.note.lags[stamp.origin] = {channel.now() - first_came, channel.now()};
   } else if (file.came_late == uploaded.object.digest) {
     upload.novelty = Upload::Novelty::kEcho;
-  } else if (first_came < channel.now()) {
-    upload.repeated = std::exchange(upload.clock, first_came);
+  } else if (seen.first_came < channel.now()) {
+    upload.repeated = std::exchange(upload.clock, seen.first_came);
   }
-  Lag& lag = channel.note.lags[stamp.origin];
-  if (first_came < channel.now()) lag.behind = std::min(lag.behind, channel.now() - first_came);
-  const auto& before = file.uploads[stamp.origin];
+  if (upload.novelty != Upload::Novelty::kRepeat)
+    note_lag(channel.note.lags[stamp.origin], seen, stamp.origin, channel.now());
+  auto& before = file.uploads[stamp.origin];
   if (before && !before->spent && !file.shared) {
-    // A stale request does not displace new bytes that are waiting for their playlist.
-    const bool is_stale = upload.novelty != Upload::Novelty::kNew || upload.clock < before->clock;
-    if (is_stale && before->novelty == Upload::Novelty::kNew && channel.now() < before->clock + kPatience)
-      return true;
-    // One that is sent again says no more than it did the first time.
+    if (keeps_its_place(*before, upload, channel.now())) return true;
+    // An echo that is sent again says no more than it did the first time.
     if (before->object == upload.object && before->novelty == Upload::Novelty::kEcho)
       upload.novelty = before->novelty;
   }
-  file.uploads[stamp.origin] = upload;
+  before = upload;
   return true;
 }
 
@@ -226,6 +241,7 @@ void note_missed(ChannelDraft& channel, const TrackNote& track, const ListedSegm
 void note_late(ChannelDraft& channel, const std::string& path, const Digest& digest) {
   FileNote& file = channel.edit_file(path);
   file.came_late = digest;
+  for (Seen& seen : file.seen) seen.refused |= seen.checksum == digest.prefix();
   for (auto& upload : file.uploads) {
     if (upload && upload->object.digest == digest) upload->spent = true;
   }

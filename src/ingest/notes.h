@@ -55,6 +55,8 @@ struct Version {
 struct Seen {
   std::uint64_t checksum = 0;
   StreamClock first_came{};
+  std::uint8_t came_at_once = 0;  // Bit i: they came to origin i at about that time.
+  bool refused = false;
 };
 
 // One of the packager's names.
@@ -153,13 +155,15 @@ struct TrackNote {
 
   Sequence arrived = 0;          // One past the take's last segment whose bytes have come, in time or not.
   StreamClock fed{};             // When they came.
-  std::optional<WallTime> date;  // Of the take's newest segment.
   StreamClock doubting_until{};  // Bytes are waiting for their place, so nothing is given up before this.
 
   // How long a healthy track may go without listing anything new.
   Duration silence() const { return target_duration + 1s; }
   // Requests that are no further apart than this came together.
   Duration moment() const { return target_duration / 2; }
+  // When a restart at another origin stops waiting for the take to go on. That holds it up for under a
+  // second.
+  StreamClock contested_until() const { return advanced + target_duration + 800ms; }
   // Whether some copy's bytes are waiting for the others to fall silent.
   bool is_contested() const {
     return std::ranges::any_of(copies, [](const Copy& copy) {
@@ -187,10 +191,13 @@ struct Run {
   std::optional<WallTime> date;
 };
 
-// How far an origin's copy was behind both others, when that was last seen.
+// How far an origin's copy was behind both others, when that was last seen. One such upload may be a retry,
+// so it takes two from different times.
 struct Lag {
   Duration behind{};
   StreamClock seen{};
+  StreamClock since{};  // When the first of those uploads came to the others.
+  bool is_sure = false;
 };
 
 struct ChannelNote {

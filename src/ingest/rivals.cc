@@ -28,7 +28,7 @@ int count_rivals(const ChannelDraft& channel, const TrackNote& track, OriginInde
 
 Duration lag_of(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
   const Lag& lag = channel.note.lags[origin];
-  return channel.now() < lag.seen + kMostLag && lag.behind >= track.moment() ? lag.behind : 0s;
+  return lag.is_sure && channel.now() < lag.seen + kMostLag && lag.behind >= track.moment() ? lag.behind : 0s;
 }
 
 bool is_alone(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
@@ -75,8 +75,8 @@ bool disagrees_before(const ChannelDraft& channel, const TrackNote& track, const
     const FileNote* file = channel.file(listing.at(sequence).path);
     if (file == nullptr || !file->uploads[origin]) continue;
     const Upload& upload = *file->uploads[origin];
-    if (upload.clock + 3 * track.silence() < channel.now()) continue;
-    if (upload.spent && upload.is_new() && upload.clock < track.began) continue;
+    if (upload.last_came() < track.began + kMostOvertaking && !file->is_newest(upload.object.digest))
+      continue;
     if (file->is_at(track.take, sequence) && !file->missed) return !file->is_newest(upload.object.digest);
     // The take has nothing here, so bytes that were published are another take's.
     if (file->has_version(upload.object.digest)) return true;

@@ -17,7 +17,7 @@ struct Sighting {
   const Listing& listing;
   Sequence sequence = 0;
   StreamClock came{};
-  bool is_own = true;  // False if the bytes came so long after the listing that it may be another run's.
+  bool is_own = true;  // False if the listing came so long before that it may be an earlier run's.
 
   const ListedSegment& segment() const { return listing.at(sequence); }
 };

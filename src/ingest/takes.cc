@@ -55,7 +55,7 @@ void begin_take(ChannelDraft& channel, TrackNote& track, const Sighting& start,
   track.began = track.take == 0 ? StreamClock() : start.came - kMostOvertaking;
   track.take = ++channel.note.last_take;
   track.replays = false;
-  track.date.reset();
+
   track.opening = true;
   // What another track may still bring is worth waiting for.
   const Sequence owed = track.head + numbers_owed(channel, track);
@@ -102,7 +102,7 @@ void describe(ChannelDraft& channel, TrackNote& track, const Listing& listing, O
 void accept(ChannelDraft& channel, TrackNote& track, Sequence sequence, const timeline::Object& bytes) {
   Awaited& awaited = track.awaited.at(sequence);
   awaited.bytes = bytes;
-  track.date = std::max(track.date, awaited.segment.date);
+
   note_accepted(channel, track, awaited.segment, sequence, bytes);
 }
 

@@ -80,8 +80,9 @@ Verdict verdict_on_awaited(const ChannelDraft& channel, const TrackNote& track, 
     const Awaited& awaited = each->second;
     const auto path = lacking(channel, track, awaited);
     if (!path) continue;
-    const Duration limit = *path == awaited.segment.path ? 3 * track.silence() : track.silence();
-    if (channel.now() < awaited.listed + limit) {
+    const StreamClock limit = awaited.bytes ? awaited.listed + track.silence()
+                                            : std::max(awaited.listed, track.fed) + 3 * track.silence();
+    if (channel.now() < limit) {
       return {Kind::kAwaitingBytes, fmt::format("waiting for {}", *path)};
     }
     return {Kind::kIncomplete,
@@ -114,7 +115,7 @@ std::vector<std::uint64_t> bytes_meant(const Claim& claim) {
       const auto& upload = file->uploads[other];
       return upload && upload->object.digest.prefix() == seen.checksum && is_beside(claim, other);
     };
-    const bool is_recent = claim.heard < seen.first_came + claim.track.silence() + kDoubt;
+    const bool is_recent = !seen.refused && claim.heard < seen.first_came + claim.track.silence() + kDoubt;
     if (is_recent && std::ranges::count(meant, seen.checksum) == 0 &&
         std::ranges::none_of(kEveryOrigin, is_another_copys))
       meant.push_back(seen.checksum);

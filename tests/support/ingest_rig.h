@@ -60,6 +60,14 @@ class LocalPublisher : public Publisher {
   // What an origin does when it starts.
   void reload() { ledger_ = Ledger::from_snapshot(ledger_.snapshot()).value(); }
 
+  void rewrite_notes(const std::function<void(NoteEdits&)>& change) {
+    NoteEdits edits = ledger_.notes().all();
+    change(edits);
+    const auto applied =
+        ledger_.apply({empty_record(ledger_, world_.elapsed(), {}).entry, codec::encode(edits)});
+    if (!applied) throw std::logic_error(applied.error().message);
+  }
+
   bool down = false;
   Duration store_time = 1ms;
   std::map<Digest, std::string> contents;

@@ -1,0 +1,220 @@
+// Packagers that restart again and again, while requests are lost, overtaken or stale.
+#include <gmock/gmock.h>
+
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using testing::EndsWith;
+
+class Restarts : public testing::Test, public Rig {
+ protected:
+  void SetUp() override {
+    put("master.m3u8",
+        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=4\nlo.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=8\nhi.m3u8\n");
+  }
+
+  // The renditions of one run of the packager. Their segments hold "a0" and "A0" in run 'a'.
+  Encoder lo(char run) { return {this, "lo", {run}}; }
+  Encoder hi(char run) { return {this, "hi", {static_cast<char>(run - 'a' + 'A')}}; }
+  std::vector<Encoder> both(char run) { return {lo(run), hi(run)}; }
+  std::vector<Encoder> teed(char run, std::initializer_list<OriginIndex> origins) {
+    std::vector<Encoder> copies;
+    for (const OriginIndex origin : origins) copies.push_back(lo(run).at(origin));
+    return copies;
+  }
+
+  void push_together(const std::vector<Encoder>& encoders, int number) {
+    std::vector<std::shared_ptr<Reply>> replies;
+    replies.reserve(encoders.size());
+    for (const Encoder& encoder : encoders) replies.push_back(encoder.start_push(number));
+    for (const auto& reply : replies) EXPECT_EQ(await(reply).status, 200);
+  }
+};
+
+TEST_F(Restarts, ARenditionThatLostARestartsFirstSegmentJoinsTheOthers) {
+  broadcast(both('a'), 0, 1);
+  broadcast({lo('b')}, 0, 1);
+  EXPECT_TRUE(broadcast({hi('b'), lo('b')}, 1, 3));
+  EXPECT_EQ(listed(0), "a0 | b0 b1 b2");
+  EXPECT_EQ(listed(1), "A0 | b0 B1 B2");
+}
+
+TEST_F(Restarts, ARenditionThatMissedAWholeRunMayBeFirstInTheNext) {
+  broadcast(both('a'), 0, 2);
+  broadcast({lo('b')}, 0, 1);
+  wait(2s);
+  const auto early = hi('c').start_push(0);
+  wait(100ms);
+  EXPECT_EQ(lo('c').push(0), 200);
+  EXPECT_EQ(await(early).status, 200);
+  EXPECT_EQ(listed(0), "a0 a1 | b0 | c0");
+  EXPECT_EQ(listed(1), "A0 A1 | b0 | C0");
+}
+
+TEST_F(Restarts, ARenditionThatLagsKeepsItsLastSegmentThroughTheOthersRestart) {
+  broadcast(both('a'), 0, 4);
+  broadcast({lo('a')}, 4, 5);
+  broadcast({lo('b')}, 0, 1);
+  EXPECT_EQ(hi('a').push(4), 200);
+  EXPECT_EQ(hi('b').push(0), 200);
+  EXPECT_EQ(listed(1), "A0 A1 A2 A3 A4 | B0");
+}
+
+TEST_F(Restarts, ARenditionThatLagsByARunGoesThroughItToo) {
+  broadcast(both('a'), 0, 4);
+  broadcast({lo('b')}, 0, 4);
+  broadcast({lo('c')}, 0, 2);
+  wait(100ms);
+  for (int number = 0; number < 4; ++number) EXPECT_EQ(hi('b').push(number), 409);
+  hi('c').push(0);
+  EXPECT_EQ(hi('c').push(1), 200);
+  EXPECT_TRUE(broadcast(both('c'), 2, 3));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2 b3 | c0 c1 c2");
+  EXPECT_THAT(listed(1), EndsWith("C1 C2"));
+  EXPECT_EQ(event().tracks[1]->next, event().tracks[0]->next);
+}
+
+TEST_F(Restarts, ARestartWhoseFirstPlaylistIsLostLosesNothing) {
+  broadcast({lo('a')}, 0, 5);
+  wait(2s);
+  lo('b').upload(0);
+  EXPECT_TRUE(broadcast({lo('b')}, 1, 2));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 b1");
+}
+
+TEST_F(Restarts, APlaylistIsRefusedIfAnyNameThatItNewlyListsIsNotPublished) {
+  broadcast(both('a'), 0, 4);
+  broadcast({lo('a')}, 4, 7);
+  wait(1s);
+  hi('a').upload(4);
+  hi('a').upload(5);
+  EXPECT_EQ(hi('a').push(6), 409);
+  EXPECT_TRUE(broadcast(both('a'), 7, 8));
+  EXPECT_EQ(listed(1), "A0 A1 A2 A3 a4 a5 A6 A7");
+}
+
+TEST_F(Restarts, APlaylistThatComesAfterItsBytesWereReplacedIsRefused) {
+  broadcast({lo('a')}, 0, 3);
+  wait(2s);
+  lo('b').upload(0);
+  wait(2s);
+  lo('c').upload(0);
+  EXPECT_EQ(lo('b').list(0), 409);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | c0");
+}
+
+TEST_F(Restarts, AStaleUploadDoesNotDisplaceARestartsFirstSegment) {
+  broadcast({lo('a')}, 0, 4);
+  wait(2s);
+  lo('b').upload(0);
+  lo('a').upload(0);
+  EXPECT_EQ(lo('b').list(0), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
+}
+
+TEST_F(Restarts, BytesThatWereNeverListedAreNotNewWhenTheyComeAgain) {
+  broadcast({lo('a')}, 0, 3);
+  lo('a').upload(3);
+  broadcast({lo('b')}, 0, 3);
+  wait(2s);
+  lo('a').at(1).upload(3);
+  lo('b').list(3);
+  lo('b').upload(3);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0 b1 b2 b3");
+}
+
+TEST_F(Restarts, ARestartThatLostAllItsFirstSegmentsIsKnownByItsDates) {
+  Encoder first = lo('a');
+  Encoder second = lo('b');
+  first.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:00Z";
+  second.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:02Z";
+  broadcast({first}, 0, 1);
+  wait(2s);
+  EXPECT_TRUE(broadcast({second}, 1, 3));
+  EXPECT_EQ(listed(0), "a0 | b1 b2");
+}
+
+TEST_F(Restarts, ALastRunOfOneSegmentMayGoToTwoOrigins) {
+  broadcast({lo('a')}, 0, 4);
+  wait(2s);
+  lo('b').at(1).upload(0);
+  EXPECT_EQ(lo('b').end(0), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
+}
+
+TEST_F(Restarts, ACopyThatLagsDoesNotEndTheNextRun) {
+  for (int number = 0; number < 4; ++number) {
+    wait(2s);
+    push_together(teed('a', {0, 1}), number);
+  }
+  for (int number = 0; number < 3; ++number) {
+    wait(2s);
+    push_together(teed('b', {0, 1}), number);
+  }
+  lo('a').at(2).end(3);
+  wait(1min);
+  EXPECT_FALSE(event().ended);
+}
+
+TEST_F(Restarts, ASegmentThatOnlyALaggingCopyHadIsNoRestart) {
+  for (int number = 0; number < 3; ++number) {
+    wait(2s);
+    push_together(teed('a', {0, 1}), number);
+  }
+  for (int number = 1; number < 4; ++number) {
+    wait(2s);
+    push_together(teed('b', {0, 1}), number);
+  }
+  wait(4s);
+  for (int number = 0; number < 3; ++number) lo('a').at(2).push(number);
+  EXPECT_EQ(lo('b').at(2).push(0), 409);
+  wait(10s);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b1 b2 b3");
+}
+
+// Leaves only the fields that the first release stored.
+void forget_newer_fields(NoteEdits& notes) {
+  for (auto& [key, entry] : notes.files) {
+    FileNote file = entry.value_or(FileNote{});
+    file.seen.clear();
+    entry = file;
+  }
+  for (auto& [key, entry] : notes.tracks) {
+    TrackNote track = entry.value_or(TrackNote{});
+    std::tie(track.arrived, track.fed) = std::tuple(0, 0s);
+    for (Copy& copy : track.copies) {
+      copy.meant.clear();
+      copy.held.reset();
+    }
+    entry = track;
+  }
+  for (auto& [key, entry] : notes.channels) {
+    ChannelNote channel = entry.value_or(ChannelNote{});
+    std::tie(channel.run_first, channel.run_began) = std::tuple(0, 0s);
+    channel.earlier_runs.clear();
+    entry = channel;
+  }
+}
+
+TEST_F(Restarts, TheFirstReleasesNotesServeAtEveryStep) {
+  broadcast(both('a'), 0, 4);
+  wait(2s);
+  lo('a').upload(4);
+  EXPECT_EQ(hi('a').list(4), 202);
+  publisher.rewrite_notes(forget_newer_fields);
+  hi('a').upload(4);
+  EXPECT_EQ(lo('a').list(4), 200);
+  publisher.rewrite_notes(forget_newer_fields);
+  EXPECT_EQ(lo('a').at(1).push(2), 200);
+  broadcast({lo('b')}, 0, 1);
+  publisher.rewrite_notes(forget_newer_fields);
+  EXPECT_EQ(hi('b').push(0), 200);
+  EXPECT_TRUE(broadcast(both('b'), 1, 2));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 b1");
+  EXPECT_EQ(listed(1), "A0 A1 A2 A3 A4 | B0 B1");
+}
+
+}  // namespace
+}  // namespace tidewave::ingest
