@@ -1,14 +1,10 @@
 // Checks for wrong answers and losses. No fault and no slow machine excuses these.
 import { groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
-import { countBefore, leastTaken } from "./places.mjs";
+import { leastTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
 import { SEGMENT_MS } from "./stage.mjs";
 
 /** @typedef {(history: import("./history.mjs").History, expect: import("./types.js").Expect) => void} Check */
-
-const RUSH = 20;
-/** A rate has to be measured over some time. */
-const RUSH_REMEMBERED_MS = 3000;
 
 /** @type {Check} */
 export function bytes({ run, made }, expect) {
@@ -177,23 +173,37 @@ export function endsAreReal({ versions, made, run }, expect) {
   }
 }
 
-/** A refusal is a 503 with `Retry-After`, of over 15 s only after 20 others in a second. @type {Check} */
-export function admission(history, expect) {
-  const { masters } = history;
-  // A request that its client gave up may have been refused too.
-  const unserved = history.run.get.filter(({ what, status }) => what === "master" && status !== 200);
-  const rushes = groupBy(unserved, (get) => get.edge);
-  const rushed = new Map(
-    [...rushes].map(([edge, gets]) => {
-      const ends = gets.map(({ end }) => end).sort((a, b) => a - b);
-      return [edge, Float64Array.from(ends.filter((t, i) => t - ends[i - RUSH] <= 1000))];
-    }),
+/**
+ * The longest `Retry-After` that each refusal may have, in seconds. Refusals beyond 20 a second, and beyond 3% of the
+ * viewers, add up to 10 s' worth, and the limit is six times that sum. The edge gets a second's worth for timing.
+ * @param {import("./history.mjs").History} history
+ */
+function longestRetries(history) {
+  const taken = leastTaken(history.run.get);
+  const limits = new Map();
+  // A request that its client gave up may have been refused too, and much later if the edge was faulty.
+  const refused = history.run.get.filter(
+    ({ what, status }) => what === "master" && [0, 503].includes(status),
   );
-  for (const get of masters) {
-    const rush = rushed.get(get.edge) ?? new Float64Array();
-    const many = countBefore(rush, get.end + 100) > countBefore(rush, get.t - RUSH_REMEMBERED_MS);
-    const retryAfter = Number(get.retryAfter);
-    const told = get.status === 503 && retryAfter >= 2 && retryAfter <= (many ? 60 : 15);
+  for (const [edge, gets] of groupBy(refused, (get) => get.edge)) {
+    let [sum, last] = [0, -Infinity];
+    for (const get of gets.sort((a, b) => a.end - b.end)) {
+      const rate = Math.max(20, history.covered(get.t - 5000, get.end) ? 0.03 * taken(get) : 0);
+      sum = Math.min(10, Math.max(0, sum - (get.end - last) / 1000) + 1 / rate);
+      last = get.end;
+      const known = history.sound(edge, get.t - 8000, get.end);
+      limits.set(get, known ? Math.min(60, Math.max(15, 6 * (sum + 1))) : 60);
+    }
+  }
+  return limits;
+}
+
+/** A refusal is a 503 with a `Retry-After` in the stated range. A 404 needs a channel that is off the air. @type {Check} */
+export function admission(history, expect) {
+  const longest = longestRetries(history);
+  for (const get of history.masters) {
+    const told =
+      get.status === 503 && Number(get.retryAfter) >= 2 && Number(get.retryAfter) <= longest.get(get);
     const first =
       history.versions.find((version) => version.get.channel === get.channel)?.get.end ?? Infinity;
     const early =

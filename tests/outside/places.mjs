@@ -8,7 +8,7 @@ const HELD_MS = 8000;
 const SURELY_HELD_MS = 5000;
 
 /** How many of the sorted `times` are before `t`. @param {Float64Array} times @param {number} t */
-export function countBefore(times, t) {
+function countBefore(times, t) {
   let [low, high] = [0, times.length];
   while (low < high) {
     const middle = (low + high) >> 1;
