@@ -2,15 +2,16 @@
 import { groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
 import { leastTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
-import { SEGMENT_MS } from "./stage.mjs";
+import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
 
 /** @typedef {(history: import("./history.mjs").History, expect: import("./types.js").Expect) => void} Check */
 
 /** @type {Check} */
-export function bytes({ run, made }, expect) {
+export function bytes({ run, made, inits }, expect) {
   for (const get of run.get.filter(({ what }) => what !== "master")) {
     if (get.status !== 200) continue;
-    const right = get.what === "playlist" || made.get(checksumIn(get.path))?.sha === get.body;
+    const checksum = checksumIn(get.path);
+    const right = get.what === "playlist" || (made.get(checksum) ?? inits.get(checksum))?.sha === get.body;
     expect(right, get.t, () => `Not the uploaded bytes: ${replyOf(get)}`);
     expect(!get.badDigest, get.t, () => `Repr-Digest is not the body's: ${replyOf(get)}`);
   }
@@ -38,7 +39,7 @@ export function storedTwice({ run, faulty }, expect) {
 export function nothingLost(history, expect) {
   const { run, published, owed, firstListed, made, setup } = history;
   for (const [segment, t] of new Map([...owed, ...published])) {
-    const listed = firstListed.has(segment.sha.slice(0, 16)) || history.loweredAt(t);
+    const listed = firstListed.has(segment.sha.slice(0, 16)) || history.hidden(segment, t);
     expect(listed, t, () => `${nameOf(segment)} was acknowledged and never listed`);
   }
   const swept = new Set(
@@ -71,6 +72,16 @@ export function neverRefused(history, expect) {
   }
 }
 
+/** A playlist gets 200 only once its newest segment has come. @type {Check} */
+export function repliesAreTrue(history, expect) {
+  for (const { t, end, origin, what, status, shas, echo } of history.run.put) {
+    const newest = history.segment(shas.at(-1));
+    if (what !== "playlist" || status !== 200 || echo || !newest) continue;
+    const sent = Number(history.firstSent.get(newest.sha)) < end;
+    expect(sent, t, () => `${origin} said 200 before the upload of ${nameOf(newest)}`);
+  }
+}
+
 /** A blocking reload is answered when its number is listed, at the end, or after three target durations. @type {Check} */
 export function reloadsBlock({ playlists }, expect) {
   for (const { get, list } of playlists.filter(({ get }) => get.awaited !== undefined)) {
@@ -82,7 +93,8 @@ export function reloadsBlock({ playlists }, expect) {
 /** An admitted viewer gets no error, but for a 503 on a segment when too much has failed. @type {Check} */
 export function noErrors(history, expect) {
   for (const get of history.run.get.filter(({ what, status }) => what !== "master" && status)) {
-    const cut = history.made.get(checksumIn(get.path))?.t ?? Infinity;
+    const cut =
+      (history.made.get(checksumIn(get.path)) ?? history.inits.get(checksumIn(get.path)))?.t ?? Infinity;
     if (get.end - cut > history.setup.retention) continue;
     const excused = () => get.status === 503 && get.what === "segment" && get.end - get.t > 15_000;
     expect(get.status === 200 || excused(), get.t, () => replyOf(get));
@@ -110,10 +122,11 @@ export function neverBackwards({ playlists }, expect) {
 }
 
 /** Sessions of different sites may differ once one is lowered. @type {Check} */
-export function entriesStay({ playlists, versions, lowered }, expect) {
+export function entriesStay({ playlists, versions, lowered, setup }, expect) {
   const known = new Map();
-  for (const { get, list } of lowered.length ? playlists : versions) {
-    const scope = `${lowered.length ? get.session : ""} ${get.path.replace("-rewind", "")}`;
+  const apart = lowered.length > 0 && !setup.oneSite;
+  for (const { get, list } of apart ? playlists : versions) {
+    const scope = `${apart ? get.session : ""} ${get.path.replace("-rewind", "")}`;
     for (const [name, value] of [
       ["target", list.target],
       ...list.entries.map((entry) => [entry.number, entry]),
@@ -134,14 +147,26 @@ export function faithful({ versions, made, firstSent, setup }, expect) {
     list.entries.forEach((entry, i) => {
       /** @param {boolean} holds @param {string} text */
       const demand = (holds, text) => expect(holds, get.t, () => `${entry.uri} ${text}: ${replyOf(get)}`);
+      if (entry.gap) return demand(entry.map !== "", "is a gap, although variants can stand in");
       const segment = made.get(entry.checksum);
       const sent = segment?.channel === get.channel && Number(firstSent.get(segment.sha)) < get.end;
       demand(sent && entry.duration === SEGMENT_MS, "is not what this channel's packager sent");
       if (!segment) return;
+      demand(
+        checksumIn(entry.map) === (segment.init ?? "").slice(0, 16),
+        `has the init segment ${entry.map}`,
+      );
+      const sound = (/** @type {number} */ rendition) => Boolean(segment.init) && rendition === 0;
+      demand(sound(segment.rendition) === sound(get.rendition), "is sound for pictures, or the reverse");
+      const slot = `${get.channel} ${segment.slot}`;
+      // A rendition that a restart left short, and that nothing can stand in for, lists its last segment again.
+      if (segment.init && numbers.get(slot) === event + (entry.number - 1)) {
+        const next = made.get(list.entries[i + 1]?.checksum);
+        return demand(!next || next.take > segment.take, "is repeated with no restart");
+      }
       const [place, key] = [`slot ${segment.slot}, period ${entry.period}`, event + entry.number];
       if (!places.has(key)) places.set(key, place);
       demand(places.get(key) === place, `is ${place}, and another rendition has ${places.get(key)}`);
-      const slot = `${get.channel} ${segment.slot}`;
       if (!numbers.has(slot)) numbers.set(slot, key);
       demand(
         numbers.get(slot) === key,
@@ -160,11 +185,34 @@ export function faithful({ versions, made, firstSent, setup }, expect) {
   }
 }
 
+/** From the next number on, a playlist lists nothing above the ceiling that it could avoid. @type {Check} */
+export function ceilingHolds(history, expect) {
+  const orders = history.run.ceiling;
+  const slots = groupBy(history.owed.keys(), ({ channel, slot }) => `${channel} ${slot}`);
+  for (const { get, list } of orders.length ? history.versions : []) {
+    const segment = history.made.get(list.entries.at(-1)?.checksum ?? "");
+    const order = orders.filter(({ t }) => t < get.end).at(-1);
+    if (!segment || !order?.done || !order.bandwidth || segment.t < order.end + 50) continue;
+    const lowest = segment.init ? 1 : 0;
+    const allowed = Math.max(
+      lowest,
+      BANDWIDTHS.filter((bandwidth) => bandwidth <= order.bandwidth).length - 1,
+    );
+    if (!slots.get(`${segment.channel} ${segment.slot}`)?.some(({ rendition }) => rendition === allowed))
+      continue;
+    expect(
+      segment.rendition <= allowed,
+      get.t,
+      () => `${nameOf(segment)} is above ${order.bandwidth}: ${replyOf(get)}`,
+    );
+  }
+}
+
 /** An end marker needs one from the packager, after that take's segments. @type {Check} */
 export function endsAreReal({ versions, made, run }, expect) {
   const ends = run.put.filter((put) => put.ends);
   for (const { get, list } of versions.filter(({ list }) => list.ended)) {
-    const take = made.get(list.entries.at(-1)?.checksum ?? "")?.take;
+    const take = made.get(list.entries.filter(({ gap }) => !gap).at(-1)?.checksum ?? "")?.take;
     const sent = ends.some(
       (put) =>
         put.channel === get.channel && put.t < get.end && made.get(put.shas[0]?.slice(0, 16))?.take === take,
@@ -270,11 +318,11 @@ export function flat({ run, setup }, expect) {
     ).values()) {
       // A restarted process has to fill its window again.
       const born = run.sample.find(({ node, life }) => node === series[0].node && life === series[0].life);
-      const values = series
-        .filter(({ t }) => what === "disk" || t - Number(born?.t) > 2 * setup.retention)
-        .map((one) => one[what]);
+      const settled = series.filter(({ t }) => what === "disk" || t - Number(born?.t) > 2 * setup.retention);
+      const values = settled.map((one) => one[what]);
       const third = Math.floor(values.length / 3);
-      if (third < 5) continue;
+      // Each fault and crowd leaves idle connections for two minutes, so a few minutes show no trend in them.
+      if (third < 5 || (what === "descriptors" && settled[third].t - settled[0].t < 600_000)) continue;
       const [early, late] = [median(values.slice(0, third)), median(values.slice(-third))];
       const { t, node } = series[0];
       expect(

@@ -36,7 +36,7 @@ export class Client {
     const reply = await this.#get(edge, "master", { path, rendition: -1 });
     return parseMaster(reply.status === 200 ? `${reply.body}` : "").map(({ bandwidth, uri }) => ({
       path: follow(path, uri),
-      rendition: BANDWIDTHS.indexOf(bandwidth),
+      rendition: bandwidth ? BANDWIDTHS.indexOf(bandwidth) : 0,
     }));
   }
 

@@ -1,5 +1,5 @@
 // A cluster on this machine: its processes, started from nodes.json, and its origins' folders.
-import { execFileSync, spawn } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import net from "node:net";
@@ -95,6 +95,14 @@ export class LocalCluster {
   /** @param {LocalNode} node @param {"SIGSTOP" | "SIGCONT"} signal */
   signal(node, signal) {
     this.#running.get(node.name)?.kill(signal);
+  }
+
+  /** Gives an operator's order, and says whether it was done. @param {string[]} words @returns {Promise<boolean>} */
+  order(...words) {
+    const config = ["--config", join(this.dir, "cluster.toml")];
+    return new Promise((resolve) =>
+      execFile(this.nodes[0].command[0], [...words, ...config], (error) => resolve(!error)),
+    );
   }
 
   /** Sets a node's wall clock off, by libfaketime, from its next start on. @param {LocalNode} node @param {number} seconds */

@@ -61,7 +61,7 @@ export function fourSeconds(history, expect) {
   for (const [segment, acknowledged] of publications(history)) {
     const checksum = segment.sha.slice(0, 16);
     const listed = history.firstListed.get(checksum);
-    if (!listed || history.loweredAt(acknowledged)) continue;
+    if (!listed || history.hidden(segment, acknowledged)) continue;
     const t = Math.min(acknowledged, listed.end);
     for (const edge of history.names("edge")) {
       const due = dueAt(history, edge, listed.path.replace("-rewind", ""), t);

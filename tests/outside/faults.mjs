@@ -26,12 +26,23 @@ const EDGE_CLOCK_ERRORS_S = [30, 3600, 11 * 3600];
 const STOPS = ["kill", "kill", "terminate"];
 const DISKS = ["empty-disk", "old-disk", "corrupt-disk"];
 
+/** Lowers the site to each rendition, and lifts that again. @param {import("./stage.mjs").Stage} stage @param {LocalCluster} cluster @param {Random} random */
+export async function keepLowering(stage, cluster, random) {
+  while ((await stage.rest(random.between(3000, 12_000))) && stage.left > 0) {
+    const [t, bandwidth] = [now(), random.pick([0, 0, 500_000, 2_000_000])];
+    const done = await cluster.order("ceiling", "site-0", `${bandwidth}`);
+    stage.record.add("ceiling", { t, end: now(), bandwidth, done });
+  }
+}
+
 export class Faults {
   /**
    * @param {import("./stage.mjs").Stage} stage @param {LocalCluster} cluster
    * @param {import("./network.mjs").Network} [network]
+   * @param {boolean} [drains] Whether the operator also drains shields and edges.
    */
-  constructor(stage, cluster, network) {
+  constructor(stage, cluster, network, drains) {
+    this.drains = drains;
     this.stage = stage;
     this.cluster = cluster;
     this.network = network;
@@ -82,6 +93,7 @@ export class Faults {
       ...(spared ? [] : STOPS),
       ...(hasDisk ? ["rot"] : []),
       ...(hasDisk && node.small ? Array(5).fill("full-disk") : []),
+      ...(this.drains && node.role !== "origin" ? Array(4).fill("drain") : []),
       ...(node.env ? Array(5).fill("wrong-clock") : []),
       ...(hasDisk && !spared ? [...DISKS, ...DISKS] : []),
     ];
@@ -110,6 +122,10 @@ export class Faults {
         await sleep(kind === "pause" ? length : random.between(50, 600));
         cluster.signal(node, "SIGCONT");
       }
+    } else if (kind === "drain") {
+      await cluster.order("drain", node.name);
+      await sleep(length);
+      while (!(await cluster.order("undrain", node.name)) && this.stage.open) await sleep(200);
     } else if (kind === "full-disk") {
       const free = await disks.fill(node.data_dir);
       await sleep(length);

@@ -44,6 +44,12 @@ export class History {
     this.setup = run.setup[0];
     /** By the checksum in a URL. */
     this.made = new Map(run.made.map((made) => [made.sha.slice(0, 16), made]));
+    /** The checksum of each init segment, and when it was last of use. */
+    this.inits = new Map(
+      run.made.flatMap((made) =>
+        made.init ? [[made.init.slice(0, 16), { sha: made.init, t: made.t }]] : [],
+      ),
+    );
     const lists = new Map(run.text.map(({ id, text }) => [id, parseMedia(text)]));
     /** Playlist replies, in the order of their arrival. */
     this.playlists = run.get
@@ -55,7 +61,8 @@ export class History {
       ([first]) => first,
     );
     this.masters = run.get.filter(({ what, status }) => what === "master" && status);
-    this.lowered = run.get.filter((get) => get.lowered);
+    /** The seconds in which an edge said that its site had a ceiling. */
+    this.lowered = [...new Set(run.get.filter((get) => get.lowered).map(({ t }) => Math.round(t / 1000)))];
     this.faulty = this.#findFaulty();
     this.beyond = this.#findBeyond();
     this.#findPublished();
@@ -87,9 +94,9 @@ export class History {
     return !this.faulty.some((span) => span.node === node && overlaps(span, t, end));
   }
 
-  /** Whether a site's viewers were lowered about then. @param {number} t */
-  loweredAt(t) {
-    return this.lowered.some((get) => Math.abs(get.t - t) < 5000);
+  /** Whether a ceiling may have hidden a segment that was published then. @param {Made} segment @param {number} t */
+  hidden({ rendition, init }, t) {
+    return rendition > (init ? 1 : 0) && this.lowered.some((second) => Math.abs(second - t / 1000) < 5);
   }
 
   #findFaulty() {
@@ -119,10 +126,9 @@ export class History {
    */
   #findPublished() {
     const [stored, announced, told] = [new Map(), new Map(), new Map()];
+    for (const { t, shas } of this.run.put.filter(({ what }) => what === "segment"))
+      this.firstSent.set(shas[0], Math.min(t, this.firstSent.get(shas[0]) ?? Infinity));
     for (const put of [...this.run.put].sort((a, b) => a.end - b.end)) {
-      const [sha] = put.shas;
-      if (put.what === "segment")
-        this.firstSent.set(sha, Math.min(put.t, this.firstSent.get(sha) ?? Infinity));
       if (put.status < 200 || put.status > 299) continue;
       const first = put.what === "segment" ? stored : announced;
       for (const sha of put.shas) if (!first.has(sha)) first.set(sha, put.end);
@@ -131,7 +137,7 @@ export class History {
       if (put.status !== 200 && !put.shas.every((sha) => stored.get(sha) < put.t)) continue;
       for (const sha of put.shas) {
         const made = this.made.get(sha.slice(0, 16));
-        if (!made || this.published.has(made)) continue;
+        if (!made || this.published.has(made) || !(Number(this.firstSent.get(sha)) < put.end)) continue;
         const prompt = Math.max(stored.get(sha), announced.get(sha)) < made.t + PROMPT_MS;
         if (prompt || sha === put.shas.at(-1)) this.published.set(made, put.end);
       }

@@ -11,6 +11,7 @@ import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
  * @property {"one" | "any" | "all"} sendsTo One origin until it fails, any for each file, or all three.
  * @property {boolean} dates
  * @property {boolean} rough Whether it restarts, loses segments and ends.
+ * @property {boolean} fmp4 Whether segments have init segments, and rendition 0 is an audio group.
  * @property {boolean} loops Whether it crashes every few segments, from its first one on.
  */
 
@@ -28,6 +29,10 @@ export class Packager {
   /** What each rendition has cut since the last restart. @type {{ sha: string, t: number, lost: boolean }[][]} */
   #cuts = [];
   #take = 0;
+  /** Each rendition's init segment. @type {Buffer[]} */
+  #inits = [];
+  /** The segments whose upload has begun. */
+  #sent = new Set();
   /** The text of each playlist so far. */
   #texts = new Set();
 
@@ -74,10 +79,17 @@ export class Packager {
     this.#agent.destroy();
   }
 
-  /** File names and numbers begin again, as ffmpeg's do. */
+  /** File names and numbers begin again, as ffmpeg's do. The init segments may change. */
   #start() {
     this.#take++;
     this.#cuts = BANDWIDTHS.map(() => []);
+    if (this.habits.fmp4 && (this.#take === 1 || this.random.chance(50)))
+      this.#inits = BANDWIDTHS.map(() => this.random.bytes(800));
+  }
+
+  /** @param {number} rendition @param {number} number */
+  #name(rendition, number) {
+    return `v${rendition}_${number}.${this.habits.fmp4 ? "m4s" : "ts"}`;
   }
 
   /** @param {"restart" | "end" | "loss"} kind */
@@ -96,8 +108,15 @@ export class Packager {
     const usual = BANDWIDTHS[rendition] / 200;
     const body = random.bytes(random.between(usual / 2, usual * (random.chance(3) ? 40 : 2)));
     const cut = { sha: sha256(body), t: now() };
-    const name = `v${rendition}_${this.#cuts[rendition].push({ ...cut, lost }) - 1}.ts`;
-    this.stage.record.add("made", { ...cut, channel: habits.channel, rendition, slot, take: this.#take });
+    const number = this.#cuts[rendition].push({ ...cut, lost }) - 1;
+    const [name, init] = [this.#name(rendition, number), this.#inits[rendition]];
+    const place = { channel: habits.channel, rendition, slot, take: this.#take };
+    this.stage.record.add("made", { ...cut, ...place, init: init && sha256(init) });
+    if (init && number === 0) {
+      this.#send(rendition, [
+        { what: "init", name: `init_${rendition}.mp4`, body: init, shas: [sha256(init)], ends: false },
+      ]);
+    }
     /** @type {File} */
     const segment = { what: "segment", name, body, shas: [cut.sha], ends: false };
     const overtakes = random.chance(15);
@@ -107,8 +126,11 @@ export class Packager {
 
   /** @returns {File} */
   #master() {
-    const variants = BANDWIDTHS.map(
-      (bandwidth, i) => `#EXT-X-STREAM-INF:BANDWIDTH=${bandwidth}\nv${i}.m3u8\n`,
+    const audio = this.habits.fmp4 ? ',AUDIO="sound"' : "";
+    const variants = BANDWIDTHS.map((bandwidth, i) =>
+      audio && i === 0
+        ? '#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="sound",NAME="main",DEFAULT=YES,URI="v0.m3u8"\n'
+        : `#EXT-X-STREAM-INF:BANDWIDTH=${bandwidth}${audio}\nv${i}.m3u8\n`,
     );
     return {
       what: "master",
@@ -125,14 +147,15 @@ export class Packager {
     const first = this.#cuts[rendition].length - listed.length;
     const lines = [
       "#EXTM3U",
-      "#EXT-X-VERSION:3",
+      "#EXT-X-VERSION:6",
       "#EXT-X-TARGETDURATION:2",
       `#EXT-X-MEDIA-SEQUENCE:${first}`,
     ];
+    if (this.habits.fmp4) lines.push(`#EXT-X-MAP:URI="init_${rendition}.mp4"`);
     listed.forEach((_, i) => {
       const date = new Date(this.#cuts[0][0].t + (first + i) * SEGMENT_MS).toISOString();
       if (this.habits.dates) lines.push(`#EXT-X-PROGRAM-DATE-TIME:${date}`);
-      lines.push("#EXTINF:2.000,", `v${rendition}_${first + i}.ts`);
+      lines.push("#EXTINF:2.000,", this.#name(rendition, first + i));
     });
     if (ends) lines.push("#EXT-X-ENDLIST");
     const shas = listed.map((cut) => cut.sha);
@@ -152,7 +175,7 @@ export class Packager {
       for (const file of files) {
         lane.length++;
         lane.tail = lane.tail.then(async () => {
-          while (this.stage.open && lane.length <= LONGEST_BACKLOG) {
+          while (this.stage.open && (lane.length <= LONGEST_BACKLOG || file.what === "init")) {
             if (await this.#put(origin ?? this.#choose(), file)) break;
             await this.stage.rest(origin ? 500 : 50);
           }
@@ -177,6 +200,7 @@ export class Packager {
   async #put(origin, { name, body, ...file }) {
     const { stage } = this;
     const { channel } = this.habits;
+    if (file.what === "segment") this.#sent.add(file.shas[0]);
     const reply = await request(`${origin.url}/ingest/${channel}/${name}`, {
       method: "PUT",
       headers: { authorization: `Bearer ${stage.token}` },
@@ -186,8 +210,9 @@ export class Packager {
     });
     const { t, end, status } = reply;
     stage.record.add("put", { t, end, channel, origin: origin.name, ...file, status, said: `${reply.body}` });
-    const newest = file.shas.at(-1);
-    if (status === 200 && file.what === "playlist" && !file.echo && newest && !stage.published.has(newest)) {
+    const newest = file.shas.at(-1) ?? "";
+    const published = status === 200 && file.what === "playlist" && !file.echo && this.#sent.has(newest);
+    if (published && !stage.published.has(newest)) {
       stage.published.set(newest, t);
       stage.onPublished(newest);
     }

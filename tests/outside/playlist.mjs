@@ -8,6 +8,8 @@
  * @property {number} duration In milliseconds.
  * @property {number} period The discontinuity sequence number.
  * @property {string} date
+ * @property {string} map The URI of its init segment, if it has one.
+ * @property {boolean} gap
  */
 
 /** @param {string} uri */
@@ -22,11 +24,13 @@ export function parseMedia(text) {
   const entries = [];
   let period = value("DISCONTINUITY-SEQUENCE");
   let duration = NaN;
-  let date = "";
+  let [date, map, gap] = ["", "", false];
   for (const line of text.split("\n")) {
     if (line === "#EXT-X-DISCONTINUITY") period++;
     else if (line.startsWith("#EXTINF:")) duration = Math.round(parseFloat(line.slice(8)) * 1000);
     else if (line.startsWith("#EXT-X-PROGRAM-DATE-TIME:")) date = line.slice(25);
+    else if (line.startsWith("#EXT-X-MAP:")) map = line.split('"')[1];
+    else if (line === "#EXT-X-GAP") gap = true;
     else if (line && !line.startsWith("#")) {
       entries.push({
         number: first + entries.length,
@@ -35,19 +39,25 @@ export function parseMedia(text) {
         duration,
         period,
         date,
+        map,
+        gap,
       });
-      [duration, date] = [NaN, ""];
+      [duration, date, gap] = [NaN, "", false];
     }
   }
   const ended = /^#EXT-X-ENDLIST$/m.test(text);
   return { first, last: first + entries.length - 1, entries, ended, target: value("TARGETDURATION") };
 }
 
-/** @param {string} text */
+/** The audio group's one playlist comes first, and has no bandwidth. @param {string} text */
 export function parseMaster(text) {
+  const audio = text.matchAll(/^#EXT-X-MEDIA:.*()URI="(.+?)"/gm);
   const variants = text.matchAll(/^#EXT-X-STREAM-INF:(?:.*,)?BANDWIDTH=(\d+).*\n(.+)$/gm);
-  return [...variants].map(([, bandwidth, uri]) => ({ bandwidth: Number(bandwidth), uri }));
+  return [...audio, ...variants].map(([, bandwidth, uri]) => ({ bandwidth: Number(bandwidth), uri }));
 }
+
+/** The files that an entry names. A gap has none. @param {Entry} entry */
+export const filesOf = ({ uri, map, gap }) => (gap ? [] : map ? [map, uri] : [uri]);
 
 /** The path that `uri` names in the playlist at `path`. @param {string} path @param {string} uri */
 export const follow = (path, uri) => new URL(uri, `http://edge${path}`).pathname;

@@ -1,6 +1,6 @@
 // Probes follow every rendition on every edge, all in one session, and fetch each segment as it is listed.
 import { Client } from "./client.mjs";
-import { follow, withoutToken } from "./playlist.mjs";
+import { filesOf, follow, withoutToken } from "./playlist.mjs";
 import { now } from "./record.mjs";
 import { BANDWIDTHS } from "./stage.mjs";
 
@@ -26,7 +26,8 @@ async function probeEdge(stage, client, edge, variant, event) {
   while (going()) {
     const began = now();
     const list = await client.playlist(edge, variant);
-    for (const entry of list?.entries ?? []) if (entry.number >= next) fetch(follow(variant.path, entry.uri));
+    const news = list?.entries.filter((entry) => entry.number >= next) ?? [];
+    for (const uri of new Set(news.flatMap(filesOf))) fetch(follow(variant.path, uri));
     next = Math.max(next, (list?.last ?? -1) + 1);
     if (list?.ended) event.ended = Math.min(event.ended, now());
     await stage.rest(began + PROBE_MS - now());

@@ -47,7 +47,7 @@ export class RecordWriter {
 export function emptyRun() {
   const clients = { made: [], put: [], get: [], text: [], mishap: [], watch: [], crowd: [], stall: [] };
   const cluster = { setup: [], copies: [], fault: [], repair: [], exit: [], sample: [], lag: [], sweep: [] };
-  return { ...clients, ...cluster };
+  return { ...clients, ...cluster, ceiling: [] };
 }
 
 /** Each process of a run writes a file of its own. @param {string} folder */

@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { LocalCluster } from "./cluster.mjs";
 import { hasFile, mountSmall } from "./disks.mjs";
-import { Faults } from "./faults.mjs";
+import { Faults, keepLowering } from "./faults.mjs";
 import { Network } from "./network.mjs";
 import { keepSampling, watchForLag } from "./observe.mjs";
 import { Packager } from "./packager.mjs";
@@ -18,7 +18,7 @@ import { keepBlocking, keepRewinding } from "./viewers.mjs";
 
 /**
  * Times are in milliseconds.
- * @typedef {{ out: string, seed: string, duration: number, viewers: number, retention: number, soak: boolean }} Options
+ * @typedef {{ out: string, seed: string, duration: number, viewers: number, rough?: number, retention: number, soak: boolean }} Options
  */
 
 /** Long enough for the last segment's deadline to pass. */
@@ -26,9 +26,9 @@ const LAST_LOOK_MS = 5000;
 
 /**
  * @param {Stage} stage @param {Random} random @param {Options} options
- * @param {{ rough?: number, cluster?: LocalCluster, faults?: Promise<void>, suffix?: string }} place
+ * @param {{ cluster?: LocalCluster, faults?: Promise<unknown>, suffix?: string }} place
  */
-async function perform(stage, random, { out, viewers }, { rough: more = 0, cluster, faults, suffix = "" }) {
+async function perform(stage, random, { out, viewers, rough: more = 0 }, { cluster, faults, suffix = "" }) {
   stage.record.add("setup", stage.setup);
   const [match, rough, quiet] = ["match", "rough", "quiet"].map((name) => name + suffix);
   const channels = [match, rough, quiet, ...Array.from({ length: more }, (_, i) => `${rough}-${i}`)];
@@ -42,6 +42,7 @@ async function perform(stage, random, { out, viewers }, { rough: more = 0, clust
       dates: own.chance(50),
       rough: channel.startsWith(rough),
       loops: i > 2 && i % 2 === 1,
+      fmp4: i > 2 && i % 3 !== 0,
     }).run();
   });
   const audience = [
@@ -67,7 +68,7 @@ function openRecord(out) {
 
 /**
  * Starts a cluster and causes the faults. `cuts` and `fullDisks` need namespaces of the run's own.
- * @param {Options & { program: string, cuts?: boolean, rough?: number, clocks?: boolean, fullDisks?: boolean, beyond: number }} options
+ * @param {Options & { program: string, cuts?: boolean, clocks?: boolean, orders?: boolean, fullDisks?: boolean, beyond: number }} options
  */
 export async function recordLocal(options) {
   const { out, seed, duration, viewers, retention, soak, program, cuts, clocks, fullDisks, beyond } = options;
@@ -90,7 +91,7 @@ export async function recordLocal(options) {
     const nodes = cluster.nodes.map(({ name, role, url, admin_url }) => ({ name, role, url, admin_url }));
     const stage = new Stage(
       record,
-      { nodes, retention, maxViewers: shape.maxViewers, soak },
+      { nodes, retention, maxViewers: shape.maxViewers, soak, oneSite: true },
       cluster.token,
       duration,
     );
@@ -101,8 +102,11 @@ export async function recordLocal(options) {
         sha,
         count: origins.filter((one) => hasFile(one.data_dir, sha)).length,
       });
-    const faults = new Faults(stage, cluster, network).run(random.fork("faults"), beyond);
-    await perform(stage, random, options, { rough: options.rough, cluster, faults });
+    const faults = Promise.all([
+      new Faults(stage, cluster, network, options.orders).run(random.fork("faults"), beyond),
+      options.orders && keepLowering(stage, cluster, random.fork("ceilings")),
+    ]);
+    await perform(stage, random, options, { cluster, faults });
 
     // All nodes die at once, and one origin stays away: any two must hold everything.
     await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));

@@ -19,6 +19,7 @@ const { values, positionals } = parseArgs({
     beyond: { type: "string", default: "15" },
     cuts: { type: "boolean", default: false },
     rough: { type: "string", default: "0" },
+    orders: { type: "boolean", default: false },
     clocks: { type: "boolean", default: false },
     "full-disks": { type: "boolean", default: false },
     cluster: { type: "string" },
@@ -36,6 +37,7 @@ const options = {
   seed: `${values.seed}`,
   duration: Number(values.seconds) * 1000,
   viewers: Number(values.viewers),
+  rough: Number(values.rough),
   retention: Number(values.retention) * 1000,
   soak: Boolean(values.soak),
 };
@@ -62,7 +64,7 @@ if (verb === "local") {
     program,
     cuts: values.cuts,
     clocks: values.clocks,
-    rough: Number(values.rough),
+    orders: values.orders,
     fullDisks: values["full-disks"],
     beyond: Number(values.beyond),
   });

@@ -65,6 +65,7 @@ export function specimen() {
     mostFetches: 1,
   };
   for (let t = 0; t < 3_600_000; t += 60_000) run.sample.push({ t, ...use });
+  run.ceiling.push({ t: -900, end: -800, bandwidth: 6_000_000, done: true });
   run.repair.push({ t: 45_000, end: 46_000, node: origin, lacked: 0, whole: true });
   run.sweep.push({ t: 61_000, end: 62_000 });
   return run;

@@ -1,7 +1,7 @@
 // The last look: every segment that should still be there is fetched once more.
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "./client.mjs";
-import { follow, withoutToken } from "./playlist.mjs";
+import { filesOf, follow, withoutToken } from "./playlist.mjs";
 import { now } from "./record.mjs";
 
 const AT_ONCE = 8;
@@ -38,8 +38,8 @@ export async function sweep(stage) {
   )) {
     const rewind = { rendition, path: path.replace(/\.m3u8$/, "-rewind.m3u8") };
     const list = await insist(channel, (client, edge) => client.playlist(edge, rewind));
-    for (const entry of list?.entries ?? []) {
-      const segment = follow(path, entry.uri);
+    for (const uri of list?.entries.flatMap(filesOf) ?? []) {
+      const segment = follow(path, uri);
       wanted.set(withoutToken(segment), { t, channel, path: segment });
     }
   }

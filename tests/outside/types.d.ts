@@ -18,6 +18,8 @@ export interface Setup {
   retention: number;
   maxViewers: number;
   soak: boolean;
+  /** Whether all edges are known to be of one site. */
+  oneSite?: boolean;
 }
 
 /** A segment that a packager cut. Slots count a channel's cuts, and takes its packager's restarts. */
@@ -28,13 +30,15 @@ export interface Made {
   slot: number;
   take: number;
   sha: string;
+  /** With fMP4, the SHA-256 of its init segment. Rendition 0 is then the audio. */
+  init?: string;
 }
 
 /** Status 0 means that no whole reply came. A playlist's `shas` are those that it lists, oldest first. */
 export interface Put extends Span {
   channel: string;
   origin: string;
-  what: "master" | "playlist" | "segment";
+  what: "master" | "playlist" | "segment" | "init";
   shas: string[];
   ends: boolean;
   /** A playlist that comes without its newest segment, in the very words of an earlier take: it reads as a lagging copy. */
@@ -95,6 +99,8 @@ export interface Events {
   stall: Span & { channel: string; session: number; why: string };
   /** How many origins had a segment's file when its playlist was acknowledged. */
   copies: { t: number; sha: string; count: number };
+  /** The operator set the site's ceiling, or lifted it with 0. An order that is not `done` may still have arrived. */
+  ceiling: Span & { bandwidth: number; done: boolean };
   fault: Fault;
   /** From an origin's return until its files were whole. `lacked` counts bad files when it first said so. */
   repair: Span & { node: string; lacked: number; whole: boolean };
