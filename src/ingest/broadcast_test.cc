@@ -12,8 +12,8 @@ namespace {
 using Segment = RoughPackager::Segment;
 
 constexpr Duration kSegmentTime = RoughPackager::kSegmentTime;
-// Steps after an obscure restart, by which the renditions must be level again.
-constexpr int kHealingSteps = 8;
+// After an obscure restart, renditions must be level again within this many steps in which none is late.
+constexpr int kHealingSteps = 6;
 // A run of no more segments than this looks just like the beginning of the next.
 constexpr int kShortRun = 3;
 
@@ -50,6 +50,7 @@ class Broadcast {
 
   std::size_t restarts() const { return packager_.runs.size() - 1; }
   std::size_t obscure_restarts = 0;
+  std::size_t excused_steps() const { return obscure_.size(); }
 
  private:
   using Places = std::map<Number, const Segment*>;
@@ -71,6 +72,7 @@ class Broadcast {
     const int from = std::max(before, restart - kShortRun);
     int mishaps = 0;
     bool crossed = false;
+
     for (const auto& [content, segment] : packager_.segments) {
       if (segment.step < from || segment.step > restart) continue;
       mishaps += segment.came() > segment.made + kSegmentTime / 2 ? 1 : 0;
@@ -82,7 +84,18 @@ class Broadcast {
   }
 
   void excuse(int from, int to) {
-    for (int step = from; step < to + kHealingSteps; ++step) obscure_.insert(step);
+    for (int step = from, calm = 0; calm < kHealingSteps && step < RoughPackager::kSteps; ++step) {
+      obscure_.insert(step);
+      calm += step >= to && !has_late_segment(step) ? 1 : 0;
+    }
+  }
+
+  bool has_late_segment(int step) const {
+    for (int rendition = 0; rendition < RoughPackager::kRenditions; ++rendition) {
+      const Segment& segment = packager_.segments.at(Segment{rendition, step}.content());
+      if (segment.came() != Segment::kNever && segment.came() >= segment.made + kSegmentTime) return true;
+    }
+    return false;
   }
 
   void check_once_each(const timeline::Event& event) {
@@ -162,14 +175,17 @@ TEST(Broadcasts, ComeOutInOrderOnceEachAndAligned) {
   const int seeds = setting("TIDEWAVE_SEEDS", 200);
   std::size_t restarts = 0;
   std::size_t obscure = 0;
+  std::size_t excused = 0;
   for (int seed = first; seed < first + seeds; ++seed) {
     Broadcast broadcast(seed);
     SCOPED_TRACE(fmt::format("seed {}: {}", seed, broadcast.story()));
     broadcast.check();
     restarts += broadcast.restarts();
     obscure += broadcast.obscure_restarts;
+    excused += broadcast.excused_steps();
   }
-  fmt::print("{} restarts, {} of them obscure\n", restarts, obscure);
+  fmt::print("{} of {} restarts were obscure, and {} of {} steps excused\n", obscure, restarts, excused,
+             seeds * RoughPackager::kSteps);
   // The exception must stay one.
   EXPECT_TRUE(seeds < 100 || obscure * 10 < restarts);
 }

@@ -70,7 +70,9 @@ bool Claim::fits_take() const {
   if (!connects() || is_redated() || is_out_of_reach(newest()) || is_refused(channel, track, origin))
     return false;
   const Duration lag = lag_of(channel, track, origin);
-  if (lag > 0s && heard - lag < track.began + kMostOvertaking) return false;
+  // It was sent before the take's first bytes, so it can only have overtaken those.
+  const bool precedes = track.began > 0s && heard - lag < track.began + kMostOvertaking;
+  if (precedes && (lag > 0s || listing.ended || newest() >= track.arrived)) return false;
   const auto rivals = count_rivals(channel, track, origin);
   // A copy that has yet to show that it is in this take must not end it.
   if (listing.ended && track.copies[origin].take != track.take && rivals > 1) return false;

@@ -93,8 +93,8 @@ struct Awaited {
   ListedSegment segment;
   OriginIndex origin = 0;
   StreamClock listed{};
-  std::optional<timeline::Object>
-      bytes;  // Once it has them, it is given up only for want of an init or a key.
+  // Once it has these, it is given up only for want of an init or a key.
+  std::optional<timeline::Object> bytes;
 };
 
 struct Copy {
@@ -128,7 +128,7 @@ struct TrackNote {
   std::string path;
   TakeId take = 0;
   StreamClock began{};   // Bytes that came earlier belong to another take.
-  bool replays = false;  // The take began with bytes that an earlier one had published.
+  bool replays = false;  // The take has bytes that an earlier one had published.
   bool opening = true;   // The take has published nothing yet.
   std::array<Copy, kOrigins> copies{};
 
@@ -161,8 +161,7 @@ struct TrackNote {
   Duration silence() const { return target_duration + 1s; }
   // Requests that are no further apart than this came together.
   Duration moment() const { return target_duration / 2; }
-  // When a restart at another origin stops waiting for the take to go on. That holds it up for under a
-  // second.
+  // Until when a restart at another origin waits for the take to go on: under a second past its due time.
   StreamClock contested_until() const { return advanced + target_duration + 800ms; }
   // Whether some copy's bytes are waiting for the others to fall silent.
   bool is_contested() const {

@@ -144,6 +144,31 @@ TEST_F(Restarts, ALastRunOfOneSegmentMayGoToTwoOrigins) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
 }
 
+TEST_F(Restarts, AnEndMarkerThatAwaitedALostSegmentDoesNotMarkTheNextRun) {
+  broadcast({lo('a')}, 0, 2);
+  wait(2s);
+  EXPECT_EQ(lo('a').end(2), 202);
+  EXPECT_EQ(lo('b').at(1).push(0), 200);
+  EXPECT_TRUE(broadcast({lo('b').at(1)}, 1, 5));
+  EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3 b4");
+}
+
+TEST_F(Restarts, ALaggingCopysPlaylistIsNotRefusedForTheNextRunsSegment) {
+  for (int number = 0; number < 4; ++number) {
+    wait(2s);
+    push_together(teed('a', {0, 1, 2}), number);
+  }
+  wait(2s);
+  push_together(teed('b', {0, 1}), 0);
+  wait(2s);
+  for (const Encoder& copy : teed('c', {0, 1})) copy.upload(0);
+  const auto lagging = start_put("lo.m3u8", lo('b').playlist(0), 2);
+  wait(10ms);
+  EXPECT_EQ(lo('c').list(0), 200);
+  EXPECT_EQ(await(lagging).status / 100, 2);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 | c0");
+}
+
 TEST_F(Restarts, ACopyThatLagsDoesNotEndTheNextRun) {
   for (int number = 0; number < 4; ++number) {
     wait(2s);

@@ -62,14 +62,25 @@ bool is_pending(const Claim& claim) {
   return false;
 }
 
+// Whether new bytes have only just come under the name, so that another listing may yet publish them.
+bool awaits_its_listing(const Claim& claim, const FileNote& file) {
+  return std::ranges::any_of(file.uploads, [&](const auto& upload) {
+    return upload && upload->is_new() && !upload->spent &&
+           claim.channel.now() < std::min(upload->clock, claim.heard) + kDoubt;
+  });
+}
+
 // Whether the listing's newest segment may be still to come.
 bool may_have_overtaken(const Claim& claim, const FileNote* file) {
   if (file == nullptr) return true;
   const TrackNote& track = claim.track;
-  const bool has_just_come = std::ranges::any_of(file->uploads, [&](const auto& upload) {
-    return upload && claim.heard < upload->last_came() + track.moment() &&
-           file->has_version(upload->object.digest);
-  });
+  const bool has_just_come =
+      claim.dating() != Claim::Dating::kLater && std::ranges::any_of(kEveryOrigin, [&](OriginIndex at) {
+        const auto& upload = file->uploads[at];
+        if (!upload || !file->has_version(upload->object.digest)) return false;
+        return claim.heard <
+               (at == claim.origin ? upload->last_came() : file->first_came(*upload)) + track.moment();
+      });
   return !has_just_come &&
          (track.copies[claim.origin].held || file->missed || !file->is_at(track.take, claim.newest()));
 }
@@ -137,6 +148,8 @@ Verdict verdict_on(const ChannelDraft& channel, const TrackNote& track, const Li
     return file != nullptr && file->has_version(checksum);
   };
   if (!std::ranges::all_of(copy.meant, is_accepted)) {
+    if (file != nullptr && awaits_its_listing(claim, *file))
+      return {Kind::kUndecided, "waiting for another origin's playlist"};
     return {Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", newest)};
   }
   if (copy.standing == Copy::Standing::kTooLate) {

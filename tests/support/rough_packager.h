@@ -32,7 +32,7 @@ class RoughPackager {
     Duration made{};
     Duration stored = kNever;     // When its upload was first acknowledged.
     Duration announced = kNever;  // When its own playlist first reached an origin.
-    // The step at which its bytes first came, if that was in a later run and under a name that this may mean.
+    // The step at which its bytes first came, if that was in a later run that had about reached its name.
     std::optional<int> strayed_at;
     std::set<OriginIndex> received_by;
     bool listed = false;    // Some playlist that lists it has reached an origin.
@@ -223,8 +223,8 @@ class RoughPackager {
     segment.received_by.insert(origin);
     if (!is_first) return;
     last_under_[segment.path()] = &segment;
-    const bool is_near = segment.sequence() <= 2 || std::abs(step_ - runs.back() - segment.sequence()) <= 3;
-    if (segment.run != runs.back() && is_near) segment.strayed_at = step_;
+    if (segment.run != runs.back() && segment.sequence() <= step_ - runs.back() + 2)
+      segment.strayed_at = step_;
   }
 
   // The segments that a 2xx for this playlist says are published: its newest, and those that came in time
