@@ -29,7 +29,7 @@ run each, in MB for the largest origin, a minute into the run:
 | Before | 1,998, and rising | 2,265 |
 | **One lasting thread that trims after itself, and both limits fixed at 1 MiB** | 187 | 582 |
 
-That the full-count run's origins had so few cores was not recorded, so this is the likely cause and not a proven one.
+The cores of that full-count run's origins were not recorded. The next such run, with this change, peaked at 378 MB.
 
 | Other option | Why not (reasoned only) |
 |---|---|

@@ -14,13 +14,30 @@ where in a database it can cost all. The ledger lives in memory, so its file nee
 The price is two syncs for each object, of the file and its folder. Refilling 94,900 small objects took 36 s on
 disk and 17-19 s on tmpfs. One full-size channel takes 3.2 s, against a limit of 30, so objects are not packed.
 
+## Repair between regions
+
+Every benchmark had the origins side by side, where the disk sets the pace. But repair asked for 16 objects a round trip,
+which at 80 ms is 200 a second: eight minutes for 51 channels. One run each:
+
+| Repair | 3,000 small objects at 80 ms, simulated | 51 channels side by side, on disk |
+|---|---|---|
+| An object a request (until `99bbff4`) | 15.9 s | 14.7 s |
+| **Up to 128 objects or 512 KiB a request** | 1.5 s | 13.9 s |
+
+More single requests at once would each need a connection and its handshake. A batch is only a first try, with no hedge
+or retry of its own: whatever it lacks goes the old way, which also serves a peer that does not know batches.
+
+The next limit is the two syncs for each object. A script that wrote 7 KB files on this disk managed 5,200 a second with
+eight threads, and 2,400 with 32. Writing a hundred, starting their write-back and only then syncing them gave 9,800 to 13,100.
+That needs a new operation on the disk's port, and was not built.
+
 ## Compaction
 
 | Design | Result |
 |---|---|
 | Encode the ledger on the loop (until `c1426e1`) | Fine at 51 channels, with a 23 MB journal. At 510, the benchmark lost a segment after 215 of 300 rounds: it came over 2.5 s after its siblings. The stall was not timed, and the machine was loaded, but this was the only long task on the loop. |
 | The same, with the origins taking turns | Already in place in that run. It keeps two origins free to commit, but the packager talks to the one that stalls. |
-| **A thread replays the journal file into a new one** | The 510-channel run finished. The thread shares nothing with the live ledger. It costs a second copy of the ledger: 351-367 MB at 51 channels, against 203 MB. |
+| **A thread replays the journal file into a new one** | The 510-channel run finished. The thread shares nothing with the live ledger. It costs a second copy of the ledger [while it runs](origin-memory.md). |
 
 Peers that are far behind now get the journal file itself, so serving them encodes nothing either. A shield's
 snapshot is still encoded on the loop, and so is the checkpoint after damage.
@@ -61,5 +78,5 @@ Throughput is the same. The worst case was not explained; the flood's opening bu
 
 ## Still slow
 
-With 510 channels uploading at one instant, a segment takes about 1 s, and the lead changed hands (12 campaigns in
-the run). Every cost is about ten times that of 51 channels, and one loop carries it all.
+With 510 channels uploading at one instant, a segment takes up to 1.1 s, and the lead keeps changing hands (22 campaigns
+in the run, and 12 in an earlier one on more cores, before calls under way counted as slow). Every cost is about ten times that of 51 channels, and one loop carries it all.

@@ -45,8 +45,8 @@ a segment showed the tail in a minute. It had four parts:
 |---|---|
 | A lagging leader was replaced late | Fixed ([origin-agreement.md](origin-agreement.md#who-takes-over)) |
 | The stream clock lost time, which lengthened ingest's holds | Fixed ([the same](origin-agreement.md#the-stream-clock)) |
-| A packager restarted just after its retries, and its own last copy passed for a rival | See [ingest.md](ingest.md) |
-| The packager had drawn a paused origin five times running. It then took 1.8 s to send its own backlog over 80 ms links, each upload in the usual time (seed 30116838) | The check counts from when a segment is made, so it blames the origins |
+| A packager restarted just after its retries, and its own last copy passed for a rival | Ingest's to decide. On 8945389 such a hold still took up to 0.99 s |
+| The packager had drawn a paused origin five times running. It then took 1.8 s to send its own backlog over 80 ms links, each upload in the usual time (seed 30116838) | The check was wrong. Each segment of such a backlog now adds its faultless time, and is itself held to the bound from when its turn comes |
 
 The late end marker had no single cause. The 3 s hold on a clock that is 5% slow, 1.2δ and two round trips leave little of
 the 4 s. Deadlines also fired at the next heartbeat, up to 100 ms late, and now fire on time. Of 2,000 matches, 39 took 3.75 s or
