@@ -3,7 +3,7 @@ import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import net from "node:net";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { now } from "./record.mjs";
 import { request } from "./request.mjs";
@@ -23,6 +23,27 @@ async function freePorts() {
     await Promise.all(servers.map((server) => new Promise((closed) => server.close(closed))));
     if (results.every((result) => result.status === "fulfilled")) return base;
   }
+}
+
+/**
+ * Reads the `cluster.toml` that `tidewave init` wrote, or a file in the form of `nodes.json`.
+ * @param {string} path
+ * @returns {{ nodes: import("./types.js").Node[], ingest_token: string, edge_max_viewers?: number }}
+ */
+export function describe(path) {
+  const text = fs.readFileSync(path, "utf8");
+  if (!path.endsWith(".toml")) return JSON.parse(text);
+  /** @param {string} table @param {string} key */
+  const value = (table, key) => new RegExp(`^${key} = "?([^"\n]*)`, "m").exec(table)?.[1] ?? "";
+  const [head, ...tables] = text.split("\n[[node]]");
+  const nodes = tables.map((table) => ({
+    name: value(table, "name"),
+    role: /** @type {LocalNode["role"]} */ (value(table, "role")),
+    url: `http://${value(table, "host")}:${value(table, "port")}`,
+    admin_url: `http://${value(table, "host")}:${value(table, "admin_port")}`,
+  }));
+  const token = fs.readFileSync(join(dirname(path), "secrets/ingest.token"), "utf8").trim();
+  return { nodes, ingest_token: token, edge_max_viewers: Number(value(head, "max_viewers")) };
 }
 
 export class LocalCluster {

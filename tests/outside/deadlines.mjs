@@ -171,7 +171,16 @@ export function answered(history, expect) {
   }
 }
 
-/** A viewer may stall only when its packager was late or broke off. @type {Check} */
+/**
+ * Whether a player's edge hung when it had only its first segment. That lasts no longer than its patience.
+ * @param {History} history @param {import("./types.js").Get[]} fetches The session's @param {number} t
+ */
+function hungAtStart(history, [first, second], t) {
+  const hung = first?.status === 200 && second?.body === "no progress";
+  return hung && t < second.end + 100 && !history.sound(second.edge, second.t, second.end);
+}
+
+/** A viewer may stall only when its packager was late or broke off, or its edge hung at once. @type {Check} */
 export function noStalls(history, expect) {
   const { run } = history;
   const slow = run.put.filter((put) => put.status === 0 && !history.sound(put.origin, put.t, put.end));
@@ -187,6 +196,8 @@ export function noStalls(history, expect) {
   );
   const excuses = [...mishaps, ...slow.filter(({ channel }) => !copied.has(channel))];
   const stalls = groupBy(run.stall, ({ session }) => session);
+  const stalled = run.get.filter(({ what, session }) => what === "segment" && stalls.has(session));
+  const fetches = groupBy(stalled, ({ session }) => session);
   for (const { session, who, what, status, t } of run.get) {
     if (what !== "master" || status !== 200 || who === "probe" || who === "blocker") continue;
     const stall = stalls
@@ -194,6 +205,7 @@ export function noStalls(history, expect) {
       ?.find(
         ({ t, channel }) =>
           history.covered(t - 6000, t) &&
+          !hungAtStart(history, fetches.get(session) ?? [], t) &&
           !excuses.some((one) => one.channel === channel && overlaps(one, t - 15_000, t)),
       );
     const length = Math.round(Number(stall?.end) - Number(stall?.t));

@@ -2,7 +2,7 @@
 import fs from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { LocalCluster } from "./cluster.mjs";
+import { describe, LocalCluster } from "./cluster.mjs";
 import { hasFile, mountSmall } from "./disks.mjs";
 import { Faults, keepLowering } from "./faults.mjs";
 import { Network } from "./network.mjs";
@@ -127,11 +127,9 @@ export async function recordLocal(options) {
  */
 export async function recordRemote(options) {
   const { out, seed, duration, retention, soak, description, sweepAfter } = options;
-  const described = JSON.parse(fs.readFileSync(description, "utf8"));
+  const described = describe(description);
   const record = openRecord(out);
-  /** @type {import("./types.js").Node[]} */
-  const all = described.nodes;
-  const nodes = all.map(({ name, role, url, admin_url }) => ({ name, role, url, admin_url }));
+  const nodes = described.nodes.map(({ name, role, url, admin_url }) => ({ name, role, url, admin_url }));
   const setup = { nodes, retention, maxViewers: described.edge_max_viewers ?? 0, soak };
   const stage = new Stage(record, setup, described.ingest_token, duration);
   await perform(stage, new Random(seed), options, { suffix: `-${Date.now().toString(36)}` });

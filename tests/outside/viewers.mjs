@@ -8,6 +8,7 @@ import { SEGMENT_MS } from "./stage.mjs";
 /** @import { Random } from "./random.mjs" */
 
 const BUFFER_MS = 6000;
+const ARRIVAL_MS = 15_000;
 const CROWD_MS = 14_000;
 const BETWEEN_CROWDS_MS = 300_000;
 
@@ -150,9 +151,10 @@ const indices = (count, { part, parts }) =>
 
 /** One in four of the first 64 viewers hops, and one in 19 of the rest. @param {Stage} stage @param {Random} random @param {Share} share */
 export async function playShare(stage, random, share) {
-  const viewers = indices(share.viewers, share).map((i) =>
-    keepWatching(stage, random.fork(i), i % (i < 64 ? 4 : 19) ? "viewer" : "hopper", share.channels),
-  );
+  const viewers = indices(share.viewers, share).map(async (i) => {
+    await stage.rest(i < 64 ? 0 : (i * ARRIVAL_MS) / share.viewers);
+    await keepWatching(stage, random.fork(i), i % (i < 64 ? 4 : 19) ? "viewer" : "hopper", share.channels);
+  });
   await Promise.all([...viewers, sendCrowds(stage, random.fork("crowds"), share)]);
 }
 
