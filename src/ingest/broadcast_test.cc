@@ -32,7 +32,7 @@ class Broadcast {
   std::string story() const {
     std::string text = packager_.habits();
     for (const auto& event : events()) {
-      for (timeline::TrackId id = 0; id < event->tracks.size(); ++id) text += "\n" + rig_.listed(*event, id);
+      for (std::size_t id = 0; id < event->tracks.size(); ++id) text += "\n" + rig_.listed(*event, id);
     }
     return std::getenv("TIDEWAVE_TRACE") == nullptr ? text : text + packager_.trace;
   }

@@ -47,13 +47,15 @@ void fill_awaited(ChannelDraft& channel, TrackNote& track, std::optional<StreamC
 // One listing from one origin, and what is done with the bytes that it names.
 class Hearing {
  public:
-  Hearing(ChannelDraft& channel, TrackNote& track, const Listing& listing, OriginIndex origin)
+  Hearing(ChannelDraft& channel, TrackNote& track, const Listing& listing, OriginIndex origin,
+          bool may_doubt = true)
       : channel_(channel),
         track_(track),
         listing_(listing),
         origin_(origin),
         copy_(track.copies[origin]),
-        claim_{channel, track, listing, origin, copy_.heard} {}
+        claim_{channel, track, listing, origin, copy_.heard},
+        may_doubt_(may_doubt) {}
 
   void decide() {
     if (copy_.standing != Standing::kRefused) copy_.astray.reset();
@@ -70,7 +72,7 @@ class Hearing {
  private:
   // False if nothing more is to be made of the listing for now.
   bool deal_with(const Arrival& arrival) {
-    switch (fate_of(claim_, arrival)) {
+    switch (fate_of(claim_, arrival, may_doubt_)) {
       case Fate::kBegins:
         begin(arrival);
         return take(arrival);
@@ -224,6 +226,7 @@ class Hearing {
   OriginIndex origin_;
   Copy& copy_;  // It holds nothing while it is heard.
   const Claim claim_;
+  const bool may_doubt_;
   const Sequence listed_before_ = track_.unlisted;
   bool brought_newest_ = false;
 };
@@ -240,6 +243,21 @@ void hear(ChannelDraft& channel, TrackNote& track, const Listing& listing, const
   copy.held.reset();
   copy.meant = bytes_meant({channel, track, listing, stamp.origin, copy.heard});
   Hearing(channel, track, listing, stamp.origin).decide();
+}
+
+void make_way_for(ChannelDraft& channel, const Uploaded& uploaded) {
+  const FileNote* file = channel.file(uploaded.path);
+  if (file == nullptr || std::ranges::count(file->seen, uploaded.object.digest.prefix(), &Seen::checksum) > 0)
+    return;
+  const auto names_it = [&](const ListedSegment& segment) { return segment.path == uploaded.path; };
+  for (TrackNote& track : channel.tracks) {
+    for (const OriginIndex origin : kEveryOrigin) {
+      auto& held = track.copies[origin].held;
+      if (track.doubting_until == 0s || !held || std::ranges::none_of(held->segments, names_it)) continue;
+      if (const auto listing = std::exchange(held, {}))
+        Hearing(channel, track, *listing, origin, false).decide();
+    }
+  }
 }
 
 std::optional<StreamClock> reconsider_held(ChannelDraft& channel, TrackNote& track) {

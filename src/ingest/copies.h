@@ -12,6 +12,9 @@ namespace tidewave::ingest {
 
 void hear(ChannelDraft& channel, TrackNote& track, const Listing& listing, const Stamp& stamp);
 
+// Ends any doubt about the bytes that this upload is about to replace.
+void make_way_for(ChannelDraft& channel, const Uploaded& uploaded);
+
 // Looks again at the listings that are held, and at the awaited segments that have no bytes. Gives the time
 // at which to do so again.
 std::optional<StreamClock> reconsider_held(ChannelDraft& channel, TrackNote& track);

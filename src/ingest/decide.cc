@@ -63,6 +63,7 @@ class FactTaker {
     if (note_.uploads_counted >= kMostUploads) {
       return {Kind::kOverLimit, fmt::format("a channel takes {} uploads in 10 minutes", kMostUploads)};
     }
+    make_way_for(channel_, uploaded);
     if (note_upload(channel_, uploaded, stamp_)) {
       ++note_.uploads_counted;
       postpone_end(channel_, uploaded, stamp_.origin);

@@ -37,18 +37,21 @@ std::optional<StreamClock> end_due(const ChannelDraft& channel) {
 
 void postpone_end(ChannelDraft& channel, const Uploaded& uploaded, OriginIndex origin) {
   if (!end_due(channel)) return;
+  const FileNote& file = *channel.file(uploaded.path);
+  const auto& upload = file.uploads[origin];
+  if (!upload || upload->novelty == Upload::Novelty::kEcho) return;
   Duration segment_time{};
   for (const TrackNote& track : channel.tracks) {
     // Neither the last segment of a rendition nor a copy that lags or has diverged is a restart.
     const Copy& copy = track.copies[origin];
     const bool still_ending =
         copy.take == track.take && !copy.ended && channel.now() < copy.heard + track.silence();
-    if (still_ending || is_awaited(track, uploaded.path) || is_astray(channel, track, origin)) return;
+    const bool is_behind =
+        !upload->is_new() && track.ended && copy.heard > *track.ended && copy.take != track.take;
+    if (still_ending || is_behind || is_awaited(track, uploaded.path) || is_astray(channel, track, origin))
+      return;
     segment_time = std::max(segment_time, track.target_duration);
   }
-  const FileNote& file = *channel.file(uploaded.path);
-  const auto& upload = file.uploads[origin];
-  if (!upload || upload->novelty == Upload::Novelty::kEcho) return;
   // A playlist follows its segment at once, but an init segment by a segment's time.
   const bool may_be_retry = upload->novelty == Upload::Novelty::kRepeat && !file.shared;
   const Duration wait = may_be_retry ? 500ms : kEndHold + segment_time;

@@ -148,9 +148,6 @@ class Judge {
     if (came_ > claim_.heard + track_.moment() && (file_.take != 0 || is_young())) return true;
     if (!is_young()) return false;
     if (came_ > claim_.heard && listing_.ended) return true;
-    // The bytes may be from before a restart, and the listing's own about to come.
-    if (came_ + track_.moment() < claim_.heard && is_newest() && !listing_.ended && track_.take != 0)
-      return true;
     return (alone != Fate::kBegins || !track_.number || run()) && may_open_the_next_run();
   }
 

@@ -33,19 +33,29 @@ class Finder {
     return std::nullopt;
   }
 
+  // What has come since is the next take's.
+  StreamClock cutoff() const { return std::max(track_.copies[awaited_.origin].heard, track_.fed); }
+
  private:
   // Another origin's bytes may be another packager's, so they replace good ones only at a break.
   const Upload* replacement(const FileNote& file) const {
     const auto& own = file.uploads[awaited_.origin];
-    if (own && !own->spent && (own->novelty != Upload::Novelty::kEcho || track_.opening)) return &*own;
-    if (!file.versions.empty() && !awaited_.segment.discontinuity && !track_.opening) return nullptr;
-    const Upload* newest = nullptr;
-    for (OriginIndex origin = 0; origin < kOrigins; ++origin) {
-      const auto& upload = file.uploads[origin];
-      if (!upload || upload->spent || is_astray(channel_, track_, origin)) continue;
-      if (newest == nullptr || upload->clock > newest->clock) newest = &*upload;
+    const Upload* best = own && !own->spent ? &*own : nullptr;
+    if (!file.versions.empty() && !awaited_.segment.discontinuity && !track_.opening)
+      return best != nullptr && best->is_new() ? best : nullptr;
+    // The last that came before the segment. Of two that came together, the listing origin's.
+    StreamClock best_came = best == nullptr ? StreamClock::min() : best->last_came() + track_.moment();
+    const bool has_own = best != nullptr && cutoff() < best->last_came() + 2 * track_.silence();
+    for (const OriginIndex other : kEveryOrigin) {
+      const auto& upload = file.uploads[other];
+      if (!upload || upload->spent || upload->last_came() <= best_came || is_astray(channel_, track_, other))
+        continue;
+      const bool is_behind = !upload->is_new() && (has_own || lag_of(channel_, track_, other) > 0s);
+      if (!file.versions.empty() && (is_behind || upload->last_came() > cutoff())) continue;
+      best = &*upload;
+      best_came = upload->last_came();
     }
-    return newest;
+    return best;
   }
 
   const ChannelDraft& channel_;
@@ -119,15 +129,19 @@ bool keeps_its_place(const Upload& before, const Upload& upload, StreamClock now
   return is_stale && before.is_new() && now < before.clock + kPatience;
 }
 
-// Makes `object` the bytes for a shared name, in place of all that have come so far.
-void adopt(ChannelDraft& channel, const std::string& path, const Object& object) {
+// Makes `object` the bytes for a shared name, in place of all that had come by `cutoff`.
+void adopt(ChannelDraft& channel, const std::string& path, const Object& object, StreamClock cutoff) {
   const FileNote* before = channel.file(path);
-  if (before == nullptr || before->is_newest(object.digest)) return;
+  if (before == nullptr) return;
+  const auto is_replaced = [&](const std::optional<Upload>& upload) {
+    return upload && !upload->spent && upload->last_came() <= cutoff;
+  };
+  if (before->is_newest(object.digest) && std::ranges::none_of(before->uploads, is_replaced)) return;
   FileNote& file = channel.edit_file(path);
   note_published(file, object);
   file.shared = true;
   for (auto& upload : file.uploads) {
-    if (upload) upload->spent = true;
+    if (upload && is_replaced(upload)) upload->spent = true;
   }
 }
 
@@ -172,7 +186,7 @@ bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& s
   } else if (seen.first_came < channel.now()) {
     upload.repeated = std::exchange(upload.clock, seen.first_came);
   }
-  if (upload.novelty != Upload::Novelty::kRepeat)
+  if (upload.novelty != Upload::Novelty::kRepeat && !file.shared)
     note_lag(channel.note.lags[stamp.origin], seen, stamp.origin, channel.now());
   auto& before = file.uploads[stamp.origin];
   if (before && !before->spent && !file.shared) {
@@ -209,7 +223,8 @@ timeline::AddSegment spend(ChannelDraft& channel, TrackNote& track, const Awaite
   const Object object = as(segment.format, awaited.bytes.value_or(Object{}));
   std::map<std::string, Object> shared;
   for (const std::string& path : shared_paths(segment)) shared[path] = finder.shared(path).value_or(Object{});
-  for (const auto& [path, bytes] : shared) adopt(channel, path, bytes);
+  for (const auto& [path, bytes] : shared)
+    adopt(channel, path, bytes, track.opening || segment.discontinuity ? finder.cutoff() : StreamClock());
   track.shared_files = std::move(shared);
   track.opening = false;
   return {.object = object,

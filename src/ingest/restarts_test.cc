@@ -169,6 +169,38 @@ TEST_F(Restarts, ALaggingCopysPlaylistIsNotRefusedForTheNextRunsSegment) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 | c0");
 }
 
+TEST_F(Restarts, BytesInDoubtAreNotLostToTheNextRestart) {
+  broadcast(both('a'), 0, 2);
+  broadcast({lo('b')}, 0, 1);
+  wait(1600ms);
+  EXPECT_EQ(hi('b').list(0), 202);
+  hi('b').upload(0);
+  wait(400ms);
+  EXPECT_EQ(hi('c').push(0), 200);
+  EXPECT_EQ(lo('c').push(0), 200);
+  EXPECT_EQ(listed(1), "A0 A1 | B0 | C0");
+}
+
+TEST_F(Restarts, EachRunHasTheInitSegmentThatCameLastAtAnyOrigin) {
+  const auto run_with = [&](char run, const std::string& init, OriginIndex init_to, OriginIndex rest_to) {
+    Encoder encoder = lo(run).at(rest_to);
+    encoder.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+    put("init.mp4", init, init_to);
+    EXPECT_TRUE(broadcast({encoder}, 0, 4));
+    for (Number number = event().frontier() - 4; number < event().frontier(); ++number) {
+      const auto object = event().tracks[0]->at(number).decoding->init.value_or(timeline::Object{});
+      EXPECT_EQ(object.digest, Digest::of(init)) << run << number;
+    }
+  };
+  run_with('a', "first", 0, 0);
+  run_with('b', "first", 1, 0);
+  run_with('c', "first", 2, 2);
+  run_with('d', "second", 0, 2);
+  put("init.mp4", "of a run that made nothing", 1);
+  wait(8s);
+  run_with('e', "second", 2, 1);
+}
+
 TEST_F(Restarts, ACopyThatLagsDoesNotEndTheNextRun) {
   for (int number = 0; number < 4; ++number) {
     wait(2s);

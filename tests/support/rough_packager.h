@@ -165,7 +165,8 @@ class RoughPackager {
   }
 
   void enqueue(int rendition, const std::vector<Request>& requests) {
-    for (OriginIndex origin = 0; origin < (tee_ ? kOrigins : 1); ++origin) {
+    for (const OriginIndex origin : kEveryOrigin) {
+      if (!tee_ && origin > 0) break;
       const bool is_weak = tee_ && origin == weak_origin_;
       if (is_weak && step_ < down_until_) continue;
       std::vector<Request> sent = requests;
