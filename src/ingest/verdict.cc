@@ -74,15 +74,16 @@ bool awaits_its_listing(const Claim& claim, const FileNote& file) {
 bool may_have_overtaken(const Claim& claim, const FileNote* file) {
   if (file == nullptr) return true;
   const TrackNote& track = claim.track;
-  const bool has_just_come =
-      claim.dating() != Claim::Dating::kLater && std::ranges::any_of(kEveryOrigin, [&](OriginIndex at) {
-        const auto& upload = file->uploads[at];
-        if (!upload || !file->has_version(upload->object.digest)) return false;
-        return claim.heard <
-               (at == claim.origin ? upload->last_came() : file->first_came(*upload)) + track.moment();
-      });
-  return !has_just_come &&
-         (track.copies[claim.origin].held || file->missed || !file->is_at(track.take, claim.newest()));
+  const Claim::Dating dates = claim.dating();
+  const bool is_filled = file->is_at(track.take, claim.newest()) && !file->missed;
+  if (dates == Claim::Dating::kLater || (dates == Claim::Dating::kSame && !is_filled)) return true;
+  const bool has_just_come = std::ranges::any_of(kEveryOrigin, [&](OriginIndex at) {
+    const auto& upload = file->uploads[at];
+    const bool is_own = at == claim.origin;
+    if (!upload || !file->has_version(upload->object.digest) || !(is_own || is_filled)) return false;
+    return claim.heard < (is_own ? upload->last_came() : file->first_came(*upload)) + track.moment();
+  });
+  return !has_just_come && (track.copies[claim.origin].held || !is_filled);
 }
 
 Verdict verdict_on_awaited(const ChannelDraft& channel, const TrackNote& track, const Listing& listing) {
