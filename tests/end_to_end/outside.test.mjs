@@ -179,6 +179,22 @@ test("a restart may be held only at an origin that the old copy did not reach", 
   assert.equal(misses(), 1);
 });
 
+test("a hung edge excuses the stall of a player with one segment, and of no other", () => {
+  for (const [segments, exitCode] of [
+    [1, 0],
+    [2, 1],
+  ]) {
+    const run = specimen();
+    const viewer = { who: /** @type {const} */ ("viewer"), session: 2 };
+    const fetches = gets(run, "probe", "segment").map((get) => ({ ...get, ...viewer }));
+    Object.assign(fetches[segments], { status: 0, body: "no progress", t: 7000, end: 9000 });
+    run.get.push({ ...gets(run, "viewer", "master")[0], ...viewer }, ...fetches.slice(0, segments + 1));
+    run.fault.push({ t: 7000, end: 9000, kind: "pause", nodes: ["edge-0"] });
+    run.stall.push({ t: 9000, end: 9050, channel: "match", session: 2, why: "" });
+    assert.equal(judge(run).exitCode, exitCode);
+  }
+});
+
 test("one faulty origin excuses no delay, and two do", () => {
   const run = specimen();
   delay(run);
