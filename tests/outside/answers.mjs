@@ -203,7 +203,7 @@ export function ceilingHolds(history, expect) {
     expect(
       segment.rendition <= allowed,
       get.t,
-      () => `${nameOf(segment)} is above ${order.bandwidth}: ${replyOf(get)}`,
+      () => `Number ${list.last}, ${nameOf(segment)}, is above ${order.bandwidth}: ${replyOf(get)}`,
     );
   }
 }
