@@ -126,3 +126,8 @@ It once never started, in 9 runs of the test. Starting it hundreds of times show
 - On fMP4 it waits as long as the playlist has slid: 1, 11 and 31 s after 0, 10 and 30 s, with or without dates or muxed sound. On MPEG-TS, and with `playbin3`, it took under 2 s.
 - With nothing slid, 5 of 445 starts hung, 8 of 528 when it ignored buffering, and 1 of 358 on ffmpeg's own files. The one that I looked into had switched
   rendition before it began to play. With `connection-speed` set, 0 of 655 hung.
+
+### Outcome
+
+The test now forces both uneven restarts and a lost segment, and the Shaka Player that saw them must end. It passed 35 of 35 runs: 5 alone
+on two cores, and the others three at a time on three to five. The code before these changes fails it at the lost segment.
