@@ -236,6 +236,26 @@ std::vector<StepReport> step_reports(const Findings& findings) {
   return reports;
 }
 
+// Gaps in the evidence that would pass for good results.
+std::string why_blind(const Records& records) {
+  for (const auto& [segment, spread] : records.audience.spreads) {
+    // A negative delay is kept as zero.
+    if (spread.delay.count() > 0 && spread.delay.quantile(0) == Duration::zero()) {
+      return fmt::format("{} number {} was fetched before it was sent: set the machines' clocks",
+                         segment.first, segment.second);
+    }
+  }
+  for (const StageRecord& stage : records.stages) {
+    for (const OriginRecord& origin : stage.origins) {
+      const auto any = [](double fetches) { return fetches > 0; };
+      if (origin.fetches.empty() && std::ranges::any_of(origin.fetches_by_second, any))
+        return fmt::format("{}'s fetches could not be counted: its machine needs the admin token",
+                           origin.name);
+    }
+  }
+  return {};
+}
+
 std::string why_void(const Findings& findings) {
   const Records& records = findings.records;
   if (!records.missing.empty()) {
@@ -255,7 +275,7 @@ std::string why_void(const Findings& findings) {
       return fmt::format("step {} found no node", index + 1);
   }
   if (std::string why = records.audience.why_void(); !why.empty()) return why;
-  return findings.total.segments == 0 ? "nobody played a segment" : "";
+  return findings.total.segments == 0 ? "nobody played a segment" : why_blind(records);
 }
 
 void conclude(const Findings& findings, Report& report) {

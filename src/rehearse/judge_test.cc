@@ -147,6 +147,20 @@ TEST_F(Judge, AFaultThatHitNoNodeGivesNoVerdict) {
   EXPECT_EQ(report().outcome, Outcome::kVoid);
 }
 
+TEST_F(Judge, AnAudienceWhoseClockIsBehindGivesNoVerdict) {
+  spread().delay.add(-2s);
+  EXPECT_EQ(report().outcome, Outcome::kVoid);
+  EXPECT_THAT(report().summary, HasSubstr("clocks"));
+}
+
+TEST_F(Judge, AnOriginWhoseFetchesWereNotCountedGivesNoVerdict) {
+  OriginRecord& origin = records_.stages[0].origins[1];
+  origin.fetches.clear();
+  EXPECT_EQ(report().outcome, Outcome::kHeld);
+  origin.fetches_by_second = {0, 6};
+  EXPECT_EQ(report().outcome, Outcome::kVoid);
+}
+
 TEST_F(Judge, AMissingRecordGivesNoVerdict) {
   run_.results = "/nonexistent";
   EXPECT_THAT(judge(run_, gather(run_)).summary, HasSubstr("No verdict: 3 of the records are missing"));
