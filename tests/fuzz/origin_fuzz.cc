@@ -19,6 +19,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   codec::decode<Checkpoint>(input.view());
   codec::decode<Update>(input.view());
   codec::decode<Message>(input.view());
+  codec::decode<std::vector<Digest>>(input.view());  // A batch's request, and its reply.
+  codec::decode<std::vector<Bytes>>(input.view());
   CommittedLog log(1 << 10);
   if (log.append(input) && !log.load({.snapshot = Bytes(log.ledger().snapshot())})) __builtin_trap();
   log.load({.snapshot = input});
