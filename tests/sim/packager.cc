@@ -11,8 +11,7 @@ constexpr Duration kSegmentLength = 2s;
 constexpr std::size_t kListed = 6;
 constexpr Duration kPatience = 1200ms;
 constexpr Duration kLongestPause = 1s;
-// For a segment that holds up a playlist, on the fastest clock.
-constexpr Duration kOriginsWait = 2500ms * 100 / 105;
+constexpr Duration kOriginsWait = 2500ms;  // For a segment that holds up a playlist.
 
 std::string master_playlist() {
   std::string text = "#EXTM3U\n";
@@ -57,7 +56,7 @@ void Packager::make_segments() {
                     fmt::format("<rendition {}, segment {}, {:x}>", rendition, serial_, host_.random()));
     for (Lane& lane : lanes_) {
       if (lane.rendition != rendition) continue;
-      const auto backlog = lane.behind ? std::ranges::count_if(lane.queue, &Put::publishes) : 0;
+      const auto backlog = lane.behind ? std::ssize(lane.queue) : 0;
       if (count_ == 1 && rendition == 0) lane.queue.push_back({"master.m3u8", Bytes(master_playlist())});
       lane.queue.push_back({fmt::format("v{}_{}.ts", rendition, count_ - 1), Bytes(upload.content), &upload});
       lane.queue.push_back(
@@ -119,6 +118,14 @@ void Packager::advance(Lane& lane) {
   send_next(lane);
 }
 
+// The stream clock follows the fastest origin's.
+Duration Packager::origins_wait() const {
+  double fastest = 0;
+  for (std::size_t origin = 0; origin < kOrigins; ++origin)
+    fastest = std::max(fastest, tree_.host(origin_name(origin)).clock_rate);
+  return from_seconds(to_seconds(kOriginsWait) / fastest);
+}
+
 // A segment that faults held up for seconds may come too late. Nothing else that this packager sends is
 // wrong.
 void Packager::give_up(Lane& lane, const http::Response& refusal) {
@@ -126,7 +133,7 @@ void Packager::give_up(Lane& lane, const http::Response& refusal) {
   const bool says_late =
       refusal.status == 409 && refusal.body.view().find("too late") != std::string_view::npos;
   if (!says_late || upload == nullptr || upload->published || had_a_healthy_way(*upload) ||
-      tree_.world().elapsed() - upload->made < kOriginsWait) {
+      tree_.world().elapsed() - upload->made < origins_wait()) {
     return judge_.violation("upload refused", std::string(refusal.body.view()));
   }
   upload->refused = true;
@@ -157,20 +164,20 @@ void Packager::check_copies(const Upload& upload) {
 // A segment is timed from when it was made, and again from when its turn came. The backlog that a faulty
 // origin has left in the packager gets the time that it takes with no fault, and no more.
 void Packager::check_delay(const Lane& publisher, const Upload& upload) {
-  // Up to three uploads, of two round trips and two syncs each, take this long with no fault.
-  const Duration usual = 18 * (tree_.world().usual_link.delay + tree_.world().usual_link.jitter);
-  const auto check = [&](const Lane& lane, Duration from, std::ptrdiff_t segments) {
+  // An upload, of two round trips and two syncs, takes this long with no fault. A segment needs up to three.
+  const Duration usual = 6 * (tree_.world().usual_link.delay + tree_.world().usual_link.jitter);
+  const auto check = [&](const Lane& lane, Duration from, std::ptrdiff_t backlog) {
     const Duration delay = *upload.published - from;
-    if (delay > kLongestPause + segments * usual && healthy_since(lane, upload, from)) {
+    if (delay > kLongestPause + (3 + backlog) * usual && healthy_since(lane, upload, from)) {
       judge_.violation("publishing paused",
                        fmt::format("{} took {:.3f} s", upload.content, to_seconds(delay)));
     }
   };
   for (const Lane& lane : lanes_) {
     const auto put = std::ranges::find(lane.queue, &upload, &Put::publishes);
-    check(lane, upload.made, 1 + (put == lane.queue.end() ? 0 : put->backlog));
+    check(lane, upload.made, put == lane.queue.end() ? 0 : put->backlog);
   }
-  check(publisher, std::max(upload.made, publisher.advanced), 1);
+  check(publisher, std::max(upload.made, publisher.advanced), 0);
 }
 
 }  // namespace tidewave::sim

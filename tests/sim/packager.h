@@ -35,7 +35,7 @@ class Packager {
     Bytes body;
     Upload* stores = nullptr;
     Upload* publishes = nullptr;
-    std::ptrdiff_t backlog = 0;  // The segments ahead of it when it was made, if its lane was behind.
+    std::ptrdiff_t backlog = 0;  // The uploads ahead of it when it was made, if its lane was behind.
   };
   // Sends its uploads in order, each until it is acknowledged.
   struct Lane {
@@ -52,6 +52,7 @@ class Packager {
   std::string playlist(std::size_t rendition) const;
   void send_next(Lane& lane);
   void on_reply(Lane& lane, Duration sent, const Result<http::Response>& reply);
+  Duration origins_wait() const;
   void give_up(Lane& lane, const http::Response& refusal);
   void advance(Lane& lane);
   bool healthy_since(const Lane& lane, const Upload& upload, Duration time) const;
