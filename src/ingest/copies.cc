@@ -108,6 +108,11 @@ class Hearing {
     trust();
     // Another track may have stood in for the first segments of a take that joins a run.
     if (arrival.sequence < track_.head) return pass_over(arrival);
+    // An end marker that promised more segments, and is outlasted by them, was a stale request.
+    const bool outlasts_end = track_.ended && !listing_.ended && listing_.next() <= track_.unlisted &&
+                              arrival.sequence == claim_.newest() && arrival.sequence >= track_.arrived &&
+                              copy_.heard > *track_.ended;
+    if (outlasts_end) track_.ended.reset();
     describe(channel_, track_, listing_, origin_);
     accept(channel_, track_, arrival.sequence, arrival.upload.object);
     note_arrival(track_, arrival);

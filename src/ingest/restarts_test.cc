@@ -201,6 +201,17 @@ TEST_F(Restarts, EachRunHasTheInitSegmentThatCameLastAtAnyOrigin) {
   run_with('e', "second", 2, 1);
 }
 
+TEST_F(Restarts, AStaleEndMarkerIsOutlastedByTheSegmentsThatItLists) {
+  broadcast({lo('a')}, 0, 6);
+  broadcast({lo('b')}, 0, 4);
+  wait(1500ms);
+  lo('a').at(1).end(5);
+  wait(500ms);
+  EXPECT_EQ(lo('b').push(4), 200);
+  EXPECT_TRUE(broadcast({lo('b')}, 5, 8));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 | b0 b1 b2 b3 b4 b5 b6 b7");
+}
+
 TEST_F(Restarts, ACopyThatLagsDoesNotEndTheNextRun) {
   for (int number = 0; number < 4; ++number) {
     wait(2s);

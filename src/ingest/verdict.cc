@@ -44,6 +44,9 @@ const Upload* last_sent(const Claim& claim, const FileNote& file) {
 // A listing that may have overtaken its segment does not mean what an earlier take left under the name.
 bool may_be_ahead_of(const Claim& claim, const FileNote& file, const Upload& sent) {
   const TrackNote& track = claim.track;
+  if (is_a_copy(claim) && sent.stamp.origin == claim.origin && !sent.spent &&
+      claim.was_missed(claim.newest()))
+    return false;
   const bool continues = claim.newest() >= track.head && claim.fits_take();
   const bool restarts = claim.newest() <= kLastYoung && file.first_came(sent) < track.fed;
   const StreamClock came = continues || !is_a_copy(claim) ? file.first_came(sent) : sent.last_came();
