@@ -41,46 +41,74 @@ While it waits, the reply is held. Answering 202 at once would never block a pac
 not be published. A copy that has been refused once is answered at once: holding it as well let a test that alternated two copies
 starve the good one, and the bad one took over.
 
-## What random broadcasts found
+## The first design: rules about playlists
 
-The hand-written cases passed almost at once (61 of 62), and that proved little. A property test then mixed restarts, lag,
-outages, loss, overtaking and repeated facts: 75 of 400 seeds failed.
+Up to efa6436 a *playlist* was judged: did it continue the take, repeat it, straggle or restart it? A property test found 75 bad
+seeds in 400, the simulator 12 lost segments in 200,000 matches, and the outside check more. Each cure was one more rule, and a
+wrong verdict on a playlist threw away the bytes that it named. The test had to skip checks in crash loops, where 20 of 240 seeds
+failed. Some of its wrong guesses still shape the notes:
 
-- **Wrong guess: a name's last two versions are enough.** A copy that lagged across two restarts was published again. Each name
-  now keeps eight versions, with the origins that have received each. Known bytes at an origin that had not had them are an
-  echo, and are not published. At an origin that had, they are a repeat, and may be a restart on the same input.
-- **Wrong guess: equal bytes can simply be ignored.** ffmpeg on a test source is deterministic, so running the manual's command
-  twice gives the same bytes. Such a restart is known by its dates, by following an end marker, or by going on at a broadcast's
-  pace while the old take does not.
-- A rendition that misses a restart keeps the old offset, and stays a number or two off for ever. A variant now draws level
-  with its family if it is at most four numbers below it.
-- A rendition whose segments all came late had no published bytes to conflict with, and so never saw a restart. The checksum of
-  late bytes is now kept.
-- **Wrong guess: requests arrive in order.** The simulation delivers a request that timed out many seconds later, after a restart.
-  Such a playlist was taken for a jump, and such an upload for the new take's segment. New bytes now outrank known ones, only a
-  conflict in a playlist's two newest segments counts, and a playlist that lists more than the take can have made is not believed.
-- Shaka Packager's restart test failed once on a loaded machine. Its subtitles had the same bytes again, so they were taken for
-  duplicates while the video restarted. A repeat now restarts with the other renditions.
+- **A name's last two versions are enough.** A copy that lagged across two restarts was published again. Each name keeps eight.
+- **Equal bytes can simply be ignored.** ffmpeg on a test source is deterministic, and Shaka Packager's subtitles repeat. Such a
+  restart is known by its dates, an end marker, another rendition's restart, or its pace (`replay.cc`).
+- **Requests arrive in order.** One that timed out is still delivered, many seconds later, and perhaps after a restart.
 
-## A reply must not rest on a guess
+## The second design: only bytes change a take
 
-About 200,000 simulated matches gave 12 acknowledged segments that were stood in for, and 6 good playlists that were refused. The
-ones that we traced all had a packager that restarts and sends each request to another origin.
+| Option | Result |
+|---|---|
+| Keep the rules, and check every listed name before replying | Reasoned only. Turns the losses into refusals, and leaves the sole packager refused. |
+| Make every doubtful playlist a restart | Reasoned only. A stale playlist would break the stream, and a lagging rendition would begin a run of its own. |
+| **Judge new bytes, and let playlists only describe them** | Chosen. |
 
-- A delayed playlist discarded the new bytes under the names that it listed, among them a restart's first segment. Bytes that have
-  just come under any but its newest name are now kept.
-- One stale request marked its origin as a straggler for 9 s. The mark now goes when the take goes on with no whole copy.
-- A restart's first segment passed for the late arrival of one that had been given up under that name. **Wrong guess:** any
-  playlist that goes back shows the difference. A lagging copy goes back too, and 2 of 1,200 random broadcasts then restarted twice.
-  The copy must already be in the take.
+It rests on three things.
 
-Each cure is one more guess, so the reply no longer depends on them. `verdict.cc` compares the bytes that have just come under the
-playlist's newest name with those published, and answers 409 if they are missing. 202 was rejected, as it too is an acknowledgement.
+1. *A playlist with no new bytes can give nothing up.* It describes places, a later one describes them again, and a place is given
+   up only when bytes show that it is due. So stale playlists need no recognising.
+2. *Bytes are new once.* Each name remembers what has come under it and when it first did. Accepted bytes are bound to their place
+   in the track's note, where no later upload can displace them.
+3. *The reply is an audit.* What a playlist may mean is noted before it is judged, and `verdict.cc` gives a 2xx only if a take has
+   accepted all of it. Bytes that a hearing passes over, under a name not listed before, mark the reply too.
 
-One limit remains. After a run of fewer than five segments, a restart whose first uploads are lost or go astray looks like the run
-going on. With every check applied to such crash loops, about 20 of 240 seeds fail, most by renditions that are a number apart. In
-one of 2,000, a third copy that lagged three restarts got a 200 on the strength of a later upload of the same name. The test makes
-these exceptions and no others. `TIDEWAVE_SEEDS=2000 build/ingest_test` runs more seeds than the usual 100, and passes.
+A restart no longer fills the other renditions up with stand-ins. The channel remembers its last runs, and a rendition goes into
+the run that its date points to, else the one for which it is on time, else the next. A rendition that is off the pace at its first
+three segments waits 0.5 s for another to begin a run. That bends "a reply never waits for another rendition", and without it 14 of
+2,000 seeds fail.
+
+What is left of guessing is in `fate.cc`, and it is not little. We switched off each of 39 rules in turn, for 2,000 seeds. Only
+seven made a seed fail, as most had been written for one seed in ten thousand. We removed 14 together, and two had to come back.
+
+Wrong guesses on the way:
+
+- **An upload that has reached all three origins shows a packager with copies.** A retry does the same. 16 of 60,000 simulated
+  matches refused a sole packager as a lagging copy. Lag now takes two uploads, from different times, that both other origins got at once.
+- **A segment's date is its own.** It may come from a stale playlist that met the bytes first. The run's date counts first.
+- **An end marker is harmless if it lists enough.** A lagging copy's marker ended the next run's event.
+- **The playlist's origin knows best which init segment is meant.** It may hold one from the run before. The last to come counts.
+- **The other origins' bytes are fair game for any playlist.** A lagging copy then got a 200 for its leader's segment.
+
+### What cannot be known
+
+docs/encoders.md gives six pairs of histories with the same requests. In each the choice is the one that publishes, except that
+a refusal is preferred to a reply that may be untrue.
+
+The property test's packager retries, freezes, roams, restarts at every segment and loses 5% of its requests. Replies, "once each"
+and recovery are checked everywhere. Order, alignment and prompt publishing are excused for six calm steps after an *obscure* restart,
+which is defined by what the packager did and not by what came of it. That is 7% of restarts and 5% of steps.
+
+The work is not finished. Seeds 1 to 6,000, on which the rules were tuned, pass. Of 20,000 fresh ones on 0034000, 23 failed, six of
+them with a 2xx for a segment that was not published. A stale end marker explained three of the 23, and is fixed. The other
+untrue replies had a playlist that came 4 to 10 s after its bytes, or a stale playlist that had listed the name first. So the audit is
+exact only as far as `bytes_meant` is: it lets go of bytes older than 6 s, lest every restart that overtakes its first segment be
+refused. Of 32 outside runs with crash loops and fMP4, eight had a needless discontinuity or a number out of line. One of those also
+refused a sole packager and lost two segments: the stream clock had stood still through an outage, so its next run seemed to come
+beside the last. That has a test now.
+
+    TIDEWAVE_SEEDS=10000 build/ingest_test --gtest_filter='Broadcasts.*'
+    TIDEWAVE_FIRST_SEED=7 TIDEWAVE_SEEDS=1 TIDEWAVE_TRACE=1 build/ingest_test --gtest_filter='Broadcasts.*'
+
+The first release's notes lack the arrivals, which are filled in from the track's head. If that release leads again during an
+upgrade, it does not see bound bytes, and gives up a segment that was waiting behind a missing one.
 
 ## Segments that never come
 

@@ -124,6 +124,8 @@ class Judge {
 
   // Whether the take's bytes under this name were reaching another origin at the same moment.
   bool runs_beside() const {
+    // A packager that keeps restarting may send two runs at once, after an outage.
+    if (is_young() && !channel_.note.earlier_runs.empty()) return false;
     if (!file_.is_at(track_.take, sequence_) || file_.versions.empty() || listing_.next() < track_.arrived)
       return false;
     return !file_.versions.back().was_received_by(arrival_.origin) &&

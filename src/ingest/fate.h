@@ -1,5 +1,5 @@
-// Says where new bytes belong. A wrong answer here costs a discontinuity, a stand-in or a refusal, but never
-// a reply that is untrue: see verdict.h.
+// Says where new bytes belong. A wrong answer here costs a discontinuity, a stand-in or a refusal. The reply
+// is checked apart from it, in verdict.h.
 #pragma once
 
 #include "ingest/arrivals.h"

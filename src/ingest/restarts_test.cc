@@ -212,6 +212,14 @@ TEST_F(Restarts, AStaleEndMarkerIsOutlastedByTheSegmentsThatItLists) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 | b0 b1 b2 b3 b4 b5 b6 b7");
 }
 
+TEST_F(Restarts, RunsThatComeAtOnceToAnotherOriginAreNoDivergedCopy) {
+  broadcast({lo('a')}, 0, 2);
+  broadcast({lo('b')}, 0, 1);
+  EXPECT_EQ(lo('c').at(2).push(0), 200);
+  EXPECT_EQ(lo('d').at(2).push(0), 200);
+  EXPECT_EQ(listed(0), "a0 a1 | b0 | c0 | d0");
+}
+
 TEST_F(Restarts, ACopyThatLagsDoesNotEndTheNextRun) {
   for (int number = 0; number < 4; ++number) {
     wait(2s);
