@@ -93,16 +93,16 @@ docs/encoders.md gives six pairs of histories with the same requests. In each th
 a refusal is preferred to a reply that may be untrue.
 
 The property test's packager retries, freezes, roams, restarts at every segment and loses 5% of its requests. Replies, "once each"
-and recovery are checked everywhere. Order, alignment and prompt publishing are excused for six calm steps after an *obscure* restart,
-which is defined by what the packager did and not by what came of it. That is 7% of restarts and 5% of steps.
+and recovery are checked everywhere. Order, alignment and prompt publishing are excused for six calm steps after an *obscure*
+restart, which is defined by what the packager did and not by what came of it. That is 7% of restarts and 5% of steps.
 
-The work is not finished. Seeds 1 to 6,000, on which the rules were tuned, pass. Of 20,000 fresh ones on 0034000, 23 failed, six of
-them with a 2xx for a segment that was not published. A stale end marker explained three of the 23, and is fixed. The other
-untrue replies had a playlist that came 4 to 10 s after its bytes, or a stale playlist that had listed the name first. So the audit is
-exact only as far as `bytes_meant` is: it lets go of bytes older than 6 s, lest every restart that overtakes its first segment be
-refused. Of 32 outside runs with crash loops and fMP4, eight had a needless discontinuity or a number out of line. One of those also
-refused a sole packager and lost two segments: the stream clock had stood still through an outage, so its next run seemed to come
-beside the last. That has a test now.
+The work is not finished. Seeds 1 to 6,000, on which the rules were tuned, pass. Of 20,000 fresh ones on 0034000, 23 failed, six
+of them with a 2xx for a segment that was not published. A stale end marker explained three of the 23, and is fixed; of the next
+10,000, 13 failed, five with such a 2xx. The untrue replies that we traced had a playlist that came 4 to 10 s after its bytes, or
+a stale playlist that had listed the name first. So the audit is exact only as far as `bytes_meant` is: it lets go of bytes older
+than 6 s, lest every restart that overtakes its first segment be refused. Of 32 outside runs with crash loops and fMP4, eight had
+a needless discontinuity or a number out of line. One of those also refused a sole packager and lost two segments: the stream
+clock had stood still through an outage, so its next run seemed to come beside the last. That has a test now.
 
     TIDEWAVE_SEEDS=10000 build/ingest_test --gtest_filter='Broadcasts.*'
     TIDEWAVE_FIRST_SEED=7 TIDEWAVE_SEEDS=1 TIDEWAVE_TRACE=1 build/ingest_test --gtest_filter='Broadcasts.*'
