@@ -56,8 +56,8 @@ admits freely, but closes for 2 s, a round of segments, at each smaller delay. S
 
 The first two rows also admitted more at the start of the crowd. A quota that the edge can read stops it at 85% of the processor time, but that
 was only 6,700 of 11,000 viewers: a loop that gathers requests for 1 ms finds five of them, and pays mostly for waking. Gathering for longer,
-in proportion to the quota, made it 8,800 on two edges. On seven, with more refusals
-to pay for, it was 7,000.
+in proportion to the quota, made it 8,800 in the next run, but side by side on busier cores the gain was a tenth: 7,450 against 6,790. The rest of the gap
+stays. A throttled loop works in far larger batches, and refusals count as processor time too.
 
 ## The link and descriptors
 

@@ -24,7 +24,7 @@ one run each. "Far" adds 40 ms each way to every link of the shields. No playlis
 request is work done twice. At δ = 0 the prefetch also has no time to hide in: near, segment wait p99.9 was 65 ms against 6 ms. In
 one data centre 150 ms is better in every figure, and the channel setting `delta` allows it.
 
-**240 ms was tried later, and not taken.** It would bring publish to edge p99 under half of Varnish's in every scenario. At 50,000 viewers, one run each:
+**240 ms was tried later, and not taken.** Half of Varnish's publish to edge p99 is 425 to 460 ms in most scenarios, which 300 ms only just meets or misses. At 50,000 viewers, one run each:
 
 | δ | Publish to edge p99, near / far | `slow-both`'s wait p99.9 | Held, over a run that is far for 30 of 70 s | Playlist wait p99 in that run |
 |---|---|---|---|---|
