@@ -56,14 +56,27 @@ export function nothingLost(history, expect) {
 
 /**
  * Each channel has one packager, which sends nothing wrong. So the one refusal that it can earn is for a playlist
- * whose newest segment came too late to be listed. `publishing` judges a 503.
+ * with a segment that came too late to be listed, or for the same words again within 6 s. `publishing` judges a 503.
  * @type {Check}
  */
 export function neverRefused(history, expect) {
-  for (const { t, origin, what, status, said, shas } of history.run.put.filter((put) => put.status)) {
+  const answered = history.run.put.filter((put) => put.status);
+  const refused = answered.filter((put) => put.status === 409);
+  /** @param {import("./types.js").Put} put */
+  const missed = ({ shas, end }) =>
+    shas.some((sha) => {
+      const segment = history.segment(sha);
+      const came = Number(history.firstSent.get(sha)) < end;
+      return segment && came && !history.owed.has(segment) && !history.firstListed.has(sha.slice(0, 16));
+    });
+  for (const put of answered) {
+    const { t, origin, channel, what, status, said, shas, echo } = put;
     const newest = history.segment(shas.at(-1));
-    const missed = newest && !history.owed.has(newest) && !history.firstListed.has(newest.sha.slice(0, 16));
-    const tooLate = status === 409 && missed && !/differ/.test(said);
+    const again = () =>
+      refused.some(
+        (one) => one.channel === channel && one.said === said && overlaps(one, t - 6000, t) && missed(one),
+      );
+    const tooLate = status === 409 && !/differ/.test(said) && (missed(put) || (echo && again()));
     expect(
       tooLate || [200, 202, 503].includes(status),
       t,
@@ -72,13 +85,16 @@ export function neverRefused(history, expect) {
   }
 }
 
-/** A playlist gets 200 only once its newest segment has come. @type {Check} */
+/** A playlist gets 200 only once its newest segment has come, or was listed before and given up. @type {Check} */
 export function repliesAreTrue(history, expect) {
   for (const { t, end, origin, what, status, shas, echo } of history.run.put) {
     const newest = history.segment(shas.at(-1));
     if (what !== "playlist" || status !== 200 || echo || !newest) continue;
     const sent = Number(history.firstSent.get(newest.sha)) < end;
-    expect(sent, t, () => `${origin} said 200 before the upload of ${nameOf(newest)}`);
+    const givenUp = () =>
+      !history.firstListed.has(newest.sha.slice(0, 16)) &&
+      history.run.put.some((one) => one.what === "playlist" && one.t < t && one.shas.includes(newest.sha));
+    expect(sent || givenUp(), t, () => `${origin} said 200 before the upload of ${nameOf(newest)}`);
   }
 }
 

@@ -10,7 +10,7 @@ import { PROBE_MS } from "./probes.mjs";
 /** The promise's 4 s, and the time until a probe looks again. */
 const VISIBLE_MS = 4000 + PROBE_MS;
 /** A restart that reaches only another origin waits for this much silence. */
-const HOLD_MS = 3000;
+const HOLD_MS = 2800;
 /** A missing segment is waited for this long. */
 const GIVE_UP_MS = 2500;
 
@@ -117,7 +117,7 @@ export function endsShow(history, expect) {
 
 /**
  * Until when a playlist may be held: if it is of a restart that is not yet published, and goes to an origin that the
- * old copy did not reach, until that copy has been silent for 3 s.
+ * old copy did not reach, until that copy has been silent for long enough.
  * @param {History} history @param {import("./types.js").Put} put
  */
 function heldUntil(history, put) {

@@ -26,7 +26,7 @@ export class Packager {
   #lanes = new Map();
   /** When each origin last failed. @type {Map<Node, number>} */
   #failed = new Map();
-  /** What each rendition has cut since the last restart. @type {{ sha: string, t: number, lost: boolean }[][]} */
+  /** What each rendition has cut since the last restart. @type {{ sha: string, t: number, lost: boolean, echo?: boolean }[][]} */
   #cuts = [];
   #take = 0;
   /** Each rendition's init segment. @type {Buffer[]} */
@@ -160,7 +160,10 @@ export class Packager {
     if (ends) lines.push("#EXT-X-ENDLIST");
     const shas = listed.map((cut) => cut.sha);
     const body = lines.join("\n") + "\n";
-    const echo = ((overtakes || listed.at(-1)?.lost) && this.#texts.has(body)) || undefined;
+    const newest = listed[listed.length - 1];
+    const again = this.#texts.has(body) || (ends && newest.echo);
+    const echo = ((overtakes || newest.lost) && again) || undefined;
+    newest.echo = echo;
     this.#texts.add(body);
     return { what: "playlist", name: `v${rendition}.m3u8`, body, shas, ends, echo };
   }
