@@ -31,13 +31,15 @@ Result<> all_succeeded(const NodeList& nodes, const AdminClient::Replies& replie
   return fail("{}: {}", names_of(failed), first->error().message);
 }
 
+// Origins go last, so that whatever reads the timeline is upgraded before anything new is written to it.
 std::vector<NodeList> restart_rounds(const NodeList& nodes) {
   std::vector<NodeList> rounds;
-  for (const Role role : {Role::kOrigin, Role::kShield}) {
+  const auto one_at_a_time = [&](Role role) {
     for (const NodeConfig* node : nodes) {
       if (node->role == role) rounds.push_back({node});
     }
-  }
+  };
+  one_at_a_time(Role::kShield);
   const std::size_t first_edge_round = rounds.size();
   std::map<std::string, std::size_t> taken_by_site;
   for (const NodeConfig* node : nodes) {
@@ -46,6 +48,7 @@ std::vector<NodeList> restart_rounds(const NodeList& nodes) {
     rounds.resize(std::max(rounds.size(), round + 1));
     rounds[round].push_back(node);
   }
+  one_at_a_time(Role::kOrigin);
   return rounds;
 }
 

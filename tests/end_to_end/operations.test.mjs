@@ -184,7 +184,9 @@ test("a restart runs the program that is installed now, in the same process", as
   await writeFile(operator.path("new"), `#!/bin/sh\necho upgraded\nexec ${TIDEWAVE} "$@"\n`, { mode: 0o755 });
   await rename(operator.path("new"), operator.path("tidewave"));
 
-  assert.match(await operator.run("tidewave restart"), /Restarted 7 of 7/);
+  const report = await operator.run("tidewave restart");
+  assert.match(report, /Restarted 7 of 7/);
+  assert.doesNotMatch(report, /Restarting origin.*Restarting (shield|edge)/s, "origins go last");
   await printed(edge.child, /upgraded/);
   for (const node of cluster.nodes) assert.ok(node.child?.running, node.log);
 });
