@@ -67,21 +67,28 @@ discontinuity has slid out does not get the correction at all.
 
 | Dates | Two outages of 2.5 s | 0.6 s, and then 1.5 or 2.5 s | A switch 30 s after an outage |
 |---|---|---|---|
-| The packager's | Stalls of 14 to 19 s in all; 1 of 3 ended early | 3 of 5 stuck or ended early | Sound and picture 2.5 s apart |
+| **The packager's** | Stalls of 14 to 19 s in all; 1 of 3 ended early | 3 of 5 stuck or ended early | Sound and picture 2.5 s apart |
 | Durations rounded so that they add up to the dates | 3 of 3 clean | 2 of 5 stuck, the others stalled | |
 | That, and small jumps spread over a few entries | 2 of 2 clean | 4 of 4 clean | 2.5 s apart |
 | None | Clean | Clean | Together |
-| **None on the entry after the discontinuity** | 2 of 2 clean | 4 of 4 clean | Together |
+| None on the entry after the discontinuity | 2 of 2 clean | 4 of 4 clean | Together |
 
-The last is chosen. Shaka then meets the jump where there is no discontinuity, and leaves it alone: it pauses there for 2 to 4 s. It is
-the only form that cures all three, keeps dates, and states no false one. hls.js, switching at eight different times, and the others
-were not troubled.
+The last form was built (a6b5d7c), and withdrawn in review. Shaka meets the jump one entry later, where there is no discontinuity, and
+leaves it alone. That cures all three faults, but it moves the harm to those who did nothing wrong:
 
-It has two costs. The specification says that such an entry *should* have a date, so it keeps one where that matters most: with a date
-range, or with no jump, as at an ad. And Shaka fixes its subtitles' offset at that entry, so they come early by the outage. I found
-that only afterwards, with a test of subtitles. I kept the choice, because with the date a switch moves picture away from subtitles
-too (read from the source), and sound with it. One setting of Shaka's cures both. A filler entry before the discontinuity, to carry the
-jump, should cure everything. It is not tried: it takes a number, and a gap in every rendition at every restart.
+- Every player that follows the specification works out a date for that entry which is wrong by the whole outage. The specification asks for
+  a date at exactly this entry, and Safari and ExoPlayer, which we cannot test, rely on dates.
+- Shaka fixes its subtitles' offset at that entry, so they came early by the outage for the rest of the event. With the date they are right.
+
+| Other option | Why not (all reasoned only) |
+|---|---|
+| Leave the date out for Shaka's sessions alone | Nothing in its requests tells it from hls.js. |
+| Leave it out only where there are no subtitles | The date is still wrong for everybody else, and a sports broadcast gains nothing. |
+| Two dates on the entry, since Shaka reads the first | One of them is false, and the subtitles are as early as before. |
+| A filler entry before the discontinuity, to carry the jump | It alone could be right for all. But it puts a gap in every rendition at every restart, and a gap in MPEG-TS has killed Chromium. |
+
+So playlists give the packager's dates, as in the first release. The fault stays Shaka's: it shows on any server that tells the truth, and
+one of its settings cures it.
 
 ### Gaps
 
@@ -98,7 +105,15 @@ hls.js and ffmpeg played on in every form. Shaka's `handleStreamingError_` steps
 
 In the middle of a stream a repeat is worse: `playbin3` stuck, as `gst_hlsdemux_handle_internal_time` seeks back and forth for the time that it
 expects. An empty segment with no mark killed hls.js and stuck Shaka when six came in a row. So there it is a marked gap, held for the next segment,
-with an empty 200. All this is in how playlists are written. The timeline still records a plain gap, so nothing stored changes.
+with an empty 200. The timeline still records a plain gap.
+
+At first these forms applied to every event, since nothing stored had changed. That broke promise 3 during an upgrade: an old edge listed a gap
+that a new one held back, or showed as a repeat. Now the origin that begins an event marks it (`Policy::smooth_gaps`), and an unmarked event keeps
+the old text. `tidewave restart` takes the origins last, so no old edge or shield meets a mark. In an upgrade from 0.1.0 on real processes, with sound lost
+half of the time, a viewer that changed edge at each of 917 reloads saw nothing change or go back. One hole is left, for the seconds in which the origins
+restart: an old origin drops a mark that it does not know from its snapshots.
+
+The fillers' names first held zeros for a checksum. An empty WebVTT segment has no mark to excuse that, so each now has its body's.
 
 ### Chromium jumps back
 
@@ -129,5 +144,4 @@ It once never started, in 9 runs of the test. Starting it hundreds of times show
 
 ### Outcome
 
-The test now forces both uneven restarts and a lost segment, and the Shaka Player that saw them must end. It passed 35 of 35 runs: 5 alone
-on two cores, and the others three at a time on three to five. The code before these changes fails it at the lost segment.
+The test now forces both uneven restarts and a lost segment. With the undated entry it passed 35 of 35 runs. The code before these changes fails it at the lost segment.

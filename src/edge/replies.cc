@@ -29,9 +29,12 @@ std::string etag_of(const Digest& digest) {
   return fmt::format("\"{:013x}\"", digest.prefix() >> 12);
 }
 
+std::string digest_header(const Digest& digest) {
+  return fmt::format("Repr-Digest: sha-256=:{}:\r\n", to_base64(digest.view()));
+}
+
 std::string content_headers(std::string_view content_type, const Digest& digest) {
-  return fmt::format("Content-Type: {}\r\nRepr-Digest: sha-256=:{}:\r\n", content_type,
-                     to_base64(digest.view()));
+  return fmt::format("Content-Type: {}\r\n{}", content_type, digest_header(digest));
 }
 
 }  // namespace
@@ -50,7 +53,8 @@ http::Response preflight_reply() {
 http::Response absent_reply(const timeline::Event* event, const timeline::ObjectName& name) {
   const auto body = event == nullptr ? std::nullopt : timeline::gap_body(*event, name);
   if (!body) return error_reply(404, "there is no such segment");
-  return private_reply(timeline::content_type(name.format), std::string(*body), false);
+  return private_reply(timeline::content_type(name.format), std::string(*body), false,
+                       digest_header(Digest::of(*body)));
 }
 
 http::Response private_reply(std::string_view content_type, std::string text, bool gzip,

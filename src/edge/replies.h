@@ -21,7 +21,7 @@ inline constexpr std::string_view kPlaylistType = "application/vnd.apple.mpegurl
 // `headers` are further whole lines, here and below.
 http::Response error_reply(int status, std::string_view message, std::string_view headers = {});
 http::Response preflight_reply();
-// For a name that is no stored object: a gap's stand-in body if it has one, or else 404.
+// For a name that is no stored object: a gap's filler, or else 404.
 http::Response absent_reply(const timeline::Event* event, const timeline::ObjectName& name);
 // For a text that only one request will get.
 http::Response private_reply(std::string_view content_type, std::string text, bool gzip,

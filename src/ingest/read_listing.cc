@@ -238,7 +238,8 @@ timeline::Policy policy_of(const ChannelSettings& settings, Duration packagers_t
       .live_window = settings.live_window,
       .rewind_window = settings.rewind_window,
       .retention = settings.retention,
-      .hold_back = settings.hold_back};
+      .hold_back = settings.hold_back,
+      .smooth_gaps = true};
 }
 
 }  // namespace

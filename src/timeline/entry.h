@@ -87,6 +87,9 @@ struct Policy {
   Duration rewind_window = 600s;  // Zero: there is no rewind playlist.
   Duration retention = 600s;      // The least time for which a segment stays after it was published.
   Duration hold_back{};  // How far behind live players should stay. Never less than three target durations.
+  // Whether playlists show gaps as gaps.h says. The first release knows no such form, so its events keep a
+  // plain EXT-X-GAP, and old and new edges write the same text for them.
+  bool smooth_gaps = false;
 
   // How much a playlist lists: never less than players need in order to start.
   Duration listed_span(bool rewind) const;

@@ -8,39 +8,51 @@ namespace {
 // Beyond so many the rendition has stopped, and its playlist must go on sliding with the others.
 constexpr Number kMostHeldGaps = 4;
 
-}  // namespace
-
-bool is_marked_gap(const Slot& slot) {
+// Subtitles take no EXT-X-GAP: a segment with no cues says the same to every player.
+bool needs_mark(const Slot& slot) {
   const bool is_encrypted = slot.decoding && !slot.decoding->keys.empty();
   return slot.kind == Slot::Kind::kGap && (slot.object.format != Format::kVtt || is_encrypted);
 }
 
-Number listable_end(const Track& track) {
-  for (Number end = track.next; end > track.first && track.next - end <= kMostHeldGaps; --end) {
-    if (!is_marked_gap(track.at(end - 1))) return end;
-  }
-  return track.next;
+// A restart that leaves a track one segment short would put sound and picture apart for good in Chromium's
+// player, which plays no gap's time.
+bool repeats_last(const Event& event, const Track& track, Number gap) {
+  if (!track.has(gap - 1) || !std::ranges::binary_search(event.discontinuities, gap + 1)) return false;
+  const Slot& last = track.at(gap - 1);
+  return last.kind != Slot::Kind::kGap && last.duration < 2 * track.at(gap).duration;
 }
 
-std::optional<Object> repeated_at(const Event& event, TrackId track, Number number) {
+// Its name holds the checksum of its bytes, like any other.
+Shown filled_with(std::string_view body, const Slot& gap) {
+  return {{.digest = Digest::of(body), .format = gap.object.format}, needs_mark(gap), body};
+}
+
+}  // namespace
+
+Number listable_end(const Event& event, TrackId track) {
   const Track& slots = *event.tracks[track];
-  const Slot& gap = slots.at(number);
-  if (!is_marked_gap(gap) || !slots.has(number - 1)) return std::nullopt;
-  const Slot& last = slots.at(number - 1);
-  const bool fits = last.kind != Slot::Kind::kGap && last.duration < 2 * gap.duration;
-  if (!fits || !std::ranges::binary_search(event.discontinuities, number + 1)) return std::nullopt;
-  return last.object;
+  if (!event.policy.smooth_gaps) return slots.next;
+  for (Number end = slots.next; end > slots.first && slots.next - end <= kMostHeldGaps; --end) {
+    if (!needs_mark(slots.at(end - 1))) return end;
+  }
+  return slots.next;
+}
+
+Shown shown_at(const Event& event, TrackId track, Number number) {
+  const Track& slots = *event.tracks[track];
+  const Slot& slot = slots.at(number);
+  if (slot.kind != Slot::Kind::kGap) return {slot.object};
+  if (!event.policy.smooth_gaps) return {slot.object, true};
+  if (!needs_mark(slot)) return filled_with("WEBVTT\n\n", slot);
+  return repeats_last(event, slots, number) ? Shown{slots.at(number - 1).object} : filled_with("", slot);
 }
 
 std::optional<std::string_view> gap_body(const Event& event, const ObjectName& name) {
   if (name.track >= event.tracks.size() || !name.number || !event.tracks[name.track]->has(*name.number)) {
     return std::nullopt;
   }
-  const Slot& slot = event.tracks[name.track]->at(*name.number);
-  if (slot.kind != Slot::Kind::kGap || ObjectName::of(name.track, name.number, slot.object) != name) {
-    return std::nullopt;
-  }
-  return is_marked_gap(slot) ? "" : "WEBVTT\n\n";
+  const Shown shown = shown_at(event, name.track, *name.number);
+  return ObjectName::of(name.track, name.number, shown.object) == name ? shown.filler : std::nullopt;
 }
 
 }  // namespace tidewave::timeline

@@ -19,7 +19,7 @@ Duration skip_boundary(const Policy& policy) {
 Number next_listed(const Event& event, const View& view) {
   Number from = event.tracks[view.track]->first;
   const auto reach = [&] {
-    return std::max(from, listable_end(*event.tracks[event.lowered(view.site, view.track, from)]));
+    return std::max(from, listable_end(event, event.lowered(view.site, view.track, from)));
   };
   if (const auto steps = event.lowering.find(view.site); steps != event.lowering.end()) {
     for (const LoweringStep& step : steps->second) {
@@ -36,17 +36,6 @@ Number start_of_span(const Event& event, const View& view, Number next, Duration
   const Number oldest = event.tracks[view.track]->first;
   while (next > oldest && span > Duration::zero()) span -= listed_slot(event, view, --next).span();
   return next;
-}
-
-WallTime writable(WallTime when) {
-  constexpr WallTime kLastWritable = std::chrono::sys_days(std::chrono::year(9999) / 12 / 31);
-  return std::clamp(when, WallTime(), kLastWritable);
-}
-
-// Players place one by its entry's date.
-bool has_date_range(const Slot& slot) {
-  return slot.markers &&
-         std::ranges::any_of(*slot.markers, [](const Marker& marker) { return marker.until.has_value(); });
 }
 
 std::string key_lines(const std::vector<Key>& keys, TrackId source) {
@@ -109,32 +98,22 @@ class MediaWriter {
 
   void entry(Number number) {
     const Slot& slot = listed_slot(event_, view_, number);
-    const bool breaks = std::ranges::binary_search(event_.discontinuities, number);
-    if (breaks) line("#EXT-X-DISCONTINUITY");
+    if (std::ranges::binary_search(event_.discontinuities, number)) line("#EXT-X-DISCONTINUITY");
     decoding(slot);
-    if (slot.date && !(breaks && follows_outage(number, *slot.date) && !has_date_range(slot)))
-      date(*slot.date);
+    if (slot.date) date(*slot.date);
     if (slot.markers) {
       for (const Marker& marker : *slot.markers) line("{}", marker.line);
     }
-    const std::optional<Object> repeated = repeated_at(event_, slot.source, number);
-    if (is_marked_gap(slot) && !repeated) line("#EXT-X-GAP");
+    const Shown shown = shown_at(event_, event_.lowered(view_.site, view_.track, number), number);
+    if (shown.marked) line("#EXT-X-GAP");
     line("#EXTINF:{:.3f},\n{}", to_seconds(slot.duration),
-         ObjectName::of(slot.source, number, repeated.value_or(slot.object)).text());
-  }
-
-  // Where dates jump by over a second at a discontinuity, Shaka Player closes the jump, and later loses count
-  // of it: it stalls, skips, or puts sound and picture apart. One entry later, it takes the jump as it is.
-  bool follows_outage(Number number, WallTime date) const {
-    constexpr Duration kLeastOutage = 900ms;
-    const Track& earlier = *event_.tracks[event_.lowered(view_.site, view_.track, number - 1)];
-    if (!earlier.has(number - 1)) return false;
-    const Slot& last = earlier.at(number - 1);
-    return last.date && writable(date) - writable(*last.date) > last.duration + kLeastOutage;
+         ObjectName::of(slot.source, number, shown.object).text());
   }
 
   void date(WallTime when) {
-    const auto millis = std::chrono::floor<std::chrono::milliseconds>(writable(when));
+    constexpr WallTime kLastWritable = std::chrono::sys_days(std::chrono::year(9999) / 12 / 31);
+    const auto millis =
+        std::chrono::floor<std::chrono::milliseconds>(std::clamp(when, WallTime(), kLastWritable));
     const auto count = millis.time_since_epoch().count();
     line("#EXT-X-PROGRAM-DATE-TIME:{:%FT%T}.{:03}Z", fmt::gmtime(static_cast<std::time_t>(count / 1000)),
          count % 1000);

@@ -21,7 +21,7 @@ Object object_of(std::string_view content, Format format = Format::kTs) {
 // One channel with three variants, of 1, 2 and 3 Mbit/s.
 class Broadcast {
  public:
-  explicit Broadcast(Policy policy = {}) {
+  explicit Broadcast(Policy policy = {.smooth_gaps = true}) {
     commit({OpenEvent{policy}, AddTrack{0}, AddTrack{1}, AddTrack{2}});
     publish_round();
     Master master;
@@ -56,7 +56,7 @@ class Broadcast {
     return write_media_playlist(event(), view, delta);
   }
   std::string name(TrackId track, Number number) const {
-    return ObjectName::of(track, number, event().tracks[track]->at(number).object).text();
+    return ObjectName::of(track, number, shown_at(event(), track, number).object).text();
   }
 
   State state;
@@ -112,19 +112,28 @@ TEST(MediaPlaylist, SlidesAndCountsDiscontinuities) {
   EXPECT_THAT(match.playlist({0}, true), HasSubstr("#EXT-X-SKIP:SKIPPED-SEGMENTS=9\n"));
 }
 
-TEST(MediaPlaylist, ShowsAnOutageInItsDatesOneEntryAfterTheDiscontinuity) {
-  for (const Duration outage : {-5s + 0ms, 0ms, 800ms, 1000ms, 60s + 0ms}) {
-    Broadcast match;
-    match.commit({AddDiscontinuity{1}});
-    for (int round = 0; round < 2; ++round) {
-      AddSegment segment = match.next_segment(0);
-      segment.date = segment.date.value_or(WallTime()) + outage;
-      match.commit({segment});
-    }
-    EXPECT_THAT(match.playlist({0}), HasSubstr(outage < 1s ? "DISCONTINUITY\n#EXT-X-PROGRAM-DATE-TIME"
-                                                           : "DISCONTINUITY\n#EXTINF"));
-    EXPECT_THAT(match.playlist({0}), HasSubstr("Z\n#EXTINF:2.000,\n" + match.name(0, 2)));
-  }
+TEST(MediaPlaylist, DatesTheEntryAfterAnOutage) {
+  Broadcast match;
+  AddSegment segment = match.next_segment(0);
+  segment.date = WallTime(62s);
+  match.commit({AddDiscontinuity{1}, segment});
+  EXPECT_THAT(match.playlist({0}),
+              HasSubstr("DISCONTINUITY\n#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:01:02.000Z\n"));
+}
+
+TEST(MediaPlaylist, KeepsTheFormOfGapsInAnEventOfTheFirstRelease) {
+  Broadcast match(Policy{});
+  match.commit({AddStandIn{0, 1, std::nullopt, 2s}, AddDiscontinuity{2}});
+  const std::string name = "0-1-0000000000000000.ts";
+  EXPECT_THAT(match.playlist({0}), testing::EndsWith("#EXT-X-GAP\n#EXTINF:2.000,\n" + name + "\n"));
+  EXPECT_FALSE(gap_body(match.event(), *ObjectName::parse(name)));
+  EXPECT_FALSE(locate(match.event(), *ObjectName::parse(name)));
+}
+
+TEST(MediaPlaylist, EndsAtOnceThoughAGapIsHeld) {
+  Broadcast match;
+  match.commit({AddStandIn{0, 1, std::nullopt, 2s}, EndEvent{}});
+  EXPECT_THAT(match.playlist({0}), testing::EndsWith(match.name(0, 0) + "\n#EXT-X-ENDLIST\n"));
 }
 
 TEST(MediaPlaylist, ListsAFewGapsOnlyWithTheSegmentThatFollowsThem) {
@@ -162,6 +171,7 @@ TEST(MediaPlaylist, ListsLostSubtitlesAtOnceAsASegmentWithNoCues) {
   match.commit({subtitles, AddStandIn{0, 2, std::nullopt, 2s}});
   EXPECT_THAT(match.playlist({0}), HasSubstr("Z\n#EXTINF:2.000,\n" + match.name(0, 2)));
   EXPECT_EQ(gap_body(match.event(), *ObjectName::parse(match.name(0, 2))), "WEBVTT\n\n");
+  EXPECT_EQ(match.name(0, 2), ObjectName::of(0, 2, object_of("WEBVTT\n\n", Format::kVtt)).text());
 }
 
 TEST(MediaPlaylist, LowersOnlyNewEntriesOfOneSite) {
@@ -280,7 +290,7 @@ std::map<Number, std::string> entries_of(const Event& event, const View& view) {
 }
 
 RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ()) {
-  Broadcast match({.live_window = 6s, .rewind_window = 0s, .retention = 0s});
+  Broadcast match({.live_window = 6s, .rewind_window = 0s, .retention = 0s, .smooth_gaps = true});
   const View view{2, "north"};
   for (int step = 0; step < 200; ++step) {
     const State earlier = match.state;

@@ -198,8 +198,6 @@ async function playInFrench({ library, url }) {
     const shaka = new page.shaka.Player();
     shaka.addEventListener("error", (/** @type {any} */ { detail }) => page.seen.add(`error ${detail.code}`));
     shaka.configure({ preferredAudio: [{ language: "fr" }], preferredText: [{ language: "en" }] });
-    // Or else its subtitles come early after an outage: see docs/players.md.
-    shaka.configure("manifest.hls.ignoreManifestProgramDateTime", true);
     await shaka.attach(video);
     await shaka.load(url);
   }
@@ -243,7 +241,7 @@ test("a broadcast in 6 s segments stays right through lost sound, lost subtitles
   for (const { playlist, entries, discontinuities } of session.all) {
     assert.deepEqual([playlist?.targetDuration, discontinuities], [6, [4]]);
     const seconds = entries.map(({ dateTimeObject }) => dateTimeObject && (dateTimeObject.getTime() - KICK_OFF) / 1000);
-    assert.deepEqual(seconds, [0, 6, 12, 18, undefined, 30 + OUTAGE, 36 + OUTAGE]);
+    assert.deepEqual(seconds, [0, 6, 12, 18, 24 + OUTAGE, 30 + OUTAGE, 36 + OUTAGE]);
   }
   const [french, text] = [session.audio[1], session.subtitles[0]];
   assert.equal(french.playlist?.text.match(/#EXT-X-GAP/g)?.length, 1);

@@ -13,6 +13,7 @@ import { Session } from "./support/viewer.mjs";
 /** @typedef {Awaited<ReturnType<typeof openPlayers>>} Players */
 
 const CHANNELS = ["ts", "fmp4"];
+const IGNORE_DATES = { manifest: { hls: { ignoreManifestProgramDateTime: true } } };
 
 /**
  * Waits for all of them, so that a failure names every player that it concerns.
@@ -34,7 +35,7 @@ async function each(players, check) {
 async function startControlled(players, url) {
   const [hlsJs, shaka] = await Promise.all([players.browser("hls.js", url), players.browser("Shaka", url)]);
   const gstreamer = [players.gstreamer("playbin3", url), players.gstreamer("playbin", url)];
-  return { gstreamer, controlled: [hlsJs, shaka, ...gstreamer] };
+  return { shaka, gstreamer, controlled: [hlsJs, shaka, ...gstreamer] };
 }
 
 /**
@@ -42,9 +43,9 @@ async function startControlled(players, url) {
  * @param {string} url
  */
 async function startAudience(players, url) {
-  const { gstreamer, controlled } = await startControlled(players, url);
+  const { shaka, gstreamer, controlled } = await startControlled(players, url);
   const [chromium, ffmpeg] = [await players.browser("Chromium", url), players.ffmpeg(url)];
-  return { gstreamer, controlled, chromium, ffmpeg, all: [...controlled, chromium, ffmpeg] };
+  return { shaka, gstreamer, controlled, chromium, ffmpeg, all: [...controlled, chromium, ffmpeg] };
 }
 
 /**
@@ -167,7 +168,12 @@ test("real players", async (t) => {
     }
   });
 
+  // On fMP4, Shaka loses count of an outage in the dates unless it ignores them: see docs/players.md.
+  const undated = await players.browser("Shaka", `${site.url}/live/fmp4/master.m3u8`, IGNORE_DATES);
+  everyone.push(undated);
+
   await t.test("play past a lost segment of sound", async () => {
+    await undated.shows("start", () => true);
     await uplink.loseSegment(SOUND);
     await playOn();
   });
@@ -196,8 +202,13 @@ test("real players", async (t) => {
   });
 
   await t.test("play to the end", async () => {
+    await dismiss([fmp4.shaka]);
     const url = `${site.url}/live/fmp4/master.m3u8`;
-    const latecomers = [players.gstreamer("playbin3", url), players.gstreamer("playbin", url)];
+    const latecomers = [
+      await players.browser("Shaka", url),
+      players.gstreamer("playbin3", url),
+      players.gstreamer("playbin", url),
+    ];
     await each(latecomers, (player) => player.shows("start", () => true));
     everyone.push(...latecomers);
 
@@ -215,7 +226,7 @@ test("real players", async (t) => {
   });
 
   await t.test("never went back further than a segment that is listed twice", () =>
-    each([...ts.all, ...fmp4.all, secure], ({ name, pictures }) => {
+    each([...ts.all, ...fmp4.all, secure, undated], ({ name, pictures }) => {
       const at = pictures.findIndex(
         ({ frame }, index) => frame < pictures[index - 1]?.frame - 2 * FRAME_RATE,
       );

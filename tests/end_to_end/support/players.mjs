@@ -46,9 +46,9 @@ export class Player {
 
 /**
  * Runs in the page.
- * @param {{library: string, url: string, bars: number}} options
+ * @param {{library: string, url: string, bars: number, settings: object}} options
  */
-function startInPage({ library, url, bars }) {
+function startInPage({ library, url, bars, settings }) {
   const page = /** @type {any} */ (window);
   const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
   const screen = /** @type {OffscreenCanvasRenderingContext2D} */ (
@@ -77,6 +77,7 @@ function startInPage({ library, url, bars }) {
     hls.attachMedia(video);
   } else if (library === "Shaka") {
     const shaka = new page.shaka.Player();
+    shaka.configure(settings);
     const report = (/** @type {any} */ error) => {
       if (error.severity === page.shaka.util.Error.Severity.CRITICAL)
         page.onFailure(`${error.code} ${error.data}`);
@@ -127,8 +128,9 @@ class BrowserPlayer extends Player {
   /**
    * @param {keyof typeof SCRIPTS} library
    * @param {string} url
+   * @param {object} settings
    */
-  async play(library, url) {
+  async play(library, url, settings) {
     const { page } = this;
     await page.exposeFunction("onPicture", (/** @type {number[]} */ bars) =>
       this.pictures.push(readPicture(bars)),
@@ -139,7 +141,7 @@ class BrowserPlayer extends Player {
       (/** @type {string} */ why) => (this.failure ||= why || "media error"),
     );
     if (SCRIPTS[library]) await page.addScriptTag({ path: join(ROOT, "node_modules", SCRIPTS[library]) });
-    await page.evaluate(startInPage, { library, url, bars: BARS });
+    await page.evaluate(startInPage, { library, url, bars: BARS, settings });
     return this;
   }
 
@@ -236,9 +238,9 @@ export async function openPlayers(test, workspace, prefix) {
   const newPage = await openBrowser(test, { executablePath, args: ["--disable-features=AsyncDns"] });
   const start = (/** @type {string[]} */ command) => workspace.start([...prefix, ...command]);
   return {
-    /** @param {keyof typeof SCRIPTS} library @param {string} url */
-    browser: async (library, url) =>
-      new BrowserPlayer(`${library} on ${url}`, await newPage()).play(library, url),
+    /** @param {keyof typeof SCRIPTS} library @param {string} url @param {object} [settings] For Shaka. */
+    browser: async (library, url, settings = {}) =>
+      new BrowserPlayer(`${library} on ${url}`, await newPage()).play(library, url, settings),
     /** @param {"playbin" | "playbin3"} element @param {string} url */
     gstreamer: (element, url) => new GStreamer(`${element} on ${url}`, start, element, url),
     /** @param {string} url @param {string[]} [options] */
