@@ -37,12 +37,20 @@ to 99.5%. Stalls rose from 3,053 to 84,840, and the run was void because the aud
 needless lowering had been relieving the machines, and the pacer still engaged on the false signal. Probes on loopback waited up
 to 9 s on machines that were 13 to 25% idle, beside 6,400 warnings of a full link, so they were waiting in our own queue.
 
-## What to try next
+## Third run: the crowd's refusals
 
-The pacer removed 331 stalls on one capped link, and may have caused 80,000 here. It must be unable to do harm: bound the wait in
-its queue to a few hundred milliseconds unless nearly *all* deliveries are slow. Then run the night once without it, to tell its
-share from the machines'. The fault has not been reproduced on one machine. A congested path for a fifth of one edge's viewers is
-the case to build first.
+A model then showed that the pacer could stall everybody on a false alarm, and that busy edges never applied the veto
+([the pacer](pacer.md)). With both mended, and 40,000 viewers a machine instead of 50,000 (36cb8a9, 111 machines of 8 cores), every
+guard held. Segment wait p99.9 fell from 573 to 43 ms, and 228 viewers stalled instead of 84,840. The machines were also faster than
+before, so the pacer's share of that gain is not known.
+
+All 228 came during the crowd, 224 of them within 3 s, and half on one machine. Its cores were a third idle, but the single thread that
+tunnels its traffic to the other machines was using a whole one. So that link really was full, and we were filling it: 650,000
+refused newcomers each came back within 2 to 15 s, which made 76,000 refusals a second, each on a new connection. `Retry-After` now
+grows with the rate of refusals ([a crowd](crowd.md)).
+
+**Wrong guess:** we had read the second run's machines as 85 to 90% busy from `vmstat`. On one that it showed as 85% busy, `perf`
+found 48% idle. We did not find out why the two differ.
 
 ## Distance
 
