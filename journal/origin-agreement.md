@@ -86,6 +86,13 @@ That made another case common. One origin stayed up while two were down for 7 s,
 ingest's deadlines at once: a rendition whose playlist was merely stuck in the outage got a stand-in (seed 40011648 on
 8945389). The clock now stands still from 500 ms after an origin last heard a voting peer.
 
+## Beside the release before
+
+Batches and the clock's count changed what origins say to each other, so a cluster of `efa6436` was upgraded node by node
+under six channels and 300 viewers, on real processes with mutual TLS. On the way an emptied new origin was filled by two
+old ones, and an emptied old one by two new ones. Each origin opened its old folder, and one went back to the old program.
+All five promises held, no upload took over 61 ms, and all 1,674 segments came back (one run).
+
 ## Testing
 
 `agreement_test` runs the state machine under an adversary, with duels, restarts and lost disks. Its first

@@ -80,3 +80,7 @@ Throughput is the same. The worst case was not explained; the flood's opening bu
 
 With 510 channels uploading at one instant, a segment takes up to 1.1 s, and the lead keeps changing hands (22 campaigns
 in the run, and 12 in an earlier one on more cores, before calls under way counted as slow). Every cost is about ten times that of 51 channels, and one loop carries it all.
+
+The lead does not flap under the uploads alone. With a 40 s window, 510 channels gave 2 campaigns, and 3 before calls under
+way counted. With the full window, 51 channels gave 3 and 2 (one run each, those of the start included). So we suspect
+the pauses that a ledger of a million objects causes, but have not timed them.
