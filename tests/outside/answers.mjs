@@ -204,11 +204,16 @@ export function faithful({ versions, made, firstSent, setup }, expect) {
 /** From the next number on, a playlist lists nothing above the ceiling that it could avoid. @type {Check} */
 export function ceilingHolds(history, expect) {
   const orders = history.run.ceiling;
+  const masters = history.run.put.filter(({ what, status }) => what === "master" && status === 200);
   const slots = groupBy(history.owed.keys(), ({ channel, slot }) => `${channel} ${slot}`);
   for (const { get, list } of orders.length ? history.versions : []) {
     const segment = history.made.get(list.entries.at(-1)?.checksum ?? "");
     const order = orders.filter(({ t }) => t < get.end).at(-1);
     if (!segment || !order?.done || !order.bandwidth || segment.t < order.end + 50) continue;
+    // In a new event it holds from the first master playlist on.
+    const began = list.first === 0 ? Number(history.segment(list.entries[0].checksum)?.t) - 100 : NaN;
+    const named = masters.some((put) => put.channel === get.channel && put.t > began && put.end < segment.t);
+    if (list.first === 0 && !named) continue;
     const lowest = segment.init ? 1 : 0;
     const allowed = Math.max(
       lowest,
@@ -315,6 +320,8 @@ export function noCrashes({ run, setup }, expect) {
   }
 }
 
+const DELETING_MS = 80_000;
+
 /** @param {number[]} values */
 const median = (values) => values.sort((a, b) => a - b)[values.length >> 1];
 
@@ -327,14 +334,18 @@ export function flat({ run, setup }, expect) {
   // A segment stays for twice the retention, and is deleted soon after.
   const full = run.made[0]?.t + 2 * setup.retention + 90_000;
   const samples = run.sample.filter(({ t }) => setup.soak && t > full);
+  const byLife = groupBy(run.sample, ({ node, life }) => `${node} ${life}`);
+  const lives = (/** @type {import("./types.js").Sample} */ one) =>
+    byLife.get(`${one.node} ${one.life}`) ?? [];
   const slack = { memory: 2 << 20, descriptors: 16, disk: 1 << 20 };
   for (const what of /** @type {const} */ (["memory", "descriptors", "disk"])) {
     for (const series of groupBy(samples, ({ node, life }) =>
       what === "disk" ? node : `${node} ${life}`,
     ).values()) {
-      // A restarted process has to fill its window again.
-      const born = run.sample.find(({ node, life }) => node === series[0].node && life === series[0].life);
-      const settled = series.filter(({ t }) => what === "disk" || t - Number(born?.t) > 2 * setup.retention);
+      // A restarted process has to fill its window again. An origin deletes no file in its first minute.
+      const settled = series.filter(
+        (one) => one.t - lives(one)[0].t > (what === "disk" ? DELETING_MS : 2 * setup.retention),
+      );
       const values = settled.map((one) => one[what]);
       const third = Math.floor(values.length / 3);
       // Each fault and crowd leaves idle connections for two minutes, so a few minutes show no trend in them.
