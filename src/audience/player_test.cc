@@ -314,6 +314,13 @@ TEST_F(Play, AnEdgeThatClosesItsPortForNoReasonIsLate) {
   EXPECT_EQ(probe(10s, shut).unprobed, 4);
 }
 
+TEST_F(Play, AProbeReportsAnEdgeThatBeginsToServeLate) {
+  const Fault late = [](Exchange& it) { it.status = it.at < 6s ? 500 : 200; };
+  EXPECT_EQ(probe(10s, late).dark_edges, 1);
+  plan_.edges[0].outages = {{0s, 5s}};
+  EXPECT_EQ(probe(10s, late).dark_edges, 0);
+}
+
 TEST_F(Play, AProbeReportsAnEdgeThatNeverServesItUnlessItIsRefused) {
   for (const int status : {404, 500, kNoReply, kConnectionRefused}) {
     for (const auto what : {Exchange::For::kMaster, Exchange::For::kPlaylist, Exchange::For::kSegment}) {

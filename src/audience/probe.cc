@@ -72,16 +72,22 @@ void Probe::on_fetched(Duration now) {
   expected_ = entry.label.number + 1;
   expected_at_ = sent + entry.duration;
   segment_length_ = std::max<Duration>(entry.duration, kPoll);
+  report_if_dark(now);
   served_ = true;
+}
+
+// Segments are timed only once the edge has served one, so the wait for that is judged apart.
+void Probe::report_if_dark(Duration now) {
+  const Period lately{now - kOverdue, now};
+  if (served_ || lately.from <= Duration{} || refused_at_ >= lately.from || !edge_is_live(lately)) return;
+  session_.report(&Figures::dark_edges, now,
+                  fmt::format("no segment had come ({})", session_.last_failure()));
 }
 
 void Probe::finish(Duration now) {
   if (!positioned_) ++venue_.tally.at(now).unprobed;
+  report_if_dark(now);
   const Period lately{now - kOverdue, now};
-  if (!served_ && lately.from > Duration{} && refused_at_ < lately.from && edge_is_live(lately)) {
-    session_.report(&Figures::dark_edges, now,
-                    fmt::format("no segment ever came ({})", session_.last_failure()));
-  }
   if (expected_at_ >= lately.from) return;
   // An outage excuses the segments that it touched, but not those that came due after it.
   while (!edge_is_live({expected_at_, now}) && expected_at_ + segment_length_ < lately.from) {

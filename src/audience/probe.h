@@ -17,6 +17,7 @@ class Probe final : public Client {
  private:
   void on_listed();
   void on_fetched(Duration now);
+  void report_if_dark(Duration now);
   bool edge_is_live(const Period& period) const;
   void record(std::uint64_t number, const Period& delay);
 

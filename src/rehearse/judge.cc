@@ -96,7 +96,7 @@ Check on_every_edge(const Findings& findings) {
               .measured = fmt::format("{} late; the slowest of {} probes took {}", late.size(), delay.count(),
                                       text_of(delay.max()))};
   late.resize(std::min(late.size(), kExamples));
-  if (dark > 0) check.measured += fmt::format("; {} probes were never served", dark);
+  if (dark > 0) check.measured += fmt::format("; {} probes were served late or never", dark);
   check.examples = examples(findings, "dark_edges", late);
   return check;
 }
