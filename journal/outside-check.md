@@ -42,7 +42,7 @@ Three times the check was wrong the other way, and the record showed why:
 | False alarm | Cause |
 |---|---|
 | A stall of 56 ms, in 1 of 17,451 sessions | The edge was paused 10 ms after the player had its first segment. 2 s of buffer cannot outlast 2 s of patience |
-| Descriptors "grew" in 10 of 31 prefixes of one soak | Idle connections stay two minutes, and a series could be three minutes long. Comparing the lowest tenth in place of the median failed as often. Series of 30 minutes never did |
+| Descriptors "grew" in 10 of about 30 prefixes of one soak | Idle connections stay two minutes, and a series could be three minutes long. Comparing the lowest tenth in place of the median failed as often. Series of 30 minutes never did |
 | A disk "grew" from 9 to 16 MB with a 30 s window | It rises for about a minute after each restart of its origin, and then falls back |
 
 ## What the stricter form found
