@@ -88,7 +88,8 @@ leaves it alone. That cures all three faults, but it moves the harm to those who
 | A filler entry before the discontinuity, to carry the jump | It alone could be right for all. But it puts a gap in every rendition at every restart, and a gap in MPEG-TS has killed Chromium. |
 
 So playlists give the packager's dates, as in the first release. The fault stays Shaka's: it shows on any server that tells the truth, and
-one of its settings cures it.
+one of its settings cures it. The price is real, and MPEG-TS pays it too: on a plain server, three runs in each format all passed a first outage
+cleanly, stalled for 4 to 10 s after a second one, and reached the end.
 
 ### Gaps
 
