@@ -41,6 +41,19 @@ A later series tried two more changes at 1/100 size. Against 56,509 (51,046 to 7
 fixed `SO_SNDBUF` 74,965 (68,810 to 76,648). The second looked like a gain, and did so on the Xeon too. It was noise: 15 more alternated pairs gave
 57,064 (49,069 to 66,524) with it and 58,474 (54,694 to 63,025) without. We kept neither. Three rounds can show a gain of 30% that is not there.
 
+On a busy Zen 5 we tried two more, at 1/100 size. Viewers per core, every round:
+
+| Change | Load | Without | With |
+|---|---|---|---|
+| Sleeping 4 ms, also after a single request | 12,000 viewers at the real cadence, the core an eighth busy | 85,767 and 100,094 | 97,276 and 112,656 |
+| | The core two thirds busy | 116,010 and 121,704 | 108,314 and 120,440 |
+| Sleeping 10 ms | The same two loads | The same | 92,282 and 116,426; 116,255 and 121,590 |
+| `-O3` and link-time optimisation | Plain, four rounds | 114,045 to 138,065 | 118,073 to 135,001 |
+| | TLS, four rounds | 113,129 to 139,474 | 119,850 to 149,124 |
+
+The longer sleep would raise the figure at the real cadence by about 13%, but only on a core with time to spare. It adds no viewer to a busy edge and delays
+every request, so we left it. The compiler can work only on the 9% of the profile that is our own program, and its gain is inside the noise.
+
 ## An idle HTTP/2 viewer
 
 Browsers use HTTP/2, and there an idle viewer took 35.2 KB, against 25.5 KB in nginx 1.22 and 32.4 KB in nginx 1.31 (one round, Zen 5). The goal is
@@ -72,6 +85,15 @@ from OpenSSL. Three alternated rounds on Zen 3:
 
 An earlier series, at commit 2648627 with [a cipher since removed](tls-records.md), gave 1.40, 1.36, 1.10 and 1.13. Its ratio to the best peer at
 1/100 in plain HTTP was 1.48, and this one's is 1.76. We made that path no faster in between, so the gap shows how far series differ.
+
+Commit 145f103 against the first release, efa6436, in four rotated rounds on Zen 3. Nothing in between was meant to be faster.
+
+| Cell | efa6436 | 145f103 | Ratio |
+|---|---|---|---|
+| Full size, TLS | 2,734 (2,693 to 3,401) | 2,715 (2,532 to 3,253) | 0.99 |
+| 1/100, TLS | 44,193 (43,142 to 46,456) | 43,692 (41,049 to 47,121) | 0.99 |
+| Full size, HTTP | 8,430 (8,121 to 8,748) | 8,286 (7,106 to 8,778) | 0.98 |
+| 1/100, HTTP | 55,374 (49,871 to 58,123) | 54,214 (51,930 to 59,678) | 0.98 |
 
 ## What the machine adds
 

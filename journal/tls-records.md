@@ -85,8 +85,33 @@ Viewers per core at full size, three alternated rounds. The Xeon's other cores w
 | Sealing into fresh huge pages and splicing them, with no copy | | 4,097 (3,982 to 4,264) |
 
 We expected the last to win, and it lost 23%. Our reading, not profiled: lent pages can never be reused, so each is zeroed and written
-outside the processor's cache, while the copy reads a buffer that is still in it. Reusing them once acknowledged would corrupt replies on
-loopback, where the receiver's queue still refers to them (reasoned only).
+outside the processor's cache, while the copy reads a buffer that is still in it.
+
+A second attempt was made on a busy Zen 5, with 600 connections and 3 s a round. Its profile put 25% of the time in the cipher, 11% in taking and zeroing socket
+pages, 5% in the copy, 6% in setting BBR's timers, and 25% in soft interrupts, which are the receiver's TCP and those timers. We kept none of these either.
+
+| Change | Rounds | Viewers per core |
+|---|---|---|
+| **None** | 6 | 7,878 to 9,154 |
+| `MSG_MORE` for the cork, and asking for the socket's room less often | 2 | 6,969 and 7,487 |
+| The same with batches of 32, 48 or 64 KB, hoping that sealing would outlast a pacing gap and save its timer | 2 each | 7,275 and 7,302; 7,905 and 8,714; 8,110 and 8,799 |
+| The same with 512 KB | 2 | 9,025 and 9,046, which the next row did not confirm |
+| Batches of 512 KB, corked | 4 | 7,810 to 8,820 |
+| Gathering requests for 4 ms | 6 | 8,263 to 9,133 |
+| Sealing into a reused ring of 64 MB of huge pages, and splicing it | 2 | 8,741, and a round with corrupt records |
+| The same with 8 MB, to stay in the cache | 2 | Corrupt records in both |
+
+The ring overwrote pages without asking, to find the most that such a design could give. Large enough to work once, it gained nothing. Waiting for the acknowledgement would not
+make it safe, as the queue of a receiver on the same machine still refers to the pages. On a network they stay in flight for a round trip, and so leave the cache
+anyway. `MSG_ZEROCOPY` says when pages are free, but loopback copies them, so it can only be judged on a network card. (These three points are reasoned only.)
+
+The cipher has nothing left either. On Zen 5, in ns for a 16 KB record out of 13 MB of segments, three runs within 5%:
+
+| ipsec-mb 1.3 | With input and output aligned | With the next record prefetched | OpenSSL 3.6 | libgcrypt 1.12 | libgcrypt 1.10 | OpenSSL 3.0 |
+|---|---|---|---|---|---|---|
+| **672** | 700 | 706 | 662 | 949 | 2,621 | 2,682 |
+
+On Zen 3, libgcrypt 1.12 in place of Debian's 1.10 gave 3,053 viewers against 2,715 in one series of four rounds, and 2,924 against 3,093 in the next.
 
 ## Handshakes
 
@@ -117,5 +142,6 @@ The other reads `TCP_INFO`, of which that emulator passes on 4 bytes out of 104.
 - Three series of comparisons measured nothing. The variants were chosen by a wrapper script, but the benchmark starts the program named
   in `nodes.json`. We believed a 10% "gain" from them, and noticed only when a send for each record tied with the best design.
   Put a variant that must lose into every comparison.
-- The 2x goal at full size was missed: 1.5 on Zen 3 and 1.4 on the Xeon, where OpenSSL 3.6 gives the peers VAES too.
+- In one of three rounds of `--measure joins` with TLS, the edge refused newcomers at about two thirds of its core, so that round gave no figure.
+- The 2x goal at full size was missed: 1.3 to 1.8 on Zen 3 from series to series, 1.4 on the Xeon and 1.5 on Zen 5. On the last two OpenSSL 3.6 gives the peers VAES too.
   Over half of what is left is the kernel. Kernel TLS with a network card that encrypts is the next thing to try.
