@@ -47,13 +47,34 @@ bool is_left_over(const Claim& claim, const Arrival& arrival, const FileNote& fi
          !claim.was_missed(arrival.sequence);
 }
 
-// A take may have the same bytes as an earlier one in places: silence, say, or empty subtitles.
-bool comes_again(const Claim& claim, const Arrival& arrival) {
+// The repeated bytes that the listing's origin has had for this segment, since the take's last.
+const Upload* repeat_for(const Claim& claim, Sequence sequence) {
+  const FileNote* file =
+      sequence >= claim.listing.first && sequence <= claim.newest() ? claim.file(sequence) : nullptr;
+  const Upload* upload = file == nullptr ? nullptr : unspent(claim.track, *file, claim.origin);
+  return upload != nullptr && upload->novelty == Upload::Novelty::kRepeat && upload->clock >= claim.track.fed
+             ? upload
+             : nullptr;
+}
+
+// A take may have the same bytes as an earlier one in places: silence, say, or empty subtitles. But a request
+// that was given up brings the same bytes too, so media must be too old for that, or repeat at the pace of a
+// broadcast.
+bool comes_again(const Claim& claim, const Arrival& arrival, const FileNote& file) {
   const TrackNote& track = claim.track;
-  const bool is_repeat = arrival.origin == claim.origin &&
-                         arrival.upload.novelty == Upload::Novelty::kRepeat &&
-                         feeds(claim.channel, track, claim.origin);
-  return (track.replays || is_repeat) && arrival.came() + track.silence() > claim.heard;
+  if (arrival.came() + track.silence() <= claim.heard) return false;
+  if (track.replays) return true;
+  if (arrival.origin != claim.origin || repeat_for(claim, arrival.sequence) == nullptr ||
+      !feeds(claim.channel, track, claim.origin))
+    return false;
+  const auto is_old = [&](const Version& version) {
+    return version.object.digest == arrival.upload.object.digest &&
+           version.accepted + kMostDelay < arrival.came();
+  };
+  const Upload* next = repeat_for(claim, arrival.sequence + 1);
+  return claim.listing.at(arrival.sequence).format == timeline::Format::kVtt ||
+         std::ranges::any_of(file.versions, is_old) ||
+         (next != nullptr && next->clock >= arrival.came() + track.moment());
 }
 
 }  // namespace
@@ -75,7 +96,7 @@ std::optional<Arrival> find_arrival(const Claim& claim, Sequence sequence, bool 
     if (upload == nullptr) continue;
     const Arrival arrival{sequence, from, *upload};
     const bool is_in_take = claim.is_open(sequence) && claim.fits_take();
-    const bool counts = upload->is_new() || (is_in_take && comes_again(claim, arrival)) ||
+    const bool counts = upload->is_new() || (is_in_take && comes_again(claim, arrival, *file)) ||
                         (replayed && from == claim.origin && upload->clock >= track.fed);
     if (!counts || is_left_over(claim, arrival, *file) ||
         (from != claim.origin && !may_borrow(claim, arrival)))

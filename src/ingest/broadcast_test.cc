@@ -145,16 +145,16 @@ class Broadcast {
         << "never recovered: " << segment.content();
     if (segment.came() >= segment.made + kSegmentTime || obscure_.contains(segment.step)) return;
     EXPECT_TRUE(is_published) << "prompt and lost: " << segment.content();
-    EXPECT_TRUE(!segment.refused || follows_unlisted_namesake(segment))
+    EXPECT_TRUE(!segment.refused || has_lost_namesake(segment))
         << "prompt and refused: " << segment.content();
   }
 
-  // The playlist of such a segment may as well be the namesake's, and is refused if that is not published.
-  bool follows_unlisted_namesake(const Segment& segment) const {
+  // The playlist of such a segment may as well be the namesake's, and is refused for that one's sake.
+  bool has_lost_namesake(const Segment& segment) const {
     return std::ranges::any_of(packager_.segments, [&](const auto& each) {
-      const Segment& old = each.second;
-      return old.path() == segment.path() && old.step < segment.step && old.stored != Segment::kNever &&
-             old.announced > segment.made;
+      const Segment& other = each.second;
+      return other.path() == segment.path() && other.stored != Segment::kNever &&
+             !published_.contains(&other);
     });
   }
 

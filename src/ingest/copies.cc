@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "ingest/audit.h"
 #include "ingest/fate.h"
 #include "ingest/files.h"
 #include "ingest/limits.h"
 #include "ingest/replay.h"
 #include "ingest/rivals.h"
 #include "ingest/takes.h"
-#include "ingest/verdict.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -81,7 +81,6 @@ class Hearing {
       case Fate::kLate:
         return pass_over(arrival);
       case Fate::kNotMeant:
-        if (may_be_meant(arrival)) report_missing(arrival);
         return true;
       case Fate::kDiverged:
         refuse();
@@ -123,7 +122,6 @@ class Hearing {
   }
 
   bool pass_over(const Arrival& arrival) {
-    report_missing(arrival);
     const bool is_in_take =
         arrival.sequence >= track_.arrived && arrival.sequence < track_.head && claim_.fits_take();
     if (is_in_take) {
@@ -135,21 +133,6 @@ class Hearing {
     if (arrival.sequence < claim_.newest()) return true;
     brought_newest_ = is_in_take;
     return is_in_take;
-  }
-
-  // Bytes that came before the listing, and after all that the take has, may be what it means after all.
-  bool may_be_meant(const Arrival& arrival) const {
-    return arrival.upload.is_new() && arrival.came() >= track_.fed && arrival.came() <= copy_.heard &&
-           (arrival.origin == origin_ || !feeds(channel_, track_, origin_));
-  }
-
-  // The reply speaks for the newest segment, and for older ones that no listing had named before.
-  void report_missing(const Arrival& arrival) {
-    const FileNote& file = *claim_.file(arrival.sequence);
-    const bool was_given_up =
-        file.missed && file.is_at(track_.take, arrival.sequence) && arrival.sequence < listed_before_;
-    if (was_given_up && arrival.sequence < claim_.newest()) return;
-    if (copy_.standing == Standing::kTaken) copy_.standing = Standing::kTooLate;
   }
 
   // Bytes that came long before the listing may be an earlier run's, and its own still on their way.
@@ -232,7 +215,6 @@ class Hearing {
   Copy& copy_;  // It holds nothing while it is heard.
   const Claim claim_;
   const bool may_doubt_;
-  const Sequence listed_before_ = track_.unlisted;
   bool brought_newest_ = false;
 };
 

@@ -12,7 +12,7 @@ namespace {
 using timeline::Object;
 
 // How many restarts behind a copy may be and still be recognised.
-constexpr std::size_t kMostVersions = 8;
+constexpr std::size_t kMostVersions = 16;
 
 // An awaited segment, with the means to find its files.
 class Finder {
@@ -77,8 +77,8 @@ std::vector<std::string> shared_paths(const ListedSegment& segment) {
   return paths;
 }
 
-void note_published(FileNote& file, const Object& object) {
-  Version version{object};
+void note_published(FileNote& file, const Object& object, StreamClock now) {
+  Version version{.object = object, .accepted = now};
   if (const auto known = find_version(file, object.digest); known != file.versions.end()) {
     version.received_by = known->received_by;
     file.versions.erase(known);
@@ -101,13 +101,15 @@ void note_place(FileNote& file, const TrackNote& track, const ListedSegment& seg
 
 // Remembers the bytes for as long as a delayed request could bring them again.
 Seen note_seen(FileNote& file, const Digest& digest, OriginIndex origin, StreamClock now) {
-  std::erase_if(file.seen, [&](const Seen& each) { return each.first_came + 2 * kMostLag < now; });
+  std::erase_if(file.seen,
+                [&](const Seen& each) { return std::ranges::max(each.came_to) + kMostDelay < now; });
   auto seen = std::ranges::find(file.seen, digest.prefix(), &Seen::checksum);
   if (seen == file.seen.end()) {
-    if (file.seen.size() == 2 * kMostVersions) file.seen.erase(file.seen.begin());
+    if (file.seen.size() == kMostVersions) file.seen.erase(file.seen.begin());
     seen = file.seen.insert(file.seen.end(), {digest.prefix(), now});
   }
   if (now < seen->first_came + kDoubt) seen->came_at_once |= 1 << origin;
+  seen->came_to[origin] = now;
   return *seen;
 }
 
@@ -138,7 +140,7 @@ void adopt(ChannelDraft& channel, const std::string& path, const Object& object,
   };
   if (before->is_newest(object.digest) && std::ranges::none_of(before->uploads, is_replaced)) return;
   FileNote& file = channel.edit_file(path);
-  note_published(file, object);
+  note_published(file, object, channel.now());
   file.shared = true;
   for (auto& upload : file.uploads) {
     if (upload && is_replaced(upload)) upload->spent = true;
@@ -237,7 +239,7 @@ timeline::AddSegment spend(ChannelDraft& channel, TrackNote& track, const Awaite
 void note_accepted(ChannelDraft& channel, const TrackNote& track, const ListedSegment& segment,
                    Sequence sequence, const Object& bytes) {
   FileNote& file = channel.edit_file(segment.path);
-  note_published(file, bytes);
+  note_published(file, bytes, channel.now());
   note_place(file, track, segment, sequence);
   file.missed = false;
 }
@@ -256,7 +258,6 @@ void note_missed(ChannelDraft& channel, const TrackNote& track, const ListedSegm
 void note_late(ChannelDraft& channel, const std::string& path, const Digest& digest) {
   FileNote& file = channel.edit_file(path);
   file.came_late = digest;
-  for (Seen& seen : file.seen) seen.refused |= seen.checksum == digest.prefix();
   for (auto& upload : file.uploads) {
     if (upload && upload->object.digest == digest) upload->spent = true;
   }

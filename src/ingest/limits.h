@@ -18,6 +18,8 @@ inline constexpr Duration kMostOvertaking = 1s;
 inline constexpr Duration kMasterPatience = 7s;
 // How far a rendition that keeps coming may fall behind the others.
 inline constexpr Duration kMostLag = 30s;
+// How long a request that its packager has given up may still take to arrive.
+inline constexpr Duration kMostDelay = 2 * kMostLag;
 inline constexpr Duration kEndHold = 3s;
 // How long a name's history is kept, and so how far a copy may lag and still be recognised.
 inline constexpr Duration kFileMemory = 10min;

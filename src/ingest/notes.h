@@ -47,6 +47,7 @@ struct Upload {
 struct Version {
   timeline::Object object;
   std::uint8_t received_by = 0;  // Bit i: origin i has had them from the packager.
+  StreamClock accepted{};
 
   bool was_received_by(OriginIndex origin) const { return (received_by >> origin & 1) != 0; }
 };
@@ -56,7 +57,8 @@ struct Seen {
   std::uint64_t checksum = 0;
   StreamClock first_came{};
   std::uint8_t came_at_once = 0;  // Bit i: they came to origin i at about that time.
-  bool refused = false;
+  Sequence refused_at = 0;        // One past the end of the first listing that was refused for them.
+  std::array<StreamClock, kOrigins> came_to{};  // When they last came to each origin. Zero: never.
 };
 
 // One of the packager's names.
@@ -101,7 +103,7 @@ struct Copy {
   enum class Standing : std::uint8_t {
     kTaken,
     kRefused,  // It has diverged.
-    kTooLate,  // Its last listing brought bytes whose place the take had passed.
+    kTooLate,  // Only in the first release's notes.
   };
 
   struct Replay {
@@ -120,7 +122,7 @@ struct Copy {
   Standing standing = Standing::kTaken;
   std::optional<Listing> held;   // Its last listing, while bytes may yet come for it or are in doubt.
   std::optional<Replay> replay;  // It has gone back, and is sending the same bytes again.
-  // Checksums. Its last listing gets no 2xx unless a take has accepted all of these bytes.
+  // Sorted checksums. Its last listing gets no 2xx unless a take has accepted all of these bytes.
   std::vector<std::uint64_t> meant;
 };
 

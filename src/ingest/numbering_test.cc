@@ -47,8 +47,10 @@ TEST_F(Numbering, AnotherVariantStandsInForASegmentThatNeverComes) {
   wait(1s);
   EXPECT_EQ(listed(1), "hi0 lo1 hi2");
   hi.upload(1);
-  EXPECT_TRUE(broadcast(all, 3, 4));
-  EXPECT_EQ(listed(1), "hi0 lo1 hi2 hi3");
+  EXPECT_TRUE(broadcast({lo, en}, 3, 4));
+  EXPECT_EQ(hi.push(3), 409);
+  EXPECT_TRUE(broadcast(all, 4, 5));
+  EXPECT_EQ(listed(1), "hi0 lo1 hi2 hi3 hi4");
 }
 
 TEST_F(Numbering, ARenditionThatJoinsAheadCostsTheOthersNothing) {

@@ -68,11 +68,13 @@ TEST_F(Restarts, ARenditionThatLagsByARunGoesThroughItToo) {
   broadcast({lo('c')}, 0, 2);
   wait(100ms);
   for (int number = 0; number < 4; ++number) EXPECT_EQ(hi('b').push(number), 409);
+  // These playlists may be the refused ones, sent again.
   hi('c').push(0);
-  EXPECT_EQ(hi('c').push(1), 200);
-  EXPECT_TRUE(broadcast(both('c'), 2, 3));
-  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2 b3 | c0 c1 c2");
-  EXPECT_THAT(listed(1), EndsWith("C1 C2"));
+  EXPECT_EQ(hi('c').push(1), 409);
+  broadcast(both('c'), 2, 3);
+  EXPECT_TRUE(broadcast(both('c'), 3, 4));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2 b3 | c0 c1 c2 c3");
+  EXPECT_THAT(listed(1), EndsWith("C1 C2 C3"));
   EXPECT_EQ(event().tracks[1]->next, event().tracks[0]->next);
 }
 
@@ -103,6 +105,42 @@ TEST_F(Restarts, APlaylistThatComesAfterItsBytesWereReplacedIsRefused) {
   lo('c').upload(0);
   EXPECT_EQ(lo('b').list(0), 409);
   EXPECT_EQ(listed(0), "a0 a1 a2 | c0");
+}
+
+TEST_F(Restarts, ASegmentThatIsNotPublishedIsRefusedHoweverLongItsPlaylistTakes) {
+  broadcast(both('a'), 0, 4);
+  broadcast({lo('a')}, 4, 8);
+  hi('a').upload(4);
+  broadcast({lo('a')}, 8, 20);
+  EXPECT_EQ(hi('a').at(1).list(4), 409);
+  EXPECT_EQ(hi('a').at(2).list(4), 409);
+}
+
+TEST_F(Restarts, AStaleUploadOfPublishedBytesFillsNoLaterPlace) {
+  broadcast({lo('a')}, 0, 3);
+  broadcast({lo('b')}, 0, 1);
+  wait(1900ms);
+  lo('a').upload(1);
+  wait(100ms);
+  EXPECT_EQ(lo('b').list(1), 202);
+  lo('b').upload(1);
+  EXPECT_TRUE(broadcast({lo('b')}, 2, 3));
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0 b1 b2");
+}
+
+TEST_F(Restarts, ATakeMayRepeatTheLastFromItsSecondSegmentOn) {
+  broadcast({lo('a')}, 0, 5);
+  broadcast({lo('b')}, 0, 1);
+  broadcast({lo('a')}, 1, 5);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 a1 a2 a3 a4");
+}
+
+TEST_F(Restarts, ATakeMayHaveOneSegmentOfATakeFromLongAgo) {
+  broadcast({lo('a')}, 0, 40);
+  broadcast({lo('b')}, 0, 1);
+  EXPECT_TRUE(broadcast({lo('a')}, 1, 2));
+  EXPECT_TRUE(broadcast({lo('b')}, 2, 3));
+  EXPECT_THAT(listed(0), EndsWith("a39 | b0 a1 b2"));
 }
 
 TEST_F(Restarts, AStaleUploadDoesNotDisplaceARestartsFirstSegment) {

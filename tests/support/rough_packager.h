@@ -37,7 +37,8 @@ class RoughPackager {
     std::set<OriginIndex> received_by;
     bool listed = false;    // Some playlist that lists it has reached an origin.
     bool promised = false;  // A reply has said that it is published.
-    bool refused = false;
+    bool refused = false;   // Its own playlist was refused, for its name.
+    bool reported = false;  // Some playlist that lists its name was refused after it came.
   };
 
   explicit RoughPackager(Rig& rig) : rig_(rig), dice_(rig.world) {}
@@ -82,6 +83,11 @@ class RoughPackager {
     Segment* announces = nullptr;
     std::vector<Segment*> lists;
     Duration not_before{};
+  };
+
+  struct Vouched {
+    Segment* segment = nullptr;
+    bool is_new = false;  // It is the playlist's newest, or it came in time and no other has listed it.
   };
 
   // One rendition's requests to one origin, or to any. They keep their order.
@@ -228,21 +234,34 @@ class RoughPackager {
       segment.strayed_at = step_;
   }
 
-  // The segments that a 2xx for this playlist says are published: its newest, and those that came in time
-  // under a name that was not already listed and missing. A name means the last new bytes under it, or with
-  // copies, that origin's.
-  std::vector<Segment*> vouched_for(const Request& request, OriginIndex origin) {
-    std::vector<Segment*> vouched;
+  // The segments that a 2xx for this playlist says are published: all that have come, or with copies, come to
+  // that origin. A refusal need not be repeated for an older one, and a name that has new bytes soon means
+  // only those.
+  std::vector<Vouched> vouched_for(const Request& request, OriginIndex origin) {
+    std::vector<Vouched> vouched;
     for (Segment* segment : request.lists) {
       const Segment* namesake = std::exchange(last_listed_[segment->path()], segment);
       const bool is_new_name = namesake == nullptr || !namesake->received_by.empty();
       const bool is_first = !std::exchange(segment->listed, true) && is_new_name &&
                             segment->stored < segment->made + kSegmentTime;
-      const bool is_meant =
-          tee_ ? segment->received_by.contains(origin) : last_under_[segment->path()] == segment;
-      if (is_meant && (is_first || segment == request.announces)) vouched.push_back(segment);
+      const bool has_just_come = segment->stored <= now() && now() < segment->stored + kSegmentTime;
+      const bool is_meant = tee_ ? segment->received_by.contains(origin)
+                                 : last_under_[segment->path()] == segment || has_just_come;
+      if (is_meant) vouched.push_back({segment, is_first || segment == request.announces});
     }
     return vouched;
+  }
+
+  void note_refusal(const Request& request, std::string_view cause, bool is_stale) {
+    for (auto& [content, segment] : segments) {
+      segment.reported |= !segment.received_by.empty() &&
+                          std::ranges::count(request.lists, segment.path(), &Segment::path) > 0;
+    }
+    const auto is_cause = [&](const Segment* segment) { return cause.starts_with(segment->path()); };
+    const auto named = std::ranges::find_if(request.lists, is_cause);
+    if (request.announces != nullptr && !is_stale && !tee_ &&
+        (named == request.lists.end() || *named == request.announces))
+      request.announces->refused = true;
   }
 
   void deliver(const Request& request, OriginIndex origin, bool is_stale,
@@ -259,10 +278,9 @@ class RoughPackager {
           } else {
             trace += fmt::format(" [{} {} at {:.3f}]", request.name, reply.status, to_seconds(now()));
           }
-          for (Segment* segment : vouched) segment->promised |= !is_stale && reply.status / 100 == 2;
-          const bool is_for_older = reply.body.view().find("newly listed") != std::string_view::npos;
-          if (request.announces != nullptr && !is_stale && !tee_ && !is_for_older)
-            request.announces->refused |= reply.status / 100 == 4;
+          for (const auto& [segment, is_new] : vouched)
+            segment->promised |= !is_stale && reply.status / 100 == 2 && (is_new || !segment->reported);
+          if (reply.status / 100 == 4) note_refusal(request, reply.body.view(), is_stale);
           answered();
         };
   }

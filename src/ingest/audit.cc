@@ -1,0 +1,96 @@
+#include "ingest/audit.h"
+
+#include <algorithm>
+
+#include "ingest/limits.h"
+#include "ingest/rivals.h"
+
+namespace tidewave::ingest {
+namespace {
+
+// Whether one of the listing's earlier names has been used again since the bytes came, so that their run is
+// over.
+bool has_restarted_since(const Claim& claim, const FileNote& file, const Seen& seen) {
+  const StreamClock came_here = seen.came_to[claim.origin];
+  for (Sequence sequence = claim.listing.first; claim.file(sequence) != &file; ++sequence) {
+    const FileNote* earlier = claim.file(sequence);
+    if (earlier == nullptr || earlier->seen.empty() || earlier->versions.size() < 2) continue;
+    const Seen& last = earlier->seen.back();
+    if (last.first_came > seen.first_came && last.came_to[claim.origin] >= came_here &&
+        earlier->has_version(last.checksum))
+      return true;
+  }
+  return false;
+}
+
+// A name means any bytes that have just come under it. It goes on meaning the last new ones, and the last
+// that came to this origin, until the packager has restarted.
+bool may_mean(const Claim& claim, const FileNote& file, const Seen& seen) {
+  const auto came_here = [&](const Seen& each) { return each.came_to[claim.origin]; };
+  if (seen.refused_at != 0 && seen.refused_at < claim.listing.next()) return false;
+  if (claim.heard < std::max(seen.first_came, came_here(seen)) + claim.track.silence() + kDoubt) return true;
+  const bool is_last_here =
+      came_here(seen) > 0s && came_here(seen) == came_here(std::ranges::max(file.seen, {}, came_here));
+  return (&seen == &file.seen.back() || is_last_here) && !has_restarted_since(claim, file, seen);
+}
+
+// Whether only a diverged copy has had the bytes, while this origin gets the published one.
+bool is_another_copys(const Claim& claim, const Seen& seen) {
+  const auto& [channel, track, listing, origin, heard] = claim;
+  return listing.next() >= track.arrived && feeds(channel, track, origin) &&
+         std::ranges::all_of(kEveryOrigin, [&](OriginIndex at) {
+           return seen.came_to[at] == 0s || is_astray(claim.channel, claim.track, at);
+         });
+}
+
+template <class Visit>
+void for_each_unaccepted(const Claim& claim, const Visit& visit) {
+  for (const ListedSegment& segment : claim.listing.segments) {
+    const FileNote* file = claim.channel.file(segment.path);
+    if (file == nullptr) continue;
+    for (const Seen& seen : file->seen) {
+      if (!file->has_version(seen.checksum)) visit(segment.path, *file, seen);
+    }
+  }
+}
+
+bool is_owed(const Claim& claim, const Seen& seen) {
+  return std::ranges::binary_search(claim.track.copies[claim.origin].meant, seen.checksum) &&
+         !is_another_copys(claim, seen);
+}
+
+}  // namespace
+
+std::vector<std::uint64_t> bytes_meant(const Claim& claim) {
+  std::vector<std::uint64_t> meant;
+  for_each_unaccepted(claim, [&](const std::string& /*path*/, const FileNote& file, const Seen& seen) {
+    if (may_mean(claim, file, seen)) meant.push_back(seen.checksum);
+  });
+  std::ranges::sort(meant);
+  return meant;
+}
+
+std::optional<Unpublished> find_unpublished(const Claim& claim) {
+  std::optional<Unpublished> found;
+  for_each_unaccepted(claim, [&](const std::string& path, const FileNote& file, const Seen& seen) {
+    const auto is_unclaimed = [&](const std::optional<Upload>& upload) {
+      return upload && !upload->spent && upload->object.digest.prefix() == seen.checksum;
+    };
+    if (is_owed(claim, seen))
+      found = {path, claim.channel.now() < seen.first_came + kDoubt &&
+                         std::ranges::any_of(file.uploads, is_unclaimed)};
+  });
+  return found;
+}
+
+void note_refusal(ChannelDraft& channel, const Claim& claim) {
+  std::vector<std::pair<std::string, std::uint64_t>> refused;
+  for_each_unaccepted(claim, [&](const std::string& path, const FileNote& /*file*/, const Seen& seen) {
+    if (seen.refused_at == 0 && is_owed(claim, seen)) refused.emplace_back(path, seen.checksum);
+  });
+  for (const auto& [path, checksum] : refused)
+    std::ranges::find(channel.edit_file(path).seen, checksum, &Seen::checksum)->refused_at =
+        claim.listing.next();
+}
+
+}  // namespace tidewave::ingest
