@@ -145,4 +145,5 @@ It once never started, in 9 runs of the test. Starting it hundreds of times show
 
 ### Outcome
 
-The test now forces both uneven restarts and a lost segment. With the undated entry it passed 35 of 35 runs. The code before these changes fails it at the lost segment.
+The test now forces both uneven restarts and a lost segment. With the undated entry it passed 35 of 35 runs. With every entry dated, and the Shaka Player
+that must end on fMP4 set to ignore dates, it passed 11 of 11: two alone on two cores, and the others three at a time on five. Version 0.1.0 fails it at the lost segment.
