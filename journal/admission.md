@@ -22,7 +22,8 @@ its own audience.
 |---|---|
 | A shorter silence | Reasoned only. A blocking reload is silent for 6 s. |
 | Whenever its connection closes | Reasoned only. Players that open a connection for each request, and all behind a proxy, would hardly count. |
-| **When a connection that carried only this session, more than once, closes or asks for a master** | Chosen. A wrong guess lasts until the session's next segment. |
+| When a connection that carried only this session, more than once, closes or asks for a master | A player that opens a connection for each playlist and segment pair never counted, so `max_viewers` did not hold for such players. A unit test showed it. |
+| **The same, but only once for a session, at the edge that admitted it** | Chosen. A wrong guess lasts until the session's next segment, and is not made again. |
 
 Fronts hand their sightings to one table once a tick, so a request takes no lock and a join takes one.
 

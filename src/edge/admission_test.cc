@@ -113,6 +113,18 @@ TEST_F(Admission, TheEndOfASharedOrSingleUseConnectionFreesNoPlace) {
   EXPECT_EQ(viewers(), 2);
 }
 
+TEST_F(Admission, APlayerThatKeepsClosingItsConnectionsStillTakesAPlace) {
+  const std::string playlist = join();
+  for (int round = 0; round < 5; ++round) {
+    http::Tenant connection;
+    status_on(connection, playlist);
+    status_on(connection, newest_segment(playlist));
+    here().edge->front(0).on_vacated(connection);
+    world.run_for(2s);
+    EXPECT_EQ(viewers(), round == 0 ? 0 : 1) << round;
+  }
+}
+
 TEST_F(Admission, OfACrowdThatHadToQueueOnlyAFewGetInButAllWhoRestart) {
   const auto admitted_after_queueing = [&](int newcomers) {
     int admitted = 0;

@@ -67,7 +67,11 @@ void Census::note(std::span<const Sighting> sightings, Instant now) {
 
 void Census::leave(SessionId session) {
   const std::lock_guard lock(mutex_);
-  places_for_queued_ += static_cast<double>(viewers_.erase(session));
+  const auto known = viewers_.find(session);
+  // One that comes back counts as from elsewhere, so a player that keeps reconnecting is believed only once.
+  if (known == viewers_.end() || !known->second.admitted_here) return;
+  viewers_.erase(known);
+  ++places_for_queued_;
 }
 
 void Census::allow(const Allowance& allowance, Instant now) {
