@@ -57,6 +57,23 @@ TEST_F(Newcomers, MaySendTheirRequestLateAndInPieces) {
   }
 }
 
+TEST_F(Newcomers, StillInTheQueueAreClosedWithThePort) {
+  options.limits.newcomer_wait = 1h;
+  start();
+  for (int i = 0; i < 3 * kCrowd; ++i) arrive(get("/new"));
+  ASSERT_TRUE(eventually([&] { return !handler.seen.empty(); }));
+  ASSERT_GT(server->stats().connections, handler.seen.size());
+  server->close_port();
+  EXPECT_TRUE(eventually([&] { return server->stats().connections <= handler.seen.size(); }));
+}
+
+TEST_F(Newcomers, WhoNeverFinishTheirFirstBytesTimeOut) {
+  options.limits.head_time = 100ms;
+  start_tls();
+  for (const std::string_view bytes : {"", "\x16\x03\x01\x01"}) EXPECT_TRUE(arrive(bytes).is_closed());
+  EXPECT_EQ(server->stats().timeouts, 2);
+}
+
 TEST_F(Newcomers, HearWhatIsWrongWithAHeadThatIsStillArriving) {
   start();
   RawClient& client = arrive("GET /new HTTP/1.1\r\nA: " + std::string(20'000, 'a'));
