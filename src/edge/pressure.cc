@@ -94,7 +94,8 @@ Assessment Pressure::assess(const Signs& signs, const LinkGauge& link, Instant n
   assessment[Limit::kLink] = link.congested_since() ? 1 : std::min(link.use().value_or(0), kAdmissionShare);
   assessment[Limit::kMemory] = signs.vitals.memory;
   assessment[Limit::kDescriptors] = signs.vitals.descriptors;
-  const bool knows_limit = is_within(kLimitRemembered, delayed_at_, now);
+  // A loop that has used up a quota does half as much again in larger batches, so that alone refuses nobody.
+  const bool knows_limit = quota_ >= kAdmissionShare || is_within(kLimitRemembered, delayed_at_, now);
   if (signs.mobbed || assessment[Limit::kLoopDelay] >= (knows_limit ? kStillDelayedShare : kAdmissionShare))
     delayed_at_ = now;
   assessment.allowance = allowance(signs, link, assessment, now);
@@ -115,6 +116,7 @@ void Pressure::remember(const Signs& signs, Instant now) {
   const Duration elapsed = past_.empty() ? 0s : now - past_.back().at;
   const double weight = 1 - std::exp(-to_seconds(elapsed) / to_seconds(kProcessorSmoothing));
   processor_ += weight * (signs.vitals.processor - processor_);
+  quota_ += weight * (signs.vitals.quota - quota_);
   past_.push_back({now, signs.admitted, signs.timer_delay, signs.request_wait});
   while (past_.size() > kLoopDelayTicks && now - past_.front().at > kMemory) past_.pop_front();
 }

@@ -17,6 +17,7 @@ namespace tidewave::edge {
 // Shares in use, from 0 to 1, as the operating system tells them.
 struct Vitals {
   double processor = 0;  // Since they were last read, of the cores that the loops can have.
+  double quota = 0;      // Likewise, of what the cgroup allows.
   double memory = 0;
   double descriptors = 0;
 };
@@ -78,7 +79,8 @@ class Pressure {
                       Instant now) const;
 
   std::deque<Past> past_;
-  double processor_ = 0;  // Smoothed.
+  double processor_ = 0;  // Smoothed, as is the next.
+  double quota_ = 0;
   Rush rush_;
   std::optional<Instant> delayed_at_;
   std::optional<Instant> link_full_at_;

@@ -180,6 +180,16 @@ TEST(Pressure, ALoopThatHasBeenBehindAdmitsAgainOnlyAfterAQuietRoundOfSegments) 
   EXPECT_FALSE(refuses(10, 0ms));
 }
 
+TEST(Pressure, AQuotaThatIsUsedUpRefusesOnlyFromTheFirstSignsOfDelay) {
+  const auto refuses = [](double quota, Duration wait) {
+    const auto signs = [&](int) { return Signs{.vitals = {.quota = quota}, .request_wait = wait}; };
+    return assessed(signs).allowance.joins_per_second.has_value();
+  };
+  EXPECT_FALSE(refuses(1, 40ms));
+  EXPECT_TRUE(refuses(1, 80ms));
+  EXPECT_FALSE(refuses(0.5, 80ms));
+}
+
 TEST(Pressure, AnEdgePacesWhenItsSiteIsLoweredUnlessItIsBusy) {
   EXPECT_TRUE(assessed([](int) { return Signs{.lowered = true}; }).pacing);
   EXPECT_FALSE(assessed([](int) { return Signs{.vitals = {.processor = 0.9}, .lowered = true}; }).pacing);

@@ -161,11 +161,7 @@ class EdgeService final : public Service, public Node {
                       .neighbours = neighbours_,
                       .read_vitals = [this] { return vitals_.read(); },
                       .depart = [this](edge::Departure departure) { depart(departure); }};
-    const double core_share = Allotment::read().cores / static_cast<double>(doorways_.size());
-    for (const Doorway& doorway : doorways_) {
-      doorway.loop().set_core_share(core_share);
-      ports.loops.push_back(&doorway.loop());
-    }
+    for (const Doorway& doorway : doorways_) ports.loops.push_back(&doorway.loop());
     edge_ =
         edge::Edge::start(std::move(ports), setup.cluster.fleet(), std::move(configuration), host_.metrics());
 

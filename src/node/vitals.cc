@@ -83,7 +83,7 @@ Allotment Allotment::read(const fs::path& root) {
 edge::Vitals VitalsReader::read() {
   const Instant now = loop_.now();
   if (!allotment_read_at_ || now - *allotment_read_at_ >= kAllotmentLife) {
-    allotment_ = Allotment::read();
+    allotment_ = Allotment::read(root_);
     allotment_read_at_ = now;
   }
   edge::Vitals vitals{
@@ -91,8 +91,9 @@ edge::Vitals VitalsReader::read() {
       .descriptors = net::descriptor_use()};
   const double processor_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   if (read_at_ && now > *read_at_) {
-    const double cores = std::min(allotment_.cores, static_cast<double>(loops_));
-    vitals.processor = (processor_seconds - processor_seconds_) / (to_seconds(now - *read_at_) * cores);
+    const double cores_used = (processor_seconds - processor_seconds_) / to_seconds(now - *read_at_);
+    vitals.processor = cores_used / std::min(cores_to_run_on(), static_cast<double>(loops_));
+    vitals.quota = cores_used / allotment_.cores;
   }
   read_at_ = now;
   processor_seconds_ = processor_seconds;

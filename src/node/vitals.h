@@ -22,13 +22,15 @@ struct Allotment {
 // Belongs to one loop.
 class VitalsReader {
  public:
-  VitalsReader(const Scheduler& loop, std::size_t loops) : loop_(loop), loops_(loops) {}
+  VitalsReader(const Scheduler& loop, std::size_t loops, std::filesystem::path root = "/")
+      : loop_(loop), loops_(loops), root_(std::move(root)) {}
 
   edge::Vitals read();
 
  private:
   const Scheduler& loop_;
   std::size_t loops_;
+  std::filesystem::path root_;
   Allotment allotment_;
   std::optional<Instant> allotment_read_at_;
   std::optional<Instant> read_at_;

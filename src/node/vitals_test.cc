@@ -3,7 +3,10 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <ctime>
 #include <fstream>
+
+#include "net/loop.h"
 
 namespace tidewave::node {
 namespace {
@@ -37,6 +40,20 @@ TEST_F(Allotments, FollowTheTightestGroupAbove) {
   write("sys/fs/cgroup/slice/edge/memory.stat", "anon 3000\nfile 1500\nsock 500\n");
   EXPECT_EQ(Allotment::read(root).cores, 0.25);
   EXPECT_EQ(Allotment::read(root).memory_left, 1500);
+}
+
+TEST_F(Allotments, AQuotaIsToldApartFromTheCores) {
+  write("proc/self/cgroup", "0::/\n");
+  write("sys/fs/cgroup/cpu.max", "1000 100000\n");
+  const net::Loop loop;
+  VitalsReader vitals(loop, 1, root);
+  vitals.read();
+  for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 50; std::clock() < end;) {
+  }
+  const edge::Vitals shares = vitals.read();
+  EXPECT_GT(shares.processor, 0);
+  EXPECT_LT(shares.processor, 1.5);
+  EXPECT_NEAR(shares.quota, 100 * shares.processor, 1e-6);
 }
 
 TEST_F(Allotments, ReadVersionOneGroups) {
