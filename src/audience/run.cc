@@ -1,7 +1,9 @@
 #include "audience/run.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
+#include <future>
 
 #include "audience/casting.h"
 #include "audience/probe.h"
@@ -16,17 +18,28 @@ constexpr double kMostConnections = 15'000;
 // The rest of the descriptors are for hoppers' spare connections and the copies of a storm.
 constexpr double kDescriptorsForViewers = 0.75;
 
+// Whom one loop plays.
+struct Cast {
+  std::vector<Casting> crowds;
+  bool probes = false;
+};
+
 // Brings the viewers and takes them away as the plan says, and turns the wheel.
 class Director {
  public:
-  Director(Stand& stand, Part part, std::vector<Casting> castings, const Progress& progress)
-      : stand_(stand), plan_(stand.venue.plan), tally_(stand.venue.tally), part_(part), progress_(progress) {
-    for (Casting& casting : castings) crowds_.push_back({std::move(casting)});
+  Director(Stand& stand, Part part, Cast cast, const Progress& progress)
+      : stand_(stand),
+        plan_(stand.venue.plan),
+        tally_(stand.venue.tally),
+        part_(part),
+        has_probes_(cast.probes),
+        progress_(progress) {
+    for (Casting& casting : cast.crowds) crowds_.push_back({std::move(casting)});
   }
 
   void play(net::Loop& loop) {
     timer_ = loop.after(-stand_.now(), [this, &loop] {
-      seat_probes();
+      if (has_probes_) seat_probes();
       tick(loop);
     });
     loop.run();
@@ -122,6 +135,7 @@ class Director {
   const Plan& plan_;
   Tally& tally_;
   Part part_;
+  bool has_probes_;
   const Progress& progress_;
   std::vector<Present> crowds_;
   std::vector<std::unique_ptr<Seat>> seats_;  // By id; empty where a viewer has left.
@@ -137,6 +151,22 @@ double connections_per_viewer(const Plan& plan, const Crowd& crowd) {
     if (surge.kind == Surge::Kind::kStorm) storming = std::max(storming, surge.share);
   }
   return std::max(1.0, (1 + 2 * storming + kHopperSpares * crowd.habits.hoppers) * kDescriptorsForViewers);
+}
+
+Result<Tally> play(const Plan& plan, Part part, Cast cast, const Progress& progress) {
+  net::Loop loop;
+  Result<Dialer> dialer = Dialer::make(loop, plan.tls_authority, part.index);
+  if (!dialer) return fail(dialer.error());
+  for (const Edge& edge : plan.edges) {
+    if (const Result<> found = dialer->look_up(edge.address.host); !found) return fail(found.error());
+  }
+
+  Venue venue(plan, plan.seed * part.count + part.index);
+  const Instant start = loop.now() + (plan.start - loop.wall_time());
+  Copies copies(loop, *dialer, [&] { ++venue.tally.at(loop.now() - start).local_failures; });
+  Stand stand{loop, start, venue, *dialer, copies};
+  Director(stand, part, std::move(cast), progress).play(loop);
+  return std::move(venue.tally);
 }
 
 }  // namespace
@@ -164,19 +194,18 @@ Result<Tally> run(const Plan& plan, Part part, const Progress& progress) {
     castings.push_back(std::move(*casting));
   }
   net::raise_descriptor_limit();
-  net::Loop loop;
-  Result<Dialer> dialer = Dialer::make(loop, plan.tls_authority, part.index);
-  if (!dialer) return fail(dialer.error());
-  for (const Edge& edge : plan.edges) {
-    if (const Result<> found = dialer->look_up(edge.address.host); !found) return fail(found.error());
-  }
 
-  Venue venue(plan, plan.seed * part.count + part.index);
-  const Instant start = loop.now() + (plan.start - loop.wall_time());
-  Copies copies(loop, *dialer, [&] { ++venue.tally.at(loop.now() - start).local_failures; });
-  Stand stand{loop, start, venue, *dialer, copies};
-  Director(stand, part, std::move(castings), progress).play(loop);
-  return std::move(venue.tally);
+  // A probe needs three turns of its loop for a segment. Among busy viewers it would time them, not the tree.
+  std::atomic<bool> goes_on = true;
+  std::future<Result<Tally>> probing = std::async(std::launch::async, [&] {
+    return play(plan, part, {.probes = true}, [&](std::size_t, const Figures&) { return goes_on.load(); });
+  });
+  Result<Tally> tally = play(plan, part, {.crowds = std::move(castings)}, progress);
+  goes_on = false;
+  const Result<Tally> probed = probing.get();
+  if (!probed) return fail(probed.error());
+  if (tally) tally->merge(*probed);
+  return tally;
 }
 
 }  // namespace tidewave::audience

@@ -19,11 +19,11 @@ struct Part {
 // How many processes the plan's peak needs, at 15,000 connections each or what the descriptor limit allows.
 std::size_t processes_needed(const Plan& plan);
 
-// Told each second's figures when it ends. Returns false to end the run early.
+// Told the viewers' figures for each second when it ends. Returns false to end the run early.
 using Progress = std::function<bool(std::size_t second, const Figures& figures)>;
 
-// Raises the descriptor limit, waits for the plan's start, and plays to its end on the calling thread. Fails
-// only if the plan cannot be played, as when a crowd has no edge.
+// Raises the descriptor limit, waits for the plan's start, and plays to its end on the calling thread, with
+// the probes on another. Fails only if the plan cannot be played, as when a crowd has no edge.
 Result<Tally> run(const Plan& plan, Part part = {}, const Progress& progress = {});
 
 }  // namespace tidewave::audience

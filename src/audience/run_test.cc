@@ -1,6 +1,7 @@
 // The audience on real connections.
 #include "audience/run.h"
 
+#include <atomic>
 #include <filesystem>
 #include <fstream>
 #include <thread>
@@ -23,6 +24,7 @@ class Run : public testing::Test, public http::Handler {
 
   void handle(const http::Request& request, http::Responder responder) override {
     Exchange exchange{.at = loop_.wall_time() - plan_.start, .target = std::string(request.target)};
+    ++requests_;
     answer_rightly(exchange);
     if (corrupt_ && exchange.is_segment()) exchange.body.back() ^= 1;
     responder.send({.body = Bytes(std::move(exchange.body))});
@@ -51,6 +53,7 @@ class Run : public testing::Test, public http::Handler {
   Plan plan_{.length = 30s, .channels = {{"match"}}, .crowds = {{.curve = {{0s, 41}}}}};
   Tally tally_;
   bool corrupt_ = false;
+  std::atomic<int> requests_ = 0;
   net::Loop loop_;
   std::vector<std::unique_ptr<net::Server>> servers_;
   std::thread thread_;
@@ -79,6 +82,17 @@ TEST_F(Run, ViewersRestartStormAndLeave) {
   EXPECT_EQ(seen.arrivals, 60);
   EXPECT_GE(seen.requests, 3 * (seen.segments + seen.admissions));
   EXPECT_EQ(tally_.seconds.at(2).demand, 10);
+}
+
+TEST_F(Run, ProbesGoOnWhileTheViewersLoopIsBusy) {
+  add_edge();
+  plan_.crowds.clear();
+  play_until([&](const Figures& /*all*/) {
+    const int before = requests_;
+    for (int nap = 0; nap < 1000 && requests_ < before + 3; ++nap) std::this_thread::sleep_for(10ms);
+    EXPECT_GE(requests_, before + 3);
+    return true;
+  });
 }
 
 TEST_F(Run, ViewersLeaveAChannelThatCloses) {
