@@ -74,17 +74,20 @@ our own headers, as each second's `Date` took a place in that table. Of the 9.2 
 ## Against the baseline
 
 The tag `baseline` already had this server, splicing and our own TLS records. It lacks the sleep, and on Zen 3 it takes its cipher
-from OpenSSL. Three alternated rounds on Zen 3:
+from OpenSSL. Four alternated rounds on Zen 3, and the ratio of the medians:
 
-| Cell | Baseline | Commit 6f935ed | Ratio |
-|---|---|---|---|
-| Full size, TLS | 2,542 (2,393 to 2,601) | 2,988 (2,846 to 3,321) | 1.18 |
-| 1/100, TLS | 38,005 (35,448 to 41,621) | 49,449 (48,009 to 54,124) | 1.30 |
-| Full size, HTTP | 8,704 (8,489 to 8,892) | 9,118 (8,321 to 9,410) | 1.05, within the noise |
-| 1/100, HTTP | 52,532 (47,396 to 56,085) | 65,892 (57,708 to 75,219) | 1.25 |
+| Cell | Baseline | Commit d7bc46f | Ratio | Ten minutes before, on a busier host | An older series, at 6f935ed |
+|---|---|---|---|---|---|
+| Full size, TLS | 2,249 (2,063 to 2,289) | 2,543 (2,425 to 3,212) | 1.13 | 1.10 | 1.18 |
+| 1/100, TLS | 34,044 (32,910 to 35,813) | 44,997 (40,762 to 50,168) | 1.32 | 1.31 | 1.30 |
+| Full size, HTTP | 6,768 (6,250 to 7,334) | 7,490 (7,199 to 7,678) | 1.11 | 0.90 | 1.05 |
+| 1/100, HTTP | 45,287 (44,620 to 47,284) | 53,234 (50,730 to 55,632) | 1.18 | 0.91 | 1.25 |
+
+We ran the first series because the second looked like a loss in plain HTTP. Both are given.
 
 An earlier series, at commit 2648627 with [a cipher since removed](tls-records.md), gave 1.40, 1.36, 1.10 and 1.13. Its ratio to the best peer at
-1/100 in plain HTTP was 1.48, and this one's is 1.76. We made that path no faster in between, so the gap shows how far series differ.
+1/100 in plain HTTP was 1.48, 6f935ed's was 1.76, and the latest is 1.44. We made that path no faster in between, so the gaps show how far series differ.
+Eight cores at 1/100 in plain HTTP gave 7.8 times one core at 2648627 and 5.5 at d7bc46f, mostly because one core alone measured 54,835 then and 69,033 now.
 
 Commit 145f103 against the first release, efa6436, in four rotated rounds on Zen 3. Nothing in between was meant to be faster.
 
@@ -104,3 +107,10 @@ our machines, so the figures are for BBR, with Reno beside them. The server leav
 **Sleeping clients.** On loopback the edge's core pays for waking the load's threads, which was up to 29% of a profile at 1/100 size. The
 load now polls instead, for every contender. That raised nginx from 24,292 to 37,347 and Tidewave from 32,568 to 46,051, so it did
 not help the ratio. Figures from before commit bfbae37, such as those in [baseline](baseline.md), cannot be compared with later ones.
+
+**Packets of 1,500 bytes.** With that size on loopback, full-size TLS on Zen 5 first showed a lead of 3.8 times: 4,535 against nginx's 1,190 and ATS's 1,000.
+It was our tuning of the peers. Nagle's algorithm, their best setting with 64 KB packets, is their worst with small ones. Without it nginx served 4,097,
+and the lead was 1.1. ATS was not run again, and HAProxy and Varnish gave 2,228 and 2,975. Tune a peer again whenever a condition changes.
+
+**The load's key exchange.** The test machines' OpenSSL configuration makes a client offer P-384 first, and 16,000 such handshakes do not fit in the
+warm-up. For the latest figures the load was built with one more line, which offers X25519 as Debian's default does. The edges were not changed.
