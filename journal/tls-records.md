@@ -40,6 +40,18 @@ Left inside OpenSSL, an idle TLS 1.2 viewer took 14.3 KB, against 13.8 KB in ngi
 cannot give half of its own figure, so TLS 1.2 now leaves it too, and takes 3.4 KB (one round each, Zen 5). That took about 80 lines,
 because we offer only AEAD suites, and the master secret and both randoms have public getters. Framing and alerts are shared with TLS 1.3.
 
+OpenSSL has by then sealed Finished with a random explicit nonce, and ours count from 1. The chance that the two meet is at most 2^-40, for a
+connection that reaches the record limit. At that limit the first version only stopped writing, so the viewer waited on an open socket. Its test
+saw the record layer alone. The limit is now an option, so that a test can reach it with real clients.
+
+### The machine's policy
+
+We set our versions and ciphers on each context, and that silently replaced the operator's: with `MinProtocol = TLSv1.3` an edge still spoke
+TLS 1.2. We now keep only what both lists allow, in our order. Taking the machine's list as it is would admit CBC suites, which our records do not do.
+
+In FIPS mode libgcrypt refuses to encrypt under a nonce that it is given, so on Zen 3 the first reply would have ended the process. That was seen with
+`LIBGCRYPT_FORCE_FIPS_MODE`. OpenSSL's cipher is now used there. It is also used when OpenSSL itself is in FIPS mode, which is untested: Debian 12 has no such provider.
+
 ## The cipher on Zen 3: we wrote one, and took it out
 
 We assumed that ipsec-mb covered VAES. Version 1.3 uses it for GCM only with AVX-512. On Zen 3 the lead over nginx was then

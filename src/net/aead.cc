@@ -124,7 +124,6 @@ class Avx512Gcm final : public Aead {
 class Avx2Gcm final : public Aead {
  public:
   Avx2Gcm(Cipher cipher, std::string_view key) {
-    [[maybe_unused]] static const char* const initialised = gcry_check_version(nullptr);
     const int algorithm = cipher == Cipher::kAes128Gcm ? GCRY_CIPHER_AES128 : GCRY_CIPHER_AES256;
     gcry_cipher_hd_t handle = nullptr;
     check(gcry_cipher_open(&handle, algorithm, GCRY_CIPHER_MODE_GCM, 0));
@@ -168,6 +167,8 @@ class Avx2Gcm final : public Aead {
 
 std::unique_ptr<Aead> Aead::make(Cipher cipher, std::string_view key) {
 #ifdef __x86_64__
+  // A machine that asks for validated code gets it from OpenSSL.
+  if (EVP_default_properties_is_fips_enabled(nullptr) == 1) return make_portable(cipher, key);
   // Every processor that has this also has VAES, which not every compiler can ask for.
   if (__builtin_cpu_supports("vpclmulqdq") && cipher != Cipher::kChaCha20Poly1305) {
     if (__builtin_cpu_supports("avx512vl")) return std::make_unique<Avx512Gcm>(cipher, key);
@@ -179,6 +180,9 @@ std::unique_ptr<Aead> Aead::make(Cipher cipher, std::string_view key) {
 
 #ifdef __x86_64__
 std::unique_ptr<Aead> Aead::make_avx2(Cipher cipher, std::string_view key) {
+  // In FIPS mode libgcrypt encrypts under no nonce but its own.
+  static const bool usable = gcry_check_version(nullptr) != nullptr && !gcry_fips_mode_active();
+  if (!usable) return make_portable(cipher, key);
   return std::make_unique<Avx2Gcm>(cipher, key);
 }
 #endif

@@ -1,4 +1,4 @@
-// The ciphers of TLS 1.3 records, each by the fastest code that this processor can run.
+// The ciphers of TLS records, each by the fastest code that this processor can run.
 #pragma once
 
 #include <array>

@@ -73,6 +73,14 @@ TEST_P(AeadTest, NoticesAChangeInAnyByte) {
   for (const std::size_t size : {1, 16, 255, 256, 257, 1000, 16'385}) compare(size, size + Aead::kTagSize);
 }
 
+// libgcrypt reads its mode when it is loaded, so this needs a fresh process.
+TEST_P(AeadTest, WorksOnAMachineInFipsMode) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  setenv("LIBGCRYPT_FORCE_FIPS_MODE", "1", 1);
+  EXPECT_EXIT((compare(1000, 1), std::_Exit(HasFailure() ? 1 : 0)), testing::ExitedWithCode(0), "");
+  unsetenv("LIBGCRYPT_FORCE_FIPS_MODE");
+}
+
 INSTANTIATE_TEST_SUITE_P(Gcm, AeadTest, testing::Values(Cipher::kAes128Gcm, Cipher::kAes256Gcm));
 
 }  // namespace

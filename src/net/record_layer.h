@@ -14,9 +14,6 @@ Aead::Nonce nonce_for(Aead::Nonce iv, std::uint64_t sequence);
 
 class RecordLayer : public TlsEngine {
  public:
-  // AES-GCM is safe for 2^24.5 full records under one key.
-  static constexpr std::uint64_t kRecordsPerKey = 1 << 24;
-
   // Takes whole records only.
   State open(std::string_view& input, Buffer& plain, Buffer& wire) final;
   bool seal(SendQueue& plain, Buffer& wire) final;

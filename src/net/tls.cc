@@ -2,7 +2,8 @@
 
 #include <openssl/ssl.h>
 
-#include <array>
+#include <algorithm>
+#include <vector>
 
 #include "base/digest.h"
 #include "net/openssl.h"
@@ -34,13 +35,43 @@ Result<> load_identity(SSL_CTX* context, const TlsFiles& files) {
   return {};
 }
 
+std::vector<const SSL_CIPHER*> ciphers_of(const SSL_CTX* context) {
+  const auto* list = SSL_CTX_get_ciphers(context);
+  std::vector<const SSL_CIPHER*> ciphers;
+  for (int i = 0; i < sk_SSL_CIPHER_num(list); ++i) ciphers.push_back(sk_SSL_CIPHER_value(list, i));
+  return ciphers;
+}
+
+// Asks for our versions and ciphers, less any that the machine's OpenSSL configuration, with which a new
+// context starts, leaves out.
+Result<> narrow_policy(SSL_CTX* context) {
+  const std::vector<const SSL_CIPHER*> allowed = ciphers_of(context);
+  SSL_CTX_set_ciphersuites(context, kTls13Ciphers);
+  SSL_CTX_set_cipher_list(context, kTls12Ciphers);
+  std::string tls12;
+  std::string tls13;
+  for (const SSL_CIPHER* cipher : ciphers_of(context)) {
+    if (std::ranges::count(allowed, cipher) == 0) continue;
+    std::string& names = SSL_CIPHER_get_kx_nid(cipher) == NID_kx_any ? tls13 : tls12;
+    names.append(names.empty() ? "" : ":").append(SSL_CIPHER_get_name(cipher));
+  }
+  if (tls12.empty() && tls13.empty()) {
+    return fail("this machine's OpenSSL configuration allows none of the ciphers {}:{}", kTls13Ciphers,
+                kTls12Ciphers);
+  }
+  SSL_CTX_set_ciphersuites(context, tls13.c_str());
+  if (tls13.empty()) SSL_CTX_set_options(context, SSL_OP_NO_TLSv1_3);
+  if (!tls12.empty()) SSL_CTX_set_cipher_list(context, tls12.c_str());
+  const long oldest = tls12.empty() ? TLS1_3_VERSION : TLS1_2_VERSION;
+  SSL_CTX_set_min_proto_version(context, std::max(oldest, SSL_CTX_get_min_proto_version(context)));
+  return {};
+}
+
 Result<Context> make_context(const SSL_METHOD* method, const TlsFiles& files, bool needs_identity) {
   ERR_clear_error();
   const Context context(SSL_CTX_new(method), SSL_CTX_free);
   if (!context) return fail("cannot start TLS: {}", take_openssl_error());
-  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
-  SSL_CTX_set_ciphersuites(context.get(), kTls13Ciphers);
-  SSL_CTX_set_cipher_list(context.get(), kTls12Ciphers);
+  if (const Result<> narrowed = narrow_policy(context.get()); !narrowed) return fail(narrowed.error());
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   if (needs_identity) {
@@ -108,6 +139,7 @@ Result<> TlsServer::reload(const TlsServerOptions& options) {
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, const_cast<char*>(protocols));
   OpenSslEngine::prepare(context);
 
+  records_per_key_ = options.records_per_key;
   const std::lock_guard lock(mutex_);
   context_ = std::move(*made);
   return {};

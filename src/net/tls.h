@@ -1,6 +1,8 @@
 // TLS 1.2 and 1.3 configuration, from ordinary PEM files.
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -32,7 +34,8 @@ struct TlsServerOptions {
   TlsFiles files;
   // Servers with the same secret resume each other's sessions. If empty, only this one resumes its own.
   std::string ticket_secret;
-  bool http2 = true;  // Offered by ALPN.
+  bool http2 = true;                        // Offered by ALPN.
+  std::uint64_t records_per_key = 1 << 24;  // AES-GCM is safe for 2^24.5 full records under one key.
 };
 
 // Safe on any thread, so the servers of all loops share one.
@@ -43,8 +46,10 @@ class TlsServer {
   // Reads the files again, for new connections. A failure leaves the old ones in force.
   Result<> reload(const TlsServerOptions& options);
   Ssl new_connection() const;
+  std::uint64_t records_per_key() const { return records_per_key_; }
 
  private:
+  std::atomic<std::uint64_t> records_per_key_ = 0;
   mutable std::mutex mutex_;
   std::shared_ptr<ssl_ctx_st> context_;
 };

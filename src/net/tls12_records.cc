@@ -9,8 +9,8 @@
 
 namespace tidewave::net {
 
-Tls12Records::Tls12Records(Cipher cipher, const Secrets& secrets, std::uint64_t records_written)
-    : writing_{.sequence = records_written}, sent_nonce_size_(cipher == Cipher::kChaCha20Poly1305 ? 0 : 8) {
+Tls12Records::Tls12Records(Cipher cipher, const Secrets& secrets, std::uint64_t records_per_key)
+    : records_per_key_(records_per_key), sent_nonce_size_(cipher == Cipher::kChaCha20Poly1305 ? 0 : 8) {
   static EVP_KDF* const kdf = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_PRF, nullptr);
   const std::string seed =
       std::string("key expansion").append(secrets.server_random).append(secrets.client_random);

@@ -18,14 +18,13 @@ class Tls12Records final : public RecordLayer {
     std::string_view client_random;
   };
 
-  // Each side's Finished was its record 0. Only a test gives `records_written`.
-  Tls12Records(Cipher cipher, const Secrets& secrets, std::uint64_t records_written = 1);
+  Tls12Records(Cipher cipher, const Secrets& secrets, std::uint64_t records_per_key);
 
  private:
   struct Direction {
     std::unique_ptr<Aead> aead;
     Aead::Nonce iv{};
-    std::uint64_t sequence = 1;
+    std::uint64_t sequence = 1;  // Finished was record 0.
   };
 
   static std::array<char, 13> covered_by_tag(std::uint64_t sequence, const Header& header);
@@ -33,11 +32,12 @@ class Tls12Records final : public RecordLayer {
   State open_record(std::string_view header, std::string_view sealed, Buffer& plain, Buffer& wire) override;
   State on_handshake(std::string_view content, Buffer& wire) override;
   bool survives(Level level, Alert /*alert*/) const override { return level == Level::kWarning; }
-  bool prepare_to_write(Buffer& /*wire*/) override { return writing_.sequence < kRecordsPerKey; }
+  bool prepare_to_write(Buffer& /*wire*/) override { return writing_.sequence < records_per_key_; }
   void write_record(Type type, std::span<const std::string_view> pieces, Buffer& wire) override;
 
   Direction reading_;
   Direction writing_;
+  std::uint64_t records_per_key_;
   std::size_t sent_nonce_size_;  // How much of the nonce's end each record carries.
 };
 

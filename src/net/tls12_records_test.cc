@@ -8,7 +8,7 @@ namespace {
 
 TEST(Tls12Records, StopsWritingAtTheRecordLimit) {
   const std::string secret(48, 's');
-  Tls12Records server(Cipher::kAes128Gcm, {secret, "server", "client"}, RecordLayer::kRecordsPerKey - 1);
+  Tls12Records server(Cipher::kAes128Gcm, {secret, "server", "client"}, 2);
   SendQueue queue;
   Buffer wire;
   queue.push(Bytes(std::string(kRecordContentSize + 1, 'a')));

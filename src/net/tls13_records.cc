@@ -91,7 +91,7 @@ TlsEngine::State Tls13Records::on_handshake(std::string_view content, Buffer& wi
 }
 
 bool Tls13Records::prepare_to_write(Buffer& wire) {
-  if (std::exchange(owes_key_update_, false) || writing_.sequence() >= kRecordsPerKey) {
+  if (std::exchange(owes_key_update_, false) || writing_.sequence() >= records_per_key_) {
     write_record(Type::kHandshake, std::array{kKeyUpdateHead, "\0"sv}, wire);
     writing_.update();
   }

@@ -37,8 +37,8 @@ class TrafficKeys {
 
 class Tls13Records final : public RecordLayer {
  public:
-  Tls13Records(TrafficKeys reading, TrafficKeys writing)
-      : reading_(std::move(reading)), writing_(std::move(writing)) {}
+  Tls13Records(TrafficKeys reading, TrafficKeys writing, std::uint64_t records_per_key)
+      : reading_(std::move(reading)), writing_(std::move(writing)), records_per_key_(records_per_key) {}
 
  private:
   State open_record(std::string_view header, std::string_view sealed, Buffer& plain, Buffer& wire) override;
@@ -49,6 +49,7 @@ class Tls13Records final : public RecordLayer {
 
   TrafficKeys reading_;
   TrafficKeys writing_;
+  std::uint64_t records_per_key_;
   std::string key_update_;  // The part of one that has come: it may span records.
   bool owes_key_update_ = false;
 };

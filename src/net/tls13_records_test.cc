@@ -9,6 +9,8 @@ namespace {
 using namespace std::string_literals;
 using State = TlsEngine::State;
 
+const std::uint64_t kRecordsPerKey = TlsServerOptions().records_per_key;
+
 TrafficKeys keys(char secret, std::uint64_t sequence = 0) {
   return {Cipher::kAes128Gcm, std::string(32, secret), sequence};
 }
@@ -36,7 +38,7 @@ struct Link {
   }
 
   TrafficKeys client = keys('c');
-  Tls13Records server{keys('c'), keys('s')};
+  Tls13Records server{keys('c'), keys('s'), kRecordsPerKey};
   Buffer plain;
   Buffer wire;
 };
@@ -98,8 +100,8 @@ TEST(Tls13Records, FollowsAKeyUpdateSplitOverRecordsAndAnswersIt) {
 }
 
 TEST(Tls13Records, ChangesKeyAtTheRecordLimit) {
-  constexpr std::uint64_t kLast = Tls13Records::kRecordsPerKey - 1;
-  Tls13Records server(keys('c'), keys('s', kLast));
+  constexpr std::uint64_t kLast = (1 << 24) - 1;
+  Tls13Records server(keys('c'), keys('s', kLast), kRecordsPerKey);
   SendQueue queue;
   Buffer wire;
   for (const char* content : {"a", "b"}) {

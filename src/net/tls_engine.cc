@@ -33,17 +33,18 @@ std::optional<Cipher> cipher_of(const SSL* ssl) {
   }
 }
 
-std::unique_ptr<TlsEngine> tls12_records(const SSL* ssl, Cipher cipher) {
+std::unique_ptr<TlsEngine> tls12_records(const SSL* ssl, Cipher cipher, std::uint64_t records_per_key) {
   std::array<char, SSL3_MASTER_SECRET_SIZE> master{};
   std::array<char, SSL3_RANDOM_SIZE> ours{};
   std::array<char, SSL3_RANDOM_SIZE> theirs{};
   SSL_SESSION_get_master_key(SSL_get_session(ssl), as_octets(master.data()), master.size());
   SSL_get_server_random(ssl, as_octets(ours.data()), ours.size());
   SSL_get_client_random(ssl, as_octets(theirs.data()), theirs.size());
-  auto records =
-      std::make_unique<Tls12Records>(cipher, Tls12Records::Secrets{{master.data(), master.size()},
-                                                                   {ours.data(), ours.size()},
-                                                                   {theirs.data(), theirs.size()}});
+  auto records = std::make_unique<Tls12Records>(
+      cipher,
+      Tls12Records::Secrets{
+          {master.data(), master.size()}, {ours.data(), ours.size()}, {theirs.data(), theirs.size()}},
+      records_per_key);
   OPENSSL_cleanse(master.data(), master.size());
   return records;
 }
@@ -173,16 +174,17 @@ bool OpenSslEngine::chose_http2() const {
   return std::string_view(reinterpret_cast<const char*>(name), size) == "h2";
 }
 
-std::unique_ptr<TlsEngine> OpenSslEngine::hand_over() {
+std::unique_ptr<TlsEngine> OpenSslEngine::hand_over(std::uint64_t records_per_key) {
   const std::optional<Cipher> cipher = cipher_of(ssl_.get());
   const std::uint8_t fragment_code = SSL_SESSION_get_max_fragment_length(SSL_get_session(ssl_.get()));
   const bool small_records =
       fragment_code >= TLSEXT_max_fragment_length_512 && fragment_code <= TLSEXT_max_fragment_length_4096;
   if (!cipher || small_records) return nullptr;
-  if (SSL_version(ssl_.get()) == TLS1_2_VERSION) return tls12_records(ssl_.get(), *cipher);
+  if (SSL_version(ssl_.get()) == TLS1_2_VERSION) return tls12_records(ssl_.get(), *cipher, records_per_key);
   if (client_secret_.empty() || server_secret_.empty()) return nullptr;
   return std::make_unique<Tls13Records>(TrafficKeys(*cipher, client_secret_, 0),
-                                        TrafficKeys(*cipher, server_secret_, records_under_server_secret_));
+                                        TrafficKeys(*cipher, server_secret_, records_under_server_secret_),
+                                        records_per_key);
 }
 
 }  // namespace tidewave::net

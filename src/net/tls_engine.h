@@ -27,7 +27,7 @@ class TlsEngine {
 
   // Takes from the front of `input`, adds its content to `plain`, and any answer of TLS's own to `wire`.
   virtual State open(std::string_view& input, Buffer& plain, Buffer& wire) = 0;
-  // Moves one record's worth from `plain`, which is not empty, to `wire`.
+  // Moves one record's worth from `plain`, which is not empty, to `wire`. False if none can ever follow.
   [[nodiscard]] virtual bool seal(SendQueue& plain, Buffer& wire) = 0;
   virtual void close(Buffer& wire) = 0;
 };
@@ -50,7 +50,7 @@ class OpenSslEngine final : public TlsEngine {
   bool resumed() const;
   bool chose_http2() const;
   // Call as soon as established(). Gives the engine that carries on, or null if this one must.
-  std::unique_ptr<TlsEngine> hand_over();
+  std::unique_ptr<TlsEngine> hand_over(std::uint64_t records_per_key);
 
  private:
   static const bio_method_st* buffer_method();

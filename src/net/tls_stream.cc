@@ -83,7 +83,8 @@ class TlsStream final : public Stream {
     http2_ = openssl.chose_http2();
     ++stats_.handshakes;
     stats_.handshakes_resumed += openssl.resumed() ? 1 : 0;
-    if (std::unique_ptr<TlsEngine> records = openssl.hand_over()) engine_ = std::move(records);
+    if (std::unique_ptr<TlsEngine> records = openssl.hand_over(tls_.records_per_key()))
+      engine_ = std::move(records);
   }
 
   static Sent outcome(const Transfer& sent, std::size_t offered) {
@@ -106,11 +107,20 @@ class TlsStream final : public Stream {
                                   : std::clamp<std::size_t>(socket.room(), 1, kLargestBatch);
     Buffer& wire = wire_buffer();
     while (!queue.empty() && wire.size() < limit) {
-      if (state_ == TlsEngine::State::kFailed || !engine_->seal(queue, wire)) return Sent::kBroken;
+      if (state_ == TlsEngine::State::kFailed) return Sent::kBroken;
+      if (!engine_->seal(queue, wire)) return give_up(socket, wire);
     }
     const Transfer sent = socket.send(wire.view());
     remainder_.append(wire.view().substr(sent.bytes));
     return outcome(sent, wire.size());
+  }
+
+  // The socket is sound, so only this tells the client not to wait for the rest.
+  Sent give_up(const Socket& socket, Buffer& wire) {
+    engine_->close(wire);
+    socket.send(wire.view());
+    socket.close_output();
+    return Sent::kBroken;
   }
 
   const TlsServer& tls_;

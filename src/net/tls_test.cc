@@ -1,5 +1,8 @@
+#include <openssl/conf.h>
+
 #include <list>
 
+#include "net/tls_engine.h"
 #include "net/tls_fixture.h"
 
 namespace tidewave::net {
@@ -111,6 +114,57 @@ TEST_F(TlsTest, RefusesPlainTextAndOldVersions) {
   SSL_set_max_proto_version(old.ssl(), TLS1_1_VERSION);
   EXPECT_EQ(old.ask(get("/")).status, 0);
   EXPECT_EQ(server->stats().handshakes_failed, 2);
+}
+
+TEST_F(TlsTest, OffersNothingThatTheMachinesConfigurationForbids) {
+  // Which of kSuites get an answer.
+  const auto served_under = [&](std::string_view policy) -> std::string {
+    std::ofstream(folder / "openssl.cnf")
+        << "openssl_conf=init\n[init]\nssl_conf=ssl\n[ssl]\nsystem_default=policy\n[policy]\n"
+        << policy;
+    EXPECT_EQ(CONF_modules_load_file((folder / "openssl.cnf").c_str(), nullptr, 0), 1);
+    const auto loaded = TlsServer::load(tls_options);
+    CONF_modules_finish();
+    CONF_modules_load_file(nullptr, nullptr, CONF_MFLAGS_IGNORE_MISSING_FILE);
+    if (!loaded) return loaded.error().message;
+    options.tls = *loaded;
+    start();
+    std::string served;
+    for (const Suite& suite : kSuites) {
+      SecureClient client = connect();
+      insist_on(client.ssl(), suite);
+      served += client.ask(get("/")).status == 200 && SSL_version(client.ssl()) == suite.version ? 'y' : '-';
+    }
+    return served;
+  };
+  EXPECT_EQ(served_under("MinProtocol=TLSv1"), "yyyyyy");
+  EXPECT_EQ(served_under("MinProtocol=TLSv1.3"), "yyy---");
+  EXPECT_EQ(served_under("MaxProtocol=TLSv1.2"), "---yyy");
+  EXPECT_EQ(served_under("Ciphersuites=TLS_AES_256_GCM_SHA384\nCipherString=DEFAULT:!AES128"), "-y--yy");
+  EXPECT_EQ(served_under("CipherString=AES128-SHA"), "yyy---");
+  EXPECT_EQ(served_under("Ciphersuites=TLS_AES_128_CCM_SHA256"), "---yyy");
+  EXPECT_THAT(served_under("Ciphersuites=TLS_AES_128_CCM_SHA256\nCipherString=AES128-SHA"),
+              HasSubstr("OpenSSL configuration allows none"));
+}
+
+TEST_F(TlsTest, AtTheRecordLimitChangesKeyOrSaysGoodbye) {
+  tls_options.records_per_key = 10;
+  start_tls();
+  const std::string body = random_bytes(1'000'000);
+  for (const Suite& suite : kSuites) {
+    SCOPED_TRACE(suite.cipher);
+    SecureClient client = connect();
+    insist_on(client.ssl(), suite);
+    const Bytes got = client.ask(get("/bytes/1000000", "Connection: close\r\n")).body;
+    EXPECT_TRUE(body.starts_with(got.view()));
+    EXPECT_EQ(got.size() / kRecordContentSize, suite.version == TLS1_3_VERSION ? 61 : 8);
+    EXPECT_TRUE(client.is_closed());
+    EXPECT_EQ(client.last_error, SSL_ERROR_ZERO_RETURN);
+  }
+  std::ofstream(folder / "script") << get("/bytes/1000000", "Connection: close\r\n");
+  EXPECT_TRUE(output_of(fmt::format("gnutls-cli --logfile log --x509cafile {} -p {} 127.0.0.1 < script",
+                                    authority_file, server->port()))
+                  .ends_with(body));
 }
 
 TEST_F(TlsTest, ResumesOnAnotherServerOnlyWithTheSameSecret) {
