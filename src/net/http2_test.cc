@@ -209,6 +209,34 @@ TEST_F(Http2Test, OneClientsRequestCanReleaseAnothersReply) {
   server.reset();
 }
 
+// A byte from each in turn, so that every session leaves the workbench in the middle of every frame.
+TEST_F(Http2Test, SessionsThatTakeTurnsKeepTheirOwnTablesAndWindows) {
+  start_tls();
+  std::array clients{connect2(), connect2()};
+  const auto script = [](std::uint32_t window, const std::string& echo) {
+    const std::string get_root = "\x82\x87\x84\1\1a";
+    constexpr int kWhole = NGHTTP2_FLAG_END_HEADERS | NGHTTP2_FLAG_END_STREAM;
+    // The first request puts `echo` in the table, and the second refers to it.
+    return frame(NGHTTP2_SETTINGS, 0, 0,
+                 big_endian(NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, 2) + big_endian(window)) +
+           frame(NGHTTP2_HEADERS, kWhole, 1, get_root + "@\4echo\3" + echo) +
+           frame(NGHTTP2_HEADERS, kWhole, 3, get_root + "\xbe") +
+           frame(NGHTTP2_HEADERS, kWhole, 5, "\x82\x87\4\12/bytes/100\1\1a");
+  };
+  const std::array scripts{script(10, "one"), script(20, "two")};
+  for (std::size_t at = 0; at < scripts[0].size(); ++at) {
+    for (const int i : {0, 1}) clients[i].send(scripts[i].substr(at, 1));
+    idle_for(1ms);
+  }
+  for (const auto& [i, echo] : {std::pair(0, "echo=one"), std::pair(1, "echo=two")}) {
+    EXPECT_THAT(clients[i].next(), testing::AllOf(HasSubstr("1 :status=200"), HasSubstr(echo)));
+    EXPECT_THAT(clients[i].next(), testing::AllOf(HasSubstr("3 :status=200"), HasSubstr(echo)));
+    EXPECT_THAT(clients[i].next(), HasSubstr("5 :status=200"));
+    const std::string first = frame(NGHTTP2_DATA, 0, 5, random_bytes(100).substr(0, 10 * (i + 1)));
+    EXPECT_EQ(clients[i].read(first.size()), first);
+  }
+}
+
 TEST_F(Http2Test, ServesRealClients) {
   options.limits.body_size = 8 << 20;
   start_tls();
