@@ -59,7 +59,7 @@ void Loop::run() {
     if (!gathering_) continue;
     context_->poll();
     gathering_ = false;
-    std::this_thread::sleep_for(gather_time_);
+    std::this_thread::sleep_for(1ms);
   }
 }
 

@@ -1,7 +1,6 @@
 // The real Scheduler: an Asio event loop on a clock that runs through a suspend.
 #pragma once
 
-#include <algorithm>
 #include <memory>
 #include <random>
 
@@ -36,15 +35,12 @@ class Loop final : public Scheduler {
   // event. Work that keeps arriving is then done in batches, which costs much less. A saturated loop never
   // sleeps.
   void gather_work() { gathering_ = true; }
-  // With only a share of a core, it sleeps longer in proportion, so that its batches are as large.
-  void set_core_share(double share) { gather_time_ = from_seconds(0.001 / std::clamp(share, 0.1, 1.0)); }
 
   boost::asio::io_context& context() { return *context_; }
 
  private:
   std::unique_ptr<boost::asio::io_context> context_;
   std::mt19937_64 random_;
-  Duration gather_time_ = 1ms;
   bool gathering_ = false;
 };
 
