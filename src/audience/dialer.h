@@ -19,7 +19,7 @@ class Dialer {
   Result<> look_up(const std::string& host);
 
   // A `slow` connection has a small receive buffer, so that the server feels how slowly it is read.
-  // A viewer that has been admitted can `resume` TLS, as browsers do. One ticket stands for all of theirs.
+  // One TLS ticket stands for those of all who `resume`.
   std::unique_ptr<net::ClientConnection> dial(const Address& to, bool slow = false, bool resume = false);
 
  private:

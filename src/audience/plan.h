@@ -98,6 +98,8 @@ struct Plan {
   // Whether an edge with no outage may be stopped all the same, as by an upgrade. If not, one that refuses a
   // probe's connection is late and not excused.
   bool edges_may_stop = false;
+  // The share of viewers who, once admitted, resume TLS on a new connection, as browsers do.
+  double resumers = 0;
 };
 
 }  // namespace tidewave::audience

@@ -67,7 +67,8 @@ class Director {
     stand_.wheel.turn(now, [this](std::size_t id, Duration due) {
       if (!seats_[id]) return;
       const Duration rang = stand_.now();
-      tally_.at(rang).lateness.add(rang - due);
+      // Punctual probes must not hide late viewers.
+      if (!has_probes_) tally_.at(rang).lateness.add(rang - due);
       seats_[id]->step(rang);
     });
     for (std::size_t i = 0; i < crowds_.size(); ++i) follow_curve(crowds_[i], plan_.crowds[i].curve, now);

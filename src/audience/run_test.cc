@@ -36,6 +36,14 @@ class Run : public testing::Test, public http::Handler {
     plan_.edges.push_back({.name = "edge", .address = {"127.0.0.1", servers_.back()->port()}});
   }
 
+  std::shared_ptr<const net::TlsServer> trusted_tls() {
+    const net::Credential authority = net::make_authority("test").value();
+    const net::Credential edge = net::make_certificate(authority, "edge", {"127.0.0.1"}).value();
+    std::ofstream(pem_file_) << edge.certificate << authority.certificate << edge.key;
+    plan_.tls_authority = pem_file_;
+    return net::TlsServer::load({.files = {pem_file_, pem_file_}}).value();
+  }
+
   // Ends early once `enough` is true of all that has been seen.
   Figures play_until(const std::function<bool(const Figures&)>& enough, Part part = {}) {
     plan_.start = loop_.wall_time();
@@ -93,6 +101,7 @@ TEST_F(Run, ProbesGoOnWhileTheViewersLoopIsBusy) {
     EXPECT_GE(requests_, before + 3);
     return true;
   });
+  EXPECT_EQ(tally_.total().lateness.count(), 0);
 }
 
 TEST_F(Run, ViewersLeaveAChannelThatCloses) {
@@ -117,15 +126,35 @@ TEST_F(Run, IdlersConnectAndSendNothing) {
 }
 
 TEST_F(Run, SeesAWrongByteThroughTls) {
-  const net::Credential authority = net::make_authority("test").value();
-  const net::Credential edge = net::make_certificate(authority, "edge", {"127.0.0.1"}).value();
-  std::ofstream(pem_file_) << edge.certificate << authority.certificate << edge.key;
-  add_edge(net::TlsServer::load({.files = {pem_file_, pem_file_}}).value());
-  plan_.tls_authority = pem_file_;
+  add_edge(trusted_tls());
   corrupt_ = true;
   const Figures seen = play_until([](const Figures& all) { return all.wrong_segments > 0; });
   EXPECT_GT(seen.wrong_segments, 0);
   EXPECT_EQ(seen.segments, 0);
+}
+
+class Hoppers : public Run {
+ protected:
+  std::uint64_t handshakes_resumed() {
+    const auto tls = trusted_tls();
+    add_edge(tls);
+    add_edge(tls);
+    plan_.crowds[0].habits.hoppers = 1;
+    play_until([](const Figures& all) { return all.playlist_wait.count() > 200; });
+    loop_.stop();
+    thread_.join();
+    EXPECT_GT(servers_[0]->stats().handshakes + servers_[1]->stats().handshakes, 60);
+    return servers_[0]->stats().handshakes_resumed + servers_[1]->stats().handshakes_resumed;
+  }
+};
+
+TEST_F(Hoppers, ShakeHandsInFull) {
+  EXPECT_EQ(handshakes_resumed(), 0);
+}
+
+TEST_F(Hoppers, ResumeTlsIfThePlanSaysSo) {
+  plan_.resumers = 1;
+  EXPECT_GT(handshakes_resumed(), 0);
 }
 
 TEST(Plan, ThatCannotBePlayedIsRefused) {

@@ -62,8 +62,10 @@ void Seat::connect(std::size_t edge) {
   }
   if (spares_.size() > kHopperSpares) spares_.erase(spares_.begin());
   if (!connection_ || !connection_->usable()) {
-    connection_ = stand_.dialer.dial(stand_.venue.plan.edges[edge].address, slow_,
-                                     client_ && client_->session().admitted());
+    const Plan& plan = stand_.venue.plan;
+    const bool resumes =
+        player_ != nullptr && player_->lot() < plan.resumers && player_->session().admitted();
+    connection_ = stand_.dialer.dial(plan.edges[edge].address, slow_, resumes);
   }
 }
 

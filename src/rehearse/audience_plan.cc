@@ -136,7 +136,8 @@ audience::Plan audience_plan(const Run& run, const std::vector<Aim>& aims, const
                       .byte_scale = scenario.byte_scale,
                       .edges = edges(run, aims, host),
                       .channels = channels(run),
-                      .urls_hold_checksums = run.software == Software::kTidewave};
+                      .urls_hold_checksums = run.software == Software::kTidewave,
+                      .resumers = scenario.resumers};
   if (scenario.tls) plan.tls_authority = config::secret_path(run.cluster, config::secret::kAuthority);
 
   const auto add_crowd = [&](const audience::Crowd& whole) {

@@ -111,6 +111,7 @@ struct Scenario {
   audience::Habits habits;
   double busiest_edge = 1;  // Its viewers, as a multiple of the mean.
   double across_machines = 0.05;
+  double resumers = 0;
 
   std::vector<Step> steps;  // In order of their beginnings.
 

@@ -73,6 +73,7 @@ void read_audience(TableReader table, Scenario& scenario) {
     scenario.curve = parse_curve(*curve).value_or(Scenario{}.curve);
   scenario.busiest_edge = table.real("busiest_edge", {1, 5}, scenario.busiest_edge);
   scenario.across_machines = table.real("across_machines", kShareRange, scenario.across_machines);
+  scenario.resumers = table.real("resumers", kShareRange, scenario.resumers);
   read_habits(table, scenario.habits);
   table.finish();
   if (scenario.curve.empty() || scenario.peak_viewers() == 0) {
