@@ -52,6 +52,29 @@ function fill(run) {
   }
 }
 
+/** Three newcomers come at the same instant, and stay. @param {Run} run */
+function rush(run) {
+  for (const get of [gets(run, "viewer", "master")[0], gets(run, "probe", "playlist")[1]]) {
+    for (const session of [2, 3, 4]) run.get.push({ ...get, who: "newcomer", session });
+  }
+}
+
+/** One rewinder, with one session's URLs, is all that a refusing edge has. @param {Run} run */
+function refuseForRewinder(run) {
+  refuse(run, 2);
+  run.setup[0].maxViewers = 10;
+  for (const get of gets(run, "rewinder", "segment")) get.session = 2;
+}
+
+/** The last segment but one is never listed, and its playlist is refused. @param {Run} run */
+function leaveOut(run) {
+  for (const slot of [18, 19]) edit(run, slot, `#EXTINF:2,\n${uriOf(0, 18)}\n`, "");
+  run.put[37].status = 409;
+}
+
+/** @param {Run} run */
+const refuseNext = (run) => Object.assign(run.put[39], { status: 409, shas: [shaOf(0, 18), shaOf(0, 19)] });
+
 /** A slot's playlist comes before its segment. @param {Run} run @param {number} slot */
 function overtake(run, slot) {
   Object.assign(run.put[2 * slot + 1], { t: slot * 2000 - 20, end: slot * 2000 - 10, status: 202 });
@@ -82,6 +105,12 @@ const SPOILS = [
   ],
   ["neverRefused", "a refusal of what is listed", (run) => (run.put[9].status = 409)],
   ["neverRefused", "a refused segment", (run) => (run.put[8].status = 400)],
+  ["neverRefused", "a second refusal for one segment", (run) => [leaveOut(run), refuseNext(run)]],
+  [
+    "neverRefused",
+    "a refusal of what came on time, in the words of an earlier playlist",
+    (run) => [leaveOut(run), Object.assign(run.put[37], { status: 200, echo: true }), refuseNext(run)],
+  ],
   ["repliesAreTrue", "a 200 before the segment", (run) => (run.put[8].t += 100)],
   ["reloadsBlock", "an early answer", (run) => (gets(run, "blocker", "playlist")[0].awaited = 2)],
   ["noErrors", "a 404 for a listed segment", (run) => repeat(run, run.get[1], { status: 404 })],
@@ -117,7 +146,13 @@ const SPOILS = [
   ["endsAreReal", "an invented end", (run) => edit(run, 8, /$/, "#EXT-X-ENDLIST\n")],
   ["admission", "no Retry-After", (run) => (gets(run, "viewer", "master")[2].status = 503)],
   ["admission", "a long Retry-After with no crowd", (run) => refuse(run, 16)],
+  [
+    "admission",
+    "a long Retry-After from a faulty edge with no crowd",
+    (run) => [refuse(run, 16), run.fault.push({ t: 8000, end: 10_000, kind: "drain", nodes: ["edge-0"] })],
+  ],
   ["reserveIsKept", "one too many", fill],
+  ["reserveIsKept", "too many at one instant", rush],
   ["repairIsReal", "a false claim", (run) => (run.repair[0].lacked = 3)],
   ["noCrashes", "a crash", (run) => run.exit.push({ t: 1, node: "edge-0", how: "SIGSEGV" })],
   ["flat", "growing memory", (run) => leak(run, "memory")],
@@ -137,6 +172,7 @@ const SPOILS = [
     (run) => run.stall.push({ t: 9000, end: 9100, channel: "match", session: 1, why: "" }),
   ],
   ["roomIsUsed", "a needless refusal", (run) => [refuse(run, 2), (run.setup[0].maxViewers = 100)]],
+  ["roomIsUsed", "a refusal that only rewinds could explain", refuseForRewinder],
   ["repairedInTime", "a slow repair", (run) => (run.repair[0].end += 30_000)],
   ["originFetches", "a herd", (run) => (run.sample[3].mostFetches = 5)],
   ["originFetches", "double fetches", (run) => (run.sample[59].fetches = 120)],
@@ -179,18 +215,20 @@ test("a restart may be held only at an origin that the old copy did not reach", 
   assert.equal(misses(), 1);
 });
 
-test("a hung edge excuses the stall of a player with one segment, and of no other", () => {
-  for (const [segments, exitCode] of [
-    [1, 0],
-    [2, 1],
+test("a hung edge excuses a short stall of a player with one segment, and no other", () => {
+  for (const { segments = 1, kind = "pause", end = 9050, exitCode = 1 } of [
+    { exitCode: 0 },
+    { segments: 2 },
+    { kind: "cut-one-link" },
+    { end: 9600 },
   ]) {
     const run = specimen();
     const viewer = { who: /** @type {const} */ ("viewer"), session: 2 };
     const fetches = gets(run, "probe", "segment").map((get) => ({ ...get, ...viewer }));
     Object.assign(fetches[segments], { status: 0, body: "no progress", t: 7000, end: 9000 });
     run.get.push({ ...gets(run, "viewer", "master")[0], ...viewer }, ...fetches.slice(0, segments + 1));
-    run.fault.push({ t: 7000, end: 9000, kind: "pause", nodes: ["edge-0"] });
-    run.stall.push({ t: 9000, end: 9050, channel: "match", session: 2, why: "" });
+    run.fault.push({ t: 7000, end: 9000, kind, nodes: ["edge-0"] });
+    run.stall.push({ t: 9000, end, channel: "match", session: 2, why: "" });
     assert.equal(judge(run).exitCode, exitCode);
   }
 });

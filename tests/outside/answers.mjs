@@ -1,6 +1,6 @@
 // Checks for wrong answers and losses. No fault and no slow machine excuses these.
 import { groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
-import { leastTaken } from "./places.mjs";
+import { justAdmitted, leastTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
 import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
 
@@ -56,18 +56,31 @@ export function nothingLost(history, expect) {
 
 /**
  * Each channel has one packager, which sends nothing wrong. So the one refusal that it can earn is for a playlist
- * with a segment that came too late to be listed, or for the same words again within 6 s. `publishing` judges a 503.
+ * with a segment that came too late to be listed, or for the same words again within 6 s. An origin that has said so
+ * takes the playlists that go further. `publishing` judges a 503.
  * @type {Check}
  */
 export function neverRefused(history, expect) {
   const answered = history.run.put.filter((put) => put.status);
   const refused = answered.filter((put) => put.status === 409);
+  /** @param {import("./types.js").Put} put @param {string} sha */
+  const toldBefore = ({ t, origin, said, shas }, sha) =>
+    refused.some((one) => {
+      const shorter = one.shas.includes(sha) && !one.shas.includes(shas[shas.length - 1]);
+      return (
+        shorter &&
+        one.origin === origin &&
+        one.said === said &&
+        one.end < t &&
+        history.sound(origin, one.t, t)
+      );
+    });
   /** @param {import("./types.js").Put} put */
-  const missed = ({ shas, end }) =>
-    shas.some((sha) => {
+  const missed = (put) =>
+    put.shas.some((sha) => {
       const segment = history.segment(sha);
-      const came = Number(history.firstSent.get(sha)) < end;
-      return segment && came && !history.owed.has(segment) && !history.firstListed.has(sha.slice(0, 16));
+      const late = segment && Number(history.firstSent.get(sha)) < put.end && !history.prompt.has(segment);
+      return late && !history.firstListed.has(sha.slice(0, 16)) && !toldBefore(put, sha);
     });
   for (const put of answered) {
     const { t, origin, channel, what, status, said, shas, echo } = put;
@@ -255,13 +268,21 @@ function longestRetries(history) {
     ({ what, status }) => what === "master" && [0, 503].includes(status),
   );
   for (const [edge, gets] of groupBy(refused, (get) => get.edge)) {
-    let [sum, last] = [0, -Infinity];
-    for (const get of gets.sort((a, b) => a.end - b.end)) {
-      const rate = Math.max(20, history.covered(get.t - 5000, get.end) ? 0.03 * taken(get) : 0);
-      sum = Math.min(10, Math.max(0, sum - (get.end - last) / 1000) + 1 / rate);
-      last = get.end;
-      const known = history.sound(edge, get.t - 8000, get.end);
-      limits.set(get, known ? Math.min(60, Math.max(15, 6 * (sum + 1))) : 60);
+    const faults = history.faulty.filter(({ node }) => node === edge);
+    const timeOf = (/** @type {import("./types.js").Get} */ get) => (get.status ? get.end : get.t);
+    let [sum, last] = [0, 0];
+    for (const get of gets.sort((a, b) => timeOf(a) - timeOf(b))) {
+      const t = timeOf(get);
+      const known = history.covered(get.t - 5000, t) && history.sound(edge, get.t - 8000, t);
+      const rate = Math.max(20, known ? 0.03 * taken(get) : 0);
+      // A faulty edge may refuse at once all that came during its fault.
+      const lost = faults.reduce(
+        (ms, one) => ms + Math.max(0, Math.min(one.end, t) - Math.max(one.t, last)),
+        0,
+      );
+      sum = Math.min(10, Math.max(0, sum - Math.max(0, t - last - lost) / 1000) + 1 / rate);
+      last = t;
+      limits.set(get, Math.min(60, Math.max(15, 6 * (sum + 1))));
     }
   }
   return limits;
@@ -292,12 +313,13 @@ export function admission(history, expect) {
 /** Nobody is admitted to an edge with 85% of its places taken. @type {Check} */
 export function reserveIsKept(history, expect) {
   const room = Math.ceil(history.setup.maxViewers * 0.85) || Infinity;
-  const taken = leastTaken(history.run.get);
+  const [taken, admitted] = [leastTaken(history.run.get), justAdmitted(history.run.get)];
   for (const get of history.masters.filter(({ status }) => status === 200)) {
-    // A player that gives up a request closes its connection, and so frees its place.
-    const from = get.t - 5000;
-    if (!history.sound(get.edge, from, get.end) || !history.covered(from, get.end)) continue;
-    expect(taken(get) < room, get.t, () => `${taken(get)} of ${room} places were taken: ${replyOf(get)}`);
+    const from = get.t - 6000;
+    if (!history.sound(get.edge, from, get.end)) continue;
+    // Beyond the promises players give up requests, which closes their connections and frees their places.
+    const others = Math.max(admitted(get) - 1, history.covered(from, get.end) ? taken(get) : 0);
+    expect(others < room, get.t, () => `${others} of ${room} places were taken: ${replyOf(get)}`);
   }
 }
 

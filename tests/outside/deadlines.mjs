@@ -13,6 +13,8 @@ const VISIBLE_MS = 4000 + PROBE_MS;
 const HOLD_MS = 2800;
 /** A missing segment is waited for this long. */
 const GIVE_UP_MS = 2500;
+/** A player's move to the next edge, and the guard on its wait for a segment there. */
+const MOVE_MS = 50 + 500;
 
 /**
  * When an edge must have shown what was published at `t`: the first 4 s in which it was live and probed.
@@ -172,12 +174,14 @@ export function answered(history, expect) {
 }
 
 /**
- * Whether a player's edge hung when it had only its first segment. That lasts no longer than its patience.
- * @param {History} history @param {import("./types.js").Get[]} fetches The session's @param {number} t
+ * Whether a player's edge hung when it had only its first segment, which lasts no longer than its patience, and
+ * the next edge ended the stall at once.
+ * @param {History} history @param {import("./types.js").Get[]} fetches The session's @param {number} end The stall's
  */
-function hungAtStart(history, [first, second], t) {
-  const hung = first?.status === 200 && second?.body === "no progress";
-  return hung && t < second.end + 100 && !history.sound(second.edge, second.t, second.end);
+function hungAtStart({ faulty }, [first, second], end) {
+  if (first?.status !== 200 || second?.body !== "no progress" || end > second.end + MOVE_MS) return false;
+  const hangs = faulty.filter(({ node, kind }) => node === second.edge && !/one-link|clock|drain/.test(kind));
+  return hangs.some((hang) => overlaps(hang, second.t, second.end));
 }
 
 /** A viewer may stall only when its packager was late or broke off, or its edge hung at once. @type {Check} */
@@ -203,9 +207,9 @@ export function noStalls(history, expect) {
     const stall = stalls
       .get(session)
       ?.find(
-        ({ t, channel }) =>
+        ({ t, end, channel }) =>
           history.covered(t - 6000, t) &&
-          !hungAtStart(history, fetches.get(session) ?? [], t) &&
+          !hungAtStart(history, fetches.get(session) ?? [], end) &&
           !excuses.some((one) => one.channel === channel && overlaps(one, t - 15_000, t)),
       );
     const length = Math.round(Number(stall?.end) - Number(stall?.t));

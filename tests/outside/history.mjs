@@ -33,6 +33,8 @@ export class History {
   published = new Map();
   /** When each segment that came on time had been both stored and announced. @type {Map<Made, number>} */
   owed = new Map();
+  /** Those segments, and the ones on time whose playlist had the words of an earlier one. @type {Set<Made>} */
+  prompt = new Set();
   /** When the first upload of each segment began. @type {Map<string, number>} */
   firstSent = new Map();
   /** Where and when each checksum was first listed, in its own rendition. @type {Map<string, Get>} */
@@ -128,6 +130,8 @@ export class History {
     const [stored, announced, told] = [new Map(), new Map(), new Map()];
     for (const { t, shas } of this.run.put.filter(({ what }) => what === "segment"))
       this.firstSent.set(shas[0], Math.min(t, this.firstSent.get(shas[0]) ?? Infinity));
+    const isPrompt = (/** @type {Made} */ { sha, t }) =>
+      Math.max(stored.get(sha), announced.get(sha)) < t + PROMPT_MS;
     for (const put of [...this.run.put].sort((a, b) => a.end - b.end)) {
       if (put.status < 200 || put.status > 299) continue;
       const first = put.what === "segment" ? stored : announced;
@@ -138,13 +142,13 @@ export class History {
       for (const sha of put.shas) {
         const made = this.made.get(sha.slice(0, 16));
         if (!made || this.published.has(made) || !(Number(this.firstSent.get(sha)) < put.end)) continue;
-        const prompt = Math.max(stored.get(sha), announced.get(sha)) < made.t + PROMPT_MS;
-        if (prompt || sha === put.shas.at(-1)) this.published.set(made, put.end);
+        if (isPrompt(made) || sha === put.shas.at(-1)) this.published.set(made, put.end);
       }
     }
     for (const made of this.run.made) {
       const t = Math.max(stored.get(made.sha), told.get(made.sha));
       if (t < made.t + PROMPT_MS) this.owed.set(made, t);
+      if (isPrompt(made)) this.prompt.add(made);
     }
   }
 }

@@ -5,7 +5,7 @@ import { groupBy } from "./history.mjs";
 
 /** A place is free 7 s after its last request at the latest. The edge gets a second to notice. */
 const HELD_MS = 8000;
-const SURELY_HELD_MS = 5000;
+const SURELY_HELD_MS = 6000;
 
 /** How many of the sorted `times` are before `t`. @param {Float64Array} times @param {number} t */
 function countBefore(times, t) {
@@ -26,8 +26,7 @@ function stays(gets, spansOf) {
   for (const [edge, its] of groupBy(gets, (get) => get.edge)) {
     /** @type {Span[]} */
     const all = [];
-    // A rewinder borrows the URLs of many sessions.
-    for (const own of groupBy(its, (get) => (get.who === "rewinder" ? get : get.session)).values()) {
+    for (const own of groupBy(its, (get) => get.session).values()) {
       let last = { t: -Infinity, end: -Infinity };
       for (const span of spansOf(own.sort((a, b) => a.t - b.t))) {
         if (span.t <= last.end) last.end = Math.max(last.end, span.end);
@@ -54,10 +53,35 @@ export function leastTaken(gets) {
     countBefore(on(edge).starts, t) - countBefore(on(edge).ends, end);
 }
 
+/**
+ * The sessions that an edge had just admitted and that had not left when it answered a request, that request's own too.
+ * A request that fails closes its connection, and so may free the place.
+ * @param {Get[]} gets
+ */
+export function justAdmitted(gets) {
+  const on = stays(gets, (own) => {
+    const failed = Math.min(...own.filter(({ status }) => !status).map(({ end }) => end));
+    const [master, last] = [own[0], own[own.length - 1]];
+    const end = Math.min(master.t + SURELY_HELD_MS, last.t, failed - 1);
+    const admitted = master.what === "master" && master.status === 200;
+    return admitted && end > master.end ? [{ t: master.end, end }] : [];
+  });
+  return (/** @type {Get} */ { edge, end }) =>
+    countBefore(on(edge).starts, end + 0.001) - countBefore(on(edge).ends, end);
+}
+
 /** The sessions that may have held a place during a request. @param {Get[]} gets */
 export function mostTaken(gets) {
-  const asked = gets.filter(({ what, status }) => what !== "master" || status < 400);
-  const on = stays(asked, (own) => own.map(({ t, end }) => ({ t, end: end + HELD_MS })));
+  // A rewinder borrows the URLs of the probe that follows an event.
+  const eventOf = (/** @type {Get} */ { path }) => path.replace(/[^/]*$/, "");
+  const probes = new Map(gets.filter(({ who }) => who === "probe").map((get) => [eventOf(get), get.session]));
+  const asked = gets
+    .filter(({ what, status }) => what !== "master" || status < 400)
+    .map((get) => (get.who === "rewinder" ? { ...get, session: probes.get(eventOf(get)) ?? NaN } : get));
+  // A reload may keep a place, but takes none.
+  const on = stays(asked, (own) =>
+    own.some(({ what }) => what !== "playlist") ? own.map(({ t, end }) => ({ t, end: end + HELD_MS })) : [],
+  );
   return (/** @type {Get} */ { edge, t, end }) =>
     countBefore(on(edge).starts, end) - countBefore(on(edge).ends, t);
 }
