@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ingest/notes.h"
+
 namespace tidewave::origin {
 namespace {
 
@@ -15,7 +17,12 @@ bool is_stalled(const timeline::Event& event, timeline::StreamClock clock) {
 
 }  // namespace
 
-void add_channels(const timeline::State& state, WallTime now, NodeStatus& status) {
+void add_channels(const ingest::Ledger& ledger, WallTime now, NodeStatus& status) {
+  // The timeline has forgotten these.
+  for (const auto& [name, note] : ledger.notes().channels) {
+    if (note.taken_down) status.channels[name]["taken_down"] = 1;
+  }
+  const timeline::State& state = ledger.state();
   for (const auto& [name, channel] : state.channels()) {
     const timeline::Event& event = channel->newest();
     NodeStatus::Figures& figures = status.channels[name];

@@ -1,11 +1,11 @@
-// What an operator is shown of the timeline.
+// What an operator is shown of each channel.
 #pragma once
 
 #include "base/node.h"
-#include "timeline/state.h"
+#include "ingest/ledger.h"
 
 namespace tidewave::origin {
 
-void add_channels(const timeline::State& state, WallTime now, NodeStatus& status);
+void add_channels(const ingest::Ledger& ledger, WallTime now, NodeStatus& status);
 
 }  // namespace tidewave::origin

@@ -61,7 +61,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
     if (const auto& trouble = store_.trouble()) {
       status.problems.push_back({Problem::Severity::kCritical, "cannot store segments: " + trouble->message});
     }
-    add_channels(log_.state(), ports_.scheduler.wall_time(), status);
+    add_channels(log_.ledger(), ports_.scheduler.wall_time(), status);
     gateway_.add_problems(status);
     return status;
   }

@@ -288,6 +288,17 @@ TEST_F(Origins, BytesOutliveAnEntryThatStaysHalfAcceptedForLong) {
   EXPECT_TRUE(has_file((lead + 1) % kOrigins, "objects/" + Digest::of("slow").hex()));
 }
 
+TEST_F(Origins, StatusShowsAChannelAsTakenDownUntilItIsAllowed) {
+  const std::string channel = origin(0).state().channels().begin()->first;
+  const auto channels_after = [&](const std::string& order) {
+    origin(0).command({order, {{"channel", channel}}}, [](const auto& done) { EXPECT_TRUE(done); });
+    world.run_for(1s);
+    return origin(1).status().channels;
+  };
+  EXPECT_EQ(channels_after("take-down")[channel], (NodeStatus::Figures{{"taken_down", 1}}));
+  EXPECT_THAT(channels_after("allow"), testing::IsEmpty());
+}
+
 TEST_F(Origins, AStrainedSiteGetsACeiling) {
   const steering::Report report{"edge-0", "pier", true, {{400'000, 10}, {5'000'000, 1000}}};
   for (int round = 0; round < 20; ++round) {
