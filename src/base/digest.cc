@@ -32,6 +32,17 @@ std::uint64_t Digest::prefix() const {
   return boost::endian::load_big_u64(bytes.data());
 }
 
+std::string seal(std::string content) {
+  content += Digest::of(content).view();
+  return content;
+}
+
+std::optional<std::string_view> unseal(std::string_view sealed) {
+  if (sealed.size() < sizeof(Digest)) return std::nullopt;
+  const std::string_view content = sealed.substr(0, sealed.size() - sizeof(Digest));
+  return sealed.ends_with(Digest::of(content).view()) ? std::optional(content) : std::nullopt;
+}
+
 std::optional<VerifiedBody> VerifiedBody::check(Bytes bytes, const Digest& published) {
   if (Digest::of(bytes.view()) != published) return std::nullopt;
   return VerifiedBody(std::move(bytes), published);

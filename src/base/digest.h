@@ -27,6 +27,10 @@ struct Digest {
   auto operator<=>(const Digest&) const = default;
 };
 
+// `content` followed by its SHA-256, and the way back, which gives nothing if the two do not match.
+std::string seal(std::string content);
+std::optional<std::string_view> unseal(std::string_view sealed);
+
 // Bytes known to have a given checksum. Only the check can make one, and only these are cached or sent.
 class VerifiedBody {
  public:

@@ -44,4 +44,12 @@ Response text_response(int status, std::string_view message, std::string_view he
           Bytes(fmt::format("{}\n", message))};
 }
 
+Result<Bytes> body_of(const Result<Response>& response) {
+  constexpr std::size_t kLongestReason = 200;
+  if (!response) return fail(response.error());
+  if (response->status == 200) return response->body;
+  std::string_view reason = response->body.view().substr(0, kLongestReason);
+  return fail("status {}: {}", response->status, take_until(reason, '\n'));
+}
+
 }  // namespace tidewave::http

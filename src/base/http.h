@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/result.h"
 #include "base/time.h"
 
 namespace tidewave::http {
@@ -48,6 +49,9 @@ struct Response {
 
 // A plain-text reply of one line. `headers` are further whole lines.
 Response text_response(int status, std::string_view message, std::string_view headers = {});
+
+// The body of a 200, or else an error that gives the status and the peer's reason.
+Result<Bytes> body_of(const Result<Response>& response);
 
 // The handler's record of whose requests a connection has carried.
 struct Tenant {

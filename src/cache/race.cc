@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "cache/refresh.h"
-
 namespace tidewave::cache {
 namespace {
 
@@ -97,7 +95,7 @@ void Race::on_response(Attempt& attempt, const Result<http::Response>& response)
     return send(attempt);
   }
   attempt.call.reset();
-  const Result<Bytes> bytes = body_of(response);
+  const Result<Bytes> bytes = http::body_of(response);
   if (const auto body = bytes ? VerifiedBody::check(*bytes, wanted_.digest()) : std::nullopt)
     return win(attempt, *body);
   if (bytes) track_.corrupt.Increment();

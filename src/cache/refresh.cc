@@ -1,7 +1,6 @@
 #include "cache/refresh.h"
 
 #include "base/codec.h"
-#include "base/text.h"
 
 namespace tidewave::cache {
 
@@ -26,7 +25,7 @@ http::Response to_response(const Reply& reply) {
 
 Result<Reply> read_reply(const Result<http::Response>& response) {
   constexpr Duration kOldest = std::chrono::years(100);
-  const auto body = body_of(response);
+  const auto body = http::body_of(response);
   if (!body) return fail(body.error());
   if (body->empty()) return fail("the refresh reply is empty");
   auto reply = codec::decode<Reply>(body->view());
@@ -35,14 +34,6 @@ Result<Reply> read_reply(const Result<http::Response>& response) {
     return fail("the refresh reply contradicts itself");
   }
   return reply;
-}
-
-Result<Bytes> body_of(const Result<http::Response>& response) {
-  constexpr std::size_t kLongestReason = 200;
-  if (!response) return fail(response.error());
-  if (response->status == 200) return response->body;
-  std::string_view reason = response->body.view().substr(0, kLongestReason);
-  return fail("status {}: {}", response->status, take_until(reason, '\n'));
 }
 
 }  // namespace tidewave::cache

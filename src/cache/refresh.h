@@ -48,7 +48,4 @@ Result<Query> read_query(const http::Request& request, std::string_view cluster_
 http::Response to_response(const Reply& reply);
 Result<Reply> read_reply(const Result<http::Response>& response);
 
-// The body of a 200, or else an error that gives the status and the peer's reason.
-Result<Bytes> body_of(const Result<http::Response>& response);
-
 }  // namespace tidewave::cache

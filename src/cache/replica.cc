@@ -76,7 +76,7 @@ void Replica::ask_for_snapshot(const Address& parent) {
 }
 
 void Replica::take_snapshot(const Result<http::Response>& response) {
-  auto taken = body_of(response).and_then(
+  auto taken = http::body_of(response).and_then(
       [](const Bytes& body) { return timeline::State::from_snapshot(body.view()); });
   if (!taken) return log::warn("no snapshot of the timeline", {{"reason", taken.error().message}});
   if (taken->position() <= state().position()) return;

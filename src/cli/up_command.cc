@@ -5,7 +5,6 @@
 #include "ops/fleet_status.h"
 #include "ops/init.h"
 #include "ops/signals.h"
-#include "ops/status_format.h"
 #include "ops/status_page.h"
 #include "ops/supervisor.h"
 #include "ops/temporary_folder.h"
@@ -106,7 +105,7 @@ class Up {
   Handle signals_ = ops::watch_signals(loop_, {SIGINT, SIGTERM}, [this](int) { signalled_ = true; });
   std::unique_ptr<ops::AdminClient> client_;
   ops::Supervisor supervisor_;
-  std::vector<const config::NodeConfig*> local_;
+  config::NodeList local_;
 };
 
 void up(const Arguments& arguments, bool config_given) {

@@ -3,17 +3,9 @@
 #include <algorithm>
 #include <cctype>
 
+#include "timeline/names.h"
+
 namespace tidewave::config {
-namespace {
-
-bool is_made_of(std::string_view name, std::size_t longest, std::string_view punctuation) {
-  const auto allowed = [&](unsigned char c) {
-    return std::isalnum(c) != 0 || punctuation.find(static_cast<char>(c)) != std::string_view::npos;
-  };
-  return !name.empty() && name.size() <= longest && name[0] != '.' && std::ranges::all_of(name, allowed);
-}
-
-}  // namespace
 
 std::string_view to_string(Role role) {
   constexpr std::string_view kNames[] = {"origin", "shield", "edge"};
@@ -33,11 +25,14 @@ std::string to_string(const Address& address) {
 }
 
 bool is_plain_name(std::string_view name) {
-  return is_made_of(name, 64, "-_.");
+  return timeline::is_channel_name(name);
 }
 
 bool is_host_name(std::string_view name) {
-  return is_made_of(name, 253, "-_.:");
+  const auto allowed = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.' || c == ':';
+  };
+  return !name.empty() && name.size() <= 253 && name[0] != '.' && std::ranges::all_of(name, allowed);
 }
 
 Address NodeConfig::address() const {
@@ -70,17 +65,16 @@ Result<const NodeConfig*> Cluster::find(std::string_view name) const {
               file.string(), name, nodes.back().name);
 }
 
-std::vector<const NodeConfig*> Cluster::all() const {
-  std::vector<const NodeConfig*> pointers;
+NodeList Cluster::all() const {
+  NodeList pointers;
   pointers.reserve(nodes.size());
   for (const NodeConfig& node : nodes) pointers.push_back(&node);
   return pointers;
 }
 
-std::vector<const NodeConfig*> Cluster::with_role(Role role) const {
-  auto chosen = all();
-  std::erase_if(chosen, [&](const NodeConfig* node) { return node->role != role; });
-  return chosen;
+NodeList only(NodeList nodes, Role role) {
+  std::erase_if(nodes, [&](const NodeConfig* node) { return node->role != role; });
+  return nodes;
 }
 
 }  // namespace tidewave::config

@@ -53,6 +53,10 @@ struct NodeConfig {
   bool operator==(const NodeConfig&) const = default;
 };
 
+using NodeList = std::vector<const NodeConfig*>;
+
+NodeList only(NodeList nodes, Role role);
+
 struct PortField {
   std::string_view name;
   std::uint16_t NodeConfig::*member;
@@ -87,8 +91,8 @@ struct Cluster {
 
   Fleet fleet() const;
   Result<const NodeConfig*> find(std::string_view name) const;
-  std::vector<const NodeConfig*> all() const;
-  std::vector<const NodeConfig*> with_role(Role role) const;
+  NodeList all() const;
+  NodeList with_role(Role role) const { return only(all(), role); }
   std::filesystem::path resolve(const std::filesystem::path& path) const { return file.parent_path() / path; }
 };
 

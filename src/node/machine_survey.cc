@@ -28,7 +28,7 @@ void MachineSurvey::run(Done done) {
 }
 
 void MachineSurvey::take(const Result<http::Response>& reply) {
-  if (reply && reply->status == 200) reports_.emplace_back(reply->body.view());
+  if (const auto report = http::body_of(reply)) reports_.emplace_back(report->view());
   if (--unanswered_ > 0) return;
   const std::string json = fmt::format("[{}]", fmt::join(std::exchange(reports_, {}), ","));
   for (const Done& done : std::exchange(waiters_, {})) done(json);

@@ -28,7 +28,7 @@ struct Question {
   Result<std::string>* reply = nullptr;
 };
 
-Result<std::string> body_of(const Outcome& outcome) {
+Result<std::string> text_of(const Outcome& outcome) {
   if (!outcome) return fail("{}", outcome.error().message);
   std::string_view body = outcome->body.view();
   if (outcome->status == 200) return std::string(body);
@@ -60,7 +60,7 @@ class Worker {
                                                                net::ClientOptions{.tls = question.tls});
     connection->send(question.call, [this, &question](const Outcome& outcome) {
       if (!outcome && outcome.error().kind == net::ClientFailure::Kind::kStale) return ask(question);
-      *question.reply = body_of(outcome);
+      *question.reply = text_of(outcome);
       idle_.insert(unanswered_.extract(question.node));
     });
   }

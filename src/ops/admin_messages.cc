@@ -39,9 +39,8 @@ void drop_unbounded(NodeStatus::Figures& figures) {
 
 }  // namespace
 
-std::string_view to_string(Problem::Severity severity) {
-  constexpr std::string_view kNames[] = {"notice", "warning", "critical"};
-  return kNames[static_cast<std::size_t>(severity)];
+std::string to_string(Problem::Severity severity) {
+  return nlohmann::json(severity);
 }
 
 std::string encode_report(NodeReport report) {

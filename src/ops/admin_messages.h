@@ -26,7 +26,7 @@ struct NodeReport {
   NodeStatus status;
 };
 
-std::string_view to_string(Problem::Severity severity);
+std::string to_string(Problem::Severity severity);
 
 std::string encode_report(NodeReport report);
 Result<NodeReport> decode_report(std::string_view json);

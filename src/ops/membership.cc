@@ -24,11 +24,6 @@ constexpr Duration kRefillLimit = 5min;
 // For the fills that a shield began before it was drained.
 constexpr Duration kShieldGrace = 2s;
 
-NodeList only(NodeList nodes, Role role) {
-  std::erase_if(nodes, [&](const NodeConfig* node) { return node->role != role; });
-  return nodes;
-}
-
 // `given`, or else the one value that this field has among `nodes`.
 Result<std::string> given_or_only(const std::string& given, const NodeList& nodes,
                                   std::string NodeConfig::*field, std::string_view option) {

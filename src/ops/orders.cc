@@ -35,15 +35,12 @@ Result<> all_succeeded(const NodeList& nodes, const AdminClient::Replies& replie
 std::vector<NodeList> restart_rounds(const NodeList& nodes) {
   std::vector<NodeList> rounds;
   const auto one_at_a_time = [&](Role role) {
-    for (const NodeConfig* node : nodes) {
-      if (node->role == role) rounds.push_back({node});
-    }
+    for (const NodeConfig* node : only(nodes, role)) rounds.push_back({node});
   };
   one_at_a_time(Role::kShield);
   const std::size_t first_edge_round = rounds.size();
   std::map<std::string, std::size_t> taken_by_site;
-  for (const NodeConfig* node : nodes) {
-    if (node->role != Role::kEdge) continue;
+  for (const NodeConfig* node : only(nodes, Role::kEdge)) {
     const std::size_t round = first_edge_round + taken_by_site[node->site]++;
     rounds.resize(std::max(rounds.size(), round + 1));
     rounds[round].push_back(node);
@@ -146,8 +143,7 @@ Result<> Orders::reload(const NodeList& nodes) {
   NodeList asked;
   AdminClient::Replies replies;
   for (const Role role : config::kRoles) {
-    NodeList tier = answering;
-    std::erase_if(tier, [&](const NodeConfig* node) { return node->role != role; });
+    const NodeList tier = only(answering, role);
     asked.insert(asked.end(), tier.begin(), tier.end());
     for (auto& revision : client_->order(tier, {"reload"}, kOrderTimeout)) {
       if (revision && *revision != cluster_.revision)

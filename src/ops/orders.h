@@ -11,7 +11,7 @@
 
 namespace tidewave::ops {
 
-using NodeList = std::vector<const config::NodeConfig*>;
+using config::NodeList;
 
 // Each name is that of a node, a role, a site or a host. No names at all select every node.
 Result<NodeList> select_nodes(const config::Cluster& cluster, const std::vector<std::string>& names);

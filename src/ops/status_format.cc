@@ -70,7 +70,7 @@ std::string problems_text(const std::vector<FleetProblem>& problems) {
   std::vector<Row> rows{{"SEVERITY", "PROBLEM"}};
   for (const FleetProblem& problem : problems) {
     const std::string who = problem.nodes.empty() ? "" : " (" + list_briefly(problem.nodes) + ")";
-    rows.push_back({std::string(to_string(problem.severity)), problem.text + who});
+    rows.push_back({to_string(problem.severity), problem.text + who});
   }
   return table(rows).substr(1);
 }

@@ -7,7 +7,7 @@ namespace tidewave::ops {
 namespace {
 
 using config::NodeConfig;
-using NodeList = std::vector<const NodeConfig*>;
+using config::NodeList;
 
 constexpr std::size_t kFewOnAMachine = 4;
 // Beyond kMachineSurveyTime, for the handshake and the way there and back.

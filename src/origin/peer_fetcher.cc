@@ -1,7 +1,6 @@
 #include "origin/peer_fetcher.h"
 
 #include "base/codec.h"
-#include "cache/refresh.h"
 
 namespace tidewave::origin {
 namespace {
@@ -26,7 +25,7 @@ void PeerFetcher::fetch_batch(const std::vector<Digest>& digests, std::function<
     const Handle finished = std::move(*pending);
     batches_.erase(pending);
     const auto decode = [](const Bytes& body) { return codec::decode<std::vector<Bytes>>(body.view()); };
-    const auto parts = cache::body_of(reply).and_then(decode).value_or(std::vector<Bytes>());
+    const auto parts = http::body_of(reply).and_then(decode).value_or(std::vector<Bytes>());
     Bodies bodies(digests.size());
     for (std::size_t at = 0; at < std::min(parts.size(), digests.size()); ++at)
       bodies[at] = VerifiedBody::check(parts[at], digests[at]);
@@ -56,7 +55,7 @@ void PeerFetcher::ask_next(const Digest& digest) {
 }
 
 void PeerFetcher::answered(const Digest& digest, const Result<http::Response>& reply) {
-  const auto bytes = cache::body_of(reply);
+  const auto bytes = http::body_of(reply);
   const auto body = bytes ? VerifiedBody::check(*bytes, digest) : std::nullopt;
   Fetch& fetch = fetches_.at(digest);
   if (!body && ++fetch.failures < fetch.order.size()) return ask_next(digest);

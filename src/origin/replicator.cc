@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "cache/refresh.h"
 #include "origin/messages.h"
 
 namespace tidewave::origin {
@@ -60,7 +59,7 @@ void Replicator::pump(std::size_t peer) {
               .timeout = left};
     const auto answered = [this, peer, upload](const Result<http::Response>& reply) {
       const auto finished_call = outboxes_[peer].calls.extract(upload->number);
-      copied(peer, upload, cache::body_of(reply).map([](const Bytes&) {}));
+      copied(peer, upload, http::body_of(reply).map([](const Bytes&) {}));
       pump(peer);
     };
     outbox.calls[upload->number] = {upload,

@@ -18,10 +18,11 @@ void SnapshotFetch::offered(std::size_t peer) {
             .max_reply_size = std::size_t{2} << 30,
             .on_progress = [this](std::size_t received) { received_ = received; }};
   const auto answered = [this](const Result<http::Response>& reply) {
-    if (!reply || reply->status != 200) return drop();
+    const Result<Bytes> journal = http::body_of(reply);
+    if (!journal) return drop();
     const Handle finished = std::move(call_);
     patience_ = kFirstPatience;
-    install_(reply->body.view());
+    install_(journal->view());
   };
   call_ = transport_.send(peers_.member(peer).address, std::move(call), answered);
 }

@@ -53,15 +53,13 @@ Result<State> State::preview(StreamClock clock, const Change& change) const {
 }
 
 std::string State::snapshot() const {
-  std::string bytes = codec::encode(*data_);
-  return bytes.append(Digest::of(bytes).view());
+  return seal(codec::encode(*data_));
 }
 
 Result<State> State::from_snapshot(std::string_view snapshot) {
-  const std::string_view body =
-      snapshot.substr(0, snapshot.size() - std::min(snapshot.size(), sizeof(Digest)));
-  if (Digest::of(body).view() != snapshot.substr(body.size())) return fail("the snapshot fails its checksum");
-  auto data = codec::decode<Data>(body);
+  const auto body = unseal(snapshot);
+  if (!body) return fail("the snapshot fails its checksum");
+  auto data = codec::decode<Data>(*body);
   if (!data) return fail(data.error());
   if (!well_formed(*data)) return fail("the snapshot contradicts itself");
   return State(std::move(*data));
