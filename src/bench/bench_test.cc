@@ -5,7 +5,7 @@
 
 #include "bench/load.h"
 #include "bench/series.h"
-#include "ops/ports.h"
+#include "ops/free_ports.h"
 
 namespace tidewave::bench {
 namespace {

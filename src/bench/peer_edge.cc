@@ -12,7 +12,7 @@
 #include "bench/contender.h"
 #include "config/files.h"
 #include "net/certificates.h"
-#include "ops/ports.h"
+#include "ops/free_ports.h"
 
 namespace tidewave::bench {
 namespace {

@@ -6,7 +6,7 @@
 #include "config/cluster.h"
 #include "config/files.h"
 #include "config/secrets.h"
-#include "ops/ports.h"
+#include "ops/free_ports.h"
 
 namespace tidewave::bench {
 namespace {

@@ -31,8 +31,6 @@ class SegmentCache {
   void get(const Wanted& wanted, Done done) { filler_.get(wanted, std::move(done)); }
   void prefetch(const Wanted& wanted) { filler_.prefetch(wanted); }
 
-  const Filler& filler() const { return filler_; }
-
  private:
   Route route(const Wanted& wanted) const;
 

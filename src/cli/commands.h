@@ -1,7 +1,7 @@
 // How a file in this folder adds its commands to the program:
 //
 //   void add_commands(CLI::App& app) { app.add_subcommand("name", "What it does")->callback(...); }
-//   const Registration registration{Section::kOperate, add_commands};
+//   const Registration kRegistration{Section::kOperate, add_commands};
 //
 // A command that fails calls check(), or throws CLI::RuntimeError(exit_code).
 #pragma once

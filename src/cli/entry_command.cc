@@ -48,7 +48,7 @@ void add_commands(CLI::App& app) {
   command->callback([options] { print_entry(*options); });
 }
 
-const Registration registration{Section::kOperate, add_commands};
+const Registration kRegistration{Section::kOperate, add_commands};
 
 }  // namespace
 }  // namespace tidewave::cli

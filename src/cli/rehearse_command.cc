@@ -172,7 +172,7 @@ void add_commands(CLI::App& app) {
   });
 }
 
-const Registration registration{Section::kRehearse, add_commands};
+const Registration kRegistration{Section::kRehearse, add_commands};
 
 }  // namespace
 }  // namespace tidewave::cli

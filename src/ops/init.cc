@@ -4,9 +4,9 @@
 
 #include "config/files.h"
 #include "config/secrets.h"
+#include "ops/free_ports.h"
 #include "ops/hosts_file.h"
 #include "ops/placement.h"
-#include "ops/ports.h"
 #include "ops/process.h"
 #include "ops/provision.h"
 

@@ -3,9 +3,9 @@
 #include "config/edit.h"
 #include "ops/check.h"
 #include "ops/cluster_fixture.h"
+#include "ops/free_ports.h"
 #include "ops/hosts_file.h"
 #include "ops/membership.h"
-#include "ops/ports.h"
 #include "ops/provision.h"
 #include "ops/supervisor.h"
 

@@ -2,8 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
-#include <optional>
 
 #include "ingest/ledger.h"
 #include "origin/journal_format.h"
@@ -16,8 +14,8 @@ class CommittedLog {
   // An origin that is further behind copies a snapshot. So a quiet stream's history stops growing too.
   static constexpr Duration kOldestHistory = 5min;
 
-  // `history_size` is in bytes.
-  explicit CommittedLog(std::uint64_t history_size) : history_limit_(history_size) {}
+  // `history_limit` is in bytes.
+  explicit CommittedLog(std::uint64_t history_limit) : history_limit_(history_limit) {}
 
   const ingest::Ledger& ledger() const { return ledger_; }
   const timeline::State& state() const { return ledger_.state(); }

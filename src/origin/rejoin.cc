@@ -26,8 +26,7 @@ Result<> may_rejoin(const Stances& stances, std::size_t self, const StartUp& sta
   if (start_up.shields_know_more && voting < kQuorum) {
     return fail(
         "a shield knows entries that the origins heard so far have lost: bring back the origin that has "
-        "them, "
-        "or stop and start the whole cluster to give them up");
+        "them, or stop and start the whole cluster to give them up");
   }
   if (heard < kOrigins && mine.phase == Phase::kBlank) {
     return fail("this origin's data folder is empty, damaged or old, so it needs both other origins");

@@ -35,8 +35,8 @@ class SnapshotFetch {
   std::size_t source_ = 0;
   Instant begun_;
   std::size_t received_ = 0;
-  Duration patience_ =
-      kFirstPatience;  // Doubles with each drop, so that any size and link succeed in the end.
+  // Doubles with each drop, so that any size and link succeed in the end.
+  Duration patience_ = kFirstPatience;
   Instant source_shunned_until_;
 };
 

@@ -26,7 +26,6 @@ class Submissions {
   // Makes them all new again, when their receipts may have been skipped.
   void renumber();
 
-  bool empty() const { return waiting_.empty(); }
   // From submission to commit, for the last one answered.
   Duration last_delay() const { return last_delay_; }
 

@@ -1,4 +1,4 @@
-// One broadcast as the timeline knows it. Plain data: state.cc changes it, and all others only read.
+// One broadcast as the timeline knows it. Plain data: edit.cc changes it, and all others only read.
 #pragma once
 
 #include <algorithm>

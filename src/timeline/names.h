@@ -29,8 +29,8 @@ struct ObjectName {
 struct Located {
   Object object;
   Position position = 0;  // A node that has reached this position knows the object.
-  Number behind_live =
-      0;  // How many later numbers its track has. An init segment or key counts its last use.
+  // How many later numbers its track has. An init segment or key counts its last use.
+  Number behind_live = 0;
 };
 
 std::optional<Located> locate(const Event& event, const ObjectName& name);

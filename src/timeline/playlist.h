@@ -48,8 +48,8 @@ struct Pathway {
 
 struct Offer {
   std::vector<Pathway> pathways;
-  std::uint64_t max_bandwidth =
-      0;                     // Leaves out higher variants, but never a family's lowest. Zero: no limit.
+  // Leaves out higher variants, but never a family's lowest. Zero: no limit.
+  std::uint64_t max_bandwidth = 0;
   std::string steering_uri;  // Empty: no content steering.
 };
 

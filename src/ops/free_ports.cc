@@ -1,4 +1,4 @@
-#include "ops/ports.h"
+#include "ops/free_ports.h"
 
 #include <fcntl.h>
 #include <netinet/in.h>
