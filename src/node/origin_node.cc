@@ -8,6 +8,7 @@
 #include "net/disk.h"
 #include "net/server.h"
 #include "net/tls.h"
+#include "node/heap.h"
 #include "node/host.h"
 #include "ops/fleet_status.h"
 #include "origin/origin.h"
@@ -20,14 +21,6 @@ const metrics::GaugeDef kStalled{
     "Channels that have not ended, yet have had no segment for over three target durations."};
 
 constexpr std::size_t kLargestUpload = std::size_t{256} << 20;  // The gateway has its own, lower limit.
-
-// Left alone, glibc raises both limits to fit the largest block freed so far. Each disk thread's arena then
-// keeps room for the largest journal that it has ever read.
-void give_back_large_blocks() {
-  constexpr int kLarge = 1 << 20;
-  mallopt(M_MMAP_THRESHOLD, kLarge);
-  mallopt(M_TRIM_THRESHOLD, kLarge);
-}
 
 origin::Settings read_settings(const Setup& setup) {
   auto settings = setup.settings<origin::Settings>();
@@ -127,7 +120,7 @@ class OriginService final : public Service {
 }  // namespace
 
 Started start_origin(Host& host, const Setup& setup) {
-  give_back_large_blocks();
+  keep_little_free_memory();
   auto service = std::make_unique<OriginService>(host);
   if (const Result<> started = service->start(setup); !started) return fail(started.error());
   return service;
