@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "cli/commands.h"
+#include "node/vitals.h"
 #include "rehearse/audience_part.h"
 #include "rehearse/one_machine.h"
 #include "rehearse/packager_part.h"
@@ -48,17 +49,13 @@ void exit_with(Result<Outcome> result) {
   if (outcome != Outcome::kHeld) throw CLI::RuntimeError(static_cast<int>(outcome));
 }
 
-unsigned usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 2;
-}
-
 Run prepare(const Arguments& arguments) {
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, [](int) { abandon_run(); });
 
   const bool named = !arguments.scenario.empty();
   Scenario scenario = or_no_verdict(load_scenario(named ? arguments.scenario : kKickOff));
-  if (!named) scenario = resized(scenario, size_for_cores(usable_cores()));
+  if (!named)
+    scenario = resized(scenario, size_for_cores(static_cast<unsigned>(node::Allotment::read().cores)));
   const std::filesystem::path results =
       arguments.results.empty() ? "out" / std::filesystem::path(scenario.name) : arguments.results;
   return {.scenario = resized(scenario, arguments.size),

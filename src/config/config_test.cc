@@ -10,6 +10,7 @@
 #include "config/units.h"
 #include "edge/settings.h"
 #include "ops/temporary_folder.h"
+#include "shield/settings.h"
 
 namespace tidewave::config {
 namespace {
@@ -104,6 +105,18 @@ TEST(Config, ANodeOverridesItsRoleAndAChannelTheDefaults) {
   EXPECT_EQ(final.session_lifetime, 90min);
   EXPECT_EQ(cluster.fleet().shields.at(0).address, (Address{"::1", 99}));
   EXPECT_EQ(cluster.fleet().origins.at(1).address, (Address{"127.0.0.1", 6}));
+}
+
+TEST(Config, AShieldsCacheFitsItsMachineUnlessItsSizeIsSet) {
+  constexpr std::uint64_t kGiB = 1 << 30;
+  const auto cache_size = [](const std::string& line, std::uint64_t memory) {
+    const Cluster cluster = parse("c.toml", replaced(sample(), "advertise", line + "\nadvertise")).value();
+    const auto defaults = shield::Settings::within(static_cast<double>(memory));
+    return settings_of(cluster, *cluster.find("s0").value(), defaults).cache_memory.bytes;
+  };
+  EXPECT_EQ(cache_size("", 2 * kGiB), kGiB);
+  EXPECT_EQ(cache_size("", 64 * kGiB), 4 * kGiB);
+  EXPECT_EQ(cache_size(R"(cache_memory = "3 GiB")", 4 * kGiB), 3 * kGiB);
 }
 
 TEST(Config, AMistakeNamesTheFileTheLineTheSettingAndTheCure) {

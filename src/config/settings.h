@@ -25,8 +25,8 @@ Settings overridden(Settings settings, const Values& values) {
 
 // The defaults, then the role's table, then the node's own.
 template <class Settings>
-Settings settings_of(const Cluster& cluster, const NodeConfig& node) {
-  return overridden(overridden(Settings{}, cluster.settings.at(node.role)), node.settings);
+Settings settings_of(const Cluster& cluster, const NodeConfig& node, Settings defaults = {}) {
+  return overridden(overridden(std::move(defaults), cluster.settings.at(node.role)), node.settings);
 }
 
 // For channels without a table of their own: the keys directly under [channels].

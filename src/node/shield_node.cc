@@ -1,21 +1,26 @@
 // Wires a Shield to its process.
 #include "net/loop.h"
 #include "node/host.h"
+#include "node/vitals.h"
 #include "shield/shield.h"
 
 namespace tidewave::node {
 namespace {
 
+shield::Settings read_settings(const Setup& setup) {
+  return config::settings_of(setup.cluster, setup.self, shield::Settings::within(Allotment::read().memory));
+}
+
 class ShieldService final : public Service {
  public:
   ShieldService(Host& host, const Setup& setup)
       : shield_(host.loop(), host.transport(), host.metrics(), setup.cluster.fleet(), setup.self.name,
-                setup.settings<shield::Settings>()) {}
+                read_settings(setup)) {}
 
   shield::Shield& node() override { return shield_; }
 
   Result<> reload(const Setup& setup) override {
-    shield_.reconfigure(setup.cluster.fleet(), setup.settings<shield::Settings>());
+    shield_.reconfigure(setup.cluster.fleet(), read_settings(setup));
     return {};
   }
 

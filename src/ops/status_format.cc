@@ -46,7 +46,7 @@ std::string table(const std::vector<Row>& rows) {
 std::string count(const Figures& figures, const std::string& name) {
   if (!figures.contains(name)) return "-";
   std::string digits = fmt::format("{:.0f}", figures.at(name));
-  for (auto at = std::ssize(digits) - 3; at > 0; at -= 3) digits.insert(at, ",");
+  for (auto at = std::ssize(digits) - 3; at > 0; at -= 3) digits.insert(at, 1, ',');
   return digits;
 }
 

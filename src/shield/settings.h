@@ -1,6 +1,8 @@
 // What an operator can set on a shield.
 #pragma once
 
+#include <algorithm>
+
 #include "base/settings.h"
 
 namespace tidewave::shield {
@@ -8,10 +10,18 @@ namespace tidewave::shield {
 struct Settings {
   ByteSize cache_memory{std::uint64_t{4} << 30};
 
+  // The defaults for a process that may use `memory` bytes. A cache that outgrows them gets the shield
+  // killed.
+  static Settings within(double memory) {
+    const auto usual = static_cast<double>(Settings().cache_memory.bytes);
+    return {.cache_memory = {static_cast<std::uint64_t>(std::min(usual, memory / 2))}};
+  }
+
   void describe(SettingVisitor& visit) {
     visit.size("cache_memory", cache_memory, {std::uint64_t{1} << 20, std::uint64_t{1} << 42},
-               "The most memory that segments may take. If the shields together hold less than twice the "
-               "window of all channels, rewinds cost extra origin fetches.");
+               "The most memory that segments may take. Unless set, no more than half of the machine's or "
+               "container's. If the shields together hold less than twice the window of all channels, "
+               "rewinds cost extra origin fetches.");
   }
 };
 
