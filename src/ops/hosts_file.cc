@@ -29,8 +29,7 @@ std::vector<std::string> read_names(TableReader& table, std::string_view key,
   return names;
 }
 
-// One [[hosts]] table: the same nodes on each of its hosts, with the edges dealt to its sites in turn. Edges
-// that share a machine get one loop each.
+// One [[hosts]] table: the same nodes on each of its hosts, with the edges dealt to its sites in turn.
 void read_group(TableReader& table, Placement& placement, config::Cluster& cluster) {
   const auto hosts = read_names(table, "names", config::is_host_name);
   auto sites = read_names(table, "sites", config::is_plain_name);
@@ -50,8 +49,7 @@ void read_group(TableReader& table, Placement& placement, config::Cluster& clust
           return table.reject("names", "a cluster has at most 50,000 nodes");
         auto node = placement.place(role, host, role == Role::kEdge ? sites[edges++ % sites.size()] : "");
         if (!node) return table.reject("names", node.error().message);
-        if (role == Role::kEdge && count > 1 && !cluster.settings[role].contains("loops"))
-          node->settings["loops"] = 1;
+        if (count > 1) share_cores(*node, cluster);
         confine_to_loopback_host(*node);
         cluster.nodes.push_back(std::move(*node));
       }

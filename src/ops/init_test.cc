@@ -117,6 +117,18 @@ TEST_F(Init, ANewHostGetsAFolderAndOthersKeepTheirCertificates) {
   EXPECT_EQ(must(config::read_file(dir() / "hosts/mid/secrets/machine.pem")), certificate);
 }
 
+TEST_F(Init, AnAddedEdgeTakesEveryCoreOnlyIfItIsAloneOnItsHost) {
+  auto cluster = must(from_hosts(kHosts));
+  const auto gets_one_loop = [&](int count, const std::string& host) {
+    EXPECT_EQ(error_of(add_nodes(cluster, Role::kEdge, count, {.host = host, .site = "north"})), "no error");
+    cluster = must(config::load(cluster.file));
+    return cluster.nodes.back().settings.contains("loops");
+  };
+  EXPECT_FALSE(gets_one_loop(1, "lone"));
+  EXPECT_TRUE(gets_one_loop(2, "pair"));
+  EXPECT_TRUE(gets_one_loop(1, "rack09"));
+}
+
 TEST_F(Init, ANodeAddedOnALoopbackHostListensOnlyThere) {
   ASSERT_EQ(error_of(add_nodes(must(from_hosts(kHosts)), Role::kShield, 1, {.host = "127.0.0.9"})),
             "no error");

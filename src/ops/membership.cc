@@ -52,6 +52,7 @@ Result<std::vector<NodeConfig>> place_nodes(const Cluster& cluster, Role role, i
   while (std::ssize(placed) < count) {
     auto node = placement.place(role, *host, *site);
     if (!node) return fail(node.error());
+    if (count + std::ranges::count(alike, *host, &NodeConfig::host) > 1) share_cores(*node, cluster);
     if (spans_machines(cluster)) confine_to_loopback_host(*node);
     placed.push_back(std::move(*node));
   }

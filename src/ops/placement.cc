@@ -36,6 +36,11 @@ Result<NodeConfig> Placement::place(Role role, const std::string& host, const st
   return node;
 }
 
+void share_cores(NodeConfig& node, const config::Cluster& cluster) {
+  if (node.role == Role::kEdge && !cluster.settings.at(Role::kEdge).contains("loops"))
+    node.settings["loops"] = 1;
+}
+
 void confine_to_loopback_host(NodeConfig& node) {
   if (node.host.starts_with("127.")) node.settings["listen"] = node.settings["admin_listen"] = node.host;
 }

@@ -28,6 +28,9 @@ class Placement {
   std::map<std::string, int> next_port_;  // By host.
 };
 
+// For a node that shares its host with another of its role. Edges would otherwise each take every core.
+void share_cores(config::NodeConfig& node, const config::Cluster& cluster);
+
 // Lets a cluster of many hosts be tried on one machine, where hosts like 127.0.0.2 would share their ports.
 void confine_to_loopback_host(config::NodeConfig& node);
 
