@@ -3,7 +3,8 @@ include(GNUInstallDirs)
 
 install(TARGETS tidewave)
 install(DIRECTORY monitoring scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tidewave)
-install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY docs journal DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES tests/outside/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/tests/outside)
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 
 # The units name the program by its path, which is known only at installation.
