@@ -85,11 +85,24 @@ leaves it alone. That cures all three faults, but it moves the harm to those who
 | Leave the date out for Shaka's sessions alone | Nothing in its requests tells it from hls.js. |
 | Leave it out only where there are no subtitles | The date is still wrong for everybody else, and a sports broadcast gains nothing. |
 | Two dates on the entry, since Shaka reads the first | One of them is false, and the subtitles are as early as before. |
-| A filler entry before the discontinuity, to carry the jump | It alone could be right for all. But it puts a gap in every rendition at every restart, and a gap in MPEG-TS has killed Chromium. |
 
-So playlists give the packager's dates, as in the first release. The fault stays Shaka's: it shows on any server that tells the truth, and
-one of its settings cures it. The price is real, and MPEG-TS pays it too: on a plain server, three runs in each format all passed a first outage
-cleanly, stalled for 4 to 10 s after a second one, and reached the end.
+A second trial on the plain server had three runs of 16 s, in both formats. Each cell is one or two runs of each.
+
+| Form | Two outages of 2.5 s | 0.6 s, and then 2.5 s |
+|---|---|---|
+| The packager's dates | fMP4: stalls of 23 s in all. MPEG-TS, in segments of just 2 s: as with no dates | A stall of 9 s, and 10 s skipped |
+| A date only on the first entry and after a discontinuity | fMP4: stalls of 14 s. MPEG-TS: 4 s | The same |
+| **Dates and durations rounded so that they add up** | As with no dates | The same |
+| A marked gap of 1 ms before the discontinuity, to carry the jump | Waits for as long as the outage | Waits for as long as the outage |
+
+The gap cures both cases with true dates. hls.js, Chromium, ffmpeg and both playbins got past it, given an empty 200, so the guess that it would
+kill Chromium was wrong. We still left it out. It puts an entry that nobody published into every rendition at every dated restart, for all players,
+where a restart is meant to go on at the next number. `EXT-X-GAP` is not in RFC 8216, and Safari and ExoPlayer could not be tried. It is the form to
+build if Shaka's setting proves too much to ask.
+
+The rounding is built, as it tells no lie. It is fixed when a slot is added, because an entry's text must not change when the one before it expires.
+With ffmpeg, a real cluster and two outages of 3 s on fMP4, Shaka stuck or lost its place in 4 of 10 runs before, and in none of 22 after. One run on MPEG-TS
+ended 3.4 s off. That fits a switch after the first outage had slid out, which no rounding cures, so the test holds it to one rendition.
 
 ### Gaps
 
@@ -127,13 +140,16 @@ other's end. No playlist can prevent either: it ignores `HOLD-BACK`, and checks 
 | An audio group at 48 kHz | 5 of 5, each at 8 or 16 s after its first frame |
 | At 44.1 kHz | 0 of 5 |
 | Sound in the video's segments, fMP4 or MPEG-TS, at 48 kHz | 0 of 6 |
+| 48 kHz, with the pause at four different segments | 3 of 4 |
+| The same, with sound listed a segment late | 1 of 4, and all four skipped 2 s |
 
 The test demanded what this player cannot do, so its fMP4 now has 44.1 kHz. It also fails any player that jumps back, where it had failed only one that took 90 s to catch up.
 
 ### GStreamer and timestamps that begin again
 
 Both players froze for 18 to 20 s after a run of 16 s, in all seven forms: the same `EXT-X-MAP`, that one stated again, or a new one; true, unbroken or no dates;
-muxed sound; and no discontinuity. With timestamps that go on they did not. Only the packager can give those, as Tidewave never reads media.
+muxed sound; and no discontinuity. They froze as long in three more: a second discontinuity, one on every entry, and a gap before it.
+With timestamps that go on they did not. Only the packager can give those, as Tidewave never reads media.
 
 ### The old playbin at its start
 

@@ -239,7 +239,8 @@ timeline::Policy policy_of(const ChannelSettings& settings, Duration packagers_t
       .rewind_window = settings.rewind_window,
       .retention = settings.retention,
       .hold_back = settings.hold_back,
-      .smooth_gaps = true};
+      .smooth_gaps = true,
+      .dates_add_up = true};
 }
 
 }  // namespace

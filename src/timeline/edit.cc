@@ -29,6 +29,25 @@ bool sane(const Policy& policy) {
          sane(policy.retention) && sane(policy.hold_back);
 }
 
+// Rounds to milliseconds, so that a slot begins just where the last one ends unless the dates jump. Shaka
+// Player loses count of an outage in the dates if they and the durations have ever differed.
+void round_to_add_up(Slot& slot, const Slot* last) {
+  using std::chrono::milliseconds;
+  constexpr Duration kMostRounding = 2ms;
+  const auto is_ordinary = [](const Slot& one) {
+    return one.date && *one.date > WallTime() && *one.date < WallTime::max() - 2 * kMaxSpan;
+  };
+  if (!is_ordinary(slot) || slot.duration < 2 * kMostRounding) return;
+  WallTime begin = std::chrono::floor<milliseconds>(*slot.date);
+  if (last != nullptr && is_ordinary(*last)) {
+    const WallTime last_end = last->listed_date() + last->listed_duration();
+    if (std::chrono::abs(last_end - *slot.date) <= kMostRounding) begin = last_end;
+  }
+  const WallTime end = std::chrono::round<milliseconds>(*slot.date + slot.duration);
+  slot.date_rounding = static_cast<std::int16_t>((begin - *slot.date).count());
+  slot.duration_rounding = static_cast<std::int16_t>((end - begin - slot.duration).count());
+}
+
 bool names_only_playing_tracks(const Master& master, const Event& event) {
   const auto plays = [&](TrackId id) {
     return id < event.tracks.size() && !event.tracks[id]->blocks.empty();
@@ -170,6 +189,7 @@ class EventEditor {
       return fail("number {} is not the next of track {}", number, id);
     }
     if (!sane(slot.duration)) return fail("segment {} of track {} has no sensible duration", number, id);
+    if (event_.policy.dates_add_up) round_to_add_up(slot, find(id, number - 1));
     slot.position = stamp_.position;
     slot.added = stamp_.clock;
     Track& track = own(event_.tracks[id]);

@@ -90,6 +90,8 @@ struct Policy {
   // Whether playlists show gaps as gaps.h says. The first release knows no such form, so its events keep a
   // plain EXT-X-GAP, and old and new edges write the same text for them.
   bool smooth_gaps = false;
+  // Whether listed dates and durations are rounded so that they add up. The first release rounds each alone.
+  bool dates_add_up = false;
 
   // How much a playlist lists: never less than players need in order to start.
   Duration listed_span(bool rewind) const;

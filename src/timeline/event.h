@@ -25,7 +25,12 @@ struct Slot {
   std::shared_ptr<const std::vector<Marker>> markers;  // Null: none.
   Kind kind = Kind::kSegment;
   TrackId source = 0;  // The track that has the bytes: this one, unless it is a stand-in.
+  // What rounding adds to the date and the duration in a playlist, in microseconds.
+  std::int16_t date_rounding = 0;
+  std::int16_t duration_rounding = 0;
 
+  WallTime listed_date() const { return *date + Duration(date_rounding); }
+  Duration listed_duration() const { return duration + Duration(duration_rounding); }
   // What it takes up of a playlist's window. Never nothing, or segments of no length would pile up for ever.
   Duration span() const { return std::max<Duration>(duration, 10ms); }
 };

@@ -100,13 +100,13 @@ class MediaWriter {
     const Slot& slot = listed_slot(event_, view_, number);
     if (std::ranges::binary_search(event_.discontinuities, number)) line("#EXT-X-DISCONTINUITY");
     decoding(slot);
-    if (slot.date) date(*slot.date);
+    if (slot.date) date(slot.listed_date());
     if (slot.markers) {
       for (const Marker& marker : *slot.markers) line("{}", marker.line);
     }
     const Shown shown = shown_at(event_, event_.lowered(view_.site, view_.track, number), number);
     if (shown.marked) line("#EXT-X-GAP");
-    line("#EXTINF:{:.3f},\n{}", to_seconds(slot.duration),
+    line("#EXTINF:{:.3f},\n{}", to_seconds(slot.listed_duration()),
          ObjectName::of(slot.source, number, shown.object).text());
   }
 

@@ -213,6 +213,28 @@ TEST(MasterPlaylist, ShortensTheLadderAndSeparatesPathways) {
   EXPECT_THAT(text, Not(HasSubstr("BANDWIDTH=2")));
 }
 
+// The last entries of 48 kHz sound, dated as ffmpeg does it, with an outage of 0.5 s before the last.
+std::string dated_sound(bool dates_add_up) {
+  Broadcast match({.live_window = 8s, .dates_add_up = dates_add_up});
+  for (const Duration date : {10'000ms, 12'005ms, 14'010ms, 16'016ms, 18'521ms}) {
+    AddSegment segment = match.next_segment(0, 2'005'333us);
+    segment.date = WallTime(date);
+    match.commit({segment});
+  }
+  const std::string text = match.playlist({0});
+  std::string times;
+  for (std::string_view rest = text; !rest.empty();) {
+    const std::string_view line = take_until(rest, '\n');
+    if (line.starts_with("#EXTINF") || line.ends_with('Z')) times += line.substr(line.rfind(':') + 1);
+  }
+  return times;
+}
+
+TEST(MediaPlaylist, DatesAndDurationsAddUpExceptAtAJumpOrInAnEventOfTheFirstRelease) {
+  EXPECT_EQ(dated_sound(true), "12.005Z2.005,14.010Z2.005,16.015Z2.006,18.521Z2.005,");
+  EXPECT_EQ(dated_sound(false), "12.005Z2.005,14.010Z2.005,16.016Z2.005,18.521Z2.005,");
+}
+
 TEST(Expiry, KeepsASegmentForItsRetentionAndAsTheRfcAsks) {
   // Ten minutes on a clock that runs 10% fast are eleven.
   for (const auto& [rewind, kept] : {std::pair(0s, 660s), std::pair(600s, 1202s)}) {

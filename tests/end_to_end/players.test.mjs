@@ -1,6 +1,7 @@
 // Real players watch one broadcast side by side, in MPEG-TS and in fMP4, through all that docs/players.md lists.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.mjs";
 import { LossyUplink } from "./support/lossy-uplink.mjs";
@@ -168,7 +169,7 @@ test("real players", async (t) => {
     }
   });
 
-  // On fMP4, Shaka loses count of an outage in the dates unless it ignores them: see docs/players.md.
+  // After an outage of under a second, Shaka loses count of a longer one unless it ignores dates: see docs/players.md.
   const undated = await players.browser("Shaka", `${site.url}/live/fmp4/master.m3u8`, IGNORE_DATES);
   everyone.push(undated);
 
@@ -233,4 +234,39 @@ test("real players", async (t) => {
       assert.equal(at, -1, `${name} went from frame ${pictures[at - 1]?.frame} to ${pictures[at]?.frame}`);
     }),
   );
+});
+
+// It closes each jump in the dates, and loses count of them if dates and durations ever differ by a millisecond.
+test("Shaka Player keeps its place through two dated outages", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const players = await openPlayers(t, cluster.workspace, []);
+  const uplink = await LossyUplink.open(t, cluster);
+  const card = new TestCard(cluster, uplink);
+  const watches = await Promise.all(
+    CHANNELS.map(async (channel) => {
+      const url = cluster.masterUrl(channel);
+      const session = await Session.join(url.replace("master", "rewind"));
+      await session.watchUntil("four segments", ({ entries }) => entries.length >= 4);
+      return { session, shaka: await players.browser("Shaka", url) };
+    }),
+  );
+  await each(watches, ({ shaka }) => shaka.shows("start", () => true));
+  // A rendition that it loads once an outage has slid out is off by that outage, on any server: see docs/players.md.
+  await each(watches, ({ shaka }) => shaka.choose(TOP));
+
+  for (const short of [[SOUND], [LOWEST, MIDDLE, TOP]]) {
+    await uplink.cutLeavingShort(short);
+    await card.stop("SIGKILL");
+    await Promise.all([uplink.mend(), sleep(3000)]);
+    card.start();
+    const goal = card.liveFrame + 8 * FRAME_RATE;
+    await each(watches, ({ shaka }) => shaka.shows(`play past frame ${goal}`, ({ frame }) => frame > goal));
+  }
+  await card.stop("SIGTERM");
+  await each(watches, async ({ session, shaka }) => {
+    await Promise.all([session.watchToEnd(), shaka.until("end", () => shaka.ended)]);
+    const listed = session.all[0].entries.reduce((sum, { duration }) => sum + duration, 0);
+    const played = Number(await shaka.page.evaluate('document.querySelector("video").currentTime'));
+    assert.ok(Math.abs(played - listed) < 1, `${shaka.name} ended at ${played} s of ${listed} s`);
+  });
 });
