@@ -45,6 +45,16 @@ Three times the check was wrong the other way, and the record showed why:
 | Descriptors "grew" in 10 of about 30 prefixes of one soak | Idle connections stay two minutes, and a series could be three minutes long. Comparing the lowest tenth in place of the median failed as often. Series of 30 minutes never did |
 | A disk "grew" from 9 to 16 MB with a 30 s window | It rises for about a minute after each restart of its origin, and then falls back |
 
+Some of the new rules let through what the old ones had caught. Each now has a spoilt record that fails it.
+
+| Let through | Cause | Now |
+|---|---|---|
+| Too many admissions at one instant, or beyond the promises | Only sessions served before a request were counted | Also those just admitted that went on to ask again |
+| A refusal with no crowd | Each rewind and each reload counted as a place: up to 49 of 40 seemed taken | A place takes a master or a segment, once for each session |
+| A `Retry-After` of 60 s from any faulty edge | Its sum was taken as unknown | The sum stands still during the fault |
+| A 409 again and again, or for a segment on time whose playlist had an earlier one's words | Any segment that was not owed excused it | It must be late, and is excused once as the playlist grows |
+| A stall of any length after a player's first segment, under any fault of its edge | Only the stall's start was judged | The edge must hang, and the next one answer in 500 ms |
+
 ## What the stricter form found
 
 All but one are in how ingest reads a restart. The first two needed no fault and no crash loop, only the format that the manual recommends.
