@@ -70,7 +70,7 @@ class Run : public testing::Test, public http::Handler {
 TEST_F(Run, PlaysItsPartAndLeavesAnEdgeThatIsGone) {
   add_edge();
   add_edge();
-  servers_[0]->close_port();
+  servers_[0]->close_port(net::Unanswered::kFinish);
   plan_.edges[1].address.host = "localhost";
   plan_.crowds[0].habits = {.hoppers = 0.2, .rewinders = 0.2, .stormers = 0.2};
   const Figures seen = play_until([](const Figures& all) { return all.start_up.count() == 20; }, {1, 2});

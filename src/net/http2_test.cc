@@ -170,7 +170,7 @@ TEST_F(Http2Test, AClosedPortSaysGoodbyeAndFinishesItsRequests) {
   idle.next();
   busy.send(head(1, "/hold"));
   ASSERT_TRUE(eventually([&] { return !handler.held.empty(); }));
-  server->close_port();
+  server->close_port(Unanswered::kFinish);
   EXPECT_EQ(idle.next(), "goaway NO_ERROR");
   EXPECT_EQ(idle.next(), "closed");
   EXPECT_EQ(busy.next(), "goaway NO_ERROR");

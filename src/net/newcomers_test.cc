@@ -63,7 +63,7 @@ TEST_F(Newcomers, StillInTheQueueAreClosedWithThePort) {
   for (int i = 0; i < 3 * kCrowd; ++i) arrive(get("/new"));
   ASSERT_TRUE(eventually([&] { return !handler.seen.empty(); }));
   ASSERT_GT(server->stats().connections, handler.seen.size());
-  server->close_port();
+  server->close_port(Unanswered::kFinish);
   EXPECT_TRUE(eventually([&] { return server->stats().connections <= handler.seen.size(); }));
 }
 

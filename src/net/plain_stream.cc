@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "net/stream.h"
 
@@ -75,7 +76,7 @@ Transfer send_some(const Socket& socket, const SendQueue& queue) {
 class PlainStream final : public Stream {
  public:
   Received receive(const Socket& socket) override {
-    thread_local std::array<char, kReadSize> buffer;
+    thread_local std::vector<char> buffer(kReadSize);
     const Transfer read = socket.receive(buffer);
     return {{buffer.data(), read.bytes}, read.bytes == buffer.size(), read.ended};
   }

@@ -84,7 +84,6 @@ class Server {
 
   // Stops listening and closes idle connections. A reply that is being sent is always finished.
   virtual void close_port(Unanswered unanswered) = 0;
-  void close_port() { close_port(Unanswered::kFinish); }
   // Does nothing if the port is open.
   virtual Result<> reopen_port() = 0;
 };

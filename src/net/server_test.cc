@@ -253,7 +253,7 @@ TEST_F(ServerTest, AClosedPortFinishesItsRequestsAndCanReopen) {
   idle.ask(get("/"));
   busy.send(get("/hold"));
   ASSERT_TRUE(eventually([&] { return !handler.held.empty(); }));
-  server->close_port();
+  server->close_port(Unanswered::kFinish);
   EXPECT_TRUE(idle.is_closed());
   EXPECT_TRUE(RawClient(loop, server->port()).is_closed());
   handler.held[0].send({});

@@ -37,8 +37,8 @@ Result<> load_identity(SSL_CTX* context, const TlsFiles& files) {
 
 std::vector<const SSL_CIPHER*> ciphers_of(const SSL_CTX* context) {
   const auto* list = SSL_CTX_get_ciphers(context);
-  std::vector<const SSL_CIPHER*> ciphers;
-  for (int i = 0; i < sk_SSL_CIPHER_num(list); ++i) ciphers.push_back(sk_SSL_CIPHER_value(list, i));
+  std::vector<const SSL_CIPHER*> ciphers(std::max(sk_SSL_CIPHER_num(list), 0));
+  for (int i = 0; i < std::ssize(ciphers); ++i) ciphers[i] = sk_SSL_CIPHER_value(list, i);
   return ciphers;
 }
 

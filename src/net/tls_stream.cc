@@ -1,7 +1,7 @@
 // HTTPS. Records are sealed in batches into one buffer of the thread's, which stays in the processor's cache.
 // A batch is no larger than the socket has room for, so a slow client is left holding about one record.
 #include <algorithm>
-#include <array>
+#include <vector>
 
 #include "net/stream.h"
 #include "net/tls_engine.h"
@@ -25,7 +25,7 @@ class TlsStream final : public Stream {
   TlsStream(const TlsServer& tls, ServerStats& stats) : tls_(tls), stats_(stats) {}
 
   Received receive(const Socket& socket) override {
-    thread_local std::array<char, kReadSize> raw;
+    thread_local std::vector<char> raw(kReadSize);
     thread_local Buffer plain;
     plain.clear();
     const Transfer read = socket.receive(raw);
