@@ -144,6 +144,11 @@ const SPOILS = [
   ["faithful", "another init segment", (run) => (run.made[3].init = shaOf(9, 9))],
   ["ceilingHolds", "a rendition above the ceiling", (run) => (run.ceiling[0].bandwidth = 2_000_000)],
   ["endsAreReal", "an invented end", (run) => edit(run, 8, /$/, "#EXT-X-ENDLIST\n")],
+  [
+    "endsAreReal",
+    "an end that only the take before sent",
+    (run) => [(run.made[59].take = 2), (run.put[119].ends = false)],
+  ],
   ["admission", "no Retry-After", (run) => (gets(run, "viewer", "master")[2].status = 503)],
   ["admission", "a long Retry-After with no crowd", (run) => refuse(run, 16)],
   [

@@ -1,5 +1,5 @@
 // Checks for wrong answers and losses. No fault and no slow machine excuses these.
-import { groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
+import { eventOf, groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
 import { justAdmitted, leastTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
 import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
@@ -172,7 +172,7 @@ export function faithful({ versions, made, firstSent, setup }, expect) {
   const places = new Map();
   const numbers = new Map();
   for (const { get, list } of versions) {
-    const event = get.path.replace(/[^/]*$/, "");
+    const event = eventOf(get);
     list.entries.forEach((entry, i) => {
       /** @param {boolean} holds @param {string} text */
       const demand = (holds, text) => expect(holds, get.t, () => `${entry.uri} ${text}: ${replyOf(get)}`);
@@ -242,11 +242,16 @@ export function ceilingHolds(history, expect) {
   }
 }
 
-/** An end marker needs one from the packager, after that take's segments. @type {Check} */
+/** An end marker needs one from the packager, after the last take that any rendition of the event lists. @type {Check} */
 export function endsAreReal({ versions, made, run }, expect) {
   const ends = run.put.filter((put) => put.ends);
-  for (const { get, list } of versions.filter(({ list }) => list.ended)) {
-    const take = made.get(list.entries.filter(({ gap }) => !gap).at(-1)?.checksum ?? "")?.take;
+  const lastTakes = new Map();
+  for (const { get, list } of versions) {
+    const takes = list.entries.map(({ checksum }) => made.get(checksum)?.take ?? 0);
+    lastTakes.set(eventOf(get), Math.max(lastTakes.get(eventOf(get)) ?? 0, ...takes));
+  }
+  for (const { get } of versions.filter(({ list }) => list.ended)) {
+    const take = lastTakes.get(eventOf(get));
     const sent = ends.some(
       (put) =>
         put.channel === get.channel && put.t < get.end && made.get(put.shas[0]?.slice(0, 16))?.take === take,

@@ -25,6 +25,9 @@ export function groupBy(items, keyOf) {
 export const nameOf = ({ channel, rendition, slot, sha }) =>
   `${channel} v${rendition} slot ${slot} (${sha.slice(0, 16)})`;
 
+/** The folder that an event's playlists and segments share. @param {Get} get */
+export const eventOf = ({ path }) => path.replace(/[^/]*$/, "");
+
 /** @param {Get} get */
 export const replyOf = (get) => `${get.edge} gave a ${get.who} ${get.status} ${get.body} for ${get.path}`;
 

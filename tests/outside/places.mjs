@@ -1,5 +1,5 @@
 // How many of an edge's places were taken at a time, as far as clients can tell: at least, and at most.
-import { groupBy } from "./history.mjs";
+import { eventOf, groupBy } from "./history.mjs";
 
 /** @import { Get, Span } from "./types.js" */
 
@@ -73,7 +73,6 @@ export function justAdmitted(gets) {
 /** The sessions that may have held a place during a request. @param {Get[]} gets */
 export function mostTaken(gets) {
   // A rewinder borrows the URLs of the probe that follows an event.
-  const eventOf = (/** @type {Get} */ { path }) => path.replace(/[^/]*$/, "");
   const probes = new Map(gets.filter(({ who }) => who === "probe").map((get) => [eventOf(get), get.session]));
   const asked = gets
     .filter(({ what, status }) => what !== "master" || status < 400)
