@@ -101,6 +101,7 @@ where a restart is meant to go on at the next number. `EXT-X-GAP` is not in RFC 
 build if Shaka's setting proves too much to ask.
 
 The rounding is built, as it tells no lie. It is fixed when a slot is added, because an entry's text must not change when the one before it expires.
+Its first form also smoothed real jumps of a millisecond, and the outside check caught the changed durations.
 With ffmpeg, a real cluster and two outages of 3 s on fMP4, Shaka stuck or lost its place in 4 of 10 runs before, and in none of 22 after. One run on MPEG-TS
 ended 3.4 s off. That fits a switch after the first outage had slid out, which no rounding cures, so the test holds it to one rendition.
 

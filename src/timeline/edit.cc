@@ -41,7 +41,8 @@ void round_to_add_up(Slot& slot, const Slot* last) {
   WallTime begin = std::chrono::floor<milliseconds>(*slot.date);
   if (last != nullptr && is_ordinary(*last)) {
     const WallTime last_end = last->listed_date() + last->listed_duration();
-    if (std::chrono::abs(last_end - *slot.date) <= kMostRounding) begin = last_end;
+    const bool was_rounded = last_end != *last->date + last->duration;
+    if (was_rounded && std::chrono::abs(last_end - *slot.date) <= kMostRounding) begin = last_end;
   }
   const WallTime end = std::chrono::round<milliseconds>(*slot.date + slot.duration);
   slot.date_rounding = static_cast<std::int16_t>((begin - *slot.date).count());

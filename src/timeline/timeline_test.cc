@@ -235,6 +235,16 @@ TEST(MediaPlaylist, DatesAndDurationsAddUpExceptAtAJumpOrInAnEventOfTheFirstRele
   EXPECT_EQ(dated_sound(false), "12.005Z2.005,14.010Z2.005,16.016Z2.005,18.521Z2.005,");
 }
 
+TEST(MediaPlaylist, WholeMillisecondsStayAsThePackagerSentThem) {
+  Broadcast match({.dates_add_up = true});
+  for (const Duration date : {10'000ms, 12'001ms}) {
+    AddSegment segment = match.next_segment(0);
+    segment.date = WallTime(date);
+    match.commit({segment});
+  }
+  EXPECT_THAT(match.playlist({0}), HasSubstr(":12.001Z\n#EXTINF:2.000,"));
+}
+
 TEST(Expiry, KeepsASegmentForItsRetentionAndAsTheRfcAsks) {
   // Ten minutes on a clock that runs 10% fast are eleven.
   for (const auto& [rewind, kept] : {std::pair(0s, 660s), std::pair(600s, 1202s)}) {
