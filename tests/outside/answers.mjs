@@ -38,7 +38,8 @@ export function storedTwice({ run, faulty }, expect) {
 /** @type {Check} */
 export function nothingLost(history, expect) {
   const { run, published, owed, firstListed, made, setup } = history;
-  for (const [segment, t] of new Map([...owed, ...published])) {
+  // A ceiling hides a segment when it comes, which may be long before a playlist gets 200.
+  for (const [segment, t] of new Map([...published, ...owed])) {
     const listed = firstListed.has(segment.sha.slice(0, 16)) || history.hidden(segment, t);
     expect(listed, t, () => `${nameOf(segment)} was acknowledged and never listed`);
   }
