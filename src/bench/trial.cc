@@ -32,9 +32,12 @@ constexpr double kWarmUpBusy = 0.45;
 constexpr Duration kBacklog = 100ms;
 constexpr double kBusiestLoadThread = 0.85;
 
-std::size_t connections_for(const Method& method) {
+std::size_t connections_for(const Setup& setup, const Method& method) {
+  constexpr std::size_t kMost = 16'000;  // Fits a limit of 20,000 descriptors.
   if (method.connections > 0) return method.connections;
-  if (method.measure == Measure::kCadence) return 16'000;
+  // A loop's cost depends on how many it has, so each gets as many as one alone would.
+  if (method.measure == Measure::kViewers) return std::min(2000 * setup.edge_cores.size(), kMost);
+  if (method.measure == Measure::kCadence) return kMost;
   if (method.measure == Measure::kHandshakes) return 500;
   return method.measure == Measure::kMemory ? 4000 : 2000;
 }
@@ -49,7 +52,7 @@ struct Window {
 class Trial {
  public:
   Trial(const Setup& setup, const Method& method, RunningEdge& edge)
-      : setup_(setup), method_(method), edge_(edge), connections_(connections_for(method)) {}
+      : setup_(setup), method_(method), edge_(edge), connections_(connections_for(setup, method)) {}
 
   Result<Figures> run() {
     if (const Result<> ready = await_edge(); !ready) return fail(ready.error());
