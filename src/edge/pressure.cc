@@ -32,6 +32,10 @@ constexpr double kLeastPace = 2;
 // of it for the limit, which keeps a reserve.
 constexpr Duration kLimitRemembered = 60s;
 constexpr double kStillDelayedShare = 0.3;
+// A quota that cannot be read shows as short stops, well before requests pile up. This many of them take
+// about half of kMemory.
+constexpr Duration kLeastStop = 40ms;
+constexpr std::ptrdiff_t kTellingStops = 10;
 // Load swings with each round of segments, so a lull within one shows no room.
 constexpr Duration kClosedAfterDelay = 2s;
 constexpr double kSuspectLinkGrowthPerSecond = 0.02;
@@ -85,17 +89,21 @@ Assessment Pressure::assess(const Signs& signs, const LinkGauge& link, Instant n
     viewers_when_lowered_.reset();
   }
 
+  const bool bytes_cost =
+      link.bytes_per_second() >= kHeavyBytesPerViewerSecond * static_cast<double>(signs.viewers);
   Assessment assessment;
   assessment[Limit::kViewers] =
       signs.max_viewers == 0 ? 0
                              : static_cast<double>(signs.viewers) / static_cast<double>(signs.max_viewers);
-  assessment[Limit::kProcessor] = processor_;
+  // Larger batches save nothing on bytes.
+  assessment[Limit::kProcessor] = bytes_cost ? std::max(processor_, quota_) : processor_;
   assessment[Limit::kLoopDelay] = to_seconds(usual_loop_delay()) / to_seconds(kFullLoopDelay);
   assessment[Limit::kLink] = link.congested_since() ? 1 : std::min(link.use().value_or(0), kAdmissionShare);
   assessment[Limit::kMemory] = signs.vitals.memory;
   assessment[Limit::kDescriptors] = signs.vitals.descriptors;
-  // A loop that has used up a quota does half as much again in larger batches, so that alone refuses nobody.
-  const bool knows_limit = quota_ >= kAdmissionShare || is_within(kLimitRemembered, delayed_at_, now);
+  // A loop that has used up a small quota does much more in larger batches, so that alone refuses nobody.
+  const bool knows_limit =
+      quota_ >= kAdmissionShare || keeps_being_stopped() || is_within(kLimitRemembered, delayed_at_, now);
   if (signs.mobbed || assessment[Limit::kLoopDelay] >= (knows_limit ? kStillDelayedShare : kAdmissionShare))
     delayed_at_ = now;
   assessment.allowance = allowance(signs, link, assessment, now);
@@ -106,8 +114,6 @@ Assessment Pressure::assess(const Signs& signs, const LinkGauge& link, Instant n
   assessment.short_ladder = work >= kShortLadderShare;
   assessment.rationing = work >= kRationingShare;
   assessment.pacing = must_pace(assessment, now);
-  const bool bytes_cost =
-      link.bytes_per_second() >= kHeavyBytesPerViewerSecond * static_cast<double>(signs.viewers);
   assessment.strained = link_is_strained(signs, link, now) || (bytes_cost && processor_is_strained());
   return assessment;
 }
@@ -128,6 +134,11 @@ Duration Pressure::usual_loop_delay() const {
                  [](const Past& past) { return std::max(past.timer_delay, past.request_wait); });
   std::ranges::sort(delays);
   return delays[kLoopDelayTicks / 2];
+}
+
+bool Pressure::keeps_being_stopped() const {
+  const auto was_stopped = [](const Past& past) { return past.timer_delay >= kLeastStop; };
+  return std::ranges::count_if(past_, was_stopped) >= kTellingStops;
 }
 
 bool Pressure::must_pace(const Assessment& assessment, Instant now) const {

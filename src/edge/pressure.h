@@ -72,6 +72,7 @@ class Pressure {
 
   void remember(const Signs& signs, Instant now);
   Duration usual_loop_delay() const;
+  bool keeps_being_stopped() const;
   bool must_pace(const Assessment& assessment, Instant now) const;
   bool processor_is_strained() const;
   bool link_is_strained(const Signs& signs, const LinkGauge& link, Instant now);

@@ -182,12 +182,42 @@ TEST(Pressure, ALoopThatHasBeenBehindAdmitsAgainOnlyAfterAQuietRoundOfSegments) 
 
 TEST(Pressure, AQuotaThatIsUsedUpRefusesOnlyFromTheFirstSignsOfDelay) {
   const auto refuses = [](double quota, Duration wait) {
-    const auto signs = [&](int) { return Signs{.vitals = {.quota = quota}, .request_wait = wait}; };
+    const auto signs = [&](int) {
+      return Signs{.vitals = {.quota = quota}, .request_wait = wait, .viewers = 1000};
+    };
     return assessed(signs).allowance.joins_per_second.has_value();
   };
   EXPECT_FALSE(refuses(1, 40ms));
   EXPECT_TRUE(refuses(1, 80ms));
   EXPECT_FALSE(refuses(0.5, 80ms));
+}
+
+TEST(Pressure, AQuotaThatIsSpentOnBytesKeepsAReserve) {
+  const auto refuses = [](double bytes_per_viewer_second) {
+    Pressure pressure;
+    LinkGauge link;
+    Assessment last;
+    for (int tick = 0; tick < 60; ++tick) {
+      link.add({.bytes_served = 1000 * bytes_per_viewer_second * to_seconds(kTick)});
+      link.update(Instant(tick * kTick));
+      last = pressure.assess({.vitals = {.quota = 0.9}, .viewers = 1000}, link, Instant(tick * kTick));
+    }
+    return last.allowance.joins_per_second == 0;
+  };
+  EXPECT_TRUE(refuses(470'000));
+  EXPECT_FALSE(refuses(4'700));
+}
+
+TEST(Pressure, ALoopThatKeepsBeingStoppedRefusesFromTheFirstSignsOfDelay) {
+  const auto refuses = [](int ticks_per_stop, Duration wait) {
+    const auto signs = [&](int tick) {
+      return Signs{.timer_delay = tick % ticks_per_stop == 0 ? 50ms : 0ms, .request_wait = wait};
+    };
+    return assessed(signs).allowance.joins_per_second == 0;
+  };
+  EXPECT_TRUE(refuses(2, 80ms));
+  EXPECT_FALSE(refuses(2, 40ms));
+  EXPECT_FALSE(refuses(8, 80ms));
 }
 
 TEST(Pressure, AnEdgePacesWhenItsSiteIsLoweredUnlessItIsBusy) {

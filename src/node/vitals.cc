@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 constexpr Duration kAllotmentLife = 2s;
 // On a large machine, only the use of the last gigabyte is a danger.
 constexpr double kMemoryThatMatters = 1 << 30;
+// Of a core for each loop. Most of a smaller quota goes on waking up, and its use says little.
+constexpr double kLeastTellingQuota = 0.5;
 constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
 // The number after the word `key`, or with no key the first word.
@@ -92,7 +94,9 @@ edge::Vitals VitalsReader::read() {
   const double processor_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   if (read_at_ && now > *read_at_) {
     const double cores_used = (processor_seconds - processor_seconds_) / to_seconds(now - *read_at_);
-    vitals.processor = cores_used / std::min(cores_to_run_on(), static_cast<double>(loops_));
+    const double cores = std::min(cores_to_run_on(), static_cast<double>(loops_));
+    const bool quota_tells = allotment_.cores >= kLeastTellingQuota * cores;
+    vitals.processor = cores_used / (quota_tells ? std::min(allotment_.cores, cores) : cores);
     vitals.quota = cores_used / allotment_.cores;
   }
   read_at_ = now;

@@ -42,18 +42,20 @@ TEST_F(Allotments, FollowTheTightestGroupAbove) {
   EXPECT_EQ(Allotment::read(root).memory_left, 1500);
 }
 
-TEST_F(Allotments, AQuotaIsToldApartFromTheCores) {
+TEST_F(Allotments, OnlyASmallQuotaIsToldApartFromTheProcessor) {
   write("proc/self/cgroup", "0::/\n");
-  write("sys/fs/cgroup/cpu.max", "1000 100000\n");
-  const net::Loop loop;
-  VitalsReader vitals(loop, 1, root);
-  vitals.read();
-  for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 50; std::clock() < end;) {
-  }
-  const edge::Vitals shares = vitals.read();
-  EXPECT_GT(shares.processor, 0);
-  EXPECT_LT(shares.processor, 1.5);
-  EXPECT_NEAR(shares.quota, 100 * shares.processor, 1e-6);
+  const auto quota_over_processor = [&](const char* quota) {
+    write("sys/fs/cgroup/cpu.max", quota);
+    const net::Loop loop;
+    VitalsReader vitals(loop, 1, root);
+    vitals.read();
+    for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 50; std::clock() < end;) {
+    }
+    const edge::Vitals shares = vitals.read();
+    return shares.quota / shares.processor;
+  };
+  EXPECT_NEAR(quota_over_processor("10000 100000\n"), 10, 1e-6);
+  EXPECT_NEAR(quota_over_processor("50000 100000\n"), 1, 1e-6);
 }
 
 TEST_F(Allotments, ReadVersionOneGroups) {
