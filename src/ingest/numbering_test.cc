@@ -29,6 +29,15 @@ class Numbering : public testing::Test, public Rig {
   const std::vector<Encoder> all{lo, hi, en};
 };
 
+TEST_F(Numbering, ACeilingHoldsFromTheStartOfAnEventWhoseMasterWaitedForARendition) {
+  ASSERT_TRUE(command({"ceiling", {{"site", "north"}, {"bandwidth", "400000"}}}));
+  broadcast({lo, hi}, 0, 2);
+  ASSERT_FALSE(event().master);
+  for (const int number : {0, 1}) en.push(number);
+  ASSERT_TRUE(event().master);
+  for (const Number number : {0, 1}) EXPECT_EQ(event().lowered("north", 1, number), 0);
+}
+
 TEST_F(Numbering, NoRenditionWaitsForAnother) {
   for (const Encoder& encoder : all) {
     for (int number = 0; number < 100; ++number) ASSERT_EQ(encoder.push(number), 200);

@@ -58,10 +58,17 @@ bool names_only_playing_tracks(const Master& master, const Event& event) {
                              [&](const auto& line) { return !line.track || plays(*line.track); });
 }
 
-// Brings a site's newest lowering step in line with its ceiling. What is already listed stays.
-void lower(Event& event, const std::string& site, std::uint64_t ceiling) {
+// The first number that every variant has, or will have.
+Number first_common(const Event& event, const Master& master) {
+  Number first = 0;
+  for (const Variant& variant : master.variants) first = std::max(first, event.tracks[variant.track]->first);
+  return first;
+}
+
+// Brings a site's newest lowering step in line with its ceiling. What is listed before `from` stays.
+void lower(Event& event, const std::string& site, std::uint64_t ceiling, Number from) {
   if (!event.master) return;
-  LoweringStep step{.from = event.frontier()};
+  LoweringStep step{.from = from};
   for (const Variant& variant : event.master->variants) {
     const TrackId source = event.master->within(variant, ceiling).track;
     if (source != variant.track) step.sources[variant.track] = source;
@@ -123,8 +130,10 @@ class EventEditor {
   Result<> apply(const SetMaster& change) {
     if (!names_only_playing_tracks(change.master, event_))
       return fail("the master names a track with no segment");
+    const Number from =
+        change.lowers_listed && !event_.master ? first_common(event_, change.master) : event_.frontier();
     event_.master = std::make_shared<Master>(change.master);
-    for (const auto& [site, ceiling] : ceilings_) lower(event_, site, ceiling.in_force());
+    for (const auto& [site, ceiling] : ceilings_) lower(event_, site, ceiling.in_force(), from);
     return {};
   }
 
@@ -268,7 +277,9 @@ class StateEditor {
     const std::uint64_t in_force = ceiling.in_force();
     if (in_force == 0) data_.ceilings.erase(change.site);
     for (auto& [name, channel] : data_.channels) {
-      if (!channel->newest().ended) lower(own(own(channel).events.back()), change.site, in_force);
+      if (channel->newest().ended) continue;
+      Event& event = own(own(channel).events.back());
+      lower(event, change.site, in_force, event.frontier());
     }
     return {};
   }

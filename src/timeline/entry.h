@@ -144,6 +144,9 @@ struct AddTrack {
 // names must list something.
 struct SetMaster {
   Master master;
+  // Ceilings then hold for what the tracks already list too. For an event's first master, as nobody has seen
+  // that.
+  bool lowers_listed = false;
 };
 
 // Publishes a track's next segment.
