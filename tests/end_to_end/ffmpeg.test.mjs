@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { mkdir, readFile, writeFile } from "node:fs/promises";
 import { connect } from "node:net";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.mjs";
 import { FFMPEG, FfmpegPlayer, makeClip, words } from "./support/media.mjs";
@@ -12,7 +13,9 @@ import { Session, download } from "./support/viewer.mjs";
 
 const ONE_RENDITION = "-map 0:v:0 -map 0:a:0 -c copy -f hls -hls_time 1 -master_pl_name master.m3u8";
 const AUDIO_GROUP = [
-  ...words("-map 0 -c copy -f hls -hls_time 1 -hls_segment_type fmp4 -master_pl_name master.m3u8 -var_stream_map"),
+  ...words(
+    "-map 0 -c copy -f hls -hls_time 1 -hls_segment_type fmp4 -master_pl_name master.m3u8 -var_stream_map",
+  ),
   "v:0,agroup:a v:1,agroup:a a:0,agroup:a,language:en,default:yes a:1,agroup:a,language:fr",
 ];
 
@@ -50,7 +53,8 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
     post: () => "-method POST",
     pipelined: () => "-http_persistent 1",
     deleting: () => "-hls_list_size 2 -hls_flags delete_segments",
-    strftime: (url) => `-strftime 1 -hls_flags second_level_segment_index -hls_segment_filename ${url}/%H%M%S-%%d.ts`,
+    strftime: (url) =>
+      `-strftime 1 -hls_flags second_level_segment_index -hls_segment_filename ${url}/%H%M%S-%%d.ts`,
     subfolder: (url) => `-hls_segment_filename ${url}/media/part%d.ts`,
     "base-url": (url) => `-hls_base_url ${url}/`,
     query: (url) => `-hls_segment_filename ${url}/part%d.ts?key=secret`,
@@ -67,7 +71,11 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
   cases.push(
     t.test("pushes over HTTPS with a bearer token", async () => {
       const options = [...words(ONE_RENDITION), "-headers", `Authorization: Bearer ${cluster.token}\r\n`];
-      await live(clip, options, `${cluster.origins[1].entry.ingest_tls_url}/ingest/secure/index.m3u8`).finished();
+      await live(
+        clip,
+        options,
+        `${cluster.origins[1].entry.ingest_tls_url}/ingest/secure/index.m3u8`,
+      ).finished();
       await assertPlaysWhole("secure");
     }),
 
@@ -80,8 +88,12 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
       for (const [index, { entries, url }] of [...session.variants.slice(0, 2), ...session.audio].entries()) {
         const local = (/** @type {string} */ name) => readFile(workspace.path(`local/${name}`));
         assert.ok(entries.length >= 4);
-        for (const { number, bytes } of entries) assert.deepEqual(bytes, await local(`r${index}_${number}.m4s`));
-        assert.deepEqual(await download(new URL(`${entries[0].map?.uri}`, url)), await local(`init_${index}.mp4`));
+        for (const { number, bytes } of entries)
+          assert.deepEqual(bytes, await local(`r${index}_${number}.m4s`));
+        assert.deepEqual(
+          await download(new URL(`${entries[0].map?.uri}`, url)),
+          await local(`init_${index}.mp4`),
+        );
       }
     }),
 
@@ -89,17 +101,31 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
       const key = Buffer.from("0123456789abcdef");
       await writeFile(workspace.path("key.bin"), key);
       await writeFile(workspace.path("key.info"), "key.bin\nkey.bin\n");
-      await live(clip, words(`${ONE_RENDITION} -hls_key_info_file key.info -hls_flags omit_endlist`), `${cluster.ingestUrl("keyless")}/index.m3u8`).finished();
-      await until("the log to name the key", () => /key.bin is listed but was never uploaded/.test(cluster.origins[0].log));
+      await live(
+        clip,
+        words(`${ONE_RENDITION} -hls_key_info_file key.info -hls_flags omit_endlist`),
+        `${cluster.ingestUrl("keyless")}/index.m3u8`,
+      ).finished();
+      await until("the log to name the key", () =>
+        /key.bin is listed but was never uploaded/.test(cluster.origins[0].log),
+      );
       await cluster.put("keyless/key.bin", key);
       await cluster.command("end", "keyless");
       await assertPlaysWhole("keyless");
     }),
 
     t.test("byte ranges are refused by name", async () => {
-      await live(clip, words(`${ONE_RENDITION} -hls_flags single_file`), `${cluster.ingestUrl("ranges", cluster.origins[2])}/index.m3u8`).finished();
-      await until("the log to say why", () => /EXT-X-BYTERANGE is not supported/.test(cluster.origins[2].log));
-      assert.ok((await cluster.origins[2].metric("tidewave_origin_uploads_refused_total", "bad_playlist")) > 0);
+      await live(
+        clip,
+        words(`${ONE_RENDITION} -hls_flags single_file`),
+        `${cluster.ingestUrl("ranges", cluster.origins[2])}/index.m3u8`,
+      ).finished();
+      await until("the log to say why", () =>
+        /EXT-X-BYTERANGE is not supported/.test(cluster.origins[2].log),
+      );
+      assert.ok(
+        (await cluster.origins[2].metric("tidewave_origin_uploads_refused_total", "bad_playlist")) > 0,
+      );
     }),
 
     t.test("an upload counts if it is whole, whatever becomes of its connection", async () => {
@@ -110,10 +136,39 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
       const socket = connect(Number(new URL(cluster.origins[0].url).port), "127.0.0.1");
       await once(socket, "connect");
       const playlist = request("index.m3u8", `#EXTM3U\n#EXT-X-TARGETDURATION:1\n${entries}#EXT-X-ENDLIST\n`);
-      socket.write(playlist + request("a.ts", "A") + request("c.ts", "C") + request("b.ts", "B", ""), () => socket.resetAndDestroy());
+      socket.write(playlist + request("a.ts", "A") + request("c.ts", "C") + request("b.ts", "B", ""), () =>
+        socket.resetAndDestroy(),
+      );
       const [{ entries: listed, discontinuities }] = (await watchWhole("raw")).all;
       assert.deepEqual([listed.map(({ bytes }) => `${bytes}`), discontinuities], [["A", "C"], [1]]);
     }),
+
+    t.test(
+      "a body may go silent for longer than a segment, and one that stays so holds nothing up",
+      async () => {
+        const begin = (/** @type {string} */ name) => {
+          const socket = connect(Number(new URL(cluster.origins[0].url).port), "127.0.0.1");
+          t.after(() => socket.destroy());
+          socket.on("error", () => {});
+          socket.write(
+            `PUT /ingest/silent/${name} HTTP/1.1\r\nHost: origin\r\nAuthorization: Bearer ${cluster.token}\r\nContent-Length: 2\r\n\r\n1`,
+          );
+          return socket;
+        };
+        const [paused] = [begin("a.ts"), begin("b.ts"), begin("c.ts")];
+        await sleep(11_000); // Longer than a head may take.
+        paused.write("2");
+        assert.match(`${(await once(paused, "data"))[0]}`, /^HTTP\/1.1 200/);
+        assert.equal((await cluster.put("silent/c.ts", "retried")).status, 200);
+        const entries = ["a", "b", "c"].map((name) => `#EXTINF:1,\n${name}.ts\n`).join("");
+        await cluster.put(
+          "silent/index.m3u8",
+          `#EXTM3U\n#EXT-X-TARGETDURATION:1\n${entries}#EXT-X-ENDLIST\n`,
+        );
+        const [{ entries: listed, discontinuities }] = (await watchWhole("silent")).all;
+        assert.deepEqual([listed.map(({ bytes }) => `${bytes}`), discontinuities], [["12", "retried"], [1]]);
+      },
+    ),
   );
 
   /** @type {Record<string, {signal: NodeJS.Signals, options: string, input: string}>} */
@@ -126,7 +181,8 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
   for (const [channel, { signal, options, input }] of Object.entries(restarts)) {
     cases.push(
       t.test(`a restart goes on after one discontinuity: ${channel}`, async () => {
-        const push = (/** @type {string} */ file) => live(file, [...AUDIO_GROUP, ...words(options)], `${cluster.ingestUrl(channel)}/r%v_.m3u8`);
+        const push = (/** @type {string} */ file) =>
+          live(file, [...AUDIO_GROUP, ...words(options)], `${cluster.ingestUrl(channel)}/r%v_.m3u8`);
         const first = push(longClip);
         const session = await Session.join(cluster.masterUrl(channel));
         await session.watchMore(6);
