@@ -52,9 +52,7 @@ const Upload* repeat_for(const Claim& claim, Sequence sequence) {
   const FileNote* file =
       sequence >= claim.listing.first && sequence <= claim.newest() ? claim.file(sequence) : nullptr;
   const Upload* upload = file == nullptr ? nullptr : unspent(claim.track, *file, claim.origin);
-  return upload != nullptr && upload->novelty == Upload::Novelty::kRepeat && upload->clock >= claim.track.fed
-             ? upload
-             : nullptr;
+  return upload != nullptr && may_be_remade(claim.track, *upload) ? upload : nullptr;
 }
 
 // A take may have the same bytes as an earlier one in places: silence, say, or empty subtitles. But a request

@@ -37,7 +37,7 @@ bool may_mean(const Claim& claim, const FileNote& file, const Seen& seen) {
 // Whether only a diverged copy has had the bytes, while this origin gets the published one.
 bool is_another_copys(const Claim& claim, const Seen& seen) {
   const auto& [channel, track, listing, origin, heard] = claim;
-  return listing.next() >= track.arrived && feeds(channel, track, origin) &&
+  return listing.next() >= track.arrived && feeds(channel, track, origin) && !claim.is_redated() &&
          std::ranges::all_of(kEveryOrigin, [&](OriginIndex at) {
            return seen.came_to[at] == 0s || is_astray(claim.channel, claim.track, at);
          });
@@ -76,17 +76,21 @@ std::optional<Unpublished> find_unpublished(const Claim& claim) {
     const auto is_unclaimed = [&](const std::optional<Upload>& upload) {
       return upload && !upload->spent && upload->object.digest.prefix() == seen.checksum;
     };
-    if (is_owed(claim, seen))
-      found = {path, claim.channel.now() < seen.first_came + kDoubt &&
-                         std::ranges::any_of(file.uploads, is_unclaimed)};
+    const bool is_open = claim.channel.now() < seen.first_came + kDoubt || claim.track.doubting_until > 0s ||
+                         claim.track.is_contested();
+    if (is_owed(claim, seen)) found = {path, is_open && std::ranges::any_of(file.uploads, is_unclaimed)};
   });
   return found;
 }
 
 void note_refusal(ChannelDraft& channel, const Claim& claim) {
+  // An earlier run's playlist has the same names, and its reply does not reach whoever sent the bytes.
+  if (claim.dating() == Claim::Dating::kEarlier) return;
+  const bool lags = lag_of(channel, claim.track, claim.origin) > 0s;
   std::vector<std::pair<std::string, std::uint64_t>> refused;
   for_each_unaccepted(claim, [&](const std::string& path, const FileNote& /*file*/, const Seen& seen) {
-    if (seen.refused_at == 0 && is_owed(claim, seen)) refused.emplace_back(path, seen.checksum);
+    const bool is_ahead = lags && seen.came_to[claim.origin] == 0s;
+    if (seen.refused_at == 0 && !is_ahead && is_owed(claim, seen)) refused.emplace_back(path, seen.checksum);
   });
   for (const auto& [path, checksum] : refused)
     std::ranges::find(channel.edit_file(path).seen, checksum, &Seen::checksum)->refused_at =

@@ -15,7 +15,7 @@ std::vector<std::uint64_t> bytes_meant(const Claim& claim);
 
 struct Unpublished {
   std::string path;
-  bool may_be_claimed = false;  // They have only just come, and another listing may yet account for them.
+  bool may_be_claimed = false;  // Another listing may yet account for them, or is being held for them.
 };
 
 // The newest of those that the hearing has left unaccepted. None: the listing may have a 2xx.

@@ -9,6 +9,7 @@
 namespace tidewave::ingest {
 namespace {
 
+using Outage = RoughPackager::Outage;
 using Segment = RoughPackager::Segment;
 
 constexpr Duration kSegmentTime = RoughPackager::kSegmentTime;
@@ -19,7 +20,7 @@ constexpr int kShortRun = 3;
 
 class Broadcast {
  public:
-  explicit Broadcast(std::uint64_t seed) : rig_(seed), packager_(rig_) {
+  Broadcast(std::uint64_t seed, Outage outage) : rig_(seed), packager_(rig_, outage) {
     packager_.run();
     for (std::size_t run = 1; run < packager_.runs.size(); ++run) {
       if (is_obscure(packager_.runs[run - 1], packager_.runs[run])) ++obscure_restarts;
@@ -38,14 +39,21 @@ class Broadcast {
   }
 
   void check() {
-    ASSERT_TRUE(rig_.publisher.failures.empty());
+    check_word();
     ASSERT_TRUE(rig_.event().master && rig_.event().master->variants.size() == RoughPackager::kRenditions);
     ASSERT_LE(events().size(), 1 + packager_.ends);
     for (const auto& event : events()) {
-      check_once_each(*event);
+      check_slots(*event);
       check_order(*event, check_alignment(*event));
     }
     for (const auto& [content, segment] : packager_.segments) check_fate(segment);
+  }
+
+  // What holds even where the order is beyond knowing.
+  void check_word() {
+    ASSERT_TRUE(rig_.publisher.failures.empty());
+    for (const auto& event : events()) note_published(*event);
+    for (const auto& [content, segment] : packager_.segments) check_promise(segment);
   }
 
   std::size_t restarts() const { return packager_.runs.size() - 1; }
@@ -98,14 +106,28 @@ class Broadcast {
     return false;
   }
 
-  void check_once_each(const timeline::Event& event) {
+  void note_published(const timeline::Event& event) {
+    for (const auto& track : event.tracks) {
+      for (Number number = track->first; number < track->next; ++number) {
+        const timeline::Slot& slot = track->at(number);
+        if (slot.kind != timeline::Slot::Kind::kSegment) continue;
+        EXPECT_TRUE(published_.insert(&segment_in(slot)).second) << "twice: " << segment_in(slot).content();
+      }
+    }
+  }
+
+  void check_slots(const timeline::Event& event) {
     for (const auto& track : event.tracks) {
       ASSERT_TRUE(event.ended || track->next == event.frontier());
       for (Number number = track->first; number < track->next; ++number) {
         const timeline::Slot& slot = track->at(number);
-        ASSERT_NE(slot.kind, timeline::Slot::Kind::kGap) << "gap: " << number;
-        if (slot.kind != timeline::Slot::Kind::kSegment) continue;
-        EXPECT_TRUE(published_.insert(&segment_in(slot)).second) << "twice: " << segment_in(slot).content();
+        EXPECT_NE(slot.kind, timeline::Slot::Kind::kGap) << "gap: " << number;
+        if (slot.kind == timeline::Slot::Kind::kSegment && packager_.has_inits()) {
+          EXPECT_EQ(slot.decoding->init.value_or(timeline::Object{}).digest,
+                    Digest::of(segment_in(slot).init()))
+              << "wrong init: " << segment_in(slot).content() << " has "
+              << rig_.publisher.contents.at(slot.decoding->init.value_or(timeline::Object{}).digest);
+        }
       }
     }
   }
@@ -138,11 +160,15 @@ class Broadcast {
     }
   }
 
-  void check_fate(const Segment& segment) const {
+  void check_promise(const Segment& segment) const {
     const bool is_published = published_.contains(&segment);
     EXPECT_TRUE(is_published || !segment.promised) << "acknowledged and lost: " << segment.content();
     EXPECT_TRUE(is_published || segment.step < RoughPackager::kSteps - 1)
         << "never recovered: " << segment.content();
+  }
+
+  void check_fate(const Segment& segment) const {
+    const bool is_published = published_.contains(&segment);
     if (segment.came() >= segment.made + kSegmentTime || obscure_.contains(segment.step)) return;
     EXPECT_TRUE(is_published) << "prompt and lost: " << segment.content();
     EXPECT_TRUE(!segment.refused || has_lost_namesake(segment))
@@ -177,7 +203,7 @@ TEST(Broadcasts, ComeOutInOrderOnceEachAndAligned) {
   std::size_t obscure = 0;
   std::size_t excused = 0;
   for (int seed = first; seed < first + seeds; ++seed) {
-    Broadcast broadcast(seed);
+    Broadcast broadcast(seed, static_cast<Outage>(setting("TIDEWAVE_OUTAGE", 0)));
     SCOPED_TRACE(fmt::format("seed {}: {}", seed, broadcast.story()));
     broadcast.check();
     restarts += broadcast.restarts();
@@ -188,6 +214,16 @@ TEST(Broadcasts, ComeOutInOrderOnceEachAndAligned) {
              seeds * RoughPackager::kSteps);
   // The exception must stay one.
   EXPECT_TRUE(seeds < 100 || obscure * 10 < restarts);
+}
+
+TEST(BadLinks, LoseNothingAcknowledgedAndListNothingTwice) {
+  for (int seed = 1; seed <= 100; ++seed) {
+    for (const Outage outage : {Outage::kBadLink, Outage::kStall}) {
+      Broadcast broadcast(seed, outage);
+      SCOPED_TRACE(fmt::format("outage {}, seed {}: {}", static_cast<int>(outage), seed, broadcast.story()));
+      broadcast.check_word();
+    }
+  }
 }
 
 }  // namespace

@@ -38,9 +38,8 @@ void fill_awaited(ChannelDraft& channel, TrackNote& track, std::optional<StreamC
     if (!arrival || (closing && arrival->came() >= *closing)) continue;
     const Fate fate = fate_of(claim, *arrival, !closing);
     if (fate == Fate::kInDoubt) note_doubt(track, claim, *arrival);
-    if (fate != Fate::kContinues) continue;
-    accept(channel, track, sequence, arrival->upload.object);
-    note_arrival(track, *arrival);
+    if (fate == Fate::kContinues && accept(channel, track, sequence, arrival->upload))
+      note_arrival(track, *arrival);
   }
 }
 
@@ -111,14 +110,21 @@ class Hearing {
     const bool outlasts_end = track_.ended && !listing_.ended && listing_.next() <= track_.unlisted &&
                               arrival.sequence == claim_.newest() && arrival.sequence >= track_.arrived &&
                               copy_.heard > *track_.ended;
-    if (outlasts_end) track_.ended.reset();
+    if (outlasts_end) forget_end();
     describe(channel_, track_, listing_, origin_);
-    accept(channel_, track_, arrival.sequence, arrival.upload.object);
+    if (!accept(channel_, track_, arrival.sequence, arrival.upload)) return pass_over(arrival);
     note_arrival(track_, arrival);
     brought_newest_ = arrival.sequence == claim_.newest();
     if (brought_newest_) track_.slid_out = std::max(track_.slid_out, listing_.first);
     hold_if_ahead(arrival);
     return true;
+  }
+
+  void forget_end() {
+    track_.ended.reset();
+    for (Copy& other : track_.copies) {
+      if (other.held && other.held->ended && other.heard < copy_.heard) other.held.reset();
+    }
   }
 
   bool pass_over(const Arrival& arrival) {
@@ -193,6 +199,7 @@ class Hearing {
     }
     copy_.whole =
         is_whole(channel_, track_, listing_, origin_) || (copy_.whole && listing_.next() == copy_.next);
+    copy_.moved_here = has_moved_to(channel_, track_, listing_, origin_);
     copy_.take = track_.take;
     note_progress();
   }
@@ -234,16 +241,20 @@ void hear(ChannelDraft& channel, TrackNote& track, const Listing& listing, const
 
 void make_way_for(ChannelDraft& channel, const Uploaded& uploaded) {
   const FileNote* file = channel.file(uploaded.path);
-  if (file == nullptr || std::ranges::count(file->seen, uploaded.object.digest.prefix(), &Seen::checksum) > 0)
-    return;
-  const auto names_it = [&](const ListedSegment& segment) { return segment.path == uploaded.path; };
+  const bool replaces = file != nullptr &&
+                        std::ranges::count(file->seen, uploaded.object.digest.prefix(), &Seen::checksum) == 0;
+  const auto names_it = [&](const ListedSegment& segment) {
+    return segment.path == uploaded.path || needs(segment, uploaded.path);
+  };
   for (TrackNote& track : channel.tracks) {
     for (const OriginIndex origin : kEveryOrigin) {
       auto& held = track.copies[origin].held;
-      if (track.doubting_until == 0s || !held || std::ranges::none_of(held->segments, names_it)) continue;
+      if (!replaces || track.doubting_until == 0s || !held || std::ranges::none_of(held->segments, names_it))
+        continue;
       if (const auto listing = std::exchange(held, {}))
         Hearing(channel, track, *listing, origin, false).decide();
     }
+    pin(channel, track, uploaded.path);
   }
 }
 

@@ -12,7 +12,8 @@ namespace tidewave::ingest {
 
 void hear(ChannelDraft& channel, TrackNote& track, const Listing& listing, const Stamp& stamp);
 
-// Ends any doubt about the bytes that this upload is about to replace.
+// Ends any doubt about the bytes that this upload is about to replace, and leaves listed segments their init
+// segments and keys.
 void make_way_for(ChannelDraft& channel, const Uploaded& uploaded);
 
 // Looks again at the listings that are held, and at the awaited segments that have no bytes. Gives the time

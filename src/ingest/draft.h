@@ -27,7 +27,6 @@ class ChannelDraft {
  public:
   ChannelDraft(Draft& parent, std::string name);
 
-  const std::string& name() const { return name_; }
   StreamClock now() const { return own_.clock; }
   // Whether the ledger knew the channel before.
   bool known() const { return known_; }

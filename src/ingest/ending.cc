@@ -19,6 +19,19 @@ bool is_awaited(const TrackNote& track, const std::string& path) {
   });
 }
 
+// Whether known bytes come by way of a copy that is still on its way to the track's end: it is in another
+// take, or both other origins had them together before the end, and since it last did.
+bool has_yet_to_end(const TrackNote& track, const FileNote& file, const Upload& upload, OriginIndex origin) {
+  if (!track.ended || upload.is_new()) return false;
+  const Copy& copy = track.copies[origin];
+  if (copy.heard > *track.ended && copy.take != track.take) return true;
+  const auto seen = std::ranges::find(file.seen, upload.object.digest.prefix(), &Seen::checksum);
+  if (seen == file.seen.end()) return false;
+  const auto [first, last] =
+      std::minmax(seen->came_to[(origin + 1) % kOrigins], seen->came_to[(origin + 2) % kOrigins]);
+  return first > upload.had_before + track.moment() && last < first + track.moment() && last <= *track.ended;
+}
+
 }  // namespace
 
 std::optional<StreamClock> end_due(const ChannelDraft& channel) {
@@ -46,8 +59,7 @@ void postpone_end(ChannelDraft& channel, const Uploaded& uploaded, OriginIndex o
     const Copy& copy = track.copies[origin];
     const bool still_ending =
         copy.take == track.take && !copy.ended && channel.now() < copy.heard + track.silence();
-    const bool is_behind =
-        !upload->is_new() && track.ended && copy.heard > *track.ended && copy.take != track.take;
+    const bool is_behind = has_yet_to_end(track, file, *upload, origin);
     if (still_ending || is_behind || is_awaited(track, uploaded.path) || is_astray(channel, track, origin))
       return;
     segment_time = std::max(segment_time, track.target_duration);

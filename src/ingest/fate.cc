@@ -99,7 +99,8 @@ class Judge {
       return false;
     if (was_refused()) return true;
     if (alone == Fate::kLate) return sequence_ < track_.arrived && !claim_.was_missed(sequence_);
-    if (alone == Fate::kBegins) return track_.run == channel_.note.run || !arrival_.upload.is_new();
+    if (alone == Fate::kBegins)
+      return (track_.run == channel_.note.run && !has_moved()) || !arrival_.upload.is_new();
     return disagrees_before(channel_, track_, listing_, sequence_, arrival_.origin);
   }
 
@@ -167,6 +168,11 @@ class Judge {
     return {listing_, sequence_, came_, came_ <= claim_.heard + may_overtake_by};
   }
 
+  // Whether the take's own packager has come over to this origin.
+  bool has_moved() const {
+    const Copy& copy = track_.copies[arrival_.origin];
+    return copy.moved_here && copy.take == track_.take && copy.next >= track_.arrived;
+  }
   bool was_refused() const {
     return is_refused(channel_, track_, arrival_.origin) &&
            listing_.next() >= track_.copies[arrival_.origin].next;

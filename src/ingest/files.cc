@@ -14,6 +14,15 @@ using timeline::Object;
 // How many restarts behind a copy may be and still be recognised.
 constexpr std::size_t kMostVersions = 16;
 
+// The unspent upload that the origin had under the name at that time.
+const Upload* unspent_by(const FileNote& file, OriginIndex origin, StreamClock time) {
+  const auto& last = file.uploads[origin];
+  if (!last || last->spent) return nullptr;
+  if (last->last_came() <= time) return &*last;
+  const auto before = file.displaced.find(origin);
+  return before != file.displaced.end() && before->second.last_came() <= time ? &before->second : nullptr;
+}
+
 // An awaited segment, with the means to find its files.
 class Finder {
  public:
@@ -22,6 +31,8 @@ class Finder {
 
   // An init segment or a key is sent once, perhaps long before, and perhaps to another origin.
   std::optional<Object> shared(const std::string& path) const {
+    if (const auto pinned = awaited_.pinned.find(path); pinned != awaited_.pinned.end())
+      return pinned->second;
     if (const FileNote* file = channel_.file(path)) {
       if (const Upload* upload = replacement(*file)) return upload->object;
       if (!file->versions.empty()) return file->versions.back().object;
@@ -33,26 +44,52 @@ class Finder {
     return std::nullopt;
   }
 
-  // What has come since is the next take's.
-  StreamClock cutoff() const { return std::max(track_.copies[awaited_.origin].heard, track_.fed); }
+  // What has come under the name since is the next take's.
+  StreamClock cutoff(const FileNote& file) const {
+    return std::min(latest(file), std::max(track_.copies[awaited_.origin].heard, track_.fed));
+  }
+
+  bool follows_break() const { return awaited_.segment.discontinuity || track_.opening; }
 
  private:
+  // A file that came well after the segment is its own only if none came before it.
+  StreamClock latest(const FileNote& file) const {
+    const bool has_earlier = (!follows_break() && !file.versions.empty()) ||
+                             std::ranges::any_of(kEveryOrigin, [&](OriginIndex at) {
+                               return unspent_by(file, at, awaited_.came) != nullptr;
+                             });
+    return awaited_.came > 0s && has_earlier ? awaited_.came + kMostOvertaking : StreamClock::max();
+  }
+
   // Another origin's bytes may be another packager's, so they replace good ones only at a break.
   const Upload* replacement(const FileNote& file) const {
-    const auto& own = file.uploads[awaited_.origin];
-    const Upload* best = own && !own->spent ? &*own : nullptr;
-    if (!file.versions.empty() && !awaited_.segment.discontinuity && !track_.opening)
-      return best != nullptr && best->is_new() ? best : nullptr;
-    // The last that came before the segment. Of two that came together, the listing origin's.
-    StreamClock best_came = best == nullptr ? StreamClock::min() : best->last_came() + track_.moment();
-    const bool has_own = best != nullptr && cutoff() < best->last_came() + 2 * track_.silence();
+    const Upload* best = unspent_by(file, awaited_.origin, latest(file));
+    // Bytes that had come before the take are a stale request now.
+    if (!file.versions.empty() && !follows_break())
+      return best != nullptr && best->is_new() && best->clock >= track_.began + kMostOvertaking ? best
+                                                                                                : nullptr;
+    // The last that came before the segment. Of two copies that came together, the listing origin's.
+    const bool has_copies = file.versions.empty() || track_.copies[awaited_.origin].whole;
+    const auto is_recent = [&](const Upload* upload) {
+      return upload != nullptr && cutoff(file) < upload->last_came() + 2 * track_.silence();
+    };
+    // Beside new bytes, published ones are a stale request.
+    const bool has_new = std::ranges::any_of(kEveryOrigin, [&](OriginIndex at) {
+      const Upload* upload = unspent_by(file, at, cutoff(file));
+      return is_recent(upload) && upload->is_new() && !is_astray(channel_, track_, at);
+    });
+    if (best != nullptr && !best->is_new() && has_new && !has_copies) best = nullptr;
+    StreamClock best_came =
+        best == nullptr ? StreamClock::min() : best->last_came() + (has_copies ? track_.moment() : 0s);
+    const bool has_own = is_recent(best);
     for (const OriginIndex other : kEveryOrigin) {
-      const auto& upload = file.uploads[other];
-      if (!upload || upload->spent || upload->last_came() <= best_came || is_astray(channel_, track_, other))
+      const Upload* upload = unspent_by(file, other, latest(file));
+      if (upload == nullptr || upload->last_came() <= best_came || is_astray(channel_, track_, other))
         continue;
-      const bool is_behind = !upload->is_new() && (has_own || lag_of(channel_, track_, other) > 0s);
-      if (!file.versions.empty() && (is_behind || upload->last_came() > cutoff())) continue;
-      best = &*upload;
+      const bool is_behind =
+          !upload->is_new() && (has_own || has_new || lag_of(channel_, track_, other) > 0s);
+      if (!file.versions.empty() && (is_behind || upload->last_came() > cutoff(file))) continue;
+      best = upload;
       best_came = upload->last_came();
     }
     return best;
@@ -134,7 +171,6 @@ bool keeps_its_place(const Upload& before, const Upload& upload, StreamClock now
 // Makes `object` the bytes for a shared name, in place of all that had come by `cutoff`.
 void adopt(ChannelDraft& channel, const std::string& path, const Object& object, StreamClock cutoff) {
   const FileNote* before = channel.file(path);
-  if (before == nullptr) return;
   const auto is_replaced = [&](const std::optional<Upload>& upload) {
     return upload && !upload->spent && upload->last_came() <= cutoff;
   };
@@ -142,6 +178,7 @@ void adopt(ChannelDraft& channel, const std::string& path, const Object& object,
   FileNote& file = channel.edit_file(path);
   note_published(file, object, channel.now());
   file.shared = true;
+  file.displaced.clear();
   for (auto& upload : file.uploads) {
     if (upload && is_replaced(upload)) upload->spent = true;
   }
@@ -178,6 +215,9 @@ bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& s
   }
   FileNote& file = channel.edit_file(uploaded.path);
   Upload upload{uploaded.object, stamp, channel.now()};
+  if (const auto known = std::ranges::find(file.seen, uploaded.object.digest.prefix(), &Seen::checksum);
+      known != file.seen.end())
+    upload.had_before = known->came_to[stamp.origin];
   const Seen seen = note_seen(file, uploaded.object.digest, stamp.origin, channel.now());
   if (const auto version = find_version(file, uploaded.object.digest); version != file.versions.end()) {
     upload.novelty =
@@ -193,10 +233,14 @@ bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& s
   auto& before = file.uploads[stamp.origin];
   if (before && !before->spent && !file.shared) {
     if (keeps_its_place(*before, upload, channel.now())) return true;
-    // An echo that is sent again says no more than it did the first time.
-    if (before->object == upload.object && before->novelty == Upload::Novelty::kEcho)
+    // A request that is sent again says no more than it did the first time.
+    if (before->object == upload.object && !before->is_new()) {
       upload.novelty = before->novelty;
+      upload.had_before = before->had_before;
+    }
   }
+  if (before && !before->spent && before->object.digest != upload.object.digest)
+    file.displaced[stamp.origin] = *before;
   before = upload;
   return true;
 }
@@ -209,6 +253,11 @@ const Upload* unspent(const TrackNote& track, const FileNote& file, OriginIndex 
   return upload->clock >= earliest || (track.replays && upload->repeated >= earliest) ? &*upload : nullptr;
 }
 
+bool may_be_remade(const TrackNote& track, const Upload& upload) {
+  return upload.novelty == Upload::Novelty::kRepeat && upload.had_before <= track.fed &&
+         upload.clock >= track.fed;
+}
+
 std::optional<std::string> lacking(const ChannelDraft& channel, const TrackNote& track,
                                    const Awaited& awaited) {
   if (!awaited.bytes) return awaited.segment.path;
@@ -219,14 +268,32 @@ std::optional<std::string> lacking(const ChannelDraft& channel, const TrackNote&
   return std::nullopt;
 }
 
+bool needs(const ListedSegment& segment, const std::string& path) {
+  const auto is_in = [&](const auto& keys) { return std::ranges::count(keys, path, &ListedKey::path) > 0; };
+  return segment.init_path == path || is_in(segment.keys) || is_in(segment.init_keys);
+}
+
+void pin(const ChannelDraft& channel, TrackNote& track, const std::string& path) {
+  for (auto& [sequence, awaited] : track.awaited) {
+    // After a break, the playlist may have overtaken the file as well as the segment.
+    const Finder finder(channel, track, awaited);
+    if (!needs(awaited.segment, path) || (!awaited.bytes && finder.follows_break())) continue;
+    if (const auto object = finder.shared(path)) awaited.pinned[path] = *object;
+  }
+}
+
 timeline::AddSegment spend(ChannelDraft& channel, TrackNote& track, const Awaited& awaited) {
   const ListedSegment& segment = awaited.segment;
   const Finder finder(channel, track, awaited);
   const Object object = as(segment.format, awaited.bytes.value_or(Object{}));
   std::map<std::string, Object> shared;
   for (const std::string& path : shared_paths(segment)) shared[path] = finder.shared(path).value_or(Object{});
-  for (const auto& [path, bytes] : shared)
-    adopt(channel, path, bytes, track.opening || segment.discontinuity ? finder.cutoff() : StreamClock());
+  for (const auto& [path, bytes] : shared) {
+    const FileNote* file = channel.file(path);
+    if (file == nullptr) continue;
+    const bool breaks = finder.follows_break() && !awaited.pinned.contains(path);
+    adopt(channel, path, bytes, breaks ? finder.cutoff(*file) : StreamClock());
+  }
   track.shared_files = std::move(shared);
   track.opening = false;
   return {.object = object,

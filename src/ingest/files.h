@@ -15,9 +15,19 @@ bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& s
 // The upload, if it can still be published in this take.
 const Upload* unspent(const TrackNote& track, const FileNote& file, OriginIndex origin);
 
+// Whether the packager may have made these published bytes again: the origin had them before the take's last
+// bytes, and again since. Two requests that both came since then are one upload and its retry.
+bool may_be_remade(const TrackNote& track, const Upload& upload);
+
 // The path of a file without which the segment cannot be published: its own, or else its init's or a key's.
 std::optional<std::string> lacking(const ChannelDraft& channel, const TrackNote& track,
                                    const Awaited& awaited);
+
+// Whether the path is that of the segment's init segment, or of one of its keys.
+bool needs(const ListedSegment& segment, const std::string& path);
+
+// Makes the track's awaited segments keep what they now have for that path, whatever comes under it later.
+void pin(const ChannelDraft& channel, TrackNote& track, const std::string& path);
 
 // Gives all of the change for a segment that lacks no file, but the track and the number.
 timeline::AddSegment spend(ChannelDraft& channel, TrackNote& track, const Awaited& awaited);

@@ -52,15 +52,13 @@ void Ledger::for_each_object(const std::function<void(const timeline::Object&)>&
 }
 
 std::string Ledger::snapshot() const {
-  std::string bytes = codec::encode(Snapshot{state_.snapshot(), notes_->all()});
-  return bytes.append(Digest::of(bytes).view());
+  return seal(codec::encode(Snapshot{state_.snapshot(), notes_->all()}));
 }
 
 Result<Ledger> Ledger::from_snapshot(std::string_view snapshot) {
-  const std::string_view body =
-      snapshot.substr(0, std::max(snapshot.size(), sizeof(Digest)) - sizeof(Digest));
-  if (Digest::of(body).view() != snapshot.substr(body.size())) return fail("the ledger fails its checksum");
-  auto decoded = codec::decode<Snapshot>(body);
+  const auto body = unseal(snapshot);
+  if (!body) return fail("the ledger fails its checksum");
+  auto decoded = codec::decode<Snapshot>(*body);
   if (!decoded) return fail(decoded.error());
   return timeline::State::from_snapshot(decoded->state).map([&](timeline::State state) {
     Ledger ledger;

@@ -36,8 +36,9 @@ struct Upload {
   Stamp stamp;
   StreamClock clock{};  // When they came. For new bytes, when they first did, to any origin.
   Novelty novelty = Novelty::kNew;
-  bool spent = false;      // Published, or known never to be.
-  StreamClock repeated{};  // When new bytes came once more.
+  bool spent = false;        // Published, or known never to be.
+  StreamClock repeated{};    // When new bytes came once more.
+  StreamClock had_before{};  // When this origin last had them before. Zero: not lately.
 
   bool is_new() const { return novelty == Novelty::kNew; }
   StreamClock last_came() const { return std::max(clock, repeated); }
@@ -74,6 +75,8 @@ struct FileNote {
   std::optional<Digest> came_late;  // The bytes that came after all.
   StreamClock due{};                // When this note is forgotten.
   std::vector<Seen> seen;           // The oldest is first.
+  // By origin, the last upload that other bytes replaced before it was spent.
+  std::map<OriginIndex, Upload> displaced;
 
   bool is_at(TakeId in_take, Sequence place) const { return take == in_take && sequence == place; }
   StreamClock first_came(const Upload& upload) const {
@@ -97,6 +100,9 @@ struct Awaited {
   StreamClock listed{};
   // Once it has these, it is given up only for want of an init or a key.
   std::optional<timeline::Object> bytes;
+  // The init segment and keys that it had when other bytes came under their names, by path.
+  std::map<std::string, timeline::Object> pinned;
+  StreamClock came{};  // When `bytes` did. Zero: unknown.
 };
 
 struct Copy {
@@ -124,6 +130,7 @@ struct Copy {
   std::optional<Replay> replay;  // It has gone back, and is sending the same bytes again.
   // Sorted checksums. Its last listing gets no 2xx unless a take has accepted all of these bytes.
   std::vector<std::uint64_t> meant;
+  bool moved_here = false;  // It has had none of the segments of its last listing in the take.
 };
 
 struct TrackNote {

@@ -53,6 +53,19 @@ TEST_F(Restarts, ARenditionThatMissedAWholeRunMayBeFirstInTheNext) {
   EXPECT_EQ(listed(1), "A0 A1 | b0 | C0");
 }
 
+TEST_F(Restarts, ARenditionThatIsLateInARunOfOneSegmentStaysInIt) {
+  broadcast(both('a'), 0, 5);
+  broadcast({lo('b')}, 0, 1);
+  wait(1550ms);
+  const auto late = hi('b').start_push(0);
+  wait(450ms);
+  EXPECT_EQ(lo('c').push(0), 200);
+  EXPECT_EQ(await(late).status, 200);
+  EXPECT_EQ(hi('c').push(0), 200);
+  EXPECT_THAT(listed(0), EndsWith("a4 | b0 | c0"));
+  EXPECT_THAT(listed(1), EndsWith("A4 | B0 | C0"));
+}
+
 TEST_F(Restarts, ARenditionThatLagsKeepsItsLastSegmentThroughTheOthersRestart) {
   broadcast(both('a'), 0, 4);
   broadcast({lo('a')}, 4, 5);
@@ -239,6 +252,73 @@ TEST_F(Restarts, EachRunHasTheInitSegmentThatCameLastAtAnyOrigin) {
   run_with('e', "second", 2, 1);
 }
 
+TEST_F(Restarts, ASegmentKeepsItsInitSegmentThroughTheNextRestart) {
+  const auto with_init = [&](char run) {
+    put("init.mp4", {run});
+    Encoder encoder = lo(run);
+    encoder.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+    return encoder;
+  };
+  // The last segment of this run waits behind a lost one, and the only playlist of the next is lost.
+  const Encoder first = with_init('a');
+  broadcast({first}, 0, 3);
+  wait(4s);
+  EXPECT_EQ(first.push(4), 202);
+  with_init('b').upload(0);
+  wait(2s);
+  const Encoder third = with_init('c');
+  third.list(0);
+  third.upload(0);
+  broadcast({third}, 1, 2);
+  ASSERT_EQ(listed(0), "a0 a1 a2 | a4 | b0 | c0 c1");
+  for (Number number = 0; number < event().frontier(); ++number) {
+    const timeline::Slot& slot = event().tracks[0]->at(number);
+    EXPECT_EQ(publisher.contents.at(slot.decoding->init.value_or(timeline::Object{}).digest),
+              publisher.contents.at(slot.object.digest).substr(0, 1))
+        << number;
+  }
+}
+
+TEST_F(Restarts, ARenditionGoesThroughEachRunOfABacklog) {
+  broadcast(both('a'), 0, 4);
+  wait(4s);
+  for (const Encoder& encoder : {lo('b'), lo('c'), hi('b'), hi('c')}) EXPECT_EQ(encoder.push(0), 200);
+  EXPECT_THAT(listed(0), EndsWith("a3 | b0 | c0"));
+  EXPECT_THAT(listed(1), EndsWith("A3 | B0 | C0"));
+}
+
+TEST_F(Restarts, AStaleUploadAndItsRetryAreNoRestartOnTheSameInput) {
+  broadcast({lo('a').at(1)}, 0, 1);
+  broadcast({lo('b').at(1)}, 0, 2);
+  lo('b').end(1);
+  wait(1s);
+  lo('a').upload(0);
+  lo('b').upload(0);
+  lo('a').push(0);
+  EXPECT_EQ(listed(0), "a0 | b0 b1");
+}
+
+TEST_F(Restarts, CopiesThatAllLostASegmentGoOnWithOneThatItsPlaylistOvertakes) {
+  const auto copies_of = [&](char run, const std::string& date) {
+    std::vector<Encoder> copies = teed(run, {0, 1, 2});
+    for (Encoder& copy : copies) copy.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:" + date;
+    return copies;
+  };
+  const auto first = copies_of('a', "00Z");
+  const auto second = copies_of('b', "06Z");
+  for (int number = 0; number < 4; ++number) {
+    wait(2s);
+    push_together(number < 3 ? first : second, number % 3);
+  }
+  for (const int number : {1, 2}) {
+    wait(2s);
+    for (const Encoder& copy : second) EXPECT_EQ(copy.list(number), 202);
+  }
+  for (const Encoder& copy : second) copy.upload(2);
+  wait(3s);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0 | b2");
+}
+
 TEST_F(Restarts, AStaleEndMarkerIsOutlastedByTheSegmentsThatItLists) {
   broadcast({lo('a')}, 0, 6);
   broadcast({lo('b')}, 0, 4);
@@ -248,6 +328,58 @@ TEST_F(Restarts, AStaleEndMarkerIsOutlastedByTheSegmentsThatItLists) {
   EXPECT_EQ(lo('b').push(4), 200);
   EXPECT_TRUE(broadcast({lo('b')}, 5, 8));
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 | b0 b1 b2 b3 b4 b5 b6 b7");
+}
+
+TEST_F(Restarts, AStaleEndMarkerIsOutlastedByAPlaylistThatOvertakesItsSegment) {
+  broadcast({lo('a')}, 0, 4);
+  broadcast({lo('b')}, 0, 3);
+  wait(1300ms);
+  lo('a').at(1).end(3);
+  wait(700ms);
+  EXPECT_EQ(lo('b').list(3), 202);
+  lo('b').at(2).upload(3);
+  EXPECT_TRUE(broadcast({lo('b')}, 4, 6));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2 b3 b4 b5");
+}
+
+TEST_F(Restarts, APackagerThatHasMovedIsNoRivalToItself) {
+  broadcast({lo('a')}, 0, 6);
+  wait(2s);
+  lo('a').upload(6);
+  wait(1300ms);
+  EXPECT_EQ(lo('a').at(1).list(6), 200);
+  const auto restart = lo('b').at(1).start_push(0);
+  wait(100ms);
+  EXPECT_EQ(restart->response.status, 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 | b0");
+}
+
+TEST_F(Restarts, ACopyThatCatchesUpFromItsInitSegmentDoesNotPutOffTheEnd) {
+  const auto copy = [&](char run, OriginIndex origin) {
+    Encoder encoder = lo(run).at(origin);
+    encoder.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+    return encoder;
+  };
+  const auto send_run = [&](char run, const std::vector<OriginIndex>& origins, int count, Duration pace) {
+    std::vector<Encoder> copies;
+    for (const OriginIndex origin : origins) {
+      put("init.mp4", "init", origin);
+      copies.push_back(copy(run, origin));
+    }
+    for (int number = 0; number < count; ++number) {
+      wait(pace);
+      push_together(copies, number);
+    }
+  };
+  send_run('a', {0, 1, 2}, 5, 2s);
+  send_run('b', {0, 1}, 2, 2s);
+  for (const OriginIndex origin : {0, 1}) copy('b', origin).end(1);
+  wait(2700ms);
+  send_run('b', {2}, 2, 0s);
+  copy('b', 2).end(1);
+  wait(500ms);
+  EXPECT_TRUE(event().ended);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 b1");
 }
 
 TEST_F(Restarts, RunsThatComeAtOnceToAnotherOriginAreNoDivergedCopy) {

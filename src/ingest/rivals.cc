@@ -5,6 +5,12 @@
 #include "ingest/limits.h"
 
 namespace tidewave::ingest {
+namespace {
+
+// How many of a listing's last segments show where the packager sends them.
+constexpr Sequence kSample = 3;
+
+}  // namespace
 
 bool is_astray(const ChannelDraft& channel, const TrackNote& track, OriginIndex origin) {
   const Copy& copy = track.copies[origin];
@@ -40,7 +46,6 @@ bool is_alone(const ChannelDraft& channel, const TrackNote& track, OriginIndex o
 
 bool is_whole(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
               OriginIndex origin) {
-  constexpr Sequence kSample = 3;
   const auto in_take = [&](const std::optional<Upload>& upload) {
     return upload && upload->clock >= track.began;
   };
@@ -69,19 +74,32 @@ bool is_whole(const ChannelDraft& channel, const TrackNote& track, const Listing
                                  here_and_elsewhere >= std::min<Sequence>(2, end - listing.first));
 }
 
+bool has_moved_to(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
+                  OriginIndex origin) {
+  const auto came_here = [&](const ListedSegment& segment) {
+    const FileNote* file = channel.file(segment.path);
+    return file != nullptr && file->uploads[origin] && file->uploads[origin]->last_came() >= track.began;
+  };
+  return std::ssize(listing.segments) >= kSample &&
+         std::none_of(listing.segments.end() - kSample, listing.segments.end(), came_here);
+}
+
 bool disagrees_before(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
                       Sequence sequence, OriginIndex origin) {
+  bool has_only_older = false;
   while (--sequence >= listing.first) {
     const FileNote* file = channel.file(listing.at(sequence).path);
     if (file == nullptr || !file->uploads[origin]) continue;
     const Upload& upload = *file->uploads[origin];
-    if (upload.last_came() < track.began + kMostOvertaking && !file->is_newest(upload.object.digest))
-      continue;
+    const bool is_older = upload.last_came() < track.began + kMostOvertaking;
+    if (is_older && !file->is_newest(upload.object.digest)) continue;
     if (file->is_at(track.take, sequence) && !file->missed) return !file->is_newest(upload.object.digest);
-    // The take has nothing here, so bytes that were published are another take's.
-    if (file->has_version(upload.object.digest)) return true;
+    // The take has nothing here, so bytes that were published are another take's. Older ones may just be left
+    // over, where every copy has lost the segment.
+    if (!is_older && file->has_version(upload.object.digest)) return true;
+    has_only_older |= is_older;
   }
-  return false;
+  return has_only_older;
 }
 
 }  // namespace tidewave::ingest

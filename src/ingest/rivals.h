@@ -30,6 +30,10 @@ bool is_alone(const ChannelDraft& channel, const TrackNote& track, OriginIndex o
 bool is_whole(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
               OriginIndex origin);
 
+// Whether the origin has had none of the listing's last segments. A copy would have had them.
+bool has_moved_to(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
+                  OriginIndex origin);
+
 // Whether the origin has lately received other bytes than the take's for the segments before `sequence`.
 bool disagrees_before(const ChannelDraft& channel, const TrackNote& track, const Listing& listing,
                       Sequence sequence, OriginIndex origin);

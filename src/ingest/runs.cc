@@ -44,15 +44,15 @@ std::vector<Run> candidates(const ChannelDraft& channel, const TrackNote& track,
 
 // The run that the segment's date points to, or else the time at which it came.
 std::optional<Run> evident_run(const std::vector<Run>& runs, const Sighting& sighting) {
-  const auto on_time = std::ranges::find_if(runs.rbegin(), runs.rend(),
-                                            [&](const Run& run) { return is_on_time(run, sighting); });
+  // A backlog brings several runs at once, and the track goes through each in turn.
+  const auto on_time = std::ranges::find_if(runs, [&](const Run& run) { return is_on_time(run, sighting); });
   for (const Run& run : runs) {
     if (!has_date_of(run, sighting)) continue;
     // Bytes that came before the run, or long after the listing, need not be those that were dated.
     const bool is_sure = sighting.is_own && lateness(run, sighting) >= -sighting.segment().duration / 2;
-    if (is_sure || on_time == runs.rend()) return run;
+    if (is_sure || on_time == runs.end()) return run;
   }
-  return on_time == runs.rend() ? std::nullopt : std::optional(*on_time);
+  return on_time == runs.end() ? std::nullopt : std::optional(*on_time);
 }
 
 }  // namespace

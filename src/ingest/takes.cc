@@ -44,6 +44,7 @@ void redescribe(Awaited& awaited, ListedSegment segment) {
   std::ranges::copy_if(awaited.segment.markers, std::back_inserter(segment.markers), is_range);
   segment.discontinuity |= awaited.segment.discontinuity;
   awaited.segment = std::move(segment);
+  awaited.pinned.clear();
 }
 
 }  // namespace
@@ -99,11 +100,14 @@ void describe(ChannelDraft& channel, TrackNote& track, const Listing& listing, O
   channel.note.policy = listing.policy;
 }
 
-void accept(ChannelDraft& channel, TrackNote& track, Sequence sequence, const timeline::Object& bytes) {
-  Awaited& awaited = track.awaited.at(sequence);
-  awaited.bytes = bytes;
-
-  note_accepted(channel, track, awaited.segment, sequence, bytes);
+bool accept(ChannelDraft& channel, TrackNote& track, Sequence sequence, const Upload& upload) {
+  const auto place = track.awaited.find(sequence);
+  if (place == track.awaited.end() || place->second.bytes) return false;
+  Awaited& awaited = place->second;
+  awaited.bytes = upload.object;
+  awaited.came = upload.clock;
+  note_accepted(channel, track, awaited.segment, sequence, upload.object);
+  return true;
 }
 
 }  // namespace tidewave::ingest

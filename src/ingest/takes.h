@@ -13,7 +13,7 @@ void begin_take(ChannelDraft& channel, TrackNote& track, const Sighting& start,
 // Awaits the listed segments that have no bytes yet, as this listing describes them.
 void describe(ChannelDraft& channel, TrackNote& track, const Listing& listing, OriginIndex origin);
 
-// Gives an awaited segment its bytes.
-void accept(ChannelDraft& channel, TrackNote& track, Sequence sequence, const timeline::Object& bytes);
+// Gives an awaited segment its bytes. False, with no effect, unless the take has that place and it is empty.
+bool accept(ChannelDraft& channel, TrackNote& track, Sequence sequence, const Upload& upload);
 
 }  // namespace tidewave::ingest

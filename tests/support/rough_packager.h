@@ -24,6 +24,7 @@ class RoughPackager {
     std::string content() const { return fmt::format("{}:{}", rendition, step); }
     int sequence() const { return step - run; }
     std::string path() const { return fmt::format("{}-{}.ts", rendition + 1, sequence()); }
+    std::string init() const { return fmt::format("init {}:{}", rendition, run); }
     Duration came() const { return std::max(stored, announced); }
 
     int rendition = 0;
@@ -41,7 +42,14 @@ class RoughPackager {
     bool reported = false;  // Some playlist that lists its name was refused after it came.
   };
 
-  explicit RoughPackager(Rig& rig) : rig_(rig), dice_(rig.world) {}
+  // With the last two the packager always retries, and has another init segment for each run.
+  enum class Outage : std::uint8_t {
+    kFreeze,   // The weak origin takes its requests when it wakes.
+    kBadLink,  // Its link loses requests and replies, or delivers them long after it has healed.
+    kStall,    // No origin can be reached, and the packager keeps its backlog through restarts.
+  };
+
+  RoughPackager(Rig& rig, Outage outage) : rig_(rig), dice_(rig.world), outage_(outage) {}
 
   void run() {
     std::string master = "#EXTM3U\n";
@@ -57,6 +65,7 @@ class RoughPackager {
     rig_.wait(30s);
   }
 
+  bool has_inits() const { return outage_ != Outage::kFreeze; }
   bool is_reliable() const { return !lossy_ && !tee_ && !retries_; }
 
   std::string habits() const {
@@ -126,7 +135,7 @@ class RoughPackager {
 
   void restart() {
     const bool marks_end = dice_.chance(0.3);
-    if (step_ < runs.back() + kShortestRun) drop_backlog();
+    if (step_ < runs.back() + kShortestRun && outage_ != Outage::kStall) drop_backlog();
     for (int rendition = 0; marks_end && rendition < kRenditions; ++rendition) {
       Request end = listing(rendition, step_ - 1, "#EXT-X-ENDLIST\n");
       end.name = fmt::format("end of {} #-1", end.path);
@@ -148,6 +157,7 @@ class RoughPackager {
 
   Request listing(int rendition, int last, std::string_view tail = "") {
     Encoder encoder{.name = fmt::format("{}-", rendition + 1), .window = window_};
+    if (has_inits()) encoder.head = fmt::format("#EXT-X-MAP:URI=\"{}.mp4\"\n", rendition);
     Request request{.path = encoder.path()};
     for (int step = std::max(runs.back(), last + 1 - window_); step <= last; ++step) {
       const Segment* segment = request.lists.emplace_back(&segments.at(Segment{rendition, step}.content()));
@@ -164,19 +174,22 @@ class RoughPackager {
     const Segment made{rendition, step_, runs.back(), now()};
     Segment& segment = segments[made.content()] = made;
     const std::string name = fmt::format("{} #{}", segment.content(), segment.sequence());
+    if (has_inits() && segment.sequence() == 0)
+      enqueue(rendition, {{fmt::format("{}.mp4", rendition), segment.init(), segment.init()}}, false);
     Request playlist = listing(rendition, step_);
     playlist.name = "list of " + name;
     playlist.announces = &segment;
     enqueue(rendition, {{segment.path(), segment.content(), name, &segment}, playlist});
   }
 
-  void enqueue(int rendition, const std::vector<Request>& requests) {
+  void enqueue(int rendition, const std::vector<Request>& requests, bool may_be_lost = true) {
     for (const OriginIndex origin : kEveryOrigin) {
       if (!tee_ && origin > 0) break;
       const bool is_weak = tee_ && origin == weak_origin_;
       if (is_weak && step_ < down_until_) continue;
       std::vector<Request> sent = requests;
-      std::erase_if(sent, [&](const Request&) { return is_troubled() && lossy_ && dice_.chance(0.05); });
+      std::erase_if(
+          sent, [&](const Request&) { return may_be_lost && is_troubled() && lossy_ && dice_.chance(0.05); });
       if (overtakes_ && dice_.chance(0.5)) std::ranges::reverse(sent);
       Lane& lane = lanes_[origin][rendition];
       lane.origin = origin;
@@ -198,11 +211,20 @@ class RoughPackager {
     });
   }
 
+  // None: the request is lost.
+  std::optional<Duration> delay_in_outage() {
+    if (outage_ == Outage::kStall && dice_.chance(0.7)) return std::nullopt;
+    if (outage_ != Outage::kBadLink) return frozen_until_ - now() + dice_.between(0ms, 50ms);
+    if (dice_.chance(0.4)) return 0s;
+    if (dice_.chance(0.7)) return std::nullopt;
+    return frozen_until_ - now() + dice_.between(0s, 6s);
+  }
+
   // A packager that retries waits for each reply. A request that has timed out still arrives, much later.
   void send(Lane& lane) {
     const OriginIndex any = roams_ ? dice_.below(kOrigins) : sole_origin_;
     const OriginIndex origin = tee_ ? lane.origin : any;
-    const bool is_frozen = origin == weak_origin_ && frozen_until_ > now();
+    const bool is_frozen = (origin == weak_origin_ || outage_ == Outage::kStall) && frozen_until_ > now();
     const auto is_over = std::make_shared<bool>(false);
     const auto ends_now = [&lane, is_over, life = lane.life] {
       return !std::exchange(*is_over, true) && life == lane.life;
@@ -212,11 +234,15 @@ class RoughPackager {
       lane.queue.pop_front();
       send_next(lane);
     };
-    rig_.world.schedule(is_frozen ? frozen_until_ - now() + dice_.between(0ms, 50ms) : 0s,
-                        [=, this, request = lane.queue.front()] {
-                          deliver(request, origin, *is_over, go_on);
-                          if (!retries_) go_on();
-                        });
+    const bool is_unheard = is_frozen && outage_ == Outage::kBadLink;
+    if (const auto delay = is_frozen ? delay_in_outage() : 0s) {
+      rig_.world.schedule(*delay, [=, this, request = lane.queue.front()] {
+        deliver(request, origin, *is_over || is_unheard, [=] {
+          if (!is_unheard) go_on();
+        });
+        if (!retries_) go_on();
+      });
+    }
     if (!retries_) return;
     rig_.world.schedule(kTimeout, [=, this, &lane] {
       if (!ends_now()) return;
@@ -287,12 +313,13 @@ class RoughPackager {
 
   Rig& rig_;
   sim::World& dice_;
+  const Outage outage_;
   const bool tee_ = dice_.chance(0.4);
   const bool roams_ = !tee_ && dice_.chance(0.5);  // Each request goes to any origin.
   const bool crash_loops_ = dice_.chance(0.5);
   const bool lossy_ = dice_.chance(0.5);
   const bool overtakes_ = dice_.chance(0.5);
-  const bool retries_ = dice_.chance(0.5);
+  const bool retries_ = dice_.chance(0.5) || outage_ != Outage::kFreeze;
   const bool dated_ = dice_.chance(0.5);
   const int window_ = 3 + static_cast<int>(dice_.below(4));
   const OriginIndex weak_origin_ = dice_.below(kOrigins);
