@@ -1,6 +1,7 @@
 #include "ingest/claim.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "ingest/files.h"
 #include "ingest/limits.h"
@@ -8,6 +9,19 @@
 #include "ingest/rivals.h"
 
 namespace tidewave::ingest {
+namespace {
+
+// Whether the origin's bytes under the name are an earlier take's, and came to another origin at the same
+// time.
+bool had_copy_of_older(const FileNote* file, OriginIndex origin) {
+  if (file == nullptr) return false;
+  const auto& upload = file->uploads[origin];
+  if (!upload || file->is_newest(upload->object.digest)) return false;
+  const auto seen = std::ranges::find(file->seen, upload->object.digest.prefix(), &Seen::checksum);
+  return seen != file->seen.end() && std::popcount(seen->came_at_once) > 1;
+}
+
+}  // namespace
 
 bool Claim::is_open(Sequence sequence) const {
   const auto awaited = track.awaited.find(sequence);
@@ -75,7 +89,12 @@ bool Claim::fits_take() const {
   if (precedes && (lag > 0s || listing.ended || newest() >= track.arrived)) return false;
   const auto rivals = count_rivals(channel, track, origin);
   // A copy that has yet to show that it is in this take must not end it.
-  if (listing.ended && track.copies[origin].take != track.take && rivals > 1) return false;
+  const auto is_live = [&](const Copy& copy) {
+    return copy.take == track.take && channel.now() < copy.heard + track.silence();
+  };
+  const bool is_copy =
+      rivals > 1 || (std::ranges::any_of(track.copies, is_live) && had_copy_of_older(file(newest()), origin));
+  if (listing.ended && track.copies[origin].take != track.take && is_copy) return false;
   return rivals == 0 || !disagrees_before(channel, track, listing, newest(), origin);
 }
 

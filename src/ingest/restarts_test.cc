@@ -287,6 +287,28 @@ TEST_F(Restarts, ARenditionGoesThroughEachRunOfABacklog) {
   EXPECT_THAT(listed(1), EndsWith("A3 | B0 | C0"));
 }
 
+TEST_F(Restarts, ARenditionThatLostASegmentDoesNotProlongARunThatBeganLate) {
+  broadcast(both('a'), 0, 4);
+  wait(600ms);
+  broadcast(both('b'), 0, 1);
+  wait(1400ms);
+  lo('c').push(0);
+  EXPECT_TRUE(broadcast(both('c'), 1, 3));
+  EXPECT_THAT(listed(1), EndsWith("A3 | B0 | c0 C1 C2"));
+}
+
+TEST_F(Restarts, TheSecondOfTwoCopiesDoesNotEndARunThatItHasYetToReach) {
+  for (int number = 0; number < 2; ++number) {
+    wait(2s);
+    push_together(teed('a', {0, 1}), number);
+  }
+  lo('a').end(1);
+  broadcast({lo('b')}, 0, 2);
+  lo('a').at(1).end(1);
+  EXPECT_TRUE(broadcast({lo('b')}, 2, 3));
+  EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2");
+}
+
 TEST_F(Restarts, AStaleUploadAndItsRetryAreNoRestartOnTheSameInput) {
   broadcast({lo('a').at(1)}, 0, 1);
   broadcast({lo('b').at(1)}, 0, 2);

@@ -116,11 +116,11 @@ std::optional<Run> better_run(const ChannelDraft& channel, const TrackNote& trac
   if (own != channel.note.earlier_runs.end()) {
     // To be in a later run, the track would have had to lose two segments, and has not been silent for so
     // long.
-    const bool only_lags = sighting.sequence >= track.arrived &&
-                           sighting.sequence + offset < static_cast<Sequence>(own->end) &&
+    const bool is_in_own = sighting.sequence + offset < static_cast<Sequence>(own->end);
+    const bool only_lags = sighting.sequence >= track.arrived && is_in_own &&
                            sighting.came < track.fed + sighting.segment().duration * 3 / 2;
     if (only_lags && !sighting.segment().date) return std::nullopt;
-    runs.insert(runs.begin(), *own);
+    runs.insert(is_in_own ? runs.begin() : runs.end(), *own);
   }
   if (const auto run = evident_run(runs, sighting)) return run->id == track.run ? std::nullopt : run;
   // A track that is late anyway is taken to have lost no more than it must have.
