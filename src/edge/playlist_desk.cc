@@ -12,8 +12,14 @@ constexpr int kLongestBlockInTargetDurations = 3;
 constexpr Duration kRepeatWithin = 400ms;  // Sooner than any player that follows the standard reloads.
 constexpr Duration kLongestHoldOfRepeat = 400ms;
 
-std::optional<timeline::PlaylistVersion> version_in(const timeline::State& state, const PlaylistId& id) {
+// Until an event has its master, a ceiling may still change what its playlists list.
+const timeline::Event* settled_event(const timeline::State& state, const PlaylistId& id) {
   const timeline::Event* event = state.event(id.channel, id.event);
+  return event != nullptr && event->master ? event : nullptr;
+}
+
+std::optional<timeline::PlaylistVersion> version_in(const timeline::State& state, const PlaylistId& id) {
+  const timeline::Event* event = settled_event(state, id);
   return event == nullptr ? std::nullopt : timeline::playlist_version(*event, id.view());
 }
 
@@ -25,7 +31,7 @@ void PlaylistDesk::serve(Visit& visit, Instant now) {
   const timeline::State* state = hall_.gate.pass(hall_.delta(id.channel), visit.arrived, now, version_of);
   if (state == nullptr) return hall_.hold(visit, Wait::kGate);
 
-  const timeline::Event* event = state->event(id.channel, id.event);
+  const timeline::Event* event = settled_event(*state, id);
   if (event != nullptr && id.track < event->tracks.size()) return serve_from(*event, visit, now);
   if (version_of(hall_.gate.newest())) return hall_.hold(visit, Wait::kGate);
   hall_.answer(visit, error_reply(404, "there is no such playlist"));
