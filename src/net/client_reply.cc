@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "net/beast_guard.h"
 
 namespace tidewave::net {
 namespace {
@@ -24,6 +25,7 @@ Result<bool> ReplyParser::advance(std::string_view& input, ReplyReader& reader) 
     if (input.size() > kLongestHead) return fail("the reply's head is too long");
     return false;
   }
+  if (chunked() && may_be_cut_last_chunk(input)) return false;
   ErrorCode error;
   std::string_view parsed = input.substr(0, put(boost::asio::buffer(input), error));
   input.remove_prefix(parsed.size());

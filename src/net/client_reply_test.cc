@@ -48,6 +48,11 @@ TEST(ReplyParser, GivesTheSameWhereverTheReplyIsCut) {
   }
 }
 
+TEST(ReplyParser, TakesAnEmptyChunkedBodyByteByByte) {
+  EXPECT_EQ(parse({"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", "0", "\r", "\n", "\r", "\n"}),
+            "200|Transfer-Encoding: chunked\r\n|");
+}
+
 TEST(ReplyParser, RefusesAHeadWithoutEnd) {
   EXPECT_EQ(parse({"HTTP/1.1 200 OK\r\nA: ", std::string(70'000, 'x')}), "the reply's head is too long");
 }

@@ -1,6 +1,7 @@
 #include "net/request_parser.h"
 
 #include "base/text.h"
+#include "net/beast_guard.h"
 
 namespace tidewave::net {
 
@@ -23,6 +24,7 @@ RequestParser::Taken RequestParser::read_head(std::string_view input) {
 }
 
 RequestParser::Taken RequestParser::read_body(std::string_view input) {
+  if (chunked() && may_be_cut_last_chunk(input)) return 0;
   eager(true);
   Code error;
   const std::size_t taken = put(boost::asio::buffer(input), error);

@@ -55,6 +55,9 @@ TEST_F(ServerTest, ReadsTheSameRequestsWhereverTheyAreSplit) {
   const std::string text = get("http://a/one", "Echo: x\r\n") + "\r\n" +
                            "PUT /two HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"
                            "2;x=y\r\nab\r\n1\r\nc\r\n0\r\nEcho: trailer\r\n\r\n"
+                           "PUT /empty HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"
+                           "PUT /zero HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"
+                           "01\r\n0\r\n0\r\n\r\n"
                            "POST /three HTTP/1.1\r\nHost: a\r\nEcho: y\r\nContent-Length: 2\r\n\r\nde";
   RawClient client(loop, server->port());
   for (std::size_t cut = 1; cut < text.size(); ++cut) {
@@ -62,7 +65,7 @@ TEST_F(ServerTest, ReadsTheSameRequestsWhereverTheyAreSplit) {
     idle_for(1us);
     idle_for(200us);
     client.send(text.substr(cut));
-    for (const std::string_view expected : {"/one |x", "/two abc|", "/three de|y"}) {
+    for (const std::string_view expected : {"/one |x", "/two abc|", "/empty |", "/zero 0|", "/three de|y"}) {
       const http::Response reply = client.reply();
       ASSERT_EQ(fmt::format("{}|{}", reply.body.view(), reply.header("echo")), expected) << cut;
     }
