@@ -42,3 +42,30 @@ The cores of that full-count run's origins were not recorded. The next such run,
 The log's history was bounded only by its 16 MiB, which a quiet stream takes hours to fill. That is bounded, but not flat.
 The leader's copies also had up to twice their size reserved, so a change of leader changed the memory. Entries now leave
 after five minutes too. `Origins.MemoryStaysFlatOnceTheWindowIsFull` fails without that.
+
+## A megabyte for each disk thread
+
+In a two-hour soak the origin that was never restarted still crept from 44.0 to 48.4 MB. We again looked for a leak. Three
+origins in virtual time ran for 7.5 hours, with and without a peer restarting every minute, and their heap stayed level.
+It rose at first by 97 bytes a segment, but that was the simulated disk, which keeps a tenth of the removed files for a
+power cut.
+
+A real origin's `/proc/PID/smaps` showed about 1 MiB in the arena of each of the twelve threads that read files all the
+time, and 12 KiB in most of the 32 that publish. One of those reads a file only when an object is put again, and from then
+on it holds the room too. `malloc_trim` leaves the free end of a thread's arena alone, and the trimming limit above let
+it stay at 1 MiB. So memory rose by a step whenever another thread took its turn, and could have risen by 32 MiB.
+
+`node tests/outside/run.mjs local out --soak --seconds 2400 --cuts --retention 60`, one run each, with the same seed. The
+figures are MiB in the first origin: medians of minutes 15 to 20, and 35 to 40.
+
+| Trimming limit | Threads' arenas | Resident | In use, by `mallinfo2` |
+|---|---|---|---|
+| 1 MiB | 12.4, 13.1 | 41.9, 43.2 | 8.7, 9.2 |
+| **128 KiB** | 3.4, 3.6 | 32.9, 33.5 | 8.8, 9.3 |
+
+We have not traced the half megabyte by which memory in use rose in both. The ledger's snapshot was 0.72 to 0.75 MB at
+minutes 39 to 45, and the first run, which went on, was level from minute 38 to 45.
+
+Trimming sooner cost nothing that we could measure. In three alternate runs of `bench/origin.mjs --channels 1 --window 100` on
+tmpfs, the busiest origin took 0.043 to 0.049 cores before and 0.045 to 0.048 after, and a segment's median was 21 to 27 ms
+before and 23 to 25 after. On a shared disk the medians were 29 to 36 and 31 to 49 ms.
