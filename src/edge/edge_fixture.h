@@ -43,6 +43,8 @@ class StandInShield : public http::Handler {
     feed_.append(entry, feed_.state().apply(entry.view()).value());
   }
 
+  timeline::EventId newest_event() const { return feed_.state().channel("match")->newest().id; }
+
   void publish(int rounds = 1, const timeline::Decoding& decoding = {}) {
     for (; rounds > 0; --rounds, ++next_) {
       for (timeline::TrackId track = 0; track < kTracks; ++track) {

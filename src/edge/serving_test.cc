@@ -186,5 +186,18 @@ TEST_F(Serving, UnderPressureRewindsAndRepeatsWaitBehindLiveRequests) {
   for (const auto& answer : answers) EXPECT_EQ(answer->response.value().status, 200);
 }
 
+TEST_F(Serving, AnEventHasNoMediaPlaylistUntilItsMasterHasSettledTheCeiling) {
+  const std::string old = join();
+  shield.commit({timeline::EndEvent{}});
+  shield.commit({timeline::OpenEvent{}, timeline::AddTrack{0}, timeline::AddSegment{0, 0, {{}, 1}, 2s}});
+  world.run_for(2s);
+  const std::string playlist =
+      beside(old.substr(0, old.rfind('/')), fmt::format("{}/0.m3u8", shield.newest_event()));
+  EXPECT_EQ(get(playlist).status, 404);
+  shield.commit({timeline::SetMaster{{.variants = {{0, 1, "BANDWIDTH=1"}}}, true}});
+  world.run_for(2s);
+  EXPECT_EQ(get(playlist).status, 200);
+}
+
 }  // namespace
 }  // namespace tidewave::edge
