@@ -84,8 +84,8 @@ std::optional<Unpublished> find_unpublished(const Claim& claim) {
 }
 
 void note_refusal(ChannelDraft& channel, const Claim& claim) {
-  // An earlier run's playlist has the same names, and its reply does not reach whoever sent the bytes.
-  if (claim.dating() == Claim::Dating::kEarlier) return;
+  // A refusal counts only if it reaches whoever sent the bytes. An earlier run's playlist has the same names.
+  if (claim.listing.abandoned || claim.dating() == Claim::Dating::kEarlier) return;
   const bool lags = lag_of(channel, claim.track, claim.origin) > 0s;
   std::vector<std::pair<std::string, std::uint64_t>> refused;
   for_each_unaccepted(claim, [&](const std::string& path, const FileNote& /*file*/, const Seen& seen) {

@@ -66,6 +66,7 @@ struct Listing {
   bool ended = false;
   timeline::Policy policy;  // For an event that this listing begins.
   bool operator_ends = false;
+  bool abandoned = false;  // Its packager is no longer waiting for the reply.
 
   Sequence next() const { return first + std::ssize(segments); }
   const ListedSegment& at(Sequence sequence) const { return segments[sequence - first]; }

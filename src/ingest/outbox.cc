@@ -119,6 +119,8 @@ void Outbox::attempt(Id id) {
   }
   const bool is_stored = job.stored && scheduler_.now() < *job.stored + kStoredFor;
   if (job.parcel.body && !is_stored) return store(id, *job.parcel.body);
+  if (auto* listing = std::get_if<Listing>(&job.parcel.fact.what))
+    listing->abandoned = !job.responder || job.responder->client_gone();
   publisher_.submit(job.parcel.fact, [this, id](Result<Verdict> verdict) {
     if (!verdict) return retry(id, verdict.error().message);
     conclude(id, *verdict);

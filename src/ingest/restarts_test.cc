@@ -309,6 +309,17 @@ TEST_F(Restarts, TheSecondOfTwoCopiesDoesNotEndARunThatItHasYetToReach) {
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2");
 }
 
+TEST_F(Restarts, ARefusalThatNobodyWaitedForIsGivenAgain) {
+  broadcast(both('a'), 0, 4);
+  broadcast({lo('a')}, 4, 6);
+  wait(1s);
+  hi('a').upload(4);
+  next_is_abandoned = true;
+  EXPECT_EQ(hi('a').list(4), 409);
+  EXPECT_EQ(hi('a').push(5), 409);
+  EXPECT_TRUE(broadcast(both('a'), 6, 7));
+}
+
 TEST_F(Restarts, AStaleUploadAndItsRetryAreNoRestartOnTheSameInput) {
   broadcast({lo('a').at(1)}, 0, 1);
   broadcast({lo('b').at(1)}, 0, 2);

@@ -99,8 +99,9 @@ class Rig {
       response = std::move(given);
       if (on_reply) on_reply(response);
     }
-    bool wants(std::uint64_t /*ticket*/) const override { return true; }
+    bool wants(std::uint64_t /*ticket*/) const override { return !gone; }
 
+    bool gone = false;  // The client has closed its connection.
     http::Response response{.status = 0};
     std::function<void(const http::Response&)> on_reply;
   };
@@ -125,6 +126,7 @@ class Rig {
     const std::string bearer = fmt::format("Bearer {}", kToken);
     headers.insert(headers.end(), {{"Authorization", bearer}, {"Host", "origin.test:8000"}});
     auto reply = std::make_shared<Reply>();
+    reply->gone = std::exchange(next_is_abandoned, false);
     gateways[origin]->handle({method, target, headers, Bytes(std::move(body))}, {reply, 0});
     return reply;
   }
@@ -185,6 +187,7 @@ class Rig {
   Settings settings{.token = {Digest::of(kToken)}};
   std::array<std::unique_ptr<Gateway>, kOrigins> gateways;
   std::string channel = "match";
+  bool next_is_abandoned = false;
 
  private:
   sim::Host& host_ = world.add_host("origins");

@@ -237,6 +237,7 @@ class RoughPackager {
     const bool is_unheard = is_frozen && outage_ == Outage::kBadLink;
     if (const auto delay = is_frozen ? delay_in_outage() : 0s) {
       rig_.world.schedule(*delay, [=, this, request = lane.queue.front()] {
+        rig_.next_is_abandoned = *is_over;
         deliver(request, origin, *is_over || is_unheard, [=] {
           if (!is_unheard) go_on();
         });
