@@ -123,10 +123,9 @@ expects. An empty segment with no mark killed hls.js and stuck Shaka when six ca
 with an empty 200. The timeline still records a plain gap.
 
 At first these forms applied to every event, since nothing stored had changed. That broke promise 3 during an upgrade: an old edge listed a gap
-that a new one held back, or showed as a repeat. Now the origin that begins an event marks it (`Policy::smooth_gaps`), and an unmarked event keeps
-the old text. `tidewave restart` takes the origins last, so no old edge or shield meets a mark. In an upgrade from 0.1.0 on real processes, with sound lost
-half of the time, a viewer that changed edge at each of 917 reloads saw nothing change or go back. One hole is left, for the seconds in which the origins
-restart: an old origin drops a mark that it does not know from its snapshots.
+that a new one held back, or showed as a repeat. Now an event has a [format](playlist-format.md), and one of the first format keeps
+the old text. In an upgrade from 0.1.0 on real processes, with sound lost half of the time, a viewer that changed edge at each of 917 reloads saw
+nothing change or go back.
 
 The fillers' names first held zeros for a checksum. An empty WebVTT segment has no mark to excuse that, so each now has its body's.
 

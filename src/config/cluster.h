@@ -79,6 +79,7 @@ struct Cluster {
   std::string revision;        // A checksum of the text as loaded, which shows copies that differ.
   std::string id;
   bool mutual_tls = false;  // Whether calls between nodes use it.
+  std::uint32_t format = kNewestFormat;
 
   std::map<Role, TokenCheck> node_tokens;  // Recognise calls made by nodes of a role.
   TokenCheck ingest_token;

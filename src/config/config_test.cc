@@ -131,6 +131,7 @@ TEST(Config, AMistakeNamesTheFileTheLineTheSettingAndTheCure) {
       {"max_viewers = 100", "max_viewers 100", "c.toml:5: not valid TOML"},
       {"\"90 min\"", "90", "c.toml:9: `session_lifetime` must be a time in ms, s, min or h"},
       {"\\[edge\\]", "[edges]", "c.toml:4: `edges` is not a setting of this table; did you mean `edge`?"},
+      {"mutual_tls = false", "format = 99", "c.toml:2: `format` must be a whole number from 1 to"},
       {"port = 14", "port = 12", "c.toml:61: e0 already has the port 12 of 127.0.0.1; choose another `port`"},
       {"port = 14", "port = 70000", "c.toml:61: `port` must be a whole number from 1 to 65535"},
       {"port = 14", "", "c.toml:57: `port` is missing"},
@@ -191,6 +192,14 @@ TEST_F(ConfigFile, SavingLosesNothing) {
   EXPECT_EQ(again.settings, cluster.settings);
   EXPECT_EQ(again.channels, cluster.channels);
   EXPECT_EQ(again.channel_defaults, cluster.channel_defaults);
+}
+
+TEST_F(ConfigFile, AFileThatNamesNoFormatKeepsTheFirst) {
+  const Cluster cluster = load_text(sample());
+  EXPECT_EQ(cluster.format, kFirstFormat);
+  ASSERT_TRUE(save(cluster));
+  EXPECT_THAT(read_file(file_).value(), Not(HasSubstr("format")));
+  EXPECT_EQ(load_text("format = 2\n" + sample()).format, 2);
 }
 
 TEST_F(ConfigFile, AnEditKeepsCommentsAndTheOriginsOrder) {

@@ -151,6 +151,8 @@ Result<Cluster> parse(const std::filesystem::path& file, std::string text) {
   cluster.revision = revision_of(toml->text);
   cluster.id = read_name(root, "id");
   cluster.mutual_tls = root.flag("mutual_tls", true);
+  cluster.format =
+      static_cast<std::uint32_t>(root.number("format", {kFirstFormat, kNewestFormat}, kFirstFormat));
   cluster.admin_key = read_admin_key(root);
   read_settings_tables(root, cluster);
   read_token_checks(root.table("token_checksums"), cluster);

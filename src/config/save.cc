@@ -70,6 +70,7 @@ Result<> save(const Cluster& cluster) {
       "# A Tidewave cluster. This file holds no secret, and every machine has the same copy.\n"
       "# `tidewave reference settings` lists the settings. After an edit, run `tidewave reload`.\n\n";
   text += line("id", cluster.id) + line("mutual_tls", cluster.mutual_tls);
+  if (cluster.format != kFirstFormat) text += line("format", std::int64_t{cluster.format});
   text += line("admin_public_key", cluster.admin_key.hex());
   text += settings_tables(cluster) + token_table(cluster);
   for (const NodeConfig& node : cluster.nodes) text += to_toml(node);

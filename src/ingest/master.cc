@@ -116,7 +116,7 @@ std::optional<StreamClock> publish_master(ChannelDraft& channel, bool may_wait) 
     part.master = sole_variant(*event->tracks.front());
   }
   if (!event->master || *event->master != part.master)
-    channel.emit(timeline::SetMaster{std::move(part.master), !event->master});
+    channel.emit(timeline::SetMaster{std::move(part.master)});
   return std::nullopt;
 }
 

@@ -239,8 +239,7 @@ timeline::Policy policy_of(const ChannelSettings& settings, Duration packagers_t
       .rewind_window = settings.rewind_window,
       .retention = settings.retention,
       .hold_back = settings.hold_back,
-      .smooth_gaps = true,
-      .dates_add_up = true};
+      .format = settings.format};
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ namespace tidewave::ingest {
 
 // All but the last two take effect when an event begins.
 struct ChannelSettings {
+  std::uint32_t format = kNewestFormat;  // The cluster's, so it is not described.
   Duration delta = 300ms;
   Duration live_window = 30s;
   Duration rewind_window = 600s;

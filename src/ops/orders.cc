@@ -31,7 +31,7 @@ Result<> all_succeeded(const NodeList& nodes, const AdminClient::Replies& replie
   return fail("{}: {}", names_of(failed), first->error().message);
 }
 
-// Origins go last, so that whatever reads the timeline is upgraded before anything new is written to it.
+// Origins go last, so that a program that does not start is found on a node that matters less.
 std::vector<NodeList> restart_rounds(const NodeList& nodes) {
   std::vector<NodeList> rounds;
   const auto one_at_a_time = [&](Role role) {

@@ -130,8 +130,8 @@ class EventEditor {
   Result<> apply(const SetMaster& change) {
     if (!names_only_playing_tracks(change.master, event_))
       return fail("the master names a track with no segment");
-    const Number from =
-        change.lowers_listed && !event_.master ? first_common(event_, change.master) : event_.frontier();
+    const bool from_start = event_.policy.lowers_from_start() && !event_.master;
+    const Number from = from_start ? first_common(event_, change.master) : event_.frontier();
     event_.master = std::make_shared<Master>(change.master);
     for (const auto& [site, ceiling] : ceilings_) lower(event_, site, ceiling.in_force(), from);
     return {};
@@ -199,7 +199,7 @@ class EventEditor {
       return fail("number {} is not the next of track {}", number, id);
     }
     if (!sane(slot.duration)) return fail("segment {} of track {} has no sensible duration", number, id);
-    if (event_.policy.dates_add_up) round_to_add_up(slot, find(id, number - 1));
+    if (event_.policy.dates_add_up()) round_to_add_up(slot, find(id, number - 1));
     slot.position = stamp_.position;
     slot.added = stamp_.clock;
     Track& track = own(event_.tracks[id]);

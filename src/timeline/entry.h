@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/digest.h"
+#include "base/fleet.h"
 #include "base/time.h"
 
 namespace tidewave::timeline {
@@ -87,11 +88,14 @@ struct Policy {
   Duration rewind_window = 600s;  // Zero: there is no rewind playlist.
   Duration retention = 600s;      // The least time for which a segment stays after it was published.
   Duration hold_back{};  // How far behind live players should stay. Never less than three target durations.
-  // Whether playlists show gaps as gaps.h says. The first release knows no such form, so its events keep a
-  // plain EXT-X-GAP, and old and new edges write the same text for them.
-  bool smooth_gaps = false;
-  // Whether listed dates and durations are rounded so that they add up. The first release rounds each alone.
-  bool dates_add_up = false;
+  std::uint32_t format = kFirstFormat;
+
+  // Gaps show as gaps.h says, and not as a plain EXT-X-GAP.
+  bool smooths_gaps() const { return format >= 2; }
+  // Listed dates and durations are rounded so that they add up, and not each alone.
+  bool dates_add_up() const { return format >= 2; }
+  // A ceiling also covers what the tracks list before the first master, which nobody has seen.
+  bool lowers_from_start() const { return format >= 2; }
 
   // How much a playlist lists: never less than players need in order to start.
   Duration listed_span(bool rewind) const;
@@ -144,9 +148,6 @@ struct AddTrack {
 // names must list something.
 struct SetMaster {
   Master master;
-  // Ceilings then hold for what the tracks already list too. For an event's first master, as nobody has seen
-  // that.
-  bool lowers_listed = false;
 };
 
 // Publishes a track's next segment.

@@ -31,7 +31,7 @@ Shown filled_with(std::string_view body, const Slot& gap) {
 
 Number listable_end(const Event& event, TrackId track) {
   const Track& slots = *event.tracks[track];
-  if (!event.policy.smooth_gaps) return slots.next;
+  if (!event.policy.smooths_gaps()) return slots.next;
   for (Number end = slots.next; end > slots.first && slots.next - end <= kMostHeldGaps; --end) {
     if (!needs_mark(slots.at(end - 1))) return end;
   }
@@ -42,7 +42,7 @@ Shown shown_at(const Event& event, TrackId track, Number number) {
   const Track& slots = *event.tracks[track];
   const Slot& slot = slots.at(number);
   if (slot.kind != Slot::Kind::kGap) return {slot.object};
-  if (!event.policy.smooth_gaps) return {slot.object, true};
+  if (!event.policy.smooths_gaps()) return {slot.object, true};
   if (!needs_mark(slot)) return filled_with("WEBVTT\n\n", slot);
   return repeats_last(event, slots, number) ? Shown{slots.at(number - 1).object} : filled_with("", slot);
 }

@@ -1,5 +1,5 @@
 // How playlists show a number for which a track has no bytes, so that every real player gets past it.
-// Each answer is final by the time that the gap is listed. Without Policy::smooth_gaps, a gap is listed at
+// Each answer is final by the time that the gap is listed. In the first format, a gap is listed at
 // once, with EXT-X-GAP, and its URL gives nothing.
 #pragma once
 

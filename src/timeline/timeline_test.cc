@@ -21,7 +21,7 @@ Object object_of(std::string_view content, Format format = Format::kTs) {
 // One channel with three variants, of 1, 2 and 3 Mbit/s.
 class Broadcast {
  public:
-  explicit Broadcast(Policy policy = {.smooth_gaps = true}) {
+  explicit Broadcast(Policy policy = {.format = kNewestFormat}) {
     commit({OpenEvent{policy}, AddTrack{0}, AddTrack{1}, AddTrack{2}});
     publish_round();
     Master master;
@@ -215,7 +215,7 @@ TEST(MasterPlaylist, ShortensTheLadderAndSeparatesPathways) {
 
 // The last entries of 48 kHz sound, dated as ffmpeg does it, with an outage of 0.5 s before the last.
 std::string dated_sound(bool dates_add_up) {
-  Broadcast match({.live_window = 8s, .dates_add_up = dates_add_up});
+  Broadcast match({.live_window = 8s, .format = dates_add_up ? kNewestFormat : kFirstFormat});
   for (const Duration date : {10'000ms, 12'005ms, 14'010ms, 16'016ms, 18'521ms}) {
     AddSegment segment = match.next_segment(0, 2'005'333us);
     segment.date = WallTime(date);
@@ -236,7 +236,7 @@ TEST(MediaPlaylist, DatesAndDurationsAddUpExceptAtAJumpOrInAnEventOfTheFirstRele
 }
 
 TEST(MediaPlaylist, WholeMillisecondsStayAsThePackagerSentThem) {
-  Broadcast match({.dates_add_up = true});
+  Broadcast match({.format = kNewestFormat});
   for (const Duration date : {10'000ms, 12'001ms}) {
     AddSegment segment = match.next_segment(0);
     segment.date = WallTime(date);
@@ -322,7 +322,7 @@ std::map<Number, std::string> entries_of(const Event& event, const View& view) {
 }
 
 RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ()) {
-  Broadcast match({.live_window = 6s, .rewind_window = 0s, .retention = 0s, .smooth_gaps = true});
+  Broadcast match({.live_window = 6s, .rewind_window = 0s, .retention = 0s, .format = kNewestFormat});
   const View view{2, "north"};
   for (int step = 0; step < 200; ++step) {
     const State earlier = match.state;

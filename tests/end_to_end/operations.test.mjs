@@ -10,6 +10,7 @@ import { promisify } from "node:util";
 import { Cluster } from "./support/cluster.mjs";
 import { Operator, printed } from "./support/operator.mjs";
 import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
+import { Session } from "./support/viewer.mjs";
 
 /** @param {Cluster} cluster */
 function withOperator(cluster) {
@@ -189,6 +190,41 @@ test("a restart runs the program that is installed now, in the same process", as
   assert.doesNotMatch(report, /Restarting origin.*Restarting (shield|edge)/s, "origins go last");
   await printed(edge.child, /upgraded/);
   for (const node of cluster.nodes) assert.ok(node.child?.running, node.log);
+});
+
+test("only events that begin after the format was raised take the new form", async (t) => {
+  const { cluster, operator } = await runningCluster(t);
+  /** Sends segments that do not last whole milliseconds, and gives the durations that are then listed. */
+  const listedDurations = async (
+    /** @type {string} */ channel,
+    /** @type {number} */ from,
+    /** @type {number} */ to,
+  ) => {
+    await cluster.put(`${channel}/master.m3u8`, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nv.m3u8\n");
+    for (let number = from; number < to; number++) {
+      await cluster.put(`${channel}/v${number}.ts`, `${channel} ${number}`);
+      const entries = Array.from(
+        { length: number + 1 },
+        (_, each) => `#EXTINF:2.005333,\nv${each}.ts\n`,
+      ).join("");
+      await cluster.put(
+        `${channel}/v.m3u8`,
+        `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PROGRAM-DATE-TIME:2027-01-01T20:00:00Z\n${entries}`,
+      );
+    }
+    const session = await Session.join(cluster.masterUrl(channel));
+    await session.watchUntil("every segment", ({ entries }) => entries.length >= to);
+    return new Set(session.all[0].entries.map(({ duration }) => duration));
+  };
+  const newest = await readFile(cluster.config, "utf8");
+  await writeFile(cluster.config, newest.replace("format = 2\n", ""));
+  await operator.run("tidewave reload");
+  assert.deepEqual(await listedDurations("early", 0, 4), new Set([2.005]));
+
+  await writeFile(cluster.config, newest);
+  await operator.run("tidewave reload");
+  assert.deepEqual(await listedDurations("early", 4, 8), new Set([2.005]));
+  assert.deepEqual(await listedDurations("late", 0, 4), new Set([2.005, 2.006]));
 });
 
 test("a blocked log holds up neither requests nor the exit", async (t) => {
