@@ -9,6 +9,7 @@ SEEDS ?= 200
 END_TO_END ?= $(wildcard tests/end_to_end/*.test.mjs)
 
 CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
+JS_FILES = 'src/**/*.js' 'tests/**/*.mjs'
 
 .PHONY: all run demo bench test unit-test end-to-end-test everything lint format docs package configure clean
 .NOTPARALLEL:
@@ -40,6 +41,7 @@ end-to-end-test: needs-test all
 
 lint: needs-lint configure
 	@clang-format --dry-run --Werror $(CXX_FILES)
+	npx prettier --log-level warn --check $(JS_FILES)
 	npx eslint .
 	npx tsc
 	@printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -P $(JOBS) -n 1 clang-tidy -p $(BUILD) --quiet \
@@ -47,7 +49,7 @@ lint: needs-lint configure
 
 format: needs-lint node_modules/.complete
 	@clang-format -i $(CXX_FILES)
-	npx prettier --log-level warn --write 'src/**/*.js' 'tests/**/*.mjs'
+	npx prettier --log-level warn --write $(JS_FILES)
 
 docs: all
 	for page in settings metrics commands; do $(BUILD)/tidewave reference $$page > docs/reference/$$page.md; done

@@ -62,7 +62,10 @@ class Packager {
    * @param {string | Buffer} body
    */
   async put(name, body) {
-    assert.deepEqual(await this.cluster.put(`final/${name}`, body, this.cluster.origins[0], OWN_KEY), { status: 200, text: "" });
+    assert.deepEqual(await this.cluster.put(`final/${name}`, body, this.cluster.origins[0], OWN_KEY), {
+      status: 200,
+      text: "",
+    });
   }
 
   /**
@@ -95,12 +98,16 @@ class Packager {
       const plain = await content(this.cluster, rendition, second);
       const iv = Buffer.from(this.numberAt(second).toString(16).padStart(32, "0"), "hex");
       const cipher = createCipheriv("aes-128-cbc", key.bytes, iv);
-      await this.put(this.fileName(rendition, second), rendition === "text" ? plain : Buffer.concat([cipher.update(plain), cipher.final()]));
+      await this.put(
+        this.fileName(rendition, second),
+        rendition === "text" ? plain : Buffer.concat([cipher.update(plain), cipher.final()]),
+      );
       const lines = [
         `#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:${this.numberAt(oldest)}`,
         `#EXT-X-PROGRAM-DATE-TIME:${new Date(KICK_OFF + oldest * 1000).toISOString()}`,
       ];
-      for (let listed = oldest; listed <= second; listed++) lines.push(...this.entry(rendition, listed).map(String));
+      for (let listed = oldest; listed <= second; listed++)
+        lines.push(...this.entry(rendition, listed).map(String));
       await this.put(`${rendition}.m3u8`, lines.join("\n"));
     }
   }
@@ -112,7 +119,8 @@ class Packager {
  * @param {number} second
  */
 async function content(cluster, rendition, second) {
-  if (rendition !== "text") return readFile(cluster.workspace.path(`${RENDITIONS.indexOf(rendition)}-${second}.ts`));
+  if (rendition !== "text")
+    return readFile(cluster.workspace.path(`${RENDITIONS.indexOf(rendition)}-${second}.ts`));
   const time = `00:${`${second}`.padStart(2, "0")}`;
   return Buffer.from(`WEBVTT\n\n${time}.000 --> ${time}.900\nSecond ${second}\n`);
 }
@@ -131,7 +139,16 @@ async function decrypt({ key, bytes, url }) {
 test("a sports broadcast stays right through sliding, a restart and lowering", async (t) => {
   const [cluster, page] = await Promise.all([Cluster.start(t, { shields: 1, toml: CONFIG }), openPage(t)]);
   const cut = words("-map 0 -c copy -f hls -hls_time 1 -hls_list_size 0 -var_stream_map");
-  await cluster.workspace.start([...FFMPEG, "-i", await makeClip(cluster.workspace, END + 1), ...cut, "v:0 v:1 a:0 a:1", "%v-.m3u8"]).finished();
+  await cluster.workspace
+    .start([
+      ...FFMPEG,
+      "-i",
+      await makeClip(cluster.workspace, END + 1),
+      ...cut,
+      "v:0 v:1 a:0 a:1",
+      "%v-.m3u8",
+    ])
+    .finished();
   const site = /site = "(.*)"/.exec(await readFile(cluster.config, "utf8"))?.[1] ?? "";
   assert.equal((await cluster.put("final/master.m3u8", MASTER)).status, 401);
 
@@ -141,13 +158,20 @@ test("a sports broadcast stays right through sliding, a restart and lowering", a
   const session = await Session.join(cluster.masterUrl("final"));
   for (let second = 1; second < END; second++) {
     if (second === RESTART) packager = new Packager(cluster, second, 5000);
-    if (second === LOWERED || second === RAISED) await cluster.command("ceiling", site, second === LOWERED ? "100k" : "0");
+    if (second === LOWERED || second === RAISED)
+      await cluster.command("ceiling", site, second === LOWERED ? "100k" : "0");
     await packager.push(second);
     await session.watchUntil(`second ${second}`, ({ entries }) => entries.length > second);
     if (second === AD_ENDS - 1) {
       for (const { playlist } of session.all) {
-        assert.ok((playlist?.mediaSequence ?? 0) > AD_BEGINS, "the break's first segment should have slid out");
-        assert.deepEqual(playlist?.dateRanges?.map(({ id }) => id), ["break"]);
+        assert.ok(
+          (playlist?.mediaSequence ?? 0) > AD_BEGINS,
+          "the break's first segment should have slid out",
+        );
+        assert.deepEqual(
+          playlist?.dateRanges?.map(({ id }) => id),
+          ["break"],
+        );
       }
     }
   }
@@ -158,9 +182,15 @@ test("a sports broadcast stays right through sliding, a restart and lowering", a
     assert.deepEqual([entries.length, discontinuities, playlist?.dateRanges], [END, [RESTART], []]);
     for (const [second, entry] of entries.entries()) {
       const lowered = RENDITIONS[index] === "hi" && second >= LOWERED && second < RAISED;
-      assert.deepEqual(await decrypt(entry), await content(cluster, lowered ? "lo" : RENDITIONS[index], second));
+      assert.deepEqual(
+        await decrypt(entry),
+        await content(cluster, lowered ? "lo" : RENDITIONS[index], second),
+      );
       assert.equal(entry.programDateTime, KICK_OFF + second * 1000);
-      assert.deepEqual([entry.cueOut, entry.cueIn], [second === AD_BEGINS ? "6" : undefined, second === AD_ENDS ? "" : undefined]);
+      assert.deepEqual(
+        [entry.cueOut, entry.cueIn],
+        [second === AD_BEGINS ? "6" : undefined, second === AD_ENDS ? "" : undefined],
+      );
     }
   }
 
@@ -169,7 +199,9 @@ test("a sports broadcast stays right through sliding, a restart and lowering", a
     const { hls } = /** @type {any} */ (window);
     hls.audioTrack = 1;
     hls.media.playbackRate = 4;
-    return [hls.audioTracks, hls.subtitleTracks].map((tracks) => tracks.map((/** @type {any} */ { lang }) => lang));
+    return [hls.audioTracks, hls.subtitleTracks].map((tracks) =>
+      tracks.map((/** @type {any} */ { lang }) => lang),
+    );
   });
   assert.deepEqual(offered, [["en", "fr"], ["en"]]);
   const { time, audioBytes } = await player.until("the end", ({ ended }) => ended);
@@ -186,12 +218,16 @@ async function playInFrench({ library, url }) {
   page.seen = new Set();
   video.ontimeupdate = () => {
     for (const track of video.textTracks) {
-      for (const cue of track.cues ?? []) page.seen.add(`${/** @type {VTTCue} */ (cue).text} at ${Math.round(cue.startTime)}`);
+      for (const cue of track.cues ?? [])
+        page.seen.add(`${/** @type {VTTCue} */ (cue).text} at ${Math.round(cue.startTime)}`);
     }
   };
   if (library === "hls.js") {
     const hls = new page.Hls({ audioPreference: { lang: "fr" } });
-    hls.on(page.Hls.Events.ERROR, (/** @type {string} */ _, /** @type {any} */ error) => error.fatal && page.seen.add(error.details));
+    hls.on(
+      page.Hls.Events.ERROR,
+      (/** @type {string} */ _, /** @type {any} */ error) => error.fatal && page.seen.add(error.details),
+    );
     hls.loadSource(url);
     hls.attachMedia(video);
   } else {
@@ -209,7 +245,9 @@ test("a broadcast in 6 s segments stays right through lost sound, lost subtitles
   const [cluster, newPage] = await Promise.all([Cluster.start(t, { shields: 1 }), openBrowser(t)]);
   const { workspace } = cluster;
   const cut = words("-map 0 -c copy -f hls -hls_time 6 -hls_list_size 0 -var_stream_map");
-  await workspace.start([...FFMPEG, "-i", await makeClip(workspace, 24), ...cut, "v:0 v:1 a:0 a:1", "%v-.m3u8"]).finished();
+  await workspace
+    .start([...FFMPEG, "-i", await makeClip(workspace, 24), ...cut, "v:0 v:1 a:0 a:1", "%v-.m3u8"])
+    .finished();
   const OUTAGE = 10;
   /** The packager loses French and the subtitles at number 1, and dies before it has sent French at number 3. */
   const runs = [
@@ -220,18 +258,27 @@ test("a broadcast in 6 s segments stays right through lost sound, lost subtitles
     await cluster.put("derby/master.m3u8", MASTER);
     for (let number = 0; number < count; number++) {
       for (const [track, rendition] of RENDITIONS.entries()) {
-        const nameOf = (/** @type {number} */ each) => `${rendition}${each}.${rendition === "text" ? "vtt" : "ts"}`;
+        const nameOf = (/** @type {number} */ each) =>
+          `${rendition}${each}.${rendition === "text" ? "vtt" : "ts"}`;
         if (nameOf(number) === unsent) continue;
         const [from, to] = [1, 5].map((second) => `00:${`${6 * number + second}`.padStart(2, "0")}.000`);
         const subtitles = `WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.000,MPEGTS:126000\n\n${from} --> ${to}\n${began + 6 * number}\n`;
-        const body = rendition === "text" ? subtitles : await readFile(workspace.path(`${track}-${number}.ts`));
+        const body =
+          rendition === "text" ? subtitles : await readFile(workspace.path(`${track}-${number}.ts`));
         if (!lost?.includes(nameOf(number))) await cluster.put(`derby/${nameOf(number)}`, body);
-        const entries = Array.from({ length: number + 1 }, (_, each) => `#EXTINF:6,\n${nameOf(each)}\n`).join("");
+        const entries = Array.from({ length: number + 1 }, (_, each) => `#EXTINF:6,\n${nameOf(each)}\n`).join(
+          "",
+        );
         const date = new Date(KICK_OFF + began * 1000).toISOString();
-        await cluster.put(`derby/${rendition}.m3u8`, `#EXTM3U\n#EXT-X-TARGETDURATION:6\n#EXT-X-PROGRAM-DATE-TIME:${date}\n${entries}`);
+        await cluster.put(
+          `derby/${rendition}.m3u8`,
+          `#EXTM3U\n#EXT-X-TARGETDURATION:6\n#EXT-X-PROGRAM-DATE-TIME:${date}\n${entries}`,
+        );
       }
     }
-    await (await Session.join(cluster.masterUrl("derby"))).watchUntil("the losses", ({ entries }) => entries.length >= 3);
+    await (
+      await Session.join(cluster.masterUrl("derby"))
+    ).watchUntil("the losses", ({ entries }) => entries.length >= 3);
   }
   await cluster.command("end", "derby");
 
@@ -240,7 +287,9 @@ test("a broadcast in 6 s segments stays right through lost sound, lost subtitles
   await session.watchToEnd();
   for (const { playlist, entries, discontinuities } of session.all) {
     assert.deepEqual([playlist?.targetDuration, discontinuities], [6, [4]]);
-    const seconds = entries.map(({ dateTimeObject }) => dateTimeObject && (dateTimeObject.getTime() - KICK_OFF) / 1000);
+    const seconds = entries.map(
+      ({ dateTimeObject }) => dateTimeObject && (dateTimeObject.getTime() - KICK_OFF) / 1000,
+    );
     assert.deepEqual(seconds, [0, 6, 12, 18, 24 + OUTAGE, 30 + OUTAGE, 36 + OUTAGE]);
   }
   const [french, text] = [session.audio[1], session.subtitles[0]];
@@ -253,7 +302,11 @@ test("a broadcast in 6 s segments stays right through lost sound, lost subtitles
     await page.addScriptTag({ path: join(ROOT, "node_modules", SCRIPTS[library]) });
     await page.evaluate(playInFrench, { library, url });
     await until(`${library} to end`, () => page.evaluate('document.querySelector("video").ended'));
-    assert.deepEqual(await page.evaluate("[...seen].sort()"), ["0 at 1", "12 at 13", "18 at 19", "34 at 25", "40 at 31", "46 at 37"], library);
+    assert.deepEqual(
+      await page.evaluate("[...seen].sort()"),
+      ["0 at 1", "12 at 13", "18 at 19", "34 at 25", "40 at 31", "46 at 37"],
+      library,
+    );
   });
   await Promise.all(plays);
 });

@@ -23,7 +23,9 @@ test("no kind of request adds an origin fetch", async (t) => {
 
   await t.test("query strings, no-cache and ranges, from a herd", async () => {
     const headers = [{ "Cache-Control": "no-cache", Pragma: "no-cache" }, { Range: "bytes=0-" }];
-    const herd = Array.from({ length: 120 }, (_, n) => ask(`${onEdge(n % 3)}?n=${n}`, { headers: headers[n % 2] }));
+    const herd = Array.from({ length: 120 }, (_, n) =>
+      ask(`${onEdge(n % 3)}?n=${n}`, { headers: headers[n % 2] }),
+    );
     for (const reply of await Promise.all(herd)) assert.deepEqual(reply.body, bytes);
     assert.equal(await originFetches(), before);
   });

@@ -96,7 +96,10 @@ test("an edge's HTTP", async (t) => {
     ];
     for (const [status, url, options] of cases) {
       const reply = await ask(url, options);
-      const stream = connection.request({ ":path": url.replace(edge.url, ""), ":method": options?.method ?? "GET", ...options?.headers }, { endStream: status !== 413 });
+      const stream = connection.request(
+        { ":path": url.replace(edge.url, ""), ":method": options?.method ?? "GET", ...options?.headers },
+        { endStream: status !== 413 },
+      );
       const [headers] = await once(stream, "response");
       assert.deepEqual([reply.status, reply.headers["access-control-allow-origin"]], [status, "*"]);
       assert.deepEqual([headers[":status"], headers["access-control-allow-origin"]], [status, "*"]);
@@ -108,7 +111,10 @@ test("an edge's HTTP", async (t) => {
   await t.test("a session goes on over HTTPS, and a bad certificate on reload changes nothing", async () => {
     const secure = segment.replace(edge.url, `${edge.entry.tls_url}`);
     assert.deepEqual((await ask(secure, { ca })).body, bytes);
-    await assert.rejects(editAndReload(cluster, "secrets/https.pem", () => "spoilt"), /https\.pem/);
+    await assert.rejects(
+      editAndReload(cluster, "secrets/https.pem", () => "spoilt"),
+      /https\.pem/,
+    );
     assert.deepEqual((await ask(secure, { ca })).body, bytes);
   });
 });
@@ -116,13 +122,20 @@ test("an edge's HTTP", async (t) => {
 test("an edge on four loops makes one fetch, and logs no secret", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1 });
   const [edge] = cluster.edges;
-  await editAndReload(cluster, "cluster.toml", (text) => text.replace("loops = 1", "loops = 4\naccess_log = true"));
+  await editAndReload(cluster, "cluster.toml", (text) =>
+    text.replace("loops = 1", "loops = 4\naccess_log = true"),
+  );
   const { playlist, segment, bytes } = await (await RandomChannel.start(cluster)).join();
   await edge.restart();
 
-  const replies = await Promise.all(Array.from({ length: 40 }, (_, index) => ask(`${segment}?entry=secret${index}`)));
+  const replies = await Promise.all(
+    Array.from({ length: 40 }, (_, index) => ask(`${segment}?entry=secret${index}`)),
+  );
   for (const reply of replies) assert.deepEqual(reply.body, bytes);
-  assert.equal(replies.filter((reply) => reply.headers["cache-status"] === "tidewave; fwd=uri-miss").length, 1);
+  assert.equal(
+    replies.filter((reply) => reply.headers["cache-status"] === "tidewave; fwd=uri-miss").length,
+    1,
+  );
 
   await until("the access log", () => edge.log.split('"message":"request"').length > replies.length);
   const token = playlist.split("/s/")[1].split("/")[0];

@@ -14,7 +14,8 @@ import { readPlaylist } from "./support/viewer.mjs";
 
 /** The manual's few lines for a web backend, as they stand there. */
 async function documentedEntryMaker() {
-  const source = (await readFile(join(ROOT, "docs/sessions.md"), "utf8")).match(/```js\n([^]*?)```/)?.[1] ?? "";
+  const source =
+    (await readFile(join(ROOT, "docs/sessions.md"), "utf8")).match(/```js\n([^]*?)```/)?.[1] ?? "";
   return (await import(`data:text/javascript,${encodeURIComponent(source)}`)).makeEntry;
 }
 
@@ -23,12 +24,18 @@ async function documentedEntryMaker() {
  * @param {object} claims
  */
 function signedEntry(key, claims, alg = "HS256") {
-  const signed = [{ alg }, claims].map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
+  const signed = [{ alg }, claims]
+    .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
+    .join(".");
   return `${signed}.${createHmac("sha256", key).update(signed).digest("base64url")}`;
 }
 
 /** @param {string} url */
-const isRefusingConnections = (url) => ask(url).then(() => false, (error) => error.code === "ECONNREFUSED");
+const isRefusingConnections = (url) =>
+  ask(url).then(
+    () => false,
+    (error) => error.code === "ECONNREFUSED",
+  );
 
 describe("sessions", { concurrency: true }, () => {
   test("a paid channel takes standard entries only, and its keys rotate with nobody dropped", async (t) => {
@@ -36,7 +43,9 @@ describe("sessions", { concurrency: true }, () => {
     const channel = await RandomChannel.start(cluster, "match", 3, "encrypted");
     const free = await (await RandomChannel.start(cluster, "free")).join();
     const master = cluster.masterUrl("match");
-    const key = (await readFile(cluster.workspace.path("cluster/secrets/entry.keys"), "utf8")).match(/^\w+$/m)?.[0] ?? "";
+    const key =
+      (await readFile(cluster.workspace.path("cluster/secrets/entry.keys"), "utf8")).match(/^\w+$/m)?.[0] ??
+      "";
     const fromCommand = (await cluster.command("entry", "match", "--edge-url", cluster.edges[0].url)).trim();
     const paid = await channel.join(fromCommand);
     await listed(`${master}?entry=${(await documentedEntryMaker())(key, "match")}`);
@@ -54,7 +63,10 @@ describe("sessions", { concurrency: true }, () => {
       signedEntry(key, ["match"]),
     ];
     for (const entry of bad) assert.equal((await ask(`${master}?entry=${entry}`)).status, 403, entry);
-    const decryptionKey = new URL(`${(await readPlaylist(paid.playlist)).segments[0].key?.uri}`, paid.playlist).href;
+    const decryptionKey = new URL(
+      `${(await readPlaylist(paid.playlist)).segments[0].key?.uri}`,
+      paid.playlist,
+    ).href;
     assert.match(`${(await ask(decryptionKey)).headers["cache-control"]}`, /^private/);
     for (const url of [paid.playlist, paid.segment, decryptionKey]) {
       for (const token of [free.playlist.split("/s/")[1].split("/")[0], "none"]) {
@@ -63,7 +75,11 @@ describe("sessions", { concurrency: true }, () => {
     }
 
     for (const file of ["entry", "session"]) {
-      await editAndReload(cluster, `secrets/${file}.keys`, (keys) => `${"0123456789abcdef".repeat(4)}\n${keys}`);
+      await editAndReload(
+        cluster,
+        `secrets/${file}.keys`,
+        (keys) => `${"0123456789abcdef".repeat(4)}\n${keys}`,
+      );
     }
     assert.deepEqual((await ask(paid.segment)).body, paid.bytes);
     const later = await channel.join(fromCommand);
@@ -72,7 +88,10 @@ describe("sessions", { concurrency: true }, () => {
   });
 
   test("a session expires", async (t) => {
-    const cluster = await Cluster.start(t, { shields: 1, toml: '[channels.match]\nsession_lifetime = "10s"\n' });
+    const cluster = await Cluster.start(t, {
+      shields: 1,
+      toml: '[channels.match]\nsession_lifetime = "10s"\n',
+    });
     const { playlist, segment } = await (await RandomChannel.start(cluster)).join();
     await until("the session to expire", async () => (await ask(playlist)).status === 403);
     assert.match((await ask(segment)).text, /the session has expired/);
@@ -83,7 +102,8 @@ describe("sessions", { concurrency: true }, () => {
     const [edge] = cluster.edges;
     const { playlist } = await (await RandomChannel.start(cluster)).join();
     const right = await readFile(cluster.config, "utf8");
-    const reloadEdge = (/** @type {string} */ text) => writeFile(cluster.config, text).then(() => edge.child?.process.kill("SIGHUP"));
+    const reloadEdge = (/** @type {string} */ text) =>
+      writeFile(cluster.config, text).then(() => edge.child?.process.kill("SIGHUP"));
     const deadEnd = createServer((connection) => connection.destroy());
     await once(deadEnd.listen(0, "127.0.0.1"), "listening");
     t.after(() => deadEnd.close());
@@ -98,9 +118,13 @@ describe("sessions", { concurrency: true }, () => {
   test("a full edge refuses newcomers, and takes its neighbour's viewers", async (t) => {
     const cluster = await Cluster.start(t, { shields: 1, edges: 2, init: ["--edge-max-viewers", "20"] });
     const [full, neighbour] = cluster.edges;
-    const { segment, bytes } = await (await RandomChannel.start(cluster)).join(cluster.masterUrl("match", neighbour));
+    const { segment, bytes } = await (
+      await RandomChannel.start(cluster)
+    ).join(cluster.masterUrl("match", neighbour));
     const replies = await Promise.all(Array.from({ length: 40 }, () => ask(cluster.masterUrl("match"))));
-    const refusals = replies.filter((reply) => reply.status === 503 && Number(reply.headers["retry-after"]) > 0);
+    const refusals = replies.filter(
+      (reply) => reply.status === 503 && Number(reply.headers["retry-after"]) > 0,
+    );
     assert.equal(refusals.length, 40 - 17);
     assert.deepEqual((await ask(segment.replace(neighbour.url, full.url))).body, bytes);
     await until("a place to be free again", () => listed(cluster.masterUrl("match")));
@@ -110,7 +134,9 @@ describe("sessions", { concurrency: true }, () => {
     const cluster = await Cluster.start(t, { shields: 1, edges: 2 });
     const [edge, backup] = cluster.edges;
     await RandomChannel.start(cluster);
-    await editAndReload(cluster, "cluster.toml", (text) => text.replace("[edge]", `[edge]\nbackup_url = "${backup.url}"`));
+    await editAndReload(cluster, "cluster.toml", (text) =>
+      text.replace("[edge]", `[edge]\nbackup_url = "${backup.url}"`),
+    );
     const master = await readPlaylist(cluster.masterUrl("match"));
     const [, redundant] = await listed(master.url);
     assert.ok(redundant.startsWith(backup.url));

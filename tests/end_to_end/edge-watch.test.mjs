@@ -8,7 +8,10 @@ import { documentedCommand } from "./support/media.mjs";
 import { until } from "./support/process.mjs";
 
 test("the watch page waits for its channel, plays it, and shows a ceiling come and go", async (t) => {
-  const [cluster, page] = await Promise.all([Cluster.start(t, { toml: "[channels.match]\nrequire_entry = true\n" }), openPage(t)]);
+  const [cluster, page] = await Promise.all([
+    Cluster.start(t, { toml: "[channels.match]\nrequire_entry = true\n" }),
+    openPage(t),
+  ]);
   const [edge] = cluster.edges;
   /** @type {string[]} */
   const faults = [];
@@ -23,7 +26,9 @@ test("the watch page waits for its channel, plays it, and shows a ceiling come a
   await shows("state", /Waiting for the channel/);
   cluster.workspace.start(await documentedCommand("docs/encoders.md", "ffmpeg, MPEG-TS"), {
     TOKEN: cluster.token,
-    ...Object.fromEntries(cluster.origins.map((origin, index) => [`ORIGIN${index}`, new URL(origin.url).host])),
+    ...Object.fromEntries(
+      cluster.origins.map((origin, index) => [`ORIGIN${index}`, new URL(origin.url).host]),
+    ),
   });
   await shows("state", /Playing/);
   await shows("buffer", /^[1-9][\d.]* s$/);

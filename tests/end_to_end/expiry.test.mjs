@@ -25,8 +25,10 @@ test("every origin frees the space of expired segments, and keeps those that are
   await early.watchMore(1);
   assert.equal((await list(sent.length)).status, 200);
 
-  const files = (/** @type {import("./support/cluster.mjs").Node} */ origin) => readdir(`${origin.entry.data_dir}/objects`);
-  const allHold = async (/** @type {number} */ count) => (await Promise.all(cluster.origins.map(files))).every((names) => names.length === count);
+  const files = (/** @type {import("./support/cluster.mjs").Node} */ origin) =>
+    readdir(`${origin.entry.data_dir}/objects`);
+  const allHold = async (/** @type {number} */ count) =>
+    (await Promise.all(cluster.origins.map(files))).every((names) => names.length === count);
   await until("full copies", () => allHold(sent.length));
   await until("the files to be deleted", () => allHold(3), 240);
 
@@ -34,5 +36,8 @@ test("every origin frees the space of expired segments, and keeps those that are
   await Promise.all([...cluster.shields, ...cluster.edges].map((node) => node.restart()));
   const late = await Session.join(cluster.masterUrl("match"));
   await late.watchMore(3);
-  assert.deepEqual(late.variants[0].entries.map((entry) => entry.bytes), sent.slice(-3));
+  assert.deepEqual(
+    late.variants[0].entries.map((entry) => entry.bytes),
+    sent.slice(-3),
+  );
 });

@@ -22,7 +22,9 @@ test("curl, ffmpeg and Chromium play through HTTPS and a new certificate", async
 
   const master = `${edge.entry.tls_url}/live/match/master.m3u8`;
   const curl = (/** @type {string} */ authority) =>
-    workspace.start([...words("curl -sSf --noproxy * -w %{http_version} --cacert"), authority, master]).finished();
+    workspace
+      .start([...words("curl -sSf --noproxy * -w %{http_version} --cacert"), authority, master])
+      .finished();
   assert.match(await curl(secret("authority.pem")), /^#EXTM3U[^]*\n2$/);
   const ffmpeg = new FfmpegPlayer(workspace, master);
   const hlsJs = await HlsJs.play(page, master);

@@ -46,7 +46,11 @@ test("no acknowledged segment is lost when origins are killed at any step of a p
     await upload(cluster, `${number}.ts`, sent[number]);
     const first = Math.max(0, number - 2);
     const listed = sent.slice(first).map((_, at) => `#EXTINF:2,\n${first + at}.ts\n`);
-    await upload(cluster, "video.m3u8", `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:${first}\n${listed.join("")}`);
+    await upload(
+      cluster,
+      "video.m3u8",
+      `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:${first}\n${listed.join("")}`,
+    );
   }
   await killer;
 
@@ -55,7 +59,10 @@ test("no acknowledged segment is lost when origins are killed at any step of a p
   const session = await Session.join(cluster.masterUrl("match"));
   await session.watchUntil("every segment", (rendition) => rendition.entries.length >= sent.length);
   const [video] = session.variants;
-  assert.deepEqual(video.entries.map((entry) => entry.bytes), sent);
+  assert.deepEqual(
+    video.entries.map((entry) => entry.bytes),
+    sent,
+  );
   assert.deepEqual(video.discontinuities, []);
 });
 
@@ -68,7 +75,10 @@ test("an origin refuses another cluster's folder, and leaves it untouched", asyn
   const contents = async () => [await readdir(folder), await readFile(`${folder}/journal`)];
   const before = await contents();
 
-  await writeFile(cluster.config, (await readFile(cluster.config, "utf8")).replace(/^id = .*$/m, 'id = "another"'));
+  await writeFile(
+    cluster.config,
+    (await readFile(cluster.config, "utf8")).replace(/^id = .*$/m, 'id = "another"'),
+  );
   origin.start();
   assert.equal(await origin.child?.ended, 1);
   assert.match(origin.log, /belongs to cluster/);

@@ -15,8 +15,18 @@ const HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
  * @param {object[]} steps
  */
 async function workspaceWith(t, ...steps) {
-  const head = ['length = "20s"', "[fleet]", "shields = 2", "edges = 2", "[audience]", 'curve = [["0s", 0], ["2s", 42]]'];
-  const tables = steps.map((step) => ["[[step]]", ...Object.entries(step).map(([key, value]) => `${key} = "${value}"`)]);
+  const head = [
+    'length = "20s"',
+    "[fleet]",
+    "shields = 2",
+    "edges = 2",
+    "[audience]",
+    'curve = [["0s", 0], ["2s", 42]]',
+  ];
+  const tables = steps.map((step) => [
+    "[[step]]",
+    ...Object.entries(step).map(([key, value]) => `${key} = "${value}"`),
+  ]);
   const workspace = await Workspace.open(t);
   await writeFile(workspace.path("test.toml"), [head, ...tables].flat().join("\n"));
   return workspace;
@@ -59,7 +69,9 @@ const PLANTED = [
  */
 async function nothingRunsIn(workspace) {
   const pids = (await readdir("/proc")).filter((name) => /^\d+$/.test(name));
-  const commands = await Promise.all(pids.map((pid) => readFile(`/proc/${pid}/cmdline`, "utf8").catch(() => "")));
+  const commands = await Promise.all(
+    pids.map((pid) => readFile(`/proc/${pid}/cmdline`, "utf8").catch(() => "")),
+  );
   return !commands.some((command) => command.includes(workspace.folder));
 }
 
@@ -96,7 +108,9 @@ async function makeFleet(workspace) {
   await writeFile(workspace.path("hosts.toml"), ["base_port = 8100\n", ...machines].join(""));
   await workspace.start([TIDEWAVE, "init", "--dir", "fleet", "--hosts", "hosts.toml"]).finished();
   for (const host of HOSTS) {
-    const [from, to] = ["fleet", `fleet/hosts/${host}`].map((folder) => workspace.path(`${folder}/secrets/admin.token`));
+    const [from, to] = ["fleet", `fleet/hosts/${host}`].map((folder) =>
+      workspace.path(`${folder}/secrets/admin.token`),
+    );
     await copyFile(from, to);
   }
 }
@@ -125,7 +139,9 @@ async function checkManyMachines(t) {
     startRehearsal(workspace, ["nodes", ...machine]);
     return startRehearsal(workspace, ["audience", ...machine]);
   });
-  await Promise.all([...parts, startRehearsal(workspace, ["packager", ...operator])].map((part) => part.finished()));
+  await Promise.all(
+    [...parts, startRehearsal(workspace, ["packager", ...operator])].map((part) => part.finished()),
+  );
 
   const { output, result } = await rehearse(workspace, ["judge", ...operator]);
   assert.deepEqual(brokenPromises(result), [], output);
@@ -144,7 +160,13 @@ async function checkMistake(t) {
 
 /** @param {import("node:test").TestContext} t */
 async function checkOneOriginCutOff(t) {
-  const workspace = await workspaceWith(t, { at: "5s", do: "drop", on: "all shields", with: "leading origin", for: "10s" });
+  const workspace = await workspaceWith(t, {
+    at: "5s",
+    do: "drop",
+    on: "all shields",
+    with: "leading origin",
+    for: "10s",
+  });
   const { output, result } = await rehearse(workspace, ["test.toml"]);
   assert.deepEqual(brokenPromises(result), [], output);
 }

@@ -13,7 +13,10 @@ const AT_ONCE = Math.min(4 * availableParallelism(), 16);
 const UNTIMED_GUARDS = ["A returned origin has full copies", "Crashes and failed commands"];
 
 const listing = execFileSync(TIDEWAVE, ["rehearse", "--list"], { encoding: "utf8" });
-const names = listing.trim().split("\n").map((line) => line.split(" ")[0]);
+const names = listing
+  .trim()
+  .split("\n")
+  .map((line) => line.split(" ")[0]);
 
 /**
  * @param {import("node:test").TestContext} t

@@ -34,7 +34,10 @@ function packagerCommand(clip, folder, extension) {
 test("Shaka Packager", { concurrency: true }, async (t) => {
   const cluster = await Cluster.start(t, { shields: 1 });
   const { workspace } = cluster;
-  const [clip, otherClip] = await Promise.all([makeClip(workspace, SECONDS), makeClip(workspace, 4, "testsrc")]);
+  const [clip, otherClip] = await Promise.all([
+    makeClip(workspace, SECONDS),
+    makeClip(workspace, 4, "testsrc"),
+  ]);
   await writeFile(workspace.path("subtitles.vtt"), `WEBVTT\n\n00:00.000 --> 00:${SECONDS}.000\nKick-off\n`);
 
   /**
@@ -45,7 +48,9 @@ test("Shaka Packager", { concurrency: true }, async (t) => {
    */
   async function broadcast(channel, extension, clips, options = []) {
     for (const each of clips) {
-      await workspace.start([...packagerCommand(each, cluster.ingestUrl(channel), extension), ...options]).finished();
+      await workspace
+        .start([...packagerCommand(each, cluster.ingestUrl(channel), extension), ...options])
+        .finished();
     }
     await cluster.command("end", channel);
     const session = await Session.join(cluster.masterUrl(channel));
@@ -87,11 +92,17 @@ test("Shaka Packager", { concurrency: true }, async (t) => {
     t.test("rotating keys and ad cues reach viewers as the packager wrote them", async () => {
       const options = words(`${ROTATING_KEYS} --ad_cues 4`);
       await workspace.start([...packagerCommand(clip, workspace.path("keys"), "m4s"), ...options]).finished();
-      const tags = (/** @type {string} */ text) => text.match(/^#EXT-X-(KEY|PLACEMENT-OPPORTUNITY|DISCONTINUITY$).*|^#EXTINF/gm)?.join("\n");
+      const tags = (/** @type {string} */ text) =>
+        text.match(/^#EXT-X-(KEY|PLACEMENT-OPPORTUNITY|DISCONTINUITY$).*|^#EXTINF/gm)?.join("\n");
       const session = await broadcast("keys", "m4s", [clip], options);
       const written = tags(await readFile(workspace.path("keys/lo/index.m3u8"), "utf8"));
       assert.match(`${written}`, /KEY[^]*PLACEMENT[^]*KEY/);
-      assert.deepEqual(tags(`${session.variants[0].playlist?.text}`)?.split("#EXTINF").map((part) => part.split("\n").sort()), written?.split("#EXTINF").map((part) => part.split("\n").sort()));
+      assert.deepEqual(
+        tags(`${session.variants[0].playlist?.text}`)
+          ?.split("#EXTINF")
+          .map((part) => part.split("\n").sort()),
+        written?.split("#EXTINF").map((part) => part.split("\n").sort()),
+      );
     }),
   ]);
 });

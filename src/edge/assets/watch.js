@@ -62,7 +62,10 @@ function showFigures(player) {
  * @returns {number} How many seconds to wait before starting again.
  */
 function explain(error) {
-  show("state", REFUSALS.get(error.response?.code ?? 0) ?? `Playback failed (${error.details}); trying again`);
+  show(
+    "state",
+    REFUSALS.get(error.response?.code ?? 0) ?? `Playback failed (${error.details}); trying again`,
+  );
   const reply = error.networkDetails;
   return (reply instanceof XMLHttpRequest && Number(reply.getResponseHeader("Retry-After"))) || 3;
 }

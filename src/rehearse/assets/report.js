@@ -113,7 +113,9 @@ function figure(plot, steps) {
     );
   }
   for (const second of ticks(seconds, 10).filter((tick) => tick <= seconds)) {
-    drawing.append(svg("text", { x: x(second), y: AREA.bottom + 16, "text-anchor": "middle" }, `${second} s`));
+    drawing.append(
+      svg("text", { x: x(second), y: AREA.bottom + 16, "text-anchor": "middle" }, `${second} s`),
+    );
   }
 
   const caption = html("figcaption", {}, html("b", {}, plot.title));

@@ -16,14 +16,18 @@ export const CHROMIUM = "/usr/bin/chromium";
  * @param {import("playwright-core").LaunchOptions} [options]
  */
 export async function openBrowser(test, options = {}) {
-  const site = createServer((_, reply) => reply.setHeader("Content-Type", "text/html").end("<video muted></video>"));
+  const site = createServer((_, reply) =>
+    reply.setHeader("Content-Type", "text/html").end("<video muted></video>"),
+  );
   await once(site.listen(0, "127.0.0.1"), "listening");
   test.after(() => site.close());
   const browser = await chromium.launch({ executablePath: CHROMIUM, ...options });
   test.after(() => browser.close());
   return async () => {
     const page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 640, height: 480 } });
-    await page.goto(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (site.address()).port}/`);
+    await page.goto(
+      `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (site.address()).port}/`,
+    );
     return page;
   };
 }
@@ -97,7 +101,9 @@ export class HlsJs {
    */
   async until(what, done) {
     const faults = (/** @type {ReturnType<typeof readHlsJs>} */ { errors }) =>
-      errors.filter(({ type, details, fatal }) => fatal || (type === "networkError" && details !== "aborted"));
+      errors.filter(
+        ({ type, details, fatal }) => fatal || (type === "networkError" && details !== "aborted"),
+      );
     const state = await until(what, async () => {
       const now = await this.state();
       return (faults(now).length > 0 || done(now)) && now;

@@ -18,7 +18,10 @@ import { until } from "./process.mjs";
 export async function ask(url, options = {}) {
   /** @type {import("node:http").IncomingMessage} */
   const reply = await new Promise((resolve, reject) =>
-    (url.startsWith("https:") ? https : http).request(url, { agent: false, ...options }, resolve).on("error", reject).end(),
+    (url.startsWith("https:") ? https : http)
+      .request(url, { agent: false, ...options }, resolve)
+      .on("error", reject)
+      .end(),
   );
   const body = await buffer(reply);
   return { status: reply.statusCode, headers: reply.headers, body, text: body.toString() };
@@ -87,7 +90,10 @@ export class RandomChannel {
     this.segments.push(randomBytes(100_000));
     await this.#put(`${this.segments.length - 1}.ts`, this.segments[this.segments.length - 1]);
     const entries = this.segments.map((_, number) => `#EXTINF:2.0,\n${number}.ts\n`).join("");
-    await this.#put("low.m3u8", `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:0\n${this.#keyLine}${entries}`);
+    await this.#put(
+      "low.m3u8",
+      `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:0\n${this.#keyLine}${entries}`,
+    );
   }
 
   /**

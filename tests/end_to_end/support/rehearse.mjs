@@ -15,7 +15,9 @@ import { TIDEWAVE } from "./process.mjs";
  * @param {string[]} args
  */
 export function startRehearsal(workspace, args) {
-  return workspace.start([TIDEWAVE, "rehearse", ...args, "--out", workspace.folder], { TMPDIR: workspace.folder });
+  return workspace.start([TIDEWAVE, "rehearse", ...args, "--out", workspace.folder], {
+    TMPDIR: workspace.folder,
+  });
 }
 
 /**

@@ -86,7 +86,8 @@ export class Session {
       const uris = new Set(listed.flatMap(({ uri }) => uri ?? []));
       return [...uris].map((uri) => new Rendition(new URL(uri, master.url).href));
     };
-    const group = (/** @type {string} */ type) => Object.values(master.mediaGroups?.[type] ?? {}).flatMap(Object.values);
+    const group = (/** @type {string} */ type) =>
+      Object.values(master.mediaGroups?.[type] ?? {}).flatMap(Object.values);
     this.master = master;
     this.variants = follow(master.playlists ?? []);
     this.audio = follow(group("AUDIO"));
