@@ -89,23 +89,49 @@ Wrong guesses on the way:
 
 ### What cannot be known
 
-docs/encoders.md gives six pairs of histories with the same requests. In each the choice is the one that publishes, except that
+docs/encoders.md gives the pairs of histories with the same requests. In each the choice is the one that publishes, except that
 a refusal is preferred to a reply that may be untrue.
 
 The property test's packager retries, freezes, roams, restarts at every segment and loses 5% of its requests. Replies, "once each"
 and recovery are checked everywhere. Order, alignment and prompt publishing are excused for six calm steps after an *obscure*
 restart, which is defined by what the packager did and not by what came of it. That is 7% of restarts and 5% of steps.
 
-The work is not finished. Seeds 1 to 6,000, on which the rules were tuned, pass. Of 20,000 fresh ones on 0034000, 23 failed, six
-of them with a 2xx for a segment that was not published. A stale end marker explained three of the 23, and is fixed; of the next
-10,000, 13 failed, five with such a 2xx. The untrue replies that we traced had a playlist that came 4 to 10 s after its bytes, or
-a stale playlist that had listed the name first. So the audit is exact only as far as `bytes_meant` is: it lets go of bytes older
-than 6 s, lest every restart that overtakes its first segment be refused. Of 32 outside runs with crash loops and fMP4, eight had
-a needless discontinuity or a number out of line. One of those also refused a sole packager and lost two segments: the stream
-clock had stood still through an outage, so its next run seemed to come beside the last. That has a test now.
+Two harder settings give each run an init segment of its own. Behind a *bad link*, requests and replies are lost, or come up to
+6 s after it has healed. In a *stall* no origin can be reached for up to 15 s, and the packager keeps its backlog through restarts.
+For these the suite demands only true replies, "once each" and recovery.
+
+The work is not finished. Broadcasts that fail, on seeds that no rule was tuned on:
+
+| | Frozen origin | Bad link | Stall |
+|---|---|---|---|
+| Seeds, and the first | 40,000, 900000 | 5,000, 1000000 | 5,000, 1000000 |
+| Any failure | 36 | 75 | 268 |
+| A 2xx for a segment that is not published | 8 | 0 | 1 |
+| Listed twice | 0 | 1 | 2 |
+| Another run's init segment | | 72 | 252 |
+| Misaligned, out of order, or a break not marked | 23 | 3 | 19 |
+| Prompt, and not published | 10 | 2 | 6 |
+| Prompt, and refused | 3 | 0 | 0 |
+
+All nine untrue replies had a crash loop and a packager that sends each request to any origin. In four of the eight, the playlist
+came 4 s or more after its bytes, beside a restart: the audit lets go of such bytes, lest every restart that overtakes its first
+segment be refused. The other four fit its one other guess, that bytes at a contested origin are a second encoder's. 5,000 simulated matches
+passed, and 23 of 24 outside runs with crash loops; the other had a needless discontinuity.
+
+What was tried last:
+
+| Option | Result |
+|---|---|
+| Choose a segment's init segment when it is published | A segment that waited, if only 0.5 s, got the next run's. It now keeps what it had when another comes. |
+| The last init segment that came before the segment, not before its playlist, and no stale one within a take | 61 bad links in 2,000 had a wrong one before, 27 after. |
+| Join the newest run for which a rendition is on time | It skipped a run of a backlog. It joins the oldest now. |
+| Measure lateness from when the leading rendition published, or not at all while catching up | With no step excused, 193 stalls in 2,000 failed without these, and 185 to 190 with one. Left out. |
+| Refuse the next playlist too, if the first refusal came over a second after the bytes | Refused a sole packager twice for one segment, in 1 of 2,000 matches. |
+| Count a refusal only if its connection is open, and its playlist is no earlier run's | Chosen. It cured the four untrue replies of that kind in 40,000 seeds. |
 
     TIDEWAVE_SEEDS=10000 build/ingest_test --gtest_filter='Broadcasts.*'
     TIDEWAVE_FIRST_SEED=7 TIDEWAVE_SEEDS=1 TIDEWAVE_TRACE=1 build/ingest_test --gtest_filter='Broadcasts.*'
+    TIDEWAVE_OUTAGE=1 build/ingest_test --gtest_filter='Broadcasts.*'  # 1: a bad link, 2: a stall
 
 The first release's notes lack the arrivals, which are filled in from the track's head. If that release leads again during an
 upgrade, it does not see bound bytes, and gives up a segment that was waiting behind a missing one.
