@@ -58,7 +58,22 @@ admits freely, but closes for 2 s, a round of segments, at each smaller delay. S
 The first two rows also admitted more at the start of the crowd. A quota that the edge can read stops it at 85% of the processor time, but that
 was only 6,700 of 11,000 viewers: a loop that gathers requests for 1 ms finds five of them, and pays mostly for waking. Gathering for longer,
 in proportion to the quota, made it 8,800 in the next run, but side by side on busier cores the gain was a tenth: 7,450 against 6,790. The rest of the gap
-stays. A throttled loop works in far larger batches, and refusals count as processor time too.
+stayed. A throttled loop works in far larger batches, and refusals count as processor time too.
+
+So a used-up quota was made to refuse nobody, and only to bring the 60 ms rule into force. The crowd then reached 69,100 of 82,000 instead of 49,000.
+That went too far (reasoned only): a quota of half a core never stops a loop for 60 ms, and batches save nothing on full-size segments. Both would have been
+filled with no reserve, so both stop at 85% again.
+
+**A slow ramp is the harder case.** With 1,000 more viewers a second, edges that could not read their quota went to 86,088, and waits grew until 8 viewers
+stalled. A log of every tick showed timers 40 to 50 ms late from about 85% of the capacity, just under the 60 ms.
+
+| Ten such stops in 2 s | Result |
+|---|---|
+| Close the edge | The ramp stopped near 73,000 and later crept to 78,700. But the crowd reached only 49,000 to 53,000. |
+| **Bring the 60 ms rule into force** | Chosen. No stall in two ramps, which ended within 3% and 10% of edges that read their quota. |
+
+Neither keeps 15%. The machine's speed drifted by a third within an hour, which blurs these comparisons, and three of eleven ramps on seven edges had
+50,000 to 122,000 stalls, most likely because it fell under edges that were already full. One was on the chosen rule with a readable quota, and two on a trial that closed at 15 stops. Nothing sheds admitted viewers when it is requests that cost.
 
 ## The link and descriptors
 

@@ -29,6 +29,17 @@ that every viewer who leaves adds to. `storm-restart` refuses nobody with it.
 Tried earlier, with one queue on a single edge: accepting 64 or 128 connections a round instead of 32 gave 2,175 and 3,358 stalls instead of none,
 a shorter listen queue changed too little to tell, and pacing joins after two late ticks let the same 2,000 in.
 
+**Not solved: a crowd of three times the capacity or more.** A round gives viewers 2 ms, and then refuses up to 128 overdue newcomers, which on a slow
+processor takes longer. With the quota cut to 0.085 of a core, so that the first 25,000 viewers nearly fill it:
+
+| While viewers are behind, a round accepts and refuses | Stalls | Publish to edge p99 | Refusals heard |
+|---|---|---|---|
+| Up to 128, as now | 27,252 | 41 s | 143,678 |
+| Up to 8 (not committed) | 1,314 | 1.5 s | 11,688 |
+
+The second spares most viewers, but the crowd hears nothing and keeps connecting, and my guess is that those who stall are the ones who need a new connection.
+On the scenario as it stands it had no stall and played 45,367, ten minutes after the present code had 293 stalls and played 37,459.
+
 ## With TLS
 
 The request comes only after the handshake, which is the cost. A ClientHello shows one thing: whether the client has a ticket, as a browser that is playing does.
@@ -42,7 +53,7 @@ With 8,000 viewers on four edges at 0.15 of a core, and 12,000 more in 4 s:
 | First come, first served, and nobody resumes | 138 | 1,507 ms | 59 |
 | Tickets first, then the latest | 0 | 102 ms | 3,884 |
 
-The audience's admitted viewers had to learn to resume for this. A larger crowd could not be played: making its key shares used up the audience's cores.
+The second row needs `resumers = 1`. A larger crowd could not be played: making its key shares used up the audience's cores.
 
 ## Retry-After
 

@@ -18,6 +18,16 @@ That is 4.9 and 3.2 times better, so one pair met the goal of 1 s and four times
 the edges have learned how long one takes, are included. A first try with 3,000 viewers joining in 5 s measured something else:
 the machine ran out of CPU, the site was lowered, and the large renditions were hardly fetched.
 
+Later the scenario was run as it stands, with 2,000 viewers, in three alternated pairs on each of two kinds of machine. Publish to edge p99:
+
+| Machine | Spread | Plain | Medians |
+|---|---|---|---|
+| 8 cores, short of CPU (8945389) | 786, 655, 721 ms | 2,556, 2,621, 2,884 ms | 3.6 times better |
+| 32 cores | [Under 1 s in all](../docs/caching.md#measured) | | 5.3 times better |
+
+With the spread a segment cost one origin fetch on both. With failing shields (`herd-hot-shields-fail`) the 8-core machines gave at
+most 2 fetches, and a p99 of 868 to 1,114 ms.
+
 ## Options, in the simulator
 
 The real shields and the edges' real caches, 30 rounds after 3 to learn from, one seed. The time is from the commit until an edge
