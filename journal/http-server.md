@@ -74,29 +74,43 @@ our own headers, as each second's `Date` took a place in that table. Of the 9.2 
 ## Against the baseline
 
 The tag `baseline` already had this server, splicing and our own TLS records. It lacks the sleep, and on Zen 3 it takes its cipher
-from OpenSSL. Four alternated rounds on Zen 3, and the ratio of the medians:
+from OpenSSL. Six alternated rounds on Zen 3 and the ratio of the medians, with the ratios of earlier series:
 
-| Cell | Baseline | Commit d7bc46f | Ratio | Ten minutes before, on a busier host | An older series, at 6f935ed |
-|---|---|---|---|---|---|
-| Full size, TLS | 2,249 (2,063 to 2,289) | 2,543 (2,425 to 3,212) | 1.13 | 1.10 | 1.18 |
-| 1/100, TLS | 34,044 (32,910 to 35,813) | 44,997 (40,762 to 50,168) | 1.32 | 1.31 | 1.30 |
-| Full size, HTTP | 6,768 (6,250 to 7,334) | 7,490 (7,199 to 7,678) | 1.11 | 0.90 | 1.05 |
-| 1/100, HTTP | 45,287 (44,620 to 47,284) | 53,234 (50,730 to 55,632) | 1.18 | 0.91 | 1.25 |
+| Cell | Baseline | Commit e32e12e | Ratio | At d7bc46f | The same, on a busier host | At 6f935ed |
+|---|---|---|---|---|---|---|
+| Full size, TLS | 2,486 (2,060 to 3,211) | 2,745 (2,363 to 3,034) | 1.10 | 1.13 | 1.10 | 1.18 |
+| 1/100, TLS | 38,375 (28,643 to 47,320) | 46,594 (36,485 to 48,689) | 1.21 | 1.32 | 1.31 | 1.30 |
+| Full size, HTTP | 6,737 (6,076 to 8,470) | 7,210 (6,356 to 8,699) | 1.07 | 1.11 | 0.90 | 1.05 |
+| 1/100, HTTP | 43,813 (35,484 to 59,236) | 53,323 (45,209 to 63,317) | 1.22 | 1.18 | 0.91 | 1.25 |
 
-We ran the first series because the second looked like a loss in plain HTTP. Both are given.
+With TLS, e32e12e has three rounds, as our script's time limit cut off the others. The ranges overlap in every cell, so only the repeats show a gain.
 
 An earlier series, at commit 2648627 with [a cipher since removed](tls-records.md), gave 1.40, 1.36, 1.10 and 1.13. Its ratio to the best peer at
-1/100 in plain HTTP was 1.48, 6f935ed's was 1.76, and the latest is 1.44. We made that path no faster in between, so the gaps show how far series differ.
-Eight cores at 1/100 in plain HTTP gave 7.8 times one core at 2648627 and 5.5 at d7bc46f, mostly because one core alone measured 54,835 then and 69,033 now.
+1/100 in plain HTTP was 1.48, 6f935ed's was 1.76, 145f103's 1.44, and the latest is 1.55. We made that path no faster in between, so the gaps show how far series differ.
 
-Commit 145f103 against the first release, efa6436, in four rotated rounds on Zen 3. Nothing in between was meant to be faster.
+Commit c924c02 against the first release, efa6436, in six rotated rounds on Zen 3. Nothing in between was meant to be faster.
 
-| Cell | efa6436 | 145f103 | Ratio |
-|---|---|---|---|
-| Full size, TLS | 2,734 (2,693 to 3,401) | 2,715 (2,532 to 3,253) | 0.99 |
-| 1/100, TLS | 44,193 (43,142 to 46,456) | 43,692 (41,049 to 47,121) | 0.99 |
-| Full size, HTTP | 8,430 (8,121 to 8,748) | 8,286 (7,106 to 8,778) | 0.98 |
-| 1/100, HTTP | 55,374 (49,871 to 58,123) | 54,214 (51,930 to 59,678) | 0.98 |
+| Cell | efa6436 | c924c02 | Ratio | 145f103, in four rounds |
+|---|---|---|---|---|
+| Full size, TLS | 2,710 (2,632 to 3,295) | 2,816 (2,563 to 3,434) | 1.04 | 0.99 |
+| 1/100, TLS | 47,558 (43,407 to 56,014) | 48,617 (40,787 to 53,903) | 1.02 | 0.99 |
+| Full size, HTTP | 7,512 (7,395 to 9,296) | 7,778 (7,439 to 9,207) | 1.04 | 0.98 |
+| 1/100, HTTP | 58,248 (53,777 to 63,406) | 57,484 (55,187 to 62,505) | 0.99 | 0.98 |
+
+## Eight cores
+
+At 1/100 in plain HTTP they gave 7.8 times one core at 2648627, 5.5 at d7bc46f and 6.0 at e32e12e. One core alone measured 54,835, 69,033 and 65,741.
+
+The benchmark spread 2,000 connections over the eight loops, too few for any of them to gather requests. We took that for the cause, and were wrong:
+16,000 connections gave 49,121 (39,834 to 54,381) viewers per core, and 2,000 gave 49,939 (46,494 to 50,438). Each loop now gets 2,000 anyway, so that
+like is compared with like.
+
+## One request could end a node
+
+Three minutes of fuzzing found what the 20 s in CI had not. Beast 1.81 asserts that it holds five bytes of a last chunk, but an empty chunked body that
+arrives in pieces shows it three or four. Our release build keeps assertions, so anybody could abort an edge, also in the first release. The test that cuts a request
+at every byte had no empty body. Both parsers now wait for the fifth byte (`net/beast_guard.h`). Turning Boost's assertions off would have
+hidden the true ones too. Ten more million inputs, with a dictionary of HTTP's framing, found nothing else.
 
 ## What the machine adds
 

@@ -44,6 +44,12 @@ OpenSSL has by then sealed Finished with a random explicit nonce, and ours count
 connection that reaches the record limit. At that limit the first version only stopped writing, so the viewer waited on an open socket. Its test
 saw the record layer alone. The limit is now an option, so that a test can reach it with real clients.
 
+### What stays in memory
+
+We wipe our keys, but OpenSSL 3.0 frees a connection without wiping TLS 1.3's first traffic secrets. After 50 connections had closed, those of 18 were still in an
+edge's memory, and no TLS 1.2 master secret was. We had suspected our decoding of the key log. A version that made no copies left 34, each with the
+exporter secret, which we never decode. We changed nothing: the same memory holds the private key and the ticket keys.
+
 ### The machine's policy
 
 We set our versions and ciphers on each context, and that silently replaced the operator's: with `MinProtocol = TLSv1.3` an edge still spoke
@@ -136,6 +142,14 @@ sent an X25519 key got X25519, and one that sent P-256 got that, with no second 
 P-384, which no browser does. The newer nginx has another OpenSSL with its own defaults, so the two were not doing the same work. With the group fixed by
 `--measure handshakes --group`, Tidewave and nginx on the same library are level. We changed nothing in the server. It could ask a P-384 client to
 start again with X25519, but that overrules both the client and the operator, and costs a round trip (reasoned only).
+
+**The gap to nginx 1.31 may be the library.** Joins per core second in three rounds, with our program also run unchanged on OpenSSL 3.6. The tests
+of TLS and HTTP/2 pass on that too. The ranges overlap, so this is a hint.
+
+| | Tidewave, OpenSSL 3.0 | Tidewave, OpenSSL 3.6 | nginx 1.22, OpenSSL 3.0 | nginx 1.31, OpenSSL 3.6 |
+|---|---|---|---|---|
+| Zen 3 | 1,471 (1,399 to 2,105) | 1,942 (1,739 to 2,299) | 1,351 (1,316 to 2,247) | 1,653 (1,613 to 2,564) |
+| A busy Zen 5 | 2,985 (2,532 to 3,390) | 3,333 (2,632 to 3,448) | 2,817 (2,740 to 3,077) | 3,077 (2,740 to 3,226) |
 
 **"A sixth got no reply" did not repeat.** With P-384 and a core a third busy, all 2,000 were answered in 4.2 s, 1,831 of them with a
 refusal, as the processor was full. With half of the core taken away, all were answered in 11 s. `h2load` counts a refusal as a
