@@ -22,6 +22,25 @@ class Newcomers : public TlsFixture {
     return client;
   }
 
+  // Has `viewers` ask on their open connections just as a crowd comes that is overdue at once. Gives how many
+  // of the crowd were served before the last viewer. Each request takes a whole round.
+  std::ptrdiff_t crowd_served_among(int viewers) {
+    options.limits.newcomer_wait = 0s;
+    start();
+    std::vector<RawClient*> playing;
+    for (int i = 0; i < viewers; ++i) {
+      playing.push_back(&arrive(get("/playing")));
+      playing.back()->reply();
+    }
+    handler.seen.clear();
+    handler.cost = 2ms;
+    for (RawClient* viewer : playing) viewer->socket().send(get("/playing"));
+    for (int i = 0; i < kCrowd; ++i) arrive(get("/new"));
+    EXPECT_TRUE(eventually([&] { return std::ranges::count(handler.seen, "/playing ") == viewers; }));
+    while (handler.seen.back() != "/playing ") handler.seen.pop_back();
+    return std::ranges::count(handler.seen, "/new ");
+  }
+
  private:
   std::list<RawClient> clients_;
 };
@@ -33,6 +52,18 @@ TEST_F(Newcomers, AViewerWhoConnectsBehindACrowdIsServedBeforeIt) {
   EXPECT_EQ(arrive(get("/playing")).reply().status, 200);
   ASSERT_TRUE(eventually([&] { return handler.seen.size() == kCrowd + 1; }));
   EXPECT_LT(std::ranges::find(handler.seen, "/playing ") - handler.seen.begin(), 2);
+}
+
+TEST_F(Newcomers, GetASmallShareWhileViewersAreBehind) {
+  options.limits.backlog_time = 0s;
+  const std::ptrdiff_t served = crowd_served_among(20);
+  EXPECT_GT(served, 0);
+  EXPECT_LE(served, 2 * 20);
+}
+
+TEST_F(Newcomers, AreAllAnsweredWhileViewersHaveSlack) {
+  options.limits.backlog_time = 1h;
+  EXPECT_EQ(crowd_served_among(20), kCrowd);
 }
 
 TEST_F(Newcomers, KeepTheirConnectionUnlessTheReplyEndsIt) {

@@ -13,6 +13,7 @@
 
 #include "net/connection.h"
 #include "net/first_bytes.h"
+#include "net/listen_queue.h"
 
 namespace tidewave::net {
 namespace {
@@ -21,6 +22,8 @@ namespace asio = boost::asio;
 
 // How long connections are served before the loop's timers and other sockets get a turn.
 constexpr Duration kSlice = 2ms;
+// What new connections get of a round while the others are behind.
+constexpr Duration kCrowdSlice = kSlice / 8;
 // With fewer connections, clients that ask again as soon as they are answered would be slowed by gathering.
 constexpr std::size_t kCrowdToGather = 500;
 constexpr std::size_t kEventsPerRound = 256;
@@ -66,6 +69,7 @@ class EpollServer final : public Server, private Connection::Owner {
     if (!watch(EPOLL_CTL_ADD, *socket, nullptr))
       return fail("the kernel has no room to watch another socket");
     listener_ = std::move(*socket);
+    short_queue_.reset();
     service_.options.address.port = listener_.local_port();
     return {};
   }
@@ -125,9 +129,12 @@ class EpollServer final : public Server, private Connection::Owner {
     while (!ready_.empty() && loop_.now() < end) advance_first(ready_);
     if (connections_.size() >= kCrowdToGather && service_.stats.requests > requests_before + 1)
       loop_.gather_work();
-    // A newcomer that hears nothing soon connects again, so answering it is less work than letting it wait.
-    for (int i = 0; i < kAcceptsPerRound && newcomer_is_overdue(); ++i) serve_newcomer();
-    bool more_to_accept = may_accept_ && (newcomer_is_overdue() || accept_some());
+    if (ready_.empty() && !more_events) {
+      backlog_since_.reset();
+    } else if (!backlog_since_) {
+      backlog_since_ = loop_.now();
+    }
+    bool more_to_accept = meet_crowd();
     if (!handshakes_.empty()) {
       advance_first(handshakes_);
     } else if (!newcomers_.empty()) {
@@ -143,6 +150,20 @@ class EpollServer final : public Server, private Connection::Owner {
     } else {
       await_events();
     }
+  }
+
+  // A newcomer that hears nothing soon connects again, so answering it is less work than letting it wait.
+  // That may use up the slack that the others have, and no more. Says whether to go on at once.
+  bool meet_crowd() {
+    const Instant now = loop_.now();
+    const bool others_are_behind =
+        backlog_since_ && now - *backlog_since_ >= service_.options.limits.backlog_time;
+    const Instant end = others_are_behind ? now + kCrowdSlice : Instant::max();
+    for (int i = 0; i < kAcceptsPerRound && newcomer_is_overdue(); ++i) {
+      serve_newcomer();
+      if (loop_.now() >= end) return may_accept_;
+    }
+    return may_accept_ && (newcomer_is_overdue() || accept_some(end));
   }
 
   // Says whether there may be more.
@@ -187,8 +208,10 @@ class EpollServer final : public Server, private Connection::Owner {
   }
 
   bool newcomer_is_overdue() const {
-    return !service_.options.tls && !newcomers_.empty() &&
-           newcomers_.front().socket().input_age() >= service_.options.limits.newcomer_wait;
+    if (service_.options.tls || newcomers_.empty()) return false;
+    // One that got into a short queue may have spent its wait on connecting.
+    const Duration wait = service_.options.limits.newcomer_wait / (short_queue_ ? 4 : 1);
+    return newcomers_.front().socket().input_age() >= wait;
   }
 
   // One that is sent away costs only a single packet, and no place in the epoll set.
@@ -208,9 +231,10 @@ class EpollServer final : public Server, private Connection::Owner {
   }
 
   // Says whether to go on at once. With no descriptor to spare, a later round or sweep tries again.
-  bool accept_some() {
+  bool accept_some(Instant end) {
     const double allowed = connections_allowed();
-    for (int i = 0; i < kAcceptsPerRound; ++i) {
+    int accepted = 0;
+    do {
       const double use = service_.options.use_reserve ? 0 : connections_in_process / allowed;
       service_.crowded = use >= kCrowded;
       if (use >= 1) return false;
@@ -219,10 +243,20 @@ class EpollServer final : public Server, private Connection::Owner {
         add(std::move(socket));
       } else if (errno != ECONNABORTED) {
         may_accept_ = errno != EAGAIN;
+        if (!may_accept_) listen_queue_.note(accepted, 0, loop_.now());
         return false;
       }
-    }
+    } while (++accepted < kAcceptsPerRound && loop_.now() < end);
+    listen_queue_.note(accepted, listener_.queued(), loop_.now());
+    size_listen_queue();
     return true;
+  }
+
+  // Only where a reply can send a crowd away.
+  void size_listen_queue() {
+    if (!service_.options.is_newcomer || !listener_.is_open()) return;
+    const std::optional<std::size_t> length = listen_queue_.short_length(loop_.now());
+    if (std::exchange(short_queue_, length) != length) listener_.limit_queue(length);
   }
 
   void add(Socket socket) {
@@ -265,6 +299,7 @@ class EpollServer final : public Server, private Connection::Owner {
     for (std::size_t i = connections_.size(); i-- > 0;) {
       if (!connections_[i]->age(period)) remove(*connections_[i]);
     }
+    size_listen_queue();
     if (may_accept_) serve_soon();
     sweep_timer_ = loop_.after(period, [this] { sweep(); });
   }
@@ -273,10 +308,13 @@ class EpollServer final : public Server, private Connection::Owner {
   Service service_;
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> epoll_;
   Socket listener_;
+  ListenQueue listen_queue_;
+  std::optional<std::size_t> short_queue_;  // The length that the kernel was last given.
   std::vector<std::unique_ptr<Connection>> connections_;
   Queue ready_;
   Queue handshakes_;
   Queue newcomers_;
+  std::optional<Instant> backlog_since_;  // No round since has served all that were ready.
   Handle sweep_timer_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // For callbacks that Asio has already queued.
   bool may_accept_ = false;

@@ -26,6 +26,8 @@ struct ServerLimits {
   Duration send_silence = 30s;  // For the client to take any of its reply.
   Duration idle_time = 75s;     // Between requests.
   Duration newcomer_wait = 1s;  // For spare time. Then a plain request takes its turn like any other.
+  // Once requests have queued for so long without a break, new connections get a small share of the time.
+  Duration backlog_time = 300ms;
 };
 
 // One answered request. The target may hold a session token or a key.

@@ -10,6 +10,7 @@
 
 #include <array>
 #include <random>
+#include <thread>
 
 #include "base/text.h"
 #include "net/server.h"
@@ -36,6 +37,7 @@ class RecordingHandler final : public http::Handler {
   void handle(const http::Request& request, http::Responder responder) override {
     std::string_view path = request.path();
     seen.push_back(fmt::format("{} {}", request.target, request.body.view()));
+    std::this_thread::sleep_for(cost);
     if (path == "/hold") {
       held.push_back(std::move(responder));
     } else if (take_prefix(path, "/bytes/")) {
@@ -46,6 +48,7 @@ class RecordingHandler final : public http::Handler {
     }
   }
 
+  Duration cost{};  // Of each request.
   std::vector<std::string> seen;
   std::vector<http::Responder> held;
 };

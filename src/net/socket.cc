@@ -33,6 +33,13 @@ Address address_of(int descriptor, int (*query)(int, sockaddr*, socklen_t*)) {
   return {host.data(), ntohs(storage.sin6_port)};  // Both families keep the port in the same place.
 }
 
+tcp_info tcp_info_of(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 Transfer Transfer::from_return_value(long value) {
@@ -52,9 +59,8 @@ Result<Socket> Socket::listen(const Address& address, bool share_port) {
     set_option(socket.descriptor_, SOL_SOCKET, SO_REUSEADDR, 1);
     set_option(socket.descriptor_, SOL_SOCKET, SO_REUSEPORT, int{share_port});
     set_option(socket.descriptor_, IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
-    constexpr int kLongestQueue = 65535;                          // The kernel lowers it to somaxconn.
     if (bind(socket.descriptor_, found->ai_addr, found->ai_addrlen) == 0 &&
-        ::listen(socket.descriptor_, kLongestQueue) == 0) {
+        socket.limit_queue(std::nullopt)) {
       return socket;
     }
   }
@@ -76,6 +82,15 @@ std::string Socket::remote_host() const {
 
 Socket Socket::accept() const {
   return Socket(accept4(descriptor_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+std::size_t Socket::queued() const {
+  return tcp_info_of(descriptor_).tcpi_unacked;
+}
+
+bool Socket::limit_queue(std::optional<std::size_t> length) const {
+  constexpr std::size_t kLongestQueue = 65535;  // The kernel lowers it to somaxconn.
+  return ::listen(descriptor_, static_cast<int>(length.value_or(kLongestQueue))) == 0;
 }
 
 Transfer Socket::receive(std::span<char> into) const {
@@ -115,10 +130,7 @@ std::size_t Socket::undelivered() const {
 }
 
 Duration Socket::input_age() const {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+  return std::chrono::milliseconds(tcp_info_of(descriptor_).tcpi_last_data_recv);
 }
 
 std::size_t Socket::room() const {

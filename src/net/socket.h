@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -39,6 +40,9 @@ class Socket {
 
   // Gives a closed socket, and leaves the cause in errno, if there is no connection to take.
   Socket accept() const;
+  // Of a listener: how many connections wait to be accepted, and how many may. No length means the longest.
+  std::size_t queued() const;
+  bool limit_queue(std::optional<std::size_t> length) const;
   Transfer receive(std::span<char> into) const;
   Transfer send(std::string_view bytes) const;
   static constexpr std::size_t kMostPieces = 16;

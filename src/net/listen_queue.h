@@ -1,0 +1,59 @@
+// Chooses how many connections may wait in the kernel to be accepted.
+//
+// A long queue takes bursts. But once it takes longer to pass than clients wait, every reply goes to one that
+// has left to connect again, and the crowd never shrinks. A short queue has the kernel drop the excess, which
+// costs this process nothing, and whoever gets in hears the answer. Does no I/O and reads no clock.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <optional>
+
+#include "base/time.h"
+
+namespace tidewave::net {
+
+class ListenQueue {
+ public:
+  // `accepted` connections were taken, and `left` still wait.
+  void note(std::size_t accepted, std::size_t left, Instant now) {
+    if (left == 0) return spell_.reset();
+    if (!spell_) {
+      spell_ = {.began = now};
+      return;
+    }
+    spell_->accepted += accepted;
+    if (now - spell_->began < kSpell) return;
+    const double rate = static_cast<double>(spell_->accepted) / to_seconds(now - spell_->began);
+    if (short_length(now) || static_cast<double>(left) > rate * to_seconds(kLongestPassage)) {
+      length_ = std::max(kLeastLength, static_cast<std::size_t>(rate * to_seconds(kShortPassage)));
+      short_until_ = now + kStaysShort;
+    }
+    spell_ = {.began = now};
+  }
+
+  // Nothing while the queue may be as long as the kernel allows.
+  std::optional<std::size_t> short_length(Instant now) const {
+    return now < short_until_ ? std::optional(length_) : std::nullopt;
+  }
+
+ private:
+  static constexpr Duration kSpell = 500ms;
+  static constexpr Duration kLongestPassage = 1s;
+  // A client whose first SYN was dropped has already waited a second.
+  static constexpr Duration kShortPassage = 300ms;
+  static constexpr Duration kStaysShort = 2s;
+  static constexpr std::size_t kLeastLength = 256;
+
+  // A time in which the queue was never empty.
+  struct Spell {
+    Instant began;
+    std::size_t accepted = 0;
+  };
+
+  std::optional<Spell> spell_;
+  std::size_t length_ = 0;
+  Instant short_until_ = Instant::min();
+};
+
+}  // namespace tidewave::net
