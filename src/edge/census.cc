@@ -46,6 +46,7 @@ std::optional<Limit> Census::admit(const Sighting& newcomer, bool queued, Instan
 
 Duration Census::refuse(Instant now) {
   const std::lock_guard lock(mutex_);
+  ++refused_;
   const double rate =
       std::max(kLeastRetriesPerSecond, kRetriesPerViewerSecond * static_cast<double>(viewers_.size()));
   const Duration booked = std::max(retries_booked_until_, now) - now + from_seconds(1 / rate);
@@ -98,6 +99,11 @@ std::size_t Census::viewers() const {
 std::uint64_t Census::admitted() const {
   const std::lock_guard lock(mutex_);
   return admitted_;
+}
+
+std::uint64_t Census::refused() const {
+  const std::lock_guard lock(mutex_);
+  return refused_;
 }
 
 bool Census::is_mobbed() const {

@@ -62,6 +62,7 @@ class Census {
 
   std::size_t viewers() const;
   std::uint64_t admitted() const;
+  std::uint64_t refused() const;
   // Those who queued have taken all the places that there are for them.
   bool is_mobbed() const;
   // By channel_mark().
@@ -82,6 +83,7 @@ class Census {
   double join_credit_ = 0;
   double places_for_queued_ = kPlacesForQueued;
   std::uint64_t admitted_ = 0;
+  std::uint64_t refused_ = 0;
   Instant allowed_at_;
   Instant swept_at_;
   Instant retries_booked_until_;

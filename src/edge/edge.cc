@@ -174,6 +174,7 @@ class RunningEdge final : public Edge {
     Signs signs{.vitals = ports_.read_vitals(),
                 .viewers = census_.viewers(),
                 .admitted = census_.admitted(),
+                .refused = census_.refused(),
                 .max_viewers = static_cast<std::size_t>(configuration_->settings.max_viewers),
                 .lowered = ceiling().automatic != 0,
                 .draining = draining_since_.has_value(),

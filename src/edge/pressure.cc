@@ -38,6 +38,11 @@ constexpr Duration kLeastStop = 40ms;
 constexpr std::ptrdiff_t kTellingStops = 10;
 // Load swings with each round of segments, so a lull within one shows no room.
 constexpr Duration kClosedAfterDelay = 2s;
+// Delay is put down to the viewers only if they are many, and newcomers few beside them.
+constexpr std::size_t kLeastTellingViewers = 1000;
+constexpr double kCalmNewcomersPerViewerSecond = 0.1;
+// After this long with no delay at all, whatever took the processor has gone.
+constexpr Duration kRoomForgotten = 10s;
 constexpr double kSuspectLinkGrowthPerSecond = 0.02;
 
 constexpr Duration kPacedAfterFull = 3s;
@@ -106,6 +111,7 @@ Assessment Pressure::assess(const Signs& signs, const LinkGauge& link, Instant n
       quota_ >= kAdmissionShare || keeps_being_stopped() || is_within(kLimitRemembered, delayed_at_, now);
   if (signs.mobbed || assessment[Limit::kLoopDelay] >= (knows_limit ? kStillDelayedShare : kAdmissionShare))
     delayed_at_ = now;
+  learn_room(signs, now);
   assessment.allowance = allowance(signs, link, assessment, now);
 
   // Fewer bytes help only where bytes are what costs.
@@ -123,7 +129,7 @@ void Pressure::remember(const Signs& signs, Instant now) {
   const double weight = 1 - std::exp(-to_seconds(elapsed) / to_seconds(kProcessorSmoothing));
   processor_ += weight * (signs.vitals.processor - processor_);
   quota_ += weight * (signs.vitals.quota - quota_);
-  past_.push_back({now, signs.admitted, signs.timer_delay, signs.request_wait});
+  past_.push_back({now, signs.viewers, signs.admitted, signs.refused, signs.timer_delay, signs.request_wait});
   while (past_.size() > kLoopDelayTicks && now - past_.front().at > kMemory) past_.pop_front();
 }
 
@@ -139,6 +145,35 @@ Duration Pressure::usual_loop_delay() const {
 bool Pressure::keeps_being_stopped() const {
   const auto was_stopped = [](const Past& past) { return past.timer_delay >= kLeastStop; };
   return std::ranges::count_if(past_, was_stopped) >= kTellingStops;
+}
+
+bool Pressure::keeps_being_late() const {
+  const auto was_late = [](const Past& past) {
+    return past.request_wait >= kStillDelayedShare * kFullLoopDelay;
+  };
+  return 2 * std::ranges::count_if(past_, was_late) > kMemory / kTick;
+}
+
+// Closing only while there is delay would fill the reserve in the lulls. Stops begin where the reserve does,
+// and requests keep waiting once it is gone.
+void Pressure::learn_room(const Signs& signs, Instant now) {
+  if (std::max(signs.timer_delay, signs.request_wait) >= kLeastStop) slightly_delayed_at_ = now;
+  if (room_ &&
+      (!is_within(kRoomForgotten, slightly_delayed_at_, now) || now - room_->shown_at >= kLimitRemembered))
+    room_.reset();
+
+  // The signs may be of viewers who have just left.
+  const auto viewers = static_cast<double>(std::ranges::max(past_, {}, &Past::viewers).viewers);
+  const auto newcomers =
+      static_cast<double>(signs.admitted + signs.refused - past_.front().admitted - past_.front().refused);
+  if (newcomers > kCalmNewcomersPerViewerSecond * viewers * to_seconds(kMemory)) crowded_at_ = now;
+
+  const bool is_full = keeps_being_late() && is_within(kClosedAfterDelay, delayed_at_, now);
+  if (signs.viewers < kLeastTellingViewers || !(is_full || keeps_being_stopped())) return;
+  if (room_) room_->shown_at = now;
+  if (is_within(kMemory, crowded_at_, now)) return;
+  const auto places = static_cast<std::size_t>(is_full ? kAdmissionShare * viewers : viewers);
+  room_ = {room_ ? std::min(room_->places, places) : places, now};
 }
 
 bool Pressure::must_pace(const Assessment& assessment, Instant now) const {
@@ -186,6 +221,7 @@ Allowance Pressure::allowance(const Signs& signs, const LinkGauge& link, const A
     const auto places = static_cast<std::size_t>(kAdmissionShare * static_cast<double>(signs.max_viewers));
     limit_places(allowance, std::max<std::size_t>(1, places), Limit::kViewers);
   }
+  if (room_) limit_places(allowance, room_->places, Limit::kLoopDelay);
   // The room that lowering makes is owed to those who were lowered.
   if (viewers_when_lowered_) limit_places(allowance, *viewers_when_lowered_, Limit::kLink);
 

@@ -27,7 +27,8 @@ struct Signs {
   Duration timer_delay{};  // Of the worst loop, as is the next.
   Duration request_wait{};
   std::size_t viewers = 0;
-  std::uint64_t admitted = 0;   // Ever.
+  std::uint64_t admitted = 0;  // Ever, as is the next.
+  std::uint64_t refused = 0;
   std::size_t max_viewers = 0;  // Zero: not configured.
   bool lowered = false;         // The site has an automatic ceiling.
   bool draining = false;
@@ -59,7 +60,9 @@ class Pressure {
  private:
   struct Past {
     Instant at;
+    std::size_t viewers = 0;
     std::uint64_t admitted = 0;
+    std::uint64_t refused = 0;
     Duration timer_delay{};
     Duration request_wait{};
   };
@@ -70,9 +73,17 @@ class Pressure {
     double steady_share = 1;
   };
 
+  // How many viewers the processor was seen to have room for.
+  struct Room {
+    std::size_t places = 0;
+    Instant shown_at;
+  };
+
   void remember(const Signs& signs, Instant now);
   Duration usual_loop_delay() const;
   bool keeps_being_stopped() const;
+  bool keeps_being_late() const;
+  void learn_room(const Signs& signs, Instant now);
   bool must_pace(const Assessment& assessment, Instant now) const;
   bool processor_is_strained() const;
   bool link_is_strained(const Signs& signs, const LinkGauge& link, Instant now);
@@ -83,7 +94,10 @@ class Pressure {
   double processor_ = 0;  // Smoothed, as is the next.
   double quota_ = 0;
   Rush rush_;
+  std::optional<Room> room_;
   std::optional<Instant> delayed_at_;
+  std::optional<Instant> slightly_delayed_at_;
+  std::optional<Instant> crowded_at_;
   std::optional<Instant> link_full_at_;
   std::optional<Instant> lowered_at_;
   std::optional<std::size_t> viewers_when_lowered_;

@@ -220,6 +220,65 @@ TEST(Pressure, ALoopThatKeepsBeingStoppedRefusesFromTheFirstSignsOfDelay) {
   EXPECT_FALSE(refuses(8, 80ms));
 }
 
+class ProcessorRoom : public testing::Test {
+ protected:
+  // The places after `span` of these signs, with `refusals` in each second.
+  std::size_t places_after(Duration span, Signs signs, std::uint64_t refusals = 0) {
+    Assessment last;
+    for (const Instant end = now_ + span; now_ < end; now_ += kTick) {
+      signs.refused = refused_ += refusals * kTick / 1s;
+      last = pressure_.assess(signs, {}, now_);
+    }
+    return last.allowance.places;
+  }
+
+  static constexpr std::size_t kAny = Allowance().places;
+  static constexpr Signs kStopped{.timer_delay = 50ms, .viewers = 10'000};
+  static constexpr Signs kQuiet{.viewers = 9'000};
+
+ private:
+  Pressure pressure_;
+  Instant now_{1h};
+  std::uint64_t refused_ = 0;
+};
+
+TEST_F(ProcessorRoom, EndsWhereTheStopsBeganAndDoesNotGrowInLulls) {
+  EXPECT_EQ(places_after(2s, kStopped), 10'000);
+  EXPECT_EQ(places_after(5s, kQuiet), 10'000);
+  EXPECT_EQ(places_after(2s, {.timer_delay = 50ms, .viewers = 10'500}), 10'000);
+}
+
+TEST_F(ProcessorRoom, LeavesAReserveBelowTheAudienceThatKeptWaiting) {
+  EXPECT_EQ(places_after(3s, {.request_wait = 200ms, .viewers = 10'000}), 8'500);
+}
+
+TEST_F(ProcessorRoom, IsForgottenSoonWhenAllDelayHasGone) {
+  places_after(2s, kStopped);
+  EXPECT_EQ(places_after(11s, kQuiet), kAny);
+}
+
+TEST_F(ProcessorRoom, IsKeptForAMinuteWhileSomeDelayRemains) {
+  places_after(2s, kStopped);
+  const auto places_after_lulls = [&](int count) {
+    std::size_t places = 0;
+    for (; count > 0; --count) {
+      places_after(kTick, kStopped);
+      places = places_after(5s, kQuiet);
+    }
+    return places;
+  };
+  EXPECT_EQ(places_after_lulls(11), 10'000);
+  EXPECT_EQ(places_after_lulls(2), kAny);
+}
+
+TEST_F(ProcessorRoom, IsNotLearntFromACrowdAPauseOrASmallAudience) {
+  EXPECT_EQ(places_after(5s, kStopped, 5000), kAny);
+  places_after(3s, kQuiet);
+  EXPECT_EQ(places_after(5 * kTick, {.timer_delay = 5s, .request_wait = 5s, .viewers = 10'000}), kAny);
+  EXPECT_EQ(places_after(3s, kQuiet), kAny);
+  EXPECT_EQ(places_after(5s, {.timer_delay = 50ms, .viewers = 100}), kAny);
+}
+
 TEST(Pressure, AnEdgePacesWhenItsSiteIsLoweredUnlessItIsBusy) {
   EXPECT_TRUE(assessed([](int) { return Signs{.lowered = true}; }).pacing);
   EXPECT_FALSE(assessed([](int) { return Signs{.vitals = {.processor = 0.9}, .lowered = true}; }).pacing);
