@@ -47,6 +47,12 @@ bool is_left_over(const Claim& claim, const Arrival& arrival, const FileNote& fi
          !claim.was_missed(arrival.sequence);
 }
 
+// Whether the bytes came just before the take's first, and the last take had a place for them.
+bool is_the_last_takes(const TrackNote& track, const Arrival& arrival) {
+  return track.cut_at > 0 && arrival.sequence >= track.cut_at && arrival.upload.is_new() &&
+         arrival.came() < track.began + kMostOvertaking;
+}
+
 // The repeated bytes that the listing's origin has had for this segment, since the take's last.
 const Upload* repeat_for(const Claim& claim, Sequence sequence) {
   const FileNote* file =
@@ -96,7 +102,7 @@ std::optional<Arrival> find_arrival(const Claim& claim, Sequence sequence, bool 
     const bool is_in_take = claim.is_open(sequence) && claim.fits_take();
     const bool counts = upload->is_new() || (is_in_take && comes_again(claim, arrival, *file)) ||
                         (replayed && from == claim.origin && upload->clock >= track.fed);
-    if (!counts || is_left_over(claim, arrival, *file) ||
+    if (!counts || is_left_over(claim, arrival, *file) || is_the_last_takes(track, arrival) ||
         (from != claim.origin && !may_borrow(claim, arrival)))
       continue;
     if (!is_in_take && !may_speak_for(claim, arrival)) continue;

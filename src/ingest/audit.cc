@@ -23,24 +23,64 @@ bool has_restarted_since(const Claim& claim, const FileNote& file, const Seen& s
   return false;
 }
 
-// A name means any bytes that have just come under it. It goes on meaning the last new ones, and the last
-// that came to this origin, until the packager has restarted.
+bool has_just_come(const Claim& claim, const Seen& seen) {
+  return claim.heard < std::max(seen.first_came, seen.came_to[claim.origin]) + claim.track.silence() + kDoubt;
+}
+
+// A name means any bytes that have just come under it, the last new ones, and the last that came to this
+// origin.
 bool may_mean(const Claim& claim, const FileNote& file, const Seen& seen) {
   const auto came_here = [&](const Seen& each) { return each.came_to[claim.origin]; };
   if (seen.refused_at != 0 && seen.refused_at < claim.listing.next()) return false;
-  if (claim.heard < std::max(seen.first_came, came_here(seen)) + claim.track.silence() + kDoubt) return true;
   const bool is_last_here =
       came_here(seen) > 0s && came_here(seen) == came_here(std::ranges::max(file.seen, {}, came_here));
-  return (&seen == &file.seen.back() || is_last_here) && !has_restarted_since(claim, file, seen);
+  return has_just_come(claim, seen) || &seen == &file.seen.back() || is_last_here;
+}
+
+// Whether the listing is more likely a later run's than that of the bytes.
+bool is_from_earlier_run(const Claim& claim, const FileNote& file, const Seen& seen) {
+  return !has_just_come(claim, seen) && claim.dating() != Claim::Dating::kEarlier &&
+         has_restarted_since(claim, file, seen);
 }
 
 // Whether only a diverged copy has had the bytes, while this origin gets the published one.
 bool is_another_copys(const Claim& claim, const Seen& seen) {
-  const auto& [channel, track, listing, origin, heard] = claim;
-  return listing.next() >= track.arrived && feeds(channel, track, origin) && !claim.is_redated() &&
-         std::ranges::all_of(kEveryOrigin, [&](OriginIndex at) {
-           return seen.came_to[at] == 0s || is_astray(claim.channel, claim.track, at);
+  const ChannelDraft& channel = claim.channel;
+  const TrackNote& track = claim.track;
+  const auto came_to_no_good_copy = [&](OriginIndex at) {
+    if (seen.came_to[at] == 0s || is_refused(channel, track, at)) return true;
+    return is_astray(channel, track, at) && seen.came_to[at] >= track.copies[at].astray;
+  };
+  return claim.listing.next() >= track.arrived && feeds(channel, track, claim.origin) &&
+         !claim.is_redated() && std::ranges::all_of(kEveryOrigin, came_to_no_good_copy);
+}
+
+// Whether the listing's newest segment came to this origin with it, and is published.
+bool brought_its_own(const Claim& claim, const FileNote& file, const Seen& other) {
+  const auto& own = file.uploads[claim.origin];
+  if (!own || !file.is_newest(own->object.digest) || own->last_came() + claim.track.moment() < claim.heard)
+    return false;
+  // Bytes that follow a listing may be a restart's, unless the other copy was known by then.
+  return own->clock <= claim.heard || std::ranges::all_of(kEveryOrigin, [&](OriginIndex at) {
+           return other.came_to[at] == 0s || claim.track.copies[at].astray <= claim.heard;
          });
+}
+
+// Whether a playlist followed the bytes to their origin, and was refused.
+bool had_their_own_refusal(const Claim& claim, const Seen& seen) {
+  return seen.refused_at != 0 && std::ranges::all_of(kEveryOrigin, [&](OriginIndex at) {
+           return seen.came_to[at] <= claim.track.copies[at].heard;
+         });
+}
+
+// Whether the listing means other bytes than these. A sign of that is not enough while no others have come,
+// because the playlist of these may show the same sign.
+bool means_others(const Claim& claim, const FileNote& file, const Seen& seen) {
+  const bool was_reported = seen.refused_at != 0 && !has_just_come(claim, seen);
+  if (&seen != &file.seen.back() && (was_reported || is_from_earlier_run(claim, file, seen))) return true;
+  if (!is_another_copys(claim, seen)) return false;
+  return &file != claim.file(claim.newest()) || had_their_own_refusal(claim, seen) ||
+         brought_its_own(claim, file, seen);
 }
 
 template <class Visit>
@@ -54,9 +94,9 @@ void for_each_unaccepted(const Claim& claim, const Visit& visit) {
   }
 }
 
-bool is_owed(const Claim& claim, const Seen& seen) {
+bool is_owed(const Claim& claim, const FileNote& file, const Seen& seen) {
   return std::ranges::binary_search(claim.track.copies[claim.origin].meant, seen.checksum) &&
-         !is_another_copys(claim, seen);
+         !means_others(claim, file, seen);
 }
 
 }  // namespace
@@ -78,7 +118,10 @@ std::optional<Unpublished> find_unpublished(const Claim& claim) {
     };
     const bool is_open = claim.channel.now() < seen.first_came + kDoubt || claim.track.doubting_until > 0s ||
                          claim.track.is_contested();
-    if (is_owed(claim, seen)) found = {path, is_open && std::ranges::any_of(file.uploads, is_unclaimed)};
+    const bool may_be_overtaking = claim.channel.now() < claim.heard + kDoubt &&
+                                   (is_from_earlier_run(claim, file, seen) || is_another_copys(claim, seen));
+    if (is_owed(claim, file, seen))
+      found = {path, may_be_overtaking || (is_open && std::ranges::any_of(file.uploads, is_unclaimed))};
   });
   return found;
 }
@@ -88,9 +131,10 @@ void note_refusal(ChannelDraft& channel, const Claim& claim) {
   if (claim.listing.abandoned || claim.dating() == Claim::Dating::kEarlier) return;
   const bool lags = lag_of(channel, claim.track, claim.origin) > 0s;
   std::vector<std::pair<std::string, std::uint64_t>> refused;
-  for_each_unaccepted(claim, [&](const std::string& path, const FileNote& /*file*/, const Seen& seen) {
+  for_each_unaccepted(claim, [&](const std::string& path, const FileNote& file, const Seen& seen) {
     const bool is_ahead = lags && seen.came_to[claim.origin] == 0s;
-    if (seen.refused_at == 0 && !is_ahead && is_owed(claim, seen)) refused.emplace_back(path, seen.checksum);
+    if (seen.refused_at == 0 && !is_ahead && is_owed(claim, file, seen))
+      refused.emplace_back(path, seen.checksum);
   });
   for (const auto& [path, checksum] : refused)
     std::ranges::find(channel.edit_file(path).seen, checksum, &Seen::checksum)->refused_at =

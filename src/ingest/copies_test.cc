@@ -92,9 +92,32 @@ TEST_F(Copies, ARestartWhosePlaylistsOvertakeTheirSegmentsListsOnlyNewBytes) {
   a.upload(2);
   for (int number = 0; number < 4; ++number) {
     wait(2s);
-    EXPECT_EQ(b.list(number), 202);
+    const auto reply = start_put(b.path(), b.playlist(number), b.origin);
+    wait(100ms);
     b.upload(number);
+    EXPECT_EQ(await(reply).status, number == 2 ? 200 : 202);
   }
+  EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3");
+}
+
+TEST_F(Copies, APlaylistThatMayMeanAnEarlierRunsUnpublishedBytesIsRefused) {
+  broadcast({a}, 0, 2);
+  a.upload(2);
+  broadcast({b}, 0, 2);
+  wait(2s);
+  EXPECT_EQ(a.list(2), 409);
+  b.upload(2);
+  EXPECT_TRUE(broadcast({b}, 3, 4));
+  EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3");
+}
+
+TEST_F(Copies, AnUnlistedSegmentFromJustBeforeARestartFillsNoPlaceInIt) {
+  broadcast({a}, 0, 2);
+  a.upload(2);
+  for (int number = 0; number < 2; ++number) EXPECT_EQ(b.push(number), 200);
+  EXPECT_EQ(b.list(2), 409);
+  b.upload(2);
+  EXPECT_TRUE(broadcast({b}, 3, 4));
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3");
 }
 

@@ -34,6 +34,7 @@ class Finder {
     if (const auto pinned = awaited_.pinned.find(path); pinned != awaited_.pinned.end())
       return pinned->second;
     if (const FileNote* file = channel_.file(path)) {
+      if (const Object* opening = opened_the_run(*file)) return *opening;
       if (const Upload* upload = replacement(*file)) return upload->object;
       if (!file->versions.empty()) return file->versions.back().object;
     }
@@ -52,6 +53,27 @@ class Finder {
   bool follows_break() const { return awaited_.segment.discontinuity || track_.opening; }
 
  private:
+  // Each copy sends a run's files before its segments, so the order in which bytes first came is the
+  // packager's, however the copies lag, retry and interleave.
+  const Object* opened_the_run(const FileNote& file) const {
+    if (!follows_break()) return nullptr;
+    const OriginIndex own = awaited_.came_to;
+    const bool has_copies =
+        file.versions.empty() || has_rival(channel_, track_, own) || is_astray(channel_, track_, own);
+    const auto rank = [&](const Seen& seen) {
+      const bool is_own = seen.came_to[own] > 0s && !file.has_version(seen.checksum);
+      return seen.first_came + (is_own ? kDoubt : 0s);
+    };
+    const Seen* last = nullptr;
+    for (const Seen& seen : file.seen) {
+      if (seen.first_came > awaited_.came || seen.first_came + 2 * track_.silence() < awaited_.came) continue;
+      if (last == nullptr || rank(seen) > rank(*last)) last = &seen;
+    }
+    // It may be another packager's.
+    if (last != nullptr && last->came_to[own] == 0s && has_copies) return nullptr;
+    return last == nullptr || !last->object ? nullptr : &*last->object;
+  }
+
   // A file that came well after the segment is its own only if none came before it.
   StreamClock latest(const FileNote& file) const {
     const bool has_earlier = (!follows_break() && !file.versions.empty()) ||
@@ -63,11 +85,13 @@ class Finder {
 
   // Another origin's bytes may be another packager's, so they replace good ones only at a break.
   const Upload* replacement(const FileNote& file) const {
+    if (!file.versions.empty() && !follows_break()) {
+      const Upload* own = awaited_.came > 0s ? unspent_by(file, awaited_.came_to, awaited_.came)
+                                             : unspent_by(file, awaited_.origin, latest(file));
+      // Bytes that had come before the take are a stale request now.
+      return own != nullptr && own->is_new() && own->clock >= track_.began + kMostOvertaking ? own : nullptr;
+    }
     const Upload* best = unspent_by(file, awaited_.origin, latest(file));
-    // Bytes that had come before the take are a stale request now.
-    if (!file.versions.empty() && !follows_break())
-      return best != nullptr && best->is_new() && best->clock >= track_.began + kMostOvertaking ? best
-                                                                                                : nullptr;
     // The last that came before the segment. Of two copies that came together, the listing origin's.
     const bool has_copies = file.versions.empty() || track_.copies[awaited_.origin].whole;
     const auto is_recent = [&](const Upload* upload) {
@@ -137,13 +161,14 @@ void note_place(FileNote& file, const TrackNote& track, const ListedSegment& seg
 }
 
 // Remembers the bytes for as long as a delayed request could bring them again.
-Seen note_seen(FileNote& file, const Digest& digest, OriginIndex origin, StreamClock now) {
+Seen note_seen(FileNote& file, const Object& object, OriginIndex origin, StreamClock now) {
   std::erase_if(file.seen,
                 [&](const Seen& each) { return std::ranges::max(each.came_to) + kMostDelay < now; });
-  auto seen = std::ranges::find(file.seen, digest.prefix(), &Seen::checksum);
+  auto seen = std::ranges::find(file.seen, object.digest.prefix(), &Seen::checksum);
   if (seen == file.seen.end()) {
     if (file.seen.size() == kMostVersions) file.seen.erase(file.seen.begin());
-    seen = file.seen.insert(file.seen.end(), {digest.prefix(), now});
+    seen = file.seen.insert(file.seen.end(),
+                            {.checksum = object.digest.prefix(), .first_came = now, .object = object});
   }
   if (now < seen->first_came + kDoubt) seen->came_at_once |= 1 << origin;
   seen->came_to[origin] = now;
@@ -218,7 +243,7 @@ bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& s
   if (const auto known = std::ranges::find(file.seen, uploaded.object.digest.prefix(), &Seen::checksum);
       known != file.seen.end())
     upload.had_before = known->came_to[stamp.origin];
-  const Seen seen = note_seen(file, uploaded.object.digest, stamp.origin, channel.now());
+  const Seen seen = note_seen(file, uploaded.object, stamp.origin, channel.now());
   if (const auto version = find_version(file, uploaded.object.digest); version != file.versions.end()) {
     upload.novelty =
         version->was_received_by(stamp.origin) ? Upload::Novelty::kRepeat : Upload::Novelty::kEcho;
@@ -255,7 +280,7 @@ const Upload* unspent(const TrackNote& track, const FileNote& file, OriginIndex 
 
 bool may_be_remade(const TrackNote& track, const Upload& upload) {
   return upload.novelty == Upload::Novelty::kRepeat && upload.had_before <= track.fed &&
-         upload.clock >= track.fed;
+         upload.clock >= std::max(track.fed, upload.had_before + kDoubt);
 }
 
 std::optional<std::string> lacking(const ChannelDraft& channel, const TrackNote& track,

@@ -16,7 +16,8 @@ bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& s
 const Upload* unspent(const TrackNote& track, const FileNote& file, OriginIndex origin);
 
 // Whether the packager may have made these published bytes again: the origin had them before the take's last
-// bytes, and again since. Two requests that both came since then are one upload and its retry.
+// bytes, and again since. Two requests that both came since then are one upload and its retry, and so
+// are two that came together.
 bool may_be_remade(const TrackNote& track, const Upload& upload);
 
 // The path of a file without which the segment cannot be published: its own, or else its init's or a key's.

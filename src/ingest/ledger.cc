@@ -47,6 +47,7 @@ void Ledger::for_each_object(const std::function<void(const timeline::Object&)>&
     for (const auto& [path, object] : track.shared_files) visit(object);
     for (const auto& [sequence, awaited] : track.awaited) {
       if (awaited.bytes) visit(*awaited.bytes);
+      for (const auto& [path, object] : awaited.pinned) visit(object);
     }
   }
 }

@@ -60,6 +60,7 @@ struct Seen {
   std::uint8_t came_at_once = 0;  // Bit i: they came to origin i at about that time.
   Sequence refused_at = 0;        // One past the end of the first listing that was refused for them.
   std::array<StreamClock, kOrigins> came_to{};  // When they last came to each origin. Zero: never.
+  std::optional<timeline::Object> object;       // None only in the first release's notes.
 };
 
 // One of the packager's names.
@@ -102,7 +103,8 @@ struct Awaited {
   std::optional<timeline::Object> bytes;
   // The init segment and keys that it had when other bytes came under their names, by path.
   std::map<std::string, timeline::Object> pinned;
-  StreamClock came{};  // When `bytes` did. Zero: unknown.
+  StreamClock came{};       // When `bytes` did. Zero: unknown.
+  OriginIndex came_to = 0;  // Where they did.
 };
 
 struct Copy {
@@ -165,6 +167,7 @@ struct TrackNote {
   Sequence arrived = 0;          // One past the take's last segment whose bytes have come, in time or not.
   StreamClock fed{};             // When they came.
   StreamClock doubting_until{};  // Bytes are waiting for their place, so nothing is given up before this.
+  Sequence cut_at = 0;           // The first that the take before had yet to get. Zero: there was none.
 
   // How long a healthy track may go without listing anything new.
   Duration silence() const { return target_duration + 1s; }

@@ -252,6 +252,26 @@ TEST_F(Restarts, EachRunHasTheInitSegmentThatCameLastAtAnyOrigin) {
   run_with('e', "second", 2, 1);
 }
 
+TEST_F(Restarts, ARunDoesNotTakeTheInitSegmentOfOneThatJustFailed) {
+  const auto run_with_init_to = [&](char run, OriginIndex origin, int count) {
+    Encoder encoder = lo(run);
+    encoder.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+    put("init.mp4", {run}, origin);
+    EXPECT_EQ(encoder.push(0), 200);
+    EXPECT_TRUE(broadcast({encoder}, 1, count));
+  };
+  run_with_init_to('a', 0, 5);
+  wait(1s);
+  put("init.mp4", "b");
+  wait(800ms);
+  run_with_init_to('c', 1, 2);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | c0 c1");
+  for (const Number number : {5, 6}) {
+    const auto object = event().tracks[0]->at(number).decoding->init.value_or(timeline::Object{});
+    EXPECT_EQ(object.digest, Digest::of("c"));
+  }
+}
+
 TEST_F(Restarts, ASegmentKeepsItsInitSegmentThroughTheNextRestart) {
   const auto with_init = [&](char run) {
     put("init.mp4", {run});

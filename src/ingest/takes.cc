@@ -54,6 +54,7 @@ void begin_take(ChannelDraft& channel, TrackNote& track, const Sighting& start,
   const Listing& listing = start.listing;
   restart(channel, track, start, run);
   track.began = track.take == 0 ? StreamClock() : start.came - kMostOvertaking;
+  track.cut_at = track.take == 0 ? 0 : std::max(track.arrived, start.sequence + 1);
   track.take = ++channel.note.last_take;
   track.replays = false;
 
@@ -106,6 +107,7 @@ bool accept(ChannelDraft& channel, TrackNote& track, Sequence sequence, const Up
   Awaited& awaited = place->second;
   awaited.bytes = upload.object;
   awaited.came = upload.clock;
+  awaited.came_to = upload.stamp.origin;
   note_accepted(channel, track, awaited.segment, sequence, upload.object);
   return true;
 }
