@@ -32,6 +32,9 @@ test("a cluster under seeded faults gives no wrong answer and loses nothing", as
 /** @param {Run} run @param {Get["who"]} who @param {Get["what"]} what */
 const gets = (run, who, what) => run.get.filter((get) => get.who === who && get.what === what);
 
+/** @param {Run} run @param {string} check */
+const findings = (run, check) => judge(run).results.find(({ name }) => name === check)?.findings.length;
+
 /** Edits one version of rendition 0's playlist. @param {Run} run @param {number} slot @param {string | RegExp} from @param {string} to */
 const edit = (run, slot, from, to) => (run.text[slot].text = run.text[slot].text.replace(from, to));
 
@@ -149,6 +152,11 @@ const SPOILS = [
     "an end that only the take before sent",
     (run) => [(run.made[59].take = 2), (run.put[119].ends = false)],
   ],
+  [
+    "endsAreReal",
+    "a variant that ends before the others",
+    (run) => edit(run, 19, `#EXTINF:2,\n${uriOf(0, 19)}\n`, ""),
+  ],
   ["admission", "no Retry-After", (run) => (gets(run, "viewer", "master")[2].status = 503)],
   ["admission", "a long Retry-After with no crowd", (run) => refuse(run, 16)],
   [
@@ -213,11 +221,40 @@ test("a lag of the machine excuses only the deadlines near it, and no wrong answ
 
 test("a restart may be held only at an origin that the old copy did not reach", () => {
   const run = specimen();
-  const misses = () => judge(run).results.find(({ name }) => name === "publishing")?.findings.length;
   restartElsewhere(run, 1500);
-  assert.equal(misses(), 0);
+  assert.equal(findings(run, "publishing"), 0);
   run.put[21].origin = "origin-0";
-  assert.equal(misses(), 1);
+  assert.equal(findings(run, "publishing"), 1);
+});
+
+test("a ceiling excuses an unlisted segment only if it is above it, and came at that time", () => {
+  for (const { lowered = 500_000, slot = 19, lost = 1 } of [
+    { lost: 0 },
+    { lowered: 2_000_000 },
+    { slot: 15 },
+  ]) {
+    const run = specimen();
+    edit(run, 39, uriOf(1, 19), uriOf(0, 19));
+    gets(run, "probe", "playlist")[slot].lowered = lowered;
+    assert.equal(findings(run, "nothingLost"), lost);
+  }
+});
+
+test("a restart's playlist may be refused for old bytes only until its own have come", () => {
+  for (const { delay = 600, said = "v0_0.ts", listed = false, wrong = 1 } of [
+    { wrong: 0 },
+    { delay: 0 },
+    { said: "v0_1.ts" },
+    { listed: true },
+  ]) {
+    const run = specimen();
+    for (const made of run.made.filter(({ slot }) => slot >= 10)) made.take = 2;
+    run.put[1].status = 0;
+    if (!listed) run.text.forEach((_, i) => edit(run, i, uriOf(0, 0), uriOf(1, 0)));
+    run.put[20].end += delay;
+    Object.assign(run.put[21], { status: 409, said });
+    assert.equal(findings(run, "neverRefused"), wrong);
+  }
 });
 
 test("a hung edge excuses a short stall of a player with one segment, and no other", () => {

@@ -56,8 +56,27 @@ export function nothingLost(history, expect) {
 }
 
 /**
+ * Whether a refusal may be meant for an earlier take's bytes, which came under this segment's name and were never
+ * published. It may not once those are 3.5 s old, if this segment came within 0.5 s after the playlist.
+ * @param {import("./history.mjs").History} history @param {import("./types.js").Put} put @param {string} sha
+ */
+function meantForOldBytes(history, put, sha) {
+  const { run, firstListed, published, owed } = history;
+  const segment = history.segment(sha);
+  if (!segment || !put.said.startsWith(`${history.fileOf(segment)}.`)) return false;
+  const uploads = run.put.filter((one) => one.what === "segment" && one.channel === put.channel);
+  const came = uploads.some((one) => one.shas[0] === sha && one.status === 200 && one.end < put.t + 500);
+  return uploads.some(({ t, end, shas }) => {
+    const old = history.segment(shas[0]);
+    if (!old || old.take >= segment.take || history.fileOf(old) !== history.fileOf(segment)) return false;
+    const unpublished = !firstListed.has(old.sha.slice(0, 16)) && !published.has(old) && !owed.has(old);
+    return unpublished && t < put.end && (!came || put.t - end < 3500);
+  });
+}
+
+/**
  * Each channel has one packager, which sends nothing wrong. So the one refusal that it can earn is for a playlist
- * with a segment that came too late to be listed, or for the same words again within 6 s. An origin that has said so
+ * with a segment that came too late to be listed, or with the name of such a segment. An origin that has said so
  * takes the playlists that go further. `publishing` judges a 503.
  * @type {Check}
  */
@@ -84,13 +103,10 @@ export function neverRefused(history, expect) {
       return late && !history.firstListed.has(sha.slice(0, 16)) && !toldBefore(put, sha);
     });
   for (const put of answered) {
-    const { t, origin, channel, what, status, said, shas, echo } = put;
+    const { t, origin, what, status, said, shas } = put;
     const newest = history.segment(shas.at(-1));
-    const again = () =>
-      refused.some(
-        (one) => one.channel === channel && one.said === said && overlaps(one, t - 6000, t) && missed(one),
-      );
-    const tooLate = status === 409 && !/differ/.test(said) && (missed(put) || (echo && again()));
+    const mistaken = () => shas.some((sha) => meantForOldBytes(history, put, sha) && !toldBefore(put, sha));
+    const tooLate = status === 409 && !/differ/.test(said) && (missed(put) || mistaken());
     expect(
       tooLate || [200, 202, 503].includes(status),
       t,
@@ -243,15 +259,31 @@ export function ceilingHolds(history, expect) {
   }
 }
 
-/** An end marker needs one from the packager, after the last take that any rendition of the event lists. @type {Check} */
+/**
+ * An end marker needs one from the packager, after the last take that any rendition of the event lists. Variants
+ * stand in for each other, so they all end at one number.
+ * @type {Check}
+ */
 export function endsAreReal({ versions, made, run }, expect) {
   const ends = run.put.filter((put) => put.ends);
-  const lastTakes = new Map();
-  for (const { get, list } of versions) {
+  const [lastTakes, lastNumbers] = [new Map(), new Map()];
+  /** @param {(typeof versions)[0]} version */
+  const groupOf = ({ get, list }) =>
+    `${eventOf(get)} ${get.rendition === 0 && Boolean(list.entries[0]?.map)}`;
+  for (const version of versions) {
+    const { get, list } = version;
+    lastNumbers.set(groupOf(version), Math.max(lastNumbers.get(groupOf(version)) ?? 0, list.last));
     const takes = list.entries.map(({ checksum }) => made.get(checksum)?.take ?? 0);
     lastTakes.set(eventOf(get), Math.max(lastTakes.get(eventOf(get)) ?? 0, ...takes));
   }
-  for (const { get } of versions.filter(({ list }) => list.ended)) {
+  for (const version of versions.filter(({ list }) => list.ended)) {
+    const { get, list } = version;
+    const last = lastNumbers.get(groupOf(version));
+    expect(
+      list.last === last,
+      get.t,
+      () => `An end at ${list.last}, while a variant has ${last}: ${replyOf(get)}`,
+    );
     const take = lastTakes.get(eventOf(get));
     const sent = ends.some(
       (put) =>

@@ -71,7 +71,7 @@ export class Client {
       cut: reply.cut || undefined,
       badDigest: (status === 200 && what !== "master" && headers["repr-digest"] !== digest) || undefined,
       retryAfter: Number(headers["retry-after"]) || undefined,
-      lowered: /\bmb=/.test(`${headers["cmsd-dynamic"]}`) || undefined,
+      lowered: Number(/\bmb=(\d+)/.exec(`${headers["cmsd-dynamic"]}`)?.[1]) * 1000 || undefined,
     });
     return reply;
   }

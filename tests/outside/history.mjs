@@ -1,5 +1,6 @@
 // What the checks need to know about a record: what was published, what was listed, and what was faulty when.
 import { parseMedia } from "./playlist.mjs";
+import { BANDWIDTHS } from "./stage.mjs";
 
 /** @import { Get, Made, Run, Span } from "./types.js" */
 
@@ -66,8 +67,11 @@ export class History {
       ([first]) => first,
     );
     this.masters = run.get.filter(({ what, status }) => what === "master" && status);
-    /** The seconds in which an edge said that its site had a ceiling. */
-    this.lowered = [...new Set(run.get.filter((get) => get.lowered).map(({ t }) => Math.round(t / 1000)))];
+    const lowered = run.get.filter((get) => get.lowered);
+    /** For each second, a reply with each ceiling that an edge reported. */
+    this.lowered = [...groupBy(lowered, (get) => `${Math.round(get.t / 1000)} ${get.lowered}`).values()].map(
+      ([first]) => first,
+    );
     this.faulty = this.#findFaulty();
     this.beyond = this.#findBeyond();
     this.#findPublished();
@@ -89,6 +93,12 @@ export class History {
     return this.made.get(sha.slice(0, 16));
   }
 
+  /** The name that a segment was uploaded under, without its ending. @param {Made} segment */
+  fileOf({ channel, rendition, slot, take }) {
+    const first = this.run.made.find((one) => one.channel === channel && one.take === take);
+    return `v${rendition}_${slot - Number(first?.slot)}`;
+  }
+
   /** Whether the promises covered all of this time. @param {number} t @param {number} end */
   covered(t, end) {
     return !this.beyond.some((span) => overlaps(span, t, end));
@@ -101,7 +111,8 @@ export class History {
 
   /** Whether a ceiling may have hidden a segment that was published then. @param {Made} segment @param {number} t */
   hidden({ rendition, init }, t) {
-    return rendition > (init ? 1 : 0) && this.lowered.some((second) => Math.abs(second - t / 1000) < 5);
+    const under = this.lowered.filter(({ lowered }) => Number(lowered) < BANDWIDTHS[rendition]);
+    return rendition > (init ? 1 : 0) && under.some((get) => Math.abs(get.t - t) < 5000);
   }
 
   #findFaulty() {

@@ -64,7 +64,8 @@ export interface Get extends Span {
   cut?: boolean;
   badDigest?: boolean;
   retryAfter?: number;
-  lowered?: boolean;
+  /** The ceiling that the edge reported, in bit/s. */
+  lowered?: number;
 }
 
 export interface Fault extends Span {
