@@ -55,11 +55,12 @@ bool is_another_copys(const Claim& claim, const Seen& seen) {
          !claim.is_redated() && std::ranges::all_of(kEveryOrigin, came_to_no_good_copy);
 }
 
-// Whether the listing's newest segment came to this origin with it, and is published.
+// Whether the published bytes came to this origin too, and with the listing if they are its newest.
 bool brought_its_own(const Claim& claim, const FileNote& file, const Seen& other) {
   const auto& own = file.uploads[claim.origin];
-  if (!own || !file.is_newest(own->object.digest) || own->last_came() + claim.track.moment() < claim.heard)
-    return false;
+  if (!own || !file.is_newest(own->object.digest)) return false;
+  if (&file != claim.file(claim.newest())) return true;
+  if (own->last_came() + claim.track.moment() < claim.heard) return false;
   // Bytes that follow a listing may be a restart's, unless the other copy was known by then.
   return own->clock <= claim.heard || std::ranges::all_of(kEveryOrigin, [&](OriginIndex at) {
            return other.came_to[at] == 0s || claim.track.copies[at].astray <= claim.heard;
@@ -68,19 +69,29 @@ bool brought_its_own(const Claim& claim, const FileNote& file, const Seen& other
 
 // Whether a playlist followed the bytes to their origin, and was refused.
 bool had_their_own_refusal(const Claim& claim, const Seen& seen) {
-  return seen.refused_at != 0 && std::ranges::all_of(kEveryOrigin, [&](OriginIndex at) {
-           return seen.came_to[at] <= claim.track.copies[at].heard;
-         });
+  return std::ranges::all_of(kEveryOrigin, [&](OriginIndex at) {
+    return seen.came_to[at] == 0s ||
+           (is_refused(claim.channel, claim.track, at) && seen.came_to[at] <= claim.track.copies[at].heard);
+  });
+}
+
+// Whether the listing announces a segment of the take that has just come, while the bytes are old.
+bool announces_newer(const Claim& claim, const FileNote& file, const Seen& seen) {
+  const Seen& last = file.seen.back();
+  return claim.track.copies[claim.origin].take == claim.track.take && &file == claim.file(claim.newest()) &&
+         !has_just_come(claim, seen) && file.has_version(last.checksum) &&
+         claim.heard < last.first_came + claim.track.moment();
 }
 
 // Whether the listing means other bytes than these. A sign of that is not enough while no others have come,
-// because the playlist of these may show the same sign.
+// because the playlist of these may show the same sign. A listing may be judged again, so its own refusal
+// must not change the answer.
 bool means_others(const Claim& claim, const FileNote& file, const Seen& seen) {
-  const bool was_reported = seen.refused_at != 0 && !has_just_come(claim, seen);
-  if (&seen != &file.seen.back() && (was_reported || is_from_earlier_run(claim, file, seen))) return true;
-  if (!is_another_copys(claim, seen)) return false;
-  return &file != claim.file(claim.newest()) || had_their_own_refusal(claim, seen) ||
-         brought_its_own(claim, file, seen);
+  if (&seen != &file.seen.back() &&
+      (announces_newer(claim, file, seen) || is_from_earlier_run(claim, file, seen)))
+    return true;
+  return is_another_copys(claim, seen) &&
+         (had_their_own_refusal(claim, seen) || brought_its_own(claim, file, seen));
 }
 
 template <class Visit>
