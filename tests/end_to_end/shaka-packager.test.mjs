@@ -1,6 +1,6 @@
 // Shaka Packager uploads one file at a time, stops at the first error, and writes no end marker.
 import assert from "node:assert/strict";
-import { readFile, writeFile } from "node:fs/promises";
+import { mkdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -61,6 +61,8 @@ test("Shaka Packager", { concurrency: true }, async (t) => {
 
   const formats = /** @type {const} */ (["ts", "m4s"]).map((extension) =>
     t.test(`two languages and subtitles arrive byte for byte, and play: ${extension}`, async () => {
+      // The packager's threads race to make this folder, and the loser gives up.
+      await mkdir(workspace.path(extension));
       await workspace.start(packagerCommand(clip, workspace.path(extension), extension)).finished();
       const session = await broadcast(extension, extension, [clip]);
       const names = ["lo", "hi", "en", "fr", "text"];
