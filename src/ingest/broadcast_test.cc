@@ -22,6 +22,7 @@ class Broadcast {
  public:
   Broadcast(std::uint64_t seed, Outage outage) : rig_(seed), packager_(rig_, outage) {
     packager_.run();
+    if (!packager_.may_confuse()) return;
     for (std::size_t run = 1; run < packager_.runs.size(); ++run) {
       if (is_obscure(packager_.runs[run - 1], packager_.runs[run])) ++obscure_restarts;
     }

@@ -68,6 +68,9 @@ class RoughPackager {
   bool has_inits() const { return outage_ != Outage::kFreeze; }
   bool is_reliable() const { return !lossy_ && !tee_ && !retries_; }
 
+  // Whether its requests can fit two histories. If not, nothing is excused.
+  bool may_confuse() const { return retries_ || (crash_loops_ && (lossy_ || (roams_ && overtakes_))); }
+
   std::string habits() const {
     return fmt::format(
         "tee {}, roams {}, crash loops {}, lossy {}, overtakes {}, retries {}, dated {}, window {}, runs {}",
