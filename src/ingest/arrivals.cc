@@ -49,8 +49,10 @@ bool is_left_over(const Claim& claim, const Arrival& arrival, const FileNote& fi
 
 // Whether the bytes came just before the take's first, and the last take had a place for them.
 bool is_the_last_takes(const TrackNote& track, const Arrival& arrival) {
+  // A restart on the same input makes them again.
+  const StreamClock came = track.replays ? arrival.upload.last_came() : arrival.came();
   return track.cut_at > 0 && arrival.sequence >= track.cut_at && arrival.upload.is_new() &&
-         arrival.came() < track.began + kMostOvertaking;
+         came < track.began + kMostOvertaking;
 }
 
 // The repeated bytes that the listing's origin has had for this segment, since the take's last.

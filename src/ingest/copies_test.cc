@@ -121,6 +121,32 @@ TEST_F(Copies, AnUnlistedSegmentFromJustBeforeARestartFillsNoPlaceInIt) {
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3");
 }
 
+TEST_F(Copies, ARestartWithNewNamesKeepsSegmentsThatAreStoredOutOfOrder) {
+  broadcast({a}, 0, 3);
+  wait(5s);
+  Encoder later = b;
+  later.first = 100;
+  later.upload(101);
+  EXPECT_EQ(later.push(100), 200);
+  EXPECT_EQ(later.list(101), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b100 b101");
+}
+
+TEST_F(Copies, ARestartOnTheSameInputKeepsTheSegmentThatWasNeverListed) {
+  broadcast({a}, 0, 3);
+  a.upload(3);
+  EXPECT_TRUE(broadcast({a}, 0, 5));
+  EXPECT_EQ(listed(0), "a0 a1 a2 | a0 a1 a2 a3 a4");
+}
+
+TEST_F(Copies, ARestartOnTheSameInputMayRunFasterThanRealTime) {
+  broadcast({a}, 0, 3);
+  a.end(2);
+  wait(1s);
+  for (int number = 0; number < 5; ++number) EXPECT_EQ(a.push(number), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | a0 a1 a2 a3 a4");
+}
+
 TEST_F(Copies, ARestartMayGoToAnotherOrigin) {
   broadcast({a}, 0, 5);
   EXPECT_EQ(b.at(1).push(0), 200);
@@ -280,6 +306,13 @@ TEST_F(Copies, ARewrittenSegmentFollowsItsPublishedBytes) {
   EXPECT_EQ(b.push(2), 200);
   EXPECT_TRUE(broadcast({b}, 3, 4));
   EXPECT_EQ(listed(0), "a0 a1 a2 | b2 b3");
+}
+
+TEST_F(Copies, ThePackagerMayGoOnAsBeforeAfterARewrittenSegment) {
+  broadcast({a}, 0, 3);
+  EXPECT_EQ(b.push(2), 200);
+  EXPECT_TRUE(broadcast({a}, 3, 5));
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b2 a3 a4");
 }
 
 TEST_F(Copies, AnEndIsHeldForThreeSeconds) {

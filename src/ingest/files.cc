@@ -71,7 +71,12 @@ class Finder {
     }
     // It may be another packager's.
     if (last != nullptr && last->came_to[own] == 0s && has_copies) return nullptr;
-    return last == nullptr || !last->object ? nullptr : &*last->object;
+    if (last == nullptr || !last->object) return nullptr;
+    // The packager may have gone back to an earlier run's settings.
+    const Upload* again = unspent_by(file, own, awaited_.came);
+    const bool went_back = again != nullptr && again->novelty == Upload::Novelty::kRepeat &&
+                           last->came_to[own] > 0s && again->clock > last->came_to[own];
+    return went_back ? &again->object : &*last->object;
   }
 
   // A file that came well after the segment is its own only if none came before it.
@@ -83,14 +88,25 @@ class Finder {
     return awaited_.came > 0s && has_earlier ? awaited_.came + kMostOvertaking : StreamClock::max();
   }
 
+  // Within a take: what came before the segment, or else between it and its playlist.
+  const Upload* rotation(const FileNote& file) const {
+    const OriginIndex own = awaited_.came > 0s ? awaited_.came_to : awaited_.origin;
+    const StreamClock came = awaited_.came > 0s ? awaited_.came : latest(file);
+    for (const StreamClock time : {came, std::min(latest(file), awaited_.listed)}) {
+      const Upload* upload = unspent_by(file, own, time);
+      if (upload == nullptr || upload->clock < track_.began + kMostOvertaking) continue;
+      // Published bytes are a stale request, unless this take changes the file as it goes.
+      const bool returns = file.rotates && upload->novelty == Upload::Novelty::kRepeat &&
+                           upload->clock >= file.versions.back().accepted &&
+                           !file.is_newest(upload->object.digest);
+      if (upload->is_new() || returns) return upload;
+    }
+    return nullptr;
+  }
+
   // Another origin's bytes may be another packager's, so they replace good ones only at a break.
   const Upload* replacement(const FileNote& file) const {
-    if (!file.versions.empty() && !follows_break()) {
-      const Upload* own = awaited_.came > 0s ? unspent_by(file, awaited_.came_to, awaited_.came)
-                                             : unspent_by(file, awaited_.origin, latest(file));
-      // Bytes that had come before the take are a stale request now.
-      return own != nullptr && own->is_new() && own->clock >= track_.began + kMostOvertaking ? own : nullptr;
-    }
+    if (!file.versions.empty() && !follows_break()) return rotation(file);
     const Upload* best = unspent_by(file, awaited_.origin, latest(file));
     // The last that came before the segment. Of two copies that came together, the listing origin's.
     const bool has_copies = file.versions.empty() || track_.copies[awaited_.origin].whole;
@@ -317,7 +333,10 @@ timeline::AddSegment spend(ChannelDraft& channel, TrackNote& track, const Awaite
     const FileNote* file = channel.file(path);
     if (file == nullptr) continue;
     const bool breaks = finder.follows_break() && !awaited.pinned.contains(path);
+    const bool rotates =
+        !finder.follows_break() && (file->rotates || (file->shared && !file->is_newest(bytes.digest)));
     adopt(channel, path, bytes, breaks ? finder.cutoff(*file) : StreamClock());
+    if (channel.file(path)->rotates != rotates) channel.edit_file(path).rotates = rotates;
   }
   track.shared_files = std::move(shared);
   track.opening = false;

@@ -42,6 +42,12 @@ void Ledger::for_each_object(const std::function<void(const timeline::Object&)>&
     for (const auto& upload : file.uploads) {
       if (upload && !upload->spent) visit(upload->object);
     }
+    // A segment that is listed late takes the init segment and keys that had come before it.
+    if (file.take != 0) continue;
+    for (const auto& [origin, upload] : file.displaced) visit(upload.object);
+    for (const Seen& seen : file.seen) {
+      if (seen.object) visit(*seen.object);
+    }
   }
   for (const auto& [key, track] : notes_->tracks) {
     for (const auto& [path, object] : track.shared_files) visit(object);

@@ -78,6 +78,7 @@ struct FileNote {
   std::vector<Seen> seen;           // The oldest is first.
   // By origin, the last upload that other bytes replaced before it was spent.
   std::map<OriginIndex, Upload> displaced;
+  bool rotates = false;  // A shared file whose bytes have changed since the last break.
 
   bool is_at(TakeId in_take, Sequence place) const { return take == in_take && sequence == place; }
   StreamClock first_came(const Upload& upload) const {
@@ -167,7 +168,7 @@ struct TrackNote {
   Sequence arrived = 0;          // One past the take's last segment whose bytes have come, in time or not.
   StreamClock fed{};             // When they came.
   StreamClock doubting_until{};  // Bytes are waiting for their place, so nothing is given up before this.
-  Sequence cut_at = 0;           // The first that the take before had yet to get. Zero: there was none.
+  Sequence cut_at = 0;           // The first that the take before had yet to get. Zero: it had no place here.
 
   // How long a healthy track may go without listing anything new.
   Duration silence() const { return target_duration + 1s; }

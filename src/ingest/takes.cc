@@ -52,9 +52,10 @@ void redescribe(Awaited& awaited, ListedSegment segment) {
 void begin_take(ChannelDraft& channel, TrackNote& track, const Sighting& start,
                 const std::optional<Run>& run) {
   const Listing& listing = start.listing;
+  const bool goes_over_last_take = track.take != 0 && listing.first <= track.unlisted;
   restart(channel, track, start, run);
   track.began = track.take == 0 ? StreamClock() : start.came - kMostOvertaking;
-  track.cut_at = track.take == 0 ? 0 : std::max(track.arrived, start.sequence + 1);
+  track.cut_at = goes_over_last_take ? std::max(track.arrived, start.sequence + 1) : 0;
   track.take = ++channel.note.last_take;
   track.replays = false;
 

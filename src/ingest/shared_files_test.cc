@@ -1,0 +1,94 @@
+// Init segments and keys that change under one name, sent by a packager that loses and delays nothing.
+#include <gtest/gtest.h>
+
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+class SharedFiles : public testing::Test, public Rig {
+ protected:
+  // The bytes of each segment's init segment or key, in order.
+  std::string used() const {
+    std::vector<std::string> all;
+    for (Number number = 0; number < event().tracks[0]->next; ++number) {
+      event().tracks[0]->at(number).decoding->for_each_object(
+          [&](const timeline::Object& object) { all.push_back(publisher.contents.at(object.digest)); });
+    }
+    return fmt::format("{}", fmt::join(all, " "));
+  }
+
+  bool is_kept(std::string_view bytes) const {
+    bool found = false;
+    publisher.ledger().for_each_object(
+        [&](const timeline::Object& object) { found |= object.digest == Digest::of(bytes); });
+    return found;
+  }
+
+  const Encoder mp4{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
+  const Encoder encrypted{.rig = this, .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n"};
+};
+
+TEST_F(SharedFiles, AKeyMayChangeAndChangeBack) {
+  int number = 0;
+  for (const char* key : {"a", "b", "a", "c", "b"}) {
+    put("k.key", key);
+    EXPECT_TRUE(broadcast({encrypted}, number, number + 2));
+    number += 2;
+  }
+  EXPECT_EQ(used(), "a a b b a a c c b b");
+}
+
+TEST_F(SharedFiles, AKeyMayChangeAndChangeBackInThreeCopies) {
+  int number = 0;
+  for (const char* key : {"a", "b", "a", "c", "b"}) {
+    for (const OriginIndex origin : kEveryOrigin) put("k.key", key, origin);
+    EXPECT_TRUE(broadcast({encrypted.at(number % 3), encrypted.at((number + 1) % 3)}, number, number + 1));
+    ++number;
+  }
+  EXPECT_EQ(used(), "a b a c b");
+}
+
+TEST_F(SharedFiles, AKeyMayComeBetweenItsSegmentAndThePlaylist) {
+  int number = 0;
+  for (const char* key : {"a", "b", "c"}) {
+    wait(2s);
+    encrypted.upload(number);
+    put("k.key", key);
+    EXPECT_EQ(encrypted.list(number++), 200);
+  }
+  EXPECT_EQ(used(), "a b c");
+}
+
+TEST_F(SharedFiles, ARunMayGoBackToTheInitSegmentOfTheRunBeforeAShortOne) {
+  for (const auto& [run, init, count] : {std::tuple{"a", "x", 5}, {"b", "y", 1}, {"c", "x", 2}}) {
+    put("init.mp4", init);
+    EXPECT_TRUE(broadcast({mp4.holding(run)}, 0, count));
+  }
+  EXPECT_EQ(used(), "x x x x x y x x");
+}
+
+TEST_F(SharedFiles, ARunMayGoBackToTheInitSegmentOfTheRunBeforeOneThatMadeNothing) {
+  put("init.mp4", "x");
+  broadcast({mp4}, 0, 5);
+  put("init.mp4", "y");
+  wait(2s);
+  put("init.mp4", "x");
+  EXPECT_TRUE(broadcast({mp4.holding("c")}, 0, 2));
+  EXPECT_EQ(used(), "x x x x x x x");
+}
+
+TEST_F(SharedFiles, AnInitSegmentThatWasReplacedIsKeptWhileItCanStillBeListed) {
+  put("init.mp4", "x");
+  wait(1s);
+  mp4.upload(0);
+  wait(2s);
+  put("init.mp4", "y");
+  wait(2min);
+  EXPECT_TRUE(is_kept("x"));
+  mp4.list(0);
+  EXPECT_EQ(used(), "x");
+}
+
+}  // namespace
+}  // namespace tidewave::ingest
