@@ -95,7 +95,7 @@ class Finder {
     for (const StreamClock time : {came, std::min(latest(file), awaited_.listed)}) {
       const Upload* upload = unspent_by(file, own, time);
       if (upload == nullptr || upload->clock < track_.began + kMostOvertaking) continue;
-      // Published bytes are a stale request, unless this take changes the file as it goes.
+      // Published bytes are a stale request, unless the packager changes the file as it goes.
       const bool returns = file.rotates && upload->novelty == Upload::Novelty::kRepeat &&
                            upload->clock >= file.versions.back().accepted &&
                            !file.is_newest(upload->object.digest);
@@ -333,10 +333,9 @@ timeline::AddSegment spend(ChannelDraft& channel, TrackNote& track, const Awaite
     const FileNote* file = channel.file(path);
     if (file == nullptr) continue;
     const bool breaks = finder.follows_break() && !awaited.pinned.contains(path);
-    const bool rotates =
-        !finder.follows_break() && (file->rotates || (file->shared && !file->is_newest(bytes.digest)));
+    const bool rotates = !finder.follows_break() && file->shared && !file->is_newest(bytes.digest);
     adopt(channel, path, bytes, breaks ? finder.cutoff(*file) : StreamClock());
-    if (channel.file(path)->rotates != rotates) channel.edit_file(path).rotates = rotates;
+    if (rotates) channel.edit_file(path).rotates = true;
   }
   track.shared_files = std::move(shared);
   track.opening = false;

@@ -78,7 +78,7 @@ struct FileNote {
   std::vector<Seen> seen;           // The oldest is first.
   // By origin, the last upload that other bytes replaced before it was spent.
   std::map<OriginIndex, Upload> displaced;
-  bool rotates = false;  // A shared file whose bytes have changed since the last break.
+  bool rotates = false;  // A shared file whose bytes have changed with no break.
 
   bool is_at(TakeId in_take, Sequence place) const { return take == in_take && sequence == place; }
   StreamClock first_came(const Upload& upload) const {

@@ -49,6 +49,18 @@ TEST_F(SharedFiles, AKeyMayChangeAndChangeBackInThreeCopies) {
   EXPECT_EQ(used(), "a b a c b");
 }
 
+TEST_F(SharedFiles, ARestartMayGoThroughTheSameKeys) {
+  for (const char* run : {"first", "second"}) {
+    int number = 0;
+    for (const char* key : {"a", "b", "c"}) {
+      put("k.key", key);
+      EXPECT_TRUE(broadcast({encrypted.holding(run)}, number, number + 1));
+      ++number;
+    }
+  }
+  EXPECT_EQ(used(), "a b c a b c");
+}
+
 TEST_F(SharedFiles, AKeyMayComeBetweenItsSegmentAndThePlaylist) {
   int number = 0;
   for (const char* key : {"a", "b", "c"}) {
