@@ -75,12 +75,12 @@ bool had_their_own_refusal(const Claim& claim, const Seen& seen) {
   });
 }
 
-// Whether the listing announces a segment of the take that has just come, while the bytes are old.
-bool announces_newer(const Claim& claim, const FileNote& file, const Seen& seen) {
+// Whether the packager was told of the bytes, too long ago for a retry, and has since had others published
+// under their name.
+bool was_replaced(const Claim& claim, const FileNote& file, const Seen& seen) {
   const Seen& last = file.seen.back();
-  return claim.track.copies[claim.origin].take == claim.track.take && &file == claim.file(claim.newest()) &&
-         !has_just_come(claim, seen) && file.has_version(last.checksum) &&
-         claim.heard < last.first_came + claim.track.moment();
+  return seen.refused > 0s && seen.refused + claim.track.silence() < claim.heard &&
+         seen.refused < last.first_came && file.has_version(last.checksum);
 }
 
 // Whether the listing means other bytes than these. A sign of that is not enough while no others have come,
@@ -88,7 +88,7 @@ bool announces_newer(const Claim& claim, const FileNote& file, const Seen& seen)
 // must not change the answer.
 bool means_others(const Claim& claim, const FileNote& file, const Seen& seen) {
   if (&seen != &file.seen.back() &&
-      (announces_newer(claim, file, seen) || is_from_earlier_run(claim, file, seen)))
+      (was_replaced(claim, file, seen) || is_from_earlier_run(claim, file, seen)))
     return true;
   return is_another_copys(claim, seen) &&
          (had_their_own_refusal(claim, seen) || brought_its_own(claim, file, seen));
@@ -147,9 +147,11 @@ void note_refusal(ChannelDraft& channel, const Claim& claim) {
     if (seen.refused_at == 0 && !is_ahead && is_owed(claim, file, seen))
       refused.emplace_back(path, seen.checksum);
   });
-  for (const auto& [path, checksum] : refused)
-    std::ranges::find(channel.edit_file(path).seen, checksum, &Seen::checksum)->refused_at =
-        claim.listing.next();
+  for (const auto& [path, checksum] : refused) {
+    Seen& seen = *std::ranges::find(channel.edit_file(path).seen, checksum, &Seen::checksum);
+    seen.refused_at = claim.listing.next();
+    seen.refused = channel.now();
+  }
 }
 
 }  // namespace tidewave::ingest

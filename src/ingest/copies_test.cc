@@ -111,6 +111,22 @@ TEST_F(Copies, APlaylistThatMayMeanAnEarlierRunsUnpublishedBytesIsRefused) {
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3");
 }
 
+TEST_F(Copies, ARefusedSegmentThatComesAgainIsNoReasonToRefuseTheNextRun) {
+  broadcast({a}, 0, 2);
+  a.upload(2);
+  broadcast({b}, 0, 2);
+  wait(2s);
+  EXPECT_EQ(a.list(2), 409);
+  Encoder c = b;
+  c.content = "c";
+  broadcast({c}, 0, 2);
+  a.at(1).upload(2);
+  wait(2s);
+  c.upload(2);
+  EXPECT_EQ(c.at(1).list(2), 200);
+  EXPECT_EQ(listed(0), "a0 a1 | b0 b1 | c0 c1 c2");
+}
+
 TEST_F(Copies, AnUnlistedSegmentFromJustBeforeARestartFillsNoPlaceInIt) {
   broadcast({a}, 0, 2);
   a.upload(2);

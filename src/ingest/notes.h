@@ -61,6 +61,7 @@ struct Seen {
   Sequence refused_at = 0;        // One past the end of the first listing that was refused for them.
   std::array<StreamClock, kOrigins> came_to{};  // When they last came to each origin. Zero: never.
   std::optional<timeline::Object> object;       // None only in the first release's notes.
+  StreamClock refused{};                        // When that listing was refused.
 };
 
 // One of the packager's names.
