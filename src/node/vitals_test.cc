@@ -44,18 +44,21 @@ TEST_F(Allotments, FollowTheTightestGroupAbove) {
 
 TEST_F(Allotments, OnlyASmallQuotaIsToldApartFromTheProcessor) {
   write("proc/self/cgroup", "0::/\n");
-  const auto quota_over_processor = [&](const char* quota) {
+  const auto shares_under = [&](const char* quota) {
     write("sys/fs/cgroup/cpu.max", quota);
     const net::Loop loop;
     VitalsReader vitals(loop, 1, root);
     vitals.read();
     for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 50; std::clock() < end;) {
     }
-    const edge::Vitals shares = vitals.read();
-    return shares.quota / shares.processor;
+    return vitals.read();
   };
-  EXPECT_NEAR(quota_over_processor("10000 100000\n"), 10, 1e-6);
-  EXPECT_NEAR(quota_over_processor("50000 100000\n"), 1, 1e-6);
+  const edge::Vitals small = shares_under("10000 100000\n");
+  EXPECT_GT(small.processor, 0);
+  EXPECT_LT(small.processor, 1.5);
+  EXPECT_NEAR(small.quota / small.processor, 10, 1e-6);
+  const edge::Vitals half = shares_under("50000 100000\n");
+  EXPECT_NEAR(half.quota / half.processor, 1, 1e-6);
 }
 
 TEST_F(Allotments, ReadVersionOneGroups) {
