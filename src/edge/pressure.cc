@@ -154,8 +154,8 @@ bool Pressure::keeps_being_late() const {
   return 2 * std::ranges::count_if(past_, was_late) > kMemory / kTick;
 }
 
-// Closing only while there is delay would fill the reserve in the lulls. Stops begin where the reserve does,
-// and requests keep waiting once it is gone.
+// Closing only while there is delay would fill the reserve in the lulls. The first delay among stops comes
+// where the reserve begins, and requests keep waiting once it is gone.
 void Pressure::learn_room(const Signs& signs, Instant now) {
   if (std::max(signs.timer_delay, signs.request_wait) >= kLeastStop) slightly_delayed_at_ = now;
   if (room_ &&
@@ -168,8 +168,9 @@ void Pressure::learn_room(const Signs& signs, Instant now) {
       static_cast<double>(signs.admitted + signs.refused - past_.front().admitted - past_.front().refused);
   if (newcomers > kCalmNewcomersPerViewerSecond * viewers * to_seconds(kMemory)) crowded_at_ = now;
 
-  const bool is_full = keeps_being_late() && is_within(kClosedAfterDelay, delayed_at_, now);
-  if (signs.viewers < kLeastTellingViewers || !(is_full || keeps_being_stopped())) return;
+  if (signs.viewers < kLeastTellingViewers || delayed_at_ != now) return;
+  const bool is_full = keeps_being_late();
+  if (!is_full && !keeps_being_stopped()) return;
   if (room_) room_->shown_at = now;
   if (is_within(kMemory, crowded_at_, now)) return;
   const auto places = static_cast<std::size_t>(is_full ? kAdmissionShare * viewers : viewers);

@@ -233,7 +233,7 @@ class ProcessorRoom : public testing::Test {
   }
 
   static constexpr std::size_t kAny = Allowance().places;
-  static constexpr Signs kStopped{.timer_delay = 50ms, .viewers = 10'000};
+  static constexpr Signs kStopped{.timer_delay = 70ms, .viewers = 10'000};
   static constexpr Signs kQuiet{.viewers = 9'000};
 
  private:
@@ -242,10 +242,12 @@ class ProcessorRoom : public testing::Test {
   std::uint64_t refused_ = 0;
 };
 
-TEST_F(ProcessorRoom, EndsWhereTheStopsBeganAndDoesNotGrowInLulls) {
+TEST_F(ProcessorRoom, EndsWhereStopsBeganToDelayAndDoesNotGrowInLulls) {
+  EXPECT_EQ(places_after(5s, {.timer_delay = 50ms, .viewers = 8'000}), kAny);
+  places_after(3s, {.timer_delay = 50ms, .viewers = 10'000});
   EXPECT_EQ(places_after(2s, kStopped), 10'000);
   EXPECT_EQ(places_after(5s, kQuiet), 10'000);
-  EXPECT_EQ(places_after(2s, {.timer_delay = 50ms, .viewers = 10'500}), 10'000);
+  EXPECT_EQ(places_after(2s, {.timer_delay = 70ms, .viewers = 10'500}), 10'000);
 }
 
 TEST_F(ProcessorRoom, LeavesAReserveBelowTheAudienceThatKeptWaiting) {
@@ -276,7 +278,7 @@ TEST_F(ProcessorRoom, IsNotLearntFromACrowdAPauseOrASmallAudience) {
   places_after(3s, kQuiet);
   EXPECT_EQ(places_after(5 * kTick, {.timer_delay = 5s, .request_wait = 5s, .viewers = 10'000}), kAny);
   EXPECT_EQ(places_after(3s, kQuiet), kAny);
-  EXPECT_EQ(places_after(5s, {.timer_delay = 50ms, .viewers = 100}), kAny);
+  EXPECT_EQ(places_after(5s, {.timer_delay = 70ms, .viewers = 100}), kAny);
 }
 
 TEST(Pressure, AnEdgePacesWhenItsSiteIsLoweredUnlessItIsBusy) {
