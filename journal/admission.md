@@ -73,7 +73,21 @@ stalled. A log of every tick showed timers 40 to 50 ms late from about 85% of th
 | **Bring the 60 ms rule into force** | Chosen. No stall in two ramps, which ended within 3% and 10% of edges that read their quota. |
 
 Neither keeps 15%. The machine's speed drifted by a third within an hour, which blurs these comparisons, and three of eleven ramps on seven edges had
-50,000 to 122,000 stalls, most likely because it fell under edges that were already full. One was on the chosen rule with a readable quota, and two on a trial that closed at 15 stops. Nothing sheds admitted viewers when it is requests that cost.
+50,000 to 122,000 stalls, most likely because it fell under edges that were already full. One was on the chosen rule with a readable quota, and two on a trial that closed at 15 stops.
+
+**Remembering the count.** Closing for 2 s at each delay admits again in every lull, and so creeps to the brim. Now the edge keeps the number of viewers
+at which delay showed. To test the reserve, the quota falls by a tenth after a slow ramp. One run each; a crowd here is 120,000 in all.
+
+| The count is taken | Ramp | Stalls | Viewers after a crowd |
+|---|---|---|---|
+| Never | 73,708 and 54,830 | 149,085 and 12,416 | 51,135 |
+| At ten stops in 2 s | 51,990, beside the 73,708 | 0 | 41,911 |
+| **At the first delay among such stops** | 46,238, beside the 54,830; and 51,768 | 0 and 0 | 49,869, beside the 51,135; 47,642; 32,051 |
+| Likewise, but only while newcomers are under 3% of the viewers a second, not 10% | 56,425 | 6 | 53,234, beside the 47,642 |
+
+I took stops for a sign of 85%, as the log above suggested. On idle cores they began far sooner: a ramp stopped at 38,000, with waits of 66 ms at p99.9.
+The last row uses more after a crowd, whose retries bring the delay forward. But a ramp that meets the limit quickly is never calm again, and learns nothing.
+The chosen rule errs towards refusing. Nothing sheds admitted viewers when it is requests that cost.
 
 ## The link and descriptors
 

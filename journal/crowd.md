@@ -29,16 +29,28 @@ that every viewer who leaves adds to. `storm-restart` refuses nobody with it.
 Tried earlier, with one queue on a single edge: accepting 64 or 128 connections a round instead of 32 gave 2,175 and 3,358 stalls instead of none,
 a shorter listen queue changed too little to tell, and pacing joins after two late ticks let the same 2,000 in.
 
-**Not solved: a crowd of three times the capacity or more.** A round gives viewers 2 ms, and then refuses up to 128 overdue newcomers, which on a slow
-processor takes longer. With the quota cut to 0.085 of a core, so that the first 25,000 viewers nearly fill it:
+## More crowd than there is time to refuse
 
-| While viewers are behind, a round accepts and refuses | Stalls | Publish to edge p99 | Refusals heard |
-|---|---|---|---|
-| Up to 128, as now | 27,252 | 41 s | 143,678 |
-| Up to 8 (not committed) | 1,314 | 1.5 s | 11,688 |
+A round gave viewers 2 ms, and then refused up to 128 overdue newcomers, which on a slow processor takes longer. These runs cut the quota so
+that the first 25,000 viewers take most of it. One run each, on 4 or 5 busy cores. The void ones had a late audience.
 
-The second spares most viewers, but the crowd hears nothing and keeps connecting, and my guess is that those who stall are the ones who need a new connection.
-On the scenario as it stands it had no stall and played 45,367, ten minutes after the present code had 293 stalls and played 37,459.
+| While viewers are behind | Stalls at 0.085 of a core | Publish to edge p99 | Refusals heard, of those sent | Stalls at 0.11 |
+|---|---|---|---|---|
+| Up to 128 a round | 40,073 (27,252 in another run) | 41 s | 201,049 of 366,731 | |
+| Up to 8 a round | 1,314 | 1.5 s | 11,688 of 212,120 | |
+| 0.25 ms a round, after 300 ms of backlog | 5,017 (void) | 2.3 s | 10,826 of 232,340 | 1,258 (void) |
+| Also a listen queue of 512 | 811 | 1.1 s | 76,712 of 315,028 | 183 |
+| **A queue of 0.3 s instead, and 250 ms for spare time** | 498 | 1.3 s | 183,829 of 261,923 | 105 and 84 |
+| The same after 700 ms of backlog | | | | 74, with publish p99 at 1.2 s instead of 0.9 |
+
+**No split of the time was enough.** At 830 refusals a second, a queue of 4,096 takes 5 s to pass. Players wait 2 s, so after the first seconds not one
+refusal was heard, the crowd never shrank, and no viewer's new connection got through. A short queue makes the kernel drop the excess for free.
+Those who get in have often spent a second on a repeated SYN, so the second that they then waited for spare time had to go too.
+
+**Not solved: new connections during the rush.** The kernel drops a viewer's SYN as readily as a newcomer's. The stalls that are left come while the crowd
+is being sent away, and their number fits the 500 hoppers, who connect every 4 s (the reports do not name a viewer's habit). In a profile of those seconds 81% of
+the edge's time was in system calls, so a cheaper reply would gain little. A socket filter on the listener could drop newcomers' requests alone, but would
+give them no `Retry-After`, and sees nothing under TLS (reasoned only).
 
 ## With TLS
 
