@@ -8,16 +8,21 @@
 namespace tidewave::ingest {
 namespace {
 
-// Whether one of the listing's earlier names has been used again since the bytes came, so that their run is
-// over.
+// Whether the bytes' run is over: one of the listing's earlier names has been used again since they came, or
+// a later one has followed other bytes under theirs.
 bool has_restarted_since(const Claim& claim, const FileNote& file, const Seen& seen) {
-  const StreamClock came_here = seen.came_to[claim.origin];
-  for (Sequence sequence = claim.listing.first; claim.file(sequence) != &file; ++sequence) {
-    const FileNote* earlier = claim.file(sequence);
-    if (earlier == nullptr || earlier->seen.empty() || earlier->versions.size() < 2) continue;
-    const Seen& last = earlier->seen.back();
-    if (last.first_came > seen.first_came && last.came_to[claim.origin] >= came_here &&
-        earlier->has_version(last.checksum))
+  const Seen& namesake = file.seen.back();
+  bool is_earlier = true;
+  for (Sequence sequence = claim.listing.first; sequence < claim.listing.next(); ++sequence) {
+    const FileNote* other = claim.file(sequence);
+    is_earlier &= other != &file;
+    if (other == nullptr || other == &file || other->seen.empty()) continue;
+    const Seen& last = other->seen.back();
+    const bool is_of_a_later_run =
+        is_earlier ? other->versions.size() > 1 && last.first_came > seen.first_came
+                   : file.has_version(namesake.checksum) && last.first_came > namesake.first_came;
+    if (is_of_a_later_run && last.came_to[claim.origin] >= seen.came_to[claim.origin] &&
+        other->has_version(last.checksum))
       return true;
   }
   return false;
@@ -75,12 +80,13 @@ bool had_their_own_refusal(const Claim& claim, const Seen& seen) {
   });
 }
 
-// Whether the packager was told of the bytes, too long ago for a retry, and has since had others published
-// under their name.
+// Whether the packager was told of the bytes, too long ago for a retry, and the listing comes with others
+// that are published under their name.
 bool was_replaced(const Claim& claim, const FileNote& file, const Seen& seen) {
   const Seen& last = file.seen.back();
   return seen.refused > 0s && seen.refused + claim.track.silence() < claim.heard &&
-         seen.refused < last.first_came && file.has_version(last.checksum);
+         claim.heard < last.first_came + claim.track.moment() && file.has_version(last.checksum) &&
+         lag_of(claim.channel, claim.track, claim.origin) == 0s;
 }
 
 // Whether the listing means other bytes than these. A sign of that is not enough while no others have come,

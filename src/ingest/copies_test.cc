@@ -127,6 +127,18 @@ TEST_F(Copies, ARefusedSegmentThatComesAgainIsNoReasonToRefuseTheNextRun) {
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 | c0 c1 c2");
 }
 
+TEST_F(Copies, AnEarlierRunsUnlistedSegmentIsNoReasonToRefuseOnceItsNameIsFirst) {
+  Encoder restarted = b;
+  restarted.window = 3;
+  broadcast({a}, 0, 2);
+  a.upload(2);
+  broadcast({restarted}, 0, 2);
+  wait(2s);
+  EXPECT_EQ(restarted.at(1).push(2), 200);
+  EXPECT_TRUE(broadcast({restarted}, 3, 6));
+  EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3 b4 b5");
+}
+
 TEST_F(Copies, AnUnlistedSegmentFromJustBeforeARestartFillsNoPlaceInIt) {
   broadcast({a}, 0, 2);
   a.upload(2);
