@@ -85,7 +85,7 @@ bool had_their_own_refusal(const Claim& claim, const Seen& seen) {
 bool was_replaced(const Claim& claim, const FileNote& file, const Seen& seen) {
   const Seen& last = file.seen.back();
   return seen.refused > 0s && seen.refused + claim.track.silence() < claim.heard &&
-         claim.heard < last.first_came + claim.track.moment() && file.has_version(last.checksum) &&
+         claim.heard < last.first_came + claim.track.silence() && file.has_version(last.checksum) &&
          lag_of(claim.channel, claim.track, claim.origin) == 0s;
 }
 
