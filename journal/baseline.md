@@ -1,6 +1,6 @@
 # The baseline, and how the benchmark was made
 
-The tag `baseline` is commit `6e578b2258d5a7f4fc4a6556c507aea21743421d`. Later versions are timed beside it with
+The baseline is commit `6e578b2258d5a7f4fc4a6556c507aea21743421d`. Later versions are timed beside it with
 `tidewave bench --beside tidewave:baseline=PROGRAM`, never against the figures below. See [the latest comparison](http-server.md#against-the-baseline).
 
 ## Figures

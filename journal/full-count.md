@@ -52,6 +52,18 @@ grows with the rate of refusals ([a crowd](crowd.md)).
 **Wrong guess:** we had read the second run's machines as 85 to 90% busy from `vmstat`. On one that it showed as 85% busy, `perf`
 found 48% idle. We did not find out why the two differ.
 
+## Fourth run: no stall
+
+On e32e12e, with the same layout, nobody stalled and no probe took over 1 s. The crowd's first ten seconds still brought 104,000 refusals a
+second, but the rest of its minute only about 20,000, and 1.6 million in all.
+
+One guard broke that had held in all three earlier runs. Before any fault, 12 of 21,084 segments cost two or three origin fetches. Eleven of
+them were asked of two origins, which is what a hedge does when a reply is 300 ms late. Fetch counts carry no times, so we do not know what was late. A longer
+patience would hide it, but the prefetch must be done within the 360 ms before a segment is listed, so we left it.
+
+How a crowd shares a round with playing viewers was changed after this run ([a crowd](crowd.md)), and has not been played at full count. The reports of
+the first two runs are in efa6436.
+
 ## Distance
 
 With 80 ms and 1% loss between the tiers nothing needed tuning. 13% of playlist requests were held, for 279 ms at p99, so δ stays

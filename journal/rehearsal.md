@@ -1,6 +1,6 @@
 # How a rehearsal is built, and how it does its faults
 
-**The problem.** One tool has to judge 350 viewers in CI and 4,000,000 on 45 machines, has to do faults that
+**The problem.** One tool has to judge 350 viewers in CI and 4,000,000 on a hundred machines, has to do faults that
 the nodes must not know about, and has to treat nginx and Varnish exactly as it treats Tidewave.
 
 ## Parts that share only a start time
