@@ -93,6 +93,12 @@ function restartElsewhere(run, ms) {
   Object.assign(run.put[21], { origin: "origin-1", end: run.put[21].t + ms });
 }
 
+/** A second take begins a second after the end marker. @param {Run} run */
+function resume(run) {
+  run.made.push({ ...run.made[19], t: 39_000, slot: 20, take: 2, sha: shaOf(0, 20) });
+  run.put.push({ ...run.put[39], t: 39_000, end: 39_010, shas: [shaOf(0, 20)], ends: false });
+}
+
 /** @type {[string, string, (run: Run) => unknown][]} */
 const SPOILS = [
   ["bytes", "another segment's bytes", (run) => (gets(run, "probe", "segment")[3].body = shaOf(0, 4))],
@@ -174,6 +180,7 @@ const SPOILS = [
   ["fourSeconds", "a late segment", delay],
   ["fourSeconds", "a late segment that was overtaken", (run) => [overtake(run, 5), delay(run)]],
   ["endsShow", "a late end", (run) => (gets(run, "probe", "playlist")[19].end += 4000)],
+  ["endsShow", "an end although uploads resumed", resume],
   ["publishing", "a slow upload", (run) => (run.put[9].end += 1000)],
   ["publishing", "a restart that is held too long", (run) => restartElsewhere(run, 2100)],
   ["publishing", "a refused upload", (run) => (run.put[9].status = 503)],

@@ -264,17 +264,14 @@ export function ceilingHolds(history, expect) {
  * stand in for each other, so they all end at one number.
  * @type {Check}
  */
-export function endsAreReal({ versions, made, run }, expect) {
+export function endsAreReal({ versions, made, run, lastTakes }, expect) {
   const ends = run.put.filter((put) => put.ends);
-  const [lastTakes, lastNumbers] = [new Map(), new Map()];
+  const lastNumbers = new Map();
   /** @param {(typeof versions)[0]} version */
   const groupOf = ({ get, list }) =>
     `${eventOf(get)} ${get.rendition === 0 && Boolean(list.entries[0]?.map)}`;
   for (const version of versions) {
-    const { get, list } = version;
-    lastNumbers.set(groupOf(version), Math.max(lastNumbers.get(groupOf(version)) ?? 0, list.last));
-    const takes = list.entries.map(({ checksum }) => made.get(checksum)?.take ?? 0);
-    lastTakes.set(eventOf(get), Math.max(lastTakes.get(eventOf(get)) ?? 0, ...takes));
+    lastNumbers.set(groupOf(version), Math.max(lastNumbers.get(groupOf(version)) ?? 0, version.list.last));
   }
   for (const version of versions.filter(({ list }) => list.ended)) {
     const { get, list } = version;

@@ -1,5 +1,5 @@
 // Checks that depend on time. They count only within the promises, and if the clients and machine kept up.
-import { groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
+import { eventOf, groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
 import { mostTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
 import { PROBE_MS } from "./probes.mjs";
@@ -90,8 +90,7 @@ export function endsShow(history, expect) {
       (put) => put.channel === channel && takeOf(put.shas[0] ?? "")?.take === take + 1,
     );
     const shown = ended.filter(
-      ({ get, list }) =>
-        get.channel === channel && takeOf(list.entries.at(-1)?.checksum ?? "")?.take === take,
+      ({ get }) => get.channel === channel && history.lastTakes.get(eventOf(get)) === take,
     );
     if (next.some((put) => accepted.includes(put) && put.end < sent + 2500)) {
       expect(!shown.length, sent, () => `${name} ended, although uploads resumed`);

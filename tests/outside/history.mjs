@@ -43,6 +43,8 @@ export class History {
   firstSent = new Map();
   /** Where and when each checksum was first listed, in its own rendition. @type {Map<string, Get>} */
   firstListed = new Map();
+  /** The last take that any rendition of each event lists. @type {Map<string, number>} */
+  lastTakes = new Map();
 
   /** @param {Run} run */
   constructor(run) {
@@ -80,6 +82,8 @@ export class History {
         const own = this.made.get(checksum)?.rendition === get.rendition;
         if (own && !this.firstListed.has(checksum)) this.firstListed.set(checksum, get);
       }
+      const takes = list.entries.map(({ checksum }) => this.made.get(checksum)?.take ?? 0);
+      this.lastTakes.set(eventOf(get), Math.max(this.lastTakes.get(eventOf(get)) ?? 0, ...takes));
     }
   }
 
