@@ -100,23 +100,40 @@ Two harder settings give each run an init segment of its own. Behind a *bad link
 6 s after it has healed. In a *stall* no origin can be reached for up to 15 s, and the packager keeps its backlog through restarts.
 For these the suite demands only true replies, "once each" and recovery.
 
-The work is not finished. Broadcasts that fail, on seeds that no rule was tuned on:
+The work is not finished. Broadcasts that fail on e420cda, on seeds from 12000000 up, which no rule was tuned on:
 
 | | Frozen origin | Bad link | Stall |
 |---|---|---|---|
-| Seeds, and the first | 40,000, 900000 | 5,000, 1000000 | 5,000, 1000000 |
-| Any failure | 36 | 75 | 268 |
-| A 2xx for a segment that is not published | 8 | 0 | 1 |
-| Listed twice | 0 | 1 | 2 |
-| Another run's init segment | | 72 | 252 |
-| Misaligned, out of order, or a break not marked | 23 | 3 | 19 |
-| Prompt, and not published | 10 | 2 | 6 |
-| Prompt, and refused | 3 | 0 | 0 |
+| Seeds | 100,000 | 8,000 | 8,000 |
+| Any failure | 73 | 85 | 285 |
+| A 2xx for a segment that is not published | 1 | 0 | 0 |
+| Listed twice | 0 | 0 | 0 |
+| Another run's init segment | | 75 | 253 |
+| Misaligned, out of order, or a break not marked | 55 | 5 | 27 |
+| Prompt, and not published | 24 | 6 | 22 |
+| Prompt, and refused | 7 | 0 | 1 |
 
-All nine untrue replies had a crash loop and a packager that sends each request to any origin. In four of the eight, the playlist
-came 4 s or more after its bytes, beside a restart: the audit lets go of such bytes, lest every restart that overtakes its first
-segment be refused. The other four fit its one other guess, that bytes at a contested origin are a second encoder's. 5,000 simulated matches
-passed, and 23 of 24 outside runs with crash loops; the other had a needless discontinuity.
+Not all of these are beyond knowing. Most wrong init segments that we traced belong to a segment that was put into the wrong run. The rules tell runs
+apart by time, and a backlog that arrives in a burst has none. The next thing to try is to cut runs at each new init segment, in the order in which
+each origin received them.
+
+### Untrue replies
+
+Before 06a4229, 13 of 160,000 broadcasts had a 2xx for a segment that was never listed. The five that we traced were all 202s, and each came from a rule that
+let go of unpublished bytes on a *sign* that the playlist meant others. Bytes are now let go only once other bytes have come under their name, or
+their own playlist was refused. The price is a 409 for a restart's playlist that names an earlier run's unlisted segment, if its own segment is over 0.5 s behind it.
+
+| Sign that we trusted | What else gives it |
+|---|---|
+| An earlier name has new bytes, so the packager has restarted | A held-up upload from the run before |
+| The playlist's dates are those of the take, or later | The take itself came from a held-up upload. We took dates for proof, and that failed twice |
+| The bytes came to an origin whose copy is in dispute | A packager that sends each request to any origin |
+| The bytes have been refused before | The listing's own refusal, when it is judged a second time. This was our own cure for a false 409, and gave 8 untrue replies in 128,000 |
+| They were refused, and the name has newer bytes | A lagging copy that brings them for the first time |
+
+Rules against stale requests also hit orderly streams, which the random packager never makes: its init segments never repeat, its keys never rotate
+and its numbers never jump. Two rules of 06a4229 lost a segment or gave a wrong init segment that way, and passed every seed. `shared_files_test.cc` and
+`copies_test.cc` now hold those cases.
 
 What was tried last:
 
@@ -124,6 +141,7 @@ What was tried last:
 |---|---|
 | Choose a segment's init segment when it is published | A segment that waited, if only 0.5 s, got the next run's. It now keeps what it had when another comes. |
 | The last init segment that came before the segment, not before its playlist, and no stale one within a take | 61 bad links in 2,000 had a wrong one before, 27 after. |
+| At a restart, the init segment that *first* came last before the segment, at any origin. And no bytes for which the take before had a place | Of 7,000 seeds each, 96 bad links and 360 stalls had a wrong one before, and 78 and 191 after. Preferring the playlist's origin made it worse than no rule. |
 | Join the newest run for which a rendition is on time | It skipped a run of a backlog. It joins the oldest now. |
 | Measure lateness from when the leading rendition published, or not at all while catching up | With no step excused, 193 stalls in 2,000 failed without these, and 185 to 190 with one. Left out. |
 | Refuse the next playlist too, if the first refusal came over a second after the bytes | Refused a sole packager twice for one segment, in 1 of 2,000 matches. |

@@ -32,6 +32,9 @@ A match costs 0.13 CPU seconds for about 43 simulated seconds and 11 faults.
 | 48,000 | 189 | 161 around a packager restart. Of the rest, 22 late end markers; a copy left unsynced after a kill, which repair counted as done; calls stuck in back-off after a partition healed; five origin fetches against a bound of four |
 | 197,500 | 25, and one crash | 3 backwards playlists (below); 12 acknowledged segments replaced by a stand-in; 6 false refusals; 3 publishing pauses of 1.1 to 1.8 s; an origin that never finished catching up. The crash was the scrub recursing without end through a callback that ran at once |
 | 200,000, on f559490 (2.2 million faults, 2,400 simulated hours) | 10 | No wrong byte, loss or backwards playlist. Still open: 8 publishing pauses of 1.05 to 1.8 s (such as seed 30116838), a late end marker (30141386) and a false refusal (30240966) |
+| 208,000, on 06a4229 | 0 | |
+| 208,000, on 2b40975 | 8 | Six false refusals from that commit's change to the audit, since fixed. A pause of 1.05 s (60085691). An origin that had every copy, but was not ready at the one instant when it was asked (60046992) |
+| 202,000, on e420cda (2.2 million faults, 2,400 simulated hours) | 4 | No wrong byte, loss or backwards playlist. Still open: a false refusal (70155339), and pauses of 1.2, 1.3 and 3.0 s (70057002, 70015364, 70028047). Each pause followed a restart whose first segment had come too late for one rendition |
 
 Agreement itself never forked or lost an entry. We had expected it to be the hard part. Nearly everything was in the
 rules that guess what a packager meant.
