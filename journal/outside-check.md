@@ -76,6 +76,53 @@ Timing varies, so a seed does not always repeat its fault. Judge the record that
 
 On 4,000 and 6,000 viewers, and in 15 minutes of 1,000 with 57 faults of origins, no promise about edges, shields or disks broke.
 
+## A second reading of the check
+
+| It | Now |
+|---|---|
+| Excused an unlisted segment for any ceiling, also one that allowed its rendition | The ceiling must be below the rendition |
+| Judged an end by the event's last take, so a variant could end before the others | All variants end at one number |
+| Took sound that repeats the take before for an end that should have been dropped (seed 9032) | `endsShow` goes by the event's last take too |
+| Excused a 409 for the same words again within 6 s | It follows the manual: the name must have an earlier take's unpublished bytes. This also allows a first 409, but none once those are 3.5 s old and newer ones have come |
+
+Of 40 fresh seeds on 06a4229, 34 held. Five listed a segment out of place or a needless discontinuity (9005, 9022, 9028, 9030,
+9040). In 9001 an origin that had just restarted gave a 409 for a segment that was then listed. We do not know that this is fixed.
+
+## The final check
+
+On e420cda. Each run was made once, and none is left out. The clients and the machine never fell behind.
+
+| Runs | Faults | Result |
+|---|---|---|
+| Seeds 9101 to 9150, 90 s, `--cuts --rough 6`. By the seed modulo 4: `--orders`, `--full-disks`, `--clocks --orders`, `--beyond 0 --retention 30` | 1,077 of 17 kinds | 45 held, and 5 broke |
+| Seeds 9151 and 9152, `--cuts --viewers 6000 --beyond 0`; up to 7,726 at once | 39 | Both held |
+| 3 origins, 3 shields and 4 edges on virtual machines of one core each; 300 s, `--viewers 1000 --rough 3` | Power cuts of each origin, a shield and an edge; six partitions, two of them one-way; an origin replaced by a blank machine; then a power cut of all ten, after which one origin stayed down | All held. The blank origin was whole within 4 s of its start, by its own word |
+
+The runs on one machine kept their disks in memory, so only the last one tests a sync.
+
+| Promise | Judged in all 53 runs | Broken |
+|---|---|---|
+| 1. Checksums | 1,168,772 fetches of segments and init segments | 0 |
+| 2. Stored twice, and not lost | 59,988 segments cut; 49,250 looks at the disks; 48,928 fetches after all nodes had died; 477 repairs | 0 |
+| 3. Never backwards | 3,169,738 playlists | 0 |
+| 4. In 4 s | 192,509 pairs of a segment and an edge | 0 |
+| 5. No stalls | 48,338 sessions. 197 stalls, all in the first 50 runs, were beyond the promises or [excused](../tests/outside/README.md#promises-and-their-checks) | 0 |
+| An end shows in 4 s | 2,138 judgements | 16, for 4 ends in 3 runs |
+| Playlists are faithful and aligned | 4,910,981 judgements | 109, in 2 runs |
+
+The worst run's segment wait was 162 ms at p99.9, and its publish to fetched 536 ms at p99. No run was long enough to judge
+the whole 10 minutes, or `flat`.
+
+| Seed | Check | What happened | Inside the promises |
+|---|---|---|---|
+| 9103, 9131 | `endsShow` | fMP4 went to all three origins, and one was cut off. Its copy of the last run, init segments first, came 2 to 3 s after the end marker. The end showed after 7.4 and 8.3 s | Yes. 9131 had no crash loop |
+| 9123 | `endsShow` | The same, 8.0 s. On another channel 6.4 s, after playlists of earlier runs had been given up at a cut-off origin | Yes |
+| 9145 | `faithful` | A run of one segment lost its sound, and the next run's came 0.5 s later and took that place. A gap brought the renditions level | Yes, with one origin paused. The manual states the limit |
+| 9133 | `faithful` | After an outage the renditions caught up at different speeds. Sound got two gaps, and then ran two numbers apart | No: all three origins were cut off |
+
+We suspected that the late ends were new, as the 40 seeds before had none. The same three seeds show them on 06a4229 too. There,
+9123 also lost an acknowledged segment of a one-segment run. Timing varies, so one run without that loss does not show that it is gone.
+
 ## What we would do differently
 
 Vary the format before the faults. About 200 runs on MPEG-TS missed what the first six runs of fMP4 showed.
