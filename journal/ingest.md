@@ -142,6 +142,7 @@ What was tried last:
 | Choose a segment's init segment when it is published | A segment that waited, if only 0.5 s, got the next run's. It now keeps what it had when another comes. |
 | The last init segment that came before the segment, not before its playlist, and no stale one within a take | 61 bad links in 2,000 had a wrong one before, 27 after. |
 | At a restart, the init segment that *first* came last before the segment, at any origin. And no bytes for which the take before had a place | Of 7,000 seeds each, 96 bad links and 360 stalls had a wrong one before, and 78 and 191 after. Preferring the playlist's origin made it worse than no rule. |
+| Know a lagging copy's init segment by when that origin last had it | A retry resets that, so it passed for a restart, and 3 of 52 outside runs showed the end after 7 to 8 s. The copy's next segment now cancels what it had put off. |
 | Join the newest run for which a rendition is on time | It skipped a run of a backlog. It joins the oldest now. |
 | Measure lateness from when the leading rendition published, or not at all while catching up | With no step excused, 193 stalls in 2,000 failed without these, and 185 to 190 with one. Left out. |
 | Refuse the next playlist too, if the first refusal came over a second after the bytes | Refused a sole packager twice for one segment, in 1 of 2,000 matches. |
