@@ -123,6 +123,22 @@ the whole 10 minutes, or `flat`.
 We suspected that the late ends were new, as the 40 seeds before had none. The same three seeds show them on 06a4229 too. There,
 9123 also lost an acknowledged segment of a one-segment run. Timing varies, so one run without that loss does not show that it is gone.
 
+## After the fix for late ends
+
+On aee6269, with the same options: seeds 9103, 9123 and 9131 again, and 9201 to 9227. Each ran once, with 619 faults in all and no lag.
+27 held and 3 broke. No end was late in 1,244 judgements, no bytes were wrong, and no playlist went backwards.
+
+| Seed | Check | What happened | Inside the promises |
+|---|---|---|---|
+| 9123 | `nothingLost`, `repliesAreTrue`, `neverRefused`, `faithful` | Runs of one segment. One's upload was held up at a cut-off origin, and came again just before the next run's playlist, which overtook its own segment. That playlist got 200, and **its segment was never listed**. Another segment was listed twice | Yes. A known fault, also seen on 06a4229 |
+| 9209 | `faithful` | In a run of one segment, one rendition's came 1.6 s late. The next run's was listed in its place, and again in its own | Yes. A known fault |
+| 9214 | `faithful` | A needless discontinuity, just after a paused origin woke with the end markers of the run before | No: a second origin had a wrong clock |
+
+The fix has a price, which we found by reading it and then showed by hand. An origin misses a run's last segments. After the end marker,
+a restart with the same init segment reaches only that origin, and then one of the missed segments does. This cancels the wait for the
+restart, so the event ends if segment 0 comes over 3 s after the marker. Before the fix it went on. It still does if the restart reaches
+another origin too, or has a new init segment. The check cannot find this: its packagers send segment 0 right behind the init segment.
+
 ## What we would do differently
 
 Vary the format before the faults. About 200 runs on MPEG-TS missed what the first six runs of fMP4 showed.
