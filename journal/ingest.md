@@ -113,6 +113,8 @@ The work is not finished. Broadcasts that fail on e420cda, on seeds from 1200000
 | Prompt, and not published | 24 | 6 | 22 |
 | Prompt, and refused | 7 | 0 | 1 |
 
+On real processes the outside check's seed 9123 lost an acknowledged segment in two of three runs, in runs of one segment with an origin cut off.
+
 Not all of these are beyond knowing. Most wrong init segments that we traced belong to a segment that was put into the wrong run. The rules tell runs
 apart by time, and a backlog that arrives in a burst has none. The next thing to try is to cut runs at each new init segment, in the order in which
 each origin received them.
@@ -142,7 +144,8 @@ What was tried last:
 | Choose a segment's init segment when it is published | A segment that waited, if only 0.5 s, got the next run's. It now keeps what it had when another comes. |
 | The last init segment that came before the segment, not before its playlist, and no stale one within a take | 61 bad links in 2,000 had a wrong one before, 27 after. |
 | At a restart, the init segment that *first* came last before the segment, at any origin. And no bytes for which the take before had a place | Of 7,000 seeds each, 96 bad links and 360 stalls had a wrong one before, and 78 and 191 after. Preferring the playlist's origin made it worse than no rule. |
-| Know a lagging copy's init segment by when that origin last had it | A retry resets that, so it passed for a restart, and 3 of 52 outside runs showed the end after 7 to 8 s. The copy's next segment now cancels what it had put off. |
+| Know a lagging copy's init segment by when that origin last had it | A retry resets that, so it passed for a restart, and 3 of 52 outside runs showed the end after 7 to 8 s. Still open. |
+| Let that copy's next segment cancel what it had put off (aee6269) | No late end in 30 outside runs. But a given-up segment between a real restart's init segment and its first segment then ended the event for good. Withdrawn: a late end costs only time. |
 | Join the newest run for which a rendition is on time | It skipped a run of a backlog. It joins the oldest now. |
 | Measure lateness from when the leading rendition published, or not at all while catching up | With no step excused, 193 stalls in 2,000 failed without these, and 185 to 190 with one. Left out. |
 | Refuse the next playlist too, if the first refusal came over a second after the bytes | Refused a sole packager twice for one segment, in 1 of 2,000 matches. |

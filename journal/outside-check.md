@@ -138,6 +138,7 @@ The fix has a price, which we found by reading it and then showed by hand. An or
 a restart with the same init segment reaches only that origin, and then one of the missed segments does. This cancels the wait for the
 restart, so the event ends if segment 0 comes over 3 s after the marker. Before the fix it went on. It still does if the restart reaches
 another origin too, or has a new init segment. The check cannot find this: its packagers send segment 0 right behind the init segment.
+So we withdrew the fix, and the program is again that of e420cda.
 
 ## What we would do differently
 

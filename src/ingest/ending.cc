@@ -32,12 +32,6 @@ bool has_yet_to_end(const TrackNote& track, const FileNote& file, const Upload& 
   return first > upload.had_before + track.moment() && last < first + track.moment() && last <= *track.ended;
 }
 
-// Whether the bytes came to both other origins together, so that this one has a copy that is catching up.
-bool is_catching_up(const FileNote& file, const Upload& upload, OriginIndex origin) {
-  const auto seen = std::ranges::find(file.seen, upload.object.digest.prefix(), &Seen::checksum);
-  return seen != file.seen.end() && (seen->came_at_once ^ 1U << origin) == (1U << kOrigins) - 1;
-}
-
 }  // namespace
 
 std::optional<StreamClock> end_due(const ChannelDraft& channel) {
@@ -58,13 +52,7 @@ void postpone_end(ChannelDraft& channel, const Uploaded& uploaded, OriginIndex o
   if (!end_due(channel)) return;
   const FileNote& file = *channel.file(uploaded.path);
   const auto& upload = file.uploads[origin];
-  if (!upload) return;
-  ChannelNote& note = channel.note;
-  if (upload->novelty == Upload::Novelty::kEcho) {
-    // What that copy sent before was no restart then.
-    if (note.postponed_by == origin && is_catching_up(file, *upload, origin)) note.end_postponed = {};
-    return;
-  }
+  if (!upload || upload->novelty == Upload::Novelty::kEcho) return;
   Duration segment_time{};
   for (const TrackNote& track : channel.tracks) {
     // Neither the last segment of a rendition nor a copy that lags or has diverged is a restart.
@@ -79,9 +67,7 @@ void postpone_end(ChannelDraft& channel, const Uploaded& uploaded, OriginIndex o
   // A playlist follows its segment at once, but an init segment by a segment's time.
   const bool may_be_retry = upload->novelty == Upload::Novelty::kRepeat && !file.shared;
   const Duration wait = may_be_retry ? 500ms : kEndHold + segment_time;
-  const bool is_sole_cause = note.end_postponed <= channel.now() || note.postponed_by == origin;
-  note.postponed_by = is_sole_cause && !upload->is_new() ? std::optional(origin) : std::nullopt;
-  note.end_postponed = std::max(note.end_postponed, channel.now() + wait);
+  channel.note.end_postponed = std::max(channel.note.end_postponed, channel.now() + wait);
 }
 
 void end_event(ChannelDraft& channel, std::string reason) {

@@ -239,7 +239,6 @@ struct ChannelNote {
   std::optional<WallTime> run_date;
   std::vector<Run> earlier_runs;  // For tracks that lag. The oldest is first.
   std::array<Lag, kOrigins> lags{};
-  std::optional<OriginIndex> postponed_by;  // If only known bytes at this origin have put the end off.
 };
 
 template <class Note>

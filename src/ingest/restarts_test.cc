@@ -407,10 +407,7 @@ TEST_F(Restarts, APackagerThatHasMovedIsNoRivalToItself) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 | b0");
 }
 
-class CatchingUp : public Restarts, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(Retrying, CatchingUp, testing::Bool());
-
-TEST_P(CatchingUp, FromItsInitSegmentACopyDoesNotPutOffTheEnd) {
+TEST_F(Restarts, ACopyThatCatchesUpFromItsInitSegmentDoesNotPutOffTheEnd) {
   const auto copy = [&](char run, OriginIndex origin) {
     Encoder encoder = lo(run).at(origin);
     encoder.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
@@ -431,7 +428,6 @@ TEST_P(CatchingUp, FromItsInitSegmentACopyDoesNotPutOffTheEnd) {
   send_run('b', {0, 1}, 2, 2s);
   for (const OriginIndex origin : {0, 1}) copy('b', origin).end(1);
   wait(2700ms);
-  if (GetParam()) put("init.mp4", "init", 2);  // Given up, and then sent again.
   send_run('b', {2}, 2, 0s);
   copy('b', 2).end(1);
   wait(500ms);
