@@ -143,3 +143,13 @@ So we withdrew the fix, and the program is again that of e420cda.
 ## What we would do differently
 
 Vary the format before the faults. About 200 runs on MPEG-TS missed what the first six runs of fMP4 showed.
+
+## Two whole matches
+
+Two soaks of two hours each ran with `--soak --cuts` and about 110 viewers at most. Every check held in both, `flat` among them. Neither has the last
+changes to ingest and admission, nor a packager in a crash loop.
+
+| Commit | Seed | Faults | Uploads | Viewers' requests | Segment wait p99.9 |
+|---|---|---|---|---|---|
+| c924c02 | 7001 | 927 | 115,833 | 1.4 million | 14 ms |
+| 5e1d49a | 7102 | 917 | 163,183 | 1.4 million | 15 ms |
