@@ -1,6 +1,7 @@
 // Keeps a playlist from getting a 2xx for bytes that are not published.
 //
-// This rests on no guess about where bytes belong, only on what has come under each name, where and when.
+// It goes by what has come under each name, where and when, and guesses only that a listing means other
+// bytes.
 #pragma once
 
 #include <optional>

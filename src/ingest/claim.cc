@@ -17,8 +17,8 @@ bool had_copy_of_older(const FileNote* file, OriginIndex origin) {
   if (file == nullptr) return false;
   const auto& upload = file->uploads[origin];
   if (!upload || file->is_newest(upload->object.digest)) return false;
-  const auto seen = std::ranges::find(file->seen, upload->object.digest.prefix(), &Seen::checksum);
-  return seen != file->seen.end() && std::popcount(seen->came_at_once) > 1;
+  const Seen* seen = file->find_seen(upload->object.digest);
+  return seen != nullptr && std::popcount(seen->came_at_once) > 1;
 }
 
 }  // namespace

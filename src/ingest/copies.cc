@@ -241,8 +241,7 @@ void hear(ChannelDraft& channel, TrackNote& track, const Listing& listing, const
 
 void make_way_for(ChannelDraft& channel, const Uploaded& uploaded) {
   const FileNote* file = channel.file(uploaded.path);
-  const bool replaces = file != nullptr &&
-                        std::ranges::count(file->seen, uploaded.object.digest.prefix(), &Seen::checksum) == 0;
+  const bool replaces = file != nullptr && file->find_seen(uploaded.object.digest) == nullptr;
   const auto names_it = [&](const ListedSegment& segment) {
     return segment.path == uploaded.path || needs(segment, uploaded.path);
   };

@@ -25,8 +25,8 @@ bool has_yet_to_end(const TrackNote& track, const FileNote& file, const Upload& 
   if (!track.ended || upload.is_new()) return false;
   const Copy& copy = track.copies[origin];
   if (copy.heard > *track.ended && copy.take != track.take) return true;
-  const auto seen = std::ranges::find(file.seen, upload.object.digest.prefix(), &Seen::checksum);
-  if (seen == file.seen.end()) return false;
+  const Seen* seen = file.find_seen(upload.object.digest);
+  if (seen == nullptr) return false;
   const auto [first, last] =
       std::minmax(seen->came_to[(origin + 1) % kOrigins], seen->came_to[(origin + 2) % kOrigins]);
   return first > upload.had_before + track.moment() && last < first + track.moment() && last <= *track.ended;

@@ -69,9 +69,9 @@ class Finder {
       if (seen.first_came > awaited_.came || seen.first_came + 2 * track_.silence() < awaited_.came) continue;
       if (last == nullptr || rank(seen) > rank(*last)) last = &seen;
     }
-    // It may be another packager's.
-    if (last != nullptr && last->came_to[own] == 0s && has_copies) return nullptr;
     if (last == nullptr || !last->object) return nullptr;
+    // It may be another packager's.
+    if (last->came_to[own] == 0s && has_copies) return nullptr;
     // The packager may have gone back to an earlier run's settings.
     const Upload* again = unspent_by(file, own, awaited_.came);
     const bool went_back = again != nullptr && again->novelty == Upload::Novelty::kRepeat &&
@@ -256,8 +256,7 @@ bool note_upload(ChannelDraft& channel, const Uploaded& uploaded, const Stamp& s
   }
   FileNote& file = channel.edit_file(uploaded.path);
   Upload upload{uploaded.object, stamp, channel.now()};
-  if (const auto known = std::ranges::find(file.seen, uploaded.object.digest.prefix(), &Seen::checksum);
-      known != file.seen.end())
+  if (const Seen* known = file.find_seen(uploaded.object.digest))
     upload.had_before = known->came_to[stamp.origin];
   const Seen seen = note_seen(file, uploaded.object, stamp.origin, channel.now());
   if (const auto version = find_version(file, uploaded.object.digest); version != file.versions.end()) {

@@ -82,9 +82,13 @@ struct FileNote {
   bool rotates = false;  // A shared file whose bytes have changed with no break.
 
   bool is_at(TakeId in_take, Sequence place) const { return take == in_take && sequence == place; }
+  const Seen* find_seen(const Digest& digest) const {
+    const auto known = std::ranges::find(seen, digest.prefix(), &Seen::checksum);
+    return known == seen.end() ? nullptr : &*known;
+  }
   StreamClock first_came(const Upload& upload) const {
-    const auto known = std::ranges::find(seen, upload.object.digest.prefix(), &Seen::checksum);
-    return known == seen.end() ? upload.clock : known->first_came;
+    const Seen* known = find_seen(upload.object.digest);
+    return known == nullptr ? upload.clock : known->first_came;
   }
   bool has_version(std::uint64_t checksum) const {
     return std::ranges::any_of(versions,

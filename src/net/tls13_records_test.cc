@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/tls13_record.h"
+
 namespace tidewave::net {
 namespace {
 
@@ -13,15 +15,6 @@ const std::uint64_t kRecordsPerKey = TlsServerOptions().records_per_key;
 
 TrafficKeys keys(char secret, std::uint64_t sequence = 0) {
   return {Cipher::kAes128Gcm, std::string(32, secret), sequence};
-}
-
-// `inner` is the content, its type and any padding.
-std::string record_of(TrafficKeys& under, std::string_view inner) {
-  const std::size_t size = inner.size() + Aead::kTagSize;
-  const std::string header{23, 3, 3, static_cast<char>(size >> 8), static_cast<char>(size)};
-  std::string sealed(size, '\0');
-  under.aead().seal(under.take_nonce(), header, std::array{inner}, sealed.data());
-  return header + sealed;
 }
 
 struct Link {

@@ -5,6 +5,7 @@
 
 #include "net/tls12_records.h"
 #include "net/tls13_records.h"
+#include "support/tls13_record.h"
 
 namespace tidewave::net {
 namespace {
@@ -18,14 +19,6 @@ void give_forged(TlsEngine&& server, std::string_view input) {
   Buffer wire;
   server.open(input, plain, wire);
   assert(plain.empty());
-}
-
-std::string seal(TrafficKeys& keys, std::string_view inner) {
-  const std::size_t size = inner.size() + Aead::kTagSize;
-  const std::string header{23, 3, 3, static_cast<char>(size >> 8), static_cast<char>(size)};
-  std::string sealed(size, '\0');
-  keys.aead().seal(keys.take_nonce(), header, std::array{inner}, sealed.data());
-  return header + sealed;
 }
 
 // A type of zero is padding, so the content's own last byte may be the type. 255 changes the client's key.
@@ -42,7 +35,7 @@ void give_sealed(TlsEngine&& server, TrafficKeys client, std::string_view input)
       client.update();
       continue;
     }
-    const std::string record = seal(client, content + type);
+    const std::string record = record_of(client, content + type);
     std::string_view rest = record;
     if (server.open(rest, plain, wire) != State::kOpen) return;
     replies.push(Bytes("a"));
