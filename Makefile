@@ -8,8 +8,8 @@ CLUSTERS_AT_ONCE ?= $(shell echo $$(( ($(JOBS) + 5) / 6 )))
 SEEDS ?= 200
 END_TO_END ?= $(wildcard tests/end_to_end/*.test.mjs)
 
-CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
-JS_FILES = 'src/**/*.js' 'tests/**/*.mjs'
+CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
+JS_FILES = 'src/**/*.js' 'tools/**/*.js' 'tests/**/*.mjs'
 
 .PHONY: all run demo bench test unit-test end-to-end-test everything lint format docs package configure clean
 .NOTPARALLEL:

@@ -4,7 +4,7 @@ import globals from "globals";
 export default [
   { ignores: ["build*/", "out/"] },
   js.configs.recommended,
-  { files: ["src/**/*.js"], languageOptions: { globals: globals.browser } },
+  { files: ["src/**/*.js", "tools/**/*.js"], languageOptions: { globals: globals.browser } },
   // Tests also hold functions that run in the browser.
   { files: ["**/*.mjs"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
   { rules: { eqeqeq: "error", "prefer-const": "error" } },

@@ -1,6 +1,6 @@
 # Generates the source behind base/assets.h. It embeds src/<folder>/assets/<file> as "<folder>/<file>", the
 # scenarios and the peers' configurations under their own paths, hls.js as "hls.min.js", and "shim.so".
-file(GLOB_RECURSE asset_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} src/* scenarios/* bench/*)
+file(GLOB_RECURSE asset_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} src/* tools/* scenarios/* bench/*)
 list(FILTER asset_files INCLUDE REGEX "/assets/|^scenarios/|^bench/")
 set(player node_modules/hls.js/dist/hls.min.js)
 if(NOT EXISTS ${PROJECT_SOURCE_DIR}/${player})
@@ -15,7 +15,7 @@ list(APPEND asset_paths ${PROJECT_BINARY_DIR}/shim.so)
 set(blobs "")
 set(entries "")
 foreach(file path IN ZIP_LISTS asset_files asset_paths)
-  string(REGEX REPLACE "^src/(.*)/assets/" "\\1/" name ${file})
+  string(REGEX REPLACE "^(src|tools)/(.*)/assets/" "\\2/" name ${file})
   string(REPLACE "node_modules/hls.js/dist/" "" name ${name})
   string(MAKE_C_IDENTIFIER "asset_${name}" symbol)
   string(APPEND blobs

@@ -14,7 +14,7 @@ target_link_libraries(test_support INTERFACE GTest::gmock GTest::gtest_main rapi
 
 get_property(folders GLOBAL PROPERTY tidewave_folders)
 foreach(name IN LISTS folders)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*_test.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*_test.cc tools/${name}/*_test.cc)
   if(sources)
     add_executable(${name}_test ${sources})
     target_link_libraries(${name}_test PRIVATE tidewave_${name} tidewave_hls test_support)

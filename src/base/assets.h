@@ -6,7 +6,7 @@
 
 namespace tidewave {
 
-// By name: "rehearse/report.html" is src/rehearse/assets/report.html. cmake/assets.cmake has the rules.
+// By name: "edge/watch.html" is src/edge/assets/watch.html. cmake/assets.cmake has the rules.
 const std::map<std::string_view, std::string_view>& assets();
 
 inline std::string_view asset(std::string_view name) {

@@ -40,7 +40,7 @@ Filler::Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       fill_time_(metrics.histogram(kFillTime)),
       next_sweep_(scheduler.now() + kSweepInterval) {}
 
-void Filler::get(const Wanted& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done) {
+void Filler::get(const ObjectRef& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done) {
   auto held = stored(wanted);
   const Lookup lookup = held                                 ? Lookup::kHit
                         : fetches_.contains(wanted.digest()) ? Lookup::kCollapsed
@@ -51,11 +51,11 @@ void Filler::get(const Wanted& wanted, std::function<void(Result<VerifiedBody>, 
        [lookup, done = std::move(done)](Result<VerifiedBody> body) { done(std::move(body), lookup); });
 }
 
-void Filler::prefetch(const Wanted& wanted) {
+void Filler::prefetch(const ObjectRef& wanted) {
   if (!stored(wanted)) join(wanted, nullptr);
 }
 
-std::optional<VerifiedBody> Filler::stored(const Wanted& wanted) {
+std::optional<VerifiedBody> Filler::stored(const ObjectRef& wanted) {
   return store_.find(wanted.digest(), {wanted.live(), track_.scheduler.now()});
 }
 
@@ -66,7 +66,7 @@ void Filler::follow(const timeline::State& state) {
   store_.sweep(state, now);
 }
 
-void Filler::join(const Wanted& wanted, Done waiter) {
+void Filler::join(const ObjectRef& wanted, Done waiter) {
   const auto refuse = [&](const Error& error) {
     if (waiter) waiter(fail(error));
   };
@@ -90,23 +90,23 @@ void Filler::join(const Wanted& wanted, Done waiter) {
   }
   if (wanted.live()) {
     fetch.wanted = wanted;
-    if (fetch.queued) start_race(fetch);
+    if (fetch.queued) start_fetch(fetch);
   }
   if (fetch.race) fetch.race->set_patience(patience_for(fetch));
   start_queued_rewinds();
 }
 
-void Filler::start_race(Fetch& fetch) {
+void Filler::start_fetch(Fetch& fetch) {
   fetch.queued = false;
   Plan plan = planner_(fetch.wanted);
-  fetch.race =
-      std::make_unique<Race>(track_, fetch.wanted, std::move(plan.route), patience_for(fetch),
-                             [this, &fetch, spare = plan.spare](const Result<VerifiedBody>& body) {
-                               fetch.race.reset();
-                               leave_rewind_place(fetch);
-                               body ? on_success(fetch, *body, spare) : on_failure(fetch, body.error());
-                               start_queued_rewinds();
-                             });
+  fetch.race = std::make_unique<HedgedFetch>(
+      track_, fetch.wanted, std::move(plan.route), patience_for(fetch),
+      [this, &fetch, spare = plan.spare](const Result<VerifiedBody>& body) {
+        fetch.race.reset();
+        leave_rewind_place(fetch);
+        body ? on_success(fetch, *body, spare) : on_failure(fetch, body.error());
+        start_queued_rewinds();
+      });
 }
 
 void Filler::start_queued_rewinds() {
@@ -119,7 +119,7 @@ void Filler::start_queued_rewinds() {
     fetch.has_rewind_place = true;
     ++rewinds_running_;
     rewind_bytes_running_ += fetch.wanted.located.object.size;
-    start_race(fetch);
+    start_fetch(fetch);
   }
 }
 
@@ -145,7 +145,7 @@ void Filler::on_failure(Fetch& fetch, const Error& error) {
     // Jittered, so that a fleet which failed together does not come back together.
     const Duration jitter(track_.scheduler.random() % (pause.count() / 2 + 1));
     fetch.timer = track_.scheduler.after(pause + jitter, [this, &fetch] {
-      if (fetch.wanted.live()) return start_race(fetch);
+      if (fetch.wanted.live()) return start_fetch(fetch);
       fetch.queued = true;
       rewind_queue_.push_back(fetch.wanted.digest());
       start_queued_rewinds();

@@ -12,7 +12,7 @@
 #include <memory>
 #include <vector>
 
-#include "cache/race.h"
+#include "cache/hedged_fetch.h"
 #include "cache/store.h"
 
 namespace tidewave::cache {
@@ -25,7 +25,7 @@ struct FillPolicy {
   Duration prefetch_patience{};
   // After a race in which every source failed, the next starts no sooner than this. It doubles each time.
   Duration pause{};
-  // Waiters sit through failed races for this long. If zero, they are refused during the pause too.
+  // Waiters sit through failed hedged fetches for this long. If zero, they are refused during the pause too.
   Duration keep_trying{};
   std::size_t rewind_places = 0;
 };
@@ -37,7 +37,7 @@ class Filler {
     Route route;
     bool spare = false;  // As in Store::put.
   };
-  using Planner = std::function<Plan(const Wanted&)>;
+  using Planner = std::function<Plan(const ObjectRef&)>;
 
   static constexpr std::size_t kMaxQueuedRewinds = 8192;
 
@@ -45,9 +45,9 @@ class Filler {
          Planner planner, std::uint64_t memory_limit);
 
   // Calls `done` before it returns on a hit, and on a refusal. Otherwise later.
-  void get(const Wanted& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done);
-  void prefetch(const Wanted& wanted);
-  std::optional<VerifiedBody> stored(const Wanted& wanted);
+  void get(const ObjectRef& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done);
+  void prefetch(const ObjectRef& wanted);
+  std::optional<VerifiedBody> stored(const ObjectRef& wanted);
 
   // Call with each new state. Now and then it frees what the timeline no longer lists.
   void follow(const timeline::State& state);
@@ -60,26 +60,26 @@ class Filler {
 
  private:
   struct Fetch {
-    Wanted wanted;
+    ObjectRef wanted;
     Instant began;
     Duration pause{};
     std::vector<Done> waiters;
     bool queued = false;
     bool has_rewind_place = false;
     std::optional<Error> failure;  // Set while it is kept only to refuse requests.
-    std::unique_ptr<Race> race;
+    std::unique_ptr<HedgedFetch> race;
     Handle timer;
   };
 
-  void join(const Wanted& wanted, Done waiter);
-  void start_race(Fetch& fetch);
+  void join(const ObjectRef& wanted, Done waiter);
+  void start_fetch(Fetch& fetch);
   void start_queued_rewinds();
   void leave_rewind_place(Fetch& fetch);
   void on_success(Fetch& fetch, const VerifiedBody& verified, bool spare);
   void on_failure(Fetch& fetch, const Error& error);
   Duration patience_for(const Fetch& fetch) const;
 
-  RaceTrack track_;
+  FetchContext track_;
   FillPolicy policy_;
   Planner planner_;
   Store store_;

@@ -16,17 +16,17 @@ class FillerTest : public testing::Test {
     const Route route{{first.member().address, Source::Tier::kOrigin},
                       {second.member().address, Source::Tier::kOrigin}};
     filler.emplace(
-        host, host, metrics, policy, [route](const Wanted&) { return Filler::Plan{route}; }, 1 << 30);
+        host, host, metrics, policy, [route](const ObjectRef&) { return Filler::Plan{route}; }, 1 << 30);
   }
   void SetUp() override { make_filler(kPolicy); }
 
-  void ask(const Wanted& wanted) {
+  void ask(const ObjectRef& wanted) {
     filler->get(wanted, [this, wanted](const Result<VerifiedBody>& body, Lookup) {
       ++(body && body->bytes().view() == broadcast.body(wanted).bytes().view() ? served : refused);
     });
   }
 
-  Duration time_to_get(const Wanted& wanted) {
+  Duration time_to_get(const ObjectRef& wanted) {
     const Duration start = world.elapsed();
     const int before = served;
     ask(wanted);
@@ -48,7 +48,7 @@ class FillerTest : public testing::Test {
 };
 
 TEST_F(FillerTest, AHerdCostsOneFetch) {
-  const Wanted wanted = broadcast.publish();
+  const ObjectRef wanted = broadcast.publish();
   for (int i = 0; i < 1000; ++i) ask(wanted);
   world.run_for(1s);
   ask(wanted);
@@ -60,7 +60,7 @@ TEST_F(FillerTest, AHerdCostsOneFetch) {
 
 TEST_F(FillerTest, AFailureIsSharedAndRemembered) {
   first.status = second.status = 500;
-  const Wanted wanted = broadcast.publish();
+  const ObjectRef wanted = broadcast.publish();
   for (int i = 0; i < 90; ++i) {
     ask(wanted);
     world.run_for(1ms);
@@ -78,7 +78,7 @@ TEST_F(FillerTest, WaitersCanSitThroughAnOutage) {
   policy.keep_trying = 15s;
   make_filler(policy);
   first.status = second.status = 500;
-  const Wanted wanted = broadcast.publish();
+  const ObjectRef wanted = broadcast.publish();
   ask(wanted);
   world.run_for(5s);
   EXPECT_LT(first.fetches[wanted.digest()], 10);
@@ -112,7 +112,7 @@ TEST_F(FillerTest, ATricklingParentIsBypassed) {
 
 TEST_F(FillerTest, APrefetchGrowsImpatientWhenSomebodyWaits) {
   first.host.pause();
-  const Wanted wanted = broadcast.publish();
+  const ObjectRef wanted = broadcast.publish();
   filler->prefetch(wanted);
   world.run_for(100ms);
   EXPECT_EQ(hedges(), 0);

@@ -33,7 +33,7 @@ class Follower {
   void reconfigure(const Fleet& fleet);
 
   // Sends `report` once to each shield of the next poll.
-  void report(steering::Report report) { report_ = std::move(report); }
+  void report(overload::Report report) { report_ = std::move(report); }
 
   // The name of the shield that gave the newest refresh, or empty.
   const std::string& last_heard() const { return last_heard_; }
@@ -66,7 +66,7 @@ class Follower {
   double search_at_ = 0;
   double sprint_left_ = 0;  // In shields.
   std::uint64_t ticks_ = 0;
-  std::optional<steering::Report> report_;
+  std::optional<overload::Report> report_;
   Instant newest_began_ = Instant::min();
   std::string last_heard_;
   std::string last_error_;

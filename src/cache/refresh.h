@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/ports.h"
-#include "steering/report.h"
+#include "overload/report.h"
 #include "timeline/entry.h"
 
 namespace tidewave::cache {
@@ -23,7 +23,7 @@ struct Query {
   std::string from;              // The asking node's name.
   timeline::Position known = 0;  // It has seen this much committed.
   Digest chain;                  // Its chain at that position.
-  std::vector<steering::Report> reports;
+  std::vector<overload::Report> reports;
 };
 
 // What is committed, as far as the answering node knows.

@@ -30,7 +30,7 @@ SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::
       shields_(fleet.shields),
       filler_(
           scheduler, transport, metrics, kPolicy,
-          [this](const Wanted& wanted) { return Filler::Plan{route(wanted)}; }, memory_limit),
+          [this](const ObjectRef& wanted) { return Filler::Plan{route(wanted)}; }, memory_limit),
       warmer_(scheduler, transport, fleet, name_) {
   reconfigure(fleet, memory_limit);
 }
@@ -43,7 +43,7 @@ void SegmentCache::reconfigure(const Fleet& fleet, std::uint64_t memory_limit) {
   filler_.set_memory_limit(memory_limit);
 }
 
-Route SegmentCache::route(const Wanted& wanted) const {
+Route SegmentCache::route(const ObjectRef& wanted) const {
   const std::uint64_t key = wanted.digest().prefix();
   std::vector<const Member*> order = shields_.order(key);
   if (order.empty()) return {};

@@ -27,12 +27,12 @@ class SegmentCache {
   // Call with each refresh's state, so that what has expired is freed.
   void follow(const timeline::State& state) { filler_.follow(state); }
 
-  // Calls `done` before it returns on a hit, and on a refusal. Wanted::live() decides the priority.
-  void get(const Wanted& wanted, Done done) { filler_.get(wanted, std::move(done)); }
-  void prefetch(const Wanted& wanted) { filler_.prefetch(wanted); }
+  // Calls `done` before it returns on a hit, and on a refusal. ObjectRef::live() decides the priority.
+  void get(const ObjectRef& wanted, Done done) { filler_.get(wanted, std::move(done)); }
+  void prefetch(const ObjectRef& wanted) { filler_.prefetch(wanted); }
 
  private:
-  Route route(const Wanted& wanted) const;
+  Route route(const ObjectRef& wanted) const;
 
   const Follower& follower_;
   std::string name_;

@@ -28,7 +28,7 @@ class Admission : public EdgeFixture {
   int status_on(http::Tenant& tenant, std::string_view target, Duration queued = 0s) {
     const auto answer = std::make_shared<QueuedAnswer>(queued);
     answer->tenant = tenant;
-    here().edge->front(0).handle({http::Method::kGet, target}, http::Responder(answer, 0));
+    here().edge->worker(0).handle({http::Method::kGet, target}, http::Responder(answer, 0));
     world.run_until([&] { return answer->response.has_value(); }, 20s);
     tenant = answer->tenant;
     return answer->response.value().status;
@@ -95,7 +95,7 @@ TEST_F(Admission, APlayerThatRestartsGetsItsOwnPlaceBack) {
     http::Tenant connection;
     for (int request = 0; request < 2; ++request) status_on(connection, segment);
     EXPECT_EQ(admitted_of(1), 0);
-    if (!on_the_same_connection) here().edge->front(0).on_vacated(std::exchange(connection, {}));
+    if (!on_the_same_connection) here().edge->worker(0).on_vacated(std::exchange(connection, {}));
     EXPECT_EQ(status_on(connection, kMaster), 200);
     world.run_for(100ms);
     EXPECT_EQ(viewers(), 1);
@@ -109,7 +109,7 @@ TEST_F(Admission, TheEndOfASharedOrSingleUseConnectionFreesNoPlace) {
   status_on(single_use, playlists[0]);
   http::Tenant shared;
   for (const int viewer : {0, 1, 1, 1}) status_on(shared, playlists[viewer]);
-  for (const http::Tenant& closed : {single_use, shared}) here().edge->front(0).on_vacated(closed);
+  for (const http::Tenant& closed : {single_use, shared}) here().edge->worker(0).on_vacated(closed);
   EXPECT_EQ(viewers(), 2);
 }
 
@@ -119,7 +119,7 @@ TEST_F(Admission, APlayerThatKeepsClosingItsConnectionsStillTakesAPlace) {
     http::Tenant connection;
     status_on(connection, playlist);
     status_on(connection, newest_segment(playlist));
-    here().edge->front(0).on_vacated(connection);
+    here().edge->worker(0).on_vacated(connection);
     world.run_for(2s);
     EXPECT_EQ(viewers(), round == 0 ? 0 : 1) << round;
   }
@@ -142,7 +142,7 @@ TEST_F(Admission, OfACrowdThatHadToQueueOnlyAFewGetInButAllWhoRestart) {
     const std::string playlist = join();
     for (int request = 0; request < 2; ++request) status_on(connection, playlist);
   }
-  for (const http::Tenant& connection : connections) here().edge->front(0).on_vacated(connection);
+  for (const http::Tenant& connection : connections) here().edge->worker(0).on_vacated(connection);
   EXPECT_EQ(admitted_after_queueing(500), 500);
 }
 

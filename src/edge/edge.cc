@@ -6,9 +6,9 @@
 #include "base/log.h"
 #include "cache/follower.h"
 #include "cache/segment_cache.h"
-#include "edge/front.h"
-#include "edge/standing.h"
+#include "edge/status.h"
 #include "edge/watch_list.h"
+#include "edge/worker.h"
 
 namespace tidewave::edge {
 namespace {
@@ -36,17 +36,17 @@ class RunningEdge final : public Edge {
         site_(loop_, ports_.neighbours),
         loops_(ports_.loops.size(), {loop_.now()}) {
     site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
-    for (std::size_t index = 0; index < ports_.loops.size(); ++index) add_front(index);
+    for (std::size_t index = 0; index < ports_.loops.size(); ++index) add_worker(index);
   }
 
-  http::Handler& front(std::size_t loop) override { return *fronts_.at(loop); }
+  http::Handler& worker(std::size_t loop) override { return *workers_.at(loop); }
 
   void reconfigure(const Fleet& fleet, Configuration configuration) override {
     configuration_ = std::make_shared<const Configuration>(std::move(configuration));
     follower_.reconfigure(fleet);
     segments_.reconfigure(fleet, configuration_->settings.cache_memory.bytes);
     site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
-    tell_fronts([configuration = configuration_](Front& front) { front.reconfigure(configuration); });
+    tell_workers([configuration = configuration_](Worker& worker) { worker.reconfigure(configuration); });
   }
 
   Result<> ready() const override { return readiness(standing()); }
@@ -55,7 +55,7 @@ class RunningEdge final : public Edge {
   NodeStatus status() const override {
     NodeStatus status = describe(standing());
     Meters::add_figures(registry_, status.figures);
-    const auto viewers = census_.viewers_by_channel();
+    const auto viewers = sessions_.viewers_by_channel();
     for (const auto& [name, channel] : state_.channels()) {
       const auto count = viewers.find(channel_mark(name));
       if (count != viewers.end()) status.channels[name]["viewers"] = static_cast<double>(count->second);
@@ -80,9 +80,9 @@ class RunningEdge final : public Edge {
     std::size_t waiting = 0;
   };
 
-  void add_front(std::size_t index) {
+  void add_worker(std::size_t index) {
     Scheduler& home = *ports_.loops[index];
-    const auto fetch = [this, &home](const cache::Wanted& wanted, const cache::SegmentCache::Done& done) {
+    const auto fetch = [this, &home](const cache::ObjectRef& wanted, const cache::SegmentCache::Done& done) {
       run_on_first_loop(home, [this, &home, wanted, done] {
         segments_.get(wanted, [&home, done](const Result<VerifiedBody>& body, cache::Lookup lookup) {
           home.post([done, body, lookup] { done(body, lookup); });
@@ -93,8 +93,8 @@ class RunningEdge final : public Edge {
       run_on_first_loop(
           home, [this, index, observation = std::move(observation)] { on_observation(index, observation); });
     };
-    fronts_.push_back(
-        std::make_unique<Front>(home, registry_, configuration_, Front::Links{census_, fetch, observe}));
+    workers_.push_back(
+        std::make_unique<Worker>(home, registry_, configuration_, Worker::Links{sessions_, fetch, observe}));
   }
 
   template <class Task>
@@ -103,11 +103,11 @@ class RunningEdge final : public Edge {
   }
 
   template <class Message>
-  void tell_fronts(const Message& message) {
-    for (std::size_t index = 1; index < fronts_.size(); ++index) {
-      fronts_[index]->loop().post([message, &front = *fronts_[index]] { message(front); });
+  void tell_workers(const Message& message) {
+    for (std::size_t index = 1; index < workers_.size(); ++index) {
+      workers_[index]->loop().post([message, &worker = *workers_[index]] { message(worker); });
     }
-    message(*fronts_.front());
+    message(*workers_.front());
   }
 
   void on_refresh(const cache::Refresh& refresh) {
@@ -118,11 +118,11 @@ class RunningEdge final : public Edge {
       prefetch();
     }
     segments_.follow(state_);
-    tell_fronts([refresh](Front& front) { front.refresh(refresh); });
+    tell_workers([refresh](Worker& worker) { worker.refresh(refresh); });
   }
 
   void prefetch() {
-    for (const cache::Wanted& wanted : watched_.news(state_, loop_.now())) segments_.prefetch(wanted);
+    for (const cache::ObjectRef& wanted : watched_.news(state_, loop_.now())) segments_.prefetch(wanted);
   }
 
   void time_publishing(const timeline::State& next) {
@@ -131,7 +131,7 @@ class RunningEdge final : public Edge {
       const timeline::Event* before = state_.event(name, event.id);
       if (before == nullptr || before->last_published == event.last_published) continue;
       const Duration travel = std::max<Duration>(0s, loop_.wall_time() - event.last_published);
-      last_publish_delay_ = travel + Gate::settling_time(event.policy.delta);
+      last_publish_delay_ = travel + ReadBarrier::settling_time(event.policy.delta);
       publish_delay_.Observe(to_seconds(*last_publish_delay_));
     }
   }
@@ -146,20 +146,20 @@ class RunningEdge final : public Edge {
     if (index == 0) take_stock();
   }
 
-  // Once a tick, driven by the first loop's front.
+  // Once a tick, driven by the first loop's worker.
   void take_stock() {
     const Instant now = loop_.now();
     freshness_.update(now);
     link_.update(now);
     const bool was_strained = assessment_.strained;
     assessment_ = pressure_.assess(signs(now), link_, now);
-    census_.allow(assessment_.allowance, now);
+    sessions_.allow(assessment_.allowance, now);
 
     const bool draining = draining_since_.has_value();
-    const Stance stance{assessment_.short_ladder, assessment_.rationing, assessment_.pacing, draining,
-                        !draining && freshness_.fresh_for(kSteadyAfter, now)};
-    if (std::exchange(stance_, stance) != stance)
-      tell_fronts([stance](Front& front) { front.take_stance(stance); });
+    const OverloadActions actions{assessment_.short_ladder, assessment_.rationing, assessment_.pacing,
+                                  draining, !draining && freshness_.fresh_for(kSteadyAfter, now)};
+    if (std::exchange(actions_, actions) != actions)
+      tell_workers([actions](Worker& worker) { worker.apply_actions(actions); });
 
     if (assessment_.strained && !was_strained) {
       log::warn("viewers are about to stall", {{"limit", to_string(assessment_.tightest())}});
@@ -172,13 +172,13 @@ class RunningEdge final : public Edge {
 
   Signs signs(Instant now) const {
     Signs signs{.vitals = ports_.read_vitals(),
-                .viewers = census_.viewers(),
-                .admitted = census_.admitted(),
-                .refused = census_.refused(),
+                .viewers = sessions_.viewers(),
+                .admitted = sessions_.admitted(),
+                .refused = sessions_.refused(),
                 .max_viewers = static_cast<std::size_t>(configuration_->settings.max_viewers),
                 .lowered = ceiling().automatic != 0,
                 .draining = draining_since_.has_value(),
-                .mobbed = census_.is_mobbed()};
+                .mobbed = sessions_.is_mobbed()};
     for (const LoopState& loop : loops_) {
       signs.timer_delay = std::max({signs.timer_delay, loop.timer_delay, now - loop.heard_at - kTick});
       signs.request_wait = std::max(signs.request_wait, loop.request_wait);
@@ -214,16 +214,16 @@ class RunningEdge final : public Edge {
     ports_.depart(departure);
   }
 
-  Standing standing() const {
-    Standing standing{.assessment = assessment_,
-                      .viewers = census_.viewers(),
-                      .max_viewers = configuration_->settings.max_viewers,
-                      .position = state_.position(),
-                      .refresh_error = follower_.last_error(),
-                      .publish_delay = last_publish_delay_,
-                      .ceiling = ceiling().in_force(),
-                      .draining = draining_since_.has_value(),
-                      .departure = departure_};
+  EdgeStatus standing() const {
+    EdgeStatus standing{.assessment = assessment_,
+                        .viewers = sessions_.viewers(),
+                        .max_viewers = configuration_->settings.max_viewers,
+                        .position = state_.position(),
+                        .refresh_error = follower_.last_error(),
+                        .publish_delay = last_publish_delay_,
+                        .ceiling = ceiling().in_force(),
+                        .draining = draining_since_.has_value(),
+                        .departure = departure_};
     if (const auto began = freshness_.newest_began()) standing.refresh_age = loop_.now() - *began;
     for (const LoopState& loop : loops_) standing.waiting += loop.waiting;
     return standing;
@@ -242,11 +242,11 @@ class RunningEdge final : public Edge {
   WatchList watched_;
   std::optional<Duration> last_publish_delay_;
 
-  Census census_;
+  SessionTable sessions_;
   LinkGauge link_;
   Pressure pressure_;
   Assessment assessment_;
-  Stance stance_;
+  OverloadActions actions_;
   Instant reported_at_;
 
   SiteWatch site_;
@@ -254,7 +254,7 @@ class RunningEdge final : public Edge {
   Departure departure_ = Departure::kNone;
 
   std::vector<LoopState> loops_;
-  std::vector<std::unique_ptr<Front>> fronts_;
+  std::vector<std::unique_ptr<Worker>> workers_;
 };
 
 }  // namespace

@@ -1,7 +1,7 @@
 // The tier that faces players.
 //
-// An edge is a control part on its first loop, and a Front on every loop. The control part follows the
-// timeline, fetches segments, and takes stock of the pressure. It hands the fronts immutable values by
+// An edge is a control part on its first loop, and a Worker on every loop. The control part follows the
+// timeline, fetches segments, and takes stock of the pressure. It hands the workers immutable values by
 // posting.
 #pragma once
 
@@ -34,7 +34,7 @@ class Edge : public Node {
                                      metrics::Registry& registry);
 
   // For the servers of that loop.
-  virtual http::Handler& front(std::size_t loop) = 0;
+  virtual http::Handler& worker(std::size_t loop) = 0;
   virtual void reconfigure(const Fleet& fleet, Configuration configuration) = 0;
   // Brings the gauges up to date.
   virtual void collect_metrics() = 0;

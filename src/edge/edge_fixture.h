@@ -8,7 +8,7 @@
 
 #include "base/text.h"
 #include "cache/feed.h"
-#include "cache/wanted.h"
+#include "cache/object_ref.h"
 #include "edge/edge.h"
 #include "sim/world/world.h"
 
@@ -68,7 +68,7 @@ class StandInShield : public http::Handler {
 
   int fills = 0;
   bool gives_segments = true;
-  std::vector<steering::Report> reports;
+  std::vector<overload::Report> reports;
 
  private:
   cache::Feed feed_;
@@ -106,7 +106,7 @@ class EdgeFixture : public testing::Test {
     world.run_for(3s);
   }
 
-  // Each edge has two fronts, which share the clock and so the loop of its host.
+  // Each edge has two workers, which share the clock and so the loop of its host.
   void add_edge(const Member& member) {
     sim::Host& host = world.add_host(member.name);
     TestEdge& made = *edges.emplace_back(std::make_unique<TestEdge>(host));
@@ -117,7 +117,7 @@ class EdgeFixture : public testing::Test {
                              .read_vitals = [&made] { return made.vitals; },
                              .depart = [&made](Departure departure) { made.departure = departure; }},
                             fleet, made.configuration, made.metrics);
-    host.serve(80, made.edge->front(0));
+    host.serve(80, made.edge->worker(0));
   }
 
   TestEdge& here() { return *edges[current]; }
@@ -136,7 +136,7 @@ class EdgeFixture : public testing::Test {
   std::shared_ptr<Answer> ask(std::string_view target, const Headers& headers = {},
                               http::Method method = http::Method::kGet) {
     auto answer = std::make_shared<Answer>();
-    here().edge->front(++asked_ % 2).handle({method, target, headers}, http::Responder(answer, 0));
+    here().edge->worker(++asked_ % 2).handle({method, target, headers}, http::Responder(answer, 0));
     return answer;
   }
 

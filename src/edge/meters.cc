@@ -17,8 +17,8 @@ const metrics::CounterDef kWaits{
     "Requests that were held, by `reason`: gate (no playlist was safe to serve yet), next_segment (a "
     "blocking reload), fill, rationing (a repeat or rewind under pressure), admission or link (a segment "
     "queued for a full link)."};
-const metrics::HistogramDef kGateWait{"tidewave_edge_gate_wait_seconds",
-                                      "How long requests were held until a playlist was safe to serve."};
+const metrics::HistogramDef kBarrierWait{"tidewave_edge_gate_wait_seconds",
+                                         "How long requests were held until a playlist was safe to serve."};
 const metrics::CounterDef kAdmitted{"tidewave_edge_admitted_total",
                                     "Sessions begun, by the `ladder` that they were offered: full or short."};
 const metrics::CounterDef kRefused{
@@ -58,7 +58,7 @@ Meters::Meters(metrics::Registry& registry)
       admitted_(tallies(registry, kAdmitted, "ladder", names("full", "short"))),
       refused_(tallies(registry, kRefused, "limit", kLimitNames)),
       client_buffers_(tallies(registry, kClientBuffers, "buffer", kBufferNames)),
-      gate_wait_(registry.histogram(kGateWait)) {}
+      barrier_wait_(registry.histogram(kBarrierWait)) {}
 
 Meters::Tallies Meters::tallies(metrics::Registry& registry, const metrics::CounterDef& def,
                                 const std::string& label, std::span<const std::string_view> values) {

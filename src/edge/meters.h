@@ -5,14 +5,14 @@
 #include <deque>
 
 #include "base/metrics.h"
-#include "edge/census.h"
+#include "edge/request_options.h"
 #include "edge/route.h"
-#include "edge/wishes.h"
+#include "edge/session_table.h"
 
 namespace tidewave::edge {
 
 // Why a request waits.
-enum class Wait : std::uint8_t { kGate, kNextSegment, kFill, kRationing, kAdmission, kLink };
+enum class Wait : std::uint8_t { kBarrier, kNextSegment, kFill, kRationing, kAdmission, kLink };
 
 class Meters {
  public:
@@ -24,7 +24,7 @@ class Meters {
   void hit() { ++lookups_[0].count; }
   void miss() { ++lookups_[1].count; }
   void wait_began(Wait wait) { ++waits_[static_cast<std::size_t>(wait)].count; }
-  void gate_wait_ended(Duration waited) { gate_wait_.Observe(to_seconds(waited)); }
+  void barrier_wait_ended(Duration waited) { barrier_wait_.Observe(to_seconds(waited)); }
   void admitted(bool short_ladder) { ++admitted_[short_ladder ? 1 : 0].count; }
   void refused(Limit limit) { ++refused_[static_cast<std::size_t>(limit)].count; }
 
@@ -50,7 +50,7 @@ class Meters {
   Tallies admitted_;
   Tallies refused_;
   Tallies client_buffers_;
-  metrics::Histogram& gate_wait_;
+  metrics::Histogram& barrier_wait_;
 };
 
 }  // namespace tidewave::edge

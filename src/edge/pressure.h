@@ -9,8 +9,8 @@
 #include <deque>
 #include <optional>
 
-#include "edge/census.h"
 #include "edge/link_gauge.h"
+#include "edge/session_table.h"
 
 namespace tidewave::edge {
 

@@ -80,10 +80,10 @@ TextReplies::Coding TextReplies::prepare(Bytes body, std::string_view encoding_h
   return {std::move(etag), {200, head, std::move(body)}, {304, head.slice(0, validators.size())}};
 }
 
-http::Response TextReplies::reply(const Wishes& wishes) {
-  if (wishes.gzip && !gzipped_) gzipped_ = prepare(Bytes(gzipped(plain_.whole.body.view())), kGzipHeader);
-  const Coding& coding = wishes.gzip ? *gzipped_ : plain_;
-  return wishes.already_has(coding.etag) ? coding.not_modified : coding.whole;
+http::Response TextReplies::reply(const RequestOptions& options) {
+  if (options.gzip && !gzipped_) gzipped_ = prepare(Bytes(gzipped(plain_.whole.body.view())), kGzipHeader);
+  const Coding& coding = options.gzip ? *gzipped_ : plain_;
+  return options.already_has(coding.etag) ? coding.not_modified : coding.whole;
 }
 
 ObjectReplies::ObjectReplies(const VerifiedBody& body, timeline::Format format, std::string_view cache_status)
@@ -97,11 +97,11 @@ ObjectReplies::ObjectReplies(const VerifiedBody& body, timeline::Format format, 
   validators_ = whole_.headers.slice(0, validators.size());
 }
 
-http::Response ObjectReplies::reply(const Wishes& wishes) const {
-  if (wishes.already_has(etag_)) return {304, validators_};
+http::Response ObjectReplies::reply(const RequestOptions& options) const {
+  if (options.already_has(etag_)) return {304, validators_};
   const bool wants_part =
-      wishes.range && !wishes.head_only && (wishes.if_range.empty() || wishes.if_range == etag_);
-  return wants_part ? part(*wishes.range) : whole_;
+      options.range && !options.head_only && (options.if_range.empty() || options.if_range == etag_);
+  return wants_part ? part(*options.range) : whole_;
 }
 
 http::Response ObjectReplies::part(const ByteRange& range) const {

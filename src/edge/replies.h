@@ -8,7 +8,7 @@
 
 #include "base/digest.h"
 #include "base/http.h"
-#include "edge/wishes.h"
+#include "edge/request_options.h"
 #include "timeline/names.h"
 
 namespace tidewave::edge {
@@ -32,7 +32,7 @@ class TextReplies {
  public:
   TextReplies(std::string_view content_type, Bytes text, std::string_view headers);
 
-  http::Response reply(const Wishes& wishes);
+  http::Response reply(const RequestOptions& options);
 
  private:
   struct Coding {
@@ -55,7 +55,7 @@ class ObjectReplies {
   // `cache_status` is this cache's part of RFC 9211's header, such as "hit".
   ObjectReplies(const VerifiedBody& body, timeline::Format format, std::string_view cache_status);
 
-  http::Response reply(const Wishes& wishes) const;
+  http::Response reply(const RequestOptions& options) const;
 
  private:
   http::Response part(const ByteRange& range) const;

@@ -8,15 +8,15 @@ namespace {
 
 constexpr std::string_view kContent = "0123456789";
 
-Wishes wishes_of(const std::vector<http::Header>& headers, std::string_view target = "/") {
-  Wishes wishes;
-  EXPECT_TRUE(read_wishes({http::Method::kGet, target, headers}, wishes));
-  return wishes;
+RequestOptions options_of(const std::vector<http::Header>& headers, std::string_view target = "/") {
+  RequestOptions options;
+  EXPECT_TRUE(read_options({http::Method::kGet, target, headers}, options));
+  return options;
 }
 
 http::Response segment(const std::vector<http::Header>& headers) {
   const VerifiedBody body = VerifiedBody::check(Bytes(nullptr, kContent), Digest::of(kContent)).value();
-  return ObjectReplies(body, timeline::Format::kTs, "hit").reply(wishes_of(headers));
+  return ObjectReplies(body, timeline::Format::kTs, "hit").reply(options_of(headers));
 }
 
 TEST(ObjectReplies, FollowRangesAndIgnoreThoseTheyCannot) {
@@ -67,21 +67,21 @@ TEST(TextReplies, AreMadeOnceForEachCoding) {
   EXPECT_EQ(replies.reply({.range = ByteRange{2, 3}, .if_none_match = etag}).body.view(), kContent);
 }
 
-TEST(Wishes, WeighCodings) {
+TEST(RequestOptions, WeighCodings) {
   for (const char* yes : {"gzip", "br, GZIP;q=0.5", "*", "deflate , gzip ; q=1"}) {
-    EXPECT_TRUE(wishes_of({{"Accept-Encoding", yes}}).gzip) << yes;
+    EXPECT_TRUE(options_of({{"Accept-Encoding", yes}}).gzip) << yes;
   }
   for (const char* no : {"", "identity", "gzip;q=0", "*, gzip;q=0.000", "gzipped"}) {
-    EXPECT_FALSE(wishes_of({{"Accept-Encoding", no}}).gzip) << no;
+    EXPECT_FALSE(options_of({{"Accept-Encoding", no}}).gzip) << no;
   }
 }
 
-TEST(Wishes, ReadClientDataFromHeadersOrTheQuery) {
-  const ClientData in_query = wishes_of({}, "/a.ts?CMCD=bl%3D1200%2Cbs%2Csid%3D%22x%22").client;
+TEST(RequestOptions, ReadClientDataFromHeadersOrTheQuery) {
+  const ClientData in_query = options_of({}, "/a.ts?CMCD=bl%3D1200%2Cbs%2Csid%3D%22x%22").client;
   EXPECT_TRUE(in_query.starved);
   EXPECT_EQ(in_query.buffer_ms, 1200);
-  EXPECT_EQ(wishes_of({{"CMCD-Request", "bl=(2100;v 1800;a),su"}}).client.buffer_ms, 2100);
-  EXPECT_FALSE(wishes_of({}, "/a.ts?CMCD=%zz").client.present);
+  EXPECT_EQ(options_of({{"CMCD-Request", "bl=(2100;v 1800;a),su"}}).client.buffer_ms, 2100);
+  EXPECT_FALSE(options_of({}, "/a.ts?CMCD=%zz").client.present);
 }
 
 }  // namespace

@@ -21,20 +21,21 @@ struct Settings {
   // What a range cannot say.
   Result<> check() const;
 
-  void describe(SettingVisitor& visit) {
-    visit.number(
+  void describe(SettingVisitor& pending) {
+    pending.number(
         "loops", loops, {0, 256},
         "Event loops, each on a thread of its own. 0 is one for each core. A change needs a restart.");
-    visit.number("max_viewers", max_viewers, {0, 100'000'000},
-                 "The edge's capacity. Newcomers get 85% of it, and the rest is kept for viewers who fail "
-                 "over. 0 leaves the limit to the edge's measured pressure alone.");
-    visit.size("cache_memory", cache_memory, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
-               "The most memory that cached segments take.");
-    visit.text("backup_url", backup_url,
-               "Another edge or site as viewers reach it, like \"https://b.example.net\". Master playlists "
-               "then list each variant there too, and content steering moves players there during a drain.");
-    visit.flag("access_log", access_log,
-               "Logs each viewer's request, without its signature or query. A change needs a restart.");
+    pending.number("max_viewers", max_viewers, {0, 100'000'000},
+                   "The edge's capacity. Newcomers get 85% of it, and the rest is kept for viewers who fail "
+                   "over. 0 leaves the limit to the edge's measured pressure alone.");
+    pending.size("cache_memory", cache_memory, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
+                 "The most memory that cached segments take.");
+    pending.text(
+        "backup_url", backup_url,
+        "Another edge or site as viewers reach it, like \"https://b.example.net\". Master playlists "
+        "then list each variant there too, and content steering moves players there during a drain.");
+    pending.flag("access_log", access_log,
+                 "Logs each viewer's request, without its signature or query. A change needs a restart.");
   }
 };
 
@@ -42,11 +43,11 @@ struct ChannelSettings {
   bool require_entry = false;
   Duration session_lifetime = 24h;
 
-  void describe(SettingVisitor& visit) {
-    visit.flag("require_entry", require_entry,
-               "Admits only viewers who bring a signed entry, as `tidewave entry` makes.");
-    visit.duration("session_lifetime", session_lifetime, {1s, 366 * 24h},
-                   "How long a session works after its master playlist was served.");
+  void describe(SettingVisitor& pending) {
+    pending.flag("require_entry", require_entry,
+                 "Admits only viewers who bring a signed entry, as `tidewave entry` makes.");
+    pending.duration("session_lifetime", session_lifetime, {1s, 366 * 24h},
+                     "How long a session works after its master playlist was served.");
   }
 };
 

@@ -1,4 +1,4 @@
-// What passes between an edge's control part and its fronts, which run on other threads. All are plain
+// What passes between an edge's control part and its workers, which run on other threads. All are plain
 // values.
 #pragma once
 
@@ -12,7 +12,7 @@
 
 namespace tidewave::edge {
 
-// How often a front reports, and the control part takes stock.
+// How often a worker reports, and the control part takes stock.
 inline constexpr Duration kTick = 50ms;
 // How often players that follow content steering ask where to go.
 inline constexpr std::chrono::seconds kSteeringPeriod = 5s;
@@ -45,7 +45,7 @@ struct Deliveries {
   double bytes_delivered = 0;  // Of all segments, estimated from the sample.
 };
 
-// From a front, about its last tick.
+// From a worker, about its last tick.
 struct Observation {
   struct Demand {
     PlaylistId playlist;
@@ -59,15 +59,15 @@ struct Observation {
   std::size_t waiting = 0;
 };
 
-// To the fronts: how to treat viewers now.
-struct Stance {
+// To the workers: how to treat viewers now.
+struct OverloadActions {
   bool short_ladder = false;  // Offer newcomers less.
   bool rationing = false;     // Put repeats and rewinds behind live requests.
   bool pacing = false;        // The link is full, or may be at any moment.
   bool draining = false;
   bool steady = false;  // It could take over another edge's viewers.
 
-  bool operator==(const Stance&) const = default;
+  bool operator==(const OverloadActions&) const = default;
 };
 
 }  // namespace tidewave::edge

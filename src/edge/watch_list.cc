@@ -11,10 +11,10 @@ constexpr std::uint32_t kWatchedForTargetDurations = 5;
 constexpr timeline::Number kMostNewSegments = 3;
 
 void add_objects(const timeline::State& state, const PlaylistId& id, const timeline::Slot& slot,
-                 timeline::Number number, std::vector<cache::Wanted>& wanted) {
+                 timeline::Number number, std::vector<cache::ObjectRef>& wanted) {
   const auto add = [&](std::optional<timeline::Number> own_number, const timeline::Object& object) {
     const auto name = timeline::ObjectName::of(slot.source, own_number, object);
-    if (auto found = cache::Wanted::find(state, id.channel, id.event, name))
+    if (auto found = cache::ObjectRef::find(state, id.channel, id.event, name))
       wanted.push_back(std::move(*found));
   };
   if (slot.kind != timeline::Slot::Kind::kSegment) return;
@@ -39,8 +39,8 @@ bool WatchList::note(const Observation::Demand& demand, Instant now) {
   return !watch.next;
 }
 
-std::vector<cache::Wanted> WatchList::news(const timeline::State& state, Instant now) {
-  std::vector<cache::Wanted> wanted;
+std::vector<cache::ObjectRef> WatchList::news(const timeline::State& state, Instant now) {
+  std::vector<cache::ObjectRef> wanted;
   for (auto entry = watches_.begin(); entry != watches_.end();) {
     auto& [id, watch] = *entry;
     const timeline::Event* event = state.event(id.channel, id.event);
@@ -65,7 +65,7 @@ std::vector<cache::Wanted> WatchList::news(const timeline::State& state, Instant
   return wanted;
 }
 
-std::vector<steering::Rung> WatchList::ladder(const timeline::State& state, Instant now) const {
+std::vector<overload::Rung> WatchList::ladder(const timeline::State& state, Instant now) const {
   std::map<std::uint64_t, double> viewers;
   for (const auto& [id, watch] : watches_) {
     const timeline::Event* event = state.event(id.channel, id.event);
@@ -76,7 +76,7 @@ std::vector<steering::Rung> WatchList::ladder(const timeline::State& state, Inst
       viewers[variant.bandwidth] += variant.track == id.track ? watching : 0;
     }
   }
-  std::vector<steering::Rung> ladder;
+  std::vector<overload::Rung> ladder;
   ladder.reserve(viewers.size());
   for (const auto& [bandwidth, count] : viewers)
     ladder.push_back({bandwidth, static_cast<std::uint32_t>(std::ceil(count))});

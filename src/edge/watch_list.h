@@ -5,9 +5,9 @@
 #include <map>
 #include <vector>
 
-#include "cache/wanted.h"
+#include "cache/object_ref.h"
 #include "edge/signals.h"
-#include "steering/report.h"
+#include "overload/report.h"
 
 namespace tidewave::edge {
 
@@ -16,9 +16,9 @@ class WatchList {
   // Says whether the playlist was not watched before.
   bool note(const Observation::Demand& demand, Instant now);
   // What the watched playlists have newly come to list. Forgets those that nobody has asked for lately.
-  std::vector<cache::Wanted> news(const timeline::State& state, Instant now);
+  std::vector<cache::ObjectRef> news(const timeline::State& state, Instant now);
   // The variants of the watched events, with an estimate of the viewers who ask for each.
-  std::vector<steering::Rung> ladder(const timeline::State& state, Instant now) const;
+  std::vector<overload::Rung> ladder(const timeline::State& state, Instant now) const;
 
  private:
   struct Watch {

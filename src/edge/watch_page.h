@@ -12,11 +12,12 @@ namespace tidewave::edge {
 class WatchPage {
  public:
   // The same for every channel: its script reads the name from the URL.
-  http::Response page(const Wishes& wishes);
-  http::Response script(std::string_view file, const Wishes& wishes);
+  http::Response page(const RequestOptions& options);
+  http::Response script(std::string_view file, const RequestOptions& options);
 
  private:
-  http::Response reply(std::string_view asset_name, std::string_view content_type, const Wishes& wishes);
+  http::Response reply(std::string_view asset_name, std::string_view content_type,
+                       const RequestOptions& options);
 
   std::map<std::string_view, TextReplies> replies_;
 };

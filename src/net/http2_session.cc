@@ -15,13 +15,13 @@ const nghttp2_option* options() {
   return shared;
 }
 
-Workbench::Tenant& tenant(void* user) {
-  return *static_cast<Workbench::Tenant*>(user);
+SwappedArena::Tenant& tenant(void* user) {
+  return *static_cast<SwappedArena::Tenant*>(user);
 }
 
 }  // namespace
 
-Http2Session::Http2Session(std::shared_ptr<Workbench> bench, const nghttp2_session_callbacks* callbacks,
+Http2Session::Http2Session(std::shared_ptr<SwappedArena> bench, const nghttp2_session_callbacks* callbacks,
                            void* user)
     : memory_(std::move(bench)) {
   nghttp2_mem allocator{
@@ -31,7 +31,7 @@ Http2Session::Http2Session(std::shared_ptr<Workbench> bench, const nghttp2_sessi
         return tenant(memory).allocate_zeros(count * size);
       },
       [](void* block, std::size_t size, void* memory) { return tenant(memory).resize(block, size); }};
-  const Workbench::Turn turn(memory_);
+  const SwappedArena::Turn turn(memory_);
   if (nghttp2_session_server_new3(&session_, callbacks, user, options(), &allocator) != 0)
     throw std::bad_alloc();
   memory_.settle();

@@ -3,7 +3,7 @@
 
 #include <nghttp2/nghttp2.h>
 
-#include "net/workbench.h"
+#include "net/swapped_arena.h"
 
 namespace tidewave::net {
 
@@ -16,17 +16,17 @@ class Http2Session {
     nghttp2_session* get() const { return session_; }
 
    private:
-    Workbench::Turn turn_;
+    SwappedArena::Turn turn_;
     nghttp2_session* session_;
   };
 
-  Http2Session(std::shared_ptr<Workbench> bench, const nghttp2_session_callbacks* callbacks, void* user);
+  Http2Session(std::shared_ptr<SwappedArena> bench, const nghttp2_session_callbacks* callbacks, void* user);
   ~Http2Session() { nghttp2_session_del(use().get()); }
 
   Use use() { return Use(*this); }
 
  private:
-  Workbench::Tenant memory_;
+  SwappedArena::Tenant memory_;
   nghttp2_session* session_ = nullptr;
 };
 

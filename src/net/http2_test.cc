@@ -209,7 +209,7 @@ TEST_F(Http2Test, OneClientsRequestCanReleaseAnothersReply) {
   server.reset();
 }
 
-// A byte from each in turn, so that every session leaves the workbench in the middle of every frame.
+// A byte from each in turn, so that every session leaves the arena in the middle of every frame.
 TEST_F(Http2Test, SessionsThatTakeTurnsKeepTheirOwnTablesAndWindows) {
   start_tls();
   std::array clients{connect2(), connect2()};

@@ -8,7 +8,7 @@
 #include "base/http.h"
 #include "net/buffers.h"
 #include "net/server.h"
-#include "net/workbench.h"
+#include "net/swapped_arena.h"
 
 namespace tidewave::net {
 
@@ -19,7 +19,7 @@ struct Service {
   ServerOptions options;
   ServerStats stats;
   bool crowded = false;  // Descriptors are running out.
-  std::shared_ptr<Workbench> http2_memory = std::make_shared<Workbench>();
+  std::shared_ptr<SwappedArena> http2_memory = std::make_shared<SwappedArena>();
 };
 
 // What a connection is waiting for, which decides how long it may wait.

@@ -78,14 +78,14 @@ void log_access(const net::Access& access) {
 }
 
 // The viewers' ports on one loop, to which it belongs.
-class Doorway {
+class Listeners {
  public:
-  Doorway(net::Loop& loop, metrics::Registry& registry) : loop_(loop), registry_(registry) { upkeep(); }
+  Listeners(net::Loop& loop, metrics::Registry& registry) : loop_(loop), registry_(registry) { upkeep(); }
 
   net::Loop& loop() const { return loop_; }
 
-  Result<> listen(http::Handler& front, net::ServerOptions options) {
-    auto server = net::Server::listen(loop_, front, std::move(options));
+  Result<> listen(http::Handler& worker, net::ServerOptions options) {
+    auto server = net::Server::listen(loop_, worker, std::move(options));
     if (!server) return fail(server.error());
     servers_.push_back({std::move(*server)});
     return {};
@@ -154,14 +154,14 @@ class EdgeService final : public Service, public Node {
   }
 
   Result<> start(const Setup& setup, edge::Configuration configuration) {
-    doorways_.emplace_back(host_.loop(), host_.metrics());
-    for (net::Loop& loop : other_loops_) doorways_.emplace_back(loop, host_.metrics());
+    listeners_.emplace_back(host_.loop(), host_.metrics());
+    for (net::Loop& loop : other_loops_) listeners_.emplace_back(loop, host_.metrics());
 
     edge::Ports ports{.shields = host_.transport(),
                       .neighbours = neighbours_,
                       .read_vitals = [this] { return vitals_.read(); },
                       .depart = [this](edge::Departure departure) { depart(departure); }};
-    for (const Doorway& doorway : doorways_) ports.loops.push_back(&doorway.loop());
+    for (const Listeners& listeners : listeners_) ports.loops.push_back(&listeners.loop());
     edge_ =
         edge::Edge::start(std::move(ports), setup.cluster.fleet(), std::move(configuration), host_.metrics());
 
@@ -201,7 +201,7 @@ class EdgeService final : public Service, public Node {
   }
 
   void collect_metrics() override {
-    doorways_.front().publish_metrics();
+    listeners_.front().publish_metrics();
     edge_->collect_metrics();
   }
 
@@ -216,14 +216,14 @@ class EdgeService final : public Service, public Node {
   Result<> listen(const Setup& setup, std::uint16_t port) {
     if (port == 0) return {};
     net::ServerOptions options{.address = setup.listen_address(port),
-                               .share_port = doorways_.size() > 1,
+                               .share_port = listeners_.size() > 1,
                                .tls = tls_,
                                .limits = {.body_size = kLargestBody},
                                .error_headers = std::string(edge::kCorsHeaders),
                                .is_newcomer = asks_for_master};
     if (setup.settings<edge::Settings>().access_log) options.on_access = log_access;
-    for (std::size_t index = 0; index < doorways_.size(); ++index) {
-      if (Result<> listening = doorways_[index].listen(edge_->front(index), options); !listening)
+    for (std::size_t index = 0; index < listeners_.size(); ++index) {
+      if (Result<> listening = listeners_[index].listen(edge_->worker(index), options); !listening)
         return listening;
     }
     return {};
@@ -231,15 +231,15 @@ class EdgeService final : public Service, public Node {
 
   void depart(edge::Departure departure) {
     if (stopping_) return;
-    for (Doorway& doorway : doorways_)
-      doorway.loop().post([&doorway, departure] { doorway.depart(departure); });
+    for (Listeners& listeners : listeners_)
+      listeners.loop().post([&listeners, departure] { listeners.depart(departure); });
   }
 
   double connections() const { return host_.metrics().gauge(kConnections).Value(); }
 
   void await_farewell(Instant deadline, std::function<void()> done) {
     farewell_timer_ = host_.loop().after(edge::kTick, [this, deadline, done = std::move(done)] {
-      doorways_.front().publish_metrics();
+      listeners_.front().publish_metrics();
       connections() == 0 || host_.loop().now() >= deadline ? done() : await_farewell(deadline, done);
     });
   }
@@ -250,7 +250,7 @@ class EdgeService final : public Service, public Node {
   VitalsReader vitals_;
   std::shared_ptr<net::TlsServer> tls_;
   std::unique_ptr<edge::Edge> edge_;
-  std::deque<Doorway> doorways_;
+  std::deque<Listeners> listeners_;
   std::vector<std::jthread> threads_;
   bool stopping_ = false;
   Handle farewell_timer_;

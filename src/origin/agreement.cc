@@ -10,18 +10,18 @@ namespace {
 constexpr std::uint64_t kLeap = 1 << 20;
 
 template <class Predicate>
-bool quorum(const Stances& stances, Predicate holds) {
-  const auto counts = [&](const std::optional<Stance>& stance) {
-    return stance && stance->phase == Phase::kVoting && holds(*stance);
+bool quorum(const PeerStates& peer_states, Predicate holds) {
+  const auto counts = [&](const std::optional<PeerState>& peer_state) {
+    return peer_state && peer_state->phase == Phase::kVoting && holds(*peer_state);
   };
-  return static_cast<std::size_t>(std::ranges::count_if(stances, counts)) >= kQuorum;
+  return static_cast<std::size_t>(std::ranges::count_if(peer_states, counts)) >= kQuorum;
 }
 
 }  // namespace
 
-Agreement::Agreement(std::size_t self, Incarnation incarnation, Stance stored)
+Agreement::Agreement(std::size_t self, Incarnation incarnation, PeerState stored)
     : self_(self), incarnation_(incarnation) {
-  stances_[self] = std::move(stored);
+  peer_states_[self] = std::move(stored);
   learn(mine().committed);
 }
 
@@ -29,10 +29,10 @@ Position Agreement::accepted_position() const {
   return std::max(mine().committed, mine().standing.vote.accepted);
 }
 
-void Agreement::hear(std::size_t peer, Stance stance) {
+void Agreement::hear(std::size_t peer, PeerState peer_state) {
   for (std::size_t other = 0; other < kOrigins; ++other) {
     std::uint64_t& known = own().standing.generations[other];
-    const std::uint64_t told = stance.standing.generations[other];
+    const std::uint64_t told = peer_state.standing.generations[other];
     if (other != self_) {
       known = std::max(known, told);
     } else if (!voting() && told > known) {
@@ -40,7 +40,7 @@ void Agreement::hear(std::size_t peer, Stance stance) {
       known = told;
     }
   }
-  stances_[peer] = std::move(stance);
+  peer_states_[peer] = std::move(peer_state);
   follow_peers();
 }
 
@@ -51,37 +51,37 @@ void Agreement::learn(Position position) {
 }
 
 std::optional<Bytes> Agreement::chosen() const {
-  const Standing* best = best_proposal();
+  const HardState* best = best_proposal();
   if (best == nullptr) return std::nullopt;
-  for (const auto& candidate : stances_) {
+  for (const auto& candidate : peer_states_) {
     if (!candidate) continue;
     // An entry under a higher promise may have been taken over in rejoin(), against that promise.
     const Ballot ballot = candidate->synced.accepted_in;
     const Vote wanted{.promised = ballot, .accepted_in = ballot, .accepted = mine().committed + 1};
-    const auto agrees = [&](const Stance& stance) { return stance.synced == wanted; };
+    const auto agrees = [&](const PeerState& peer_state) { return peer_state.synced == wanted; };
     // Every ballot after the one that chose an entry proposes the same entry.
-    if (best->vote.accepted_in >= ballot && quorum(stances_, agrees)) return best->proposal;
+    if (best->vote.accepted_in >= ballot && quorum(peer_states_, agrees)) return best->proposal;
   }
   return std::nullopt;
 }
 
 void Agreement::rejoin() {
   Ballot& promised = own().standing.vote.promised = highest_promise();
-  if (const Standing* best = best_proposal()) accept(best->vote.accepted_in, best->proposal);
+  if (const HardState* best = best_proposal()) accept(best->vote.accepted_in, best->proposal);
   // A silent peer may hold a promise that this disk has lost. Outbid it.
-  if (!std::ranges::all_of(stances_, &std::optional<Stance>::has_value))
+  if (!std::ranges::all_of(peer_states_, &std::optional<PeerState>::has_value))
     promised = {promised.round + kLeap, 0};
   own().phase = Phase::kVoting;
 }
 
-Standing Agreement::to_store() const {
+HardState Agreement::to_store() const {
   assert(voting());
-  Standing standing = mine().standing;
+  HardState standing = mine().standing;
   ++standing.generations[self_];
   return standing;
 }
 
-void Agreement::synced(const Standing& standing) {
+void Agreement::synced(const HardState& standing) {
   own().synced = standing.vote;
   own().standing.generations[self_] = standing.generations[self_];
   follow_peers();
@@ -104,32 +104,33 @@ void Agreement::propose(Bytes entry) {
 
 Ballot Agreement::highest_promise() const {
   Ballot highest;
-  for (const auto& stance : stances_) {
-    if (stance) highest = std::max(highest, stance->standing.vote.promised);
+  for (const auto& peer_state : peer_states_) {
+    if (peer_state) highest = std::max(highest, peer_state->standing.vote.promised);
   }
   return highest;
 }
 
-const Standing* Agreement::best_proposal() const {
-  const Standing* best = nullptr;
-  for (const auto& stance : stances_) {
-    if (!stance || stance->standing.proposal.empty()) continue;
-    const Vote& vote = stance->standing.vote;
+const HardState* Agreement::best_proposal() const {
+  const HardState* best = nullptr;
+  for (const auto& peer_state : peer_states_) {
+    if (!peer_state || peer_state->standing.proposal.empty()) continue;
+    const Vote& vote = peer_state->standing.vote;
     if (vote.accepted != mine().committed + 1) continue;
-    if (best == nullptr || vote.accepted_in > best->vote.accepted_in) best = &stance->standing;
+    if (best == nullptr || vote.accepted_in > best->vote.accepted_in) best = &peer_state->standing;
   }
   return best;
 }
 
 // An origin accepts only the entry after its committed ones, so one that is not ahead hides nothing.
 bool Agreement::promised_by_quorum() const {
-  return quorum(stances_, [&](const Stance& stance) {
-    return stance.synced.promised == mine().standing.vote.promised && stance.committed <= mine().committed;
+  return quorum(peer_states_, [&](const PeerState& peer_state) {
+    return peer_state.synced.promised == mine().standing.vote.promised &&
+           peer_state.committed <= mine().committed;
   });
 }
 
 void Agreement::accept(Ballot ballot, Bytes entry) {
-  Standing& standing = own().standing;
+  HardState& standing = own().standing;
   standing.vote.accepted_in = ballot;
   standing.vote.accepted = mine().committed + 1;
   standing.proposal = std::move(entry);
@@ -138,7 +139,7 @@ void Agreement::accept(Ballot ballot, Bytes entry) {
 void Agreement::follow_peers() {
   if (!voting()) return;
   const Ballot promised = own().standing.vote.promised = highest_promise();
-  const Standing* best = best_proposal();
+  const HardState* best = best_proposal();
   if (best == nullptr) return;
   // A follower accepts what was proposed in this ballot. Its leader first finishes what an earlier one began.
   if (best->vote.accepted_in == promised || (owns_ballot() && promised_by_quorum())) {

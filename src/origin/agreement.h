@@ -1,10 +1,11 @@
 // Chooses the log's entries: Multi-Paxos among three, one entry at a time.
 //
-// There are no requests or replies. Each origin publishes its Stance, and draws conclusions from the latest
-// three. Raising one's own promise asks the others for theirs, and accepting an entry offers it to them.
+// There are no requests or replies. Each origin publishes its PeerState, and draws conclusions from the
+// latest three. Raising one's own promise asks the others for theirs, and accepting an entry offers it to
+// them.
 //
 // Invariant: a position has one chosen entry, which two origins have synced in one ballot. It assumes that
-// an origin joins only as may_rejoin() allows, and that a peer's stance never goes back to an earlier one.
+// an origin joins only as may_rejoin() allows, and that a peer's state never goes back to an earlier one.
 //
 // Does no I/O and reads no clock.
 #pragma once
@@ -16,34 +17,34 @@
 namespace tidewave::origin {
 
 // By origin. None for one that has not been heard since this process began.
-using Stances = std::array<std::optional<Stance>, kOrigins>;
+using PeerStates = std::array<std::optional<PeerState>, kOrigins>;
 
 class Agreement {
  public:
   // `stored` is what the disk held, and does not vote yet.
-  Agreement(std::size_t self, Incarnation incarnation, Stance stored);
+  Agreement(std::size_t self, Incarnation incarnation, PeerState stored);
 
-  const Stance& mine() const { return *stances_[self_]; }
-  const Stances& stances() const { return stances_; }
+  const PeerState& mine() const { return *peer_states_[self_]; }
+  const PeerStates& peer_states() const { return peer_states_; }
   bool voting() const { return mine().phase == Phase::kVoting; }
   // The highest position that this origin has accepted an entry for, or knows to be committed.
   Position accepted_position() const;
 
-  void hear(std::size_t peer, Stance stance);
-  // The peer has restarted, so its old stance no longer binds it.
-  void forget(std::size_t peer) { stances_[peer].reset(); }
+  void hear(std::size_t peer, PeerState peer_state);
+  // The peer has restarted, so its old state no longer binds it.
+  void forget(std::size_t peer) { peer_states_[peer].reset(); }
   // The caller has applied the entries up to `position`.
   void learn(Position position);
   // Whoever holds the next position's entry of the highest ballot, or null.
-  const Standing* best_proposal() const;
+  const HardState* best_proposal() const;
   // The next entry, once it is chosen.
   std::optional<Bytes> chosen() const;
 
   // Takes over every promise and accepted entry of the peers, as its own may be lost, and begins to vote.
   void rejoin();
   // What to write to the disk next. Call synced() with it once that is durable.
-  Standing to_store() const;
-  void synced(const Standing& standing);
+  HardState to_store() const;
+  void synced(const HardState& standing);
 
   bool owns_ballot() const { return mine().standing.vote.promised.owner == incarnation_; }
   void campaign();
@@ -52,7 +53,7 @@ class Agreement {
   void propose(Bytes entry);
 
  private:
-  Stance& own() { return *stances_[self_]; }
+  PeerState& own() { return *peer_states_[self_]; }
   Ballot highest_promise() const;
   bool promised_by_quorum() const;
   void accept(Ballot ballot, Bytes entry);
@@ -60,7 +61,7 @@ class Agreement {
 
   std::size_t self_;
   Incarnation incarnation_;
-  Stances stances_;
+  PeerStates peer_states_;
 };
 
 }  // namespace tidewave::origin

@@ -39,13 +39,13 @@ class Model {
  private:
   struct Image {
     bool whole = false;
-    Standing standing;
+    HardState standing;
     Log log;
   };
   struct Word {
     Incarnation from;
     Incarnation knows;
-    Stance stance;
+    PeerState peer_state;
     Log log;
   };
   struct Member {
@@ -82,7 +82,7 @@ class Model {
     member.log = disk.log;
     member.agreement = std::make_unique<Agreement>(
         at, member.incarnation,
-        Stance{disk.whole ? Phase::kStarting : Phase::kBlank, disk.log.size(), disk.standing});
+        PeerState{disk.whole ? Phase::kStarting : Phase::kBlank, disk.log.size(), disk.standing});
   }
 
   void lose_disk(std::size_t at) {
@@ -116,7 +116,7 @@ class Model {
       member.log = word.log;
       member.agreement->learn(member.log.size());
     }
-    member.agreement->hear(from, word.stance);
+    member.agreement->hear(from, word.peer_state);
   }
 
   void write(std::size_t at) {
@@ -145,7 +145,7 @@ class Model {
     }
     // Only an origin with a good disk goes on without a silent peer: anything else is a second fault.
     const StartUp start_up{.waited = member.lost_disk ? 0s : 1min};
-    if (!agreement.voting() && may_rejoin(agreement.stances(), at, start_up)) agreement.rejoin();
+    if (!agreement.voting() && may_rejoin(agreement.peer_states(), at, start_up)) agreement.rejoin();
     if (agreement.may_propose()) agreement.propose(Bytes(std::to_string(random_())));
   }
 
@@ -167,7 +167,7 @@ TEST(Agreement, ChoosesOneEntryAPositionThroughDuelsRestartsAndLostDisks) {
   EXPECT_GT(entries, 5 * kSeeds);
 }
 
-Stance voter(Vote vote, std::string proposal = {}) {
+PeerState voter(Vote vote, std::string proposal = {}) {
   return {.phase = Phase::kVoting,
           .standing = {.vote = vote, .proposal = Bytes(std::move(proposal))},
           .synced = vote};
@@ -194,18 +194,18 @@ TEST(Agreement, OutbidsWhatItMayHavePromisedToASilentPeer) {
 
 TEST(Rejoin, AnOldDiskNeedsBothPeers) {
   Agreement agreement(0, 7, {.phase = Phase::kStarting, .standing = {.generations = {5, 0, 0}}});
-  Stance witness = voter({});
+  PeerState witness = voter({});
   witness.standing.generations = {5, 9, 0};
   agreement.hear(1, witness);
-  EXPECT_FALSE(may_rejoin(agreement.stances(), 0, {.waited = 10ms}));
-  EXPECT_FALSE(may_rejoin(agreement.stances(), 0, {.waited = 1min, .shields_know_more = true}));
-  EXPECT_TRUE(may_rejoin(agreement.stances(), 0, {.waited = 1min}));
+  EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 10ms}));
+  EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min, .shields_know_more = true}));
+  EXPECT_TRUE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min}));
 
   witness.standing.generations[0] = 6;
   agreement.hear(1, witness);
-  EXPECT_FALSE(may_rejoin(agreement.stances(), 0, {.waited = 1min}));
+  EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min}));
   agreement.hear(2, voter({}));
-  EXPECT_TRUE(may_rejoin(agreement.stances(), 0, {}));
+  EXPECT_TRUE(may_rejoin(agreement.peer_states(), 0, {}));
 }
 
 }  // namespace

@@ -6,9 +6,9 @@
 
 namespace tidewave::origin {
 
-void CeilingKeeper::hear(std::span<const steering::Report> reports) {
-  for (const steering::Report& report : reports) governor_.hear(report, scheduler_.now());
-  if (std::ranges::any_of(reports, &steering::Report::strained)) submit_changes();
+void CeilingKeeper::hear(std::span<const overload::Report> reports) {
+  for (const overload::Report& report : reports) governor_.hear(report, scheduler_.now());
+  if (std::ranges::any_of(reports, &overload::Report::strained)) submit_changes();
 }
 
 void CeilingKeeper::tick() {
@@ -18,7 +18,7 @@ void CeilingKeeper::tick() {
 
 void CeilingKeeper::submit_changes() {
   if (!replica_.leads() || unanswered_ > 0) return;
-  steering::Ceilings in_force;
+  overload::Ceilings in_force;
   for (const auto& [site, ceiling] : log_.state().ceilings()) in_force[site] = ceiling.automatic;
   for (const auto& [site, bandwidth] : governor_.changes(in_force, scheduler_.now())) {
     log::info("changing a site's ceiling", {{"site", site}, {"bandwidth", bandwidth}});

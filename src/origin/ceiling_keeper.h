@@ -4,7 +4,7 @@
 #include <span>
 
 #include "origin/replica.h"
-#include "steering/governor.h"
+#include "overload/governor.h"
 
 namespace tidewave::origin {
 
@@ -15,7 +15,7 @@ class CeilingKeeper {
     tick();
   }
 
-  void hear(std::span<const steering::Report> reports);
+  void hear(std::span<const overload::Report> reports);
 
  private:
   void tick();
@@ -24,7 +24,7 @@ class CeilingKeeper {
   Scheduler& scheduler_;
   const CommittedLog& log_;
   Replica& replica_;
-  steering::Governor governor_;
+  overload::Governor governor_;
   std::size_t unanswered_ = 0;
   Handle tick_;
 };

@@ -32,9 +32,9 @@ bool Election::leaderless() const {
 }
 
 bool Election::should_campaign() const {
-  const Stance& mine = agreement_.mine();
+  const PeerState& mine = agreement_.mine();
   const auto complains = [&](std::size_t peer) {
-    const auto& theirs = agreement_.stances()[peer];
+    const auto& theirs = agreement_.peer_states()[peer];
     return complaints_[peer] && theirs && peers_.contact(peer) && theirs->committed <= mine.committed &&
            theirs->standing.vote.promised == mine.standing.vote.promised;
   };

@@ -21,12 +21,12 @@ struct JournalHeader {
 
 struct Checkpoint {
   Bytes snapshot;
-  Standing standing;
+  HardState standing;
 };
 
 struct Update {
   std::vector<Bytes> committed;  // The entries learned since the last frame.
-  Standing standing;
+  HardState standing;
 };
 
 // What could be read. A torn last frame is an ordinary crash, and leaves the rest whole.
@@ -34,7 +34,7 @@ struct JournalContent {
   bool whole = false;  // False: votes may be missing.
   Bytes snapshot;      // Empty if there is no checkpoint.
   std::vector<Bytes> committed;
-  Standing standing;
+  HardState standing;
   bool torn = false;  // Nothing can be appended to it.
 };
 

@@ -31,8 +31,8 @@ class Writer {
   void write_next() {
     const Bytes entry(codec::encode(LogEntry{ingest::empty_record(log_.ledger(), {}, {})}));
     ASSERT_TRUE(log_.append(entry));
-    const Standing standing{.vote = {.accepted = log_.position()},
-                            .proposal = Bytes(std::string(30'000, 'p'))};
+    const HardState standing{.vote = {.accepted = log_.position()},
+                             .proposal = Bytes(std::string(30'000, 'p'))};
     const auto written = [this](const Result<>& result) {
       if (result) acknowledged = log_.position();
       host_.disk().full = host_.world().chance(0.01);

@@ -59,8 +59,8 @@ struct Envelope {
 // Says all that the addressee needs, so it replaces every earlier message and has no reply.
 struct Message {
   Envelope envelope;
-  Stance stance;
-  Digest chain;             // The timeline's, at `stance.committed`.
+  PeerState peer_state;
+  Digest chain;             // The timeline's, at `peer_state.committed`.
   bool leaderless = false;  // The sender reaches its ballot's owner badly or not at all.
 
   // Committed entries that the addressee lacked when last heard, or else a hint to fetch a snapshot.
@@ -70,7 +70,8 @@ struct Message {
 
   std::vector<Submission> submissions;  // The sender's oldest, if the addressee is its leader.
 
-  Duration clock_gain{};  // How far the sender's stream clock has run since the entry at `stance.committed`.
+  Duration
+      clock_gain{};  // How far the sender's stream clock has run since the entry at `peer_state.committed`.
 };
 
 }  // namespace tidewave::origin

@@ -7,7 +7,7 @@
 #include <deque>
 #include <memory>
 
-#include "cache/wanted.h"
+#include "cache/object_ref.h"
 #include "origin/peer_fetcher.h"
 
 namespace tidewave::origin {

@@ -78,7 +78,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   }
 
   // Gives the stored votes, or none if some may be lost.
-  Result<std::optional<Standing>> replay(const JournalContent& stored) {
+  Result<std::optional<HardState>> replay(const JournalContent& stored) {
     if (stored.snapshot.empty()) return std::nullopt;
     const Result<bool> complete = log_.load(stored);
     // Its checksum was right, so this is not damage. Starting blank would let a bad upgrade empty all three.
@@ -91,7 +91,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
     return std::nullopt;
   }
 
-  void open(const std::optional<Standing>& stored) {
+  void open(const std::optional<HardState>& stored) {
     replica_.emplace(Replica::Context{ports_.scheduler, ports_.transport, journal_, log_, fleet_, index_,
                                       *this, ports_.metrics},
                      stored);

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
-#include "cache/wanted.h"
+#include "cache/object_ref.h"
 #include "origin/journal_format.h"
 #include "origin/messages.h"
 #include "origin/object_store.h"
@@ -27,7 +27,7 @@ class Origins : public testing::Test, public Trio {
   bool has_file(std::size_t at, const std::string& path) { return host(at).disk().image().contains(path); }
 
   http::Response fill(std::size_t at, std::size_t number) {
-    cache::Wanted wanted;
+    cache::ObjectRef wanted;
     wanted.located.object.digest = Digest::of(segment(number));
     return call(at, kPeerPort, "shield", {.target = cache::OriginFill::target(wanted)});
   }
@@ -300,7 +300,7 @@ TEST_F(Origins, StatusShowsAChannelAsTakenDownUntilItIsAllowed) {
 }
 
 TEST_F(Origins, AStrainedSiteGetsACeiling) {
-  const steering::Report report{"edge-0", "pier", true, {{400'000, 10}, {5'000'000, 1000}}};
+  const overload::Report report{"edge-0", "pier", true, {{400'000, 10}, {5'000'000, 1000}}};
   for (int round = 0; round < 20; ++round) {
     ASSERT_TRUE(refresh(leader(), {.reports = {report}}));
     world.run_for(100ms);

@@ -8,19 +8,19 @@ constexpr Duration kPatience = 1s;
 
 }  // namespace
 
-Result<> may_rejoin(const Stances& stances, std::size_t self, const StartUp& start_up) {
-  const Stance& mine = *stances[self];
+Result<> may_rejoin(const PeerStates& peer_states, std::size_t self, const StartUp& start_up) {
+  const PeerState& mine = *peer_states[self];
   std::size_t heard = 0;
   std::size_t with_disk = 0;
   std::size_t voting = 0;
   bool any_history = false;
-  for (const auto& stance : stances) {
-    if (!stance) continue;
-    if (stance->committed > mine.committed) return fail("catching up with another origin");
+  for (const auto& peer_state : peer_states) {
+    if (!peer_state) continue;
+    if (peer_state->committed > mine.committed) return fail("catching up with another origin");
     ++heard;
-    with_disk += stance->phase == Phase::kBlank ? 0 : 1;
-    voting += stance->phase == Phase::kVoting ? 1 : 0;
-    any_history = any_history || stance->committed > 0;
+    with_disk += peer_state->phase == Phase::kBlank ? 0 : 1;
+    voting += peer_state->phase == Phase::kVoting ? 1 : 0;
+    any_history = any_history || peer_state->committed > 0;
   }
   // While the others commit, a shield may simply be ahead of their last messages.
   if (start_up.shields_know_more && voting < kQuorum) {

@@ -13,8 +13,8 @@ struct StartUp {
   bool shields_know_more{};  // A shield holds a committed entry that no origin heard so far has.
 };
 
-// Each of the peers' stances must have been sent after that peer had heard this process. The error says
+// Each of the peers' states must have been sent after that peer had heard this process. The error says
 // what the origin is waiting for.
-Result<> may_rejoin(const Stances& stances, std::size_t self, const StartUp& start_up);
+Result<> may_rejoin(const PeerStates& peer_states, std::size_t self, const StartUp& start_up);
 
 }  // namespace tidewave::origin

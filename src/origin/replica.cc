@@ -24,7 +24,7 @@ constexpr Duration kShortestWait = 5ms;  // The stream clock may stand still jus
 
 }  // namespace
 
-Replica::Replica(const Context& context, const std::optional<Standing>& stored)
+Replica::Replica(const Context& context, const std::optional<HardState>& stored)
     : scheduler_(context.scheduler),
       journal_(context.journal),
       log_(context.log),
@@ -34,7 +34,7 @@ Replica::Replica(const Context& context, const std::optional<Standing>& stored)
       position_(context.registry.gauge(kPosition)),
       peers_(scheduler_, context.transport, context.fleet, context.self, *this),
       agreement_(context.self, peers_.incarnation(context.self),
-                 {stored ? Phase::kStarting : Phase::kBlank, log_.position(), stored.value_or(Standing{})}),
+                 {stored ? Phase::kStarting : Phase::kBlank, log_.position(), stored.value_or(HardState{})}),
       submissions_(scheduler_),
       proposer_(log_.ledger(), scheduler_.now()),
       snapshot_fetch_(scheduler_, context.transport, peers_,
@@ -96,7 +96,7 @@ void Replica::add_status(NodeStatus& status) const {
 }
 
 Message Replica::compose(std::size_t peer) {
-  Message message{.stance = agreement_.mine(),
+  Message message{.peer_state = agreement_.mine(),
                   .chain = log_.state().chain(),
                   .leaderless = election_.leaderless(),
                   .clock_gain = proposer_.clock_gain(scheduler_.now())};
@@ -106,7 +106,7 @@ Message Replica::compose(std::size_t peer) {
 }
 
 void Replica::add_missing_entries(std::size_t peer, Message& message) {
-  const auto& theirs = agreement_.stances()[peer];
+  const auto& theirs = agreement_.peer_states()[peer];
   if (!theirs || theirs->committed >= log_.position()) return;
   message.too_far_behind = !log_.has_entries_after(theirs->committed);
   if (message.too_far_behind) return;
@@ -123,22 +123,22 @@ void Replica::deliver(std::size_t peer, Message message) {
     log::error("a peer has another history", {{"peer", peers_.member(peer).name}});
   if (heard.forked) {
     // It keeps getting this origin's entries, and so learns of the fork too.
-    message.stance = {.committed = std::min(message.stance.committed, log_.position())};
+    message.peer_state = {.committed = std::min(message.peer_state.committed, log_.position())};
     message.submissions.clear();
   }
-  if (peers_.contact(peer) && agreement_.voting() && message.stance.phase == Phase::kVoting)
+  if (peers_.contact(peer) && agreement_.voting() && message.peer_state.phase == Phase::kVoting)
     proposer_.in_touch(scheduler_.now());
-  if (!heard.forked && message.stance.committed == log_.position())
+  if (!heard.forked && message.peer_state.committed == log_.position())
     proposer_.hear_clock_gain(message.clock_gain, scheduler_.now());
-  const bool first_word = !agreement_.stances()[peer];
-  agreement_.hear(peer, std::move(message.stance));
+  const bool first_word = !agreement_.peer_states()[peer];
+  agreement_.hear(peer, std::move(message.peer_state));
   election_.hear(peer, message.leaderless);
   heard.submissions = std::move(message.submissions);
   if (first_word) peers_.tell(peer);
-  const auto ahead = [&](const std::optional<Stance>& stance) {
-    return stance && stance->committed > log_.position();
+  const auto ahead = [&](const std::optional<PeerState>& peer_state) {
+    return peer_state && peer_state->committed > log_.position();
   };
-  if (std::ranges::none_of(agreement_.stances(), ahead)) {
+  if (std::ranges::none_of(agreement_.peer_states(), ahead)) {
     snapshot_fetch_.no_longer_needed();
   } else if (message.too_far_behind) {
     snapshot_fetch_.offered(peer);
@@ -157,7 +157,7 @@ bool Replica::catch_up(const Message& message) {
   for (const Bytes& entry : message.entries) {
     if (position++ == log_.position() + 1 && !commit(entry)) return false;
   }
-  return message.stance.committed != log_.position() || message.chain == log_.state().chain();
+  return message.peer_state.committed != log_.position() || message.chain == log_.state().chain();
 }
 
 void Replica::install_snapshot(std::string_view journal) {
@@ -230,14 +230,14 @@ void Replica::advance() {
 
 Result<> Replica::caught_up() const {
   const StartUp start_up{.waited = scheduler_.now() - started_at_, .shields_know_more = shields_know_more()};
-  return may_rejoin(agreement_.stances(), peers_.self(), start_up);
+  return may_rejoin(agreement_.peer_states(), peers_.self(), start_up);
 }
 
 bool Replica::shields_know_more() const {
   const auto& [position, chain] = known_to_shields_;
   if (position <= log_.position()) return position == log_.position() && chain != log_.state().chain();
   // The last entry that was chosen may be known to nobody here as more than a proposal.
-  const Standing* best = agreement_.best_proposal();
+  const HardState* best = agreement_.best_proposal();
   return best == nullptr || chain_after(best->proposal.view()).value_or(Digest{}) != chain;
 }
 
@@ -264,12 +264,12 @@ void Replica::propose() {
 
 void Replica::store() {
   if (journal_.busy()) return;
-  const Stance& mine = agreement_.mine();
+  const PeerState& mine = agreement_.mine();
   const bool urgent = !disk_trouble_ && (mine.standing.vote != mine.synced || journal_.needs_checkpoint());
   const bool wanted = disk_trouble_ || stored_position_ < log_.position();
   if (!urgent && !(wanted && scheduler_.now() - stored_at_ >= kLazyStore)) return;
 
-  const Standing standing = agreement_.to_store();
+  const HardState standing = agreement_.to_store();
   const auto finish = [this, standing](const Result<>& result) {
     if (result) {
       disk_trouble_.reset();

@@ -38,7 +38,7 @@ class Replica : private Peers::Listener {
   };
 
   // `context.log` has been loaded. `stored` is none if the journal's votes are lost.
-  Replica(const Context& context, const std::optional<Standing>& stored);
+  Replica(const Context& context, const std::optional<HardState>& stored);
 
   Result<> receive(std::string_view message) { return peers_.receive(message); }
   void submit(const std::optional<ingest::Fact>& fact, Submissions::Done done);
@@ -55,7 +55,7 @@ class Replica : private Peers::Listener {
   void add_status(NodeStatus& status) const;
 
  private:
-  // The last word from a peer, beside its stance.
+  // The last word from a peer, beside its state.
   struct Heard {
     std::vector<Submission> submissions;
     bool forked = false;

@@ -40,7 +40,7 @@ struct Vote {
 using Generations = std::array<std::uint64_t, kOrigins>;
 
 // What an origin's disk holds beside the committed entries.
-struct Standing {
+struct HardState {
   Vote vote;
   Bytes proposal;  // The accepted entry, until it is known to be committed.
   Generations generations{};
@@ -53,11 +53,11 @@ enum class Phase : std::uint8_t {
 };
 
 // An origin's whole part in the agreement. A newer one replaces an older, so any may be lost or repeated.
-struct Stance {
+struct PeerState {
   Phase phase = Phase::kBlank;
   Position committed = 0;
-  Standing standing;  // As it is in memory.
-  Vote synced;        // As this process has made it durable. Only this counts towards a quorum.
+  HardState standing;  // As it is in memory.
+  Vote synced;         // As this process has made it durable. Only this counts towards a quorum.
 };
 
 }  // namespace tidewave::origin

@@ -60,7 +60,7 @@ void Refresher::hurry() {
   timer_ = scheduler_.after(wait, [this] { start_round(); });
 }
 
-void Refresher::pass_on(steering::Report report) {
+void Refresher::pass_on(overload::Report report) {
   if (reports_.size() >= kMaxReports) return;
   const std::string edge = report.edge;
   reports_[edge] = std::move(report);

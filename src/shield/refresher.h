@@ -41,7 +41,7 @@ class Refresher {
   // Starts the next round early, because somebody has seen further.
   void hurry();
   // Sends `report` to the origins with the next round, in place of an earlier one from the same edge.
-  void pass_on(steering::Report report);
+  void pass_on(overload::Report report);
 
   // Whether the origin at this place in the fleet has lately been failing, or much slower than the others.
   bool suspect(std::size_t origin) const;
@@ -84,7 +84,7 @@ class Refresher {
   Instant last_start_;
   std::optional<Instant> began_;
   std::optional<Error> lost_history_;
-  std::map<std::string, steering::Report> reports_;  // By edge.
+  std::map<std::string, overload::Report> reports_;  // By edge.
   Handle timer_;
 };
 

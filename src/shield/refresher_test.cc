@@ -98,12 +98,12 @@ TEST_F(RefresherTest, SuspectsALateOriginForAWhile) {
 
 TEST_F(RefresherTest, TellsTheOriginsItsPositionAndEachEdgesLastReportOnce) {
   ASSERT_TRUE(refreshes());
-  const steering::Report last{"edge-0", "north", true};
+  const overload::Report last{"edge-0", "north", true};
   refresher.pass_on({"edge-0", "north", false});
   refresher.pass_on(last);
   world.run_for(1s);
   for (const cache::Parent* origin : {&a, &b, &c}) {
-    std::vector<steering::Report> heard;
+    std::vector<overload::Report> heard;
     for (const cache::Query& query : origin->queries) std::ranges::copy(query.reports, back_inserter(heard));
     EXPECT_THAT(heard, testing::ElementsAre(last));
     EXPECT_EQ(origin->queries.back().known, broadcast.state().position());

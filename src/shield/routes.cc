@@ -21,7 +21,7 @@ bool Routes::keeps(const Digest& digest) const {
   return listed_ && shields_above(digest).size() < kKeepers;
 }
 
-cache::Filler::Plan Routes::plan(const cache::Wanted& wanted) const {
+cache::Filler::Plan Routes::plan(const cache::ObjectRef& wanted) const {
   std::vector<const Member*> above = shields_above(wanted.digest());
   const std::size_t rank = above.size();
   const bool keeper = rank < kKeepers;

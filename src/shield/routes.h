@@ -23,7 +23,7 @@ class Routes {
 
   // Whether this shield fetches the object unasked.
   bool keeps(const Digest& digest) const;
-  cache::Filler::Plan plan(const cache::Wanted& wanted) const;
+  cache::Filler::Plan plan(const cache::ObjectRef& wanted) const;
 
  private:
   const Member* second_keeper(const Digest& digest) const;

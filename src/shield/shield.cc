@@ -35,7 +35,8 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       routes_(fleet, name_, refresher_),
       filler_(
           scheduler, transport, metrics, kPolicy,
-          [this](const cache::Wanted& wanted) { return routes_.plan(wanted); }, settings.cache_memory.bytes),
+          [this](const cache::ObjectRef& wanted) { return routes_.plan(wanted); },
+          settings.cache_memory.bytes),
       warmer_(scheduler, transport, fleet, name_) {
   reconfigure(fleet, settings);
 }
@@ -69,7 +70,7 @@ void Shield::handle(const http::Request& request, http::Responder responder) {
 http::Response Shield::answer_refresh(const http::Request& request) {
   auto query = cache::read_query(request, cluster_id_);
   if (!query) return http::text_response(400, query.error().message);
-  for (steering::Report& report : query->reports) refresher_.pass_on(std::move(report));
+  for (overload::Report& report : query->reports) refresher_.pass_on(std::move(report));
   const std::optional<Duration> age = refresher_.age();
   if (!age) return not_following();
   refreshes_.Increment();
@@ -77,7 +78,7 @@ http::Response Shield::answer_refresh(const http::Request& request) {
 }
 
 http::Response Shield::answer_peek(const cache::ShieldFill& fill) {
-  const auto wanted = cache::Wanted::find(refresher_.state(), fill.channel, fill.event, fill.name);
+  const auto wanted = cache::ObjectRef::find(refresher_.state(), fill.channel, fill.event, fill.name);
   const auto body = wanted ? filler_.stored(*wanted) : std::nullopt;
   return body ? http::Response{.body = body->bytes()}
               : http::text_response(404, "the object is not in memory");
@@ -103,7 +104,7 @@ void Shield::serve(HeldId id) {
   const auto held = held_.find(id);
   if (held == held_.end()) return;
   const cache::ShieldFill& fill = held->second.fill;
-  const auto wanted = cache::Wanted::find(refresher_.state(), fill.channel, fill.event, fill.name);
+  const auto wanted = cache::ObjectRef::find(refresher_.state(), fill.channel, fill.event, fill.name);
   if (!wanted) return answer(id, http::text_response(404, "the timeline does not list this object"));
   filler_.get(*wanted, [this, id](const Result<VerifiedBody>& body, cache::Lookup) {
     if (body) return answer(id, {.body = body->bytes()});
@@ -149,7 +150,7 @@ void Shield::prefetch_new_segments(const timeline::Entry& entry) {
     const timeline::Channel* channel = state.channel(change.channel);
     if (added == nullptr || channel == nullptr || !routes_.keeps(added->object.digest)) continue;
     const auto name = timeline::ObjectName::of(added->track, added->number, added->object);
-    if (const auto wanted = cache::Wanted::find(state, change.channel, channel->newest().id, name)) {
+    if (const auto wanted = cache::ObjectRef::find(state, change.channel, channel->newest().id, name)) {
       filler_.prefetch(*wanted);
     }
   }

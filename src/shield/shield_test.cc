@@ -7,8 +7,8 @@
 namespace tidewave::shield {
 namespace {
 
+using cache::ObjectRef;
 using cache::Tree;
-using cache::Wanted;
 using testing::Lt;
 using testing::Optional;
 
@@ -42,7 +42,7 @@ int status_of(Tree& tree, const std::string& token, const std::string& target) {
 TEST(Shield, AHealthyTreeFetchesEachSegmentOnce) {
   Tree tree(1, 40, 250);
   for (const std::size_t size : {std::size_t{1000}, std::size_t{20'000}, kLarge}) {
-    const Wanted wanted = tree.broadcast.publish(0, size);
+    const ObjectRef wanted = tree.broadcast.publish(0, size);
     EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(0us));
     EXPECT_EQ(tree.origin_fetches(wanted), 1);
   }
@@ -52,7 +52,7 @@ TEST(Shield, AHealthyTreeFetchesEachSegmentOnce) {
 
 TEST(Shield, EdgesThatHedgeCostTheOriginsNothing) {
   Tree tree(1, 8, 30);
-  const Wanted wanted = tree.broadcast.publish();
+  const ObjectRef wanted = tree.broadcast.publish();
   for (Tree::EdgeNode& edge : tree.edges) tree.world.cut_both_ways(edge.host, tree.ranked(wanted, 0).host);
   EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(0us));
   EXPECT_EQ(tree.origin_fetches(wanted), 1);
@@ -66,7 +66,7 @@ TEST(Shield, TheBoundHoldsWithAnyShieldAndAnyOriginFaulty) {
     const Fault shield_fault = kShieldFaults[seed % 6];
     const Fault origin_fault = kShieldFaults[seed / 6 % 5];
     Tree tree(seed, 8, seed % 7 < 3 ? 10 : 40);
-    const Wanted wanted = tree.broadcast.publish(0, kLarge + seed);
+    const ObjectRef wanted = tree.broadcast.publish(0, kLarge + seed);
     sim::Host& shield = tree.ranked(wanted, seed / 30 % 3).host;
     strike(tree, shield, shield_fault);
     strike(tree, tree.origins[tree.world.below(2)].host, origin_fault);
@@ -80,7 +80,7 @@ TEST(Shield, TheBoundHoldsWithAnyShieldAndAnyOriginFaulty) {
 
 TEST(Shield, OneThatIsHeardButHearsNoOriginAsksThemOnlyTwice) {
   Tree tree(1, 4, 1);
-  const Wanted wanted = tree.broadcast.publish();
+  const ObjectRef wanted = tree.broadcast.publish();
   sim::Host& top = tree.ranked(wanted, 0).host;
   tree.world.on_request = [&](const sim::Host& from, const sim::Host&, const http::Request& request) {
     if (&from != &top || !cache::OriginFill::parse(request)) return;
@@ -98,7 +98,7 @@ TEST(Shield, OneThatIsHeardButHearsNoOriginAsksThemOnlyTwice) {
 TEST(Shield, SlowOriginsDoNotBringTheOtherShieldsToThem) {
   Tree tree(1, 16, 100);
   for (cache::Parent& origin : tree.origins) origin.read_time = 2800ms;
-  const Wanted wanted = tree.broadcast.publish(0, kLarge);
+  const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
   EXPECT_THAT(tree.serve_everywhere({wanted}), Optional(Lt(4s)));
   EXPECT_LE(tree.origin_fetches(wanted), 4);
 }
@@ -106,7 +106,7 @@ TEST(Shield, SlowOriginsDoNotBringTheOtherShieldsToThem) {
 TEST(Shield, TheNextInRankStepsInWhenBothKeepersAreGone) {
   for (const Fault fault : {Fault::kKilled, Fault::kPowerCut, Fault::kCutFromOrigins}) {
     Tree tree(1, 8, 40);
-    const Wanted wanted = tree.broadcast.publish(0, kLarge);
+    const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
     strike(tree, tree.ranked(wanted, 0).host, fault);
     strike(tree, tree.ranked(wanted, 1).host, fault);
     EXPECT_THAT(tree.serve_everywhere({wanted}), Optional(Lt(4s)));
@@ -117,22 +117,22 @@ TEST(Shield, TheNextInRankStepsInWhenBothKeepersAreGone) {
 TEST(Shield, AShieldsDeathAndColdReturnSendNoRewindToAnOrigin) {
   Tree tree(1, 4, 5);
   for (Tree::EdgeNode& edge : tree.edges) edge.host.pause();
-  std::vector<Wanted> old;
+  std::vector<ObjectRef> old;
   for (timeline::Number number = 0; number < 100; ++number) {
     tree.broadcast.publish();
     tree.world.run_for(100ms);
   }
   for (timeline::Number number = 0; number < 80; ++number) old.push_back(tree.broadcast.wanted(0, number));
   for (Tree::EdgeNode& edge : tree.edges) edge.host.resume();
-  const std::vector<Wanted> while_dead(old.begin(), old.begin() + 40);
+  const std::vector<ObjectRef> while_dead(old.begin(), old.begin() + 40);
 
   tree.shields[0].host.kill();
   EXPECT_THAT(tree.serve_everywhere(while_dead), Optional(Lt(20ms)));
-  for (const Wanted& wanted : old) EXPECT_EQ(tree.origin_fetches(wanted), 1);
+  for (const ObjectRef& wanted : old) EXPECT_EQ(tree.origin_fetches(wanted), 1);
 
   tree.restart(tree.shields[0]);
   EXPECT_THAT(tree.serve_everywhere(old), Optional(Lt(50ms)));
-  for (const Wanted& wanted : old) EXPECT_EQ(tree.origin_fetches(wanted), 1);
+  for (const ObjectRef& wanted : old) EXPECT_EQ(tree.origin_fetches(wanted), 1);
 }
 
 TEST(Shield, EdgesWhoseListsDisagreeCostNoExtraFetch) {
@@ -145,7 +145,7 @@ TEST(Shield, EdgesWhoseListsDisagreeCostNoExtraFetch) {
     edge.cache.reconfigure(own, 64 << 20);
   }
   for (int i = 0; i < 10; ++i) {
-    const Wanted wanted = tree.broadcast.publish();
+    const ObjectRef wanted = tree.broadcast.publish();
     EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(0us));
     EXPECT_EQ(tree.origin_fetches(wanted), 1);
   }
@@ -159,7 +159,7 @@ TEST(Shield, ShieldsWhoseListsDisagreeMakeNoLoop) {
     node.shield->reconfigure(own, {});
   }
   for (int i = 0; i < 20; ++i) {
-    const Wanted wanted = tree.broadcast.publish(0, kLarge);
+    const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
     EXPECT_THAT(tree.serve_everywhere({wanted}, 100ms), Optional(0us));
     EXPECT_LE(tree.origin_fetches(wanted), 2);
   }
@@ -181,7 +181,7 @@ TEST(Shield, SpreadingAHotSegmentBeatsOneShieldsLink) {
   constexpr double kLink = 12.5e6;
   for (Tree::ShieldNode& node : tree.shields) node.host.egress_bytes_per_second = kLink;
   for (int i = 0; i < 3; ++i) {
-    const Wanted wanted = tree.broadcast.publish(0, kLarge);
+    const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
     EXPECT_THAT(tree.serve_everywhere({wanted}, 50ms), Optional(Lt(from_seconds(100 * kLarge / kLink / 4))));
     EXPECT_EQ(tree.origin_fetches(wanted), 1);
   }
@@ -189,7 +189,7 @@ TEST(Shield, SpreadingAHotSegmentBeatsOneShieldsLink) {
 
 TEST(Shield, FetchesNothingThatTheTimelineDoesNotList) {
   Tree tree(1, 1, 1);
-  Wanted wanted = tree.broadcast.publish();
+  ObjectRef wanted = tree.broadcast.publish();
   EXPECT_EQ(status_of(tree, "edge", cache::ShieldFill::target(wanted)), 200);
   ++wanted.name.checksum_prefix;
   EXPECT_EQ(status_of(tree, "edge", cache::ShieldFill::target(wanted)), 404);

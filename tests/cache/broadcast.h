@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cache/feed.h"
-#include "cache/wanted.h"
+#include "cache/object_ref.h"
 
 namespace tidewave::cache {
 
@@ -32,7 +32,7 @@ class Broadcast {
   }
 
   // Origins 0 and 1 are its holders.
-  Wanted publish(timeline::TrackId track = 0, std::size_t size = 1000) {
+  ObjectRef publish(timeline::TrackId track = 0, std::size_t size = 1000) {
     const timeline::Number number = state().event(kChannel, kEvent)->tracks[track]->next;
     std::string content = fmt::format("{}/{}/{}", seed_, track, number);
     content.resize(size, '.');
@@ -42,12 +42,13 @@ class Broadcast {
     return wanted(track, number);
   }
 
-  Wanted wanted(timeline::TrackId track, timeline::Number number) const {
+  ObjectRef wanted(timeline::TrackId track, timeline::Number number) const {
     const timeline::Object& object = state().event(kChannel, kEvent)->tracks[track]->at(number).object;
-    return Wanted::find(state(), kChannel, kEvent, timeline::ObjectName::of(track, number, object)).value();
+    return ObjectRef::find(state(), kChannel, kEvent, timeline::ObjectName::of(track, number, object))
+        .value();
   }
 
-  VerifiedBody body(const Wanted& wanted) const {
+  VerifiedBody body(const ObjectRef& wanted) const {
     return VerifiedBody::check(bodies.at(wanted.digest()), wanted.digest()).value();
   }
 

@@ -37,7 +37,7 @@ class Tree {
         const timeline::Track& track = *event.tracks[id];
         if (track.next == 0) continue;
         const auto name = timeline::ObjectName::of(id, track.next - 1, track.at(track.next - 1).object);
-        cache.prefetch(Wanted::find(state, Broadcast::kChannel, Broadcast::kEvent, name).value());
+        cache.prefetch(ObjectRef::find(state, Broadcast::kChannel, Broadcast::kEvent, name).value());
       }
     }
 
@@ -67,18 +67,18 @@ class Tree {
     start(node);
   }
 
-  ShieldNode& ranked(const Wanted& wanted, std::size_t rank) {
+  ShieldNode& ranked(const ObjectRef& wanted, std::size_t rank) {
     const std::string name = Ranking(fleet.shields).order(wanted.digest().prefix())[rank]->name;
     return *std::ranges::find(shields, name, [](const ShieldNode& node) { return node.host.name(); });
   }
 
   // Asks every edge for each of `all` after `delay`. None if some edge fails, or else how long the last took.
-  std::optional<Duration> serve_everywhere(const std::vector<Wanted>& all, Duration delay = {}) {
+  std::optional<Duration> serve_everywhere(const std::vector<ObjectRef>& all, Duration delay = {}) {
     world.run_for(delay);
     const Duration start = world.elapsed();
     const auto missing = std::make_shared<std::size_t>(all.size() * edges.size());
     for (EdgeNode& edge : edges) {
-      for (const Wanted& wanted : all) {
+      for (const ObjectRef& wanted : all) {
         edge.cache.get(wanted,
                        [missing](const Result<VerifiedBody>& body, Lookup) { *missing -= body ? 1 : 0; });
       }
@@ -87,7 +87,7 @@ class Tree {
     return world.elapsed() - start;
   }
 
-  int origin_fetches(const Wanted& wanted) {
+  int origin_fetches(const ObjectRef& wanted) {
     int total = 0;
     for (Parent& origin : origins) total += origin.fetches[wanted.digest()];
     return total;

@@ -2,7 +2,7 @@
 #include <cstdint>
 
 #include "cache/feed.h"
-#include "cache/wanted.h"
+#include "cache/object_ref.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace tidewave;

@@ -32,9 +32,9 @@ void check_tokens(const http::Request& request) {
 void check_headers(const http::Request& request) {
   static const Bytes content(std::string(100, 'x'));
   static const ObjectReplies replies(*VerifiedBody::check(content, Digest::of(content.view())), {}, "hit");
-  Wishes wishes;
-  if (!read_wishes(request, wishes)) return;
-  const http::Response reply = replies.reply(wishes);
+  RequestOptions options;
+  if (!read_options(request, options)) return;
+  const http::Response reply = replies.reply(options);
   assert(reply.status != 206 || (!reply.body.empty() && reply.body.size() <= content.size()));
 }
 

@@ -124,11 +124,11 @@ void Tree::start_edge(Host& host, Process& process) const {
   edge::Ports ports{{&host}, host, *process.second_transport};
   ports.depart = [&host, &process](edge::Departure departure) {
     if (departure != edge::Departure::kNone) return host.close(kViewerPort);
-    host.serve(kViewerPort, static_cast<edge::Edge&>(*process.node).front(0));
+    host.serve(kViewerPort, static_cast<edge::Edge&>(*process.node).worker(0));
   };
   const edge::Configuration configuration{host.name(), std::string(kSite), {}, {.session = {"session key"}}};
   auto edge = edge::Edge::start(std::move(ports), fleet_, configuration, process.metrics);
-  host.serve(kViewerPort, edge->front(0));
+  host.serve(kViewerPort, edge->worker(0));
   process.node = std::move(edge);
 }
 

@@ -1,0 +1,61 @@
+// How a cache names an object when it asks the tier above for the bytes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/http.h"
+#include "base/time.h"
+#include "timeline/names.h"
+#include "timeline/state.h"
+
+namespace tidewave::cache {
+
+// An object that the timeline lists.
+struct ObjectRef {
+  std::string channel;
+  timeline::EventId event = 0;
+  timeline::ObjectName name;
+  timeline::Located located;
+
+  // None if `state` does not list it.
+  static std::optional<ObjectRef> find(const timeline::State& state, std::string_view channel,
+                                       timeline::EventId event, const timeline::ObjectName& name);
+
+  const Digest& digest() const { return located.object.digest; }
+  // Near enough to the newest segment for a playing viewer to need it. Anything else is a rewind.
+  bool live() const { return located.behind_live < kLiveSegments; }
+
+  static constexpr timeline::Number kLiveSegments = 8;
+};
+
+// A GET to a shield names the object's place in the timeline, and the shield looks it up in its own copy.
+struct ShieldFill {
+  std::string channel;
+  timeline::EventId event = 0;
+  timeline::ObjectName name;
+  timeline::Position position = 0;  // A shield that has not reached this waits until it has.
+  bool peek = false;                // Answer at once, from memory or with 404.
+
+  static std::string target(const ObjectRef& wanted, bool peek = false);
+  static std::optional<ShieldFill> parse(const http::Request& request);
+};
+
+// A shield holds a fill for no longer than this. If it has nothing yet it says so, which shows that it is
+// alive.
+inline constexpr Duration kLongestHold = 500ms;
+inline constexpr int kStatusAskAgain = 202;
+// A shield's answer when it is too far behind the origins to help. Askers treat it as unreachable.
+inline constexpr int kStatusCutOff = 421;
+
+// A GET to an origin names the checksum. 200 carries the bytes, and any other status means "try another".
+struct OriginFill {
+  Digest digest;
+  bool rewind = false;
+
+  static std::string target(const ObjectRef& wanted);
+  static std::optional<OriginFill> parse(const http::Request& request);
+};
+
+}  // namespace tidewave::cache

@@ -1,0 +1,136 @@
+#include "edge/master_handler.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "edge/delivery.h"
+#include "edge/replies.h"
+#include "edge/route.h"
+
+namespace tidewave::edge {
+namespace {
+
+// Load comes in spikes, so a newcomer waits a little for room before it is refused.
+constexpr Duration kLongestWaitForRoom = 750ms;
+// The server gives newcomers only spare time, so this shows that there is none.
+constexpr Duration kLongQueue = 250ms;
+constexpr std::uint64_t kLeastRetrySeconds = 2;
+
+constexpr std::string_view kMainPathway = "main";
+constexpr std::string_view kBackupPathway = "backup";
+
+// The event that newcomers join, if any. While a new one is not ready, they are not sent to the old one's
+// end.
+const timeline::Event* open_event(const timeline::State& state, std::string_view name) {
+  const timeline::Channel* channel = state.channel(name);
+  return channel != nullptr && channel->newest().master ? &channel->newest() : nullptr;
+}
+
+bool has_init_segments(const timeline::Event& event) {
+  return std::ranges::any_of(event.tracks, [](const auto& track) {
+    if (track->first == track->next) return false;
+    const auto& decoding = track->at(track->next - 1).decoding;
+    return decoding && decoding->init;
+  });
+}
+
+std::uint64_t short_ladder_bandwidth(const timeline::Master& master) {
+  std::uint64_t top = 0;
+  for (const timeline::Variant& variant : master.variants) top = std::max(top, variant.bandwidth);
+  return top / 2;
+}
+
+}  // namespace
+
+bool keeps_its_init(std::string_view user_agent) {
+  return user_agent.starts_with("Lavf/") || user_agent.starts_with("GStreamer");
+}
+
+void MasterHandler::greet(PendingRequest& pending) {
+  pending.queued = pending.responder.input_age();
+  http::Tenant& tenant = pending.responder.tenant();
+  context_.vacate(std::exchange(tenant, {.shares = tenant.shares}));
+}
+
+void MasterHandler::serve(PendingRequest& pending, Instant now) {
+  if (!pending.waiting_for) greet(pending);
+  const std::string& channel = pending.where.channel;
+  const auto version_of = [&](const timeline::State& state) {
+    const timeline::Event* event = open_event(state, channel);
+    return event == nullptr ? std::nullopt : std::optional(event->id);
+  };
+  const timeline::State* state =
+      context_.barrier.pass(context_.delta(channel), pending.arrived, now, version_of);
+  if (const timeline::Event* event = state == nullptr ? nullptr : open_event(*state, channel)) {
+    admit(pending, *event, now);
+  } else if (state == nullptr || open_event(context_.barrier.newest(), channel) != nullptr) {
+    context_.hold(pending, Wait::kBarrier);
+  } else {
+    context_.answer(pending, error_reply(404, "this channel is not on the air"));
+  }
+}
+
+void MasterHandler::admit(PendingRequest& pending, const timeline::Event& event, Instant now) {
+  pending.session = context_.loop.random();
+  // HEAD gets no token, so it takes no place.
+  if (!pending.options.head_only) {
+    if (const std::optional<Limit> limit =
+            context_.sessions.admit(context_.activity(pending, event), pending.queued >= kLongQueue, now)) {
+      const bool passes_soon =
+          (limit == Limit::kProcessor || limit == Limit::kLink) && !context_.actions.rationing;
+      if (passes_soon && pending.queued + (now - pending.arrived) < kLongestWaitForRoom)
+        return context_.hold(pending, Wait::kAdmission);
+      return refuse(pending, *limit);
+    }
+    context_.meters.admitted(context_.actions.short_ladder);
+    Delivery::note_join(pending.responder);
+  }
+  context_.answer(pending,
+                  private_reply(kPlaylistType, master_playlist(pending, event), pending.options.gzip));
+}
+
+void MasterHandler::refuse(PendingRequest& pending, Limit limit) {
+  context_.meters.refused(limit);
+  const std::uint64_t spread = context_.sessions.refuse(context_.loop.now()) / 1s - kLeastRetrySeconds + 1;
+  const std::uint64_t retry_after = kLeastRetrySeconds + context_.loop.random() % spread;
+  context_.answer(pending,
+                  error_reply(503, fmt::format("this edge takes no new viewers now ({})", to_string(limit)),
+                              fmt::format("Retry-After: {}\r\nConnection: close\r\n", retry_after)));
+}
+
+std::string MasterHandler::master_playlist(const PendingRequest& pending,
+                                           const timeline::Event& event) const {
+  const Configuration& configuration = *context_.configuration;
+  const std::string& channel = pending.where.channel;
+  const WallTime expires = context_.loop.wall_time() + configuration.channel(channel).session_lifetime;
+  const bool can_be_lowered = !(pending.keeps_its_init && has_init_segments(event));
+  const std::string token =
+      tokens_.write(channel, {.id = pending.session,
+                              .site = can_be_lowered ? configuration.site : "",
+                              .expires = std::chrono::ceil<std::chrono::seconds>(expires),
+                              .entered = pending.entered});
+
+  const Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};
+  timeline::Offer offer{.pathways = {session_pathway(session)}};
+  if (context_.actions.short_ladder) offer.max_bandwidth = short_ladder_bandwidth(*event.master);
+  if (!configuration.settings.backup_url.empty()) {
+    offer.pathways.push_back(session_pathway(session, configuration.settings.backup_url));
+    offer.pathways.front().id = kMainPathway;
+    offer.pathways.back().id = kBackupPathway;
+    offer.steering_uri = steering_uri(token);
+  }
+  return timeline::write_master_playlist(*event.master, offer);
+}
+
+http::Response MasterHandler::steering_manifest() const {
+  const bool leave = context_.actions.draining;
+  return private_reply(
+      "application/json",
+      fmt::format(R"({{"VERSION":1,"TTL":{},"PATHWAY-PRIORITY":["{}","{}"]}})", kSteeringPeriod.count(),
+                  leave ? kBackupPathway : kMainPathway, leave ? kMainPathway : kBackupPathway),
+      false);
+}
+
+}  // namespace tidewave::edge

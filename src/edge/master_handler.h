@@ -1,0 +1,31 @@
+// Admits newcomers: the one place where a viewer can be refused.
+#pragma once
+
+#include "edge/session.h"
+#include "edge/worker_context.h"
+
+namespace tidewave::edge {
+
+class MasterHandler {
+ public:
+  MasterHandler(WorkerContext& context, const SessionTokens& tokens) : context_(context), tokens_(tokens) {}
+
+  // Answers or holds the request.
+  void serve(PendingRequest& pending, Instant now);
+  // The content steering manifest, which sends players to the backup while this edge drains.
+  http::Response steering_manifest() const;
+
+ private:
+  void greet(PendingRequest& pending);
+  void admit(PendingRequest& pending, const timeline::Event& event, Instant now);
+  void refuse(PendingRequest& pending, Limit limit);
+  std::string master_playlist(const PendingRequest& pending, const timeline::Event& event) const;
+
+  WorkerContext& context_;
+  const SessionTokens& tokens_;
+};
+
+// Whether this player goes on decoding fMP4 with its first init segment, whatever the playlist says.
+bool keeps_its_init(std::string_view user_agent);
+
+}  // namespace tidewave::edge

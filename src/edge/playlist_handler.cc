@@ -1,0 +1,134 @@
+#include "edge/playlist_handler.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+namespace tidewave::edge {
+namespace {
+
+constexpr Duration kUnwantedAfter = 10s;
+constexpr int kLongestBlockInTargetDurations = 3;
+constexpr Duration kRepeatWithin = 400ms;  // Sooner than any player that follows the standard reloads.
+constexpr Duration kLongestHoldOfRepeat = 400ms;
+
+// Until an event has its master, a ceiling may still change what its playlists list.
+const timeline::Event* settled_event(const timeline::State& state, const PlaylistId& id) {
+  const timeline::Event* event = state.event(id.channel, id.event);
+  return event != nullptr && event->master ? event : nullptr;
+}
+
+std::optional<timeline::PlaylistVersion> version_in(const timeline::State& state, const PlaylistId& id) {
+  const timeline::Event* event = settled_event(state, id);
+  return event == nullptr ? std::nullopt : timeline::playlist_version(*event, id.view());
+}
+
+}  // namespace
+
+void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
+  const PlaylistId& id = pending.where;
+  const auto version_of = [&](const timeline::State& state) { return version_in(state, id); };
+  const timeline::State* state =
+      context_.barrier.pass(context_.delta(id.channel), pending.arrived, now, version_of);
+  if (state == nullptr) return context_.hold(pending, Wait::kBarrier);
+
+  const timeline::Event* event = settled_event(*state, id);
+  if (event != nullptr && id.track < event->tracks.size()) return serve_from(*event, pending, now);
+  if (version_of(context_.barrier.newest())) return context_.hold(pending, Wait::kBarrier);
+  context_.answer(pending, error_reply(404, "there is no such playlist"));
+}
+
+void PlaylistHandler::serve_from(const timeline::Event& event, PendingRequest& pending, Instant now) {
+  const timeline::PlaylistVersion version = *timeline::playlist_version(event, pending.where.view());
+  Playlist& playlist = playlists_[pending.where];
+  playlist.asked_at = now;
+  if (playlist.version != version) {
+    playlist.version = version;
+    playlist.replies = {};
+    playlist.unblock_at = now;
+    playlist.lately_served.clear();
+  }
+
+  if (const auto wanted = pending.options.block_until; wanted && *wanted >= version.next && !version.ended) {
+    if (*wanted > version.next + 1) {
+      return context_.answer(pending, error_reply(400, "_HLS_msn is more than two beyond the last segment"));
+    }
+    // When the stream pauses, the last playlist is the answer: a 503 would end some players.
+    const Instant deadline =
+        pending.arrived + kLongestBlockInTargetDurations * std::chrono::seconds(event.policy.target_duration);
+    if (now < deadline) return block(playlist, pending, Wait::kNextSegment, deadline);
+  }
+  // On a tight link, a player that polls is not sent the same text over and over. News still comes at once.
+  if (context_.actions.pacing && !playlist.lately_served.insert(pending.session).second &&
+      now < pending.arrived + kLongestHoldOfRepeat) {
+    return block(playlist, pending, Wait::kRationing, pending.arrived + kLongestHoldOfRepeat);
+  }
+
+  ++playlist.requests;
+  context_.sight(pending, event);
+  context_.answer(pending, replies(playlist, event, pending).reply(pending.options));
+}
+
+// Until the playlist changes, or at the latest until `deadline`.
+void PlaylistHandler::block(Playlist& playlist, PendingRequest& pending, Wait reason, Instant deadline) {
+  playlist.unblock_at = playlist.blocked.empty() ? deadline : std::min(playlist.unblock_at, deadline);
+  context_.note_wait(pending, reason);
+  if (playlist.blocked.size() == playlist.blocked.capacity()) {
+    std::erase_if(playlist.blocked, is_abandoned);
+    playlist.blocked.reserve(2 * playlist.blocked.size());
+  }
+  playlist.blocked.push_back(std::move(pending));
+}
+
+TextReplies& PlaylistHandler::replies(Playlist& playlist, const timeline::Event& event,
+                                      const PendingRequest& pending) const {
+  const bool delta_update = pending.options.delta_update && !playlist.version.ended;
+  std::optional<TextReplies>& made = playlist.replies[delta_update ? 1 : 0];
+  if (!made) {
+    made.emplace(kPlaylistType,
+                 Bytes(timeline::write_media_playlist(event, pending.where.view(), delta_update)),
+                 server_data_header(pending.where.site));
+  }
+  return *made;
+}
+
+// Common Media Server Data (CTA-5006): the site's ceiling, and whether a player had better go elsewhere.
+std::string PlaylistHandler::server_data_header(std::string_view site) const {
+  const auto& ceilings = context_.barrier.newest().ceilings();
+  const auto ceiling = ceilings.find(site.empty() ? context_.configuration->site : site);
+  const std::uint64_t bandwidth = ceiling == ceilings.end() ? 0 : ceiling->second.in_force();
+  const bool under_duress = context_.actions.draining || context_.actions.rationing;
+  return fmt::format("CMSD-Dynamic: \"tidewave\"{}{}\r\n",
+                     bandwidth == 0 ? "" : fmt::format(";mb={}", (bandwidth + 999) / 1000),
+                     under_duress ? ";du" : "");
+}
+
+void PlaylistHandler::release(Instant now) {
+  for (auto& [id, playlist] : playlists_) {
+    if (playlist.blocked.empty()) continue;
+    const timeline::State* settled = context_.barrier.settled(context_.delta(id.channel), now);
+    const bool changed = settled != nullptr && version_in(*settled, id) != playlist.version;
+    if (!changed && now < playlist.unblock_at) continue;
+    for (PendingRequest& pending : std::exchange(playlist.blocked, {}))
+      context_.hold(pending, pending.waiting_for.value_or(Wait::kNextSegment));
+  }
+}
+
+void PlaylistHandler::tick(Instant now, Observation& observation) {
+  const bool forget = now - forgot_at_ >= kRepeatWithin;
+  if (forget) forgot_at_ = now;
+  for (auto& [id, playlist] : playlists_) {
+    if (forget) playlist.lately_served.clear();
+    observation.waiting += playlist.blocked.size();
+    if (playlist.requests != 0) observation.demand.push_back({id, std::exchange(playlist.requests, 0)});
+  }
+  std::erase_if(playlists_, [&](const auto& entry) {
+    return entry.second.blocked.empty() && now - entry.second.asked_at > kUnwantedAfter;
+  });
+}
+
+void PlaylistHandler::forget_replies() {
+  for (auto& [id, playlist] : playlists_) playlist.replies = {};
+}
+
+}  // namespace tidewave::edge

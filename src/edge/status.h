@@ -1,0 +1,32 @@
+// How an edge is doing, and the three ways in which an operator hears of it: readiness, status and gauges.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/metrics.h"
+#include "base/node.h"
+#include "edge/pressure.h"
+#include "edge/site_watch.h"
+
+namespace tidewave::edge {
+
+struct EdgeStatus {
+  Assessment assessment;
+  std::size_t viewers = 0;
+  std::int64_t max_viewers = 0;
+  std::size_t waiting = 0;
+  timeline::Position position = 0;
+  std::optional<Duration> refresh_age;  // None before the first.
+  std::string refresh_error;
+  std::optional<Duration> publish_delay;
+  std::uint64_t ceiling = 0;
+  bool draining = false;
+  Departure departure = Departure::kNone;
+};
+
+Result<> readiness(const EdgeStatus& standing);
+NodeStatus describe(const EdgeStatus& standing);
+void set_gauges(const EdgeStatus& standing, metrics::Registry& registry);
+
+}  // namespace tidewave::edge

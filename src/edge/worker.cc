@@ -1,0 +1,190 @@
+#include "edge/worker.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/fleet.h"
+#include "edge/entry.h"
+#include "edge/route.h"
+#include "edge/site_watch.h"
+
+namespace tidewave::edge {
+namespace {
+
+constexpr Duration kLongestDelayForVerdicts = 40ms;
+
+std::string_view entry_of(const http::Request& request) {
+  return request.query("entry").value_or(bearer_token(request));
+}
+
+bool same_ceilings(const timeline::State& a, const timeline::State& b) {
+  return std::ranges::equal(a.ceilings(), b.ceilings(), [](const auto& one, const auto& other) {
+    return one.first == other.first && one.second.in_force() == other.second.in_force();
+  });
+}
+
+}  // namespace
+
+Worker::Worker(Scheduler& loop, metrics::Registry& registry,
+               std::shared_ptr<const Configuration> configuration, Links links)
+    : context_(loop, links.sessions, registry, std::move(configuration)),
+      tokens_(context_.configuration->keys.session),
+      masters_(context_, tokens_),
+      playlists_(context_),
+      objects_(context_, std::move(links.fetch)),
+      observe_(std::move(links.observe)),
+      tick_due_(loop.now() + kTick),
+      tick_timer_(loop.after(kTick, [this] { tick(); })) {}
+
+void Worker::handle(const http::Request& request, http::Responder responder) {
+  const Route route = parse_route(request.path());
+  // Newcomers are kept waiting on purpose.
+  if (!request_wait_ && route.resource != Resource::kMaster) request_wait_ = responder.input_age();
+  context_.meters.request(route.resource);
+  PendingRequest pending{.responder = std::move(responder),
+                         .arrived = context_.loop.now(),
+                         .resource = route.resource,
+                         .where = {route.event, route.track, route.rewind, std::string(route.channel)},
+                         .object = route.object};
+
+  if (request.method == http::Method::kOptions) return context_.answer(pending, preflight_reply());
+  if (request.method != http::Method::kGet && request.method != http::Method::kHead) {
+    return context_.answer(
+        pending, error_reply(405, "an edge takes GET, HEAD and OPTIONS", "Allow: GET, HEAD, OPTIONS\r\n"));
+  }
+  if (const Result<> read = read_options(request, pending.options); !read) {
+    return context_.answer(pending, error_reply(400, read.error().message));
+  }
+  context_.meters.client_data(pending.options.client);
+
+  switch (route.resource) {
+    case Resource::kMaster:
+    case Resource::kPlaylist:
+    case Resource::kObject:
+    case Resource::kSteering: {
+      const Result<> allowed =
+          route.resource == Resource::kMaster ? check_entry(request, pending) : check_session(route, pending);
+      return allowed ? dispatch(pending, pending.arrived)
+                     : context_.answer(pending, error_reply(403, allowed.error().message));
+    }
+    default:
+      return context_.answer(pending, fixed_reply(request, route, pending.options));
+  }
+}
+
+Result<> Worker::check_entry(const http::Request& request, PendingRequest& pending) const {
+  const Configuration& configuration = *context_.configuration;
+  pending.keeps_its_init = keeps_its_init(request.header("User-Agent"));
+  if (!configuration.channel(pending.where.channel).require_entry) return {};
+  const Result<> valid = edge::check_entry(configuration.keys.entry, entry_of(request), pending.where.channel,
+                                           context_.loop.wall_time());
+  if (!valid) return fail("this channel needs a signed entry, and {}", valid.error().message);
+  pending.entered = true;
+  return {};
+}
+
+Result<> Worker::check_session(const Route& route, PendingRequest& pending) const {
+  std::optional<Session> session = tokens_.read(route.channel, route.token);
+  if (!session) return fail("this is not a session of this channel: start from master.m3u8");
+  if (session->expires <= context_.loop.wall_time())
+    return fail("the session has expired: start from master.m3u8");
+  if (!session->entered && context_.configuration->channel(route.channel).require_entry) {
+    return fail("this channel needs a signed entry, and the session began without one");
+  }
+  pending.session = session->id;
+  note_tenant(pending);
+  pending.where.site = std::move(session->site);
+  return {};
+}
+
+http::Response Worker::fixed_reply(const http::Request& request, const Route& route,
+                                   const RequestOptions& options) {
+  switch (route.resource) {
+    case Resource::kWatchPage:
+      return watch_page_.page(options);
+    case Resource::kAsset:
+      return watch_page_.script(route.asset, options);
+    case Resource::kStanding:
+      return standing_reply(request, context_.configuration->keys.session, context_.actions.steady);
+    default:
+      return error_reply(404, "there is nothing here: a stream starts at /live/<channel>/master.m3u8");
+  }
+}
+
+void Worker::dispatch(PendingRequest& pending, Instant now) {
+  switch (pending.resource) {
+    case Resource::kPlaylist:
+      return playlists_.serve(pending, now);
+    case Resource::kObject:
+      return objects_.serve(pending, now);
+    case Resource::kMaster:
+      return masters_.serve(pending, now);
+    default:
+      return context_.answer(pending, masters_.steering_manifest());
+  }
+}
+
+void Worker::refresh(const cache::Refresh& refresh) {
+  const bool is_new = refresh.state.position() > context_.barrier.newest().position();
+  if (is_new && !same_ceilings(refresh.state, context_.barrier.newest())) playlists_.forget_replies();
+  context_.barrier.add(refresh.state, refresh.began, refresh.received);
+  if (is_new) {
+    watch_for_settling();
+  } else if (context_.held() != 0) {
+    retry_waiting();
+  }
+}
+
+void Worker::watch_for_settling() {
+  const Instant now = context_.loop.now();
+  if (const auto due = context_.barrier.next_settling(now)) {
+    settling_timer_ = context_.loop.after(*due - now, [this] { watch_for_settling(); });
+  }
+  retry_waiting();
+}
+
+void Worker::retry_waiting() {
+  const Instant now = context_.loop.now();
+  playlists_.release(now);
+  std::vector<PendingRequest> waiting = context_.take_held();
+  for (const bool newcomers : {false, true}) {
+    for (PendingRequest& pending : waiting) {
+      if ((pending.resource == Resource::kMaster) == newcomers && !is_abandoned(pending))
+        dispatch(pending, now);
+    }
+  }
+}
+
+void Worker::apply_actions(const OverloadActions& actions) {
+  context_.actions = actions;
+  playlists_.forget_replies();
+}
+
+void Worker::reconfigure(std::shared_ptr<const Configuration> configuration) {
+  tokens_ = SessionTokens(configuration->keys.session);
+  context_.configuration = std::move(configuration);
+}
+
+void Worker::tick() {
+  const Instant now = context_.loop.now();
+  Observation observation{.timer_delay = now - tick_due_,
+                          .request_wait = std::exchange(request_wait_, {}).value_or(0s)};
+  tick_due_ = now + kTick;
+  tick_timer_ = context_.loop.after(kTick, [this] { tick(); });
+
+  retry_waiting();
+  observation.waiting = context_.held();
+  playlists_.tick(now, observation);
+  objects_.tick(now, observation);
+  if (std::max(observation.timer_delay, observation.request_wait) > kLongestDelayForVerdicts) {
+    Deliveries& deliveries = observation.deliveries;
+    deliveries.doubtful_late = std::exchange(deliveries.late, 0);
+    deliveries.doubtful_prompt = std::exchange(deliveries.prompt, 0);
+    deliveries.unhindered = 0;
+  }
+  context_.flush_activity(now);
+  context_.meters.flush();
+  observe_(std::move(observation));
+}
+
+}  // namespace tidewave::edge

@@ -1,0 +1,64 @@
+// The part of an edge that faces viewers on one loop. It checks each request and gives it to the right
+// handler.
+//
+// A request for a playlist or a live segment touches only what belongs to this loop and immutable states of
+// the timeline: it takes no lock and moves no shared counter.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "edge/master_handler.h"
+#include "edge/object_handler.h"
+#include "edge/playlist_handler.h"
+#include "edge/session.h"
+#include "edge/watch_page.h"
+#include "edge/worker_context.h"
+
+namespace tidewave::edge {
+
+// Belongs to its loop, but may be made before that runs.
+class Worker final : public http::Handler {
+ public:
+  // The worker's ways to the control part.
+  struct Links {
+    SessionTable& sessions;
+    Fetch fetch;
+    std::function<void(Observation)> observe;
+  };
+
+  Worker(Scheduler& loop, metrics::Registry& registry, std::shared_ptr<const Configuration> configuration,
+         Links links);
+
+  void handle(const http::Request& request, http::Responder responder) override;
+  void on_vacated(const http::Tenant& tenant) override { context_.vacate(tenant); }
+
+  void refresh(const cache::Refresh& refresh);
+  void apply_actions(const OverloadActions& actions);
+  void reconfigure(std::shared_ptr<const Configuration> configuration);
+
+  Scheduler& loop() const { return context_.loop; }
+
+ private:
+  Result<> check_entry(const http::Request& request, PendingRequest& pending) const;
+  Result<> check_session(const Route& route, PendingRequest& pending) const;
+  http::Response fixed_reply(const http::Request& request, const Route& route, const RequestOptions& options);
+  void dispatch(PendingRequest& pending, Instant now);
+  void retry_waiting();
+  void watch_for_settling();
+  void tick();
+
+  WorkerContext context_;
+  SessionTokens tokens_;
+  MasterHandler masters_;
+  PlaylistHandler playlists_;
+  ObjectHandler objects_;
+  WatchPage watch_page_;
+  std::function<void(Observation)> observe_;
+  std::optional<Duration> request_wait_;  // Of this tick's first request.
+  Instant tick_due_;
+  Handle tick_timer_;
+  Handle settling_timer_;
+};
+
+}  // namespace tidewave::edge

@@ -1,0 +1,83 @@
+// What the handlers of one loop share: the timeline as it has reached them, and the requests that wait.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/ports.h"
+#include "edge/meters.h"
+#include "edge/read_barrier.h"
+#include "edge/request_options.h"
+#include "edge/session_table.h"
+#include "edge/settings.h"
+#include "edge/signals.h"
+
+namespace tidewave::edge {
+
+// A viewer's request that has passed its checks. It owns all that is needed to answer it later.
+struct PendingRequest {
+  http::Responder responder;
+  Instant arrived;
+  Resource resource = Resource::kUnknown;
+  PlaylistId where;  // For an object, the channel and event. For a master, the channel and kind.
+  timeline::ObjectName object;
+  SessionId session = 0;
+  RequestOptions options;
+
+  bool entered = false;         // A newcomer that showed a signed entry.
+  bool keeps_its_init = false;  // A newcomer whose player cannot follow a change of init segment.
+  Duration queued{};            // A newcomer's, before it arrived.
+  std::optional<Instant> put_off_until;
+  std::optional<Wait> waiting_for;
+};
+
+inline bool is_abandoned(const PendingRequest& pending) {
+  return pending.responder.client_gone();
+}
+
+// Remembers on the request's connection whose session it carries.
+void note_tenant(const PendingRequest& pending);
+
+class WorkerContext {
+ public:
+  WorkerContext(Scheduler& loop, SessionTable& sessions, metrics::Registry& registry,
+                std::shared_ptr<const Configuration> configuration)
+      : loop(loop), sessions(sessions), meters(registry), configuration(std::move(configuration)) {}
+
+  // May bring the connection's next request at once, so keep no reference into a container across it.
+  void answer(PendingRequest& pending, http::Response response);
+  // Takes the request, to be tried again when the timeline has moved or time has passed.
+  void hold(PendingRequest& pending, Wait reason);
+  // For a handler that keeps the request itself.
+  void note_wait(PendingRequest& pending, std::optional<Wait> reason);
+  std::vector<PendingRequest> take_held() { return std::exchange(held_, {}); }
+  std::size_t held() const { return held_.size(); }
+
+  // The staleness bound. For an unknown channel it is zero, which is safe whatever the real one is.
+  Duration delta(std::string_view channel) const;
+
+  SessionActivity activity(const PendingRequest& pending, const timeline::Event& event) const;
+  void sight(const PendingRequest& pending, const timeline::Event& event) {
+    activities_.push_back(activity(pending, event));
+  }
+  void flush_activity(Instant now);
+  // Frees the place of a player that has closed a connection of its own, or begins another session on it. If
+  // it plays on after all, its next segment takes the place again.
+  void vacate(const http::Tenant& tenant);
+
+  Scheduler& loop;
+  SessionTable& sessions;
+  Meters meters;
+  ReadBarrier barrier;
+  OverloadActions actions;
+  std::shared_ptr<const Configuration> configuration;
+
+ private:
+  std::vector<PendingRequest> held_;
+  std::vector<SessionActivity> activities_;
+};
+
+}  // namespace tidewave::edge

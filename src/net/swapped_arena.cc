@@ -1,0 +1,82 @@
+#include "net/swapped_arena.h"
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <cstdlib>
+#include <cstring>
+#include <utility>
+
+namespace tidewave::net {
+namespace {
+
+bool is_zero(const std::array<std::uint64_t, 8>& line) {
+  return (line[0] | line[1] | line[2] | line[3] | line[4] | line[5] | line[6] | line[7]) == 0;
+}
+
+}  // namespace
+
+// Invariant: with nobody seated, all lines are zero.
+void SwappedArena::seat(Tenant* tenant) {
+  if (seated_ == tenant) return;
+  if (Tenant* leaving = std::exchange(seated_, tenant)) {
+    boost::container::static_vector<std::size_t, kLines> used;
+    for (std::size_t index = 0; index < leaving->lines_used_; ++index) {
+      if (!is_zero(lines_[index])) used.push_back(index);
+    }
+    leaving->saved_.reserve(used.size());
+    for (const std::size_t index : used) leaving->saved_.push_back({index, std::exchange(lines_[index], {})});
+  }
+  if (tenant == nullptr) return;
+  for (const auto& [index, line] : std::exchange(tenant->saved_, {})) lines_[index] = line;
+}
+
+SwappedArena::Turn::Turn(Tenant& tenant)
+    : bench_(*tenant.bench_), interrupted_(std::exchange(bench_.working_, &tenant)) {
+  bench_.seat(&tenant);
+}
+
+SwappedArena::Turn::~Turn() {
+  bench_.working_ = interrupted_;
+  if (interrupted_ != nullptr) bench_.seat(interrupted_);
+}
+
+SwappedArena::Tenant::~Tenant() {
+  if (bench_->seated_ == this) bench_->seat(nullptr);
+}
+
+void* SwappedArena::Tenant::place(std::size_t size) {
+  const std::size_t lines = size / sizeof(Line) + 1;
+  if (settled_ || lines > kLines - lines_used_) return nullptr;
+  return &bench_->lines_[std::exchange(lines_used_, lines_used_ + lines)];
+}
+
+std::size_t SwappedArena::Tenant::room_from(const void* block) const {
+  const auto offset =
+      reinterpret_cast<std::uintptr_t>(block) - reinterpret_cast<std::uintptr_t>(bench_->lines_.data());
+  return offset < sizeof bench_->lines_ ? sizeof bench_->lines_ - offset : 0;
+}
+
+void* SwappedArena::Tenant::allocate(std::size_t size) {
+  void* block = place(size);
+  return block != nullptr ? block : std::malloc(size);
+}
+
+void* SwappedArena::Tenant::allocate_zeros(std::size_t size) {
+  void* block = place(size);
+  return block != nullptr ? block : std::calloc(1, size);
+}
+
+void* SwappedArena::Tenant::resize(void* block, std::size_t size) {
+  if (block == nullptr) return allocate(size);
+  const std::size_t room = room_from(block);
+  if (room == 0) return std::realloc(block, size);
+  void* moved = std::malloc(size);
+  if (moved != nullptr) std::memcpy(moved, block, std::min(size, room));
+  return moved;
+}
+
+void SwappedArena::Tenant::release(void* block) {
+  if (room_from(block) == 0) std::free(block);
+}
+
+}  // namespace tidewave::net

@@ -1,0 +1,75 @@
+// Memory that many objects of a library take turns in, for objects that are large and nearly all zeros.
+// nghttp2 gives each session 25 KB of tables and buffers, of which an idle one uses about one.
+//
+// Every tenant's blocks have the same addresses. When another tenant needs them, what is not zero is copied
+// away, and it is put back before the owner's next turn. So the library sees ordinary memory, as long as it
+// is called only during a Turn. A arena and its tenants belong to one thread at a time.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+namespace tidewave::net {
+
+class SwappedArena {
+ public:
+  class Tenant;
+  class Turn;
+
+ private:
+  using Line = std::array<std::uint64_t, 8>;
+  static constexpr std::size_t kLines = 512;
+
+  void seat(Tenant* tenant);
+
+  alignas(sizeof(Line)) std::array<Line, kLines> lines_{};
+  Tenant* seated_ = nullptr;   // Whose content the lines hold.
+  Tenant* working_ = nullptr;  // Whose turn it is.
+};
+
+class SwappedArena::Tenant {
+ public:
+  explicit Tenant(std::shared_ptr<SwappedArena> bench) : bench_(std::move(bench)) {}
+  Tenant(const Tenant&) = delete;
+  ~Tenant();
+
+  // As malloc, calloc, realloc and free, during a Turn. Until settle(), new blocks that fit go on the bench.
+  void* allocate(std::size_t size);
+  void* allocate_zeros(std::size_t size);
+  void* resize(void* block, std::size_t size);
+  void release(void* block);
+  void settle() { settled_ = true; }
+
+ private:
+  friend SwappedArena;
+  friend Turn;
+  struct Saved {
+    std::size_t index;
+    Line line;
+  };
+
+  void* place(std::size_t size);
+  // From `block` to the end of the bench, or 0 if it is not there.
+  std::size_t room_from(const void* block) const;
+
+  std::shared_ptr<SwappedArena> bench_;
+  std::vector<Saved> saved_;  // While another is seated.
+  std::size_t lines_used_ = 0;
+  bool settled_ = false;
+};
+
+// One may begin inside another, whose tenant is then back in place when it ends.
+class SwappedArena::Turn {
+ public:
+  explicit Turn(Tenant& tenant);
+  Turn(const Turn&) = delete;
+  ~Turn();
+
+ private:
+  SwappedArena& bench_;
+  Tenant* interrupted_;
+};
+
+}  // namespace tidewave::net

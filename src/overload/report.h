@@ -1,0 +1,31 @@
+// What an edge tells the origins about its pressure. Reports ride up on refreshes.
+//
+// An edge reports only while it is strained or its site is lowered, a few times a second. Each report stands
+// alone, so any may be lost or repeated: pass each on once, with the next refresh, and keep nothing.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace tidewave::overload {
+
+// The viewers who ask for one rendition, whatever a ceiling then gives them.
+struct Rung {
+  std::uint64_t bandwidth = 0;  // Bits a second, as the master playlist says.
+  std::uint32_t viewers = 0;
+
+  bool operator==(const Rung&) const = default;
+};
+
+struct Report {
+  std::string edge;
+  std::string site;
+  bool strained = false;         // Refusing newcomers is not enough: playing viewers will stall.
+  std::vector<Rung> ladder;      // Of the watched channels, unwatched rungs too, by rising bandwidth.
+  std::uint32_t site_edges = 0;  // How many edges the site has.
+
+  bool operator==(const Report&) const = default;
+};
+
+}  // namespace tidewave::overload

@@ -1,0 +1,66 @@
+// Joins one client to a real connection and a real clock.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "audience/copies.h"
+#include "audience/dialer.h"
+#include "audience/player.h"
+#include "audience/wheel.h"
+
+namespace tidewave::audience {
+
+// What the drivers of one process share.
+struct Stand {
+  Duration now() const { return scheduler.now() - start; }
+
+  Scheduler& scheduler;
+  Instant start;
+  SharedState& shared;
+  Dialer& dialer;
+  Copies& copies;
+  Wheel wheel;
+};
+
+class ClientDriver final : public Link, private net::ReplyReader {
+ public:
+  // `id` is its alarm in the stand's wheel.
+  ClientDriver(Stand& stand, std::size_t id) : stand_(stand), id_(id) {}
+
+  // Call one of these, once.
+  void start_viewer(const Viewer& viewer);
+  // The client's link must be this driver.
+  void start_client(std::unique_ptr<Client> client);
+
+  void step(Duration now);
+  void leave(Duration now);
+  // None unless a viewer who plays is started.
+  Player* player() const { return player_; }
+
+  void get(std::size_t edge, std::string_view target, std::size_t bytes_per_second) override;
+  void send_copy(std::size_t edge, std::string_view target) override;
+  void hang_up() override { connection_.reset(); }
+
+ private:
+  void on_head(const net::ReplyHead& head) override;
+  void on_body(std::string_view piece) override;
+  void on_complete() override;
+  void on_failure(const net::ClientFailure& failure) override;
+  void idle(Duration now);
+  void connect(std::size_t edge);
+
+  Stand& stand_;
+  std::size_t id_;
+  std::unique_ptr<Client> client_;
+  Player* player_ = nullptr;
+  std::unique_ptr<net::ClientConnection> connection_;
+  std::size_t edge_ = 0;  // Where the connection goes.
+  std::vector<std::pair<std::size_t, std::unique_ptr<net::ClientConnection>>>
+      spares_;  // By edge, oldest first.
+  bool hops_ = false;
+  bool idles_ = false;
+  bool slow_ = false;
+};
+
+}  // namespace tidewave::audience

@@ -1,0 +1,237 @@
+#include "audience/player.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidewave::audience {
+namespace {
+
+constexpr std::size_t kSegmentsBehindLive = 3;
+constexpr Duration kBuffer = 6s;
+constexpr Duration kReload = 2s;
+constexpr Duration kReloadIfUnchanged = 1s;
+constexpr Duration kHop = 250ms;
+constexpr std::uint64_t kHopsPerSwap = 16;
+constexpr int kErrorsBeforeFailover = 2;
+constexpr int kStormCopies = 3;
+constexpr double kSlowBytesPerSecond = 10'000;
+
+// The first retry is immediate. This keeps later ones from spinning.
+constexpr Duration kRetryPause = 100ms;
+constexpr Duration kShortestRetryAfter = 1s;
+// A viewer who has seen nothing by then would have given up.
+constexpr Duration kLongestStart = 10s;
+
+}  // namespace
+
+Player::Player(SharedState& shared, Link& link, const Viewer& viewer, Duration now)
+    : shared_(shared),
+      session_(shared, link, viewer.channel, viewer.rendition, viewer.edge),
+      habit_(viewer.habit),
+      lot_(viewer.lot) {
+  round_.fill(viewer.edge);
+  arrive(now);
+}
+
+void Player::arrive(Duration now) {
+  ++shared_.tally.at(now).arrivals;
+  ++site().arrivals;
+}
+
+void Player::restart(Duration now) {
+  finish(now);
+  session_.reset();
+  state_ = {};
+  arrive(now);
+}
+
+void Player::finish(Duration now) {
+  watch_buffer(now);
+}
+
+Duration Player::step(Duration now) {
+  if (state_.ended) return kNever;
+  watch_buffer(now);
+  if (session_.times_out(now)) settle(now, Outcome::kBroken);
+  if (!session_.busy() && now >= state_.resume_at) ask_what_is_due(now);
+  if (session_.busy()) return session_.deadline();
+  return now < state_.resume_at ? state_.resume_at : std::min(segment_due(), state_.reload_at);
+}
+
+void Player::ask_what_is_due(Duration now) {
+  state_.rewinding = false;
+  // A segment that keeps failing must not stop the reloads, which in the end skip it.
+  const bool reload_first = state_.failures_in_a_row > kErrorsBeforeFailover && now >= state_.reload_at;
+  if (!session_.admitted()) {
+    if (!std::exchange(state_.joining, true)) state_.joined_at = now;
+    session_.ask_for_master(now);
+  } else if (now >= segment_due() && !reload_first) {
+    const double pace =
+        habit_ == Habit::kSlowReader ? std::max(1.0, kSlowBytesPerSecond * shared_.plan.byte_scale) : 0;
+    session_.ask_for_segment(now, session_.listing()->at(state_.next), static_cast<std::size_t>(pace));
+  } else if (now >= state_.reload_at) {
+    if (habit_ == Habit::kHopper && session_.listing() && state_.failures_in_a_row == 0) {
+      hop();
+    }
+    session_.ask_for_playlist(now);
+  } else if (std::exchange(state_.rewind_owed, false)) {
+    auto old = session_.catalog().old_entry(*session_.listing(), shared_.random(), now);
+    state_.rewinding = old != nullptr;
+    if (old) session_.ask_for_segment(now, std::move(old));
+  }
+  if (!session_.busy()) return;
+  if ((habit_ == Habit::kStormer && state_.failures_in_a_row > 0) ||
+      shared_.in_surge(Surge::Kind::kStorm, lot_, now)) {
+    for (int copy = 1; copy < kStormCopies; ++copy) session_.send_copy(now);
+  }
+}
+
+// Goes round a few edges, so that most hops find a connection open, and now and then swaps one for another.
+// An edge that the hopper has fled drops out of the round.
+void Player::hop() {
+  std::size_t next = round_.front();
+  if (next == session_.edge() || shared_.random() % kHopsPerSwap == 0)
+    next = shared_.another_edge(session_.edge());
+  std::shift_left(round_.begin(), round_.end(), 1);
+  round_.back() = session_.edge();
+  session_.move_to(next);
+}
+
+// When the next segment is both listed and has room in the buffer.
+Duration Player::segment_due() const {
+  if (!state_.positioned || state_.next >= session_.listing()->next()) return kNever;
+  if (!state_.playing) return state_.listed_at;
+  // A segment that is too long for the buffer is fetched when one of the usual length is left.
+  const Duration length = std::min(session_.listing()->at(state_.next)->duration, kBuffer - kReload);
+  return std::max(state_.listed_at, state_.buffer_end + length - kBuffer);
+}
+
+void Player::watch_buffer(Duration now) {
+  if (state_.stalled || state_.ended || !session_.admitted()) return;
+  if (state_.playing && now > state_.buffer_end) {
+    stall(state_.buffer_end, fmt::format("the buffer ran empty before number {}, which was {}listed",
+                                         state_.next, state_.next >= state_.known ? "not " : ""));
+  } else if (!state_.playing && now > state_.admitted_at + kLongestStart) {
+    stall(state_.admitted_at + kLongestStart, "playback never began");
+  }
+}
+
+void Player::stall(Duration time, std::string_view why) {
+  if (!std::exchange(state_.stalled, true) && habit_ != Habit::kSlowReader) {
+    const std::string& failure = session_.last_failure();
+    session_.report(&Figures::stalls, time,
+                    fmt::format("{} (last failure: {})", why, failure.empty() ? "none" : failure));
+  }
+}
+
+void Player::settle(Duration now, Outcome outcome) {
+  if (outcome != Outcome::kAdmitted) watch_buffer(now);
+  switch (outcome) {
+    case Outcome::kAdmitted:
+      state_.admitted_at = session_.asked_at();
+      ++shared_.tally.at(now).admissions;
+      ++site().admissions;
+      break;
+    case Outcome::kRefused:
+      on_refused(now);
+      break;
+    case Outcome::kListed:
+      on_listed(now);
+      break;
+    case Outcome::kFetched:
+      on_fetched(now);
+      break;
+    default:
+      return on_failure(now, outcome);
+  }
+  state_.errors_in_a_row = state_.failures_in_a_row = 0;
+  const Listing* listing = session_.listing();
+  if (state_.positioned && listing->ended && state_.next >= listing->next()) {
+    ++shared_.tally.at(now).ends;
+    state_.ended = true;
+    session_.reset();
+  }
+}
+
+void Player::turn_away(Duration now) {
+  if (std::exchange(state_.turned_away, true)) return;
+  ++shared_.tally.at(now).turned_away;
+  ++site().turned_away;
+}
+
+void Player::on_refused(Duration now) {
+  Figures& figures = shared_.tally.at(now);
+  ++figures.refusals;
+  figures.retry_after.add(session_.retry_after());
+  turn_away(now);
+  state_.joining = false;
+  state_.resume_at = now + std::max(session_.retry_after(), kShortestRetryAfter);
+  session_.hang_up();
+  session_.move_to(shared_.another_edge(session_.edge()));
+}
+
+void Player::on_listed(Duration now) {
+  shared_.tally.at(now).playlist_wait.add(now - session_.asked_at());
+  const Listing& listing = *session_.listing();
+  const std::uint64_t known = std::exchange(state_.known, listing.next());
+  const Duration pause = listing.next() > known ? kReload : kReloadIfUnchanged;
+  state_.reload_at = session_.asked_at() + (habit_ == Habit::kHopper ? kHop : pause);
+  if (state_.next >= known) state_.listed_at = now;
+
+  if (state_.positioned && state_.next >= listing.first) return;
+  if (state_.positioned) {
+    stall(now, fmt::format("number {} left the playlist before it was fetched", state_.next));
+  } else if (listing.entries.size() < kSegmentsBehindLive && !listing.ended) {
+    return;
+  }
+  state_.positioned = true;
+  state_.next = listing.next() - std::min(listing.entries.size(), kSegmentsBehindLive);
+  state_.listed_at = now;
+}
+
+void Player::on_fetched(Duration now) {
+  if (state_.rewinding) {
+    ++shared_.tally.at(now).rewinds;
+    return;
+  }
+  if (habit_ != Habit::kSlowReader) record_segment(now);
+  state_.buffer_end = std::max(state_.buffer_end, now) + session_.entry().duration;
+  state_.playing = true;
+  state_.stalled = false;
+  ++state_.next;
+  state_.rewind_owed = habit_ == Habit::kRewinder || shared_.in_surge(Surge::Kind::kRewind, lot_, now);
+}
+
+void Player::record_segment(Duration now) {
+  Figures& figures = shared_.tally.at(now);
+  if (!state_.playing) figures.start_up.add(now - state_.joined_at);
+
+  const Period wait{segment_due(), now};
+  const bool edge_stopped = state_.edge_lost_at >= wait.from || shared_.is_out(session_.edge(), wait);
+  (edge_stopped ? figures.stopped_edge_wait : figures.segment_wait).add(now - wait.from);
+
+  const std::size_t received = session_.entry().label.rendition;
+  figures.substitutes += received != session_.rendition() ? 1 : 0;
+  figures.wanted_kbit += shared_.plan.ladder[session_.wanted()].bits_per_second / 1000;
+  figures.received_kbit += shared_.plan.ladder[received].bits_per_second / 1000;
+}
+
+void Player::on_failure(Duration now, Outcome outcome) {
+  if (!session_.admitted() && now > state_.joined_at + kLongestStart) turn_away(now);
+  if (++state_.failures_in_a_row > 1) state_.resume_at = now + kRetryPause;
+  if (outcome == Outcome::kError && ++state_.errors_in_a_row < kErrorsBeforeFailover) return;
+
+  const bool out = shared_.is_out(session_.edge(), {session_.asked_at(), now});
+  if (out || outcome == Outcome::kEdgeGone) state_.edge_lost_at = now;
+  if (out) state_.joining = false;
+  state_.errors_in_a_row = 0;
+  ++shared_.tally.at(now).failovers;
+  session_.hang_up();
+  session_.move_to(shared_.another_edge(session_.edge()));
+}
+
+SiteFigures& Player::site() const {
+  return shared_.tally.sites[shared_.plan.edges[session_.edge()].site];
+}
+
+}  // namespace tidewave::audience

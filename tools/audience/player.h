@@ -1,0 +1,90 @@
+// The reference player. Its numbers are frozen, because a deeper buffer would hide any fault.
+//
+// It starts 3 segments behind live and buffers 6 s at most. It reloads 2 s after its last reload began, or 1
+// s if nothing was new. After 2 s without progress, a broken connection or two errors in a row, it changes
+// edge and keeps the path. A skipped segment is a stall. It never gives up, so that a run also shows the
+// recovery.
+#pragma once
+
+#include <array>
+
+#include "audience/session.h"
+
+namespace tidewave::audience {
+
+enum class Habit : std::uint8_t { kNone, kHopper, kRewinder, kStormer, kSlowReader, kIdler };
+
+// The connections that a hopper keeps open beside the one in use.
+inline constexpr std::size_t kHopperSpares = 2;
+
+struct Viewer {
+  std::size_t edge = 0;
+  std::size_t channel = 0;
+  std::size_t rendition = 0;
+  Habit habit = Habit::kNone;
+  double lot = 0;  // Between 0 and 1. The viewer joins the surges whose share is higher.
+};
+
+class Player final : public Client {
+ public:
+  Player(SharedState& shared, Link& link, const Viewer& viewer, Duration now);
+
+  Session& session() override { return session_; }
+  Duration step(Duration now) override;
+  void settle(Duration now, Outcome outcome) override;
+  void finish(Duration now) override;
+
+  // Drops everything and begins again at the master playlist. A step must follow.
+  void restart(Duration now);
+
+  bool ended() const { return state_.ended; }
+  double lot() const { return lot_; }
+
+ private:
+  // All that a restart forgets.
+  struct State {
+    Duration joined_at{};  // When it first asked, not counting refusals and edges that were out.
+    Duration admitted_at{};
+    Duration resume_at{};  // Nothing is asked before this.
+    Duration reload_at{};
+    Duration listed_at{};   // When `next` was first listed.
+    Duration buffer_end{};  // When playback will run out.
+    Duration edge_lost_at = Duration::min();
+    std::uint64_t next = 0;   // The number to fetch, once `positioned`.
+    std::uint64_t known = 0;  // Listing::next() at the last reload.
+    int errors_in_a_row = 0;
+    int failures_in_a_row = 0;
+    bool positioned = false;
+    bool playing = false;
+    bool stalled = false;
+    bool joining = false;
+    bool turned_away = false;
+    bool rewind_owed = false;
+    bool rewinding = false;
+    bool ended = false;
+  };
+
+  void arrive(Duration now);
+  void ask_what_is_due(Duration now);
+  void hop();
+  Duration segment_due() const;
+  void watch_buffer(Duration now);
+  void stall(Duration time, std::string_view why);
+
+  void turn_away(Duration now);
+  void on_refused(Duration now);
+  void on_listed(Duration now);
+  void on_fetched(Duration now);
+  void on_failure(Duration now, Outcome outcome);
+  void record_segment(Duration now);
+  SiteFigures& site() const;
+
+  SharedState& shared_;
+  Session session_;
+  Habit habit_;
+  double lot_;
+  std::array<std::size_t, kHopperSpares> round_{};  // The edges that a hopper last left, oldest first.
+  State state_;
+};
+
+}  // namespace tidewave::audience

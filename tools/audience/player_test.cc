@@ -1,0 +1,349 @@
+// Plays clients against a pretend tree in pretend time, and plants each violation that they must see.
+#include "audience/player.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <set>
+
+#include "audience/pretend_tree_test.h"
+#include "audience/probe.h"
+
+namespace tidewave::audience {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr Duration kLatency = 10ms;
+constexpr int kNoReply = 0;
+constexpr int kConnectionRefused = -1;
+
+class Play : public testing::Test, public Link {
+ protected:
+  using Fault = std::function<void(Exchange&)>;
+
+  Figures watch(Duration length, const Fault& fault = {}, Viewer viewer = {.rendition = 1}) {
+    Player player(shared_.emplace(plan_, 1), *this, viewer, 0s);
+    return play(player, length, fault);
+  }
+
+  Figures probe(Duration length, const Fault& fault = {}) {
+    Probe probe(shared_.emplace(plan_, 1), *this, 0, 0, 1);
+    return play(probe, length, fault);
+  }
+
+  Figures play(Client& client, Duration length, const Fault& fault) {
+    log_.clear();
+    for (now_ = 0s; now_ < length;) {
+      const Duration next = client.step(now_);
+      if (std::exchange(asked_, false)) {
+        answer_rightly(log_.back());
+        if (fault) fault(log_.back());
+        if (log_.back().status != kNoReply) deliver(client, log_.back());
+      } else {
+        now_ = next;
+      }
+    }
+    client.finish(length);
+    return tally().total();
+  }
+
+  void deliver(Client& client, const Exchange& exchange) {
+    now_ += kLatency;
+    if (exchange.status == kConnectionRefused) return client.settle(now_, Outcome::kEdgeGone);
+    client.session().on_head(now_, exchange.status, "Retry-After: 3\r\n");
+    client.session().on_body(now_, exchange.body);
+    client.settle(now_, client.session().on_complete(now_));
+  }
+
+  void get(std::size_t edge, std::string_view target, std::size_t pace) override {
+    log_.push_back({now_, edge, std::string(target), pace});
+    asked_ = true;
+  }
+  void send_copy(std::size_t /*edge*/, std::string_view /*target*/) override { ++copies_; }
+  void hang_up() override {}
+
+  Tally& tally() { return shared_.value().tally; }  // NOLINT(bugprone-unchecked-optional-access)
+  std::string first_violation() { return tally().violations.empty() ? "none" : tally().violations[0].detail; }
+
+  std::vector<std::int64_t> times_in_ms(Exchange::For what) const {
+    std::vector<std::int64_t> times;
+    for (const Exchange& exchange : log_) {
+      if (exchange.what == what) times.push_back(exchange.at / 1ms);
+    }
+    return times;
+  }
+
+  Plan plan_{.edges = {{.name = "a"}, {.name = "b"}, {.name = "far", .site = "other"}},
+             .channels = {{"match"}}};
+  std::optional<SharedState> shared_;
+  std::vector<Exchange> log_;
+  Duration now_{};
+  bool asked_ = false;
+  int copies_ = 0;
+};
+
+TEST_F(Play, StartsThreeBehindLiveAndBuffersSixSeconds) {
+  const Figures seen = watch(7s);
+  EXPECT_EQ(log_[2].number, newest_at(0s) - 2);
+  EXPECT_THAT(times_in_ms(Exchange::For::kSegment), ElementsAre(20, 30, 40, 2030, 4030, 6030));
+  EXPECT_THAT(times_in_ms(Exchange::For::kPlaylist), ElementsAre(10, 2010, 4010, 6010));
+  EXPECT_EQ(seen.start_up.max(), 30ms);
+  EXPECT_EQ(tally().during({1s, 7s}).segment_wait.max(), kLatency);
+  EXPECT_EQ(first_violation(), "none");
+}
+
+TEST_F(Play, ReloadsSoonerIfNothingWasNewAndStallsWhenTheBufferIsEmpty) {
+  const Figures seen = watch(6500ms, [](Exchange& it) {
+    if (it.is_playlist()) it.body = playlist(1, 8);
+  });
+  EXPECT_THAT(times_in_ms(Exchange::For::kPlaylist), ElementsAre(10, 2010, 3010, 4010, 5010, 6010));
+  ASSERT_EQ(seen.stalls, 1);
+  EXPECT_EQ(tally().violations[0].at, 6030ms);
+}
+
+TEST_F(Play, ASkippedSegmentIsAStall) {
+  watch(5s, [](Exchange& it) {
+    if (it.is_playlist() && it.at > 1s) it.body = playlist(1, 30);
+  });
+  EXPECT_THAT(first_violation(), HasSubstr("left the playlist"));
+}
+
+TEST_F(Play, GoesOnWhenAPlaylistComesAfterTheBufferRanOut) {
+  Player player(shared_.emplace(plan_, 1), *this, {.rendition = 1}, 0s);
+  const Figures seen = play(player, 70s, [&](Exchange& it) {
+    if (!it.is_playlist() || it.at < 1s || it.at > 3s) return;
+    now_ = 60s;
+    it.body = playlist(1, newest_at(now_));
+  });
+  EXPECT_EQ(seen.stalls, 1);
+  EXPECT_GT(tally().during({60s, 70s}).segments, 5);
+}
+
+TEST_F(Play, AHopperKeepsToAFewEdgesAtATimeButVisitsAll) {
+  plan_.edges.assign(10, {});
+  watch(300s, {}, {.habit = Habit::kHopper});
+  std::vector<std::size_t> visits;
+  for (const Exchange& exchange : log_) {
+    if (exchange.is_playlist()) visits.push_back(exchange.edge);
+  }
+  std::size_t to_new_edge = 0;
+  for (std::size_t i = 3; i < visits.size(); ++i) {
+    ASSERT_NE(visits[i], visits[i - 1]);
+    to_new_edge += visits[i] != visits[i - 2] && visits[i] != visits[i - 3] ? 1 : 0;
+  }
+  EXPECT_LT(to_new_edge, visits.size() / 8);
+  EXPECT_EQ(std::set(visits.begin(), visits.end()).size(), 10);
+}
+
+TEST_F(Play, ASessionThatNeverStartsIsAStall) {
+  EXPECT_EQ(watch(15s, [](Exchange& it) { it.status = it.is_segment() ? 500 : 200; }).stalls, 1);
+}
+
+TEST_F(Play, ChangesEdgeWithinTheSiteAndKeepsThePath) {
+  for (const auto& [status, failed_requests] : {std::pair{kNoReply, 1}, {kConnectionRefused, 1}, {502, 2}}) {
+    const Figures seen = watch(20s, [bad = status](Exchange& it) {
+      if (it.edge == 0 && it.at > 1s) it.status = bad;
+    });
+    const Exchange& failed = log_[5];
+    const Exchange& moved = log_[5 + failed_requests];
+    EXPECT_EQ(log_[4 + failed_requests].edge, 0);
+    EXPECT_EQ(moved.edge, 1);
+    EXPECT_EQ(moved.target, failed.target);
+    EXPECT_EQ(moved.at - failed.at == 2s, status == kNoReply);
+    EXPECT_EQ(seen.failovers, 1);
+    EXPECT_EQ(seen.stalls, 0);
+  }
+}
+
+TEST_F(Play, CountsWaitsApartOnlyForAnEdgeThatIsOut) {
+  const Fault freeze = [](Exchange& it) {
+    if (it.edge == 0 && it.at > 1s && it.is_segment()) it.status = kNoReply;
+  };
+  EXPECT_GT(watch(10s, freeze).segment_wait.max(), 2s);
+  plan_.edges[0].outages = {{1s, 10s}};
+  const Figures seen = watch(10s, freeze);
+  EXPECT_LT(seen.segment_wait.max(), 100ms);
+  EXPECT_GT(seen.stopped_edge_wait.max(), 2s);
+}
+
+TEST_F(Play, WaitsAsARefusalSaysAndTakesAShorterLadder) {
+  const Figures seen = watch(10s, [](Exchange& it) { it.status = it.at < 5s ? 503 : 200; }, {.rendition = 2});
+  EXPECT_THAT(times_in_ms(Exchange::For::kMaster), ElementsAre(0, 3010, 6020));
+  EXPECT_EQ(seen.refusals, 2);
+  EXPECT_EQ(seen.turned_away, 1);
+  EXPECT_EQ(seen.start_up.max(), 30ms);
+  EXPECT_EQ(seen.received_kbit * 2, seen.wanted_kbit);
+}
+
+TEST_F(Play, AViewerAdmittedLateHasNotStalled) {
+  const Figures seen = watch(30s, [](Exchange& it) { it.status = it.at < 20s ? 503 : 200; });
+  EXPECT_EQ(seen.admissions, 1);
+  EXPECT_EQ(seen.stalls, 0);
+}
+
+TEST_F(Play, SeesEveryKindOfWrongSegment) {
+  Label other_channel = label(1, 9);
+  other_channel.channel = channel_id("side");
+  std::string flipped = make_segment(label(1, 9));
+  flipped[400] ^= 1;
+  for (const bool checksums : {true, false}) {
+    plan_.urls_hold_checksums = checksums;
+    for (const std::string& bytes : {flipped, flipped.substr(0, 300), make_segment(other_channel),
+                                     make_segment(label(0, 9)), make_segment(label(1, 8))}) {
+      const Figures seen = watch(5s, [&](Exchange& it) {
+        if (it.number == 9 && it.at < 2035ms) it.body = bytes;
+      });
+      EXPECT_EQ(seen.wrong_segments, 1) << first_violation();
+    }
+  }
+}
+
+TEST_F(Play, AcceptsALowerRenditionThatIsListedAsSuch) {
+  const Figures seen = watch(3s, [](Exchange& it) {
+    if (it.is_playlist()) it.body = playlist(0, newest_at(it.at));
+  });
+  EXPECT_EQ(first_violation(), "none");
+  EXPECT_EQ(seen.substitutes, 4);
+}
+
+TEST_F(Play, SeesEveryKindOfBadPlaylist) {
+  const auto replaced = [](std::string text, const std::string& from, const std::string& to) {
+    return text.replace(text.rfind(from), from.size(), to);
+  };
+  const std::string good = playlist(1, 8);
+  const std::string last_entry = "#EXTINF:2.000,\n" + name_of(label(1, 8)) + "\n";
+  const std::vector<std::array<std::string, 3>> cases{
+      {good, playlist(1, 7), "went back"},
+      {good, replaced(good, last_entry, ""), "went back"},
+      {good, playlist(0, 9), "changed"},
+      {good, replaced(good, "2.000", "1.900"), "changed"},
+      {good, replaced(good, last_entry, "#EXT-X-DISCONTINUITY\n" + last_entry), "changed"},
+      {good + "#EXT-X-ENDLIST\n", good, "end marker"},
+      {good, "<html>", "unreadable"}};
+  for (const auto& texts : cases) {
+    watch(3s, [&](Exchange& it) {
+      if (it.is_playlist()) it.body = texts[it.at < 1s ? 0 : 1];
+      if (it.number == 8) it.status = 500;  // Keeps the player from reaching an end marker.
+    });
+    EXPECT_THAT(first_violation(), HasSubstr(texts[2]));
+    EXPECT_GT(tally().total().bad_playlists, 0);
+  }
+}
+
+TEST_F(Play, PlaysToAnEndMarkerWithoutAStall) {
+  const Figures seen = watch(30s, [](Exchange& it) {
+    if (it.is_playlist() && it.at > 1s) it.body += "#EXT-X-ENDLIST\n";
+  });
+  EXPECT_EQ(seen.ends, 1);
+  EXPECT_EQ(first_violation(), "none");
+}
+
+TEST_F(Play, ARewinderFindsLossesInsideTheWindowOnly) {
+  const auto keep_for = [](Duration kept) {
+    return [kept](Exchange& it) {
+      if (it.is_segment() && it.at - label(1, it.number).sent.time_since_epoch() > kept) it.status = 404;
+    };
+  };
+  const Viewer rewinder{.rendition = 1, .habit = Habit::kRewinder};
+  const Figures seen = watch(1500s, keep_for(600s), rewinder);
+  EXPECT_GT(seen.rewinds, 700);
+  EXPECT_EQ(seen.errors, 0);
+  EXPECT_GT(watch(1500s, keep_for(540s), rewinder).lost_segments, 0);
+}
+
+TEST_F(Play, AHopperReloadsOnAnotherEdgeAndSeesOneThatLags) {
+  const Fault lag = [](Exchange& it) {
+    if (it.is_playlist() && it.edge == 1) it.body = playlist(1, newest_at(it.at - 600ms));
+  };
+  EXPECT_EQ(watch(10s, lag).bad_playlists, 0);
+  EXPECT_GT(watch(10s, lag, {.rendition = 1, .habit = Habit::kHopper}).bad_playlists, 0);
+  EXPECT_NEAR(times_in_ms(Exchange::For::kPlaylist).size(), 40, 1);
+}
+
+TEST_F(Play, StormersTripleFailedRequestsAndAStormTriplesAll) {
+  watch(3s, [&](Exchange& it) { it.status = log_.size() == 2 ? 500 : 200; }, {.habit = Habit::kStormer});
+  EXPECT_EQ(std::exchange(copies_, 0), 2);
+  plan_.surges = {{Surge::Kind::kStorm, {1s, 3s}}};
+  watch(5s);
+  EXPECT_EQ(copies_, 4);
+}
+
+TEST_F(Play, ASlowReaderIsPacedAndExempt) {
+  const Figures seen = watch(30s, [](Exchange& it) { it.status = it.number > 8 ? kNoReply : 200; },
+                             {.habit = Habit::kSlowReader});
+  EXPECT_EQ(log_[2].pace, 100);
+  EXPECT_EQ(seen.stalls, 0);
+  EXPECT_EQ(seen.segment_wait.count(), 0);
+}
+
+TEST_F(Play, AProbeTimesEachNewSegment) {
+  probe(5s);
+  ASSERT_EQ(tally().spreads.size(), 3);
+  for (const auto& [segment, spread] : tally().spreads) {
+    EXPECT_GT(spread.delay.max(), 300ms);
+    EXPECT_LT(spread.delay.max(), 370ms);
+  }
+}
+
+TEST_F(Play, AProbeReportsASegmentThatNeverComesUnlessItsEdgeIsOut) {
+  const Fault stuck = [](Exchange& it) {
+    if (it.is_playlist()) it.body = playlist(1, 8);
+  };
+  probe(10s, stuck);
+  EXPECT_EQ((tally().spreads[{"match", 9}].delay.max()), 10s);
+  plan_.edges[0].outages = {{0s, 10s}};
+  EXPECT_EQ(probe(10s, stuck).unprobed, 1);
+  EXPECT_TRUE(tally().spreads.empty());
+}
+
+TEST_F(Play, AnOutageDoesNotExcuseAnEdgeThatStaysStuckAfterIt) {
+  plan_.edges[0].outages = {{0s, 5s}};
+  probe(20s, [](Exchange& it) {
+    if (it.is_playlist()) it.body = playlist(1, 8);
+  });
+  EXPECT_EQ((tally().spreads[{"match", 12}].delay.max()), 14s);
+}
+
+TEST_F(Play, AnEdgeThatClosesItsPortForNoReasonIsLate) {
+  const Fault shut = [](Exchange& it) { it.status = it.at > 1s && it.at < 9s ? kConnectionRefused : 200; };
+  probe(10s, shut);
+  EXPECT_GT((tally().spreads[{"match", 10}].delay.max()), 4s);
+  plan_.edges_may_stop = true;
+  EXPECT_EQ(probe(10s, shut).unprobed, 4);
+}
+
+TEST_F(Play, AProbeReportsAnEdgeThatBeginsToServeLate) {
+  const Fault late = [](Exchange& it) { it.status = it.at < 6s ? 500 : 200; };
+  EXPECT_EQ(probe(10s, late).dark_edges, 1);
+  plan_.edges[0].outages = {{0s, 5s}};
+  EXPECT_EQ(probe(10s, late).dark_edges, 0);
+}
+
+TEST_F(Play, AProbeReportsAnEdgeThatNeverServesItUnlessItIsRefused) {
+  for (const int status : {404, 500, kNoReply, kConnectionRefused}) {
+    for (const auto what : {Exchange::For::kMaster, Exchange::For::kPlaylist, Exchange::For::kSegment}) {
+      EXPECT_EQ(probe(10s, [&](Exchange& it) { it.status = it.what == what ? status : 200; }).dark_edges, 1);
+    }
+  }
+  EXPECT_EQ(probe(10s, [](Exchange& it) { it.status = 503; }).dark_edges, 0);
+  EXPECT_EQ(probe(10s).dark_edges, 0);
+}
+
+TEST_F(Play, AMasterThatFailsCountsAgainstStartUpAndThenAgainstAdmission) {
+  for (const int status : {404, 500, kNoReply, kConnectionRefused}) {
+    const auto until = [&](Duration end) {
+      return [=](Exchange& it) { it.status = it.at < end ? status : 200; };
+    };
+    const Figures slow = watch(20s, until(3s));
+    EXPECT_GT(slow.start_up.max(), 3s);
+    EXPECT_EQ(slow.turned_away, 0);
+    const Figures failed = watch(20s, until(15s));
+    EXPECT_EQ(failed.turned_away, 1);
+    EXPECT_EQ(failed.stalls, 0);
+  }
+}
+
+}  // namespace
+}  // namespace tidewave::audience

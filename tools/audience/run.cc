@@ -1,0 +1,214 @@
+#include "audience/run.h"
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+#include <future>
+
+#include "audience/casting.h"
+#include "audience/client_driver.h"
+#include "audience/probe.h"
+#include "net/descriptor_limit.h"
+#include "net/loop.h"
+
+namespace tidewave::audience {
+namespace {
+
+constexpr double kMostConnections = 15'000;
+// The rest of the descriptors are for hoppers' spare connections and the copies of a storm.
+constexpr double kDescriptorsForViewers = 0.75;
+
+// Whom one loop plays.
+struct Cast {
+  std::vector<Casting> crowds;
+  bool probes = false;
+};
+
+// Brings the viewers and takes them away as the plan says, and turns the wheel.
+class Director {
+ public:
+  Director(Stand& stand, Part part, Cast cast, const Progress& progress)
+      : stand_(stand),
+        plan_(stand.shared.plan),
+        tally_(stand.shared.tally),
+        part_(part),
+        has_probes_(cast.probes),
+        progress_(progress) {
+    for (Casting& casting : cast.crowds) crowds_.push_back({std::move(casting)});
+  }
+
+  void play(net::Loop& loop) {
+    timer_ = loop.after(-stand_.now(), [this, &loop] {
+      if (has_probes_) start_probes();
+      tick(loop);
+    });
+    loop.run();
+    const Duration end = std::min(stand_.now(), plan_.length - 1us);
+    for (const auto& driver : drivers_) {
+      if (driver) driver->leave(end);
+    }
+    // Replies may have come between the end and the last tick.
+    while (tally_.seconds.size() > std::max<std::size_t>(1, (plan_.length + 1s - 1us) / 1s)) {
+      const Figures extra = tally_.seconds.back();
+      tally_.seconds.pop_back();
+      tally_.seconds.back().merge(extra);
+    }
+  }
+
+ private:
+  struct Present {
+    Casting casting;
+    std::vector<std::size_t> drivers;  // In order of arrival.
+  };
+
+  void tick(net::Loop& loop) {
+    const Duration now = stand_.now();
+    if (!close_seconds(std::min(now, plan_.length)) || now >= plan_.length) return loop.stop();
+    stand_.wheel.turn(now, [this](std::size_t id, Duration due) {
+      if (!drivers_[id]) return;
+      const Duration rang = stand_.now();
+      // Punctual probes must not hide late viewers.
+      if (!has_probes_) tally_.at(rang).lateness.add(rang - due);
+      drivers_[id]->step(rang);
+    });
+    for (std::size_t i = 0; i < crowds_.size(); ++i) follow_curve(crowds_[i], plan_.crowds[i].curve, now);
+    for (const Surge& surge : plan_.surges) {
+      const bool begins = last_tick_ < surge.period.from && surge.period.from <= now;
+      if (begins && surge.kind == Surge::Kind::kRestart) restart(surge.share);
+    }
+    last_tick_ = now;
+    timer_ = loop.after(stand_.wheel.next_tick() - stand_.now(), [this, &loop] { tick(loop); });
+  }
+
+  ClientDriver& add_driver() {
+    return *drivers_.emplace_back(std::make_unique<ClientDriver>(stand_, drivers_.size()));
+  }
+
+  void start_probe(std::size_t edge, std::size_t channel, std::size_t rendition) {
+    ClientDriver& driver = add_driver();
+    driver.start_client(std::make_unique<Probe>(stand_.shared, driver, edge, channel, rendition));
+  }
+
+  void start_probes() {
+    const std::size_t side_channels = plan_.channels.size() - 1;
+    std::size_t probed = 0;
+    for (std::size_t edge = 0; edge < plan_.edges.size(); ++edge) {
+      if (!plan_.edges[edge].probed || probed++ % part_.count != part_.index) continue;
+      start_probe(edge, 0, edge % plan_.ladder.size());
+      if (side_channels > 0) start_probe(edge, 1 + edge % side_channels, 0);
+    }
+  }
+
+  void follow_curve(Present& crowd, const std::vector<CurvePoint>& curve, Duration now) {
+    const std::size_t ours = (viewers_at(curve, now) + part_.count - 1 - part_.index) / part_.count;
+    while (crowd.drivers.size() < ours) {
+      crowd.drivers.push_back(drivers_.size());
+      add_driver().start_viewer(crowd.casting.draw(stand_.shared.random));
+    }
+    for (; crowd.drivers.size() > ours; crowd.drivers.pop_back()) {
+      drivers_[crowd.drivers.back()]->leave(now);
+      drivers_[crowd.drivers.back()].reset();
+    }
+  }
+
+  void restart(double share) {
+    for (const auto& driver : drivers_) {
+      if (!driver || !driver->player() || driver->player()->lot() >= share) continue;
+      const Duration now = stand_.now();
+      driver->player()->restart(now);
+      driver->step(now);
+    }
+  }
+
+  // Says whether to go on.
+  bool close_seconds(Duration now) {
+    for (; closed_ + 1s <= now; closed_ += 1s) {
+      Figures& figures = tally_.at(closed_);
+      for (const auto& driver : drivers_) {
+        if (!driver || !driver->player() || driver->player()->ended()) continue;
+        ++figures.demand;
+        figures.viewers += driver->player()->session().admitted() ? 1 : 0;
+      }
+      if (progress_ && !progress_(closed_ / 1s, figures)) return false;
+    }
+    return true;
+  }
+
+  Stand& stand_;
+  const Plan& plan_;
+  Tally& tally_;
+  Part part_;
+  bool has_probes_;
+  const Progress& progress_;
+  std::vector<Present> crowds_;
+  std::vector<std::unique_ptr<ClientDriver>> drivers_;  // By id; empty where a viewer has left.
+  Duration last_tick_ = Duration::min();
+  Duration closed_{};
+  Handle timer_;
+};
+
+// At most, on average, if the edges hold every reply.
+double connections_per_viewer(const Plan& plan, const Crowd& crowd) {
+  double storming = crowd.habits.stormers;
+  for (const Surge& surge : plan.surges) {
+    if (surge.kind == Surge::Kind::kStorm) storming = std::max(storming, surge.share);
+  }
+  return std::max(1.0, (1 + 2 * storming + kHopperSpares * crowd.habits.hoppers) * kDescriptorsForViewers);
+}
+
+Result<Tally> play(const Plan& plan, Part part, Cast cast, const Progress& progress) {
+  net::Loop loop;
+  Result<Dialer> dialer = Dialer::make(loop, plan.tls_authority, part.index);
+  if (!dialer) return fail(dialer.error());
+  for (const Edge& edge : plan.edges) {
+    if (const Result<> found = dialer->look_up(edge.address.host); !found) return fail(found.error());
+  }
+
+  SharedState shared(plan, plan.seed * part.count + part.index);
+  const Instant start = loop.now() + (plan.start - loop.wall_time());
+  Copies copies(loop, *dialer, [&] { ++shared.tally.at(loop.now() - start).local_failures; });
+  Stand stand{loop, start, shared, *dialer, copies};
+  Director(stand, part, std::move(cast), progress).play(loop);
+  return std::move(shared.tally);
+}
+
+}  // namespace
+
+std::size_t processes_needed(const Plan& plan) {
+  double connections = 0;
+  for (const Crowd& crowd : plan.crowds) {
+    if (crowd.curve.empty()) continue;
+    const CurvePoint peak = std::ranges::max(crowd.curve, {}, &CurvePoint::viewers);
+    connections += static_cast<double>(peak.viewers) * connections_per_viewer(plan, crowd);
+  }
+  const double each =
+      std::min(kMostConnections, static_cast<double>(net::raise_descriptor_limit()) * kDescriptorsForViewers);
+  return static_cast<std::size_t>(std::max(1.0, std::ceil(connections / each)));
+}
+
+Result<Tally> run(const Plan& plan, Part part, const Progress& progress) {
+  if (plan.channels.empty() || plan.ladder.empty()) return fail("an audience needs a channel and a ladder");
+  if (part.index >= part.count)
+    return fail("there is no part {} of {}: they count from 0", part.index, part.count);
+  std::vector<Casting> castings;
+  for (const Crowd& crowd : plan.crowds) {
+    Result<Casting> casting = Casting::make(plan, crowd);
+    if (!casting) return fail(casting.error());
+    castings.push_back(std::move(*casting));
+  }
+  net::raise_descriptor_limit();
+
+  // A probe needs three turns of its loop for a segment. Among busy viewers it would time them, not the tree.
+  std::atomic<bool> goes_on = true;
+  std::future<Result<Tally>> probing = std::async(std::launch::async, [&] {
+    return play(plan, part, {.probes = true}, [&](std::size_t, const Figures&) { return goes_on.load(); });
+  });
+  Result<Tally> tally = play(plan, part, {.crowds = std::move(castings)}, progress);
+  goes_on = false;
+  const Result<Tally> probed = probing.get();
+  if (!probed) return fail(probed.error());
+  if (tally) tally->merge(*probed);
+  return tally;
+}
+
+}  // namespace tidewave::audience

@@ -1,0 +1,189 @@
+#include "audience/session.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/http.h"
+#include "base/text.h"
+#include "hls/parse.h"
+
+namespace tidewave::audience {
+namespace {
+
+constexpr std::size_t kLongestPlaylist = std::size_t{4} << 20;
+// A packager may add its container's overhead to BANDWIDTH.
+constexpr double kBandwidthSlack = 1.2;
+
+// The path that `uri` names from the playlist at `base`. A host in it is ignored, as the client picks the
+// edge.
+std::string resolve(std::string_view base, std::string_view uri) {
+  if (take_prefix(uri, "http://") || take_prefix(uri, "https://")) {
+    uri.remove_prefix(std::min(uri.find('/'), uri.size()));
+  }
+  const std::string_view folder =
+      uri.starts_with('/') ? "" : base.substr(0, base.rfind('/', base.find('?')) + 1);
+  std::string path;
+  path.reserve(folder.size() + uri.size());
+  return std::move(path.append(folder).append(uri));
+}
+
+bool fits(std::uint64_t bandwidth, const Rung& rung) {
+  return static_cast<double>(bandwidth) <= static_cast<double>(rung.bits_per_second) * kBandwidthSlack;
+}
+
+}  // namespace
+
+Session::Session(SharedState& shared, Link& link, std::size_t channel, std::size_t wanted, std::size_t edge)
+    : shared_(shared), link_(link), channel_(channel), wanted_(wanted), edge_(edge) {}
+
+void Session::ask_for_master(Duration now) {
+  ask(now, Asked::kMaster, 0);
+}
+
+void Session::ask_for_playlist(Duration now) {
+  ask(now, Asked::kPlaylist, 0);
+}
+
+void Session::ask_for_segment(Duration now, std::shared_ptr<Entry> entry, std::size_t bytes_per_second) {
+  entry_ = std::move(entry);
+  check_ = {};
+  ask(now, Asked::kSegment, bytes_per_second);
+}
+
+void Session::ask(Duration now, Asked what, std::size_t bytes_per_second) {
+  asked_ = what;
+  asked_at_ = progressed_ = now;
+  ++shared_.tally.at(now).requests;
+  link_.get(edge_, target(), bytes_per_second);
+}
+
+void Session::send_copy(Duration now) {
+  ++shared_.tally.at(now).requests;
+  link_.send_copy(edge_, target());
+}
+
+std::string Session::target() const {
+  if (asked_ == Asked::kMaster) return master_path();
+  return asked_ == Asked::kPlaylist ? playlist_path_ : resolve(playlist_path_, entry_->uri);
+}
+
+std::string Session::master_path() const {
+  const Channel& channel = shared_.plan.channels[channel_];
+  return channel.master_path.empty() ? fmt::format("/live/{}/master.m3u8", channel.name)
+                                     : channel.master_path;
+}
+
+void Session::on_head(Duration now, int status, std::string_view headers) {
+  progressed_ = now;
+  status_ = status;
+  if (status == 503) {
+    const http::Response head{.headers = Bytes(nullptr, headers)};
+    retry_after_ = std::chrono::seconds(parse_number<std::uint32_t>(head.header("Retry-After")).value_or(0));
+  }
+}
+
+void Session::on_body(Duration now, std::string_view piece) {
+  progressed_ = now;
+  if (asked_ == Asked::kSegment) {
+    check_.feed(piece);
+  } else if (text_.size() < kLongestPlaylist) {
+    text_ += piece;
+  }
+}
+
+Outcome Session::on_complete(Duration now) {
+  const Asked what = std::exchange(asked_, Asked::kNothing);
+  const std::string text = std::move(text_);
+  text_.clear();
+  if (status_ != 200) return judge_status(now, what);
+
+  if (what == Asked::kSegment) {
+    const Result<> taken = take_segment(now);
+    if (taken) return Outcome::kFetched;
+    report(&Figures::wrong_segments, now, fmt::format("{}: {}", entry_->uri, taken.error().message));
+  } else {
+    const Result<> taken = what == Asked::kMaster ? take_master(text) : take_playlist(now, text);
+    if (taken) return what == Asked::kMaster ? Outcome::kAdmitted : Outcome::kListed;
+    report(&Figures::bad_playlists, now, taken.error().message);
+  }
+  return Outcome::kError;
+}
+
+bool Session::times_out(Duration now) {
+  if (!busy() || now < deadline()) return false;
+  last_failure_ = fmt::format("no progress on a {}", asked_ == Asked::kSegment ? "segment" : "playlist");
+  return true;
+}
+
+Outcome Session::judge_status(Duration now, Asked what) {
+  last_failure_ =
+      fmt::format("status {} for a {}", status_, what == Asked::kSegment ? "segment" : "playlist");
+  if (what == Asked::kMaster && status_ == 503) return Outcome::kRefused;
+  ++shared_.tally.at(now).errors;
+  if (what == Asked::kSegment && (status_ == 404 || status_ == 410) && now - entry_->published < kWindow) {
+    report(&Figures::lost_segments, now,
+           fmt::format("{}: {} after {} s", entry_->uri, status_, (now - entry_->published) / 1s));
+  }
+  return Outcome::kError;
+}
+
+Result<> Session::take_master(std::string_view text) {
+  auto master = hls::parse_master(text);
+  if (!master) return fail("the master playlist is unreadable: {}", master.error().message);
+  if (master->variants.empty()) return fail("the master playlist is empty");
+
+  const std::vector<Rung>& ladder = shared_.plan.ladder;
+  std::ranges::stable_sort(master->variants, {}, &hls::Variant::bandwidth);
+  const hls::Variant* chosen = &master->variants.front();
+  for (const hls::Variant& variant : master->variants) {
+    if (variant.bandwidth > chosen->bandwidth && fits(variant.bandwidth, ladder[wanted_])) chosen = &variant;
+  }
+  rendition_ = 0;
+  while (rendition_ + 1 < ladder.size() && !fits(chosen->bandwidth, ladder[rendition_])) ++rendition_;
+  catalog_ = &shared_.catalog(channel_, rendition_);
+  playlist_path_ = resolve(master_path(), chosen->uri);
+  return {};
+}
+
+Result<> Session::take_playlist(Duration now, std::string_view text) {
+  auto listing = catalog_->read(text, now);
+  if (!listing) return fail(listing.error());
+  if (listing_ && listing_ != *listing) {
+    if (const Result<> order = check_order(*listing_, **listing); !order) {
+      report(&Figures::bad_playlists, now, order.error().message);
+      if ((*listing)->next() < listing_->next()) return {};
+    }
+  }
+  listing_ = std::move(*listing);
+  return {};
+}
+
+Result<> Session::take_segment(Duration now) {
+  const std::optional<Label> label = check_.finish();
+  if (!label || label->rendition >= shared_.plan.ladder.size()) return fail("its bytes are damaged");
+  if (Result<> accepted = catalog_->accept(*entry_, *label); !accepted) return accepted;
+  Figures& figures = shared_.tally.at(now);
+  ++figures.segments;
+  figures.bytes += label->size;
+  return {};
+}
+
+void Session::hang_up() {
+  asked_ = Asked::kNothing;
+  text_.clear();
+  link_.hang_up();
+}
+
+void Session::reset() {
+  hang_up();
+  catalog_ = nullptr;
+  listing_.reset();
+}
+
+void Session::report(std::uint64_t Figures::*kind, Duration time, std::string_view detail) const {
+  const Plan& plan = shared_.plan;
+  shared_.tally.report(kind, time, plan.edges[edge_].name,
+                       fmt::format("{}, rendition {}: {}", plan.channels[channel_].name, rendition_, detail));
+}
+
+}  // namespace tidewave::audience

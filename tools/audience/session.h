@@ -1,0 +1,130 @@
+// One client's requests, one at a time, and the judgement of each reply. It follows playlists and knows no
+// URL but the master's. When to ask, and where, is for its owner to decide. Does no I/O and reads no clock.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "audience/shared_state.h"
+
+namespace tidewave::audience {
+
+// A client's connection. Replies go to Session::on_head, on_body and on_complete.
+class Link {
+ public:
+  virtual ~Link() = default;
+  // Connects first if need be. A `bytes_per_second` of 0 is no limit.
+  virtual void get(std::size_t edge, std::string_view target, std::size_t bytes_per_second) = 0;
+  // Sends a request on another connection, and ignores its reply.
+  virtual void send_copy(std::size_t edge, std::string_view target) = 0;
+  virtual void hang_up() = 0;
+};
+
+enum class Outcome : std::uint8_t {
+  kAdmitted,
+  kRefused,
+  kListed,    // A playlist came.
+  kFetched,   // The right segment came.
+  kError,     // A whole reply came, but no good one.
+  kBroken,    // The reply was cut, or made no progress.
+  kEdgeGone,  // The edge refused the connection, or had closed it.
+};
+
+class Session {
+ public:
+  static constexpr Duration kPatience = 2s;
+
+  // Takes the best rendition on offer up to `wanted`, a place in the ladder.
+  Session(SharedState& shared, Link& link, std::size_t channel, std::size_t wanted, std::size_t edge);
+
+  // Each requires that no request is in progress.
+  void ask_for_master(Duration now);
+  void ask_for_playlist(Duration now);
+  void ask_for_segment(Duration now, std::shared_ptr<Entry> entry, std::size_t bytes_per_second = 0);
+  // Sends the request in progress once more.
+  void send_copy(Duration now);
+
+  void on_head(Duration now, int status, std::string_view headers);
+  void on_body(Duration now, std::string_view piece);
+  Outcome on_complete(Duration now);
+  void on_failure(std::string why) { last_failure_ = std::move(why); }
+  // Says whether the request in progress has now made no progress for too long.
+  bool times_out(Duration now);
+
+  // Closes the connection, and with it any request in progress.
+  void hang_up();
+  void move_to(std::size_t edge) { edge_ = edge; }
+  // Hangs up and forgets the session.
+  void reset();
+
+  bool busy() const { return asked_ != Asked::kNothing; }
+  // When the request in progress will have made no progress for too long.
+  Duration deadline() const { return progressed_ + kPatience; }
+  Duration asked_at() const { return asked_at_; }
+  Duration retry_after() const { return retry_after_; }
+  // Of the request in progress.
+  std::string target() const;
+  // What last went wrong, if anything has.
+  const std::string& last_failure() const { return last_failure_; }
+
+  bool admitted() const { return catalog_ != nullptr; }
+  // The furthest playlist so far, if any: one that goes backwards is reported and not followed.
+  const Listing* listing() const { return listing_.get(); }
+  // Of the last segment fetched.
+  const Entry& entry() const { return *entry_; }
+  Catalog& catalog() const { return *catalog_; }
+  std::size_t edge() const { return edge_; }
+  std::size_t channel() const { return channel_; }
+  std::size_t wanted() const { return wanted_; }
+  std::size_t rendition() const { return rendition_; }
+
+  void report(std::uint64_t Figures::*kind, Duration time, std::string_view detail) const;
+
+ private:
+  enum class Asked : std::uint8_t { kNothing, kMaster, kPlaylist, kSegment };
+
+  void ask(Duration now, Asked what, std::size_t bytes_per_second);
+  std::string master_path() const;
+  Outcome judge_status(Duration now, Asked what);
+  Result<> take_master(std::string_view text);
+  Result<> take_playlist(Duration now, std::string_view text);
+  Result<> take_segment(Duration now);
+
+  SharedState& shared_;
+  Link& link_;
+  std::size_t channel_;
+  std::size_t wanted_;
+  std::size_t edge_;
+
+  Catalog* catalog_ = nullptr;
+  std::size_t rendition_ = 0;
+  std::string playlist_path_;
+  std::shared_ptr<const Listing> listing_;
+
+  Asked asked_ = Asked::kNothing;
+  int status_ = 0;
+  Duration asked_at_{};
+  Duration progressed_{};
+  Duration retry_after_{};
+  std::string text_;
+  std::string last_failure_;
+  std::shared_ptr<Entry> entry_;
+  SegmentCheck check_;
+};
+
+// Decides what a session asks for and when.
+class Client {
+ public:
+  static constexpr Duration kNever = Duration::max();
+
+  virtual ~Client() = default;
+  virtual Session& session() = 0;
+  // Does what is due, and says when to call again. Calling early is harmless.
+  virtual Duration step(Duration now) = 0;
+  // Told how each request ended. A step follows.
+  virtual void settle(Duration now, Outcome outcome) = 0;
+  // Judges what is left open when the client leaves or the run ends.
+  virtual void finish(Duration now) = 0;
+};
+
+}  // namespace tidewave::audience

@@ -1,0 +1,40 @@
+#include "audience/shared_state.h"
+
+#include <algorithm>
+
+namespace tidewave::audience {
+
+SharedState::SharedState(const Plan& plan, std::uint64_t seed) : plan(plan), random(seed) {
+  for (const Channel& channel : plan.channels) {
+    for (std::size_t rendition = 0; rendition < plan.ladder.size(); ++rendition) {
+      catalogs_.emplace_back(channel.name, rendition, plan.urls_hold_checksums);
+    }
+  }
+  for (std::size_t edge = 0; edge < plan.edges.size(); ++edge) {
+    edges_by_site_[plan.edges[edge].site].push_back(edge);
+  }
+}
+
+Catalog& SharedState::catalog(std::size_t channel, std::size_t rendition) {
+  return catalogs_.at(channel * plan.ladder.size() + rendition);
+}
+
+std::size_t SharedState::another_edge(std::size_t edge) {
+  const std::vector<std::size_t>& site = edges_by_site_.at(plan.edges[edge].site);
+  if (site.size() == 1) return edge;
+  const std::size_t drawn = site[random() % (site.size() - 1)];
+  return drawn == edge ? site.back() : drawn;
+}
+
+bool SharedState::is_out(std::size_t edge, const Period& period) const {
+  return std::ranges::any_of(plan.edges[edge].outages,
+                             [&](const Period& out) { return out.overlaps(period); });
+}
+
+bool SharedState::in_surge(Surge::Kind kind, double lot, Duration now) const {
+  return std::ranges::any_of(plan.surges, [&](const Surge& surge) {
+    return surge.kind == kind && lot < surge.share && surge.period.holds(now);
+  });
+}
+
+}  // namespace tidewave::audience

@@ -1,0 +1,231 @@
+#include "bench/load.h"
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <cmath>
+#include <future>
+#include <numbers>
+#include <thread>
+
+#include "audience/client_driver.h"
+#include "net/loop.h"
+
+namespace tidewave::bench {
+namespace {
+
+using audience::Outcome;
+
+// Ticks leave in small bursts. Longer gaps would let a server batch more than real viewers do.
+constexpr Duration kPacingStep = 200us;
+constexpr std::size_t kHotSegments = 3;
+
+// Steps of the golden ratio, so that any run of connections has the ladder's mix.
+std::size_t rendition_of(std::size_t connection, const std::vector<audience::Rung>& ladder) {
+  double place = std::fmod(static_cast<double>(connection) * std::numbers::phi, 1.0);
+  std::size_t rendition = 0;
+  while (rendition + 1 < ladder.size() && place >= ladder[rendition].share)
+    place -= ladder[rendition++].share;
+  return rendition;
+}
+
+// One connection's ticks, in order.
+class Ticker final : public audience::Client {
+ public:
+  Ticker(audience::SharedState& venue, audience::Link& link, std::size_t rendition,
+         const Load::Options& options, Sample& sample)
+      : venue_(venue),
+        session_(venue, link, 0, rendition, 0),
+        rejoin_(options.rejoin),
+        record_targets_(options.record_targets),
+        sample_(sample) {}
+
+  void add_tick(Duration now) { due_.push_back(now); }
+  Duration open_for(Duration now) const { return due_.empty() ? 0s : now - due_.front(); }
+
+  audience::Session& session() override { return session_; }
+  void finish(Duration /*now*/) override {}
+
+  Duration step(Duration now) override {
+    if (session_.times_out(now)) settle(now, Outcome::kBroken);
+    if (due_.empty()) return kNever;
+    if (!session_.busy()) ask(now);
+    return session_.deadline();
+  }
+
+  void settle(Duration now, Outcome outcome) override {
+    listed_ = outcome == Outcome::kListed && !session_.listing()->entries.empty();
+    sample_.joins += outcome == Outcome::kAdmitted ? 1 : 0;
+    if (listed_ || (outcome == Outcome::kAdmitted && rejoin_)) return;
+    if (outcome == Outcome::kFetched) {
+      ++sample_.ticks;
+      sample_.waits.add(open_for(now));
+      sample_.received_kbit += venue_.plan.ladder[session_.entry().label.rendition].bits_per_second / 1000;
+    } else if (outcome != Outcome::kAdmitted) {
+      ++sample_.failures;
+      sample_.last_failure = session_.last_failure();
+      session_.hang_up();
+      // Retrying at once for each tick that has queued would bury an edge that is behind.
+      due_.resize(1);
+    }
+    if (rejoin_) session_.reset();
+    due_.erase(due_.begin());
+  }
+
+ private:
+  void ask(Duration now) {
+    if (!session_.admitted()) return session_.ask_for_master(now);
+    if (!listed_) {
+      session_.ask_for_playlist(now);
+      if (record_targets_) playlist_target_ = session_.target();
+      return;
+    }
+    const auto& entries = session_.listing()->entries;
+    session_.ask_for_segment(now, entries.rbegin()[venue_.random() % std::min(kHotSegments, entries.size())]);
+    if (record_targets_) sample_.targets.insert(sample_.targets.end(), {playlist_target_, session_.target()});
+  }
+
+  audience::SharedState& venue_;
+  audience::Session session_;
+  bool rejoin_;
+  bool record_targets_;
+  std::string playlist_target_;
+  Sample& sample_;
+  bool listed_ = false;
+  std::vector<Duration> due_;
+};
+
+}  // namespace
+
+void Sample::merge(const Sample& other) {
+  ticks += other.ticks;
+  joins += other.joins;
+  failures += other.failures;
+  if (other.failures > 0) last_failure = other.last_failure;
+  received_kbit += other.received_kbit;
+  waits.merge(other.waits);
+  longest_open = std::max(longest_open, other.longest_open);
+  tally.merge(other.tally);
+  targets.insert(targets.end(), other.targets.begin(), other.targets.end());
+  busiest_thread = std::max(busiest_thread, other.busiest_thread);
+}
+
+// Its public calls are made from the thread that owns the Load.
+class Load::Thread {
+ public:
+  Thread(std::unique_ptr<net::Loop> loop, audience::Dialer dialer, const Options& options, std::size_t index)
+      : loop_(std::move(loop)),
+        venue_(options.plan, index),
+        dialer_(std::move(dialer)),
+        copies_(*loop_, dialer_, {}),
+        stand_{*loop_, loop_->now(), venue_, dialer_, copies_} {
+    for (std::size_t i = index; i < options.connections; i += options.cores.size()) {
+      audience::ClientDriver& seat =
+          *seats_.emplace_back(std::make_unique<audience::ClientDriver>(stand_, seats_.size()));
+      auto ticker =
+          std::make_unique<Ticker>(venue_, seat, rendition_of(i, options.plan.ladder), options, sample_);
+      tickers_.push_back(ticker.get());
+      seat.start_client(std::move(ticker));
+    }
+    thread_ = std::jthread([this, core = options.cores[index]] {
+      pin_this_thread({core});
+      send_what_is_due();
+      spin();
+    });
+  }
+
+  ~Thread() { loop_->stop(); }
+
+  void pace(double ticks_per_second, std::size_t connections) {
+    loop_->post([this, ticks_per_second, connections] {
+      rate_ = ticks_per_second;
+      active_ = std::min(connections, seats_.size());
+    });
+  }
+
+  Sample take_sample() {
+    std::promise<Sample> promise;
+    std::future<Sample> future = promise.get_future();
+    loop_->post([this, sample = std::make_shared<std::promise<Sample>>(std::move(promise))] {
+      const Duration now = stand_.now();
+      for (const Ticker* ticker : tickers_)
+        sample_.longest_open = std::max(sample_.longest_open, ticker->open_for(now));
+      sample_.tally = std::exchange(venue_.tally, {});
+      sample_.busiest_thread = std::exchange(busy_time_, {});
+      sample->set_value(std::exchange(sample_, {}));
+    });
+    return future.get();
+  }
+
+ private:
+  // On loopback a thread that slept would be woken by the edge's own core, which costs that more than a small
+  // reply does. A viewer on another machine costs it no such thing.
+  void spin() {
+    while (!loop_->context().stopped()) {
+      const Instant began = loop_->now();
+      if (loop_->context().poll_one() > 0) busy_time_ += loop_->now() - began;
+    }
+  }
+
+  void send_what_is_due() {
+    const Duration now = stand_.now();
+    stand_.wheel.turn(now, [&](std::size_t id, Duration /*due*/) { seats_[id]->step(now); });
+    const Duration since = std::exchange(paced_at_, now);
+    for (owed_ += rate_ * to_seconds(now - since); owed_ >= 1 && active_ > 0; --owed_) {
+      turn_ = (turn_ + 1) % active_;
+      tickers_[turn_]->add_tick(now);
+      seats_[turn_]->step(now);
+    }
+    timer_ = loop_->after(kPacingStep, [this] { send_what_is_due(); });
+  }
+
+  std::unique_ptr<net::Loop> loop_;
+  audience::SharedState venue_;
+  audience::Dialer dialer_;
+  audience::Copies copies_;
+  audience::Stand stand_;
+  Sample sample_;
+  std::vector<std::unique_ptr<audience::ClientDriver>> seats_;
+  std::vector<Ticker*> tickers_;
+
+  double rate_ = 0;
+  double owed_ = 0;
+  std::size_t active_ = 0;
+  std::size_t turn_ = 0;
+  Duration paced_at_{};
+  Duration busy_time_{};
+  Handle timer_;
+  std::jthread thread_;  // Last, so that it ends before the rest goes.
+};
+
+Load::Load(Options options) : options_(std::move(options)) {
+  options_.cores.resize(std::min(options_.cores.size(), options_.connections));
+}
+
+Load::~Load() = default;
+
+Result<std::unique_ptr<Load>> Load::start(Options options) {
+  std::unique_ptr<Load> load(new Load(std::move(options)));
+  for (std::size_t index = 0; index < load->options_.cores.size(); ++index) {
+    auto loop = std::make_unique<net::Loop>();
+    auto dialer = audience::Dialer::make(*loop, load->options_.plan.tls_authority, index);
+    if (!dialer) return fail(dialer.error());
+    load->threads_.push_back(
+        std::make_unique<Thread>(std::move(loop), std::move(*dialer), load->options_, index));
+  }
+  return load;
+}
+
+void Load::pace(double ticks_per_second, std::size_t connections) {
+  const std::size_t count = threads_.size();
+  for (const auto& thread : threads_) {
+    thread->pace(ticks_per_second / static_cast<double>(count), (connections + count - 1) / count);
+  }
+}
+
+Sample Load::take_sample() {
+  Sample all;
+  for (const auto& thread : threads_) all.merge(thread->take_sample());
+  return all;
+}
+
+}  // namespace tidewave::bench
