@@ -56,6 +56,7 @@ struct ListedSegment {
   std::vector<ListedKey> init_keys;
   std::vector<ListedKey> keys;
   std::vector<timeline::Marker> markers;
+  bool gap = false;  // Marked with EXT-X-GAP: a file under its name, if there is any, is not media.
 };
 
 // A media playlist, or its newer part. Never empty.
@@ -79,6 +80,7 @@ struct OfferedRendition {
   std::uint64_t bandwidth = 0;  // Variants only.
   std::string family;           // Variants only. As in timeline::Variant.
   std::string group;            // Alternatives only. As a variant names it, such as AUDIO="main".
+  std::string ladder;           // Variants only. As in timeline::Variant.
 
   bool operator==(const OfferedRendition&) const = default;
 };

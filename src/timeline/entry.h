@@ -39,6 +39,8 @@ struct Object {
   std::uint32_t size = 0;
   Format format = Format::kTs;
   std::uint8_t holders = 0;  // Bit i: origin i had synced the bytes when they were published.
+  // Equal for media that a player's demuxer takes as one stream (hls/signature.h). Zero: unknown.
+  std::uint32_t signature = 0;
 
   // Where the bytes were first stored is no part of what they are.
   bool operator==(const Object& other) const { return digest == other.digest && format == other.format; }
@@ -78,6 +80,9 @@ struct Marker {
   // its own segment has slid out. A later line with the same `id` replaces this time.
   std::optional<WallTime> until;
   std::string id;
+
+  // Tells a date range that has been passed on from a new one, or from one with a new `until`.
+  std::uint64_t checksum() const;
 };
 
 // Fixed for an event's life. All events of a channel have the same delta.
@@ -107,8 +112,10 @@ struct Variant {
   TrackId track = 0;
   std::uint64_t bandwidth = 0;
   std::string attributes;  // All of them, BANDWIDTH too.
-  // Variants with equal text here can stand in for each other: the same groups and kinds of codec.
+  // Equal for variants with the same groups and kinds of codec. A shortened master keeps one of each.
   std::string family;
+  // Equal for variants whose segments may be listed in place of each other's, as far as the master tells.
+  std::string ladder;
 
   bool operator==(const Variant&) const = default;
 };
@@ -168,6 +175,10 @@ struct AddStandIn {
   // The track whose segment of this number is listed instead. None: the entry is an EXT-X-GAP.
   std::optional<TrackId> source;
   Duration duration{};  // Of a gap.
+  // The packager listed it with EXT-X-GAP, and with this date and these markers.
+  bool declared = false;
+  std::optional<WallTime> date;
+  std::vector<Marker> markers;
 };
 
 // Puts a discontinuity before `number` in every track. No track may have reached that number.

@@ -4,6 +4,11 @@
 
 namespace tidewave::timeline {
 
+std::uint64_t Marker::checksum() const {
+  return Digest::of(line).prefix() +
+         static_cast<std::uint64_t>(until.value_or(WallTime()).time_since_epoch().count());
+}
+
 Duration Policy::effective_hold_back() const {
   return std::max<Duration>(hold_back, 3 * std::chrono::seconds(target_duration));
 }
