@@ -23,6 +23,7 @@ void add_roles(CLI::App& app) {
   add_role(app, config::Role::kOrigin, "Run one origin, which takes uploads and stores them");
   add_role(app, config::Role::kShield, "Run one shield, which stands between edges and origins");
   add_role(app, config::Role::kEdge, "Run one edge, which serves viewers");
+  add_role(app, config::Role::kRouter, "Run one router, which sends newcomers to edges with room");
 }
 
 const Registration kRegistration{Section::kRun, add_roles};

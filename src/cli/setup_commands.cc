@@ -53,6 +53,8 @@ void add_init(CLI::App& app) {
   add_number("--origins", arguments->origins, "Origins; always 3", 0, 1000)->capture_default_str();
   add_number("--shields", cluster.shields, "Shields", 1, 1000)->capture_default_str();
   add_number("--edges", cluster.edges, "Edges", 1, 20'000)->capture_default_str();
+  add_number("--routers", cluster.routers, "Routers, which send newcomers to edges with room", 0, 1000)
+      ->capture_default_str();
   add_number("--sites", cluster.sites, "Sites to split the edges into", 1, 20'000)->capture_default_str();
   add_number("--base-port", cluster.base_port, "The first port; 0 picks free ones", 0, 65535)
       ->capture_default_str();

@@ -8,7 +8,7 @@
 namespace tidewave::config {
 
 std::string_view to_string(Role role) {
-  constexpr std::string_view kNames[] = {"origin", "shield", "edge"};
+  constexpr std::string_view kNames[] = {"origin", "shield", "edge", "router"};
   return kNames[static_cast<std::size_t>(role)];
 }
 

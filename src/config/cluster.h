@@ -14,11 +14,20 @@
 #include "base/fleet.h"
 #include "base/result.h"
 #include "config/admin_key.h"
+#include "overload/directory.h"
 
 namespace tidewave::config {
 
-enum class Role : std::uint8_t { kOrigin, kShield, kEdge };
-inline constexpr Role kRoles[] = {Role::kOrigin, Role::kShield, Role::kEdge};
+enum class Role : std::uint8_t { kOrigin, kShield, kEdge, kRouter };
+inline constexpr Role kRoles[] = {Role::kOrigin, Role::kShield, Role::kEdge, Role::kRouter};
+
+inline bool faces_viewers(Role role) {
+  return role == Role::kEdge || role == Role::kRouter;
+}
+// A router presents the edges' token.
+inline Role token_role(Role role) {
+  return role == Role::kRouter ? Role::kEdge : role;
+}
 
 std::string_view to_string(Role role);
 std::optional<Role> role_named(std::string_view name);
@@ -44,6 +53,9 @@ struct NodeConfig {
   std::optional<Address> advertise;  // Replaces address(), when a relay or NAT stands in between.
   std::filesystem::path data_dir;    // Origins only. Give it to Cluster::resolve().
   Values settings;                   // These override the role's.
+
+  std::string public_url;        // Edges only. Where redirects to this edge point.
+  std::string floating_address;  // Edges and routers. Another machine takes it over when this node fails.
 
   // Where this node is called in its role: by other nodes, or by viewers if it is an edge.
   Address address() const;
@@ -89,8 +101,10 @@ struct Cluster {
   Values channel_defaults;
   std::map<std::string, Values> channels;
   std::vector<NodeConfig> nodes;
+  std::map<std::string, overload::SiteSettings> sites;
 
   Fleet fleet() const;
+  overload::Directory directory() const;
   Result<const NodeConfig*> find(std::string_view name) const;
   NodeList all() const;
   NodeList with_role(Role role) const { return only(all(), role); }

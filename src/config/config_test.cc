@@ -139,7 +139,7 @@ TEST(Config, AMistakeNamesTheFileTheLineTheSettingAndTheCure) {
       {"\"e1\"", "\"e0\"", "e0 already has the name e0"},
       {"\"e1\"", "\"../e\"", "`name` must be 1 to 64 letters"},
       {"\"b\"", "\"./a\"", "choose another `data_dir`"},
-      {"\"shield\"", "\"relay\"", R"(`role` must be "origin", "shield" or "edge")"},
+      {"\"shield\"", "\"relay\"", R"(`role` must be "origin", "shield", "edge" or "router")"},
       {"port = 10", "port = 10\ndrained = true", R"(no [[node]] in service has role = "shield")"},
       {"\\[::1\\]:99", "somewhere", "`advertise` must be a host and a port"},
       {"ingest = .*", "ingest = \"secret\"", "c.toml:14: `ingest` must be the token's SHA-256"},

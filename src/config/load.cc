@@ -5,6 +5,7 @@
 #include "config/cluster.h"
 #include "config/files.h"
 #include "config/schema.h"
+#include "config/sites.h"
 #include "config/toml_reader.h"
 
 namespace tidewave::config {
@@ -20,7 +21,7 @@ TokenCheck read_token_check(TableReader& table, const std::string& key) {
 
 void read_token_checks(TableReader table, Cluster& cluster) {
   for (const Role role : kRoles) {
-    cluster.node_tokens[role] = read_token_check(table, std::string(to_string(role)));
+    cluster.node_tokens[role] = read_token_check(table, std::string(to_string(token_role(role))));
   }
   cluster.ingest_token = read_token_check(table, "ingest");
   table.finish();
@@ -65,13 +66,14 @@ NodeConfig read_node(TableReader& table) {
   NodeConfig node;
   node.name = read_name(table, "name");
   const auto role = role_named(table.text("role"));
-  if (!role) table.reject("role", R"(`role` must be "origin", "shield" or "edge")");
+  if (!role) table.reject("role", R"(`role` must be "origin", "shield", "edge" or "router")");
   node.role = role.value_or(Role::kEdge);
   node.host = table.text("host", node.host);
   if (!is_host_name(node.host))
     table.reject("host", "`host` must be a host name or an IP address, with no port");
   read_ports(table, node);
   node.advertise = read_advertised(table);
+  read_public_names(table, node);
   if (node.role == Role::kEdge) node.site = read_name(table, "site");
   if (node.role == Role::kShield) node.drained = table.flag("drained", false);
   if (node.role == Role::kOrigin) node.data_dir = table.text("data_dir");
@@ -88,6 +90,9 @@ class Claims {
       const std::uint16_t port = node.*field.member;
       if (port != 0) claim(table, node, field.name, fmt::format("port {} of {}", port, node.host));
     }
+    if (node.role == Role::kEdge && !node.floating_address.empty())
+      claim(table, node, "floating_address",
+            fmt::format("address {}, port {}", node.floating_address, node.port));
     if (node.role != Role::kOrigin) return;
     claim(table, node, "data_dir",
           fmt::format("folder {} of {}", (node.data_dir / "").lexically_normal().string(), node.host));
@@ -157,6 +162,7 @@ Result<Cluster> parse(const std::filesystem::path& file, std::string text) {
   read_settings_tables(root, cluster);
   read_token_checks(root.table("token_checksums"), cluster);
   read_nodes(root, cluster);
+  read_sites(root, cluster);
   root.finish();
   check_counts(root, cluster);
   if (!toml->outcome) return fail(toml->outcome.error());

@@ -5,6 +5,7 @@
 
 #include "config/cluster.h"
 #include "config/files.h"
+#include "config/sites.h"
 
 namespace tidewave::config {
 namespace {
@@ -31,6 +32,7 @@ std::string lines(const Values& values) {
 std::string settings_tables(const Cluster& cluster) {
   std::string text = "\n# Settings for all nodes of a role. A [[node]] table can override any of them.\n";
   for (const auto& [role, values] : cluster.settings) {
+    if (role == Role::kRouter && cluster.with_role(role).empty()) continue;
     text += fmt::format("[{}]\n{}\n", to_string(role), lines(values));
   }
   text += "# Settings for all channels. A [channels.NAME] table can override any of them.\n";
@@ -45,7 +47,7 @@ std::string token_table(const Cluster& cluster) {
   std::string text =
       "\n# With these a node can recognise a token that it does not hold.\n[token_checksums]\n";
   for (const Role role : kRoles) {
-    text += line(to_string(role), cluster.node_tokens.at(role).digest.hex());
+    if (token_role(role) == role) text += line(to_string(role), cluster.node_tokens.at(role).digest.hex());
   }
   return text + line("ingest", cluster.ingest_token.digest.hex());
 }
@@ -59,6 +61,8 @@ std::string to_toml(const NodeConfig& node) {
   for (const PortField& field : kPortFields) {
     if (node.*field.member != 0) text += line(field.name, std::int64_t{node.*field.member});
   }
+  if (!node.public_url.empty()) text += line("public_url", node.public_url);
+  if (!node.floating_address.empty()) text += line("floating_address", node.floating_address);
   if (node.drained) text += line("drained", true);
   if (node.advertise) text += line("advertise", to_string(*node.advertise));
   if (node.role == Role::kOrigin) text += line("data_dir", node.data_dir.string());
@@ -72,7 +76,7 @@ Result<> save(const Cluster& cluster) {
   text += line("id", cluster.id) + line("mutual_tls", cluster.mutual_tls);
   if (cluster.format != kFirstFormat) text += line("format", std::int64_t{cluster.format});
   text += line("admin_public_key", cluster.admin_key.hex());
-  text += settings_tables(cluster) + token_table(cluster);
+  text += settings_tables(cluster) + sites_to_toml(cluster) + token_table(cluster);
   for (const NodeConfig& node : cluster.nodes) text += to_toml(node);
   return write_file(cluster.file, text);
 }

@@ -1,6 +1,7 @@
 #include "config/schema.h"
 
 #include "config/host_settings.h"
+#include "config/router_settings.h"
 #include "config/units.h"
 #include "edge/settings.h"
 #include "ingest/settings.h"
@@ -69,6 +70,7 @@ class Lister final : public SettingVisitor {
 Schema role_schema(Role role) {
   if (role == Role::kOrigin) return schema_of<HostSettings, HttpsSettings, origin::Settings>();
   if (role == Role::kShield) return schema_of<HostSettings, shield::Settings>();
+  if (role == Role::kRouter) return schema_of<HostSettings, HttpsSettings, RouterSettings>();
   return schema_of<HostSettings, HttpsSettings, edge::Settings>();
 }
 

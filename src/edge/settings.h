@@ -11,6 +11,9 @@
 
 namespace tidewave::edge {
 
+// Succeeds if `text` is empty, or a URL that a path can follow. The error names `setting`.
+Result<> check_base_url(std::string_view setting, std::string_view text);
+
 struct Settings {
   std::int64_t loops = 0;
   std::int64_t max_viewers = 0;
@@ -42,12 +45,16 @@ struct Settings {
 struct ChannelSettings {
   bool require_entry = false;
   Duration session_lifetime = 24h;
+  std::int64_t max_sites = 0;
 
   void describe(SettingVisitor& pending) {
     pending.flag("require_entry", require_entry,
                  "Admits only viewers who bring a signed entry, as `tidewave entry` makes.");
     pending.duration("session_lifetime", session_lifetime, {1s, 366 * 24h},
                      "How long a session works after its master playlist was served.");
+    pending.number("max_sites", max_sites, {0, 10'000},
+                   "Redirects keep the channel's viewers to this many sites while those have room, so that "
+                   "fewer edges fetch it. 0 is no limit.");
   }
 };
 

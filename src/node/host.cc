@@ -27,7 +27,7 @@ const metrics::GaugeDef kReloadFailed{
     "tidewave_reload_failed", "1 if the last reload failed, so that an older configuration is in force."};
 
 using Starter = Started (*)(Host&, const Setup&);
-constexpr Starter kStarters[] = {start_origin, start_shield, start_edge};
+constexpr Starter kStarters[] = {start_origin, start_shield, start_edge, start_router};
 
 // What a running process cannot change about itself.
 auto fixed_part(const Setup& setup) {

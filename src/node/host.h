@@ -67,6 +67,7 @@ using Started = Result<std::unique_ptr<Service>>;
 Started start_origin(Host& host, const Setup& setup);
 Started start_shield(Host& host, const Setup& setup);
 Started start_edge(Host& host, const Setup& setup);
+Started start_router(Host& host, const Setup& setup);
 
 // Runs one node until it is told to stop.
 Result<> run(config::Role role, const std::filesystem::path& file, std::string_view name);

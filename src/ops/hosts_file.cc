@@ -1,7 +1,9 @@
 #include "ops/hosts_file.h"
 
 #include "base/text.h"
+#include "config/sites.h"
 #include "config/toml_reader.h"
+#include "edge/settings.h"
 #include "ops/placement.h"
 
 namespace tidewave::ops {
@@ -12,16 +14,20 @@ using config::TableReader;
 
 constexpr int kMostNodes = 50'000;
 
+bool is_base_url(std::string_view url) {
+  return edge::check_base_url("", url).has_value();
+}
+
 std::vector<std::string> read_names(TableReader& table, std::string_view key,
-                                    bool (*is_valid)(std::string_view)) {
+                                    bool (*is_valid)(std::string_view),
+                                    std::string_view rule = "have only letters, digits, dots and dashes") {
   std::vector<std::string> names;
   for (const std::string& pattern : table.texts(key)) {
     const auto expanded = expand_range(pattern);
     if (!expanded) {
       table.reject(key, fmt::format("`{}`: {}", key, expanded.error().message));
     } else if (!is_valid(expanded->front())) {
-      table.reject(
-          key, fmt::format(R"(`{}`: "{}" must have only letters, digits, dots and dashes)", key, pattern));
+      table.reject(key, fmt::format(R"(`{}`: "{}" must {})", key, pattern, rule));
     } else if (names.size() < kMostNodes) {
       names.insert(names.end(), expanded->begin(), expanded->end());
     }
@@ -34,6 +40,8 @@ void read_group(TableReader& table, Placement& placement, config::Cluster& clust
   const auto hosts = read_names(table, "names", config::is_host_name);
   auto sites = read_names(table, "sites", config::is_plain_name);
   if (sites.empty()) sites.emplace_back("site-0");
+  const auto addresses = read_names(table, "floating_addresses", config::is_ip_address, "be an IP address");
+  const auto urls = read_names(table, "public_urls", is_base_url, "be an http or https URL");
   std::map<Role, std::int64_t> counts;
   for (const Role role : config::kRoles)
     counts[role] = table.number(fmt::format("{}s", to_string(role)), {0, 10'000}, 0);
@@ -41,7 +49,16 @@ void read_group(TableReader& table, Placement& placement, config::Cluster& clust
   if (hosts.empty())
     table.reject("names", R"(`names` is missing from this table; add names = ["a.example.net"])");
 
+  // Floating addresses go to the table's edges in turn, or to its routers if it has no edges.
+  const Role floating = counts[Role::kEdge] > 0 ? Role::kEdge : Role::kRouter;
+  if (!addresses.empty() && addresses.size() != hosts.size() * counts[floating])
+    return table.reject("floating_addresses",
+                        fmt::format("`floating_addresses` must have one for each {}", to_string(floating)));
+  if (!urls.empty() && urls.size() != hosts.size() * counts[Role::kEdge])
+    return table.reject("public_urls", "`public_urls` must have one for each edge");
+
   std::size_t edges = 0;
+  auto address = addresses.begin();
   for (const std::string& host : hosts) {
     for (const auto& [role, count] : counts) {
       for (int i = 0; i < count; ++i) {
@@ -49,6 +66,8 @@ void read_group(TableReader& table, Placement& placement, config::Cluster& clust
           return table.reject("names", "a cluster has at most 50,000 nodes");
         auto node = placement.place(role, host, role == Role::kEdge ? sites[edges++ % sites.size()] : "");
         if (!node) return table.reject("names", node.error().message);
+        if (role == floating && address != addresses.end()) node->floating_address = *address++;
+        if (role == Role::kEdge && !urls.empty()) node->public_url = urls[edges - 1];
         if (count > 1) share_cores(*node, cluster);
         confine_to_loopback_host(*node);
         cluster.nodes.push_back(std::move(*node));
@@ -101,6 +120,7 @@ Result<config::Cluster> read_hosts_file(const std::filesystem::path& file) {
   Placement placement(cluster, root.number("base_port", {1, 65535}, kDefaultBasePort),
                       root.flag("tls", false));
   for (TableReader& group : root.tables("hosts")) read_group(group, placement, cluster);
+  read_sites(root, cluster);
   root.finish();
   check_counts(root, cluster);
   if (!toml->outcome) return fail(toml->outcome.error());

@@ -20,8 +20,10 @@ using config::Role;
 
 Result<> place_nodes(Cluster& cluster, const InitOptions& options, int base_port) {
   Placement placement(cluster, base_port, options.tls);
-  for (const auto& [role, count] :
-       {std::pair{Role::kOrigin, 3}, {Role::kShield, options.shields}, {Role::kEdge, options.edges}}) {
+  for (const auto& [role, count] : {std::pair{Role::kOrigin, 3},
+                                    {Role::kShield, options.shields},
+                                    {Role::kEdge, options.edges},
+                                    {Role::kRouter, options.routers}}) {
     for (int i = 0; i < count; ++i) {
       auto node = placement.place(role, "127.0.0.1", fmt::format("site-{}", i * options.sites / count));
       if (!node) return fail(node.error());
@@ -35,7 +37,8 @@ Result<std::uint16_t> choose_base_port(const InitOptions& options) {
   if (options.base_port != 0) return options.base_port;
   constexpr int kRoomToGrow = 16;
   const int ports_per_node = options.tls ? 3 : 2;
-  return find_free_ports(3 + (3 + options.shields + options.edges) * ports_per_node + kRoomToGrow);
+  return find_free_ports(3 + (3 + options.shields + options.edges + options.routers) * ports_per_node +
+                         kRoomToGrow);
 }
 
 // Writes a placed cluster into an empty folder, and reads it back as a node would.
@@ -65,9 +68,9 @@ nlohmann::ordered_json describe(const Cluster& cluster, const NodeConfig& node) 
                               {"admin_url", url_of(node, node.admin_port)},
                               {"command", node_command(cluster, node)}};
   if (node.role == Role::kOrigin) json["data_dir"] = cluster.resolve(node.data_dir);
-  if (node.role == Role::kEdge) json["site"] = node.site;
+  if (faces_viewers(node.role)) json["site"] = node.site;
   if (node.tls_port != 0)
-    json[node.role == Role::kEdge ? "tls_url" : "ingest_tls_url"] = url_of(node, node.tls_port);
+    json[faces_viewers(node.role) ? "tls_url" : "ingest_tls_url"] = url_of(node, node.tls_port);
   return json;
 }
 
@@ -76,9 +79,10 @@ nlohmann::ordered_json describe(const Cluster& cluster, const NodeConfig& node) 
 Result<Cluster> init(const InitOptions& options) {
   Cluster cluster{.settings = options.settings,
                   .channel_defaults = options.channel_defaults,
-                  .channels = options.channels};
+                  .channels = options.channels,
+                  .sites = options.site_settings};
   for (const Role role : config::kRoles) cluster.settings.try_emplace(role);
-  cluster.settings[Role::kEdge].try_emplace("loops", 1);
+  for (const Role role : {Role::kEdge, Role::kRouter}) cluster.settings[role].try_emplace("loops", 1);
   return choose_base_port(options)
       .and_then([&](int base_port) { return place_nodes(cluster, options, base_port); })
       .and_then([&] { return create(cluster, options.dir, write_node_list); });

@@ -13,14 +13,16 @@ struct InitOptions {
   std::filesystem::path dir;  // May exist, empty.
   int shields = 2;
   int edges = 2;
+  int routers = 0;
   int sites = 1;                // Edges are split into equal runs, named site-0, site-1 and so on.
   std::uint16_t base_port = 0;  // 0 picks a run of ports that is free now.
-  bool tls = false;             // Edges and origins also serve HTTPS.
+  bool tls = false;             // Edges, routers and origins also serve HTTPS.
 
   // As in the file. They are checked.
   std::map<config::Role, config::Values> settings;
   config::Values channel_defaults;
   std::map<std::string, config::Values> channels;
+  std::map<std::string, overload::SiteSettings> site_settings;
 };
 
 // On this machine, with nodes named origin-0, shield-0, edge-0 and so on. Also writes nodes.json.

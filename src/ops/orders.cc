@@ -38,6 +38,7 @@ std::vector<NodeList> restart_rounds(const NodeList& nodes) {
     for (const NodeConfig* node : only(nodes, role)) rounds.push_back({node});
   };
   one_at_a_time(Role::kShield);
+  one_at_a_time(Role::kRouter);
   const std::size_t first_edge_round = rounds.size();
   std::map<std::string, std::size_t> taken_by_site;
   for (const NodeConfig* node : only(nodes, Role::kEdge)) {

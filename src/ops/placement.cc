@@ -37,7 +37,7 @@ Result<NodeConfig> Placement::place(Role role, const std::string& host, const st
 }
 
 void share_cores(NodeConfig& node, const config::Cluster& cluster) {
-  if (node.role == Role::kEdge && !cluster.settings.at(Role::kEdge).contains("loops"))
+  if (faces_viewers(node.role) && !cluster.settings.at(node.role).contains("loops"))
     node.settings["loops"] = 1;
 }
 

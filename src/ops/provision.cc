@@ -97,9 +97,12 @@ Result<> write_host_folder(const Cluster& cluster, const std::string& host, cons
   };
   auto done = config::write_file(folder / kHostFile, host + "\n");
   if (done) done = copy_file(cluster.file, folder / "cluster.toml", Access::kEveryone);
+  std::set<std::string> needed;
+  for (const Role role : machine.roles)
+    std::ranges::copy(secrets_of(role), std::inserter(needed, needed.end()));
   for (const Role role : config::kRoles) {
     for (const std::string& name : secrets_of(role)) {
-      if (!machine.roles.contains(role))
+      if (!needed.contains(name))
         fs::remove(folder / "secrets" / name);
       else if (done)
         done = hand_over(name, Access::kOwner);
@@ -116,7 +119,7 @@ Result<> write_host_folder(const Cluster& cluster, const std::string& host, cons
 
 std::vector<std::string> secrets_of(Role role) {
   std::vector<std::string> names{secret::node_token(role)};
-  if (role == Role::kEdge) {
+  if (faces_viewers(role)) {
     for (const auto name : {secret::kSessionKeys, secret::kEntryKeys, secret::kTicketKeys})
       names.emplace_back(name);
   }

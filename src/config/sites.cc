@@ -1,0 +1,132 @@
+#include "config/sites.h"
+
+#include <arpa/inet.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "edge/settings.h"
+
+namespace tidewave::config {
+namespace {
+
+bool is_network(std::string_view text) {
+  const bool has_length = text.find('/') != std::string_view::npos;
+  const std::string_view address = take_until(text, '/');
+  const unsigned longest = address.find(':') == std::string_view::npos ? 32 : 128;
+  return is_ip_address(address) && (!has_length || parse_number<unsigned>(text).value_or(-1) <= longest);
+}
+
+std::string read_url(TableReader& table, std::string_view key) {
+  std::string url = table.text(key, "");
+  if (url.ends_with('/')) url.pop_back();
+  if (const Result<> valid = edge::check_base_url(key, url); !valid) table.reject(key, valid.error().message);
+  return url;
+}
+
+std::optional<std::vector<std::string>> read_overflow(TableReader& table, const overload::Directory& known) {
+  if (!table.has("overflow")) return std::nullopt;
+  const toml::array* list = table.find("overflow")->as_array();
+  auto names = list != nullptr && list->empty() ? std::vector<std::string>() : table.texts("overflow");
+  for (const std::string& name : names) {
+    if (!known.contains(name)) table.reject("overflow", fmt::format(R"(no edge has site = "{}")", name));
+  }
+  return names;
+}
+
+bool is_loopback(std::string_view host) {
+  return host.starts_with("127.") || host == "::1" || host == "localhost";
+}
+
+bool is_on_one_machine(const Cluster& cluster) {
+  NodeList nodes = cluster.all();
+  std::erase_if(nodes, [](const NodeConfig* node) { return !faces_viewers(node->role); });
+  return std::ranges::all_of(nodes, is_loopback, &NodeConfig::host) ||
+         std::ranges::all_of(nodes, [&](const NodeConfig* node) { return node->host == nodes[0]->host; });
+}
+
+void check_routers_reach_sites(TableReader& root, const Cluster& cluster) {
+  if (cluster.with_role(Role::kRouter).empty()) return;
+  for (const auto& [name, site] : cluster.directory()) {
+    if (!site.settings.url.empty() || std::ranges::any_of(site.edges, &overload::EdgeListing::has_own_name))
+      continue;
+    root.reject("sites",
+                fmt::format("routers have no name under which to send viewers to site {0}; set `url` "
+                            "in [sites.{0}], or give its edges floating addresses or public URLs",
+                            name));
+  }
+}
+
+}  // namespace
+
+bool is_ip_address(std::string_view text) {
+  in6_addr parsed{};
+  const std::string address(text);
+  return address.find('\0') == std::string::npos && (inet_pton(AF_INET, address.c_str(), &parsed) == 1 ||
+                                                     inet_pton(AF_INET6, address.c_str(), &parsed) == 1);
+}
+
+void read_public_names(TableReader& table, NodeConfig& node) {
+  if (node.role == Role::kEdge) node.public_url = read_url(table, "public_url");
+  if (!faces_viewers(node.role)) return;
+  node.floating_address = table.text("floating_address", "");
+  if (!node.floating_address.empty() && !is_ip_address(node.floating_address))
+    table.reject("floating_address", "`floating_address` must be an IP address, with no port");
+}
+
+void read_sites(TableReader& root, Cluster& cluster) {
+  const overload::Directory known = cluster.directory();
+  TableReader tables = root.table("sites");
+  for (const std::string& name : tables.table_keys()) {
+    TableReader table = tables.table(name);
+    if (!known.contains(name))
+      tables.reject(name, fmt::format(R"(no edge has site = "{}"; remove this table, or add one)", name));
+    const auto& site =
+        cluster.sites[name] = {read_url(table, "url"), table.texts("networks"), read_overflow(table, known)};
+    for (const std::string& network : site.networks) {
+      if (is_network(network)) continue;
+      table.reject("networks",
+                   fmt::format(R"("{}" is not a network like "192.0.2.0/24" or "2001:db8::/32")", network));
+    }
+    table.finish();
+  }
+  tables.finish();
+  check_routers_reach_sites(root, cluster);
+}
+
+std::string sites_to_toml(const Cluster& cluster) {
+  const auto list = [](const std::vector<std::string>& items) {
+    return items.empty() ? "[]" : fmt::format("[\"{}\"]", fmt::join(items, "\", \""));
+  };
+  std::string text;
+  for (const auto& [name, site] : cluster.sites) {
+    text += fmt::format("\n[sites.\"{}\"]\n", name);
+    if (!site.url.empty()) text += fmt::format("url = \"{}\"\n", site.url);
+    if (!site.networks.empty()) text += fmt::format("networks = {}\n", list(site.networks));
+    if (site.overflow) text += fmt::format("overflow = {}\n", list(*site.overflow));
+  }
+  return text;
+}
+
+// An edge's own host name is given out only on one machine. Between machines, a viewer who was sent to it
+// would have no other address to try when that edge dies.
+overload::Directory Cluster::directory() const {
+  const bool one_machine = is_on_one_machine(*this);
+  overload::Directory directory;
+  for (const NodeConfig* node : with_role(Role::kEdge)) {
+    overload::EdgeListing edge{node->name, node->public_url, node->floating_address,
+                               false,      node->port,       node->tls_port};
+    if (one_machine && !edge.has_own_name() && !node->advertise) {
+      edge.host = node->host;
+      edge.on_this_machine = true;
+    }
+    directory[node->site].edges.push_back(std::move(edge));
+  }
+  for (const auto& [name, settings] : sites) {
+    if (const auto site = directory.find(name); site != directory.end()) site->second.settings = settings;
+  }
+  return directory;
+}
+
+}  // namespace tidewave::config

@@ -1,0 +1,42 @@
+// Where viewers can be sent: the sites, their edges, and the names by which viewers reach them.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tidewave::overload {
+
+// One [sites.NAME] table.
+struct SiteSettings {
+  std::string url;                    // A name with the addresses of all its edges.
+  std::vector<std::string> networks;  // Routers send viewers from these here first.
+  // The sites that take its newcomers when it is full, in order. No value: all, by their free places.
+  std::optional<std::vector<std::string>> overflow;
+
+  bool operator==(const SiteSettings&) const = default;
+};
+
+// How viewers reach one edge. With neither `url` nor `host`, only through its site's name.
+struct EdgeListing {
+  std::string name;
+  std::string url;   // Wins over the rest.
+  std::string host;  // A floating address, or the machine's own name if the cluster has just one.
+  bool on_this_machine = false;
+  std::uint16_t port = 0;
+  std::uint16_t tls_port = 0;
+
+  bool has_own_name() const { return !url.empty() || !host.empty(); }
+};
+
+struct SiteListing {
+  SiteSettings settings;
+  std::vector<EdgeListing> edges;
+};
+
+// By the site's name.
+using Directory = std::map<std::string, SiteListing, std::less<>>;
+
+}  // namespace tidewave::overload
