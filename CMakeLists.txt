@@ -35,8 +35,6 @@ target_compile_options(shim PRIVATE -fno-sanitize=all)
 target_link_options(shim PRIVATE -fno-sanitize=all)
 set_target_properties(shim PROPERTIES PREFIX "")
 
-include(cmake/assets.cmake)
-
 # Each folder, then the folders that it may include.
 tidewave_folder(src/base)
 tidewave_folder(src/hls base)
@@ -54,14 +52,21 @@ tidewave_folder(src/node ops)
 tidewave_folder(tools/audience hls net)
 tidewave_folder(tools/rehearse audience ops cache)
 tidewave_folder(tools/bench rehearse)
-target_sources(tidewave_base PRIVATE ${TIDEWAVE_ASSETS_SOURCE})
-add_dependencies(tidewave_base shim)
-set_source_files_properties(src/node/host.cc src/cli/main.cc
+include(cmake/assets.cmake)
+set_source_files_properties(src/node/host.cc src/cli/commands.cc
   PROPERTIES COMPILE_DEFINITIONS TIDEWAVE_VERSION="${PROJECT_VERSION}")
 
-file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
-add_executable(tidewave ${cli_sources})
-target_link_libraries(tidewave PRIVATE tidewave_node tidewave_bench)
+# Two programs, which share their way of reading a command line.
+add_library(command_line OBJECT src/cli/commands.cc src/cli/main.cc)
+target_link_libraries(command_line PUBLIC tidewave_base)
+file(GLOB commands CONFIGURE_DEPENDS tools/cli/*_command*.cc)
+add_executable(tidewave-tools ${commands})
+target_link_libraries(tidewave-tools PRIVATE command_line tidewave_node tidewave_bench)
+file(GLOB commands CONFIGURE_DEPENDS src/cli/*.cc)
+list(FILTER commands EXCLUDE REGEX "/(commands|main)\\.cc$")
+add_executable(tidewave ${commands})
+target_link_libraries(tidewave PRIVATE command_line tidewave_node tidewave_ops)
+add_dependencies(tidewave tidewave-tools)
 include(packaging/package.cmake)
 
 if(TIDEWAVE_TESTS)

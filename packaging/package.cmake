@@ -1,7 +1,7 @@
 # What `cmake --install` installs, and the Debian package that `cpack` makes of it.
 include(GNUInstallDirs)
 
-install(TARGETS tidewave)
+install(TARGETS tidewave tidewave-tools)
 install(DIRECTORY monitoring scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tidewave)
 install(DIRECTORY docs journal DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES tests/outside/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/tests/outside)

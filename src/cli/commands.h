@@ -1,4 +1,4 @@
-// How a file in this folder adds its commands to the program:
+// How a file in this folder, or in tools/cli, adds its commands to its program:
 //
 //   void add_commands(CLI::App& app) { app.add_subcommand("name", "What it does")->callback(...); }
 //   const Registration kRegistration{Section::kOperate, add_commands};
@@ -9,6 +9,8 @@
 #include <CLI/CLI.hpp>
 #include <cstdint>
 #include <filesystem>
+#include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -33,5 +35,25 @@ T check(Result<T> result) {
 
 // Adds --config.
 void add_config_option(CLI::App& command, std::filesystem::path& file);
+
+// The reference's section for each command below `parent`, in Markdown.
+std::string command_sections(const CLI::App& parent, const std::string& prefix);
+
+// Runs the registered command that the arguments name, and gives the exit code.
+int run(int argc, char** argv);
+
+// The commands that `tidewave` hands to the program tidewave-tools.
+struct ToolCommand {
+  const char* name;
+  const char* description;
+};
+inline constexpr ToolCommand kRehearse{"rehearse",
+                                       "Play a match with a simulated audience and faults. Exit 0: the "
+                                       "promises held; 1: one broke; 2: no verdict"};
+inline constexpr ToolCommand kBench{"bench",
+                                    "Measure stall-free viewers per edge core, also beside other servers"};
+
+// Runs tidewave-tools in place of this program.
+[[noreturn]] void run_tools(std::vector<std::string> arguments);
 
 }  // namespace tidewave::cli

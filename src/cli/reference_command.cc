@@ -43,18 +43,6 @@ std::string metrics_page() {
   return text;
 }
 
-std::string command_sections(const CLI::App& parent, const std::string& prefix) {
-  std::string text;
-  for (const CLI::App* command : parent.get_subcommands({})) {
-    if (command->get_group().empty()) continue;
-    const std::string name = prefix + " " + command->get_name();
-    text +=
-        fmt::format("\n## `{}`\n\n```text\n{}\n```\n", name, CLI::detail::trim_copy(command->help(prefix)));
-    text += command_sections(*command, name);
-  }
-  return text;
-}
-
 std::string commands_page(const CLI::App& app) {
   return heading("Commands", "commands") +
          "A command exits with 0 on success, 1 on failure and 2 on wrong usage, unless it says otherwise.\n" +
@@ -73,6 +61,7 @@ void add_reference(CLI::App& app) {
     fmt::print("{}", *page == "settings"  ? settings_page()
                      : *page == "metrics" ? metrics_page()
                                           : commands_page(app));
+    if (*page == "commands") run_tools({"reference"});
   });
 }
 

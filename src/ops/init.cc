@@ -108,7 +108,7 @@ std::string url_of(const NodeConfig& node, std::uint16_t port) {
 }
 
 std::vector<std::string> node_command(const Cluster& cluster, const NodeConfig& node) {
-  return {this_program(), std::string(to_string(node.role)), "--config", cluster.file, "--name", node.name};
+  return {daemon_program(), std::string(to_string(node.role)), "--config", cluster.file, "--name", node.name};
 }
 
 }  // namespace tidewave::ops

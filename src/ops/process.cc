@@ -134,6 +134,14 @@ std::filesystem::path this_program() {
   return kPath;
 }
 
+std::filesystem::path tools_program() {
+  return this_program().replace_filename("tidewave-tools");
+}
+
+std::filesystem::path daemon_program() {
+  return this_program() == tools_program() ? this_program().replace_filename("tidewave") : this_program();
+}
+
 Error replace_this_process(const std::vector<std::string>& command) {
   close_descriptors_on_exec();
   execv(command.at(0).c_str(), pointers_to(command).data());

@@ -51,6 +51,9 @@ class Process {
 
 // The running program's absolute path.
 std::filesystem::path this_program();
+// Those of the package's two programs, which lie side by side. Either may be the running one.
+std::filesystem::path daemon_program();
+std::filesystem::path tools_program();
 
 // Runs `command` in place of this program, with the same process id. Returns only if that fails.
 Error replace_this_process(const std::vector<std::string>& command);

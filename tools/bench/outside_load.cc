@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <regex>
 
-#include "base/assets.h"
 #include "config/files.h"
+#include "rehearse/assets.h"
 
 namespace tidewave::bench {
 namespace {
@@ -124,7 +124,7 @@ Result<ops::Process> start_idle_viewers(const Setup& setup, const Method& method
   const std::string script = setup.folder / "idle-viewers.mjs";
   const char* mode = method.measure == Measure::kMemoryHttp2 ? "http2" : "tls12";
   auto viewers =
-      config::write_file(script, asset("bench/idle-viewers.mjs"))
+      config::write_file(script, rehearse::asset("bench/idle-viewers.mjs"))
           .and_then([&] { return write_urls(setup, urls); })
           .and_then([&](const std::string& url_file) {
             return start_client(setup, method,

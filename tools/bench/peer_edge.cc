@@ -7,12 +7,12 @@
 #include <map>
 #include <sstream>
 
-#include "base/assets.h"
 #include "base/text.h"
 #include "bench/contender.h"
 #include "config/files.h"
 #include "net/certificates.h"
 #include "ops/free_ports.h"
+#include "rehearse/assets.h"
 
 namespace tidewave::bench {
 namespace {
@@ -46,7 +46,7 @@ std::string filled_in(std::string_view form, const Values& values) {
 }
 
 Result<> write_configurations(const Setup& setup, const Values& values) {
-  for (const auto& [path, form] : assets()) {
+  for (const auto& [path, form] : rehearse::assets()) {
     std::string_view name = path;
     if (!take_prefix(name, "bench/")) continue;
     if (Result<> written = config::write_file(setup.folder / name, filled_in(form, values)); !written)
@@ -68,7 +68,7 @@ Result<> write_certificates(const Setup& setup) {
 
 Command varnish_command(const std::string& program, const Values& values) {
   Command command{program};
-  std::istringstream words{std::string(asset("bench/varnish.args"))};
+  std::istringstream words{std::string(rehearse::asset("bench/varnish.args"))};
   for (std::string word; words >> word;) {
     if (word == "#") {
       std::getline(words, word);

@@ -2,11 +2,11 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
-#include "base/assets.h"
 #include "base/text.h"
 #include "config/files.h"
 #include "net/loop.h"
 #include "net/transport.h"
+#include "rehearse/assets.h"
 #include "rehearse/servers.h"
 
 namespace tidewave::rehearse {

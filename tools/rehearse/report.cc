@@ -3,8 +3,8 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
-#include "base/assets.h"
 #include "config/files.h"
+#include "rehearse/assets.h"
 
 namespace tidewave::rehearse {
 

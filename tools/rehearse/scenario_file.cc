@@ -1,7 +1,7 @@
 // Reads scenario files. A key that is absent leaves the value that the file's base gave it.
-#include "base/assets.h"
 #include "config/schema.h"
 #include "config/units.h"
+#include "rehearse/assets.h"
 #include "rehearse/step_file.h"
 
 namespace tidewave::rehearse {

@@ -4,10 +4,10 @@
 #include <set>
 #include <thread>
 
-#include "base/assets.h"
 #include "config/files.h"
 #include "config/secrets.h"
 #include "net/descriptor_limit.h"
+#include "rehearse/assets.h"
 #include "rehearse/performer.h"
 
 namespace tidewave::rehearse {

@@ -145,9 +145,7 @@ void add_parts(CLI::App& command, Arguments& arguments) {
 
 void add_commands(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& command = *app.add_subcommand("rehearse",
-                                          "Play a match with a simulated audience and faults. Exit 0: the "
-                                          "promises held; 1: one broke; 2: no verdict");
+  CLI::App& command = *app.add_subcommand(kRehearse.name, kRehearse.description);
   command.add_option("scenario", arguments->scenario,
                      "A file, or a built-in scenario's name (default: the kick-off, sized to this machine)");
   command.add_flag("--list", arguments->list, "Name the built-in scenarios");

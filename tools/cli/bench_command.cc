@@ -58,8 +58,7 @@ void run_bench(const Arguments& arguments) {
 void add_bench(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   bench::Options& options = arguments->options;
-  CLI::App& command =
-      *app.add_subcommand("bench", "Measure stall-free viewers per edge core, also beside other servers");
+  CLI::App& command = *app.add_subcommand(kBench.name, kBench.description);
   const auto add = [&](const char* name, auto& value, const char* type, const char* help) {
     return command.add_option(name, value, help)->type_name(type);
   };
