@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/caller.h"
 #include "base/result.h"
 #include "base/time.h"
 
@@ -29,7 +30,9 @@ struct Request {
   std::string_view target;  // Path and query, as sent.
   std::span<const Header> headers;
   Bytes body;
+  const Caller* caller = nullptr;  // The listed node that sent it. Null for anybody else.
 
+  bool is_from(Role role) const { return caller != nullptr && caller->role == role; }
   std::string_view path() const { return target.substr(0, target.find('?')); }
   // The value of a header, or empty. Names are compared ignoring case.
   std::string_view header(std::string_view name) const;

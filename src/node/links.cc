@@ -8,7 +8,9 @@
 namespace tidewave::node {
 
 Links::Links(net::Loop& loop, const Setup& setup)
-    : loop_(loop), self_(setup.self), settings_(setup.settings<config::HostSettings>()) {}
+    : loop_(loop), self_(setup.self), settings_(setup.settings<config::HostSettings>()) {
+  for (const auto& [role, token] : setup.cluster.node_tokens) role_tokens_[static_cast<Role>(role)] = token;
+}
 
 Result<std::unique_ptr<Links>> Links::open(net::Loop& loop, const Setup& setup) {
   std::unique_ptr<Links> links(new Links(loop, setup));
@@ -41,7 +43,8 @@ Result<> Links::serve_peers(http::Handler& handler) {
   options.limits.idle_time = 2 * net::PooledTransport::kKeptIdleFor;
   // Origins send each other whole segments.
   options.limits.body_size = is_origin ? Call().max_reply_size : std::size_t{4} << 20;
-  return serve(is_origin ? "peer_port" : "port", handler, std::move(options));
+  caller_check_ = std::make_unique<CallerCheck>(handler, role_tokens_);
+  return serve(is_origin ? "peer_port" : "port", *caller_check_, std::move(options));
 }
 
 Result<> Links::serve_admin(http::Handler& handler) {

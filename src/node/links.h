@@ -7,6 +7,7 @@
 
 #include "net/server.h"
 #include "net/tls.h"
+#include "node/caller_check.h"
 #include "node/host.h"
 
 namespace tidewave::node {
@@ -30,6 +31,8 @@ class Links {
   std::shared_ptr<net::TlsServer> tls_server_;
   std::shared_ptr<net::TlsClient> tls_client_;
   std::unique_ptr<Transport> transport_;
+  std::map<Role, TokenCheck> role_tokens_;
+  std::unique_ptr<CallerCheck> caller_check_;
   std::vector<std::unique_ptr<net::Server>> servers_;
 };
 

@@ -12,6 +12,7 @@
 #include "origin/replicator.h"
 #include "origin/scrubber.h"
 #include "origin/upkeep.h"
+#include "overload/check_reports.h"
 
 namespace tidewave::origin {
 namespace {
@@ -43,6 +44,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
           "the origin's name and change its host");
     }
     fleet_ = std::move(fleet);
+    sites_ = SiteDirectory(fleet_);
     settings_ = std::move(settings);
     gateway_.reconfigure(settings_.ingest);
     return {};
@@ -136,9 +138,8 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   static bool is_from_origin(const http::Request& request) { return request.path().starts_with("/peer/"); }
 
   std::optional<http::Response> screen(const http::Request& head) override {
-    const TokenCheck& token = is_from_origin(head) ? fleet_.origin_token : fleet_.shield_token;
-    if (!token.accepts(head))
-      return http::text_response(401, "this needs the token of the calling node's role");
+    if (!head.is_from(is_from_origin(head) ? Role::kOrigin : Role::kShield))
+      return http::text_response(401, "a node of the caller's role may not ask for this");
     if (!replica_) return http::text_response(503, why_not_open().message);
     return std::nullopt;
   }
@@ -174,11 +175,12 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   http::Response answer_shield(const http::Request& request) {
     if (request.path() == cache::kSnapshotPath) return feed_.snapshot();
     if (request.path() != cache::kRefreshPath) return http::text_response(404, "an origin has no such path");
-    const auto query = cache::read_query(request, fleet_.cluster_id);
+    auto query = cache::read_query(request, fleet_.cluster_id);
     if (!query) return http::text_response(400, query.error().message);
     replica_->hear_shield(query->known, query->chain);
     if (const auto joined = replica_->joined(); !joined)
       return http::text_response(503, joined.error().message);
+    overload::check_reports(query->reports, *request.caller, sites_);
     ceilings_->hear(query->reports);
     return cache::to_response(
         {.update = feed_.since(query->known), .accepted = replica_->accepted_position()});
@@ -186,6 +188,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
 
   Ports ports_;
   Fleet fleet_;
+  SiteDirectory sites_{fleet_};
   std::size_t index_;
   Settings settings_;
   std::optional<Result<>> opened_;

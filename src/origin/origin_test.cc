@@ -29,7 +29,7 @@ class Origins : public testing::Test, public Trio {
   http::Response fill(std::size_t at, std::size_t number) {
     cache::ObjectRef wanted;
     wanted.located.object.digest = Digest::of(segment(number));
-    return call(at, kPeerPort, "shield", {.target = cache::OriginFill::target(wanted)});
+    return call_as(Role::kShield, at, {.target = cache::OriginFill::target(wanted)});
   }
 };
 
@@ -301,11 +301,13 @@ TEST_F(Origins, StatusShowsAChannelAsTakenDownUntilItIsAllowed) {
 
 TEST_F(Origins, AStrainedSiteGetsACeiling) {
   const overload::Report report{"edge-0", "pier", true, {{400'000, 10}, {5'000'000, 1000}}};
+  const overload::Report invented{"edge-0", "nowhere", true, report.ladder};
   for (int round = 0; round < 20; ++round) {
-    ASSERT_TRUE(refresh(leader(), {.reports = {report}}));
+    ASSERT_TRUE(refresh(leader(), {.reports = {report, invented}}));
     world.run_for(100ms);
   }
   EXPECT_LT(origin(0).state().ceilings().at("pier").automatic - 1, 4'999'999U);
+  EXPECT_FALSE(origin(0).state().ceilings().contains("nowhere"));
 }
 
 TEST_F(Origins, AnotherClustersFolderIsRefusedUntouched) {
@@ -332,14 +334,14 @@ TEST_F(Origins, AnUndamagedJournalThatCannotBeReadIsRefusedUntouched) {
 
 TEST_F(Origins, OnlyOriginsVoteAndOnlyShieldsRefresh) {
   const Call message{http::Method::kPost, std::string(kMessagePath), "", Bytes("\xff")};
-  EXPECT_EQ(call(0, kPeerPort, "shield", message).status, 401);
-  EXPECT_EQ(call(0, kPeerPort, "origin", message).status, 400);
-  EXPECT_EQ(call(0, kPeerPort, "shield", {.target = std::string(kSnapshotPath)}).status, 401);
-  EXPECT_EQ(call(0, kPeerPort, "edge", cache::to_call({.cluster_id = "harbor"})).status, 401);
+  EXPECT_EQ(call_as(Role::kShield, 0, message).status, 401);
+  EXPECT_EQ(call_as(Role::kOrigin, 0, message).status, 400);
+  EXPECT_EQ(call_as(Role::kShield, 0, {.target = std::string(kSnapshotPath)}).status, 401);
+  EXPECT_EQ(call_as(Role::kEdge, 0, cache::to_call({.cluster_id = "harbor"})).status, 401);
 }
 
 TEST_F(Origins, AReplacedMachineIsFoundAfterAReloadAndTheOldOneIgnored) {
-  world.add_host("spare").token = "origin";
+  world.add_host("spare").identity = {"origin-2", Role::kOrigin};
   sim::Host& spare = *world.find_host("spare");
   fleet.origins[2].address.host = "spare";
   metrics::Registry registry;

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "overload/check_reports.h"
+
 namespace tidewave::shield {
 namespace {
 
@@ -43,8 +45,7 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
 
 void Shield::reconfigure(const Fleet& fleet, const Settings& settings) {
   cluster_id_ = fleet.cluster_id;
-  edge_token_ = fleet.edge_token;
-  shield_token_ = fleet.shield_token;
+  sites_ = SiteDirectory(fleet);
   refresher_.reconfigure(fleet);
   warmer_.reconfigure(fleet);
   routes_ = Routes(fleet, name_, refresher_);
@@ -52,9 +53,9 @@ void Shield::reconfigure(const Fleet& fleet, const Settings& settings) {
 }
 
 std::optional<http::Response> Shield::screen(const http::Request& head) {
-  if (edge_token_.accepts(head) || shield_token_.accepts(head)) return std::nullopt;
+  if (head.caller != nullptr && !head.is_from(Role::kOrigin)) return std::nullopt;
   unauthorized_.Increment();
-  return http::text_response(401, "only this cluster's edges and shields may call a shield",
+  return http::text_response(401, "only this cluster's edges, routers and shields may call a shield",
                              "WWW-Authenticate: Bearer\r\n");
 }
 
@@ -70,6 +71,7 @@ void Shield::handle(const http::Request& request, http::Responder responder) {
 http::Response Shield::answer_refresh(const http::Request& request) {
   auto query = cache::read_query(request, cluster_id_);
   if (!query) return http::text_response(400, query.error().message);
+  overload::check_reports(query->reports, *request.caller, sites_);
   for (overload::Report& report : query->reports) refresher_.pass_on(std::move(report));
   const std::optional<Duration> age = refresher_.age();
   if (!age) return not_following();

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/node.h"
+#include "base/site_directory.h"
 #include "cache/filler.h"
 #include "cache/link_warmer.h"
 #include "shield/refresher.h"
@@ -53,8 +54,7 @@ class Shield final : public http::Handler, public Node {
   Scheduler& scheduler_;
   std::string name_;
   std::string cluster_id_;
-  TokenCheck edge_token_;
-  TokenCheck shield_token_;
+  SiteDirectory sites_;
   metrics::Counter& refreshes_;
   metrics::Counter& unauthorized_;
   metrics::Gauge& refresh_age_;

@@ -28,9 +28,9 @@ void strike(Tree& tree, sim::Host& host, Fault fault) {
   }
 }
 
-int status_of(Tree& tree, const std::string& token, const std::string& target) {
+int status_of(Tree& tree, const std::optional<Caller>& identity, const std::string& target) {
   sim::Host& caller = tree.edges[0].host;
-  caller.token = token;
+  caller.identity = identity;
   int status = 0;
   const Handle call =
       caller.send(tree.fleet.shields[0].address, {.target = target},
@@ -190,12 +190,13 @@ TEST(Shield, SpreadingAHotSegmentBeatsOneShieldsLink) {
 TEST(Shield, FetchesNothingThatTheTimelineDoesNotList) {
   Tree tree(1, 1, 1);
   ObjectRef wanted = tree.broadcast.publish();
-  EXPECT_EQ(status_of(tree, "edge", cache::ShieldFill::target(wanted)), 200);
+  EXPECT_EQ(status_of(tree, Caller{"edge-0", Role::kEdge}, cache::ShieldFill::target(wanted)), 200);
   ++wanted.name.checksum_prefix;
-  EXPECT_EQ(status_of(tree, "edge", cache::ShieldFill::target(wanted)), 404);
+  EXPECT_EQ(status_of(tree, Caller{"edge-0", Role::kEdge}, cache::ShieldFill::target(wanted)), 404);
   ++wanted.located.position;
-  EXPECT_EQ(status_of(tree, "edge", cache::ShieldFill::target(wanted)), cache::kStatusAskAgain);
-  EXPECT_EQ(status_of(tree, "edge", "/fill/match/1"), 404);
+  EXPECT_EQ(status_of(tree, Caller{"edge-0", Role::kEdge}, cache::ShieldFill::target(wanted)),
+            cache::kStatusAskAgain);
+  EXPECT_EQ(status_of(tree, Caller{"edge-0", Role::kEdge}, "/fill/match/1"), 404);
   EXPECT_EQ(tree.origin_fetches(wanted), 1);
 }
 
@@ -209,11 +210,13 @@ TEST(Shield, EveryCacheHasMetEveryShieldBeforeItNeedsOne) {
   EXPECT_EQ(links.size(), 40 * 39 + 2 * 40);
 }
 
-TEST(Shield, WantsAToken) {
+TEST(Shield, ServesOnlyListedCachesAndRouters) {
   Tree tree(1, 1, 1);
-  EXPECT_EQ(status_of(tree, "", "/snapshot"), 401);
-  EXPECT_EQ(status_of(tree, "origin", cache::ShieldFill::target(tree.broadcast.publish())), 401);
-  EXPECT_EQ(status_of(tree, "shield", "/snapshot"), 200);
+  EXPECT_EQ(status_of(tree, std::nullopt, "/snapshot"), 401);
+  EXPECT_EQ(
+      status_of(tree, Caller{"origin-0", Role::kOrigin}, cache::ShieldFill::target(tree.broadcast.publish())),
+      401);
+  EXPECT_EQ(status_of(tree, Caller{"shield-1", Role::kShield}, "/snapshot"), 200);
 }
 
 TEST(Shield, IsReadyOnlyWhileItFollowsTheOrigins) {

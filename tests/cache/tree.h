@@ -55,8 +55,8 @@ class Tree {
     }
     for (int i = 0; i < shield_count; ++i) fleet.shields.push_back(member(fmt::format("shield-{}", i)));
     for (int i = 0; i < edge_count; ++i) fleet.edges.push_back(member(fmt::format("edge-{}", i)));
-    for (const Member& shield : fleet.shields) start(shields.emplace_back(add_host(shield, "shield")));
-    for (const Member& edge : fleet.edges) edges.emplace_back(add_host(edge, "edge"), fleet);
+    for (const Member& shield : fleet.shields) start(shields.emplace_back(add_host(shield, Role::kShield)));
+    for (const Member& edge : fleet.edges) edges.emplace_back(add_host(edge, Role::kEdge), fleet);
     world.run_for(300ms);
   }
 
@@ -95,9 +95,7 @@ class Tree {
 
   sim::World world;
   Broadcast broadcast;
-  Fleet fleet{.cluster_id = std::string(Parent::kCluster),
-              .shield_token = {Digest::of("shield")},
-              .edge_token = {Digest::of("edge")}};
+  Fleet fleet{.cluster_id = std::string(Parent::kCluster)};
   std::deque<Parent> origins;
   std::deque<ShieldNode> shields;
   std::deque<EdgeNode> edges;
@@ -105,9 +103,9 @@ class Tree {
  private:
   static Member member(const std::string& name) { return {name, {name, 80}}; }
 
-  sim::Host& add_host(const Member& member, std::string token) {
+  sim::Host& add_host(const Member& member, Role role) {
     sim::Host& host = world.add_host(member.name);
-    host.token = std::move(token);
+    host.identity = {member.name, role, member.site};
     return host;
   }
 

@@ -15,15 +15,16 @@ std::string role_of(const std::string& node) {
   return node.substr(0, node.find('-'));
 }
 
-// Calls from a host without its token.
+// Calls from a host that do not say who made them.
 class Anonymous : public Transport {
  public:
   explicit Anonymous(Host& host) : host_(host) {}
 
   Handle send(const Address& to, Call call, Done done) override {
-    const std::string token = std::exchange(host_.token, {});
+    const auto identity = host_.identity;
+    host_.identity.reset();
     Handle handle = host_.send(to, std::move(call), std::move(done));
-    host_.token = token;
+    host_.identity = identity;
     return handle;
   }
 
@@ -45,18 +46,17 @@ Tree::Tree(World& world, std::size_t shields, std::size_t edges, Duration delta)
     : world_(world), delta_(delta) {
   fleet_.cluster_id = "simulated";
   const auto add = [&](std::string_view role, std::size_t count, std::uint16_t port,
-                       std::vector<std::string>& names, std::vector<Member>& members, TokenCheck& check) {
-    check.digest = Digest::of(role);
+                       std::vector<std::string>& names, std::vector<Member>& members, Role listed_as) {
     for (std::size_t index = 0; index < count; ++index) {
       const std::string& name = names.emplace_back(fmt::format("{}-{}", role, index));
       members.push_back({name, {name, port}, std::string(kSite)});
-      world.add_host(name).token = role;
+      world.add_host(name).identity = {name, listed_as, std::string(kSite)};
       host(name).kill();
     }
   };
-  add("origin", kOrigins, kPeerPort, origins_, fleet_.origins, fleet_.origin_token);
-  add("shield", shields, kPeerPort, shields_, fleet_.shields, fleet_.shield_token);
-  add("edge", edges, kViewerPort, edges_, fleet_.edges, fleet_.edge_token);
+  add("origin", kOrigins, kPeerPort, origins_, fleet_.origins, Role::kOrigin);
+  add("shield", shields, kPeerPort, shields_, fleet_.shields, Role::kShield);
+  add("edge", edges, kViewerPort, edges_, fleet_.edges, Role::kEdge);
 }
 
 std::vector<std::string> Tree::nodes() const {

@@ -19,7 +19,7 @@ class Trio {
   explicit Trio(std::uint64_t seed = 1) : world(seed) {
     for (std::size_t at = 0; at < kOrigins; ++at) {
       sim::Host& host = world.add_host(fmt::format("origin-{}", at));
-      host.token = "origin";
+      host.identity = {host.name(), Role::kOrigin};
       host.kill();
       fleet.origins.push_back({host.name(), {host.name(), kPeerPort}});
     }
@@ -55,6 +55,11 @@ class Trio {
       if (host(at).running() && figure(at, "leader") == 1) leaders.push_back(at);
     }
     return leaders.size() == 1 ? leaders[0] : kOrigins;
+  }
+
+  http::Response call_as(Role role, std::size_t at, Call request) {
+    client.identity = {"caller", role};
+    return call(at, kPeerPort, "", std::move(request));
   }
 
   // Status 0 if there was no reply.
@@ -113,7 +118,7 @@ class Trio {
 
   Result<cache::Reply> refresh(std::size_t at, cache::Query query = {}) {
     query.cluster_id = fleet.cluster_id;
-    return cache::read_reply(call(at, kPeerPort, "shield", cache::to_call(query)));
+    return cache::read_reply(call_as(Role::kShield, at, cache::to_call(query)));
   }
 
   // Whether the origin lists every published segment, and a power cut would leave it a good copy of each.
@@ -147,8 +152,7 @@ class Trio {
 
   sim::World world;
   sim::Host& client = world.add_host("client");
-  Fleet fleet{
-      .cluster_id = "harbor", .origin_token = {Digest::of("origin")}, .shield_token = {Digest::of("shield")}};
+  Fleet fleet{.cluster_id = "harbor", .edges = {{"edge-0", {}, "pier"}}};
   Settings settings;
   std::size_t published = 0;
   bool to_all_three = false;  // Each upload also goes to the other origins, at their own pace.

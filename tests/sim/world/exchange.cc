@@ -35,6 +35,7 @@ Handle Exchange::begin(Host& caller, const Address& to, Call call, Transport::Do
 
 Exchange::Exchange(Host& caller, const Address& to, Call call, Transport::Done done)
     : caller_(caller),
+      identity_(caller.identity),
       callers_process_(caller.process_),
       server_(caller.world().find_host(to.host)),
       port_(to.port),
@@ -73,6 +74,7 @@ void Exchange::deliver() {
     headers.push_back({name, trim(value)});
   }
   http::Request request{call_.method, call_.target, headers};
+  if (identity_) request.caller = &*identity_;
   if (!call_.body.empty()) {
     if (auto refusal = handler->second->screen(request)) return reply(0, std::move(*refusal));
   }

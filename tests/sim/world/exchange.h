@@ -32,6 +32,7 @@ class Exchange : public http::ReplySink, public std::enable_shared_from_this<Exc
   void finish(Result<http::Response> result);
 
   Host& caller_;
+  std::optional<Caller> identity_;  // The caller's, when it called.
   std::uint64_t callers_process_;
   Host* server_;
   std::uint16_t port_;

@@ -3,7 +3,7 @@
 //   sim::World world(seed);
 //   sim::Host& host = world.add_host("shield-0");
 //   Shield shield(host, host, ...);          // A Host is a Scheduler and a Transport, and has a disk().
-//   host.token = "...";                      // What its calls present.
+//   host.identity = {"shield-0", role};      // Who its calls are from.
 //   host.serve(80, shield);                  // Reached at Address{"shield-0", 80}.
 //   world.run_for(5s);
 //

@@ -1,0 +1,27 @@
+// Who made a call on a port for other nodes. The node's process checks the caller's token before a handler
+// sees the request, so a handler only decides what that caller may do.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace tidewave {
+
+enum class Role : std::uint8_t { kOrigin, kShield, kEdge, kRouter };
+
+// As the receiver's cluster.toml lists it. Nothing here is the caller's own word.
+struct Caller {
+  // Empty if it showed only its role's shared token, which a fleet accepts until its upgrade is finished.
+  // Its site is then unknown too.
+  std::string name;
+  Role role = Role::kEdge;
+  std::string site;  // Edges only.
+
+  // An edge speaks for its own site, a shield passes on what any edge said, and a router speaks for none.
+  bool speaks_for(std::string_view other_site) const {
+    return role == Role::kShield || (role == Role::kEdge && (name.empty() || site == other_site));
+  }
+};
+
+}  // namespace tidewave
