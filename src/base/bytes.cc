@@ -9,6 +9,7 @@ namespace tidewave {
 Bytes::Bytes(std::string content) {
   auto owned = std::make_shared<const std::string>(std::move(content));
   view_ = *owned;
+  owned_size_ = static_cast<std::uint32_t>(view_.size());
   owner_ = std::move(owned);
 }
 
@@ -21,7 +22,15 @@ Bytes Bytes::slice(std::size_t offset, std::size_t length) const {
 Bytes Bytes::for_this_thread() const {
   Bytes local = *this;
   local.owner_ = std::make_shared<std::shared_ptr<const void>>(owner_);
+  local.for_one_thread_ = true;
   return local;
+}
+
+std::size_t Bytes::share_of_memory() const {
+  if (!owner_) return 0;
+  const auto* inner = static_cast<const std::shared_ptr<const void>*>(owner_.get());
+  const long holders = owner_.use_count() * (for_one_thread_ ? inner->use_count() : 1);
+  return holders == 0 ? 0 : owned_size_ / holders;
 }
 
 Bytes Bytes::for_sending() const {

@@ -13,7 +13,7 @@ class Bytes {
   explicit Bytes(std::string content);
   // `content` must live as long as `owner`, or for ever if there is none.
   Bytes(std::shared_ptr<const void> owner, std::string_view content)
-      : owner_(std::move(owner)), view_(content) {}
+      : owner_(std::move(owner)), view_(content), owned_size_(static_cast<std::uint32_t>(content.size())) {}
 
   std::string_view view() const { return view_; }
   const char* data() const { return view_.data(); }
@@ -30,10 +30,15 @@ class Bytes {
   // Whether the kernel may go on reading the content's pages after the last owner has let go of them.
   bool can_be_lent() const { return can_be_lent_; }
 
+  // The memory that the content keeps alive, divided among all who refer to it. A slice keeps the whole.
+  std::size_t share_of_memory() const;
+
  private:
   std::shared_ptr<const void> owner_;
   std::string_view view_;
+  std::uint32_t owned_size_ = 0;
   bool can_be_lent_ = false;
+  bool for_one_thread_ = false;
 };
 
 }  // namespace tidewave

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/caller.h"
+#include "base/ip.h"
 #include "base/result.h"
 #include "base/time.h"
 
@@ -31,6 +32,8 @@ struct Request {
   std::span<const Header> headers;
   Bytes body;
   const Caller* caller = nullptr;  // The listed node that sent it. Null for anybody else.
+  IpAddress client;                // Behind a trusted balancer or proxy, the address that it reports.
+  bool via_proxy = false;  // The connection is a trusted HTTP proxy's, and may carry many clients' requests.
 
   bool is_from(Role role) const { return caller != nullptr && caller->role == role; }
   std::string_view path() const { return target.substr(0, target.find('?')); }
@@ -45,6 +48,7 @@ struct Response {
   int status = 200;
   Bytes headers;  // Whole lines, "Name: value\r\n" each, so that they can be written once and shared.
   Bytes body;
+  Bytes log_note;  // Not sent: given to the server's access log.
 
   // The value of a header, or empty. Names are compared ignoring case.
   std::string_view header(std::string_view name) const;

@@ -7,6 +7,9 @@
 namespace tidewave::edge {
 namespace {
 
+// A request may wait with these for seconds. Beyond this it gets the whole body, which is always right.
+constexpr std::size_t kLongestCondition = 256;
+
 bool accepts_gzip(std::string_view codings) {
   bool accepts_any = false;
   while (!codings.empty()) {
@@ -56,9 +59,10 @@ void read_header(const http::Header& header, RequestOptions& options) {
   } else if (is("Range")) {
     options.range = parse_range(header.value);
   } else if (is("If-None-Match")) {
-    options.if_none_match.append(header.value);
+    if (options.if_none_match.size() + header.value.size() <= kLongestCondition)
+      options.if_none_match.append(header.value);
   } else if (is("If-Range")) {
-    options.if_range = header.value;
+    options.if_range = header.value.substr(0, kLongestCondition);
   } else if (is("CMCD-Request") || is("CMCD-Status") || is("CMCD-Object") || is("CMCD-Session")) {
     read_client_data(header.value, options.client);
   }

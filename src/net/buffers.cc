@@ -4,6 +4,14 @@
 
 namespace tidewave::net {
 
+std::size_t SendQueue::memory() const {
+  if (empty()) return 0;
+  constexpr std::size_t kAllocationOverhead = 64;
+  std::size_t bytes = pieces_.capacity() * sizeof(Bytes);
+  for (const Bytes& piece : pieces()) bytes += kAllocationOverhead + piece.share_of_memory();
+  return bytes;
+}
+
 void SendQueue::push(Bytes bytes) {
   if (bytes.empty()) return;
   size_ += bytes.size();

@@ -23,6 +23,7 @@ class Buffer {
   std::string_view view() const { return {static_cast<const char*>(bytes_.data().data()), bytes_.size()}; }
   std::size_t size() const { return bytes_.size(); }
   bool empty() const { return bytes_.size() == 0; }
+  std::size_t memory() const { return bytes_.capacity(); }
 
   // Space at the back, of which commit() then keeps some.
   char* prepare(std::size_t size) { return static_cast<char*>(bytes_.prepare(size).data()); }
@@ -50,6 +51,8 @@ class SendQueue {
  public:
   std::size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
+
+  std::size_t memory() const;
 
   void push(Bytes bytes);
   // None is empty. The first may be partly sent.

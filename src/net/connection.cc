@@ -2,6 +2,9 @@
 
 #include <sys/epoll.h>
 
+#include "net/first_bytes.h"
+#include "net/forwarding.h"
+
 namespace tidewave::net {
 namespace {
 
@@ -12,11 +15,21 @@ constexpr int kStepsPerTurn = 8;
 constexpr Duration kLingerTime = 2s;
 // Players come back every segment, so this spares them.
 constexpr Duration kCrowdedPatience = 4s;
+// A connection's own objects.
+constexpr std::size_t kBaseMemory = 1 << 10;
+// A dozen open requests, with the state of TLS and HTTP/2.
+constexpr std::size_t kPlayerRequestMemory = 40 << 10;
+// Longer than a player's reload, and than a few retransmissions.
+constexpr Duration kLagOfStall = 3s;
 
 }  // namespace
 
-Connection::Connection(Owner& owner, Service& service, Socket socket)
-    : owner_(owner), service_(service), socket_(std::move(socket)) {
+Connection::Connection(Owner& owner, Service& service, Socket socket, const IpAddress& peer)
+    : owner_(owner),
+      service_(service),
+      socket_(std::move(socket)),
+      peer_(peer),
+      awaits_proxy_header_(service.options.proxy_protocol_from.contains(peer)) {
   if (service.options.tls) {
     stream_ = make_tls_stream(*service.options.tls, service.stats);
   } else {
@@ -36,6 +49,22 @@ void Connection::note_events(std::uint32_t epoll_events) {
   writable_ |= (epoll_events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
 }
 
+// The header stays in the socket until it is whole, and nothing beyond it is read.
+bool Connection::take_proxy_header() {
+  std::array<char, ProxyHeader::kLargest> buffer;
+  const Result<ProxyHeader> header = read_proxy_header(peek(socket_, buffer));
+  if (!header) {
+    ++service_.stats.refused;
+    if (service_.options.on_refusal) service_.options.on_refusal(400, header.error().message);
+    return false;
+  }
+  if (header->size == 0) return !hung_up_;
+  socket_.receive(std::span(buffer).first(header->size));
+  peer_ = header->client.value_or(peer_);
+  awaits_proxy_header_ = false;
+  return true;
+}
+
 void Connection::wake() {
   if (!advancing_) owner_.schedule(*this);
 }
@@ -53,9 +82,11 @@ void Connection::wind_down(Unanswered unanswered) {
 }
 
 bool Connection::advance() {
+  if (awaits_proxy_header_) return false;  // It has been told to wind down.
   // A client that gave up in the queue can never finish, and work for it would only lengthen the queue.
   if (handshaking() && hung_up_ && !handshake_begun_) return false;
   advancing_ = true;
+  kernel_is_clear_ = false;
   bool moved = true;
   for (int step = 0; moved && step < kStepsPerTurn; ++step) {
     moved = offer_held_input();
@@ -115,6 +146,7 @@ bool Connection::write() {
   if (!output_ended_) {
     const Stream::Sent sent = output_limit_ ? send_within_limit(queue) : stream_->send(socket_, queue);
     service_.stats.bytes_sent += queued - queue.size();
+    sent_since_ += static_cast<std::int64_t>(queued - queue.size());
     if (std::exchange(blocked_, sent == Stream::Sent::kBlocked) && unsent() < before) restart_wait();
     writable_ = sent == Stream::Sent::kAll;
     output_ended_ = sent == Stream::Sent::kBroken;
@@ -190,8 +222,47 @@ Duration Connection::patience() const {
   return kLingerTime;
 }
 
+Footprint Connection::footprint() const {
+  const Footprint own = Footprint{kBaseMemory + held_.memory(), kernel_memory_} + stream_->footprint();
+  return protocol_ ? own + protocol_->footprint() + Footprint{0, protocol_->output().memory()} : own;
+}
+
+// A body and the input read ahead of it may each have doubled their buffer.
+bool Connection::is_over_its_limit(const Footprint& footprint) const {
+  const ServerLimits& limits = service_.options.limits;
+  return footprint.requests > limits.request_memory + 4 * limits.body_size;
+}
+
+bool Connection::is_playing(const Footprint& footprint) const {
+  return protocol_ && protocol_->tenant.id != 0 && footprint.requests <= kPlayerRequestMemory &&
+         lagging_for_ < kLagOfStall;
+}
+
+// A useful pace would deliver what it holds within `send_silence`. The kernel is asked only about a
+// connection that has replies in hand, or has been quiet for longer than a player is.
+void Connection::measure_pace(Duration elapsed) {
+  const std::size_t replies = footprint().replies - std::exchange(kernel_memory_, 0);
+  const bool is_suspect = replies > 0 || lagging_for_ > 0s || (waited_ >= kLagOfStall && !kernel_is_clear_);
+  if (!is_suspect || output_limit_) {
+    lagging_for_ = {};
+    sent_since_ = 0;
+    return;
+  }
+  const auto undelivered = static_cast<std::int64_t>(socket_.undelivered());
+  const auto owed = static_cast<double>(replies) + static_cast<double>(undelivered);
+  lagging_for_ += elapsed;
+  const double due = owed * to_seconds(lagging_for_) / to_seconds(service_.options.limits.send_silence);
+  if (static_cast<double>(sent_since_ - undelivered) >= due) {
+    lagging_for_ = {};
+    sent_since_ = undelivered;
+  }
+  kernel_is_clear_ = undelivered == 0;
+  if (lagging_for_ >= kLagOfStall) kernel_memory_ = socket_.kernel_memory();
+}
+
 bool Connection::age(Duration elapsed) {
   if (protocol_ && protocol_->take_progress()) restart_wait();
+  measure_pace(elapsed);
   const bool within_limit = waited_ < patience();
   waited_ += elapsed;
   if (within_limit) return true;

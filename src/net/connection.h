@@ -19,7 +19,7 @@ class Connection final : private Protocol::Carrier {
     virtual void schedule(Connection& connection) = 0;
   };
 
-  Connection(Owner& owner, Service& service, Socket socket);
+  Connection(Owner& owner, Service& service, Socket socket, const IpAddress& peer);
   Connection(const Connection&) = delete;
   ~Connection() override;
 
@@ -31,6 +31,10 @@ class Connection final : private Protocol::Carrier {
   // Takes no further requests.
   void wind_down(Unanswered unanswered);
 
+  // While this is so, call take_proxy_header() instead of advance(). That gives false if none can come.
+  bool awaits_proxy_header() const { return awaits_proxy_header_; }
+  [[nodiscard]] bool take_proxy_header();
+
   const Socket& socket() const { return socket_; }
   bool handshaking() const { return !protocol_; }
   bool handshake_begun() const { return handshake_begun_; }
@@ -38,7 +42,15 @@ class Connection final : private Protocol::Carrier {
   // Bytes of replies that the client has not acknowledged.
   std::size_t backlog() const override;
 
+  Footprint footprint() const;
+  bool is_over_its_limit(const Footprint& footprint) const;
+  // A viewer that asks no more than a player does, and takes its replies at a useful pace.
+  bool is_playing(const Footprint& footprint) const;
+  // For how long it has got nowhere.
+  Duration stuck_for() const { return std::max(waited_, lagging_for_); }
+
   // The owner's.
+  std::size_t charged = 0;
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> queue_hook;
   std::size_t index = 0;
   enum class Turn : std::uint8_t { kUnknown, kAfterOthers, kUsual } turn = Turn::kUsual;
@@ -48,7 +60,7 @@ class Connection final : private Protocol::Carrier {
   void wake() override;
   Duration input_age() const override { return socket_.input_age(); }
   void limit_output(std::optional<std::size_t> bytes) override;
-  std::string client_host() const override { return socket_.remote_host(); }
+  const IpAddress& peer() const override { return peer_; }
 
   // Each says whether it got anywhere.
   bool read();
@@ -62,18 +74,24 @@ class Connection final : private Protocol::Carrier {
   Phase current_phase() const;
   bool settle();
   void restart_wait();
+  void measure_pace(Duration elapsed);
   Duration patience() const;
 
   Owner& owner_;
   Service& service_;
   Socket socket_;
+  IpAddress peer_;
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<Protocol> protocol_;  // None before the end of a handshake.
   Buffer held_;                         // Input that the protocol has not taken.
   Duration waited_{};
+  Duration lagging_for_{};         // Since it last took its replies at a useful pace.
+  std::int64_t sent_since_ = 0;    // Plus what was then undelivered.
+  std::size_t kernel_memory_ = 0;  // Known only while it lags.
   std::optional<std::size_t> output_limit_;
   std::size_t last_undelivered_ = SIZE_MAX;
   Phase phase_ = Phase::kHead;
+  bool awaits_proxy_header_;
   bool readable_ = false;
   bool writable_ = true;
   bool blocked_ = false;  // The last write filled the socket.
@@ -81,6 +99,7 @@ class Connection final : private Protocol::Carrier {
   bool input_ended_ = false;
   bool output_ended_ = false;
   bool handshake_begun_ = false;
+  bool kernel_is_clear_ = true;  // Nothing was read or written since the kernel was seen to hold nothing.
   bool advancing_ = false;
   bool drop_unanswered_ = false;
 };

@@ -38,7 +38,17 @@ class Http1 final : public Protocol {
   bool answer_outlasts_input() const override { return exchange_ && exchange_->method != http::Method::kGet; }
   bool uploads() const override { return uploads_; }
 
+  Footprint footprint() const override {
+    return {(exchange_ ? exchange_->memory() : 0) +
+            (upload_ ? sizeof(Upload) + upload_->head.size() + upload_->parser.body_memory() : 0)};
+  }
+
  private:
+  void release() override {
+    exchange_.reset();
+    upload_.reset();
+  }
+
   // A request whose body is arriving.
   struct Upload {
     Upload(std::string_view text, const ServerLimits& limits) : head(text), parser(limits) {
@@ -75,7 +85,7 @@ class Http1 final : public Protocol {
     note_progress();
     upload_ = std::make_unique<Upload>(head, service().options.limits);
     RequestParser& parser = upload_->parser;
-    const http::Request request = request_of(parser);
+    http::Request request = request_of(parser);
     std::optional<http::Response> refusal = service().handler.screen(request);
     if (!refusal) {
       uploads_ = true;
@@ -109,7 +119,7 @@ class Http1 final : public Protocol {
     return taken.value_or(0);
   }
 
-  void begin(const RequestParser& parser, const http::Request& request) {
+  void begin(const RequestParser& parser, http::Request& request) {
     exchange_ = begin_exchange(request);
     ++ticket_;
     closing_ |= !parser.keep_alive();
@@ -117,7 +127,7 @@ class Http1 final : public Protocol {
   }
 
   void deliver(RequestParser& parser) {
-    const http::Request request = request_of(parser);
+    http::Request request = request_of(parser);
     begin(parser, request);
     service().handler.handle(request, http::Responder(shared_from_this(), ticket_));
   }

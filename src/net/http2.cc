@@ -37,8 +37,8 @@ nghttp2_nv field(std::string_view name, std::string_view value) {
 class Http2 final : public Protocol {
  public:
   Http2(Service& service, Carrier& carrier)
-      : Protocol(service, carrier), session_(service.http2_memory, callbacks(), this) {
-    const auto session = session_.use();
+      : Protocol(service, carrier), session_(std::in_place, service.http2_memory, callbacks(), this) {
+    const auto session = session_->use();
     const ServerLimits& limits = service.options.limits;
     const std::array<nghttp2_settings_entry, 3> settings{{
         {NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, static_cast<std::uint32_t>(limits.streams)},
@@ -51,7 +51,7 @@ class Http2 final : public Protocol {
 
   std::size_t receive(std::string_view input) override {
     const auto* bytes = reinterpret_cast<const std::uint8_t*>(input.data());
-    if (const ssize_t status = nghttp2_session_mem_recv(session_.use().get(), bytes, input.size());
+    if (const ssize_t status = nghttp2_session_mem_recv(session_->use().get(), bytes, input.size());
         status < 0) {
       reply_to({400, fmt::format("malformed request: {}", nghttp2_strerror(static_cast<int>(status)))});
       failed_ = true;
@@ -60,7 +60,7 @@ class Http2 final : public Protocol {
   }
 
   void produce() override {
-    const auto session = session_.use();
+    const auto session = session_->use();
     while (!failed_ && output().size() < kMostOutput) {
       const std::uint8_t* frame = nullptr;
       const ssize_t size = nghttp2_session_mem_send(session.get(), &frame);
@@ -71,14 +71,14 @@ class Http2 final : public Protocol {
   }
 
   void wind_down() override {
-    nghttp2_submit_goaway(session_.use().get(), NGHTTP2_FLAG_NONE,
-                          nghttp2_session_get_last_proc_stream_id(session_.use().get()), NGHTTP2_NO_ERROR,
+    nghttp2_submit_goaway(session_->use().get(), NGHTTP2_FLAG_NONE,
+                          nghttp2_session_get_last_proc_stream_id(session_->use().get()), NGHTTP2_NO_ERROR,
                           nullptr, 0);
   }
 
   Phase phase() const override {
-    const bool finished = nghttp2_session_want_read(session_.use().get()) == 0 &&
-                          nghttp2_session_want_write(session_.use().get()) == 0;
+    const bool finished = nghttp2_session_want_read(session_->use().get()) == 0 &&
+                          nghttp2_session_want_write(session_->use().get()) == 0;
     if (failed_ || finished) return Phase::kClose;
     // Nothing else can arrive in the middle of a head, and only the newest stream can be in one.
     if (streams_.empty() ? !used_ : streams_.rbegin()->second.phase == Phase::kHead) return Phase::kHead;
@@ -96,7 +96,21 @@ class Http2 final : public Protocol {
     return attached() && found != streams_.end() && found->second.phase == Phase::kAnswer;
   }
 
+  Footprint footprint() const override {
+    Footprint footprint{session_->memory()};
+    for (const auto& [id, stream] : streams_) {
+      footprint.requests += stream.exchange.memory() + stream.head.capacity() + stream.body.capacity();
+      footprint.replies += stream.unsent.share_of_memory();
+    }
+    return footprint;
+  }
+
  private:
+  void release() override {
+    session_.reset();
+    streams_.clear();
+  }
+
   struct Stream {
     Phase phase = Phase::kHead;
     std::string head;  // Each name and each value, followed by a line feed, which neither can hold.
@@ -154,7 +168,7 @@ class Http2 final : public Protocol {
     if (!has_body && !stream.head_too_large) return;
 
     Headers headers;
-    const http::Request request = request_of(stream.head, headers);
+    http::Request request = request_of(stream.head, headers);
     stream.exchange.method = request.method;
     if (stream.head_too_large) {
       answer(id, stream, reply_to(Refusal::head_too_large(limits)));
@@ -165,7 +179,7 @@ class Http2 final : public Protocol {
       answer(id, stream, std::move(*refusal));
     } else if (equal_ignoring_case(request.header("expect"), "100-continue")) {
       const nghttp2_nv status = field(":status", "100");
-      nghttp2_submit_headers(session_.use().get(), NGHTTP2_FLAG_NONE, id, nullptr, &status, 1, nullptr);
+      nghttp2_submit_headers(session_->use().get(), NGHTTP2_FLAG_NONE, id, nullptr, &status, 1, nullptr);
     }
   }
 
@@ -183,7 +197,8 @@ class Http2 final : public Protocol {
 
   void deliver(std::int32_t id, Stream& stream) {
     Headers headers;
-    http::Request request = request_of(stream.head, headers);
+    const std::string head = std::move(stream.head);
+    http::Request request = request_of(head, headers);
     if (!stream.body.empty()) request.body = Bytes(std::move(stream.body));
     stream.phase = Phase::kAnswer;
     stream.exchange = begin_exchange(request);
@@ -202,9 +217,11 @@ class Http2 final : public Protocol {
       if (!equal_ignoring_case(name, "connection")) fields.push_back(field(name, trim(value)));
     }
     stream.phase = Phase::kSend;
+    std::string().swap(stream.head);
+    std::string().swap(stream.body);
     stream.unsent = end_exchange(std::move(stream.exchange), response);
     const nghttp2_data_provider provider{{.ptr = &stream}, measure_frame};
-    nghttp2_submit_response(session_.use().get(), id, fields.data(), fields.size(),
+    nghttp2_submit_response(session_->use().get(), id, fields.data(), fields.size(),
                             stream.unsent.empty() ? nullptr : &provider);
     if (asks_to_close(response)) wind_down();
   }
@@ -213,8 +230,8 @@ class Http2 final : public Protocol {
   void on_frame_sent(const nghttp2_frame_hd& frame) {
     const bool last = (frame.flags & NGHTTP2_FLAG_END_STREAM) != 0;
     if (last && frame.stream_id != 0 &&
-        nghttp2_session_get_stream_remote_close(session_.use().get(), frame.stream_id) == 0) {
-      nghttp2_submit_rst_stream(session_.use().get(), NGHTTP2_FLAG_NONE, frame.stream_id, NGHTTP2_NO_ERROR);
+        nghttp2_session_get_stream_remote_close(session_->use().get(), frame.stream_id) == 0) {
+      nghttp2_submit_rst_stream(session_->use().get(), NGHTTP2_FLAG_NONE, frame.stream_id, NGHTTP2_NO_ERROR);
     }
   }
 
@@ -288,7 +305,7 @@ class Http2 final : public Protocol {
   }
 
   std::map<std::int32_t, Stream> streams_;
-  mutable Http2Session session_;
+  mutable std::optional<Http2Session> session_;  // None once released.
   bool used_ = false;
   bool failed_ = false;
 };

@@ -24,6 +24,7 @@ class Http2Session {
   ~Http2Session() { nghttp2_session_del(use().get()); }
 
   Use use() { return Use(*this); }
+  std::size_t memory() const { return memory_.memory(); }
 
  private:
   SwappedArena::Tenant memory_;

@@ -4,6 +4,8 @@
 
 #include <ctime>
 
+#include "net/forwarding.h"
+
 namespace tidewave::net {
 
 Refusal Refusal::head_too_large(const ServerLimits& limits) {
@@ -19,6 +21,7 @@ void Protocol::detach() {
   if (phase() == Phase::kBody) reply_to({400, "the request ended before its body did"});
   if (tenant.id != 0) service_.handler.on_vacated(tenant);
   output_ = {};
+  release();
   carrier_ = nullptr;
 }
 
@@ -40,13 +43,17 @@ std::string_view Protocol::date() {
   return text;
 }
 
-Protocol::Exchange Protocol::begin_exchange(const http::Request& request) {
+Protocol::Exchange Protocol::begin_exchange(http::Request& request) {
+  const NetworkSet& proxies = service_.options.trusted_proxies;
+  request.client = carrier_->peer();
+  request.via_proxy = proxies.contains(request.client);
+  if (request.via_proxy) request.client = forwarded_client(request.client, request.headers, proxies);
   ++service_.stats.requests;
   note_progress();
   Exchange exchange{.method = request.method};
   if (service_.options.on_access) {
     exchange.logged = std::make_unique<Exchange::Logged>(
-        Exchange::Logged{std::string(request.target), service_.clock.now()});
+        Exchange::Logged{request.client, std::string(request.target), service_.clock.now()});
   }
   return exchange;
 }
@@ -55,9 +62,9 @@ Bytes Protocol::end_exchange(Exchange exchange, http::Response& response) {
   const bool has_body = exchange.method != http::Method::kHead && has_length(response.status);
   Bytes body = has_body ? std::move(response.body) : Bytes();
   if (exchange.logged) {
-    service_.options.on_access({carrier_->client_host(), exchange.method, exchange.logged->target,
-                                response.status, body.size(),
-                                service_.clock.now() - exchange.logged->arrival});
+    service_.options.on_access({exchange.logged->client, exchange.method, exchange.logged->target,
+                                response.status, body.size(), service_.clock.now() - exchange.logged->arrival,
+                                response.log_note.view()});
   }
   carrier_->wake();
   return body;

@@ -7,6 +7,7 @@
 
 #include "base/http.h"
 #include "net/buffers.h"
+#include "net/memory_budget.h"
 #include "net/server.h"
 #include "net/swapped_arena.h"
 
@@ -43,7 +44,7 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
     // There is new output.
     virtual void wake() = 0;
     virtual std::size_t backlog() const = 0;
-    virtual std::string client_host() const = 0;
+    virtual const IpAddress& peer() const = 0;
     virtual Duration input_age() const = 0;
     virtual void limit_output(std::optional<std::size_t> bytes) = 0;
   };
@@ -62,6 +63,8 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
   virtual bool answer_outlasts_input() const { return false; }
   // Whether the handler has agreed to take a body from this client.
   virtual bool uploads() const { return false; }
+  // Apart from output().
+  virtual Footprint footprint() const = 0;
 
   std::size_t undelivered() const override { return attached() ? carrier_->backlog() : 0; }
 
@@ -80,12 +83,19 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
   // What is remembered of a request until it is answered.
   struct Exchange {
     struct Logged {
+      IpAddress client;
       std::string target;
       Instant arrival;
     };
     http::Method method = http::Method::kGet;
     std::unique_ptr<Logged> logged;  // Only for an access log.
+
+    // With an allowance for what the handler keeps.
+    std::size_t memory() const { return 1024 + (logged ? logged->target.size() : 0); }
   };
+
+  // Frees all that is left, which a handler's Responder would otherwise keep.
+  virtual void release() = 0;
 
   static http::Method method_named(std::string_view name);
   // For the Date header.
@@ -101,7 +111,8 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
   Service& service() const { return service_; }
   void note_progress() { progress_ = true; }
 
-  Exchange begin_exchange(const http::Request& request);
+  // Also fills in who the client is.
+  Exchange begin_exchange(http::Request& request);
   // Logs the exchange, wakes the carrier, and gives the part of the body that is to be sent.
   Bytes end_exchange(Exchange exchange, http::Response& response);
   // Counts and reports a refusal, and gives the reply to it.

@@ -18,6 +18,7 @@ class RecordLayer : public TlsEngine {
   State open(std::string_view& input, Buffer& plain, Buffer& wire) final;
   bool seal(SendQueue& plain, Buffer& wire) final;
   void close(Buffer& wire) final;
+  std::size_t memory() const final { return 2 << 10; }
 
  protected:
   enum class Type : char { kAlert = 21, kHandshake = 22, kData = 23 };

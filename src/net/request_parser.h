@@ -27,6 +27,7 @@ class RequestParser final : private boost::beast::http::basic_parser<true> {
   std::string_view target() const { return target_; }
   std::span<const http::Header> headers() const { return {headers_.data(), headers_.size()}; }
   std::string take_body() { return std::move(body_); }
+  std::size_t body_memory() const { return body_.capacity(); }
   bool expects_continue() const { return expects_continue_; }
   bool is_http10() const { return http10_; }
   using basic_parser::is_done;

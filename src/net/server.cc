@@ -5,6 +5,7 @@
 #include <sys/epoll.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <boost/asio/io_context.hpp>
@@ -14,6 +15,7 @@
 #include "net/connection.h"
 #include "net/first_bytes.h"
 #include "net/listen_queue.h"
+#include "net/memory_budget.h"
 
 namespace tidewave::net {
 namespace {
@@ -144,6 +146,7 @@ class EpollServer final : public Server, private Connection::Owner {
       } while (has_spare_time && !newcomers_.empty() && loop_.now() < end);
       more_to_accept = may_accept_;  // Those who were sent away have left descriptors.
     }
+    if (memory_.must_shed()) shed();
     round_due_ = false;
     if (more_to_accept || !ready_.empty() || !handshakes_.empty() || !newcomers_.empty()) {
       serve_soon();
@@ -182,6 +185,11 @@ class EpollServer final : public Server, private Connection::Owner {
 
   void on_events(Connection& connection, std::uint32_t events) {
     connection.note_events(events);
+    if (connection.awaits_proxy_header() && !connection.take_proxy_header()) return remove(connection);
+    if (!connection.awaits_proxy_header()) take_turn(connection, events);
+  }
+
+  void take_turn(Connection& connection, std::uint32_t events) {
     const bool hung_up = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
     if (connection.turn == Turn::kAfterOthers && connection.handshaking() && hung_up)
       return remove(connection);
@@ -204,7 +212,45 @@ class EpollServer final : public Server, private Connection::Owner {
     Connection& connection = queue.front();
     queue.pop_front();
     connection.turn = Turn::kUsual;
-    if (!connection.advance()) remove(connection);
+    if (!connection.advance() || !charge(connection)) remove(connection);
+    if (memory_.must_shed()) shed();
+  }
+
+  // Gives false if the connection must go.
+  bool charge(Connection& connection) {
+    const Footprint footprint = connection.footprint();
+    memory_.change(std::exchange(connection.charged, footprint.total()), footprint.total());
+    if (!connection.is_over_its_limit(footprint)) return true;
+    condemn(connection);
+    return false;
+  }
+
+  static void condemn(const Connection& connection) {
+    connection.socket().discard_on_close();
+    MemoryAccount::note_shed();
+  }
+
+  // Closes those that have held the most for the longest. Shares of replies shift as others come and go, so
+  // all are counted afresh.
+  void shed() {
+    std::vector<std::pair<double, Connection*>> candidates;
+    for (const auto& connection : connections_) {
+      const Footprint footprint = connection->footprint();
+      memory_.change(std::exchange(connection->charged, footprint.total()), footprint.total());
+      if (connection->is_playing(footprint)) continue;
+      candidates.emplace_back(
+          static_cast<double>(footprint.total()) * to_seconds(connection->stuck_for() + 1s),
+          connection.get());
+    }
+    memory_.publish();
+    std::ranges::sort(candidates);
+    for (std::size_t excess = memory_.excess(); excess > 0 && !candidates.empty(); candidates.pop_back()) {
+      Connection& connection = *candidates.back().second;
+      excess -= std::min(excess, connection.charged);
+      condemn(connection);
+      remove(connection);
+    }
+    memory_.done_shedding();
   }
 
   bool newcomer_is_overdue() const {
@@ -222,7 +268,7 @@ class EpollServer final : public Server, private Connection::Owner {
     connection.turn = Turn::kUsual;
     connection.socket().cork(true);
     const std::uint64_t malformed_before = service_.stats.refused;
-    const bool goes_on = connection.advance();
+    const bool goes_on = connection.advance() && charge(connection);
     // More of a malformed request may be on its way, and closing over that would destroy the reply.
     if (!goes_on || (connection.output_ended() && service_.stats.refused == malformed_before))
       return remove(connection);
@@ -238,9 +284,10 @@ class EpollServer final : public Server, private Connection::Owner {
       const double use = service_.options.use_reserve ? 0 : connections_in_process / allowed;
       service_.crowded = use >= kCrowded;
       if (use >= 1) return false;
-      Socket socket = listener_.accept();
+      IpAddress peer;
+      Socket socket = listener_.accept(peer);
       if (socket.is_open()) {
-        add(std::move(socket));
+        add(std::move(socket), peer);
       } else if (errno != ECONNABORTED) {
         may_accept_ = errno != EAGAIN;
         if (!may_accept_) listen_queue_.note(accepted, 0, loop_.now());
@@ -259,17 +306,17 @@ class EpollServer final : public Server, private Connection::Owner {
     if (std::exchange(short_queue_, length) != length) listener_.limit_queue(length);
   }
 
-  void add(Socket socket) {
+  void add(Socket socket, const IpAddress& peer) {
     Owner& owner = *this;
     Connection& connection =
-        *connections_.emplace_back(std::make_unique<Connection>(owner, service_, std::move(socket)));
+        *connections_.emplace_back(std::make_unique<Connection>(owner, service_, std::move(socket), peer));
     connection.index = connections_.size() - 1;
     ++connections_in_process;
     ++service_.stats.connections;
     ++service_.stats.accepted;
     if (service_.options.is_newcomer) {
       connection.turn = Turn::kUnknown;
-      on_events(connection, EPOLLIN);
+      if (!connection.awaits_proxy_header()) on_events(connection, EPOLLIN);
     }
     if (connection.turn != Turn::kAfterOthers || connection.handshaking()) begin_watching(connection);
   }
@@ -282,6 +329,7 @@ class EpollServer final : public Server, private Connection::Owner {
   void remove(Connection& connection) {
     // Closing alone would leave it in the set while a child process, between fork and exec, holds a copy.
     if (connection.watched) watch(EPOLL_CTL_DEL, connection.socket(), nullptr);
+    memory_.change(connection.charged, 0);
     connections_.back()->index = connection.index;
     std::swap(connections_[connection.index], connections_.back());
     connections_.pop_back();
@@ -297,8 +345,10 @@ class EpollServer final : public Server, private Connection::Owner {
     const Duration period = std::min<Duration>(shortest / 4, 1s);
     service_.crowded = !service_.options.use_reserve && descriptor_use() >= kCrowded;
     for (std::size_t i = connections_.size(); i-- > 0;) {
-      if (!connections_[i]->age(period)) remove(*connections_[i]);
+      if (!connections_[i]->age(period) || !charge(*connections_[i])) remove(*connections_[i]);
     }
+    memory_.publish();
+    if (memory_.excess() > 0) shed();
     size_listen_queue();
     if (may_accept_) serve_soon();
     sweep_timer_ = loop_.after(period, [this] { sweep(); });
@@ -307,6 +357,7 @@ class EpollServer final : public Server, private Connection::Owner {
   Loop& loop_;
   Service service_;
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> epoll_;
+  MemoryAccount memory_;
   Socket listener_;
   ListenQueue listen_queue_;
   std::optional<std::size_t> short_queue_;  // The length that the kernel was last given.

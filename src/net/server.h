@@ -19,6 +19,8 @@ struct ServerLimits {
   std::size_t header_count = 100;
   std::size_t body_size = 64 << 10;  // Raise it on a port that takes uploads.
   std::size_t streams = 100;         // Open requests on one HTTP/2 connection.
+  // For all the requests of one connection, beside the room that `body_size` needs.
+  std::size_t request_memory = 512 << 10;
 
   Duration head_time = 10s;     // For a TLS handshake, and for a whole head.
   Duration body_silence = 60s;  // Between two pieces of a body.
@@ -32,12 +34,13 @@ struct ServerLimits {
 
 // One answered request. The target may hold a session token or a key.
 struct Access {
-  std::string_view client;  // Its IP address.
+  IpAddress client;
   http::Method method = http::Method::kGet;
   std::string_view target;
   int status = 0;
   std::size_t body_size = 0;
-  Duration wait{};  // From the whole request to the handler's answer.
+  Duration wait{};        // From the whole request to the handler's answer.
+  std::string_view note;  // The handler's.
 };
 
 struct ServerOptions {
@@ -48,7 +51,9 @@ struct ServerOptions {
   bool use_reserve = false;
   std::shared_ptr<const TlsServer> tls;  // Plain HTTP without it.
   ServerLimits limits;
-  std::string error_headers;  // Whole lines, added to the refusals that the server makes by itself.
+  NetworkSet trusted_proxies;      // Whose X-Forwarded-For is believed.
+  NetworkSet proxy_protocol_from;  // Whose connections must begin with a PROXY header.
+  std::string error_headers;       // Whole lines, added to the refusals that the server makes by itself.
   // Whether a connection that begins by asking for this path is a newcomer's. Newcomers get the time that the
   // others leave over. With TLS the path is hidden, and whoever has no session ticket counts as one.
   std::function<bool(std::string_view path)> is_newcomer;

@@ -314,7 +314,7 @@ TEST_F(ServerTest, LogsEachAnswer) {
   std::vector<std::string> lines;
   options.on_access = [&](const Access& access) {
     lines.push_back(
-        fmt::format("{} {} {} {}", access.client, access.target, access.status, access.body_size));
+        fmt::format("{} {} {} {}", access.client.text(), access.target, access.status, access.body_size));
   };
   start();
   RawClient(loop, server->port()).ask(get("/bytes/7"));

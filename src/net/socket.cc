@@ -22,22 +22,18 @@ void set_option(int descriptor, int level, int name, const Value& value) {
   setsockopt(descriptor, level, name, &value, sizeof value);
 }
 
-// `query` is getsockname or getpeername.
-Address address_of(int descriptor, int (*query)(int, sockaddr*, socklen_t*)) {
-  sockaddr_in6 storage{};
-  auto* address = reinterpret_cast<sockaddr*>(&storage);
-  socklen_t size = sizeof storage;
-  std::array<char, NI_MAXHOST> host{};
-  if (query(descriptor, address, &size) != 0) return {};
-  getnameinfo(address, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
-  return {host.data(), ntohs(storage.sin6_port)};  // Both families keep the port in the same place.
-}
-
 tcp_info tcp_info_of(int descriptor) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
   return info;
+}
+
+std::array<std::uint32_t, SK_MEMINFO_VARS> memory_of(int descriptor) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return memory;
 }
 
 }  // namespace
@@ -73,15 +69,22 @@ Socket::~Socket() {
 }
 
 std::uint16_t Socket::local_port() const {
-  return address_of(descriptor_, getsockname).port;
+  sockaddr_in6 address{};  // Both families keep the port in the same place.
+  socklen_t size = sizeof address;
+  getsockname(descriptor_, reinterpret_cast<sockaddr*>(&address), &size);
+  return ntohs(address.sin6_port);
 }
 
-std::string Socket::remote_host() const {
-  return address_of(descriptor_, getpeername).host;
-}
-
-Socket Socket::accept() const {
-  return Socket(accept4(descriptor_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+Socket Socket::accept(IpAddress& peer) const {
+  sockaddr_in6 address{};
+  socklen_t size = sizeof address;
+  Socket accepted(
+      accept4(descriptor_, reinterpret_cast<sockaddr*>(&address), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  const std::string_view bytes(reinterpret_cast<const char*>(&address), sizeof address);
+  peer = IpAddress::from_bytes(address.sin6_family == AF_INET
+                                   ? bytes.substr(offsetof(sockaddr_in, sin_addr), sizeof(in_addr))
+                                   : bytes.substr(offsetof(sockaddr_in6, sin6_addr), sizeof(in6_addr)));
+  return accepted;
 }
 
 std::size_t Socket::queued() const {
@@ -133,10 +136,13 @@ Duration Socket::input_age() const {
   return std::chrono::milliseconds(tcp_info_of(descriptor_).tcpi_last_data_recv);
 }
 
+std::size_t Socket::kernel_memory() const {
+  const auto memory = memory_of(descriptor_);
+  return std::size_t{memory[SK_MEMINFO_RMEM_ALLOC]} + memory[SK_MEMINFO_WMEM_QUEUED];
+}
+
 std::size_t Socket::room() const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof memory;
-  getsockopt(descriptor_, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  const auto memory = memory_of(descriptor_);
   return memory[SK_MEMINFO_SNDBUF] - std::min(memory[SK_MEMINFO_SNDBUF], memory[SK_MEMINFO_WMEM_QUEUED]);
 }
 

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/fleet.h"
+#include "base/ip.h"
 #include "base/result.h"
 
 namespace tidewave::net {
@@ -36,10 +37,9 @@ class Socket {
   int descriptor() const { return descriptor_; }
   bool is_open() const { return descriptor_ >= 0; }
   std::uint16_t local_port() const;
-  std::string remote_host() const;
 
   // Gives a closed socket, and leaves the cause in errno, if there is no connection to take.
-  Socket accept() const;
+  Socket accept(IpAddress& peer) const;
   // Of a listener: how many connections wait to be accepted, and how many may. No length means the longest.
   std::size_t queued() const;
   bool limit_queue(std::optional<std::size_t> length) const;
@@ -55,6 +55,8 @@ class Socket {
   void discard_on_close() const;
   // Bytes that the kernel holds because the client has not acknowledged them.
   std::size_t undelivered() const;
+  // What the kernel holds for it, in both directions.
+  std::size_t kernel_memory() const;
   // Since data last came from the client.
   Duration input_age() const;
   // About how many bytes the kernel would take now.

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "net/buffers.h"
+#include "net/memory_budget.h"
 #include "net/server.h"
 #include "net/socket.h"
 
@@ -32,6 +33,7 @@ class Stream {
 
   // Bytes taken from the queue, or the stream's own, that the socket has not taken yet.
   virtual std::size_t unsent() const { return 0; }
+  virtual Footprint footprint() const { return {}; }
   virtual bool handshaking() const { return false; }
   virtual bool chose_http2() const { return false; }
 };

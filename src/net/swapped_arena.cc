@@ -1,5 +1,7 @@
 #include "net/swapped_arena.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cstdlib>
@@ -56,27 +58,35 @@ std::size_t SwappedArena::Tenant::room_from(const void* block) const {
   return offset < sizeof bench_->lines_ ? sizeof bench_->lines_ - offset : 0;
 }
 
+void* SwappedArena::Tenant::counted(void* block) {
+  on_heap_ += malloc_usable_size(block);
+  return block;
+}
+
 void* SwappedArena::Tenant::allocate(std::size_t size) {
   void* block = place(size);
-  return block != nullptr ? block : std::malloc(size);
+  return block != nullptr ? block : counted(std::malloc(size));
 }
 
 void* SwappedArena::Tenant::allocate_zeros(std::size_t size) {
   void* block = place(size);
-  return block != nullptr ? block : std::calloc(1, size);
+  return block != nullptr ? block : counted(std::calloc(1, size));
 }
 
 void* SwappedArena::Tenant::resize(void* block, std::size_t size) {
   if (block == nullptr) return allocate(size);
   const std::size_t room = room_from(block);
-  if (room == 0) return std::realloc(block, size);
-  void* moved = std::malloc(size);
-  if (moved != nullptr) std::memcpy(moved, block, std::min(size, room));
+  void* moved = counted(std::malloc(size));
+  if (moved == nullptr) return nullptr;
+  std::memcpy(moved, block, std::min(size, room != 0 ? room : malloc_usable_size(block)));
+  release(block);
   return moved;
 }
 
 void SwappedArena::Tenant::release(void* block) {
-  if (room_from(block) == 0) std::free(block);
+  if (room_from(block) != 0) return;
+  on_heap_ -= malloc_usable_size(block);
+  std::free(block);
 }
 
 }  // namespace tidewave::net

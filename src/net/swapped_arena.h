@@ -41,6 +41,8 @@ class SwappedArena::Tenant {
   void* resize(void* block, std::size_t size);
   void release(void* block);
   void settle() { settled_ = true; }
+  // What it holds outside the arena.
+  std::size_t memory() const { return on_heap_ + saved_.capacity() * sizeof(Saved); }
 
  private:
   friend SwappedArena;
@@ -51,12 +53,14 @@ class SwappedArena::Tenant {
   };
 
   void* place(std::size_t size);
+  void* counted(void* block);
   // From `block` to the end of the bench, or 0 if it is not there.
   std::size_t room_from(const void* block) const;
 
   std::shared_ptr<SwappedArena> bench_;
   std::vector<Saved> saved_;  // While another is seated.
   std::size_t lines_used_ = 0;
+  std::size_t on_heap_ = 0;
   bool settled_ = false;
 };
 

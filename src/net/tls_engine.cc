@@ -123,6 +123,7 @@ TlsEngine::State OpenSslEngine::open(std::string_view& input, Buffer& plain, Buf
       plain.commit(status);
     }
   } else {
+    handshake_input_ += input.size();
     status = SSL_do_handshake(ssl_.get());
     established_ = status == 1;
   }
@@ -161,6 +162,11 @@ void OpenSslEngine::close(Buffer& wire) {
   wire_ = &wire;
   SSL_shutdown(ssl_.get());
   ERR_clear_error();
+}
+
+// OpenSSL keeps the handshake's messages, and a copy for its transcript.
+std::size_t OpenSslEngine::memory() const {
+  return established_ ? 24 << 10 : (48 << 10) + 2 * handshake_input_;
 }
 
 bool OpenSslEngine::resumed() const {

@@ -30,6 +30,8 @@ class TlsEngine {
   // Moves one record's worth from `plain`, which is not empty, to `wire`. False if none can ever follow.
   [[nodiscard]] virtual bool seal(SendQueue& plain, Buffer& wire) = 0;
   virtual void close(Buffer& wire) = 0;
+  // An estimate, in bytes.
+  virtual std::size_t memory() const = 0;
 };
 
 class OpenSslEngine final : public TlsEngine {
@@ -45,6 +47,7 @@ class OpenSslEngine final : public TlsEngine {
   State open(std::string_view& input, Buffer& plain, Buffer& wire) override;
   bool seal(SendQueue& plain, Buffer& wire) override;
   void close(Buffer& wire) override;
+  std::size_t memory() const override;
 
   bool established() const { return established_; }
   bool resumed() const;
@@ -65,6 +68,7 @@ class OpenSslEngine final : public TlsEngine {
   std::string client_secret_;
   std::string server_secret_;
   std::uint64_t records_under_server_secret_ = 0;
+  std::size_t handshake_input_ = 0;
   bool established_ = false;
 };
 

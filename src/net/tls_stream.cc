@@ -50,6 +50,9 @@ class TlsStream final : public Stream {
   }
 
   std::size_t unsent() const override { return remainder_.size(); }
+  Footprint footprint() const override {
+    return {partial_.memory() + (engine_ ? engine_->memory() : 0), remainder_.memory()};
+  }
   bool handshaking() const override { return !established_; }
   bool chose_http2() const override { return http2_; }
 

@@ -69,7 +69,7 @@ bool asks_for_master(std::string_view path) {
 }
 
 void log_access(const net::Access& access) {
-  log::info("request", {{"client", access.client},
+  log::info("request", {{"client", access.client.text()},
                         {"method", http::to_string(access.method)},
                         {"path", edge::without_secrets(access.target)},
                         {"status", access.status},

@@ -7,10 +7,12 @@
 #include "base/log.h"
 #include "config/secrets.h"
 #include "net/descriptor_limit.h"
+#include "net/memory_budget.h"
 #include "node/admin_routes.h"
 #include "node/links.h"
 #include "node/machine_survey.h"
 #include "node/process_metrics.h"
+#include "node/vitals.h"
 #include "ops/check.h"
 #include "ops/init.h"
 #include "ops/process.h"
@@ -135,6 +137,7 @@ class NodeProcess final : public Host, public Administered {
 
   Result<> start(const Setup& setup) {
     fixed_part_ = fixed_part(setup);
+    net::limit_connection_memory(Allotment::read().memory_for_connections());
     command_ = ops::node_command(setup.cluster, setup.self);
     metrics_.gauge(kNodeInfo, {{"node", identity_.name}, {"version", identity_.version}}).Set(1);
     adopt(setup);

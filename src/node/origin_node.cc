@@ -6,10 +6,12 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "net/disk.h"
+#include "net/memory_budget.h"
 #include "net/server.h"
 #include "net/tls.h"
 #include "node/heap.h"
 #include "node/host.h"
+#include "node/vitals.h"
 #include "ops/fleet_status.h"
 #include "origin/origin.h"
 
@@ -34,6 +36,13 @@ origin::Settings read_settings(const Setup& setup) {
   return settings;
 }
 
+// Uploads that are arriving may hold as much as those that wait, and always enough for a few of the largest.
+void limit_arriving_uploads(const Setup& setup) {
+  const ingest::Settings ingest = setup.settings<origin::Settings>().ingest;
+  net::limit_connection_memory(std::min(std::max(ingest.max_buffered.bytes, 4 * ingest.max_upload.bytes),
+                                        Allotment::read().memory_for_connections()));
+}
+
 net::TlsServerOptions tls_options(const Setup& setup) {
   const auto https = setup.settings<config::HttpsSettings>();
   // The gateway relies on the order of a connection's requests, which HTTP/2 does not keep.
@@ -47,6 +56,7 @@ class OriginService final : public Service {
   explicit OriginService(Host& host) : host_(host) {}
 
   Result<> start(const Setup& setup) {
+    limit_arriving_uploads(setup);
     return open_folder(setup)
         .and_then([&] { return host_.serve_peers(origin_->peer_handler()); })
         .and_then([&] { return serve_packagers(setup.listen_address(setup.self.port), nullptr); })
@@ -57,8 +67,9 @@ class OriginService final : public Service {
 
   Result<> reload(const Setup& setup) override {
     const Result<> certificate = tls_ ? tls_->reload(tls_options(setup)) : Result<>();
-    return certificate.and_then(
-        [&] { return origin_->reconfigure(setup.cluster.fleet(), read_settings(setup)); });
+    return certificate
+        .and_then([&] { return origin_->reconfigure(setup.cluster.fleet(), read_settings(setup)); })
+        .map([&] { limit_arriving_uploads(setup); });
   }
 
   void collect_metrics() override {

@@ -1,6 +1,7 @@
 #include "node/vitals.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <ctime>
@@ -64,6 +65,12 @@ Allotment Allotment::read(const fs::path& root) {
       .cores = cores_to_run_on(),
       .memory = 1024 * number_in(root / "proc/meminfo", "MemTotal:").value_or(kUnlimited),
       .memory_left = 1024 * number_in(root / "proc/meminfo", "MemAvailable:").value_or(kUnlimited)};
+  if (rlimit data{}; getrlimit(RLIMIT_DATA, &data) == 0 && data.rlim_cur != RLIM_INFINITY) {
+    const auto most = static_cast<double>(data.rlim_cur);
+    const double used = 1024 * number_in(root / "proc/self/status", "VmData:").value_or(0);
+    allotment.memory = std::min(allotment.memory, most);
+    allotment.memory_left = std::min(allotment.memory_left, most - used);
+  }
   std::ifstream memberships(root / "proc/self/cgroup");
   for (std::string line; std::getline(memberships, line);) {
     std::string_view path = line;

@@ -1,6 +1,7 @@
 // How much of the processor and of memory this process has in use, of what its machine and its cgroups allow.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <optional>
 
@@ -9,11 +10,14 @@
 
 namespace tidewave::node {
 
-// What the machine and the cgroups around the process, of version 1 or 2, leave it.
+// What the machine, its data limit and the cgroups around the process, of version 1 or 2, leave it.
 struct Allotment {
   double cores = 0;
   double memory = 0;  // In bytes.
   double memory_left = 0;
+
+  // What clients' connections may hold of it.
+  std::size_t memory_for_connections() const { return static_cast<std::size_t>(std::min(memory / 4, 1e18)); }
 
   // `root` is where /proc and /sys are found.
   static Allotment read(const std::filesystem::path& root = "/");

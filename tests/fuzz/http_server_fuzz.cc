@@ -3,6 +3,7 @@
 #include <cassert>
 
 #include "net/first_bytes.h"
+#include "net/forwarding.h"
 #include "net/protocol.h"
 
 namespace tidewave::net {
@@ -34,16 +35,17 @@ class Peer final : public http::Handler, public Protocol::Carrier {
   std::size_t backlog() const override { return 0; }
   Duration input_age() const override { return {}; }
   void limit_output(std::optional<std::size_t>) override {}
-  std::string client_host() const override { return {}; }
+  const IpAddress& peer() const override { return address_; }
 
  private:
   std::vector<http::Responder> waiting_;
+  IpAddress address_ = *IpAddress::parse("10.0.0.1");
 };
 
 void feed(bool http2, std::size_t piece_size, std::string_view input) {
   static Loop loop;
   Peer peer;
-  Service service{loop, peer, {.limits = kLimits}};
+  Service service{loop, peer, {.limits = kLimits, .trusted_proxies = *parse_networks("10.0.0.0/8")}};
   const std::shared_ptr<Protocol> protocol = (http2 ? make_http2 : make_http1)(service, peer);
   std::string held = http2 ? std::string("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0", 33) : "";
   while (protocol->phase() != Phase::kClose) {
@@ -70,6 +72,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (size == 0) return 0;
   tidewave::net::offers_ticket({reinterpret_cast<const char*>(data), size});
   tidewave::net::first_path({reinterpret_cast<const char*>(data), size});
+  const auto proxied = tidewave::net::read_proxy_header({reinterpret_cast<const char*>(data), size});
+  assert(!proxied || proxied->size <= size);
   tidewave::net::feed(data[0] % 2 == 1, data[0] / 2 * 4 + 1,
                       {reinterpret_cast<const char*>(data) + 1, size - 1});
   return 0;

@@ -1,0 +1,89 @@
+// Clients that make a node hold memory, against nodes that die if they take more than a cap.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import http2 from "node:http2";
+import net from "node:net";
+import { buffer } from "node:stream/consumers";
+import { test } from "node:test";
+
+import { Cluster } from "./support/cluster.mjs";
+import { RandomChannel } from "./support/edge.mjs";
+import { until } from "./support/process.mjs";
+
+const MIB = 1 << 20;
+// A sanitizer maps terabytes.
+const skip =
+  process.env.ASAN_OPTIONS || process.env.TSAN_OPTIONS ? "a sanitizer cannot run under a cap" : false;
+
+/**
+ * @param {import("node:test").TestContext} t
+ * @param {string} name
+ * @param {number} cap
+ */
+function startCapped(t, name, cap) {
+  // The cap counts the whole of each thread's stack.
+  const limits = [`--data=${cap}`, `--stack=${MIB}`];
+  return Cluster.start(t, {
+    init: ["--tls"],
+    prepare: async (cluster) => void cluster.node(name).entry.command.unshift("prlimit", ...limits),
+  });
+}
+
+test("HTTP/2 clients that take no replies are shed, and a viewer plays on", { skip }, async (t) => {
+  const cluster = await startCapped(t, "edge-0", 96 * MIB);
+  const [edge] = cluster.edges;
+  const { segment, bytes } = await (await RandomChannel.start(cluster)).join();
+
+  /** @param {import("node:http2").Settings} settings */
+  const connect = (settings) => {
+    const client = http2.connect(`${edge.entry.tls_url}`, { rejectUnauthorized: false, settings });
+    t.after(() => client.destroy());
+    return client.on("error", () => {});
+  };
+  const viewer = connect({});
+  const play = async () =>
+    assert.deepEqual(await buffer(viewer.request({ ":path": new URL(segment).pathname })), bytes);
+  await play();
+
+  const cookie = "a".repeat(15_000);
+  const kinds = [
+    { path: "/watch/match", streams: 100, endStream: true },
+    { path: "/watch/match", streams: 100, endStream: false },
+    { path: "/watch/match", streams: 25, endStream: false },
+    { path: new URL(segment).pathname, streams: 25, endStream: false },
+  ];
+  for (let count = 0; count < 320; ++count) {
+    const { path, streams, endStream } = kinds[count % kinds.length];
+    const client = connect({ initialWindowSize: 0 });
+    await once(client, "remoteSettings");
+    for (let i = 0; i < streams; ++i)
+      client.request({ ":path": path, cookie }, { endStream }).on("error", () => {});
+    await new Promise((resolve) => client.on("close", resolve).ping(resolve));
+    if (count % 10 === 0) await play();
+  }
+  await play();
+  assert.ok((await edge.metric("tidewave_connections_shed_total")) > 160);
+  const limit = await edge.metric("tidewave_connection_memory_limit_bytes");
+  assert.equal(limit, 24 * MIB);
+  assert.ok((await edge.metric("tidewave_connection_memory_bytes")) < 1.1 * limit);
+});
+
+test("unfinished uploads are shed, and a packager publishes on", { skip }, async (t) => {
+  const cluster = await startCapped(t, "origin-0", 512 * MIB);
+  const [origin] = cluster.origins;
+  const channel = await RandomChannel.start(cluster);
+  const body = Buffer.alloc(30 * MIB);
+  for (let count = 0; count < 24; ++count) {
+    const socket = net.connect(Number(new URL(origin.url).port), "127.0.0.1").on("error", () => {});
+    t.after(() => socket.destroy());
+    socket.write(
+      `PUT /ingest/other/${count}.ts HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer ${cluster.token}\r\n` +
+        `Content-Length: ${body.length + 1}\r\n\r\n`,
+    );
+    await new Promise((resolve) => socket.write(body, resolve));
+    if (count % 4 === 0) await channel.publish();
+  }
+  await until("most to be shed", async () => (await origin.metric("tidewave_connections_shed_total")) >= 20);
+  await channel.publish();
+  await channel.join();
+});
