@@ -37,6 +37,13 @@ class Scheduler {
   [[nodiscard]] virtual Handle after(Duration delay, std::function<void()> task) = 0;
   // Runs `task` soon, in order of posting. The only call that other threads may make.
   virtual void post(std::function<void()> task) = 0;
+
+  // Each lane has a thread of its own, so that work of seconds cannot hold up work of milliseconds.
+  enum class Lane : std::uint8_t { kShort, kLong };
+  // Runs `work` off the loop, in order within its lane, and then the task that it gives on the loop. The work
+  // may touch only what it owns: the node can be gone before it ends.
+  using Work = std::function<std::function<void()>()>;
+  virtual void offload(Lane lane, Work work) = 0;
 };
 
 // A request to another node.

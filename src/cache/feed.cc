@@ -1,6 +1,7 @@
 #include "cache/feed.h"
 
 #include <cassert>
+#include <utility>
 
 namespace tidewave::cache {
 
@@ -31,9 +32,19 @@ Update Feed::since(timeline::Position known) const {
   return update;
 }
 
-http::Response Feed::snapshot() {
-  if (!snapshot_) snapshot_ = {state_.position(), Bytes(state_.snapshot())};
-  return {.body = snapshot_->bytes};
+void Feed::send_snapshot(Scheduler& scheduler, http::Responder responder) {
+  if (!snapshot_) {
+    snapshot_ = std::make_shared<Snapshot>(Snapshot{state_.position()});
+    scheduler.offload(Scheduler::Lane::kLong, [state = state_, snapshot = snapshot_]() mutable {
+      return [bytes = Bytes(state.snapshot()), snapshot = std::move(snapshot)] {
+        snapshot->bytes = bytes;
+        for (const http::Responder& waiting : std::exchange(snapshot->waiting, {}))
+          waiting.send({.body = bytes});
+      };
+    });
+  }
+  if (const std::optional<Bytes>& bytes = snapshot_->bytes) return responder.send({.body = *bytes});
+  snapshot_->waiting.push_back(std::move(responder));
 }
 
 }  // namespace tidewave::cache

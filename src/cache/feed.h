@@ -3,7 +3,9 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <optional>
+#include <vector>
 
 #include "cache/refresh.h"
 #include "timeline/state.h"
@@ -23,19 +25,21 @@ class Feed {
   void append(Bytes encoded_entry, timeline::State after);
 
   Update since(timeline::Position known) const;
-  // The answer to a GET of kSnapshotPath. It may be a little old: since() leads on from it.
-  http::Response snapshot();
+  // Answers a GET of kSnapshotPath. The snapshot may be a little old: since() leads on from it. It is encoded
+  // off the loop, as hundreds of channels take a second.
+  void send_snapshot(Scheduler& scheduler, http::Responder responder);
 
  private:
   struct Snapshot {
     timeline::Position position = 0;
-    Bytes bytes;
+    std::optional<Bytes> bytes;
+    std::vector<http::Responder> waiting;  // Until there are bytes.
   };
 
   timeline::State state_;
   std::deque<Bytes> entries_;  // The last is at state_'s position.
   std::size_t entry_bytes_ = 0;
-  std::optional<Snapshot> snapshot_;
+  std::shared_ptr<Snapshot> snapshot_;
 };
 
 }  // namespace tidewave::cache

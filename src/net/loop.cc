@@ -1,8 +1,11 @@
 #include "net/loop.h"
 
+#include <malloc.h>
+
 #include <boost/asio/basic_waitable_timer.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <csignal>
 #include <ctime>
 #include <thread>
@@ -90,6 +93,16 @@ Handle Loop::after(Duration delay, std::function<void()> task) {
 
 void Loop::post(std::function<void()> task) {
   asio::post(*context_, std::move(task));
+}
+
+void Loop::offload(Lane lane, Work work) {
+  std::unique_ptr<asio::thread_pool>& thread = lanes_.at(static_cast<std::size_t>(lane));
+  if (!thread) thread = std::make_unique<asio::thread_pool>(1);
+  asio::post(*thread, [this, lane, work = std::move(work)]() mutable {
+    post(std::exchange(work, nullptr)());
+    // Long work, such as a second copy of the ledger, leaves this thread's arena large.
+    if (lane == Lane::kLong) malloc_trim(0);
+  });
 }
 
 }  // namespace tidewave::net

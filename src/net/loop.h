@@ -1,6 +1,7 @@
 // The real Scheduler: an Asio event loop on a clock that runs through a suspend.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <random>
 
@@ -8,7 +9,8 @@
 
 namespace boost::asio {
 class io_context;
-}
+class thread_pool;
+}  // namespace boost::asio
 
 namespace tidewave::net {
 
@@ -30,6 +32,7 @@ class Loop final : public Scheduler {
   std::uint64_t random() override { return random_(); }
   [[nodiscard]] Handle after(Duration delay, std::function<void()> task) override;
   void post(std::function<void()> task) override;
+  void offload(Lane lane, Work work) override;
 
   // Asks run() to sleep for a millisecond when it next has nothing to do, instead of waking for the next
   // event. Work that keeps arriving is then done in batches, which costs much less. A saturated loop never
@@ -40,6 +43,7 @@ class Loop final : public Scheduler {
 
  private:
   std::unique_ptr<boost::asio::io_context> context_;
+  std::array<std::unique_ptr<boost::asio::thread_pool>, 2> lanes_;  // Each is started when first used.
   std::mt19937_64 random_;
   bool gathering_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <thread>
 
 namespace tidewave::net {
@@ -60,6 +61,24 @@ TEST(Loop, WaitsForWorkFromAnotherThread) {
   });
   loop.run();
   EXPECT_TRUE(ran);
+}
+
+TEST(Loop, LongWorkHoldsUpNeitherTheLoopNorShortWork) {
+  std::promise<void> short_work_is_done;
+  Loop loop;
+  bool long_work_is_done = false;
+  loop.offload(Loop::Lane::kLong, [&] {
+    short_work_is_done.get_future().wait();
+    return [&] { long_work_is_done = true; };
+  });
+  loop.offload(Loop::Lane::kShort, [&, loops_thread = std::this_thread::get_id()] {
+    EXPECT_NE(std::this_thread::get_id(), loops_thread);
+    return [&, loops_thread] {
+      EXPECT_EQ(std::this_thread::get_id(), loops_thread);
+      short_work_is_done.set_value();
+    };
+  });
+  EXPECT_TRUE(loop.run_until([&] { return long_work_is_done; }, 60s));
 }
 
 }  // namespace

@@ -1,9 +1,5 @@
 // Wires an Origin to its process: a data folder, and the ports for packagers.
-#include <malloc.h>
-
 #include <algorithm>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 
 #include "net/disk.h"
 #include "net/memory_budget.h"
@@ -88,21 +84,11 @@ class OriginService final : public Service {
     const Fleet fleet = setup.cluster.fleet();
     const auto index =
         std::ranges::find(fleet.origins, setup.self.name, &Member::name) - fleet.origins.begin();
-    const auto offload = std::bind_front(&OriginService::offload, this);
-    origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics(), offload},
-                                    fleet, index, read_settings(setup));
+    origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics()}, fleet, index,
+                                    read_settings(setup));
     host_.loop().run_until([&] { return origin_->opened().has_value(); }, 10min);
     const Result<> opened = origin_->opened().value_or(fail("the data folder was not read to its end"));
     return opened ? opened : fail("{}: {}", folder.string(), opened.error().message);
-  }
-
-  // The work builds a second ledger. Always the same thread does it, so that only one arena grows to that
-  // size.
-  void offload(std::function<void()> work) {
-    boost::asio::post(worker_, [work = std::move(work)]() mutable {
-      std::exchange(work, nullptr)();
-      malloc_trim(0);
-    });
   }
 
   Result<> serve_packagers(const Address& address, std::shared_ptr<const net::TlsServer> tls) {
@@ -125,7 +111,6 @@ class OriginService final : public Service {
   Host& host_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<origin::Origin> origin_;
-  boost::asio::thread_pool worker_{1};
   std::shared_ptr<net::TlsServer> tls_;
   std::vector<std::unique_ptr<net::Server>> servers_;
 };

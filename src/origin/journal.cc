@@ -33,11 +33,9 @@ Disk::Done then(Disk::Done done, std::function<void()> next) {
 
 }  // namespace
 
-Journal::Journal(Scheduler& scheduler, Disk& disk, Offload offload, JournalHeader header,
-                 metrics::Registry& registry)
+Journal::Journal(Scheduler& scheduler, Disk& disk, JournalHeader header, metrics::Registry& registry)
     : scheduler_(scheduler),
       disk_(disk),
-      offload_(std::move(offload)),
       header_(std::move(header)),
       checkpoints_(registry.counter(kCheckpoints)),
       damage_(registry.counter(kDamage)) {}
@@ -112,8 +110,8 @@ void Journal::begin_compaction() {
   compaction_ = Compaction{.rewrites = rewrites_};
   compact_at_ = worth_compacting_at(size_);  // In case this one fails.
   read_back([this](const std::optional<Bytes>& file) {
-    offload_([this, &scheduler = scheduler_, header = header_, file = file.value_or(Bytes())] {
-      scheduler.post([this, draft = compacted(file.view(), header)] { write_draft(draft); });
+    scheduler_.offload(Scheduler::Lane::kLong, [this, header = header_, file = file.value_or(Bytes())] {
+      return [this, draft = compacted(file.view(), header)] { write_draft(draft); };
     });
   });
 }

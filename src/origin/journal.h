@@ -12,13 +12,9 @@
 
 namespace tidewave::origin {
 
-// Runs work that would hold up the loop, such as on another thread. It is given one piece at a time.
-using Offload = std::function<void(std::function<void()>)>;
-
 class Journal {
  public:
-  Journal(Scheduler& scheduler, Disk& disk, Offload offload, JournalHeader header,
-          metrics::Registry& registry);
+  Journal(Scheduler& scheduler, Disk& disk, JournalHeader header, metrics::Registry& registry);
 
   // Writes nothing. Fails if the folder must not be used.
   void load(std::function<void(Result<JournalContent>)> done);
@@ -54,7 +50,6 @@ class Journal {
 
   Scheduler& scheduler_;
   Disk& disk_;
-  Offload offload_;
   JournalHeader header_;
   metrics::Counter& checkpoints_;
   metrics::Counter& damage_;

@@ -15,12 +15,7 @@ const JournalHeader kHeader{.cluster_id = "harbor", .origin = "origin-0"};
 // Writes one entry after another, with enough padding to bring on a compaction every few writes.
 class Writer {
  public:
-  explicit Writer(sim::Host& host)
-      : host_(host),
-        journal_(
-            host, host.disk(),
-            [this](std::function<void()> work) { work_ = host_.after(5ms, std::move(work)); }, kHeader,
-            registry) {
+  explicit Writer(sim::Host& host) : host_(host), journal_(host, host.disk(), kHeader, registry) {
     write_next();
   }
 
@@ -45,7 +40,6 @@ class Writer {
 
   sim::Host& host_;
   CommittedLog log_{0};
-  Handle work_;
   Journal journal_;
 };
 

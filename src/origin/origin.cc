@@ -154,6 +154,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
       fetch_counts_.count(fill->digest, ports_.scheduler.now());
       return object_server_->serve_shield(*fill, responder);
     }
+    if (request.path() == cache::kSnapshotPath) return feed_.send_snapshot(ports_.scheduler, responder);
     responder.send(answer_shield(request));
   }
 
@@ -173,7 +174,6 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   }
 
   http::Response answer_shield(const http::Request& request) {
-    if (request.path() == cache::kSnapshotPath) return feed_.snapshot();
     if (request.path() != cache::kRefreshPath) return http::text_response(404, "an origin has no such path");
     auto query = cache::read_query(request, fleet_.cluster_id);
     if (!query) return http::text_response(400, query.error().message);
@@ -195,7 +195,6 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
 
   Journal journal_{ports_.scheduler,
                    ports_.disk,
-                   ports_.offload,
                    {.cluster_id = fleet_.cluster_id, .origin = fleet_.origins.at(index_).name},
                    ports_.metrics};
   CommittedLog log_{settings_.log_history.bytes};

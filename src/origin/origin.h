@@ -25,8 +25,6 @@ class Origin : public Node {
     Transport& transport;
     Disk& disk;
     metrics::Registry& metrics;
-    // Runs long work, one piece at a time, and best on another thread. It must end before the scheduler does.
-    std::function<void(std::function<void()>)> offload = [](const std::function<void()>& work) { work(); };
   };
 
   // `index` is its place in `fleet.origins`. It begins to read its disk at once.

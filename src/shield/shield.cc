@@ -62,7 +62,8 @@ std::optional<http::Response> Shield::screen(const http::Request& head) {
 void Shield::handle(const http::Request& request, http::Responder responder) {
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
   if (request.path() == cache::kRefreshPath) return responder.send(answer_refresh(request));
-  if (request.path() == cache::kSnapshotPath) return responder.send(refresher_.feed().snapshot());
+  if (request.path() == cache::kSnapshotPath)
+    return refresher_.feed().send_snapshot(scheduler_, std::move(responder));
   if (request.path() == cache::kGreetingPath) return responder.send({.status = 204});
   if (auto fill = cache::ShieldFill::parse(request)) return take_fill(*std::move(fill), std::move(responder));
   responder.send(http::text_response(404, "a shield serves refreshes, snapshots and fills"));

@@ -26,7 +26,7 @@ class Parent : public http::Handler {
     if (request.path() == kRefreshPath) return responder.send(refresh(request));
     if (request.path() == kSnapshotPath) {
       ++snapshots;
-      return responder.send(broadcast->feed.snapshot());
+      return broadcast->feed.send_snapshot(host, responder);
     }
     const Digest digest = OriginFill::parse(request).value().digest;
     ++fetches[digest];

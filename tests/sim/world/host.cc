@@ -55,6 +55,10 @@ void Host::post(std::function<void()> task) {
   world_.schedule(Duration::zero(), in_process(std::move(task)));
 }
 
+void Host::offload(Lane lane, Work work) {
+  world_.schedule(lane == Lane::kLong ? 5ms : 1ms, in_process(work()));
+}
+
 Handle Host::send(const Address& to, Call call, Done done) {
   if (!token.empty()) call.headers += bearer_header(token);
   return Exchange::begin(*this, to, std::move(call), std::move(done));

@@ -23,6 +23,7 @@ class Host : public Scheduler, public Transport {
   std::uint64_t random() override;
   Handle after(Duration delay, std::function<void()> task) override;
   void post(std::function<void()> task) override;
+  void offload(Lane lane, Work work) override;
   Handle send(const Address& to, Call call, Done done) override;
 
   const std::string& name() const { return name_; }
