@@ -7,8 +7,10 @@
 namespace tidewave::hls {
 namespace {
 
+using std::chrono::days;
 using std::chrono::hours;
 using std::chrono::minutes;
+using std::chrono::sys_days;
 
 // Takes fields off the front of the text, and remembers whether any was wrong.
 struct Fields {
@@ -25,24 +27,54 @@ struct Fields {
     return true;
   }
 
-  Fields& after(std::string_view separators) {
-    valid &= take(separators);
-    return *this;
+  std::size_t digits_ahead() const { return std::min(rest.find_first_not_of("0123456789"), rest.size()); }
+
+  std::chrono::sys_days day() {
+    const std::chrono::year year(static_cast<int>(number(4, 9999)));
+    take("-");
+    if (take("W")) return day_of_week(year);
+    if (digits_ahead() == 3) {
+      const unsigned ordinal = number(3, year.is_leap() ? 366 : 365);
+      valid &= ordinal > 0;
+      return sys_days(year / 1 / 1) + days(ordinal) - days(1);
+    }
+    const std::chrono::month month(number(2, 12));
+    take("-");
+    const std::chrono::year_month_day date = year / month / std::chrono::day(number(2, 31));
+    valid &= date.ok();
+    return valid ? sys_days(date) : sys_days();
   }
 
-  Duration fraction() {
-    Duration sum{};
-    if (!take(".,")) return sum;
-    for (Duration unit = 100ms; !rest.empty() && rest.front() >= '0' && rest.front() <= '9'; unit /= 10) {
-      sum += unit * number(1, 9);
+  // Week 1 is the one with 4 January, and a week belongs to the year of its Thursday.
+  std::chrono::sys_days day_of_week(std::chrono::year year) {
+    const sys_days fourth = year / 1 / 4;
+    const sys_days monday =
+        fourth - (std::chrono::weekday(fourth) - std::chrono::Monday) + days(7 * number(2, 53)) - days(7);
+    take("-");
+    const unsigned weekday = number(1, 7);
+    valid &= weekday > 0 && std::chrono::year_month_day(monday + days(3)).year() == year;
+    return monday + days(weekday) - days(1);
+  }
+
+  // Seconds, or minutes and seconds, may be left out. The last field may have a fraction.
+  Duration time() {
+    Duration unit = 1h;
+    Duration sum = unit * number(2, 24);
+    for (const unsigned most : {59, 60}) {
+      if (!take(":") && digits_ahead() == 0) break;
+      unit /= 60;
+      sum += unit * number(2, most);
     }
+    if (!take(".,")) return sum;
+    for (std::size_t left = digits_ahead(); left > 0; --left) sum += (unit /= 10) * number(1, 9);
     return sum;
   }
 
   Duration zone() {
     if (rest.empty() || take("Zz")) return {};
-    const int sign = rest.front() == '-' ? -1 : 1;
-    Duration offset = hours(after("+-").number(2, 23));
+    const int sign = take("-") || take_prefix(rest, "\u2212") ? -1 : 1;
+    valid &= sign < 0 || take("+");
+    Duration offset = hours(number(2, 23));
     if (take(":") || !rest.empty()) offset += minutes(number(2, 59));
     return sign * offset;
   }
@@ -55,17 +87,11 @@ struct Fields {
 
 Result<WallTime> parse_date(std::string_view text) {
   Fields fields{trim(text)};
-  const std::chrono::year_month_day day{std::chrono::year(fields.number(4, 9999)),
-                                        std::chrono::month(fields.after("-").number(2, 12)),
-                                        std::chrono::day(fields.after("-").number(2, 31))};
-  Duration time = hours(fields.after("Tt ").number(2, 24));
-  time += minutes(fields.after(":").number(2, 59));
-  time += std::chrono::seconds(fields.after(":").number(2, 60));
-  time += fields.fraction();
-  time -= fields.zone();
-  if (!fields.valid || !fields.rest.empty() || !day.ok())
-    return fail("\"{:.40}\" is not an ISO 8601 date", text);
-  return std::chrono::sys_days(day) + time;
+  WallTime date = fields.day();
+  if (fields.take("Tt ")) date += fields.time();
+  date -= fields.zone();
+  if (!fields.valid || !fields.rest.empty()) return fail("\"{:.40}\" is not an ISO 8601 date", text);
+  return date;
 }
 
 }  // namespace tidewave::hls

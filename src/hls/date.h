@@ -8,7 +8,8 @@
 
 namespace tidewave::hls {
 
-// A date with no time zone is taken as UTC.
+// Takes calendar, ordinal and week dates, with or without separators, and times of any precision. A date with
+// no time zone is taken as UTC.
 Result<WallTime> parse_date(std::string_view text);
 
 }  // namespace tidewave::hls

@@ -80,6 +80,8 @@ class MediaReader {
 
  private:
   Result<> on_rarer_tag(Tag tag) {
+    const bool is_head = tag.name == "EXT-X-TARGETDURATION" || tag.name == "EXT-X-MEDIA-SEQUENCE";
+    if (is_head && playlist_.segments.empty()) playlist_.head_tags = playlist_.other_tags.size();
     if (tag.name == "EXT-X-TARGETDURATION") {
       has_target_ = true;
       return read_duration(tag, tag.value, playlist_.target_duration);
@@ -206,11 +208,16 @@ auto read_playlist(std::string_view text, Reader reader) -> decltype(reader.fini
 
 }  // namespace
 
-bool is_master(std::string_view text) {
+bool has_tag(std::string_view text, std::string_view name) {
   while (!text.empty()) {
-    if (trim(take_until(text, '\n')).starts_with("#EXT-X-STREAM-INF")) return true;
+    std::string_view line = trim(take_until(text, '\n'));
+    if (take_prefix(line, "#") && take_until(line, ':') == name) return true;
   }
   return false;
+}
+
+bool is_master(std::string_view text) {
+  return has_tag(text, "EXT-X-STREAM-INF");
 }
 
 Result<MasterPlaylist> parse_master(std::string_view text) {

@@ -39,6 +39,8 @@ struct MediaPlaylist {
   std::vector<Segment> segments;
   bool ended = false;
   std::vector<Tag> other_tags;  // EXT-X-MAP too, as its place among the EXT-X-KEY tags matters.
+  std::size_t head_tags =
+      0;  // So many of those stand before the playlist's own tags end, and are no segment's.
 
   // The number that the next segment will have.
   std::uint64_t next_number() const { return media_sequence + skipped + segments.size(); }
@@ -64,6 +66,8 @@ struct MasterPlaylist {
   std::vector<Tag> other_tags;
 };
 
+// Whether a line has this tag, such as "EXT-X-I-FRAMES-ONLY". The text need not be a valid playlist.
+bool has_tag(std::string_view text, std::string_view name);
 bool is_master(std::string_view text);
 Result<MasterPlaylist> parse_master(std::string_view text);
 // A byte range is an error: ignoring it would give the wrong bytes.

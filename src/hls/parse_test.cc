@@ -69,10 +69,22 @@ TEST(Attributes, RefusesMalformedLists) {
 }
 
 TEST(Date, RefusesWhatIsNoDate) {
-  for (const char* text : {"", "2027-02-30T00:00:00Z", "2027-01-04T21:61:00Z", "2027-01-04T21:30:00+1",
-                           "2027-01-04", "2027-01-04T21:30:00Zx", "-027-01-04T21:30:00Z"}) {
+  for (const char* text :
+       {"", "2027-02-30T00:00:00Z", "2027-01-04T21:61:00Z", "2027-01-04T21:30:00+1", "2027-366T00Z",
+        "2027-W53-1T00Z", "2027-01-04T21:30:00Zx", "-027-01-04T21:30:00Z"}) {
     EXPECT_FALSE(parse_date(text)) << text;
   }
+}
+
+TEST(Date, TakesEveryFormOfIso8601) {
+  const WallTime usual = parse_date("2027-01-04T21:30:00.000Z").value();
+  for (const char* text : {"20270104T213000Z", "20270104T2230+01", "2027-01-04T21:30Z", "2027-01-04T21.5Z",
+                           "2027-01-04T21:29,999999999999Z", "2027-004T21:30:00Z", "2027004T213000",
+                           "2027-W01-1T21:30Z", "2027W011T2130Z", "2027-01-04 20:30:00\u221201:00"}) {
+    EXPECT_LT(std::chrono::abs(parse_date(text).value_or(WallTime()) - usual), 1ms) << text;
+  }
+  EXPECT_EQ(parse_date("2027-01-04"), usual - 21h - 30min);
+  EXPECT_EQ(parse_date("2026-W53-7"), parse_date("2027-01-03"));
 }
 
 RC_GTEST_PROP(Date, MeansTheSameInEveryZoneAndSpelling, ()) {
