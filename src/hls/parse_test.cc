@@ -84,7 +84,7 @@ TEST(Date, TakesEveryFormOfIso8601) {
     EXPECT_LT(std::chrono::abs(parse_date(text).value_or(WallTime()) - usual), 1ms) << text;
   }
   EXPECT_EQ(parse_date("2027-01-04"), usual - 21h - 30min);
-  EXPECT_EQ(parse_date("2026-W53-7"), parse_date("2027-01-03"));
+  EXPECT_EQ(parse_date("2026-W53-7").value(), parse_date("2027-01-03").value());
 }
 
 RC_GTEST_PROP(Date, MeansTheSameInEveryZoneAndSpelling, ()) {

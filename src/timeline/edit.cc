@@ -1,13 +1,16 @@
 #include "timeline/edit.h"
 
 #include <algorithm>
+#include <limits>
 
+#include "timeline/date_ranges.h"
 #include "timeline/names.h"
+#include "timeline/splicing.h"
+#include "timeline/target_duration.h"
 
 namespace tidewave::timeline {
 namespace {
 
-constexpr std::size_t kMaxDateRanges = 256;
 constexpr Number kMaxNumber = Number{1} << 53;  // What a JavaScript player can count to.
 constexpr Duration kMaxSpan = 24h * 30;
 
@@ -49,6 +52,11 @@ void round_to_add_up(Slot& slot, const Slot* last) {
   slot.duration_rounding = static_cast<std::int16_t>((end - begin - slot.duration).count());
 }
 
+bool splices_alike(const Slot& one, const Slot& other) {
+  return signature_of(one) == signature_of(other) && one.object.format == other.object.format &&
+         one.placement.family == other.placement.family;
+}
+
 bool names_only_playing_tracks(const Master& master, const Event& event) {
   const auto plays = [&](TrackId id) {
     return id < event.tracks.size() && !event.tracks[id]->blocks.empty();
@@ -65,12 +73,17 @@ Number first_common(const Event& event, const Master& master) {
   return first;
 }
 
+// Where a lowering step that is made now begins: at what no playlist can have listed yet.
+std::uint64_t next_step(const Event& event, const Stamp& stamp) {
+  return event.policy.checks_splices() ? stamp.position + 1 : event.frontier();
+}
+
 // Brings a site's newest lowering step in line with its ceiling. What is listed before `from` stays.
-void lower(Event& event, const std::string& site, std::uint64_t ceiling, Number from) {
+void lower(Event& event, const std::string& site, std::uint64_t ceiling, std::uint64_t from) {
   if (!event.master) return;
   LoweringStep step{.from = from};
   for (const Variant& variant : event.master->variants) {
-    const TrackId source = event.master->within(variant, ceiling).track;
+    const TrackId source = lowered_variant(event, variant, ceiling).track;
     if (source != variant.track) step.sources[variant.track] = source;
   }
   auto& steps = event.lowering[site];
@@ -80,37 +93,45 @@ void lower(Event& event, const std::string& site, std::uint64_t ceiling, Number 
   if (steps.empty()) event.lowering.erase(site);
 }
 
-void note_date_range(Event& event, Number number, const Marker& marker) {
-  const auto same = [&](const DateRange& known) { return known.marker.line == marker.line; };
-  if (event.date_ranges && std::ranges::any_of(*event.date_ranges, same)) return;
-  auto& ranges = own(event.date_ranges);
-  if (ranges.size() == kMaxDateRanges) ranges.erase(ranges.begin());
-  ranges.push_back({number, marker});
+// In the terms of LoweringStep::from.
+std::uint64_t oldest_place(const Event& event, Number first) {
+  if (!event.policy.checks_splices()) return first;
+  Position oldest = std::numeric_limits<Position>::max();
+  for (const auto& track : event.tracks) {
+    if (track->has(track->first)) oldest = std::min(oldest, track->at(track->first).position);
+  }
+  return oldest;
 }
 
-void drop_below(Event& event, Number first) {
-  for (auto& shared : event.tracks) {
-    if (first <= shared->first) continue;
-    Track& track = own(shared);
-    track.first = first;
-    const Number whole_blocks = (first - track.first_of_blocks) / Track::kBlockSize;
-    track.blocks.erase(track.blocks.begin(), track.blocks.begin() + whole_blocks);
-    track.first_of_blocks += whole_blocks * Track::kBlockSize;
+void drop_below(Track& track, Number first) {
+  track.first = first;
+  const Number whole_blocks = (first - track.first_of_blocks) / Track::kBlockSize;
+  track.blocks.erase(track.blocks.begin(), track.blocks.begin() + whole_blocks);
+  track.first_of_blocks += whole_blocks * Track::kBlockSize;
+  trim_date_ranges(track);
+}
+
+Result<> trim(Event& event, const Trim& change) {
+  const Number first = change.first;
+  if (event.tracks.empty()) return fail("the event has no track to trim");
+  for (std::size_t id = 0; id < event.tracks.size(); ++id) {
+    const bool is_named = change.tracks.empty() || std::ranges::count(change.tracks, id) > 0;
+    if (!is_named || first <= event.tracks[id]->first) continue;
+    if (!event.tracks[id]->has(first)) return fail("the trim would empty a track");
+    drop_below(own(event.tracks[id]), first);
   }
-  event.forgotten_discontinuities +=
-      std::erase_if(event.discontinuities, [&](Number at) { return at < first; });
+  if (change.tracks.empty()) {
+    event.forgotten_discontinuities +=
+        std::erase_if(event.discontinuities, [&](Number at) { return at < first; });
+  }
+  const std::uint64_t oldest = oldest_place(event, first);
   for (auto& [site, steps] : event.lowering) {
-    while (steps.size() > 1 && steps[1].from <= first) steps.erase(steps.begin());
+    while (steps.size() > 1 && steps[1].from <= oldest) steps.erase(steps.begin());
     if (steps.front().sources.empty()) steps.erase(steps.begin());
   }
   std::erase_if(event.lowering, [](const auto& site) { return site.second.empty(); });
-  if (event.date_ranges && event.tracks.front()->has(first)) {
-    std::vector<DateRange> kept;
-    std::ranges::copy_if(*event.date_ranges, std::back_inserter(kept), [&](const DateRange& range) {
-      return range.number >= first || event.in_force(range, event.tracks.front()->at(first), first);
-    });
-    own(event.date_ranges) = std::move(kept);
-  }
+  trim_shared_date_ranges(event, first);
+  return {};
 }
 
 // The changes to a channel's live event.
@@ -131,9 +152,9 @@ class EventEditor {
     if (!names_only_playing_tracks(change.master, event_))
       return fail("the master names a track with no segment");
     const bool from_start = event_.policy.lowers_from_start() && !event_.master;
-    const Number from = from_start ? first_common(event_, change.master) : event_.frontier();
+    const Number start = event_.policy.checks_splices() ? 0 : first_common(event_, change.master);
     event_.master = std::make_shared<Master>(change.master);
-    for (const auto& [site, ceiling] : ceilings_) lower(event_, site, ceiling.in_force(), from);
+    apply_ceilings(from_start ? start : next_step(event_, stamp_));
     return {};
   }
 
@@ -145,23 +166,26 @@ class EventEditor {
       const bool same = last != nullptr && last->decoding && *last->decoding == change.decoding;
       slot.decoding = same ? last->decoding : std::make_shared<Decoding>(change.decoding);
     }
-    if (!change.markers.empty()) slot.markers = std::make_shared<std::vector<Marker>>(change.markers);
     for (const Marker& marker : change.markers) {
-      if (marker.until) note_date_range(event_, change.number, marker);
+      if (marker.until && !event_.policy.renews_date_ranges())
+        note_shared_date_range(event_, change.number, marker);
     }
     event_.last_published = stamp_.wall_time;
-    return append(change.track, change.number, std::move(slot));
+    return append(change, std::move(slot), change.markers);
   }
 
   Result<> apply(const AddStandIn& change) {
-    if (!change.source) return append(change.track, change.number, gap(change));
+    const bool declared = change.declared && event_.policy.keeps_declared_gaps();
+    std::vector<Marker> markers = declared ? change.markers : std::vector<Marker>();
+    if (!change.source) return append(change, gap(change, declared), std::move(markers));
     const Slot* source = find(*change.source, change.number);
     if (source == nullptr || source->kind == Slot::Kind::kGap) {
       return fail("track {} has no segment {} to lend", *change.source, change.number);
     }
     Slot slot = *source;
     slot.kind = Slot::Kind::kStandIn;
-    return append(change.track, change.number, std::move(slot));
+    if (!declared && source->markers) markers = *source->markers;
+    return append(change, std::move(slot), std::move(markers));
   }
 
   Result<> apply(const AddDiscontinuity& change) {
@@ -184,25 +208,55 @@ class EventEditor {
   }
 
   // A gap carries on the last slot's dates and decoding, so that it changes nothing for later entries.
-  Slot gap(const AddStandIn& change) const {
-    Slot slot{.duration = change.duration, .kind = Slot::Kind::kGap, .source = change.track};
+  Slot gap(const AddStandIn& change, bool declared) const {
+    Slot slot{
+        .duration = change.duration, .kind = Slot::Kind::kGap, .source = change.track, .declared = declared};
+    if (declared) slot.object.format = change.format;
     if (const Slot* last = find(change.track, change.number - 1)) {
       slot.object.format = last->object.format;
+      slot.object.signature = last->object.signature;
       slot.decoding = last->decoding;
       if (last->date && *last->date < WallTime::max() - kMaxSpan) slot.date = *last->date + last->duration;
     }
+    if (declared && change.date) slot.date = change.date;
     return slot;
   }
 
-  Result<> append(TrackId id, Number number, Slot slot) {
+  void apply_ceilings(std::uint64_t from) {
+    for (const auto& [site, ceiling] : ceilings_) lower(event_, site, ceiling.in_force(), from);
+  }
+
+  // Each track's playlist shows it from its next entry, so that no version of a playlist changes its text.
+  void raise_target(std::uint32_t target) {
+    event_.first_target_duration = std::exchange(event_.policy.target_duration, target);
+    for (auto& track : event_.tracks) {
+      const Number next = track->next;
+      own(track).raised_from = next;
+    }
+  }
+
+  // `change` is an AddSegment or an AddStandIn.
+  Result<> append(const auto& change, Slot slot, std::vector<Marker> markers) {
+    const TrackId id = change.track;
+    const Number number = change.number;
     if (id >= event_.tracks.size() || event_.tracks[id]->next != number) {
       return fail("number {} is not the next of track {}", number, id);
     }
     if (!sane(slot.duration)) return fail("segment {} of track {} has no sensible duration", number, id);
-    if (event_.policy.dates_add_up()) round_to_add_up(slot, find(id, number - 1));
+    const Slot* last = find(id, number - 1);
+    if (event_.policy.dates_add_up()) round_to_add_up(slot, last);
+    if (event_.policy.has_placements()) slot.placement = change.placement;
+    const std::uint64_t rise =
+        slot.placement.discontinuity_sequence - (last ? *last : slot).placement.discontinuity_sequence;
+    if (rise > 1) return fail("segment {} of track {} skips a discontinuity", number, id);
+    slot.breaks = rise == 1;
+    const bool splices_otherwise = last != nullptr && !splices_alike(*last, slot);
+    if (const auto target = raised_target(event_, id, slot)) raise_target(*target);
     slot.position = stamp_.position;
     slot.added = stamp_.clock;
     Track& track = own(event_.tracks[id]);
+    if (event_.policy.renews_date_ranges()) note_date_ranges(track, markers);
+    slot.markers = markers.empty() ? nullptr : std::make_shared<std::vector<Marker>>(std::move(markers));
     if ((number - track.first_of_blocks) % Track::kBlockSize == 0) track.blocks.emplace_back();
     auto block = std::make_shared<Track::Block>();
     block->reserve((number - track.first_of_blocks) % Track::kBlockSize + 1);
@@ -210,6 +264,7 @@ class EventEditor {
     block->push_back(std::move(slot));
     track.blocks.back() = std::move(block);
     ++track.next;
+    if (splices_otherwise && event_.policy.checks_splices()) apply_ceilings(next_step(event_, stamp_));
     return {};
   }
 
@@ -244,16 +299,7 @@ class StateEditor {
   }
 
   Result<> operator()(const Trim& change) {
-    return with_event(change.event, [&](auto& /*events*/, auto event) -> Result<> {
-      const auto keeps_a_slot = [&](const auto& track) {
-        return change.first <= track->first || track->has(change.first);
-      };
-      const auto& tracks = (*event)->tracks;
-      if (tracks.empty() || !std::ranges::all_of(tracks, keeps_a_slot))
-        return fail("the trim would empty a track");
-      drop_below(own(*event), change.first);
-      return {};
-    });
+    return with_event(change.event, [&](auto& /*events*/, auto event) { return trim(own(*event), change); });
   }
 
   Result<> operator()(const ForgetEvent& change) {
@@ -279,7 +325,7 @@ class StateEditor {
     for (auto& [name, channel] : data_.channels) {
       if (channel->newest().ended) continue;
       Event& event = own(own(channel).events.back());
-      lower(event, change.site, in_force, event.frontier());
+      lower(event, change.site, in_force, next_step(event, stamp_));
     }
     return {};
   }
@@ -314,7 +360,8 @@ bool well_formed(const Track& track, std::size_t track_count) {
 
 bool well_formed(const Event& event) {
   const std::size_t count = event.tracks.size();
-  if (!sane(event.policy) || count > kMaxTracks) return false;
+  if (!sane(event.policy) || event.first_target_duration > event.policy.target_duration || count > kMaxTracks)
+    return false;
   if (!std::ranges::all_of(event.tracks,
                            [&](const auto& track) { return track && well_formed(*track, count); })) {
     return false;
@@ -324,6 +371,7 @@ bool well_formed(const Event& event) {
     for (const LoweringStep& step : steps) {
       for (const auto& [track, source] : step.sources) {
         if (track >= count || source >= count) return false;
+        if (event.policy.checks_splices()) continue;
         if (event.tracks[source]->first > std::max(step.from, event.tracks[track]->first)) return false;
       }
     }

@@ -23,12 +23,13 @@ using Position = std::uint64_t;
 using EventId = std::uint64_t;
 // One media playlist of an event: a video, audio or subtitle rendition. Counted from 0.
 using TrackId = std::uint16_t;
-// A media sequence number. Equal numbers in an event's tracks cover the same stretch of the broadcast.
+// A media sequence number. In tracks of one Placement::family, equal numbers cover the same media time.
 using Number = std::uint64_t;
 // The time that proposers have seen pass since the cluster formed. It never runs faster than real time.
 using StreamClock = Duration;
 
 inline constexpr std::size_t kMaxTracks = 64;
+inline constexpr Duration kLongestTarget = 60s;  // Of EXT-X-TARGETDURATION.
 
 // kInit is an init segment in fMP4; a TS or WebVTT track's init segment has its track's format.
 enum class Format : std::uint8_t { kTs, kMp4, kAac, kAc3, kEc3, kMp3, kVtt, kKey, kInit };
@@ -83,9 +84,11 @@ struct Marker {
 
   // Tells a date range that has been passed on from a new one, or from one with a new `until`.
   std::uint64_t checksum() const;
+  bool operator==(const Marker&) const = default;
 };
 
-// Fixed for an event's life. All events of a channel have the same delta.
+// Fixed for an event's life, but that the target duration may rise once. All events of a channel have the
+// same delta.
 struct Policy {
   Duration delta = 300ms;  // The bound on a playlist's staleness.
   std::uint32_t target_duration = 2;
@@ -101,10 +104,23 @@ struct Policy {
   bool dates_add_up() const { return format >= 2; }
   // A ceiling also covers what the tracks list before the first master, which nobody has seen.
   bool lowers_from_start() const { return format >= 2; }
+  // A lowered playlist follows its own track, and lists another's segment only as splicing.h allows.
+  bool checks_splices() const { return format >= 3; }
+  // Each track has its own date ranges, which the packager can renew (date_ranges.h).
+  bool renews_date_ranges() const { return format >= 3; }
+  // Keys and discontinuities read the same in a delta update as in the whole playlist, in every player.
+  bool has_exact_deltas() const { return format >= 3; }
+  // A gap that the packager declared is listed at once, with its own date and markers.
+  bool keeps_declared_gaps() const { return format >= 3; }
+  // Slots have a Placement.
+  bool has_placements() const { return format >= 3; }
+  bool may_raise_target() const { return format >= 3; }
 
   // How much a playlist lists: never less than players need in order to start.
   Duration listed_span(bool rewind) const;
   Duration effective_hold_back() const;
+
+  bool operator==(const Policy&) const = default;
 };
 
 // An EXT-X-STREAM-INF line and its URI.
@@ -129,7 +145,8 @@ struct Alternative {
 };
 
 struct Master {
-  std::vector<std::string> lines;  // Passed on, such as EXT-X-INDEPENDENT-SEGMENTS.
+  // Passed on, such as EXT-X-INDEPENDENT-SEGMENTS. The first is EXT-X-VERSION, if 6 is too low.
+  std::vector<std::string> lines;
   std::vector<Alternative> alternatives;
   std::vector<Variant> variants;
 
@@ -157,6 +174,21 @@ struct SetMaster {
   Master master;
 };
 
+// Where a slot stands among those of the other tracks. It counts from format 3.
+struct Placement {
+  // Equal for tracks that are cut at the same times. A track may change it. Different families' numbers drift
+  // apart.
+  std::uint32_t family = 0;
+  std::uint64_t discontinuity_sequence = 0;  // Along a track it stays, or rises by one.
+  // A last segment of under a second. It is listed with the end marker or with what follows it, because
+  // Chromium's player takes it for a new one at each reload that ends with it, and then fails.
+  bool closing = false;
+
+  bool is_level_with(const Placement& other) const {
+    return family == other.family && discontinuity_sequence == other.discontinuity_sequence;
+  }
+};
+
 // Publishes a track's next segment.
 struct AddSegment {
   TrackId track = 0;
@@ -166,6 +198,7 @@ struct AddSegment {
   std::optional<WallTime> date;
   Decoding decoding;
   std::vector<Marker> markers;
+  Placement placement;
 };
 
 // Fills a track's next number when its own bytes never came.
@@ -175,10 +208,12 @@ struct AddStandIn {
   // The track whose segment of this number is listed instead. None: the entry is an EXT-X-GAP.
   std::optional<TrackId> source;
   Duration duration{};  // Of a gap.
-  // The packager listed it with EXT-X-GAP, and with this date and these markers.
+  // The packager listed it with EXT-X-GAP, and with this date, these markers and a name of this format.
   bool declared = false;
   std::optional<WallTime> date;
   std::vector<Marker> markers;
+  Format format = Format::kTs;
+  Placement placement;
 };
 
 // Puts a discontinuity before `number` in every track. No track may have reached that number.
@@ -192,6 +227,7 @@ struct EndEvent {};
 struct Trim {
   EventId event = 0;
   Number first = 0;
+  std::vector<TrackId> tracks;  // Empty: all of them.
 };
 
 // Forgets an event. Made by due_expiry().
@@ -203,7 +239,7 @@ struct ForgetEvent {
 struct TakeDown {};
 
 // Limits a site's playing viewers to variants of at most `bandwidth` (or else the lowest), on every channel,
-// from the first number that no track has reached. The lower of the two kinds of ceiling holds.
+// for the segments that are published from now on. The lower of the two kinds of ceiling holds.
 struct SetCeiling {
   std::string site;
   std::uint64_t bandwidth = 0;  // In bit/s. Zero lifts it.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "timeline/splicing.h"
+
 namespace tidewave::timeline {
 
 std::uint64_t Marker::checksum() const {
@@ -36,24 +38,39 @@ Number Event::frontier() const {
   return frontier;
 }
 
-TrackId Event::lowered(std::string_view site, TrackId track, Number number) const {
+bool Event::breaks_before(TrackId track, Number number) const {
+  return (tracks[track]->has(number) && tracks[track]->at(number).breaks) ||
+         std::ranges::binary_search(discontinuities, number);
+}
+
+std::uint64_t Event::discontinuities_before(TrackId track, Number first) const {
+  const std::uint64_t of_all = forgotten_discontinuities +
+                               (std::ranges::lower_bound(discontinuities, first) - discontinuities.begin());
+  if (!tracks[track]->has(first)) return of_all;
+  const Slot& slot = tracks[track]->at(first);
+  return of_all + slot.placement.discontinuity_sequence - (slot.breaks ? 1 : 0);
+}
+
+TrackId Event::lowering_source(std::string_view site, TrackId track, Number number) const {
   const auto steps = lowering.find(site);
   if (steps == lowering.end()) return track;
-  const auto later = std::ranges::upper_bound(steps->second, number, {}, &LoweringStep::from);
+  const std::uint64_t place = policy.checks_splices() ? tracks[track]->at(number).position : number;
+  const auto later = std::ranges::upper_bound(steps->second, place, {}, &LoweringStep::from);
   if (later == steps->second.begin()) return track;
   const auto& sources = std::prev(later)->sources;
   const auto source = sources.find(track);
   return source == sources.end() ? track : source->second;
 }
 
-bool Event::in_force(const DateRange& range, const Slot& first, Number next) const {
-  std::optional<WallTime> until = range.marker.until;
-  for (const DateRange& other : *date_ranges) {
-    const bool replaces =
-        other.number >= range.number && other.number < next && other.marker.id == range.marker.id;
-    if (replaces) until = other.marker.until;
-  }
-  return first.date && first.date < until;
+TrackId Event::lowered(std::string_view site, TrackId track, Number number) const {
+  const TrackId source = lowering_source(site, track, number);
+  if (source == track || !policy.checks_splices()) return source;
+  if (!tracks[source]->has(number)) return track;
+  const Slot& own = tracks[track]->at(number);
+  const Slot& lower = tracks[source]->at(number);
+  const bool fits = lower.kind != Slot::Kind::kGap && own.placement.is_level_with(lower.placement) &&
+                    can_splice(own, lower);
+  return fits ? source : track;
 }
 
 const Event* Channel::event(EventId id) const {

@@ -28,12 +28,22 @@ struct Slot {
   // What rounding adds to the date and the duration in a playlist, in microseconds.
   std::int16_t date_rounding = 0;
   std::int16_t duration_rounding = 0;
+  bool declared = false;  // A gap that the packager marked.
+  Placement placement;
+  bool breaks = false;  // Its placement's discontinuity sequence is above the last slot's.
 
   WallTime listed_date() const { return *date + Duration(date_rounding); }
   Duration listed_duration() const { return duration + Duration(duration_rounding); }
   // What it takes up of a playlist's window. Never nothing, or segments of no length would pile up for ever.
   Duration span() const { return std::max<Duration>(duration, 10ms); }
 };
+
+// A marker with an `until`, and the first number that carried it. One with no line only renews its `id`.
+struct DateRange {
+  Number number = 0;
+  Marker marker;
+};
+using DateRanges = std::vector<DateRange>;
 
 // The slots of numbers [first, next). They are kept in shared blocks, so that adding one copies little.
 struct Track {
@@ -44,23 +54,22 @@ struct Track {
   Number next = 0;
   Number first_of_blocks = 0;
   std::vector<std::shared_ptr<const Block>> blocks;
+  std::shared_ptr<const DateRanges> date_ranges;  // Null: none.
+  Number raised_from =
+      0;  // Playlists that list this number show the target duration as it is after its rise.
 
   bool has(Number number) const { return first <= number && number < next; }
   const Slot& at(Number number) const {
     return (*blocks[(number - first_of_blocks) / kBlockSize])[(number - first_of_blocks) % kBlockSize];
   }
+  // It must have had a slot.
+  const Slot& newest() const { return blocks.back()->back(); }
 };
 
-// From number `from` until the next step, a site's playlist for track t lists the segments of sources[t].
+// From `from` until the next step, a site's playlist for track t lists the segments of sources[t].
 struct LoweringStep {
-  Number from = 0;
+  std::uint64_t from = 0;              // The Position of t's own slot. Before format 3, its Number.
   std::map<TrackId, TrackId> sources;  // Only the tracks that are lowered.
-};
-
-// A marker with an `until`, and the first number that carried it.
-struct DateRange {
-  Number number = 0;
-  Marker marker;
 };
 
 struct Event {
@@ -68,19 +77,24 @@ struct Event {
   Policy policy;
   std::shared_ptr<const Master> master;  // Null until the event admits viewers.
   std::vector<std::shared_ptr<const Track>> tracks;
-  std::vector<Number> discontinuities;  // Rising. Each stands before its number.
+  std::vector<Number> discontinuities;  // Rising. Each stands before its number in every track.
   std::uint64_t forgotten_discontinuities = 0;
   std::map<std::string, std::vector<LoweringStep>, std::less<>> lowering;  // By site.
-  std::shared_ptr<const std::vector<DateRange>> date_ranges;               // Null: none.
+  std::shared_ptr<const DateRanges> date_ranges;  // Of all tracks, before format 3. Null: none.
   std::optional<StreamClock> ended;
-  WallTime last_published{};  // By the proposer's clock. For dashboards only.
+  WallTime last_published{};                // By the proposer's clock. For dashboards only.
+  std::uint32_t first_target_duration = 0;  // Zero: it has not risen.
 
   // The first number that no track has reached.
   Number frontier() const;
-  // Whose segment the site's playlist for `track` lists at `number`, before stand-ins are followed.
+  // Whether EXT-X-DISCONTINUITY stands before the number in the track's playlist.
+  bool breaks_before(TrackId track, Number number) const;
+  // EXT-X-DISCONTINUITY-SEQUENCE, for a playlist of the track that begins at `first`.
+  std::uint64_t discontinuities_before(TrackId track, Number first) const;
+  // Whose segment the site's ceiling asks for at a number of `track`. From format 3 the track must have it.
+  TrackId lowering_source(std::string_view site, TrackId track, Number number) const;
+  // Whose segment the site's playlist for `track` lists at a listed number, before stand-ins are followed.
   TrackId lowered(std::string_view site, TrackId track, Number number) const;
-  // Whether a player of a playlist from slot `first` up to number `next` may still need the range.
-  bool in_force(const DateRange& range, const Slot& first, Number next) const;
 };
 
 struct Channel {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 
 namespace tidewave::timeline {
 namespace {
@@ -19,10 +20,41 @@ Duration grace(const Policy& policy) {
   return policy.listed_span(true) + 2 * std::chrono::seconds(policy.target_duration) + kSlack;
 }
 
+// Tracks whose playlists may list each other's segments, and so must keep the same numbers.
+struct Group {
+  std::set<std::uint32_t> families;
+  std::vector<TrackId> ids;
+  std::vector<const Track*> tracks;
+};
+
+std::vector<Group> groups_of(const Event& event) {
+  std::vector<Group> groups;
+  for (std::size_t id = 0; id < event.tracks.size(); ++id) {
+    const Track& track = *event.tracks[id];
+    Group joined{{}, {static_cast<TrackId>(id)}, {&track}};
+    if (track.first == track.next) joined.families.insert(0);
+    for (Number number = track.first; number < track.next; ++number)
+      joined.families.insert(track.at(number).placement.family);
+    const auto is_apart = [&](const Group& group) {
+      return std::ranges::none_of(group.families,
+                                  [&](auto family) { return joined.families.contains(family); });
+    };
+    const auto related = std::stable_partition(groups.begin(), groups.end(), is_apart);
+    for (auto group = related; group != groups.end(); ++group) {
+      joined.families.merge(group->families);
+      joined.ids.insert(joined.ids.end(), group->ids.begin(), group->ids.end());
+      joined.tracks.insert(joined.tracks.end(), group->tracks.begin(), group->tracks.end());
+    }
+    groups.erase(related, groups.end());
+    groups.push_back(std::move(joined));
+  }
+  return groups;
+}
+
 // The first number that some track had not reached by `time`.
-Number reached_by(const Event& event, StreamClock time) {
+Number reached_by(const Group& group, StreamClock time) {
   Number slowest = std::numeric_limits<Number>::max();
-  for (const auto& track : event.tracks) {
+  for (const Track* track : group.tracks) {
     Number number = track->first;
     while (number < track->next && track->at(number).added <= time) ++number;
     slowest = std::min(slowest, number);
@@ -31,12 +63,11 @@ Number reached_by(const Event& event, StreamClock time) {
 }
 
 // No playlist that reaches `next` begins below the result, whichever tracks it takes its entries from.
-Number lowest_listed(const Event& event, Number next, Number oldest) {
-  Duration span = event.policy.listed_span(true);
+Number lowest_listed(const Group& group, Duration span, Number next, Number oldest) {
   while (next > oldest && span > Duration::zero()) {
     --next;
     Duration shortest = span;
-    for (const auto& track : event.tracks) {
+    for (const Track* track : group.tracks) {
       if (track->has(next)) shortest = std::min(shortest, track->at(next).span());
     }
     span -= shortest;
@@ -44,13 +75,20 @@ Number lowest_listed(const Event& event, Number next, Number oldest) {
   return next;
 }
 
-std::optional<Trim> due_trim(const Event& event, StreamClock clock) {
-  if (event.tracks.empty()) return std::nullopt;
-  const Number oldest = (*std::ranges::min_element(event.tracks, {}, &Track::first))->first;
-  const Number retained = reached_by(event, clock - retention(event.policy));
-  const Number first =
-      std::min(retained, lowest_listed(event, reached_by(event, clock - grace(event.policy)), oldest));
-  return first > oldest ? std::optional(Trim{event.id, first}) : std::nullopt;
+std::vector<Trim> due_trims(const Event& event, StreamClock clock) {
+  const Policy& policy = event.policy;
+  const std::vector<Group> groups = groups_of(event);
+  std::vector<Trim> due;
+  for (const Group& group : groups) {
+    const Number oldest = (*std::ranges::min_element(group.tracks, {}, &Track::first))->first;
+    const Number retained = reached_by(group, clock - retention(policy));
+    const Number listed =
+        lowest_listed(group, policy.listed_span(true), reached_by(group, clock - grace(policy)), oldest);
+    if (const Number first = std::min(retained, listed); first > oldest) {
+      due.push_back({event.id, first, groups.size() > 1 ? group.ids : std::vector<TrackId>()});
+    }
+  }
+  return due;
 }
 
 }  // namespace
@@ -62,8 +100,8 @@ std::vector<Change> due_expiry(const State& state, StreamClock clock) {
       const Duration afterlife = std::max(retention(event->policy), grace(event->policy));
       if (event->ended && clock - *event->ended >= afterlife) {
         due.push_back({name, ForgetEvent{event->id}});
-      } else if (const auto trim = due_trim(*event, clock)) {
-        due.push_back({name, *trim});
+      } else {
+        for (Trim& trim : due_trims(*event, clock)) due.push_back({name, std::move(trim)});
       }
     }
   }

@@ -1,7 +1,5 @@
 #include "timeline/gaps.h"
 
-#include <algorithm>
-
 namespace tidewave::timeline {
 namespace {
 
@@ -16,8 +14,9 @@ bool needs_mark(const Slot& slot) {
 
 // A restart that leaves a track one segment short would put sound and picture apart for good in Chromium's
 // player, which plays no gap's time.
-bool repeats_last(const Event& event, const Track& track, Number gap) {
-  if (!track.has(gap - 1) || !std::ranges::binary_search(event.discontinuities, gap + 1)) return false;
+bool repeats_last(const Event& event, TrackId id, Number gap) {
+  const Track& track = *event.tracks[id];
+  if (track.at(gap).declared || !track.has(gap - 1) || !event.breaks_before(id, gap + 1)) return false;
   const Slot& last = track.at(gap - 1);
   return last.kind != Slot::Kind::kGap && last.duration < 2 * track.at(gap).duration;
 }
@@ -33,7 +32,9 @@ Number listable_end(const Event& event, TrackId track) {
   const Track& slots = *event.tracks[track];
   if (!event.policy.smooths_gaps()) return slots.next;
   for (Number end = slots.next; end > slots.first && slots.next - end <= kMostHeldGaps; --end) {
-    if (!needs_mark(slots.at(end - 1))) return end;
+    const Slot& last = slots.at(end - 1);
+    const bool waits = (needs_mark(last) && !last.declared) || (last.placement.closing && !event.ended);
+    if (!waits) return end;
   }
   return slots.next;
 }
@@ -44,7 +45,7 @@ Shown shown_at(const Event& event, TrackId track, Number number) {
   if (slot.kind != Slot::Kind::kGap) return {slot.object};
   if (!event.policy.smooths_gaps()) return {slot.object, true};
   if (!needs_mark(slot)) return filled_with("WEBVTT\n\n", slot);
-  return repeats_last(event, slots, number) ? Shown{slots.at(number - 1).object} : filled_with("", slot);
+  return repeats_last(event, track, number) ? Shown{slots.at(number - 1).object} : filled_with("", slot);
 }
 
 std::optional<std::string_view> gap_body(const Event& event, const ObjectName& name) {

@@ -11,7 +11,8 @@
 namespace tidewave::timeline {
 
 // One past the last number that the track's playlist may list. Shaka Player stops for good at an EXT-X-GAP
-// that nothing follows, so a few wait for the next segment.
+// that nothing follows, so a few wait for the next segment, unless the packager declared them. So does a
+// closing segment.
 Number listable_end(const Event& event, TrackId track);
 
 // What a playlist lists at a number.

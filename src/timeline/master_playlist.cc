@@ -48,7 +48,9 @@ std::string pathway_lines(const Master& master, const Offer& offer, std::size_t 
 }  // namespace
 
 std::string write_master_playlist(const Master& master, const Offer& offer) {
-  std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
+  std::string text = "#EXTM3U\n";
+  if (master.lines.empty() || !master.lines.front().starts_with("#EXT-X-VERSION:"))
+    text += "#EXT-X-VERSION:6\n";
   for (const std::string& line : master.lines) text += line + '\n';
   if (!offer.steering_uri.empty()) {
     text += fmt::format("#EXT-X-CONTENT-STEERING:SERVER-URI=\"{}\",PATHWAY-ID=\"{}\"\n", offer.steering_uri,

@@ -2,7 +2,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
+#include "base/text.h"
+#include "timeline/date_ranges.h"
 #include "timeline/gaps.h"
 #include "timeline/names.h"
 #include "timeline/playlist.h"
@@ -15,8 +18,38 @@ Duration skip_boundary(const Policy& policy) {
   return 6 * std::chrono::seconds(policy.target_duration);
 }
 
+// As the version of the playlist that ends before `next` shows it.
+Policy listed_policy(const Event& event, TrackId track, Number next) {
+  Policy policy = event.policy;
+  if (event.first_target_duration != 0 && next <= event.tracks[track]->raised_from) {
+    policy.target_duration = event.first_target_duration;
+  }
+  return policy;
+}
+
+// A lowered number is listed once both tracks have it, for only then is it known whether they can be spliced.
+Number next_in_both(const Event& event, const View& view) {
+  const Number own_end = listable_end(event, view.track);
+  const auto steps = event.lowering.find(view.site);
+  if (steps == event.lowering.end()) return own_end;
+  const Track& own = *event.tracks[view.track];
+  Number next = own_end;
+  for (const LoweringStep& step : steps->second) {
+    if (const auto source = step.sources.find(view.track); source != step.sources.end()) {
+      next = std::min(next, event.tracks[source->second]->next);
+    }
+  }
+  for (next = std::max(next, own.first); next < own.next; ++next) {
+    if (next >= event.tracks[event.lowering_source(view.site, view.track, next)]->next) break;
+    const bool is_lowered = event.lowered(view.site, view.track, next) != view.track;
+    if (next >= own_end && (!is_lowered || own.at(next).placement.closing)) break;
+  }
+  return next;
+}
+
 // One past the last number up to which every number's source has a slot to list.
 Number next_listed(const Event& event, const View& view) {
+  if (event.policy.checks_splices()) return next_in_both(event, view);
   Number from = event.tracks[view.track]->first;
   const auto reach = [&] {
     return std::max(from, listable_end(event, event.lowered(view.site, view.track, from)));
@@ -48,21 +81,40 @@ std::string key_lines(const std::vector<Key>& keys, TrackId source) {
   return lines;
 }
 
+// A key stays in force until one of its KEYFORMAT replaces it, or METHOD=NONE ends them all.
+bool replace_all(std::string_view lines, std::string_view in_force) {
+  const auto formats = [](std::string_view keys) {
+    std::set<std::string_view> all;
+    while (!keys.empty()) {
+      constexpr std::string_view kName = "KEYFORMAT=\"";
+      const std::string_view key = take_until(keys, '\n');
+      const std::size_t at = key.find(kName);
+      std::string_view format = at == std::string_view::npos ? "identity" : key.substr(at + kName.size());
+      all.insert(take_until(format, '"'));
+    }
+    return all;
+  };
+  return std::ranges::includes(formats(lines), formats(in_force));
+}
+
 class MediaWriter {
  public:
-  MediaWriter(const Event& event, const View& view) : event_(event), view_(view) {}
+  MediaWriter(const Event& event, const View& view)
+      : event_(event),
+        view_(view),
+        next_(next_listed(event, view)),
+        policy_(listed_policy(event, view.track, next_)) {}
 
   std::string write(bool delta_update) {
-    const Number next = next_listed(event_, view_);
     const Number first = first_listed(event_, view_);
-    Number shown = first;
-    if (delta_update && !event_.ended) {
-      shown = std::max(first, start_of_span(event_, view_, next, skip_boundary(event_.policy)));
-    }
+    const Number shown = delta_update && !event_.ended ? first_unskipped(first) : first;
     head(first, shown > first);
-    if (shown > first) line("#EXT-X-SKIP:SKIPPED-SEGMENTS={}", shown - first);
-    if (first < next) earlier_date_ranges(first, shown, next);
-    for (Number number = shown; number < next; ++number) entry(number);
+    if (shown > first) skip(first, shown);
+    if (first < next_) {
+      const Stretch listed{first, shown, next_, listed_slot(event_, view_, first).date};
+      for (const std::string_view range : leading_date_ranges(event_, view_.track, listed)) line("{}", range);
+    }
+    for (Number number = shown; number < next_; ++number) entry(number);
     if (event_.ended) line("#EXT-X-ENDLIST");
     return std::move(text_);
   }
@@ -74,35 +126,39 @@ class MediaWriter {
     text_ += '\n';
   }
 
-  void head(Number first, bool skips) {
-    const Policy& policy = event_.policy;
-    const auto slid_out =
-        std::ranges::lower_bound(event_.discontinuities, first) - event_.discontinuities.begin();
-    line("#EXTM3U\n#EXT-X-VERSION:{}\n#EXT-X-TARGETDURATION:{}", skips ? 9 : 6, policy.target_duration);
-    line("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL={:.1f},HOLD-BACK={:.1f}",
-         to_seconds(skip_boundary(policy)), to_seconds(policy.effective_hold_back()));
-    line("#EXT-X-MEDIA-SEQUENCE:{}", first);
-    line("#EXT-X-DISCONTINUITY-SEQUENCE:{}", event_.forgotten_discontinuities + slid_out);
+  // Shaka Player does not count the discontinuities that a delta update skips, so none is skipped.
+  Number first_unskipped(Number first) const {
+    const Number recent = std::max(first, start_of_span(event_, view_, next_, skip_boundary(policy_)));
+    for (Number number = first; number < recent && policy_.has_exact_deltas(); ++number) {
+      if (event_.breaks_before(view_.track, number)) return number;
+    }
+    return recent;
   }
 
-  // Those that began before the first entry and still apply, and those of the entries that a delta skips.
-  void earlier_date_ranges(Number first, Number shown, Number next) {
-    if (!event_.date_ranges) return;
-    const Slot& oldest = listed_slot(event_, view_, first);
-    for (const DateRange& range : *event_.date_ranges) {
-      if (range.number < first ? event_.in_force(range, oldest, next) : range.number < shown) {
-        line("{}", range.marker.line);
-      }
-    }
+  // ExoPlayer carries on the last skipped segment's keys. hls.js and Shaka Player begin with none.
+  void skip(Number first, Number shown) {
+    line("#EXT-X-SKIP:SKIPPED-SEGMENTS={}", shown - first);
+    const Slot& last = listed_slot(event_, view_, shown - 1);
+    if (policy_.has_exact_deltas() && last.decoding)
+      skipped_keys_ = key_lines(last.decoding->keys, last.source);
+  }
+
+  void head(Number first, bool skips) {
+    line("#EXTM3U\n#EXT-X-VERSION:{}\n#EXT-X-TARGETDURATION:{}", skips ? 9 : 6, policy_.target_duration);
+    line("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL={:.1f},HOLD-BACK={:.1f}",
+         to_seconds(skip_boundary(policy_)), to_seconds(policy_.effective_hold_back()));
+    line("#EXT-X-MEDIA-SEQUENCE:{}", first);
+    line("#EXT-X-DISCONTINUITY-SEQUENCE:{}", event_.discontinuities_before(view_.track, first));
   }
 
   void entry(Number number) {
     const Slot& slot = listed_slot(event_, view_, number);
-    if (std::ranges::binary_search(event_.discontinuities, number)) line("#EXT-X-DISCONTINUITY");
+    if (event_.breaks_before(view_.track, number)) line("#EXT-X-DISCONTINUITY");
     decoding(slot);
     if (slot.date) date(slot.listed_date());
-    if (slot.markers) {
-      for (const Marker& marker : *slot.markers) line("{}", marker.line);
+    const Slot& marked = policy_.checks_splices() ? event_.tracks[view_.track]->at(number) : slot;
+    if (marked.markers) {
+      for (const Marker& marker : *marked.markers) line("{}", marker.line);
     }
     const Shown shown = shown_at(event_, event_.lowered(view_.site, view_.track, number), number);
     if (shown.marked) line("#EXT-X-GAP");
@@ -133,14 +189,21 @@ class MediaWriter {
   }
 
   void use_keys(std::string lines) {
-    if (lines == keys_in_force_) return;
-    text_ += lines.empty() ? "#EXT-X-KEY:METHOD=NONE\n" : lines;
+    const std::string skipped = std::exchange(skipped_keys_, {});
+    if (lines == keys_in_force_ && skipped.empty()) return;
+    if (lines.empty() || (policy_.has_exact_deltas() && !replace_all(lines, keys_in_force_ + skipped))) {
+      line("#EXT-X-KEY:METHOD=NONE");
+    }
+    text_ += lines;
     keys_in_force_ = std::move(lines);
   }
 
   const Event& event_;
   const View& view_;
+  const Number next_;
+  const Policy policy_;
   std::string text_;
+  std::string skipped_keys_;  // Until the first entry has stated its own.
   std::string init_in_force_;
   std::string keys_in_force_;
 };
@@ -153,7 +216,13 @@ std::optional<PlaylistVersion> playlist_version(const Event& event, const View& 
 }
 
 Number first_listed(const Event& event, const View& view) {
-  return start_of_span(event, view, next_listed(event, view), event.policy.listed_span(view.rewind));
+  const auto first_before = [&](Number next) {
+    return start_of_span(event, view, next, listed_policy(event, view.track, next).listed_span(view.rewind));
+  };
+  const Number next = next_listed(event, view);
+  // A higher target duration may ask for a longer playlist, but what has slid out does not come back.
+  const Number raised_from = event.tracks[view.track]->raised_from;
+  return std::max(first_before(next), next > raised_from ? first_before(raised_from) : 0);
 }
 
 const Slot& listed_slot(const Event& event, const View& view, Number number) {

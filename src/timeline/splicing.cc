@@ -5,13 +5,26 @@
 namespace tidewave::timeline {
 namespace {
 
+const std::string& ladder_of(const Variant& variant) {
+  return variant.ladder.empty() ? variant.family : variant.ladder;
+}
+
+// A master may offer one track with several audio groups. It fits under a ceiling only if all of them do.
+std::uint64_t peak_bandwidth(const Master& master, TrackId track) {
+  std::uint64_t peak = 0;
+  for (const Variant& variant : master.variants) {
+    if (variant.track == track) peak = std::max(peak, variant.bandwidth);
+  }
+  return peak;
+}
+
+}  // namespace
+
 // An init segment describes the media that follows it.
 std::uint32_t signature_of(const Slot& slot) {
   const bool from_init = slot.object.signature == 0 && slot.decoding && slot.decoding->init;
   return from_init ? slot.decoding->init->signature : slot.object.signature;
 }
-
-}  // namespace
 
 bool can_splice(const Slot& own, const Slot& other) {
   const std::uint32_t ours = signature_of(own);
@@ -25,8 +38,29 @@ bool can_stand_in(const Event& event, TrackId track, TrackId source, Number numb
   if (!other.has(number) || other.at(number).kind != Slot::Kind::kSegment) return false;
   if (!own.has(number - 1)) return true;
   // A restart may change every rendition's settings. Then only the past shows whether these two match.
-  const bool restarts = other.has(number - 1) && std::ranges::binary_search(event.discontinuities, number);
+  const bool restarts = other.has(number - 1) && event.breaks_before(source, number);
   return can_splice(own.at(number - 1), other.at(restarts ? number - 1 : number));
+}
+
+const Variant& lowered_variant(const Event& event, const Variant& variant, std::uint64_t ceiling) {
+  const Master& master = *event.master;
+  if (!event.policy.checks_splices()) return master.within(variant, ceiling);
+  const Variant* best = &variant;
+  std::uint64_t best_peak = peak_bandwidth(master, variant.track);
+  if (ceiling == 0 || best_peak <= ceiling) return variant;
+  const Slot& own = event.tracks[variant.track]->newest();
+  for (const Variant& other : master.variants) {
+    const Slot& newest = event.tracks[other.track]->newest();
+    if (ladder_of(other) != ladder_of(variant) || newest.placement.family != own.placement.family ||
+        !can_splice(own, newest))
+      continue;
+    const std::uint64_t peak = peak_bandwidth(master, other.track);
+    if (best_peak <= ceiling ? peak <= ceiling && peak > best_peak : peak < best_peak) {
+      best = &other;
+      best_peak = peak;
+    }
+  }
+  return *best;
 }
 
 }  // namespace tidewave::timeline

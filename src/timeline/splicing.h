@@ -8,10 +8,18 @@
 
 namespace tidewave::timeline {
 
+// Zero: unknown.
+std::uint32_t signature_of(const Slot& slot);
+
 // The same container, and the same signature where both are known.
 bool can_splice(const Slot& own, const Slot& other);
 
 // Whether `source` has a segment of its own at `number`, which can follow the newest slot of `track`.
+// The caller sees to it that they are of one family.
 bool can_stand_in(const Event& event, TrackId track, TrackId source, Number number);
+
+// The variant whose segments a site with this ceiling (zero: none) lists for one of the event's variants: the
+// best that fits and can be spliced, or else the lowest that can be spliced. That may be the variant itself.
+const Variant& lowered_variant(const Event& event, const Variant& variant, std::uint64_t ceiling);
 
 }  // namespace tidewave::timeline

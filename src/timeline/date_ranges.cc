@@ -1,0 +1,109 @@
+#include "timeline/date_ranges.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace tidewave::timeline {
+namespace {
+
+constexpr std::size_t kMostOfTrack = 4096;
+constexpr std::size_t kMostShared = 256;
+
+// By ID, the last word on it before `next`.
+std::map<std::string_view, const DateRange*> newest_before(const DateRanges& ranges, Number next) {
+  std::map<std::string_view, const DateRange*> newest;
+  for (const DateRange& range : ranges) {
+    if (range.number < next) newest[range.marker.id] = &range;
+  }
+  return newest;
+}
+
+bool lasts_past(const DateRange& range, std::optional<WallTime> date) {
+  return date && date < range.marker.until;
+}
+
+// In the shared list, numbers need not rise.
+bool shared_in_force(const DateRanges& all, const DateRange& range, std::optional<WallTime> date,
+                     Number next) {
+  const DateRange* newest = &range;
+  for (const DateRange& other : all) {
+    if (other.number >= range.number && other.number < next && other.marker.id == range.marker.id)
+      newest = &other;
+  }
+  return lasts_past(*newest, date);
+}
+
+template <class Keep>
+std::shared_ptr<const DateRanges> filtered(const DateRanges& ranges, const Keep& keep) {
+  auto kept = std::make_shared<DateRanges>();
+  std::ranges::copy_if(ranges, std::back_inserter(*kept), keep);
+  return kept;
+}
+
+}  // namespace
+
+void note_date_ranges(Track& track, std::vector<Marker>& markers) {
+  if (std::ranges::none_of(markers, [](const Marker& marker) { return marker.until.has_value(); })) return;
+  auto ranges =
+      track.date_ranges ? std::make_shared<DateRanges>(*track.date_ranges) : std::make_shared<DateRanges>();
+  std::set<std::string> known;
+  for (const DateRange& range : *ranges) known.insert(range.marker.line);
+  for (Marker& marker : std::exchange(markers, {})) {
+    const bool is_new = !marker.until || known.insert(marker.line).second;
+    if (marker.until) ranges->push_back({track.next, {is_new ? marker.line : "", marker.until, marker.id}});
+    if (is_new) markers.push_back(std::move(marker));
+  }
+  if (ranges->size() > kMostOfTrack) ranges->erase(ranges->begin(), ranges->end() - kMostOfTrack);
+  track.date_ranges = std::move(ranges);
+}
+
+void trim_date_ranges(Track& track) {
+  if (!track.date_ranges) return;
+  const auto earlier = newest_before(*track.date_ranges, track.first);
+  const auto latest = newest_before(*track.date_ranges, track.next);
+  const std::optional<WallTime> date = track.at(track.first).date;
+  track.date_ranges = filtered(*track.date_ranges, [&](const DateRange& range) {
+    if (range.number >= track.first) return true;
+    const DateRange* newest = earlier.at(range.marker.id);
+    const bool applies = lasts_past(*newest, date) || latest.at(range.marker.id) != newest;
+    return applies && (&range == newest || !range.marker.line.empty());
+  });
+}
+
+void note_shared_date_range(Event& event, Number number, const Marker& marker) {
+  auto ranges =
+      event.date_ranges ? std::make_shared<DateRanges>(*event.date_ranges) : std::make_shared<DateRanges>();
+  if (std::ranges::any_of(*ranges, [&](const DateRange& known) { return known.marker.line == marker.line; }))
+    return;
+  if (ranges->size() == kMostShared) ranges->erase(ranges->begin());
+  ranges->push_back({number, marker});
+  event.date_ranges = std::move(ranges);
+}
+
+void trim_shared_date_ranges(Event& event, Number first) {
+  if (!event.date_ranges || !event.tracks.front()->has(first)) return;
+  const std::optional<WallTime> date = event.tracks.front()->at(first).date;
+  event.date_ranges = filtered(*event.date_ranges, [&](const DateRange& range) {
+    return range.number >= first || shared_in_force(*event.date_ranges, range, date, first);
+  });
+}
+
+std::vector<std::string_view> leading_date_ranges(const Event& event, TrackId track, const Stretch& listed) {
+  const bool is_shared = !event.policy.renews_date_ranges();
+  const auto& ranges = is_shared ? event.date_ranges : event.tracks[track]->date_ranges;
+  if (!ranges) return {};
+  const auto newest = newest_before(*ranges, listed.next);
+  const auto in_force = [&](const DateRange& range) {
+    return is_shared ? shared_in_force(*ranges, range, listed.date, listed.next)
+                     : lasts_past(*newest.at(range.marker.id), listed.date);
+  };
+  std::vector<std::string_view> lines;
+  for (const DateRange& range : *ranges) {
+    const bool leads = range.number < listed.first ? in_force(range) : range.number < listed.shown;
+    if (leads && !range.marker.line.empty()) lines.emplace_back(range.marker.line);
+  }
+  return lines;
+}
+
+}  // namespace tidewave::timeline

@@ -1,0 +1,35 @@
+// Keeps an EXT-X-DATERANGE in playlists for as long as it applies, which may be long after its segment.
+//
+// A range stays while the playlist's first segment begins before the newest `until` of its ID. The packager's
+// reader renews one with no known end by sending the same line with a later `until`.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "timeline/event.h"
+
+namespace tidewave::timeline {
+
+// Notes the date ranges among the markers of the track's next slot, and removes those that it has had.
+void note_date_ranges(Track& track, std::vector<Marker>& markers);
+// Forgets those that no playlist of the track can show any more.
+void trim_date_ranges(Track& track);
+
+// Before format 3, all tracks share one list.
+void note_shared_date_range(Event& event, Number number, const Marker& marker);
+void trim_shared_date_ranges(Event& event, Number first);
+
+// The numbers of a playlist: [first, next), of which a delta update skips those below `shown`.
+struct Stretch {
+  Number first = 0;
+  Number shown = 0;
+  Number next = 0;
+  std::optional<WallTime> date;  // Of `first`.
+};
+
+// The lines that stand before all entries: ranges that have outlasted their segment, and skipped ones.
+std::vector<std::string_view> leading_date_ranges(const Event& event, TrackId track, const Stretch& listed);
+
+}  // namespace tidewave::timeline
