@@ -162,6 +162,10 @@ Result<std::shared_ptr<TlsClient>> TlsClient::load(const TlsFiles& files) {
   return client;
 }
 
+void TlsClient::offer_browser_groups() {
+  SSL_CTX_set1_groups_list(context_.get(), "X25519:P-256:P-384");
+}
+
 Ssl TlsClient::new_connection(const std::string& host) const {
   Ssl ssl = make_ssl(context_.get());
   SSL_set_connect_state(ssl.get());

@@ -59,6 +59,9 @@ class TlsClient {
  public:
   static Result<std::shared_ptr<TlsClient>> load(const TlsFiles& files);
 
+  // Offers the key exchanges that browsers do, whatever the machine's configuration prefers. Call before use.
+  void offer_browser_groups();
+
   // In the connecting state, with no BIO. Its handshake fails unless the server's certificate is valid for
   // `host`, a name or an IP address. asio::ssl::stream takes it over as `stream(socket, ssl.release())`.
   Ssl new_connection(const std::string& host) const;

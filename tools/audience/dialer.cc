@@ -23,6 +23,7 @@ Result<Dialer> Dialer::make(net::Loop& loop, const std::string& tls_authority, s
     auto tls = net::TlsClient::load({.authority = tls_authority});
     if (!tls) return fail(tls.error());
     dialer.tls_ = std::move(*tls);
+    dialer.tls_->offer_browser_groups();
   }
   return dialer;
 }

@@ -15,12 +15,14 @@ struct Options {
   int rounds = 3;
   Method method;
   // Those left empty are chosen from the cores that remain: one for the edge, one for the tree behind it if
-  // there are four or more, and the rest, up to a limit, for the load (Method::load_cores).
+  // there are four or more, and the rest, up to a limit, for the load and the path (in Method).
   Cores edge_cores;
   Cores tree_cores;
+  std::vector<audience::Rung> ladder = audience::standard_ladder();
 };
 
-// "nginx", "ats", "haproxy", "varnish" or "tidewave", alone or as KIND:NAME=PROGRAM.
+// "nginx", "ats", "haproxy", "varnish" or "tidewave", alone or as KIND:NAME=PROGRAM. "@reno" after either
+// names a congestion control.
 Result<Contender> parse_contender(std::string_view text);
 
 // Prints a line for each figure, and its progress to standard error. Fails if any trial did, after the

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "bench/load.h"
+#include "bench/meter.h"
 #include "bench/series.h"
 #include "ops/free_ports.h"
 
@@ -27,6 +28,7 @@ TEST(Arguments, AreChecked) {
   EXPECT_THAT(parse_cores(fmt::format("{0},{0}-{0}", core)).value(), testing::ElementsAre(core, core));
   for (const char* list : {"x", "2-1", "-1", "99999"}) EXPECT_FALSE(parse_cores(list)) << list;
   EXPECT_EQ(parse_contender("tidewave:old=/bin/sh").value().name, "old");
+  EXPECT_EQ(parse_contender("nginx:old=/bin/sh@reno").value().congestion_control, "reno");
   for (const char* edge : {"squid", "nginx:new", "nginx:new=/nowhere"})
     EXPECT_FALSE(parse_contender(edge)) << edge;
 }
@@ -40,9 +42,16 @@ TEST(ProcessFamily, CountsWhatItsDescendantsUse) {
   EXPECT_GT(ProcessFamily({parent.pid()}).memory_bytes(), 0);
 }
 
+// Other work on the core can only add to the reading, so there is no upper limit to assert.
+TEST(Meter, MissesNothingOfALoadOfKnownCost) {
+  const MeterCheck check = check_meter(allowed_cores().front()).value();
+  EXPECT_GT(check.known, 0.1);
+  EXPECT_GT(check.measured, check.known - 0.02);
+}
+
 TEST(Load, FetchesTheLaddersMixFromALiveStream) {
   const std::uint16_t port = ops::find_free_ports(1).value();
-  const auto source = Source::serve_on(port, 0.01).value();
+  const auto source = Source::serve_on(port, {.byte_scale = 0.01}).value();
   const audience::Plan plan{
       .edges = {{.address = {"127.0.0.1", port}}}, .channels = {{kChannel}}, .urls_hold_checksums = false};
   const auto load = Load::start({plan, 100, {allowed_cores().front()}}).value();

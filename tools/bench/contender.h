@@ -17,6 +17,7 @@ namespace tidewave::bench {
 struct Cell {
   bool full_size = true;  // Otherwise 1/100.
   bool tls = false;
+  bool on_path = false;  // Otherwise on loopback.
 
   double byte_scale() const { return full_size ? 1 : 0.01; }
 };
@@ -28,12 +29,14 @@ struct Contender {
   Kind kind = Kind::kTidewave;
   std::string program;
   std::vector<std::string> environment;  // "NAME=value".
+  std::string congestion_control;        // The default of its namespace on the path. Empty: the machine's.
 };
 
 struct Setup {
   Contender contender;
   Cell cell;
   Cores edge_cores;
+  std::vector<audience::Rung> ladder;
   std::filesystem::path folder;  // Empty at first.
 };
 
@@ -45,6 +48,7 @@ struct RunningEdge {
   ProcessFamily family() const;
 
   audience::Plan plan;               // How to reach it.
+  std::string ingest_url;            // Where an encoder can push another channel, with the token if any.
   std::vector<ops::Process> behind;  // Origins and shields. These and the source stay on the caller's cores.
   std::vector<ops::Process> processes;
   std::unique_ptr<Source> source;

@@ -31,11 +31,11 @@ std::size_t rendition_of(std::size_t connection, const std::vector<audience::Run
 // One connection's ticks, in order.
 class Ticker final : public audience::Client {
  public:
-  Ticker(audience::SharedState& venue, audience::Link& link, std::size_t rendition,
+  Ticker(audience::SharedState& shared, audience::Link& link, std::size_t rendition,
          const Load::Options& options, Sample& sample)
-      : venue_(venue),
-        session_(venue, link, 0, rendition, 0),
-        rejoin_(options.rejoin),
+      : shared_(shared),
+        session_(shared, link, 0, rendition, 0),
+        joining_(options.joining),
         record_targets_(options.record_targets),
         sample_(sample) {}
 
@@ -55,11 +55,15 @@ class Ticker final : public audience::Client {
   void settle(Duration now, Outcome outcome) override {
     listed_ = outcome == Outcome::kListed && !session_.listing()->entries.empty();
     sample_.joins += outcome == Outcome::kAdmitted ? 1 : 0;
-    if (listed_ || (outcome == Outcome::kAdmitted && rejoin_)) return;
+    if (listed_) return sample_.playlist_times.add(now - session_.asked_at());
+    if (outcome == Outcome::kAdmitted && joining_ != Load::Joining::kFirstTickAlone) return;
     if (outcome == Outcome::kFetched) {
       ++sample_.ticks;
       sample_.waits.add(open_for(now));
-      sample_.received_kbit += venue_.plan.ladder[session_.entry().label.rendition].bits_per_second / 1000;
+      sample_.slow_ticks += open_for(now) > kStall ? 1 : 0;
+      sample_.segment_times.add(now - session_.asked_at());
+      sample_.segment_time += now - session_.asked_at();
+      sample_.received_kbit += shared_.plan.ladder[session_.entry().label.rendition].bits_per_second / 1000;
     } else if (outcome != Outcome::kAdmitted) {
       ++sample_.failures;
       sample_.last_failure = session_.last_failure();
@@ -67,7 +71,7 @@ class Ticker final : public audience::Client {
       // Retrying at once for each tick that has queued would bury an edge that is behind.
       due_.resize(1);
     }
-    if (rejoin_) session_.reset();
+    if (joining_ == Load::Joining::kEveryTick) session_.reset();
     due_.erase(due_.begin());
   }
 
@@ -80,13 +84,14 @@ class Ticker final : public audience::Client {
       return;
     }
     const auto& entries = session_.listing()->entries;
-    session_.ask_for_segment(now, entries.rbegin()[venue_.random() % std::min(kHotSegments, entries.size())]);
+    session_.ask_for_segment(now,
+                             entries.rbegin()[shared_.random() % std::min(kHotSegments, entries.size())]);
     if (record_targets_) sample_.targets.insert(sample_.targets.end(), {playlist_target_, session_.target()});
   }
 
-  audience::SharedState& venue_;
+  audience::SharedState& shared_;
   audience::Session session_;
-  bool rejoin_;
+  Load::Joining joining_;
   bool record_targets_;
   std::string playlist_target_;
   Sample& sample_;
@@ -103,6 +108,10 @@ void Sample::merge(const Sample& other) {
   if (other.failures > 0) last_failure = other.last_failure;
   received_kbit += other.received_kbit;
   waits.merge(other.waits);
+  playlist_times.merge(other.playlist_times);
+  segment_times.merge(other.segment_times);
+  segment_time += other.segment_time;
+  slow_ticks += other.slow_ticks;
   longest_open = std::max(longest_open, other.longest_open);
   tally.merge(other.tally);
   targets.insert(targets.end(), other.targets.begin(), other.targets.end());
@@ -114,17 +123,17 @@ class Load::Thread {
  public:
   Thread(std::unique_ptr<net::Loop> loop, audience::Dialer dialer, const Options& options, std::size_t index)
       : loop_(std::move(loop)),
-        venue_(options.plan, index),
+        shared_(options.plan, index),
         dialer_(std::move(dialer)),
         copies_(*loop_, dialer_, {}),
-        stand_{*loop_, loop_->now(), venue_, dialer_, copies_} {
+        stand_{*loop_, loop_->now(), shared_, dialer_, copies_} {
     for (std::size_t i = index; i < options.connections; i += options.cores.size()) {
-      audience::ClientDriver& seat =
-          *seats_.emplace_back(std::make_unique<audience::ClientDriver>(stand_, seats_.size()));
+      audience::ClientDriver& driver =
+          *drivers_.emplace_back(std::make_unique<audience::ClientDriver>(stand_, drivers_.size()));
       auto ticker =
-          std::make_unique<Ticker>(venue_, seat, rendition_of(i, options.plan.ladder), options, sample_);
+          std::make_unique<Ticker>(shared_, driver, rendition_of(i, options.plan.ladder), options, sample_);
       tickers_.push_back(ticker.get());
-      seat.start_client(std::move(ticker));
+      driver.start_client(std::move(ticker));
     }
     thread_ = std::jthread([this, core = options.cores[index]] {
       pin_this_thread({core});
@@ -138,7 +147,7 @@ class Load::Thread {
   void pace(double ticks_per_second, std::size_t connections) {
     loop_->post([this, ticks_per_second, connections] {
       rate_ = ticks_per_second;
-      active_ = std::min(connections, seats_.size());
+      active_ = std::min(connections, drivers_.size());
     });
   }
 
@@ -149,7 +158,7 @@ class Load::Thread {
       const Duration now = stand_.now();
       for (const Ticker* ticker : tickers_)
         sample_.longest_open = std::max(sample_.longest_open, ticker->open_for(now));
-      sample_.tally = std::exchange(venue_.tally, {});
+      sample_.tally = std::exchange(shared_.tally, {});
       sample_.busiest_thread = std::exchange(busy_time_, {});
       sample->set_value(std::exchange(sample_, {}));
     });
@@ -168,23 +177,23 @@ class Load::Thread {
 
   void send_what_is_due() {
     const Duration now = stand_.now();
-    stand_.wheel.turn(now, [&](std::size_t id, Duration /*due*/) { seats_[id]->step(now); });
+    stand_.wheel.turn(now, [&](std::size_t id, Duration /*due*/) { drivers_[id]->step(now); });
     const Duration since = std::exchange(paced_at_, now);
     for (owed_ += rate_ * to_seconds(now - since); owed_ >= 1 && active_ > 0; --owed_) {
       turn_ = (turn_ + 1) % active_;
       tickers_[turn_]->add_tick(now);
-      seats_[turn_]->step(now);
+      drivers_[turn_]->step(now);
     }
     timer_ = loop_->after(kPacingStep, [this] { send_what_is_due(); });
   }
 
   std::unique_ptr<net::Loop> loop_;
-  audience::SharedState venue_;
+  audience::SharedState shared_;
   audience::Dialer dialer_;
   audience::Copies copies_;
   audience::Stand stand_;
   Sample sample_;
-  std::vector<std::unique_ptr<audience::ClientDriver>> seats_;
+  std::vector<std::unique_ptr<audience::ClientDriver>> drivers_;
   std::vector<Ticker*> tickers_;
 
   double rate_ = 0;

@@ -11,15 +11,22 @@
 
 namespace tidewave::bench {
 
+// A player has 4 s in its buffer when it asks. Half of that is already counted as a stall.
+inline constexpr Duration kStall = 2s;
+
 // What happened since the last sample.
 struct Sample {
   std::uint64_t ticks = 0;
   std::uint64_t joins = 0;
   std::uint64_t failures =
       0;  // Ticks that ended in a refusal, an error, a wrong reply or a broken connection.
-  std::uint64_t received_kbit = 0;  // The rate of each segment's rendition, summed.
-  audience::Histogram waits;        // From when a tick was due to its last verified byte.
-  Duration longest_open{};          // The wait so far of the oldest tick that is not done.
+  std::uint64_t received_kbit = 0;     // The rate of each segment's rendition, summed.
+  audience::Histogram waits;           // From when a tick was due to its last verified byte.
+  audience::Histogram playlist_times;  // From the request to the last byte, like the next.
+  audience::Histogram segment_times;
+  Duration segment_time{};       // Their sum.
+  std::uint64_t slow_ticks = 0;  // Those that waited longer than kStall.
+  Duration longest_open{};       // The wait so far of the oldest tick that is not done.
   std::string last_failure;
   std::vector<std::string> targets;  // If asked for: each tick's playlist, and then its segment.
   audience::Tally tally;
@@ -30,11 +37,18 @@ struct Sample {
 
 class Load {
  public:
+  // When a connection is opened and a session begun.
+  enum class Joining : std::uint8_t {
+    kFirstTickAlone,  // In the first tick, which does nothing else.
+    kFirstTick,
+    kEveryTick,
+  };
+
   struct Options {
     audience::Plan plan;  // With one edge and one channel. Crowds are ignored.
     std::size_t connections = 1;
-    Cores cores;          // A thread on each.
-    bool rejoin = false;  // Each tick makes a new connection and session. Otherwise the first does only that.
+    Cores cores;  // A thread on each.
+    Joining joining = Joining::kFirstTickAlone;
     bool record_targets = false;
   };
 

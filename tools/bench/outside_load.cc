@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <regex>
+#include <sstream>
 
+#include "base/assets.h"
 #include "config/files.h"
 #include "rehearse/assets.h"
 
@@ -56,6 +58,52 @@ Result<ops::Process> start_h2load(const Setup& setup, const Method& method,
   auto h2load = start_client(setup, method, std::move(arguments));
   if (!h2load) return fail("{}; install nghttp2-client", h2load.error().message);
   return h2load;
+}
+
+// Small pictures, padded to the ladder's rates: they cost a browser little, and the network as much as any.
+Result<ops::Process> start_encoder(const Rig& rig) {
+  std::vector<std::string> command{"ffmpeg", "-v",    "error", "-re",
+                                   "-f",     "lavfi", "-i",    "testsrc2=size=160x90:rate=25"};
+  std::string streams;
+  for (std::size_t i = 0; i < rig.setup().ladder.size(); ++i) {
+    command.insert(command.end(), {"-map", "0"});
+    for (const char* option : {"-b", "-maxrate", "-bufsize"}) {
+      command.push_back(fmt::format("{}:v:{}", option, i));
+      command.push_back(std::to_string(rig.setup().ladder[i].bits_per_second));
+    }
+    streams += fmt::format("v:{} ", i);
+  }
+  command.insert(command.end(), {"-c:v",
+                                 "libx264",
+                                 "-preset",
+                                 "ultrafast",
+                                 "-tune",
+                                 "zerolatency",
+                                 "-threads",
+                                 "1",
+                                 "-nal-hrd",
+                                 "cbr",
+                                 "-g",
+                                 "50",
+                                 "-sc_threshold",
+                                 "0",
+                                 "-f",
+                                 "hls",
+                                 "-hls_time",
+                                 "2",
+                                 "-hls_list_size",
+                                 "15",
+                                 "-master_pl_name",
+                                 "master.m3u8",
+                                 "-var_stream_map",
+                                 streams,
+                                 "-method",
+                                 "PUT",
+                                 "-http_persistent",
+                                 "1",
+                                 rig.edge().ingest_url + "/players/v%v_.m3u8"});
+  const path::Namespace::Entered among_servers(rig.path().servers());
+  return ops::Process::start({.command = std::move(command), .log = log_of(rig.setup())});
 }
 
 Result<Run> run_h2load(const Setup& setup, const Method& method, const ProcessFamily& edge,
@@ -138,6 +186,33 @@ Result<ops::Process> start_idle_viewers(const Setup& setup, const Method& method
     if (const Result<> rested = rest(100ms); !rested) return fail(rested.error());
   }
   return viewers;
+}
+
+// The browser runs on the tree's cores, as the load's threads never leave theirs.
+Result<std::vector<Figure>> run_players(const Rig& rig, const std::vector<std::string>& homes) {
+  constexpr Duration kLeadIn = 9s;  // For the three segments that a player begins with.
+  const std::filesystem::path& folder = rig.setup().folder;
+  const Result<ops::Process> encoder = start_encoder(rig);
+  if (!encoder) return fail("{}; install ffmpeg", encoder.error().message);
+  std::vector<std::string> command{"node", folder / "players.mjs", folder / "hls.min.js",
+                                   std::to_string(rig.plan().edges.front().address.port),
+                                   std::to_string(rig.method().length / 1s)};
+  command.insert(command.end(), homes.begin(), homes.end());
+  auto players =
+      config::write_file(command[1], rehearse::asset("bench/players.mjs"))
+          .and_then([&] { return config::write_file(command[2], asset("hls.min.js")); })
+          .and_then([&] { return rest(kLeadIn); })
+          .and_then([&] { return ops::Process::start({.command = command, .log = report_of(rig.setup())}); });
+  if (!players) return fail(players.error());
+  while (!players->exit_status()) {
+    if (const Result<> rested = rest(100ms); !rested) return fail(rested.error());
+  }
+  const std::string report = config::read_file(report_of(rig.setup())).value_or("");
+  if (players->wait() != 0) return fail("the players failed:\n{}", report);
+  std::vector<Figure> figures;
+  std::istringstream lines(report);
+  for (Figure figure; lines >> figure.name >> figure.value;) figures.push_back(figure);
+  return figures;
 }
 
 }  // namespace tidewave::bench

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "bench/trial.h"
+#include "bench/rig.h"
 
 namespace tidewave::bench {
 
@@ -26,5 +26,8 @@ Result<Burst> run_burst(const Setup& setup, const Method& method, const std::str
 // Returns once all have played some ticks. They stay connected for as long as the process lives.
 Result<ops::Process> start_idle_viewers(const Setup& setup, const Method& method, std::size_t connections,
                                         const std::vector<std::string>& urls, const std::string& authority);
+
+// Pushes a real stream with ffmpeg, and has hls.js play it from each of `homes`, given as NAME=ADDRESS.
+Result<std::vector<Figure>> run_players(const Rig& rig, const std::vector<std::string>& homes);
 
 }  // namespace tidewave::bench

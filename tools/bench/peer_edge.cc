@@ -24,7 +24,7 @@ enum PortOffset : std::uint8_t { kOrigin, kPlain, kTls, kPortsNeeded };
 
 // Each cell gets the settings that are fastest in it.
 Values values_for(const Setup& setup, int base_port) {
-  const bool nagle = setup.cell.full_size && setup.cell.tls;
+  const bool nagle = setup.cell.full_size && setup.cell.tls && !setup.cell.on_path;
   const passwd* user = getpwuid(geteuid());
   return {{"@RUN_DIR@", setup.folder},
           {"@USER@", user ? fmt::format("{} {}", user->pw_name, getgrgid(user->pw_gid)->gr_name) : "nobody"},
@@ -35,6 +35,8 @@ Values values_for(const Setup& setup, int base_port) {
           {"@CERT_AND_KEY@", setup.folder / "edge.pem"},
           {"@SENDFILE@", setup.cell.full_size ? "on" : "off"},
           {"@FIRST_READ@", setup.cell.full_size ? "1k" : "32k"},
+          {"@TLS_BUFFER@", setup.cell.on_path ? "256k" : "64k"},
+          {"@SEND_BUFFER@", setup.cell.on_path ? "sndbuf=2m" : ""},
           {"@NODELAY@", nagle ? "off" : "on"},
           {"@NODELAY_FLAG@", nagle ? "0" : "1"}};
 }
@@ -104,13 +106,14 @@ Result<RunningEdge> start_peer(const Setup& setup) {
   const Values values = values_for(setup, *base_port);
   auto source =
       write_configurations(setup, values).and_then([&] { return write_certificates(setup); }).and_then([&] {
-        return Source::serve_on(*base_port + kOrigin, setup.cell.byte_scale());
+        return Source::serve_on(*base_port + kOrigin, {setup.ladder, setup.cell.byte_scale()});
       });
   if (!source) return fail(source.error());
 
   RunningEdge edge{.source = std::move(*source)};
   const auto port = static_cast<std::uint16_t>(*base_port + (setup.cell.tls ? kTls : kPlain));
   edge.plan.edges = {{.name = setup.contender.name, .address = {"127.0.0.1", port}}};
+  edge.ingest_url = fmt::format("http://127.0.0.1:{}/live", *base_port + kOrigin);
   edge.plan.urls_hold_checksums = false;
   if (setup.cell.tls) edge.plan.tls_authority = setup.folder / "authority.pem";
   for (const Command& command : commands_for(setup, values)) {

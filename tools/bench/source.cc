@@ -26,7 +26,7 @@ class PlainOrigin final : public http::Handler {
   }
 
  private:
-  static constexpr std::size_t kSegmentsKept = 100;
+  static constexpr std::size_t kSegmentsKept = 300;
 
   void store(const std::string& path, Bytes body) {
     if (path.ends_with(".m3u8")) {
@@ -61,13 +61,15 @@ class RunningSource final : public Source {
     return {};
   }
 
-  void publish(std::vector<Address> origins, std::string path, double byte_scale) {
+  void publish(std::vector<Address> origins, std::string path, const Stream& stream) {
     packager_ = std::make_unique<rehearse::Packager>(
         loop_, transport_,
-        rehearse::Packager::Options{
-            .programme = {.start = loop_.wall_time(), .channels = {kChannel}, .byte_scale = byte_scale},
-            .origins = std::move(origins),
-            .path = std::move(path)});
+        rehearse::Packager::Options{.programme = {.start = loop_.wall_time(),
+                                                  .channels = {kChannel},
+                                                  .ladder = stream.ladder,
+                                                  .byte_scale = stream.byte_scale},
+                                    .origins = std::move(origins),
+                                    .path = std::move(path)});
     thread_ = std::jthread([this] { loop_.run(); });
   }
 
@@ -83,17 +85,17 @@ class RunningSource final : public Source {
 }  // namespace
 
 std::unique_ptr<Source> Source::push_to(std::vector<Address> origins, const std::string& token,
-                                        double byte_scale) {
+                                        const Stream& stream) {
   auto source = std::make_unique<RunningSource>(token);
-  source->publish(std::move(origins), "/ingest/", byte_scale);
+  source->publish(std::move(origins), "/ingest/", stream);
   return source;
 }
 
-Result<std::unique_ptr<Source>> Source::serve_on(std::uint16_t port, double byte_scale) {
+Result<std::unique_ptr<Source>> Source::serve_on(std::uint16_t port, const Stream& stream) {
   const Address address{"127.0.0.1", port};
   auto source = std::make_unique<RunningSource>("");
   if (const Result<> listening = source->listen(address); !listening) return fail(listening.error());
-  source->publish({address}, "/live/", byte_scale);
+  source->publish({address}, "/live/", stream);
   return source;
 }
 

@@ -60,7 +60,10 @@ Result<RunningEdge> start_nodes(const Setup& setup, const nlohmann::json& list) 
     edge.behind.push_back(std::move(*process));
     if (node.at("role") == "origin") origins.push_back(address_of(node.at("url")));
   }
-  edge.source = Source::push_to(std::move(origins), list.at("ingest_token"), setup.cell.byte_scale());
+  const std::string token = list.at("ingest_token");
+  edge.ingest_url =
+      fmt::format("http://bench:{}@{}:{}/ingest", token, origins.at(0).host, origins.at(0).port);
+  edge.source = Source::push_to(std::move(origins), token, {setup.ladder, setup.cell.byte_scale()});
   return edge;
 }
 

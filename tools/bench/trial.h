@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bench/contender.h"
+#include "path/link.h"
 
 namespace tidewave::bench {
 
@@ -17,14 +18,20 @@ enum class Measure : std::uint8_t {
   kMemoryHttp2,
   kMemoryTls12,
   kHandshakes,  // A burst of newcomers, on an idle edge and then beside viewers.
+  kCapacity,    // The most viewers with no stall.
+  kPlayers,     // What hls.js gets on good and bad links, beside the viewers.
 };
 
 struct Method {
   Measure measure = Measure::kViewers;
   Cores load_cores;
-  std::size_t connections = 0;   // 0 for what suits the measure.
-  double busy = 2.0 / 3;         // The share of the edge's cores that the load aims to use.
-  Duration length = 6s;          // Of the measurement itself.
+  std::size_t connections = 0;  // 0 for what suits the measure.
+  double busy = 2.0 / 3;        // The share of the edge's cores that the load aims to use.
+  Duration length = 6s;         // Of the measurement itself.
+  std::size_t viewers = 0;      // On the path: so many, however busy that makes the edge.
+  path::LinkMix links;
+  Cores path_cores;
+  std::string sysctls;           // Lines for the path, after the package's.
   std::string group = "X25519";  // The key exchange that h2load offers.
 };
 

@@ -1,5 +1,6 @@
 // tidewave bench
 #include <map>
+#include <set>
 
 #include "bench/bench.h"
 #include "cli/commands.h"
@@ -14,7 +15,9 @@ const std::map<std::string, bench::Measure> kMeasures{{"viewers", bench::Measure
                                                       {"memory", bench::Measure::kMemory},
                                                       {"memory-http2", bench::Measure::kMemoryHttp2},
                                                       {"memory-tls12", bench::Measure::kMemoryTls12},
-                                                      {"handshakes", bench::Measure::kHandshakes}};
+                                                      {"handshakes", bench::Measure::kHandshakes},
+                                                      {"capacity", bench::Measure::kCapacity},
+                                                      {"players", bench::Measure::kPlayers}};
 
 struct Arguments {
   bench::Options options;
@@ -22,13 +25,39 @@ struct Arguments {
   std::vector<std::string> beside;
   std::string peer_libraries;
   std::string measure = "viewers";
-  std::vector<std::string> sizes{"small", "full"};
-  std::vector<std::string> protocols{"http"};
+  std::vector<std::string> networks;
+  std::vector<std::string> sizes;
+  std::vector<std::string> protocols;
+  std::vector<std::string> sysctls;
+  std::vector<double> ladder;
   int seconds = 6;
   std::string edge_cores;
   std::string load_cores;
   std::string tree_cores;
+  std::string path_cores;
 };
+
+using Words = std::vector<std::string>;
+
+// What is not named is what the headline figures use.
+std::vector<bench::Cell> cells_of(const Arguments& arguments) {
+  const auto either = [](const Words& given, const Words& otherwise) {
+    return given.empty() ? otherwise : given;
+  };
+  Words networks{"loopback"};
+  if (arguments.measure == "viewers") networks = {"path", "loopback"};
+  if (arguments.measure == "capacity" || arguments.measure == "players") networks = {"path"};
+  std::vector<bench::Cell> cells;
+  for (const std::string& network : either(arguments.networks, networks)) {
+    const bool on_path = network == "path";
+    for (const std::string& protocol : either(arguments.protocols, {on_path ? "tls" : "http"})) {
+      for (const std::string& size :
+           either(arguments.sizes, on_path ? Words{"full"} : Words{"small", "full"}))
+        cells.push_back({size == "full", protocol == "tls", on_path});
+    }
+  }
+  return cells;
+}
 
 void run_bench(const Arguments& arguments) {
   bench::Options options = arguments.options;
@@ -43,10 +72,13 @@ void run_bench(const Arguments& arguments) {
       contender.environment = {"LD_LIBRARY_PATH=" + arguments.peer_libraries};
     }
   }
-  for (const std::string& protocol : arguments.protocols) {
-    for (const std::string& size : arguments.sizes)
-      options.cells.push_back({size == "full", protocol == "tls"});
-  }
+  options.cells = cells_of(arguments);
+  if (!arguments.ladder.empty()) options.ladder.clear();
+  for (const double mbit : std::set(arguments.ladder.begin(), arguments.ladder.end()))
+    options.ladder.push_back(
+        {static_cast<std::uint64_t>(mbit * 1e6), 1.0 / static_cast<double>(arguments.ladder.size())});
+  for (const std::string& setting : arguments.sysctls) options.method.sysctls += setting + "\n";
+  options.method.path_cores = check(bench::parse_cores(arguments.path_cores));
   options.method.measure = kMeasures.at(arguments.measure);
   options.method.length = std::chrono::seconds(arguments.seconds);
   options.edge_cores = check(bench::parse_cores(arguments.edge_cores));
@@ -63,7 +95,8 @@ void add_bench(CLI::App& app) {
     return command.add_option(name, value, help)->type_name(type);
   };
   add("--edge", arguments->edge, "EDGE",
-      "What to measure: tidewave, nginx, ats, haproxy or varnish, or KIND:NAME=PROGRAM for another build")
+      "What to measure: tidewave, nginx, ats, haproxy or varnish, or KIND:NAME=PROGRAM for another build. On "
+      "the path, @reno after it names its congestion control")
       ->capture_default_str();
   add("--beside", arguments->beside, "EDGE,...", "Others to measure in turn with it, such as nginx")
       ->delimiter(',');
@@ -71,19 +104,45 @@ void add_bench(CLI::App& app) {
       "A folder with a newer OpenSSL for ats, haproxy and varnish")
       ->check(CLI::ExistingDirectory);
   add("--measure", arguments->measure, "",
-      "viewers: per core; cadence: the same with a connection for each; http2: the same over HTTP/2; joins: "
+      "viewers: per core; capacity: the most with no stall; players: hls.js on good and bad links; cadence: "
+      "the same with a connection for each; http2: the same over HTTP/2; joins: "
       "per core second; handshakes: a burst of 2,000 joins; memory, memory-http2, memory-tls12: per idle "
       "viewer")
       ->check(CLI::IsMember(kMeasures))
       ->capture_default_str();
-  add("--sizes", arguments->sizes, "", "Of the segments; small is 1/100")
+  add("--networks", arguments->networks, "",
+      "path has round trips and home links, and needs root. Unless told: both for viewers, path for capacity "
+      "and players, otherwise loopback")
       ->delimiter(',')
-      ->check(CLI::IsMember({"small", "full"}))
-      ->capture_default_str();
-  add("--protocols", arguments->protocols, "", "Plain HTTP, TLS or both")
+      ->check(CLI::IsMember({"path", "loopback"}));
+  add("--sizes", arguments->sizes, "",
+      "Of the segments; small is 1/100. Unless told: full on the path, both on loopback")
       ->delimiter(',')
-      ->check(CLI::IsMember({"http", "tls"}))
+      ->check(CLI::IsMember({"small", "full"}));
+  add("--protocols", arguments->protocols, "", "Unless told: tls on the path, http on loopback")
+      ->delimiter(',')
+      ->check(CLI::IsMember({"http", "tls"}));
+  add("--ladder", arguments->ladder, "MBIT,...",
+      "Other renditions than the usual six, with equal shares of the viewers")
+      ->delimiter(',')
+      ->check(CLI::Range(0.05, 50.0));
+  path::LinkMix& links = options.method.links;
+  add("--round-trips", links.round_trip_ms, "MS,...", "Of the path's links, in equal shares")
+      ->delimiter(',')
+      ->check(CLI::Range(0.0, 1000.0))
       ->capture_default_str();
+  add("--link-rates", links.mbit, "MBIT,...", "Of the path's links, in equal shares")
+      ->delimiter(',')
+      ->check(CLI::Range(0.1, 10'000.0))
+      ->capture_default_str();
+  add("--queue", links.queue_ms, "MS", "How long a link needs to empty its full queue")
+      ->check(CLI::Range(1.0, 1000.0))
+      ->capture_default_str();
+  add("--loss", links.loss, "SHARE", "Of the packets to each viewer, at random")->check(CLI::Range(0.0, 0.5));
+  command.add_flag("--shared", links.shared, "Each link also carries a download that never ends");
+  add("--sysctl", arguments->sysctls, "NAME=VALUE", "For every edge on the path, on top of the package's");
+  add("--viewers", options.method.viewers, "N", "On the path: so many, instead of as many as --busy allows")
+      ->check(CLI::Range(10, 1'000'000));
   add("--rounds", options.rounds, "N", "Each starts every edge afresh")
       ->check(CLI::Range(1, 100))
       ->capture_default_str();
@@ -103,6 +162,8 @@ void add_bench(CLI::App& app) {
   add("--edge-cores", arguments->edge_cores, "LIST", "Such as 0-7, for a loop on each; one core unless told");
   add("--load-cores", arguments->load_cores, "LIST",
       "For the viewers; up to four for each of the edge's unless told");
+  add("--path-cores", arguments->path_cores, "LIST",
+      "For the path; up to two for each of the edge's unless told");
   add("--tree-cores", arguments->tree_cores, "LIST", "For the packager, origins and shields");
   command.callback([arguments] { run_bench(*arguments); });
 }

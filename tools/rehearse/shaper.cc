@@ -1,16 +1,9 @@
 #include "rehearse/shaper.h"
 
-#include <sched.h>
-#include <sys/mman.h>
-#include <unistd.h>
-
-#include <cstring>
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
-#include "config/files.h"
-#include "ops/process.h"
+#include "path/namespace.h"
 
 namespace tidewave::rehearse {
 namespace {
@@ -22,23 +15,8 @@ constexpr double kLeastQueue = 256 << 10;
 // Apart from the root, which is 1:, a port's class and queue are numbered as the port is.
 constexpr std::string_view kRoot = "qdisc add dev lo root handle 1: htb direct_qlen 100000\n";
 
-// Runs a program of iproute2 on a batch of commands, and returns what it printed.
-Result<std::string> run_batch(const char* program, std::string_view commands) {
-  const int input = memfd_create("commands", MFD_CLOEXEC);
-  const int output = memfd_create("output", MFD_CLOEXEC);
-  const bool written = pwrite(input, commands.data(), commands.size(), 0) == std::ssize(commands);
-  auto process = ops::Process::start(
-      {.command = {program, "-s", "-j", "-batch", "-"}, .input = input, .output = output});
-  const bool succeeded = written && process && process->wait() == 0;
-  auto printed = config::read_file(fmt::format("/proc/self/fd/{}", output));
-  close(input);
-  close(output);
-  if (!succeeded) return fail("{} failed; a cap needs iproute2, and a kernel with htb and u32", program);
-  return printed;
-}
-
 Result<> traffic_control(std::string_view commands) {
-  return run_batch("/sbin/tc", commands).map([](const std::string&) {});
+  return path::run_iproute("tc", commands).map([](const std::string&) {});
 }
 
 std::string limit(std::string_view verb, std::uint16_t port, double rate) {
@@ -53,17 +31,7 @@ std::string limit(std::string_view verb, std::uint16_t port, double rate) {
 }  // namespace
 
 Result<Shaper> Shaper::in_private_network() {
-  const uid_t user = geteuid();
-  const gid_t group = getegid();
-  if (unshare(CLONE_NEWNET | (user == 0 ? 0 : CLONE_NEWUSER)) != 0) {
-    return fail("a cap needs a network namespace, which this machine refuses: {}", std::strerror(errno));
-  }
-  if (user != 0) {
-    std::ofstream("/proc/self/uid_map") << "0 " << user << " 1";
-    std::ofstream("/proc/self/setgroups") << "deny";
-    std::ofstream("/proc/self/gid_map") << "0 " << group << " 1";
-  }
-  return run_batch("/sbin/ip", "link set lo up\n").map([](const std::string&) { return Shaper(); });
+  return path::enter_private_network().map([] { return Shaper(); });
 }
 
 Result<> Shaper::attach(const std::vector<std::uint16_t>& ports) const {
@@ -78,7 +46,7 @@ Result<> Shaper::attach(const std::vector<std::uint16_t>& ports) const {
 }
 
 Result<std::map<std::uint16_t, double>> Shaper::bytes_sent() const {
-  return run_batch("/sbin/tc", "qdisc show dev lo\n").map([](const std::string& printed) {
+  return path::run_iproute("tc", "qdisc show dev lo\n").map([](const std::string& printed) {
     std::map<std::uint16_t, double> sent;
     for (const auto& queue : nlohmann::json::parse(printed)) {
       std::string_view handle = queue.at("handle").get_ref<const std::string&>();

@@ -1,0 +1,197 @@
+#include "bench/path_measures.h"
+
+#include <algorithm>
+#include <cmath>
+#include <sstream>
+
+#include "bench/outside_load.h"
+
+namespace tidewave::bench {
+namespace {
+
+using Figures = std::vector<Figure>;
+
+constexpr Duration kTick = from_seconds(kSecondsPerTick);
+constexpr double kFirstViewersPerCore = 300;
+constexpr double kMostJoinsPerCore = 1000;        // In one tick's time.
+constexpr std::size_t kMostConnections = 19'000;  // Fits a limit of 20,000 descriptors.
+
+double milliseconds(Duration span) {
+  return 1000 * to_seconds(span);
+}
+
+// Viewers who join as their number is raised.
+class Audience {
+ public:
+  static Result<Audience> start(Rig& rig) {
+    const std::size_t connections =
+        rig.method().connections > 0 ? rig.method().connections : kMostConnections;
+    return rig.start_load({.connections = connections, .joining = Load::Joining::kFirstTick})
+        .map([&](std::unique_ptr<Load> load) { return Audience(rig, std::move(load), connections); });
+  }
+
+  double viewers() const { return viewers_; }
+  Load& load() { return *load_; }
+
+  // Returns when the newcomers have had their first tick.
+  Result<> grow_to(double wanted) {
+    do {
+      viewers_ = std::min(wanted, viewers_ + kMostJoinsPerCore * cores());
+      load_->pace(viewers_ / kSecondsPerTick, std::min(connections_, static_cast<std::size_t>(viewers_)));
+      if (const Result<Window> joined = rig_.watch(*load_, kTick + kTick / 8); !joined)
+        return fail(joined.error());
+    } while (viewers_ < wanted);
+    return {};
+  }
+
+  // To the method's number, or until the edge is as busy as it asks or the load as busy as it can be.
+  Result<> grow_as_asked() {
+    constexpr int kMostSteps = 7;
+    constexpr double kCloseEnough = 0.08;
+    const Method& method = rig_.method();
+    if (method.viewers > 0) {
+      return grow_to(static_cast<double>(method.viewers)).and_then([&] {
+        return play(kTick).map([](auto) {});
+      });
+    }
+    double wanted = kFirstViewersPerCore * cores();
+    for (int step = 0; step < kMostSteps; ++step) {
+      const Result<Window> window = grow_to(wanted).and_then([&] { return play(kTick); });
+      if (!window) return fail(window.error());
+      const double room = std::min(method.busy / window->busy, kBusiestLoadThread / window->load_busy);
+      if (std::abs(room - 1) < kCloseEnough) break;
+      wanted *= room;
+    }
+    return {};
+  }
+
+  Result<Window> play(Duration length) { return rig_.watch(*load_, length); }
+
+ private:
+  Audience(Rig& rig, std::unique_ptr<Load> load, std::size_t connections)
+      : rig_(rig), load_(std::move(load)), connections_(connections) {}
+
+  double cores() const { return static_cast<double>(rig_.setup().edge_cores.size()); }
+
+  Rig& rig_;
+  std::unique_ptr<Load> load_;
+  std::size_t connections_;  // Beyond so many viewers, a connection stands for more than one.
+  double viewers_ = 0;
+};
+
+Figures figures_of(const Window& window) {
+  const Sample& sample = window.sample;
+  const auto per_tick = [&](auto count) {
+    return static_cast<double>(count) / static_cast<double>(sample.ticks);
+  };
+  const auto percent_of_segments = [&](std::uint64_t count) {
+    return 100.0 * static_cast<double>(count) / static_cast<double>(window.packets.segments);
+  };
+  return {{"viewers_per_core", kSecondsPerTick / per_tick(window.core_seconds)},
+          {"viewers", kSecondsPerTick / per_tick(to_seconds(window.length))},
+          {"busy_percent", 100 * window.busy},
+          {"process_clock_percent", 100 * to_seconds(window.processes.total()) / window.core_seconds},
+          {"segment_mean_ms", per_tick(milliseconds(sample.segment_time))},
+          {"segment_p50_ms", milliseconds(sample.segment_times.quantile(0.5))},
+          {"segment_p99_ms", milliseconds(sample.segment_times.quantile(0.99))},
+          {"playlist_p99_ms", milliseconds(sample.playlist_times.quantile(0.99))},
+          {"stalled_percent", 100 * per_tick(sample.slow_ticks + sample.failures)},
+          {"packets_per_tick", per_tick(window.packets.packets)},
+          {"acks_per_tick", per_tick(window.packets.returned)},
+          {"lost_percent", percent_of_segments(window.packets.lost)},
+          {"path_late_percent", percent_of_segments(window.packets.late)},
+          {"load_busy_percent", 100 * window.load_busy}};
+}
+
+// Viewers keep their rendition whatever their link, so on a bad one stalls are counted and not a failure.
+Result<> check_unless_links_are_bad(const Rig& rig, const Window& window) {
+  const path::LinkMix& links = rig.method().links;
+  return (links.loss > 0 || links.shared) && window.sample.ticks > 0 ? Result<>()
+                                                                     : rig.check_guards(window.sample);
+}
+
+struct Home {
+  std::string name;
+  std::string address;
+  path::LinkSpec link;
+};
+
+// The slowest usual link, on which the top rendition needs a third of the rate.
+std::vector<Home> homes() {
+  constexpr int kPlayersPerLink = 2;
+  const std::map<std::string, path::LinkSpec> kinds{{"clean", {.mbit = 25}},
+                                                    {"lossy", {.mbit = 25, .loss = 0.01}},
+                                                    {"shared", {.mbit = 25, .shared = true}}};
+  std::vector<Home> all;
+  for (auto [kind, link] : kinds) {
+    for (const Duration round_trip : {10ms, 40ms, 100ms}) {
+      link.round_trip = round_trip;
+      for (int i = 0; i < kPlayersPerLink; ++i) {
+        all.push_back({fmt::format("{}_{}ms", kind, round_trip / 1ms),
+                       fmt::format("127.1.255.{}", all.size() + 1), link});
+      }
+    }
+  }
+  return all;
+}
+
+}  // namespace
+
+Result<Figures> measure_viewers_on_path(Rig& rig) {
+  Result<Audience> audience = Audience::start(rig);
+  if (!audience) return fail(audience.error());
+  const Result<Window> window =
+      audience->grow_as_asked().and_then([&] { return audience->play(rig.method().length); });
+  if (!window) return fail(window.error());
+  return check_unless_links_are_bad(rig, *window).map([&] { return figures_of(*window); });
+}
+
+Result<Figures> measure_capacity(Rig& rig) {
+  constexpr double kStep = 1.07;
+  constexpr double kLeastServed = 0.98;  // Less, and the waits are growing towards a stall.
+  Result<Audience> audience = Audience::start(rig);
+  if (!audience) return fail(audience.error());
+  if (const Result<> grown = audience->grow_as_asked(); !grown) return fail(grown.error());
+  Figures best;
+  for (double viewers = audience->viewers();; viewers *= kStep) {
+    const Result<Window> window =
+        audience->grow_to(viewers).and_then([&] { return audience->play(rig.method().length); });
+    if (!window) return fail(window.error());
+    const double due = viewers / kSecondsPerTick * to_seconds(window->length);
+    Result<> held = rig.check_guards(window->sample);
+    if (held && static_cast<double>(window->sample.ticks) < kLeastServed * due) held = fail("it fell behind");
+    if (!held) {
+      fmt::print(stderr, "  With {:.0f} viewers, the edge {:.0f}% busy and the load {:.0f}%: {}\n", viewers,
+                 100 * window->busy, 100 * window->load_busy, held.error().message);
+      return held.or_else([&](const Error&) { return best.empty() ? held : Result<>(); }).map([&] {
+        return best;
+      });
+    }
+    best = figures_of(*window);
+    best.insert(best.begin(), {"most_viewers", viewers});
+  }
+}
+
+Result<Figures> measure_players(Rig& rig) {
+  Result<Audience> audience = Audience::start(rig);
+  if (!audience) return fail(audience.error());
+  std::vector<std::string> players;
+  for (const Home& home : homes()) players.push_back(home.name + "=" + home.address);
+  Figures figures;
+  const Result<Window> window = audience->grow_as_asked().and_then([&] {
+    return rig.watch_during(audience->load(), [&] {
+      return run_players(rig, players).map([&](Figures played) { figures = std::move(played); });
+    });
+  });
+  if (!window) return fail(window.error());
+  std::ranges::copy(figures_of(*window), std::back_inserter(figures));
+  return figures;
+}
+
+std::map<std::string, path::LinkSpec> players_homes() {
+  std::map<std::string, path::LinkSpec> links;
+  for (const Home& home : homes()) links[home.address] = home.link;
+  return links;
+}
+
+}  // namespace tidewave::bench

@@ -1,0 +1,50 @@
+// A realistic network between servers and their viewers on one machine: round trips, home links and packets
+// of 1,500 bytes. The servers get a namespace and the viewers another. The servers listen on 127.0.0.1 and
+// reach each other over loopback. The viewers, whose addresses are 127.1.*.*, reach 127.0.0.1 over the path.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "path/forwarder.h"
+
+namespace tidewave::path {
+
+class Path {
+ public:
+  struct Options {
+    LinkMix mix;                            // Each connection gets a link to itself,
+    std::map<std::string, LinkSpec> homes;  // unless it comes from one of these addresses.
+    std::size_t threads = 1;
+    // With these there is a thread on each instead. It never sleeps, so no server pays for waking it.
+    std::vector<int> cores;
+    // These cores take the servers' receive interrupts, each at most every 250 us. Needs root.
+    std::vector<int> interrupt_cores;
+  };
+
+  static Result<std::unique_ptr<Path>> make(const Options& options);
+
+  const Namespace& servers() const { return servers_; }
+  const Namespace& viewers() const { return viewers_; }
+  // Sets lines of "name = value", as in sysctl.conf, among the servers.
+  Result<> set_sysctls(std::string_view lines) const;
+  Counts take_counts();
+
+ private:
+  Path(Namespace servers, Namespace viewers) : servers_(std::move(servers)), viewers_(std::move(viewers)) {}
+
+  Result<> add_devices(std::size_t inputs) const;
+  Result<> steer_interrupts(const std::vector<int>& cores) const;
+  Result<Forwarder::Devices> open_devices(std::size_t inputs) const;
+  Result<> start_forwarders(const Options& options, std::size_t inputs);
+
+  Namespace servers_;
+  Namespace viewers_;
+  std::vector<std::unique_ptr<Forwarder>> forwarders_;
+  std::vector<std::jthread> threads_;  // Last, so that they end before the rest goes.
+};
+
+}  // namespace tidewave::path
