@@ -1,22 +1,14 @@
 #include "config/sites.h"
 
-#include <arpa/inet.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 
-#include "base/text.h"
+#include "base/ip.h"
 #include "edge/settings.h"
 
 namespace tidewave::config {
 namespace {
-
-bool is_network(std::string_view text) {
-  const bool has_length = text.find('/') != std::string_view::npos;
-  const std::string_view address = take_until(text, '/');
-  const unsigned longest = address.find(':') == std::string_view::npos ? 32 : 128;
-  return is_ip_address(address) && (!has_length || parse_number<unsigned>(text).value_or(-1) <= longest);
-}
 
 std::string read_url(TableReader& table, std::string_view key) {
   std::string url = table.text(key, "");
@@ -61,10 +53,7 @@ void check_routers_reach_sites(TableReader& root, const Cluster& cluster) {
 }  // namespace
 
 bool is_ip_address(std::string_view text) {
-  in6_addr parsed{};
-  const std::string address(text);
-  return address.find('\0') == std::string::npos && (inet_pton(AF_INET, address.c_str(), &parsed) == 1 ||
-                                                     inet_pton(AF_INET6, address.c_str(), &parsed) == 1);
+  return IpAddress::parse(text).has_value();
 }
 
 void read_public_names(TableReader& table, NodeConfig& node) {
@@ -77,6 +66,7 @@ void read_public_names(TableReader& table, NodeConfig& node) {
 
 void read_sites(TableReader& root, Cluster& cluster) {
   const overload::Directory known = cluster.directory();
+  NetworkSet networks;
   TableReader tables = root.table("sites");
   for (const std::string& name : tables.table_keys()) {
     TableReader table = tables.table(name);
@@ -85,9 +75,10 @@ void read_sites(TableReader& root, Cluster& cluster) {
     const auto& site =
         cluster.sites[name] = {read_url(table, "url"), table.texts("networks"), read_overflow(table, known)};
     for (const std::string& network : site.networks) {
-      if (is_network(network)) continue;
-      table.reject("networks",
-                   fmt::format(R"("{}" is not a network like "192.0.2.0/24" or "2001:db8::/32")", network));
+      const Result<IpNetwork> parsed = IpNetwork::parse(network);
+      if (!parsed) table.reject("networks", fmt::format("`networks`: {}", parsed.error().message));
+      if (parsed && !networks.add(*parsed, true))
+        table.reject("networks", fmt::format("`networks`: {} is listed twice; give it to one site", network));
     }
     table.finish();
   }

@@ -10,7 +10,11 @@ import { brokenPromises, rehearse } from "./support/rehearse.mjs";
 
 // A small run mostly waits for the clock.
 const AT_ONCE = Math.min(4 * availableParallelism(), 16);
-const UNTIMED_GUARDS = ["A returned origin has full copies", "Crashes and failed commands"];
+const UNTIMED_GUARDS = [
+  "A returned origin has full copies",
+  "Crashes and failed commands",
+  "The scenario's own limits",
+];
 
 const listing = execFileSync(TIDEWAVE, ["rehearse", "--list"], { encoding: "utf8" });
 const names = listing

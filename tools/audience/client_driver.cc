@@ -52,7 +52,8 @@ void ClientDriver::leave(Duration now) {
 }
 
 void ClientDriver::connect(std::size_t edge) {
-  if (hops_ && connection_) spares_.emplace_back(edge_, std::move(connection_));
+  const bool comes_back = hops_ || (client_ && client_->session().uses_two_edges());
+  if (comes_back && connection_) spares_.emplace_back(edge_, std::move(connection_));
   edge_ = edge;
   connection_.reset();
   const auto spare = std::ranges::find_if(spares_, [edge](const auto& one) { return one.first == edge; });

@@ -28,6 +28,9 @@ struct Period {
   bool overlaps(const Period& other) const { return from <= other.until && other.from <= until; }
 };
 
+// The site of the routers among `Plan::edges`. If there are any, every viewer asks one of them first.
+inline constexpr std::string_view kRouters = "(routers)";
+
 struct Edge {
   std::string name;
   Address address;
@@ -63,7 +66,8 @@ struct CurvePoint {
 
 struct Crowd {
   // Straight lines between points in order of time, with nobody before the first. Where the curve falls, the
-  // latest to come leave. A refused viewer keeps its place on the curve, and tries again as Retry-After says.
+  // latest to come leave. A refused viewer keeps its place on the curve, and unless it is a quitter tries
+  // again as Retry-After says.
   std::vector<CurvePoint> curve;
   Habits habits;
   std::vector<std::string> sites;  // All if empty.
@@ -100,6 +104,8 @@ struct Plan {
   bool edges_may_stop = false;
   // The share of viewers who, once admitted, resume TLS on a new connection, as browsers do.
   double resumers = 0;
+  // The share of viewers who never ask again after a 503 for the master playlist, like every stock player.
+  double quitters = 0;
 };
 
 }  // namespace tidewave::audience

@@ -1,6 +1,7 @@
 #include "audience/player.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tidewave::audience {
@@ -22,13 +23,22 @@ constexpr Duration kShortestRetryAfter = 1s;
 // A viewer who has seen nothing by then would have given up.
 constexpr Duration kLongestStart = 10s;
 
+// Further numbers between 0 and 1 from a viewer's lot, which are independent of it.
+double nth_lot(double lot, int nth) {
+  return std::fmod(lot * std::pow(1000, nth), 1);
+}
+
 }  // namespace
 
 Player::Player(SharedState& shared, Link& link, const Viewer& viewer, Duration now)
     : shared_(shared),
-      session_(shared, link, viewer.channel, viewer.rendition, viewer.edge),
+      session_(shared, link, viewer.channel, viewer.rendition, viewer.edge,
+               nth_lot(viewer.lot, 2) < 0.5 ? Following::kKeepsNewUrl : Following::kAsksOldUrl),
       habit_(viewer.habit),
-      lot_(viewer.lot) {
+      lot_(viewer.lot),
+      quits_(nth_lot(viewer.lot, 1) < shared.plan.quitters),
+      entrance_(shared.entrance(viewer.edge)) {
+  session_.move_to(entrance_);
   round_.fill(viewer.edge);
   arrive(now);
 }
@@ -40,6 +50,7 @@ void Player::arrive(Duration now) {
 
 void Player::restart(Duration now) {
   finish(now);
+  if (session_.join_redirects() > 0) session_.move_to(entrance_);
   session_.reset();
   state_ = {};
   arrive(now);
@@ -50,9 +61,9 @@ void Player::finish(Duration now) {
 }
 
 Duration Player::step(Duration now) {
-  if (state_.ended) return kNever;
   watch_buffer(now);
   if (session_.times_out(now)) settle(now, Outcome::kBroken);
+  if (state_.ended || state_.gave_up) return kNever;
   if (!session_.busy() && now >= state_.resume_at) ask_what_is_due(now);
   if (session_.busy()) return session_.deadline();
   return now < state_.resume_at ? state_.resume_at : std::min(segment_due(), state_.reload_at);
@@ -127,10 +138,15 @@ void Player::stall(Duration time, std::string_view why) {
 void Player::settle(Duration now, Outcome outcome) {
   if (outcome != Outcome::kAdmitted) watch_buffer(now);
   switch (outcome) {
+    case Outcome::kRedirected:
+      return;
     case Outcome::kAdmitted:
       state_.admitted_at = session_.asked_at();
       ++shared_.tally.at(now).admissions;
+      shared_.tally.at(now).admitted_at.add(now % 1s);
+      shared_.tally.at(now).long_joins += session_.join_redirects() > 1 ? 1 : 0;
       ++site().admissions;
+      round_.fill(session_.edge());
       break;
     case Outcome::kRefused:
       on_refused(now);
@@ -157,17 +173,20 @@ void Player::turn_away(Duration now) {
   if (std::exchange(state_.turned_away, true)) return;
   ++shared_.tally.at(now).turned_away;
   ++site().turned_away;
+  state_.gave_up = quits_;
 }
 
 void Player::on_refused(Duration now) {
   Figures& figures = shared_.tally.at(now);
   ++figures.refusals;
   figures.retry_after.add(session_.retry_after());
+  figures.refused_at.add(now % 1s);
   turn_away(now);
   state_.joining = false;
   state_.resume_at = now + std::max(session_.retry_after(), kShortestRetryAfter);
-  session_.hang_up();
-  session_.move_to(shared_.another_edge(session_.edge()));
+  session_.reset();
+  entrance_ = shared_.another_edge(entrance_);
+  session_.move_to(entrance_);
 }
 
 void Player::on_listed(Duration now) {

@@ -2,8 +2,8 @@
 //
 // It starts 3 segments behind live and buffers 6 s at most. It reloads 2 s after its last reload began, or 1
 // s if nothing was new. After 2 s without progress, a broken connection or two errors in a row, it changes
-// edge and keeps the path. A skipped segment is a stall. It never gives up, so that a run also shows the
-// recovery.
+// edge and keeps the path. A skipped segment is a stall. It follows redirects. Once admitted it never gives
+// up, so that a run also shows the recovery.
 #pragma once
 
 #include <array>
@@ -62,6 +62,7 @@ class Player final : public Client {
     bool rewind_owed = false;
     bool rewinding = false;
     bool ended = false;
+    bool gave_up = false;
   };
 
   void arrive(Duration now);
@@ -83,6 +84,8 @@ class Player final : public Client {
   Session session_;
   Habit habit_;
   double lot_;
+  bool quits_;
+  std::size_t entrance_;                            // Where it asks for the master playlist.
   std::array<std::size_t, kHopperSpares> round_{};  // The edges that a hopper last left, oldest first.
   State state_;
 };

@@ -52,7 +52,8 @@ class Play : public testing::Test, public Link {
   void deliver(Client& client, const Exchange& exchange) {
     now_ += kLatency;
     if (exchange.status == kConnectionRefused) return client.settle(now_, Outcome::kEdgeGone);
-    client.session().on_head(now_, exchange.status, "Retry-After: 3\r\n");
+    client.session().on_head(now_, exchange.status,
+                             "Retry-After: 3\r\nLocation: " + exchange.location + "\r\n");
     client.session().on_body(now_, exchange.body);
     client.settle(now_, client.session().on_complete(now_));
   }
@@ -75,7 +76,7 @@ class Play : public testing::Test, public Link {
     return times;
   }
 
-  Plan plan_{.edges = {{.name = "a"}, {.name = "b"}, {.name = "far", .site = "other"}},
+  Plan plan_{.edges = {{"a", {"a", 80}}, {"b", {"b", 80}}, {"far", {"far", 80}, "other"}},
              .channels = {{"match"}}};
   std::optional<SharedState> shared_;
   std::vector<Exchange> log_;
@@ -101,6 +102,47 @@ TEST_F(Play, ReloadsSoonerIfNothingWasNewAndStallsWhenTheBufferIsEmpty) {
   EXPECT_THAT(times_in_ms(Exchange::For::kPlaylist), ElementsAre(10, 2010, 3010, 4010, 5010, 6010));
   ASSERT_EQ(seen.stalls, 1);
   EXPECT_EQ(tally().violations[0].at, 6030ms);
+}
+
+TEST_F(Play, AQuitterNeverAsksAgainAfterARefusal) {
+  plan_.quitters = 1;
+  const Figures seen = watch(20s, [](Exchange& it) { it.status = 503; });
+  EXPECT_EQ(log_.size(), 1);
+  EXPECT_EQ(seen.turned_away, 1);
+}
+
+TEST_F(Play, AsksARouterFirstAndFollowsItsRedirect) {
+  plan_.edges.push_back({"router", {"router", 80}, std::string(kRouters)});
+  const Figures seen = watch(5s, [](Exchange& it) {
+    if (it.edge == 3) it.redirect(302, "http://far:80", "?grant=1");
+  });
+  EXPECT_EQ(log_[1].target, "/live/match/master.m3u8?grant=1");
+  EXPECT_EQ(log_.back().edge, 2);
+  EXPECT_EQ(seen.redirects, 1);
+  EXPECT_EQ(seen.long_joins, 0);
+  EXPECT_EQ(seen.start_up.max(), 40ms);
+}
+
+TEST_F(Play, AMovedPlayerTakesItsSegmentsAlongWhicheverUrlItReloads) {
+  for (const auto& [lot, reloads_at_first_edge] : {std::pair{0.0, 1}, {0.000'000'7, 4}}) {
+    const auto move = [](Exchange& it) {
+      if (it.is_playlist() && it.edge == 0 && it.at > 1s) it.redirect(307, "http://b:80", "?via=a");
+    };
+    const Figures seen = watch(9s, move, {.rendition = 1, .lot = lot});
+    std::erase_if(log_, [](const Exchange& it) { return it.at < 1s || it.edge == 1; });
+    EXPECT_THAT(times_in_ms(Exchange::For::kSegment), ElementsAre());
+    EXPECT_EQ(log_.size(), reloads_at_first_edge);
+    EXPECT_EQ(seen.moves, 1);
+    EXPECT_EQ(seen.stalls, 0);
+  }
+}
+
+TEST_F(Play, AProbeAsksToStayOnItsEdge) {
+  const Figures seen = probe(5s, [](Exchange& it) {
+    if (!it.is_segment() && !it.target.ends_with("?stay=1")) it.redirect(307, "http://b:80", "");
+  });
+  EXPECT_GT(seen.segments, 1);
+  EXPECT_TRUE(std::ranges::all_of(log_, [](const Exchange& it) { return it.edge == 0; }));
 }
 
 TEST_F(Play, ASkippedSegmentIsAStall) {

@@ -42,6 +42,12 @@ struct Exchange {
 
   int status = 200;
   std::string body;
+  std::string location;
+
+  void redirect(int code, const std::string& server, const std::string& query) {
+    status = code;
+    location = server + target + query;
+  }
 
   bool is_playlist() const { return what == For::kPlaylist; }
   bool is_segment() const { return what == For::kSegment; }
@@ -56,7 +62,7 @@ inline void answer_rightly(Exchange& exchange) {
     exchange.what = Exchange::For::kPlaylist;
     exchange.body = playlist(exchange.rendition, newest_at(exchange.at));
   } else {
-    ASSERT_EQ(exchange.target, "/live/match/master.m3u8");
+    ASSERT_EQ(exchange.target.substr(0, exchange.target.find('?')), "/live/match/master.m3u8");
     exchange.body =
         "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=800000\ns/token/1.m3u8\n"
         "#EXT-X-STREAM-INF:BANDWIDTH=400000\ns/token/0.m3u8\n";

@@ -14,7 +14,7 @@ constexpr Duration kOverdue = 4s;
 }  // namespace
 
 Probe::Probe(SharedState& shared, Link& link, std::size_t edge, std::size_t channel, std::size_t rendition)
-    : shared_(shared), session_(shared, link, channel, rendition, edge) {}
+    : shared_(shared), session_(shared, link, channel, rendition, edge, Following::kStays) {}
 
 Duration Probe::step(Duration now) {
   if (session_.times_out(now)) settle(now, Outcome::kBroken);
@@ -32,7 +32,7 @@ Duration Probe::step(Duration now) {
 }
 
 void Probe::settle(Duration now, Outcome outcome) {
-  if (outcome == Outcome::kAdmitted) return;
+  if (outcome == Outcome::kAdmitted || outcome == Outcome::kRedirected) return;
   if (outcome == Outcome::kListed) {
     on_listed();
   } else if (outcome == Outcome::kFetched) {

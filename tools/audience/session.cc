@@ -10,6 +10,7 @@
 namespace tidewave::audience {
 namespace {
 
+constexpr int kMostRedirects = 8;  // As in ffmpeg.
 constexpr std::size_t kLongestPlaylist = std::size_t{4} << 20;
 // A packager may add its container's overhead to BANDWIDTH.
 constexpr double kBandwidthSlack = 1.2;
@@ -33,14 +34,17 @@ bool fits(std::uint64_t bandwidth, const Rung& rung) {
 
 }  // namespace
 
-Session::Session(SharedState& shared, Link& link, std::size_t channel, std::size_t wanted, std::size_t edge)
-    : shared_(shared), link_(link), channel_(channel), wanted_(wanted), edge_(edge) {}
+Session::Session(SharedState& shared, Link& link, std::size_t channel, std::size_t wanted, std::size_t edge,
+                 Following following)
+    : shared_(shared), link_(link), channel_(channel), wanted_(wanted), edge_(edge), following_(following) {}
 
 void Session::ask_for_master(Duration now) {
   ask(now, Asked::kMaster, 0);
 }
 
 void Session::ask_for_playlist(Duration now) {
+  edge_ = reloads_at_.value_or(edge_);
+  playlist_target_ = playlist_path_;
   ask(now, Asked::kPlaylist, 0);
 }
 
@@ -53,6 +57,7 @@ void Session::ask_for_segment(Duration now, std::shared_ptr<Entry> entry, std::s
 void Session::ask(Duration now, Asked what, std::size_t bytes_per_second) {
   asked_ = what;
   asked_at_ = progressed_ = now;
+  redirects_in_a_row_ = 0;
   ++shared_.tally.at(now).requests;
   link_.get(edge_, target(), bytes_per_second);
 }
@@ -63,8 +68,8 @@ void Session::send_copy(Duration now) {
 }
 
 std::string Session::target() const {
-  if (asked_ == Asked::kMaster) return master_path();
-  return asked_ == Asked::kPlaylist ? playlist_path_ : resolve(playlist_path_, entry_->uri);
+  if (asked_ == Asked::kMaster) return master_target_.empty() ? master_path() : master_target_;
+  return asked_ == Asked::kPlaylist ? playlist_target_ : resolve(playlist_path_, entry_->uri);
 }
 
 std::string Session::master_path() const {
@@ -76,10 +81,10 @@ std::string Session::master_path() const {
 void Session::on_head(Duration now, int status, std::string_view headers) {
   progressed_ = now;
   status_ = status;
-  if (status == 503) {
-    const http::Response head{.headers = Bytes(nullptr, headers)};
-    retry_after_ = std::chrono::seconds(parse_number<std::uint32_t>(head.header("Retry-After")).value_or(0));
-  }
+  if (status == 200) return;
+  const http::Response head{.headers = Bytes(nullptr, headers)};
+  retry_after_ = std::chrono::seconds(parse_number<std::uint32_t>(head.header("Retry-After")).value_or(0));
+  location_ = head.header("Location");
 }
 
 void Session::on_body(Duration now, std::string_view piece) {
@@ -95,6 +100,7 @@ Outcome Session::on_complete(Duration now) {
   const Asked what = std::exchange(asked_, Asked::kNothing);
   const std::string text = std::move(text_);
   text_.clear();
+  if ((status_ == 302 || status_ == 307) && what != Asked::kSegment) return follow_redirect(now, what);
   if (status_ != 200) return judge_status(now, what);
 
   if (what == Asked::kSegment) {
@@ -113,6 +119,33 @@ bool Session::times_out(Duration now) {
   if (!busy() || now < deadline()) return false;
   last_failure_ = fmt::format("no progress on a {}", asked_ == Asked::kSegment ? "segment" : "playlist");
   return true;
+}
+
+Outcome Session::follow_redirect(Duration now, Asked what) {
+  std::string_view path = location_;
+  const bool absolute = take_prefix(path, "http://") || take_prefix(path, "https://");
+  const std::optional<std::size_t> edge = absolute ? shared_.edge_at(take_until(path, '/')) : std::nullopt;
+  if (!edge || ++redirects_in_a_row_ > kMostRedirects) return judge_status(now, what);
+
+  asked_ = what;
+  std::string& next = what == Asked::kMaster ? master_target_ : playlist_target_;
+  if (following_ == Following::kStays) {
+    next = target() + "?stay=1";
+  } else {
+    next = fmt::format("/{}", path);
+    if (what == Asked::kMaster) {
+      ++join_redirects_;
+      ++shared_.tally.at(now).redirects;
+    } else if (following_ == Following::kAsksOldUrl && !reloads_at_) {
+      reloads_at_ = edge_;
+    }
+    edge_ = *edge;
+  }
+  if (what == Asked::kPlaylist && following_ != Following::kAsksOldUrl) playlist_path_ = next;
+  progressed_ = now;
+  ++shared_.tally.at(now).requests;
+  link_.get(edge_, next, 0);
+  return Outcome::kRedirected;
 }
 
 Outcome Session::judge_status(Duration now, Asked what) {
@@ -141,11 +174,15 @@ Result<> Session::take_master(std::string_view text) {
   rendition_ = 0;
   while (rendition_ + 1 < ladder.size() && !fits(chosen->bandwidth, ladder[rendition_])) ++rendition_;
   catalog_ = &shared_.catalog(channel_, rendition_);
+  served_by_ = edge_;
   playlist_path_ = resolve(master_path(), chosen->uri);
   return {};
 }
 
 Result<> Session::take_playlist(Duration now, std::string_view text) {
+  const bool changed_edge = std::exchange(served_by_, edge_) != edge_;
+  if (changed_edge && redirects_in_a_row_ > 0) ++shared_.tally.at(now).moves;
+  if (reloads_at_ == edge_) reloads_at_.reset();
   auto listing = catalog_->read(text, now);
   if (!listing) return fail(listing.error());
   if (listing_ && listing_ != *listing) {
@@ -178,6 +215,9 @@ void Session::reset() {
   hang_up();
   catalog_ = nullptr;
   listing_.reset();
+  master_target_.clear();
+  reloads_at_.reset();
+  join_redirects_ = 0;
 }
 
 void Session::report(std::uint64_t Figures::*kind, Duration time, std::string_view detail) const {

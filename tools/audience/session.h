@@ -23,11 +23,19 @@ class Link {
 enum class Outcome : std::uint8_t {
   kAdmitted,
   kRefused,
-  kListed,    // A playlist came.
-  kFetched,   // The right segment came.
-  kError,     // A whole reply came, but no good one.
-  kBroken,    // The reply was cut, or made no progress.
-  kEdgeGone,  // The edge refused the connection, or had closed it.
+  kRedirected,  // The request goes on at another URL.
+  kListed,      // A playlist came.
+  kFetched,     // The right segment came.
+  kError,       // A whole reply came, but no good one.
+  kBroken,      // The reply was cut, or made no progress.
+  kEdgeGone,    // The edge refused the connection, or had closed it.
+};
+
+// What a client does about redirects.
+enum class Following : std::uint8_t {
+  kKeepsNewUrl,  // Like Shaka Player.
+  kAsksOldUrl,   // Like hls.js: every reload begins where the first did.
+  kStays,        // A probe: it asks the same edge again, and not to be redirected.
 };
 
 class Session {
@@ -35,7 +43,8 @@ class Session {
   static constexpr Duration kPatience = 2s;
 
   // Takes the best rendition on offer up to `wanted`, a place in the ladder.
-  Session(SharedState& shared, Link& link, std::size_t channel, std::size_t wanted, std::size_t edge);
+  Session(SharedState& shared, Link& link, std::size_t channel, std::size_t wanted, std::size_t edge,
+          Following following = Following::kKeepsNewUrl);
 
   // Each requires that no request is in progress.
   void ask_for_master(Duration now);
@@ -53,8 +62,11 @@ class Session {
 
   // Closes the connection, and with it any request in progress.
   void hang_up();
-  void move_to(std::size_t edge) { edge_ = edge; }
-  // Hangs up and forgets the session.
+  void move_to(std::size_t edge) {
+    edge_ = edge;
+    reloads_at_.reset();
+  }
+  // Hangs up, and forgets the session and where the master's redirects led.
   void reset();
 
   bool busy() const { return asked_ != Asked::kNothing; }
@@ -74,6 +86,10 @@ class Session {
   const Entry& entry() const { return *entry_; }
   Catalog& catalog() const { return *catalog_; }
   std::size_t edge() const { return edge_; }
+  // Whether it reloads at one edge and is redirected to another each time.
+  bool uses_two_edges() const { return reloads_at_.has_value(); }
+  // The redirects that the master playlist has taken.
+  int join_redirects() const { return join_redirects_; }
   std::size_t channel() const { return channel_; }
   std::size_t wanted() const { return wanted_; }
   std::size_t rendition() const { return rendition_; }
@@ -85,6 +101,7 @@ class Session {
 
   void ask(Duration now, Asked what, std::size_t bytes_per_second);
   std::string master_path() const;
+  Outcome follow_redirect(Duration now, Asked what);
   Outcome judge_status(Duration now, Asked what);
   Result<> take_master(std::string_view text);
   Result<> take_playlist(Duration now, std::string_view text);
@@ -95,6 +112,15 @@ class Session {
   std::size_t channel_;
   std::size_t wanted_;
   std::size_t edge_;
+  Following following_;
+
+  std::string location_;         // Of the last reply.
+  std::string master_target_;    // Where its last redirect pointed, if it has had one.
+  std::string playlist_target_;  // Likewise, for the reload in progress.
+  std::optional<std::size_t> reloads_at_;
+  std::size_t served_by_ = 0;  // The edge that gave the last playlist.
+  int join_redirects_ = 0;
+  int redirects_in_a_row_ = 0;
 
   Catalog* catalog_ = nullptr;
   std::size_t rendition_ = 0;

@@ -12,6 +12,9 @@ SharedState::SharedState(const Plan& plan, std::uint64_t seed) : plan(plan), ran
   }
   for (std::size_t edge = 0; edge < plan.edges.size(); ++edge) {
     edges_by_site_[plan.edges[edge].site].push_back(edge);
+    const auto& [host, port] = plan.edges[edge].address;
+    const bool ipv6 = host.find(':') != std::string::npos;
+    edges_by_authority_[fmt::format("{}:{}", ipv6 ? "[" + host + "]" : host, port)] = edge;
   }
 }
 
@@ -24,6 +27,16 @@ std::size_t SharedState::another_edge(std::size_t edge) {
   if (site.size() == 1) return edge;
   const std::size_t drawn = site[random() % (site.size() - 1)];
   return drawn == edge ? site.back() : drawn;
+}
+
+std::size_t SharedState::entrance(std::size_t edge) {
+  const auto routers = edges_by_site_.find(kRouters);
+  return routers == edges_by_site_.end() ? edge : routers->second[random() % routers->second.size()];
+}
+
+std::optional<std::size_t> SharedState::edge_at(std::string_view authority) const {
+  const auto found = edges_by_authority_.find(authority);
+  return found == edges_by_authority_.end() ? std::nullopt : std::optional(found->second);
 }
 
 bool SharedState::is_out(std::size_t edge, const Period& period) const {

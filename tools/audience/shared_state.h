@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <random>
 #include <vector>
 
@@ -20,6 +21,10 @@ class SharedState {
 
   // Any other edge of the same site, or `edge` itself if it is alone.
   std::size_t another_edge(std::size_t edge);
+  // Where a viewer of this edge asks for the master playlist: any router, or else the edge itself.
+  std::size_t entrance(std::size_t edge);
+  // By "host:port".
+  std::optional<std::size_t> edge_at(std::string_view authority) const;
   // Whether the plan has the edge out at some time in `period`.
   bool is_out(std::size_t edge, const Period& period) const;
   // Whether a surge of this kind is on for the viewer who drew `lot`, between 0 and 1.
@@ -31,7 +36,8 @@ class SharedState {
 
  private:
   std::vector<Catalog> catalogs_;
-  std::map<std::string, std::vector<std::size_t>> edges_by_site_;
+  std::map<std::string, std::vector<std::size_t>, std::less<>> edges_by_site_;
+  std::map<std::string, std::size_t, std::less<>> edges_by_authority_;
 };
 
 }  // namespace tidewave::audience

@@ -26,6 +26,9 @@ const FigureNames<std::uint64_t>& count_names() {
                                                 {"admissions", &Figures::admissions},
                                                 {"turned_away", &Figures::turned_away},
                                                 {"refusals", &Figures::refusals},
+                                                {"redirects", &Figures::redirects},
+                                                {"long_joins", &Figures::long_joins},
+                                                {"moves", &Figures::moves},
                                                 {"requests", &Figures::requests},
                                                 {"errors", &Figures::errors},
                                                 {"failovers", &Figures::failovers},
@@ -50,7 +53,8 @@ const FigureNames<Histogram>& histogram_names() {
   static const FigureNames<Histogram> names{
       {"lateness", &Figures::lateness},           {"start_up", &Figures::start_up},
       {"segment_wait", &Figures::segment_wait},   {"stopped_edge_wait", &Figures::stopped_edge_wait},
-      {"playlist_wait", &Figures::playlist_wait}, {"retry_after", &Figures::retry_after}};
+      {"playlist_wait", &Figures::playlist_wait}, {"admitted_at", &Figures::admitted_at},
+      {"refused_at", &Figures::refused_at},       {"retry_after", &Figures::retry_after}};
   return names;
 }
 

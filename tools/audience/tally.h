@@ -22,6 +22,9 @@ struct Figures {
   std::uint64_t admissions = 0;     // Master playlists received.
   std::uint64_t turned_away = 0;    // Arrivals that were refused, or got only errors for 10 s.
   std::uint64_t refusals = 0;       // 503s to a master playlist, repeats included.
+  std::uint64_t redirects = 0;      // Replies that sent a newcomer elsewhere.
+  std::uint64_t long_joins = 0;     // Admissions that took more than one of those.
+  std::uint64_t moves = 0;          // Playing viewers who were redirected to another edge.
   std::uint64_t requests = 0;       // Of every kind, copies and probes included.
   std::uint64_t errors = 0;         // Other replies than 200, refusals aside.
   std::uint64_t failovers = 0;      // Changes of edge after a failure.
@@ -50,6 +53,8 @@ struct Figures {
   Histogram stopped_edge_wait;  // The same for viewers whose edge stopped, who are not in segment_wait.
   Histogram playlist_wait;      // From a reload's request to its reply.
   Histogram retry_after;        // What refusals asked for.
+  Histogram admitted_at;        // How far into the second each admission came.
+  Histogram refused_at;         // Likewise, each refusal.
 
   void merge(const Figures& other);
 };

@@ -113,6 +113,10 @@ Result<> check(const Run& run, const Step& step, const Aim& aim) {
 }  // namespace
 
 Result<std::vector<Aim>> aim_steps(const Run& run) {
+  if (std::ranges::max(edge_weights(run)) == 0) {
+    return fail(R"({}: `arrive_at` must name an edge or a site, and the cluster has no "{}")",
+                run.scenario.name, run.scenario.arrive_at);
+  }
   std::vector<Aim> aims;
   for (const Step& step : run.scenario.steps) {
     Aim aim{find(run, step.on, aims), find(run, step.with, aims)};
@@ -140,6 +144,9 @@ std::vector<double> edge_weights(const Run& run) {
   for (std::size_t i = 0; i < edges.size(); ++i) {
     const double above_mean = edges.size() == 1 ? 0 : (skew[i] - mean) / (1 - mean);
     weights[edges[i]] = std::max(kLeastWeight, 1 + (run.scenario.busiest_edge - 1) * above_mean);
+    const NodeConfig& edge = run.cluster.nodes[edges[i]];
+    const std::string& only = run.scenario.arrive_at;
+    if (!only.empty() && only != edge.name && only != edge.site) weights[edges[i]] = 0;
   }
   return weights;
 }

@@ -79,7 +79,8 @@ audience::Crowd share_of(audience::Crowd crowd, const Run& run, const std::vecto
     if (within(run.cluster.nodes[node].site)) whole += weights[node];
   }
   for (const audience::Edge& edge : edges) own += within(edge.site) ? edge.weight : 0;
-  for (audience::CurvePoint& point : crowd.curve) point.viewers = std::llround(point.viewers * own / whole);
+  for (audience::CurvePoint& point : crowd.curve)
+    point.viewers = std::llround(whole > 0 ? point.viewers * own / whole : 0);
   return crowd;
 }
 
@@ -113,13 +114,14 @@ std::vector<audience::Edge> edges(const Run& run, const std::vector<Aim>& aims, 
   std::vector<audience::Edge> all;
   for (std::size_t index = 0; index < weights.size(); ++index) {
     const NodeConfig& node = run.cluster.nodes[index];
-    if (node.role != Role::kEdge) continue;
+    if (!faces_viewers(node.role)) continue;
+    const bool is_router = node.role == Role::kRouter;
     const double share = (node.host == host ? 1 - across : 0) + (node.host == neighbour ? across : 0);
     all.push_back({.name = node.name,
                    .address = run.scenario.tls ? Address{node.host, node.tls_port} : node.address(),
-                   .site = node.site,
+                   .site = is_router ? std::string(audience::kRouters) : node.site,
                    .weight = weights[index] * share,
-                   .probed = node.host == host,
+                   .probed = node.host == host && !is_router,
                    .outages = outages(run, aims, index)});
   }
   return all;
@@ -137,7 +139,8 @@ audience::Plan audience_plan(const Run& run, const std::vector<Aim>& aims, const
                       .edges = edges(run, aims, host),
                       .channels = channels(run),
                       .urls_hold_checksums = run.software == Software::kTidewave,
-                      .resumers = scenario.resumers};
+                      .resumers = scenario.resumers,
+                      .quitters = scenario.quitters};
   if (scenario.tls) plan.tls_authority = config::secret_path(run.cluster, config::secret::kAuthority);
 
   const auto add_crowd = [&](const audience::Crowd& whole) {

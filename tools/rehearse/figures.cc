@@ -82,6 +82,22 @@ Plot cores(const Findings& findings) {
   return plot;
 }
 
+// Those who played when the first viewer was refused or stalled. None if nobody was.
+Value viewers_before_trouble(const std::vector<Figures>& seconds) {
+  const auto first = std::ranges::find_if(seconds, [](const Figures& second) {
+    return second.refusals + second.turned_away + second.stalls > 0;
+  });
+  if (first == seconds.end()) return std::nullopt;
+  const double before = first == seconds.begin() ? 0 : (first - 1)->viewers;
+  if (first->stalls > 0 || first->refusals == 0) return before;
+  constexpr int kSteps = 200;
+  int earlier = 0;
+  while (earlier < kSteps &&
+         first->admitted_at.quantile((earlier + 1.0) / kSteps) <= first->refused_at.quantile(0))
+    ++earlier;
+  return std::floor(std::lerp(before, first->viewers, 1.0 * earlier / kSteps));
+}
+
 void add_audience(const Findings& findings, std::map<std::string, double>& all) {
   const Figures& total = findings.total;
   const std::vector<Figures>& seconds = findings.records.audience.seconds;
@@ -95,6 +111,14 @@ void add_audience(const Findings& findings, std::map<std::string, double>& all) 
   double capacity = 0;
   for (const config::NodeConfig& node : findings.run.cluster.nodes) capacity += findings.run.capacity(node);
   if (capacity > 0) all["capacity_used_percent"] = 100 * peak / capacity;
+  const Value untroubled = viewers_before_trouble(seconds);
+  all["viewers_before_refusal_or_stall"] = untroubled.value_or(peak);
+  if (capacity > 0 && untroubled) {
+    // Probes take places too.
+    const std::size_t probes = findings.run.cluster.with_role(config::Role::kEdge).size() *
+                               (findings.run.scenario.side_channels > 0 ? 2 : 1);
+    all["capacity_used_before_refusal_percent"] = 100 * (*untroubled + probes) / capacity;
+  }
   if (total.retry_after.count() > 0) {
     all["retry_after_least_s"] = std::round(to_seconds(total.retry_after.quantile(0)));
     all["retry_after_most_s"] = to_seconds(total.retry_after.max());
@@ -105,6 +129,9 @@ void add_audience(const Findings& findings, std::map<std::string, double>& all) 
               {"requests", total.requests},
               {"segments_verified", total.segments},
               {"refusals", total.refusals},
+              {"redirects", total.redirects},
+              {"joins_redirected_twice_percent", 100 * ratio(total.long_joins, total.admissions)},
+              {"moves", total.moves},
               {"segments_not_probed", total.unprobed},
               {"error_replies", total.errors},
               {"failovers", total.failovers},

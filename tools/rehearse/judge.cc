@@ -21,6 +21,7 @@ constexpr Duration kSegmentWaitP999 = 500ms;
 constexpr Duration kRepairWithin = 30s;
 constexpr double kLeastAdmitted = 0.999;
 constexpr double kLeastBitrate = 0.95;
+constexpr double kLeastPlacesUsed = 80;
 constexpr std::size_t kExamples = 5;
 
 State held_if(bool condition) {
@@ -219,6 +220,27 @@ std::vector<Check> guards(const Findings& findings, const std::vector<StepReport
   return all;
 }
 
+// What the scenario's [at_least] and [at_most] ask of the figures.
+void add_expectations(const Scenario& scenario, Report& report) {
+  if (scenario.at_least.empty() && scenario.at_most.empty()) return;
+  Check check{.name = "The scenario's own limits", .limit = "none missed"};
+  for (const auto& [bounds, sign] : {std::pair{&scenario.at_least, 1}, {&scenario.at_most, -1}}) {
+    for (const auto& [name, bound] : *bounds) {
+      const auto figure = report.figures.find(name);
+      if (figure == report.figures.end()) {
+        check.examples.push_back(fmt::format("this run has no figure named {}", name));
+      } else if (sign * (figure->second - bound) < 0) {
+        check.examples.push_back(fmt::format("{} is {:g}, and should be at {} {:g}", name, figure->second,
+                                             sign > 0 ? "least" : "most", bound));
+      }
+    }
+  }
+  check.state = held_if(check.examples.empty());
+  check.measured = fmt::format("{} of {} missed", check.examples.size(),
+                               scenario.at_least.size() + scenario.at_most.size());
+  report.guards.push_back(std::move(check));
+}
+
 std::vector<StepReport> step_reports(const Findings& findings) {
   std::vector<StepReport> reports;
   for (const Step& step : findings.run.scenario.steps) {
@@ -327,6 +349,12 @@ Report judge(const Run& run, const Records& records) {
                 .figures = figures(findings)};
   report.setting = setting(run, report.figures["peak_viewers"]);
   report.guards = guards(findings, report.steps);
+  if (const auto used = report.figures.find("capacity_used_before_refusal_percent");
+      used != report.figures.end()) {
+    report.guards.push_back({"Places in use at the first refusal", held_if(used->second >= kLeastPlacesUsed),
+                             fmt::format("{:.1f}%", used->second), "80%"});
+  }
+  add_expectations(run.scenario, report);
   for (const StageRecord& stage : records.stages) {
     for (const auto& [name, value] : stage.counters) report.counters[name] += value;
   }

@@ -68,6 +68,7 @@ Result<Outcome> rehearse_on_this_machine(Run run) {
   auto cluster = ops::init({.dir = scratch.path(),
                             .shields = scenario.shields,
                             .edges = scenario.edges,
+                            .routers = scenario.routers,
                             .sites = scenario.sites,
                             .tls = scenario.tls,
                             .settings = scenario.settings,

@@ -98,6 +98,7 @@ struct Scenario {
   int shields = 4;
   int edges = 8;
   int sites = 1;
+  int routers = 0;  // With any, viewers ask them first.
   bool tls = false;
   int edge_descriptors = 0;  // 0: as many as the machine allows.
   std::map<config::Role, config::Values> settings;
@@ -112,6 +113,12 @@ struct Scenario {
   double busiest_edge = 1;  // Its viewers, as a multiple of the mean.
   double across_machines = 0.05;
   double resumers = 0;
+  double quitters = 0;
+  std::string arrive_at;  // An edge or a site, at which the whole audience asks first.
+
+  // Bounds on the report's figures, by name.
+  std::map<std::string, double> at_least;
+  std::map<std::string, double> at_most;
 
   std::vector<Step> steps;  // In order of their beginnings.
 

@@ -22,6 +22,7 @@ void read_fleet(TableReader table, Scenario& scenario) {
   scenario.shields = table.number("shields", {1, 1000}, scenario.shields);
   scenario.edges = table.number("edges", {1, 10'000}, scenario.edges);
   scenario.sites = table.number("sites", {1, scenario.edges}, scenario.sites);
+  scenario.routers = table.number("routers", {0, 1000}, scenario.routers);
   scenario.tls = table.flag("tls", scenario.tls);
   scenario.edge_descriptors = table.number("edge_descriptors", {0, 10'000'000}, scenario.edge_descriptors);
   for (const config::Role role : config::kRoles) {
@@ -74,6 +75,8 @@ void read_audience(TableReader table, Scenario& scenario) {
   scenario.busiest_edge = table.real("busiest_edge", {1, 5}, scenario.busiest_edge);
   scenario.across_machines = table.real("across_machines", kShareRange, scenario.across_machines);
   scenario.resumers = table.real("resumers", kShareRange, scenario.resumers);
+  scenario.quitters = table.real("quitters", kShareRange, scenario.quitters);
+  scenario.arrive_at = table.text("arrive_at", scenario.arrive_at);
   read_habits(table, scenario.habits);
   table.finish();
   if (scenario.curve.empty() || scenario.peak_viewers() == 0) {
@@ -81,6 +84,14 @@ void read_audience(TableReader table, Scenario& scenario) {
         "curve",
         R"([audience] needs a `curve` of times and viewers, in order, like [["0s", 500], ["30s", 5000]])");
   }
+}
+
+void read_bounds(TableReader& root, std::string_view key, std::map<std::string, double>& bounds) {
+  TableReader table = root.table(key);
+  const toml::node* node = root.find(key);
+  if (node == nullptr || !node->is_table()) return;
+  for (const auto& [name, value] : *node->as_table())
+    bounds[std::string(name.str())] = table.real(name, {0, 1e12});
 }
 
 std::vector<Step> read_steps(TableReader& root, Duration length) {
@@ -126,6 +137,8 @@ Result<Scenario> read_scenario(Result<TomlFile> file, int depth = 0) {
   scenario.seed = root.number("seed", {0, std::int64_t{1} << 48}, scenario.seed);
   read_fleet(root.table("fleet"), scenario);
   read_stream(root.table("stream"), scenario);
+  read_bounds(root, "at_least", scenario.at_least);
+  read_bounds(root, "at_most", scenario.at_most);
   const TableReader audience = root.table("audience");
   scenario.steps = read_steps(root, scenario.length);
   root.finish();
