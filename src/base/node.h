@@ -26,6 +26,12 @@ struct NodeStatus {
   std::vector<Problem> problems;
 };
 
+// The figure, or 0 if there is none.
+inline double figure(const NodeStatus::Figures& figures, const std::string& name) {
+  const auto found = figures.find(name);
+  return found == figures.end() ? 0 : found->second;
+}
+
 // An order whose sender has shown the admin credential.
 struct Command {
   std::string name;

@@ -1,6 +1,6 @@
 // The commands that write and check a cluster's folder.
 #include "cli/commands.h"
-#include "ops/check.h"
+#include "config/check.h"
 #include "ops/init.h"
 #include "ops/placement.h"
 #include "ops/provision.h"
@@ -30,7 +30,7 @@ void init_many_machines(const Arguments& arguments) {
   fmt::print(
       "Wrote a cluster of {} nodes. Keep {} safe: it holds every secret.\n"
       "Copy {}/<host>/ to each host, and there run:\n  tidewave up --config <folder>/cluster.toml\n",
-      cluster.nodes.size(), cluster.file.parent_path().string(), ops::host_folders(cluster).string());
+      cluster.nodes.size(), cluster.file.parent_path().string(), config::host_folders(cluster).string());
 }
 
 void add_init(CLI::App& app) {
@@ -69,18 +69,18 @@ void add_init(CLI::App& app) {
 
 void check_folder(const std::filesystem::path& file) {
   const auto cluster = check(config::load(file));
-  check(ops::check_secrets(cluster));
+  check(config::check_secrets(cluster));
   fmt::print("{} is valid: 3 origins, {} shields, {} edges.\n", file.string(),
              cluster.with_role(config::Role::kShield).size(), cluster.with_role(config::Role::kEdge).size());
 }
 
 void refresh_hosts(const std::filesystem::path& file) {
   const auto cluster = check(config::load(file));
-  if (!std::filesystem::exists(ops::host_folders(cluster)))
+  if (!std::filesystem::exists(config::host_folders(cluster)))
     give_up({"this folder has no hosts/; it is for `tidewave init --hosts`"});
   check(ops::write_host_folders(cluster));
   fmt::print("Copy {}/<host>/ to each host again, and run `tidewave reload`.\n",
-             ops::host_folders(cluster).string());
+             config::host_folders(cluster).string());
 }
 
 void add_file_command(CLI::App& app, const std::string& name, const std::string& help,

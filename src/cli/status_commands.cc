@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "ops/signals.h"
+#include "net/signals.h"
 #include "ops/status_format.h"
 #include "ops/status_page.h"
 
@@ -28,7 +28,7 @@ void print_status(const Arguments& arguments) {
 
 void serve_page(const Arguments& arguments) {
   net::Loop loop;
-  const Handle signals = ops::watch_signals(loop, {SIGINT, SIGTERM}, [&](int) { loop.stop(); });
+  const Handle signals = net::watch_signals(loop, {SIGINT, SIGTERM}, [&](int) { loop.stop(); });
   const auto page = check(ops::StatusPage::open(loop, arguments.config, arguments.listen));
   fmt::print("Status page: http://{}/\n", config::to_string(Address{arguments.listen.host, page->port()}));
   loop.run();

@@ -22,9 +22,9 @@ const Registration kRegistration{Section::kRehearse, add_commands};
 }  // namespace
 
 void run_tools(std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), ops::tools_program());
+  arguments.insert(arguments.begin(), tools_program());
   std::fflush(stdout);
-  fmt::print(stderr, "tidewave: {}\n", ops::replace_this_process(arguments).message);
+  fmt::print(stderr, "tidewave: {}\n", replace_this_process(arguments).message);
   throw CLI::RuntimeError(2);
 }
 

@@ -1,10 +1,10 @@
 #include <csignal>
 
 #include "cli/commands.h"
+#include "net/signals.h"
 #include "ops/demo.h"
 #include "ops/fleet_status.h"
 #include "ops/init.h"
-#include "ops/signals.h"
 #include "ops/status_page.h"
 #include "ops/supervisor.h"
 #include "ops/temporary_folder.h"
@@ -86,7 +86,7 @@ class Up {
 
   bool demo_is_playable() {
     auto status = ops::survey(*client_, cluster_);
-    return ops::figure(status.channels[std::string(ops::kDemoChannel)], "last_segment") >= 2;
+    return figure(status.channels[std::string(ops::kDemoChannel)], "last_segment") >= 2;
   }
 
   void announce_demo(std::uint16_t page_port) const {
@@ -102,7 +102,7 @@ class Up {
   const config::Cluster& cluster_;
   net::Loop loop_;
   bool signalled_ = false;
-  Handle signals_ = ops::watch_signals(loop_, {SIGINT, SIGTERM}, [this](int) { signalled_ = true; });
+  Handle signals_ = net::watch_signals(loop_, {SIGINT, SIGTERM}, [this](int) { signalled_ = true; });
   std::unique_ptr<ops::AdminClient> client_;
   ops::Supervisor supervisor_;
   config::NodeList local_;

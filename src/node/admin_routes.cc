@@ -14,7 +14,7 @@ http::Response document(std::string_view type, std::string body) {
 }  // namespace
 
 void AdminRoutes::handle(const http::Request& request, http::Responder responder) {
-  const bool is_command = request.path() == ops::kCommandPath;
+  const bool is_command = request.path() == kCommandPath;
   if (is_command && request.method == http::Method::kPost) return command(request, responder);
   if (!is_command && (request.method == http::Method::kGet || request.method == http::Method::kHead)) {
     return read(request.path(), responder);
@@ -24,14 +24,14 @@ void AdminRoutes::handle(const http::Request& request, http::Responder responder
 }
 
 void AdminRoutes::read(std::string_view path, const http::Responder& responder) {
-  if (path != ops::kMachineStatusPath) return responder.send(read_own(path));
+  if (path != kMachineStatusPath) return responder.send(read_own(path));
   node_.survey_machine(
       [responder](const std::string& json) { responder.send(document("application/json", json)); });
 }
 
 http::Response AdminRoutes::read_own(std::string_view path) {
   if (path == "/metrics") return document("text/plain; version=0.0.4; charset=utf-8", node_.metrics_text());
-  if (path == ops::kStatusPath) return document("application/json", encode_report(node_.report()));
+  if (path == kStatusPath) return document("application/json", encode_report(node_.report()));
   if (path != "/readyz") return http::text_response(404, "this port serves /readyz, /metrics and /status");
   const auto ready = node_.ready();
   return ready ? http::text_response(200, "ready") : http::text_response(503, ready.error().message);
@@ -43,7 +43,7 @@ void AdminRoutes::command(const http::Request& request, const http::Responder& r
     return responder.send(http::text_response(401, "the admin token is missing or is not this cluster's",
                                               "WWW-Authenticate: Bearer\r\n"));
   }
-  const auto command = ops::decode_command(request.body.view());
+  const auto command = decode_command(request.body.view());
   if (!command) return responder.send(http::text_response(400, command.error().message));
 
   log::info("command", {{"name", command->name}});

@@ -4,9 +4,9 @@
 
 #include <string>
 
+#include "base/admin_messages.h"
 #include "base/http.h"
 #include "base/node.h"
-#include "ops/admin_messages.h"
 
 namespace tidewave::node {
 
@@ -16,7 +16,7 @@ class Administered {
 
   virtual Result<> ready() = 0;
   virtual std::string metrics_text() = 0;
-  virtual ops::NodeReport report() = 0;
+  virtual NodeReport report() = 0;
   virtual void survey_machine(std::function<void(const std::string& json)> done) = 0;
   virtual bool is_admin_token(std::string_view token) const = 0;
   virtual void obey(const Command& command, Node::CommandDone done) = 0;

@@ -5,18 +5,18 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "base/program.h"
+#include "config/check.h"
+#include "config/folder.h"
 #include "config/secrets.h"
 #include "net/descriptor_limit.h"
 #include "net/memory_budget.h"
+#include "net/signals.h"
 #include "node/admin_routes.h"
 #include "node/links.h"
 #include "node/machine_survey.h"
 #include "node/process_metrics.h"
 #include "node/vitals.h"
-#include "ops/check.h"
-#include "ops/init.h"
-#include "ops/process.h"
-#include "ops/signals.h"
 
 namespace tidewave::node {
 namespace {
@@ -59,7 +59,7 @@ class NodeProcess final : public Host, public Administered {
   }
 
   Result<> run() {
-    const Handle signals = ops::watch_signals(
+    const Handle signals = net::watch_signals(
         loop_, {SIGINT, SIGTERM, SIGHUP}, [this](int number) { number == SIGHUP ? void(reload()) : stop(); });
     if (auto started = with_setup([this](const Setup& setup) { return start(setup); }); !started)
       return started;
@@ -93,8 +93,8 @@ class NodeProcess final : public Host, public Administered {
     return metrics_.text();
   }
 
-  ops::NodeReport report() override {
-    ops::NodeReport report = identity_;
+  NodeReport report() override {
+    NodeReport report = identity_;
     if (const auto is_ready = ready(); !is_ready) report.waiting_for = is_ready.error().message;
     report.status = service_->node().status();
     if (!last_reload_)
@@ -111,7 +111,7 @@ class NodeProcess final : public Host, public Administered {
       return service_->node().command(command, std::move(done));
     if (command.name == "restart") {
       // A node that could not start again must not stop.
-      if (auto readable = with_setup([](const Setup& setup) { return ops::check_secrets(setup.cluster); });
+      if (auto readable = with_setup([](const Setup& setup) { return config::check_secrets(setup.cluster); });
           !readable)
         return done(fail(readable.error()));
     }
@@ -138,7 +138,7 @@ class NodeProcess final : public Host, public Administered {
   Result<> start(const Setup& setup) {
     fixed_part_ = fixed_part(setup);
     net::limit_connection_memory(Allotment::read().memory_for_connections());
-    command_ = ops::node_command(setup.cluster, setup.self);
+    command_ = config::node_command(setup.cluster, setup.self);
     metrics_.gauge(kNodeInfo, {{"node", identity_.name}, {"version", identity_.version}}).Set(1);
     adopt(setup);
     // The admin port comes first: a second copy of this node then fails before it touches the first one's
@@ -181,7 +181,7 @@ class NodeProcess final : public Host, public Administered {
 
   Role role_;
   std::filesystem::path file_;
-  ops::NodeReport identity_;  // The fields that say who this is.
+  NodeReport identity_;  // The fields that say who this is.
   std::vector<std::string> command_;
   std::string fixed_part_;
   config::AdminKey admin_key_;
@@ -207,7 +207,7 @@ Result<> run(Role role, const std::filesystem::path& file, std::string_view name
   const auto successor = process->successor();
   process.reset();
   log::finish();
-  return successor ? fail(ops::replace_this_process(*successor)) : outcome;
+  return successor ? fail(replace_this_process(*successor)) : outcome;
 }
 
 }  // namespace tidewave::node

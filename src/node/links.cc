@@ -1,9 +1,9 @@
 #include "node/links.h"
 
+#include "config/check.h"
+#include "config/folder.h"
+#include "config/machine_tls.h"
 #include "net/transport.h"
-#include "ops/check.h"
-#include "ops/machine_tls.h"
-#include "ops/provision.h"
 
 namespace tidewave::node {
 
@@ -14,7 +14,7 @@ Links::Links(net::Loop& loop, const Setup& setup)
 
 Result<std::unique_ptr<Links>> Links::open(net::Loop& loop, const Setup& setup) {
   std::unique_ptr<Links> links(new Links(loop, setup));
-  const auto token = ops::read_node_token(setup.cluster, setup.self.role);
+  const auto token = config::read_node_token(setup.cluster, setup.self.role);
   if (!token) return fail(token.error());
   if (const auto loaded = links->load_certificates(setup.cluster); !loaded) return fail(loaded.error());
   links->transport_ = std::make_unique<net::PooledTransport>(
@@ -24,11 +24,11 @@ Result<std::unique_ptr<Links>> Links::open(net::Loop& loop, const Setup& setup) 
 
 Result<> Links::load_certificates(const config::Cluster& cluster) {
   if (!cluster.mutual_tls) return {};
-  if (ops::spans_machines(cluster) && !ops::folder_host(cluster)) {
+  if (config::spans_machines(cluster) && !config::folder_host(cluster)) {
     return fail("the operator's folder has no certificate for {}; use the cluster.toml in {}", self_.name,
-                (ops::host_folders(cluster) / self_.host).string());
+                (config::host_folders(cluster) / self_.host).string());
   }
-  const net::TlsFiles files = ops::machine_tls_files(cluster);
+  const net::TlsFiles files = config::machine_tls_files(cluster);
   auto server = net::TlsServer::load({.files = files, .http2 = false});
   auto client = net::TlsClient::load(files);
   if (!server || !client) return fail(server ? client.error() : server.error());

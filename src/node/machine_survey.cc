@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "ops/admin_messages.h"
+#include "base/admin_messages.h"
 
 namespace tidewave::node {
 
@@ -21,8 +21,7 @@ void MachineSurvey::run(Done done) {
   calls_.clear();
   unanswered_ = admin_ports_.size();
   for (const Address& address : admin_ports_) {
-    calls_.push_back(transport_.send(address,
-                                     {.target = ops::kStatusPath, .timeout = ops::kMachineSurveyTime},
+    calls_.push_back(transport_.send(address, {.target = kStatusPath, .timeout = kMachineSurveyTime},
                                      [this](const Result<http::Response>& reply) { take(reply); }));
   }
 }

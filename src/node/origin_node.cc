@@ -8,7 +8,6 @@
 #include "node/heap.h"
 #include "node/host.h"
 #include "node/vitals.h"
-#include "ops/fleet_status.h"
 #include "origin/origin.h"
 
 namespace tidewave::node {
@@ -70,7 +69,7 @@ class OriginService final : public Service {
 
   void collect_metrics() override {
     double stalled = 0;
-    for (const auto& [name, figures] : origin_->status().channels) stalled += ops::figure(figures, "stalled");
+    for (const auto& [name, figures] : origin_->status().channels) stalled += figure(figures, "stalled");
     host_.metrics().gauge(kStalled).Set(stalled);
   }
 

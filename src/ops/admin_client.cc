@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/admin_messages.h"
 #include "base/text.h"
 #include "config/host_settings.h"
+#include "config/machine_tls.h"
 #include "config/settings.h"
 #include "net/client.h"
 #include "net/descriptor_limit.h"
 #include "net/loop.h"
-#include "ops/admin_messages.h"
-#include "ops/machine_tls.h"
 
 namespace tidewave::ops {
 namespace {

@@ -134,11 +134,6 @@ void drop_unknown_spare(FleetStatus& status) {
 
 }  // namespace
 
-double figure(const Figures& figures, const std::string& name) {
-  const auto found = figures.find(name);
-  return found == figures.end() ? 0 : found->second;
-}
-
 FleetStatus summarize(const Cluster& cluster, const std::vector<Result<NodeReport>>& reports) {
   FleetStatus status{.cluster_id = cluster.id, .channels = channels_of(cluster, reports)};
   ProblemList problems;

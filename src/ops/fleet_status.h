@@ -12,9 +12,6 @@ namespace tidewave::ops {
 
 using Figures = NodeStatus::Figures;
 
-// The figure, or 0 if there is none.
-double figure(const Figures& figures, const std::string& name);
-
 struct NodeState {
   std::string name;
   std::string role;

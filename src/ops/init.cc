@@ -107,8 +107,4 @@ std::string url_of(const NodeConfig& node, std::uint16_t port) {
                      config::to_string(Address{node.host, port}));
 }
 
-std::vector<std::string> node_command(const Cluster& cluster, const NodeConfig& node) {
-  return {daemon_program(), std::string(to_string(node.role)), "--config", cluster.file, "--name", node.name};
-}
-
 }  // namespace tidewave::ops

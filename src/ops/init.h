@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "config/cluster.h"
+#include "config/folder.h"
 
 namespace tidewave::ops {
 
@@ -37,8 +37,5 @@ Result<> write_node_list(const config::Cluster& cluster);
 
 // "http://host:port" or "https://host:port".
 std::string url_of(const config::NodeConfig& node, std::uint16_t port);
-
-// The command that runs one node.
-std::vector<std::string> node_command(const config::Cluster& cluster, const config::NodeConfig& node);
 
 }  // namespace tidewave::ops

@@ -1,7 +1,7 @@
 #include <set>
 
+#include "config/check.h"
 #include "config/edit.h"
-#include "ops/check.h"
 #include "ops/cluster_fixture.h"
 #include "ops/free_ports.h"
 #include "ops/hosts_file.h"

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/admin_messages.h"
 #include "ops/admin_client.h"
-#include "ops/admin_messages.h"
 
 namespace tidewave::ops {
 

@@ -13,14 +13,6 @@
 namespace tidewave::ops {
 namespace {
 
-std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
 std::vector<std::string> environment_with(const std::vector<std::string>& additions) {
   std::vector<std::string> all = additions;
   for (char** entry = environ; *entry != nullptr; ++entry) {
@@ -30,10 +22,6 @@ std::vector<std::string> environment_with(const std::vector<std::string>& additi
     }
   }
   return all;
-}
-
-void close_descriptors_on_exec() {
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
 }
 
 // Runs between fork and exec, where nothing may allocate. Returns only on failure, with errno set.
@@ -126,26 +114,6 @@ int Process::stop(Duration grace) {
   while (!exit_status() && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(5ms);
   signal(SIGKILL);
   return wait();
-}
-
-std::filesystem::path this_program() {
-  // Kept from the first call: after an upgrade has replaced the file, the link no longer gives its path.
-  static const std::filesystem::path kPath = std::filesystem::read_symlink("/proc/self/exe");
-  return kPath;
-}
-
-std::filesystem::path tools_program() {
-  return this_program().replace_filename("tidewave-tools");
-}
-
-std::filesystem::path daemon_program() {
-  return this_program() == tools_program() ? this_program().replace_filename("tidewave") : this_program();
-}
-
-Error replace_this_process(const std::vector<std::string>& command) {
-  close_descriptors_on_exec();
-  execv(command.at(0).c_str(), pointers_to(command).data());
-  return {fmt::format("cannot start {}: {}", command[0], std::strerror(errno))};
 }
 
 }  // namespace tidewave::ops

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/program.h"
 #include "base/result.h"
 #include "base/time.h"
 
@@ -48,14 +49,5 @@ class Process {
   pid_t pid_ = 0;
   std::optional<int> status_;
 };
-
-// The running program's absolute path.
-std::filesystem::path this_program();
-// Those of the package's two programs, which lie side by side. Either may be the running one.
-std::filesystem::path daemon_program();
-std::filesystem::path tools_program();
-
-// Runs `command` in place of this program, with the same process id. Returns only if that fails.
-Error replace_this_process(const std::vector<std::string>& command);
 
 }  // namespace tidewave::ops

@@ -4,11 +4,11 @@
 #include <set>
 
 #include "base/text.h"
+#include "config/check.h"
 #include "config/files.h"
 #include "config/host_settings.h"
 #include "config/secrets.h"
 #include "net/certificates.h"
-#include "ops/check.h"
 
 namespace tidewave::ops {
 namespace {
@@ -19,8 +19,6 @@ using config::Access;
 using config::Cluster;
 using config::NodeConfig;
 using config::Role;
-
-constexpr std::string_view kHostFile = "host";
 
 Result<> copy_file(const fs::path& from, const fs::path& to, Access access) {
   return config::read_file(from).and_then(
@@ -95,7 +93,7 @@ Result<> write_host_folder(const Cluster& cluster, const std::string& host, cons
   const auto hand_over = [&](std::string_view name, Access access) {
     return copy_file(secret_path(cluster, name), folder / "secrets" / name, access);
   };
-  auto done = config::write_file(folder / kHostFile, host + "\n");
+  auto done = config::write_file(folder / config::kHostFile, host + "\n");
   if (done) done = copy_file(cluster.file, folder / "cluster.toml", Access::kEveryone);
   std::set<std::string> needed;
   for (const Role role : machine.roles)
@@ -116,15 +114,6 @@ Result<> write_host_folder(const Cluster& cluster, const std::string& host, cons
 }
 
 }  // namespace
-
-std::vector<std::string> secrets_of(Role role) {
-  std::vector<std::string> names{secret::node_token(role)};
-  if (faces_viewers(role)) {
-    for (const auto name : {secret::kSessionKeys, secret::kEntryKeys, secret::kTicketKeys})
-      names.emplace_back(name);
-  }
-  return names;
-}
 
 Result<> create_secrets(Cluster& cluster) {
   std::map<std::string, std::string, std::less<>> made;
@@ -152,21 +141,6 @@ Result<> write_host_folders(const Cluster& cluster) {
     if (auto written = write_host_folder(cluster, host, machine); !written) return written;
   }
   return {};
-}
-
-fs::path host_folders(const Cluster& cluster) {
-  return cluster.resolve("hosts");
-}
-
-bool spans_machines(const Cluster& cluster) {
-  return fs::exists(host_folders(cluster)) || folder_host(cluster);
-}
-
-std::optional<std::string> folder_host(const Cluster& cluster) {
-  const auto text = config::read_file(cluster.resolve(kHostFile));
-  if (!text) return std::nullopt;
-  std::string_view lines = *text;
-  return std::string(trim(take_until(lines, '\n')));
 }
 
 }  // namespace tidewave::ops

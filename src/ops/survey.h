@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "base/admin_messages.h"
 #include "ops/admin_client.h"
-#include "ops/admin_messages.h"
 
 namespace tidewave::ops {
 

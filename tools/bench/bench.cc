@@ -114,7 +114,7 @@ Result<std::vector<Series>> run_cell(const Options& options, const Cell& cell, i
 
 Result<Contender> parse_contender(std::string_view text) {
   const std::map<std::string_view, std::pair<Kind, std::string>> known{
-      {"tidewave", {Kind::kTidewave, ops::daemon_program()}},
+      {"tidewave", {Kind::kTidewave, daemon_program()}},
       {"nginx", {Kind::kNginx, "/usr/sbin/nginx"}},
       {"ats", {Kind::kTrafficServer, "/usr/bin/traffic_server"}},
       {"haproxy", {Kind::kHaproxy, "/usr/sbin/haproxy"}},

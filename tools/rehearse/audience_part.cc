@@ -60,7 +60,7 @@ fs::path tally_file(const fs::path& plan_file, std::size_t index) {
 Result<std::vector<ops::Process>> start_players(const fs::path& plan_file, std::size_t count, int pipe) {
   std::vector<ops::Process> players;
   for (std::size_t index = 0; index < count; ++index) {
-    auto started = ops::Process::start({.command = {ops::this_program(), "rehearse", "viewers", plan_file,
+    auto started = ops::Process::start({.command = {this_program(), "rehearse", "viewers", plan_file,
                                                     std::to_string(index), std::to_string(count)},
                                         .output = pipe});
     if (!started) return fail(started.error());

@@ -288,7 +288,7 @@ Result<> Performer::spoil_links(LinkFault fault) {
 }
 
 Result<> Performer::run_command() {
-  std::vector<std::string> command{ops::daemon_program()};
+  std::vector<std::string> command{daemon_program()};
   for (std::string argument : step_.arguments) {
     if (!nodes_.empty()) {
       boost::replace_all(argument, "{node}", nodes_.front()->config().name);

@@ -1,6 +1,6 @@
+#include "base/admin_messages.h"
 #include "base/text.h"
 #include "ops/admin_client.h"
-#include "ops/admin_messages.h"
 #include "ops/init.h"
 #include "rehearse/servers.h"
 
@@ -32,7 +32,7 @@ class TidewaveServers final : public Servers {
 
   Result<std::vector<std::string>> prepare(const config::Cluster& cluster,
                                            const NodeConfig& node) const override {
-    return ops::node_command(cluster, node);
+    return config::node_command(cluster, node);
   }
 
   Result<> all_ready(Nodes nodes) const override {
@@ -46,7 +46,7 @@ class TidewaveServers final : public Servers {
 
   Result<OriginState> state(const NodeConfig& origin) const override {
     const NodeConfig* const nodes[] = {&origin};
-    auto report = get(nodes, ops::kStatusPath, kOriginTimeout).front().and_then(ops::decode_report);
+    auto report = get(nodes, kStatusPath, kOriginTimeout).front().and_then(decode_report);
     if (!report) return fail(report.error());
     NodeStatus::Figures& figures = report->status.figures;
     return OriginState{.leads = figures["leader"] > 0,

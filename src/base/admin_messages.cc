@@ -1,4 +1,4 @@
-#include "ops/admin_messages.h"
+#include "base/admin_messages.h"
 
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -11,8 +11,6 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Problem::Severity, {{Problem::Severity::kNotice, "n
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Problem, severity, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, figures, channels, problems)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, name, arguments)
-
-namespace ops {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, name, cluster_id, version, revision, incarnation, waiting_for,
                                    status)
@@ -65,5 +63,4 @@ Result<Command> decode_command(std::string_view json) {
   return decode<Command>(json, "a command");
 }
 
-}  // namespace ops
 }  // namespace tidewave

@@ -3,15 +3,15 @@
 
 #include "config/cluster.h"
 
-namespace tidewave::ops {
+namespace tidewave::config {
 
 // Reads the keys and certificates of the nodes that the folder is for. In an operator's folder for many
 // machines, those are the shared secrets.
-Result<> check_secrets(const config::Cluster& cluster);
+Result<> check_secrets(const Cluster& cluster);
 // Reads the tokens and keys that hosts get copies of.
-Result<> check_shared_secrets(const config::Cluster& cluster);
+Result<> check_shared_secrets(const Cluster& cluster);
 
 // The token that nodes of `role` present, if it is the one that the configuration recognises.
-Result<std::string> read_node_token(const config::Cluster& cluster, config::Role role);
+Result<std::string> read_node_token(const Cluster& cluster, Role role);
 
-}  // namespace tidewave::ops
+}  // namespace tidewave::config

@@ -1,14 +1,14 @@
-#include "ops/signals.h"
+#include "net/signals.h"
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 
-namespace tidewave::ops {
+namespace tidewave::net {
 namespace {
 
 class Watch final : public Pending {
  public:
-  Watch(net::Loop& loop, std::initializer_list<int> numbers, std::function<void(int)> on_signal)
+  Watch(Loop& loop, std::initializer_list<int> numbers, std::function<void(int)> on_signal)
       : signals_(loop.context()), on_signal_(std::move(on_signal)) {
     for (const int number : numbers) signals_.add(number);
     wait();
@@ -29,9 +29,8 @@ class Watch final : public Pending {
 
 }  // namespace
 
-Handle watch_signals(net::Loop& loop, std::initializer_list<int> numbers,
-                     std::function<void(int)> on_signal) {
+Handle watch_signals(Loop& loop, std::initializer_list<int> numbers, std::function<void(int)> on_signal) {
   return std::make_unique<Watch>(loop, numbers, std::move(on_signal));
 }
 
-}  // namespace tidewave::ops
+}  // namespace tidewave::net

@@ -1,23 +1,20 @@
-#include "ops/check.h"
+#include "config/check.h"
 
 #include <set>
 
+#include "config/folder.h"
 #include "config/host_settings.h"
+#include "config/machine_tls.h"
 #include "config/settings.h"
-#include "ops/machine_tls.h"
-#include "ops/provision.h"
 
-namespace tidewave::ops {
+namespace tidewave::config {
 namespace {
-
-using config::Cluster;
-using config::NodeConfig;
 
 Result<> check_tls(const net::TlsFiles& files) {
   return net::TlsServer::load({.files = files}).map([](const auto&) {});
 }
 
-Result<> check_role(const Cluster& cluster, config::Role role) {
+Result<> check_role(const Cluster& cluster, Role role) {
   for (const std::string& name : secrets_of(role)) {
     if (const auto keys = read_keys(cluster, name); !keys) return fail(keys.error());
   }
@@ -27,12 +24,12 @@ Result<> check_role(const Cluster& cluster, config::Role role) {
 // Reads each file once, however many nodes share it.
 Result<> check_host(const Cluster& cluster, const std::optional<std::string>& host) {
   Result<> outcome = cluster.mutual_tls ? check_tls(machine_tls_files(cluster)) : Result<>();
-  std::set<config::Role> roles;
+  std::set<Role> roles;
   std::set<std::pair<std::string, std::string>> certificates;
   for (const NodeConfig& node : cluster.nodes) {
     if (host && node.host != *host) continue;
     if (outcome && roles.insert(node.role).second) outcome = check_role(cluster, node.role);
-    const auto https = config::settings_of<config::HttpsSettings>(cluster, node);
+    const auto https = settings_of<HttpsSettings>(cluster, node);
     if (outcome && node.tls_port != 0 && certificates.emplace(https.certificate, https.key).second) {
       outcome = check_tls({cluster.resolve(https.certificate), cluster.resolve(https.key)});
     }
@@ -42,8 +39,8 @@ Result<> check_host(const Cluster& cluster, const std::optional<std::string>& ho
 
 }  // namespace
 
-Result<std::string> read_node_token(const Cluster& cluster, config::Role role) {
-  const std::string name = config::secret::node_token(role);
+Result<std::string> read_node_token(const Cluster& cluster, Role role) {
+  const std::string name = secret::node_token(role);
   auto token = read_secret(cluster, name);
   if (!token || cluster.node_tokens.at(role).accepts(*token)) return token;
   return fail("{} does not match `{}` under [token_checksums] in {}; copy both from one `tidewave init`",
@@ -51,7 +48,7 @@ Result<std::string> read_node_token(const Cluster& cluster, config::Role role) {
 }
 
 Result<> check_shared_secrets(const Cluster& cluster) {
-  for (const config::Role role : config::kRoles) {
+  for (const Role role : kRoles) {
     if (auto valid = check_role(cluster, role); !valid) return valid;
   }
   return {};
@@ -63,4 +60,4 @@ Result<> check_secrets(const Cluster& cluster) {
   return check_shared_secrets(cluster);
 }
 
-}  // namespace tidewave::ops
+}  // namespace tidewave::config

@@ -6,9 +6,9 @@
 
 #include "net/loop.h"
 
-namespace tidewave::ops {
+namespace tidewave::net {
 
-[[nodiscard]] Handle watch_signals(net::Loop& loop, std::initializer_list<int> numbers,
+[[nodiscard]] Handle watch_signals(Loop& loop, std::initializer_list<int> numbers,
                                    std::function<void(int)> on_signal);
 
-}  // namespace tidewave::ops
+}  // namespace tidewave::net

@@ -7,7 +7,7 @@
 #include "base/node.h"
 #include "base/time.h"
 
-namespace tidewave::ops {
+namespace tidewave {
 
 inline constexpr const char* kStatusPath = "/status";
 inline constexpr const char* kCommandPath = "/command";
@@ -35,4 +35,4 @@ Result<std::vector<NodeReport>> decode_reports(std::string_view json);
 std::string encode_command(const Command& command);
 Result<Command> decode_command(std::string_view json);
 
-}  // namespace tidewave::ops
+}  // namespace tidewave

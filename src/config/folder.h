@@ -1,0 +1,26 @@
+// The folder around cluster.toml. The operator's holds every secret. A cluster on many machines also has
+// hosts/<host>/ in it: all that this host needs, to be copied there.
+#pragma once
+
+#include "config/cluster.h"
+
+namespace tidewave::config {
+
+// In a host's folder. It holds the host's name.
+inline constexpr std::string_view kHostFile = "host";
+
+// The files of keys and tokens that nodes of `role` read.
+std::vector<std::string> secrets_of(Role role);
+
+std::filesystem::path host_folders(const Cluster& cluster);
+
+// Whether `init` wrote this folder from a hosts file.
+bool spans_machines(const Cluster& cluster);
+
+// The host that this folder was written for. The operator's folder has none.
+std::optional<std::string> folder_host(const Cluster& cluster);
+
+// The command that runs one node.
+std::vector<std::string> node_command(const Cluster& cluster, const NodeConfig& node);
+
+}  // namespace tidewave::config

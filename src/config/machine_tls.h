@@ -1,0 +1,15 @@
+// The files with which this machine takes part in the cluster's mutual TLS.
+#pragma once
+
+#include "config/secrets.h"
+#include "net/tls.h"
+
+namespace tidewave::config {
+
+inline net::TlsFiles machine_tls_files(const Cluster& cluster) {
+  return {.certificate = secret_path(cluster, secret::kMachineCertificate),
+          .key = secret_path(cluster, secret::kMachineKey),
+          .authority = secret_path(cluster, secret::kAuthority)};
+}
+
+}  // namespace tidewave::config
