@@ -1,0 +1,259 @@
+#include "overload/dispatcher.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <random>
+
+#include "base/digest.h"
+
+namespace tidewave::overload {
+namespace {
+
+// A newcomer waits this long for a site that it prefers, and this long for any.
+constexpr Duration kShortWait = 250ms;
+constexpr Duration kLongWait = 1s;
+
+// Steps of the golden ratio cover [0, 1) more evenly than random numbers do. So edges fill in step, and the
+// last free places are found in one hop.
+double advance(double& cursor) {
+  cursor += std::numbers::phi - 1;
+  return cursor -= std::floor(cursor);
+}
+
+bool allows(const Constraints& constraints, const EdgeListing& edge, EdgeId id) {
+  if (std::ranges::count(constraints.passed, id) > 0) return false;
+  if (edge.on_this_machine && !constraints.reaches_this_machine) return false;
+  if (!constraints.secure) return true;
+  if (!edge.url.empty()) return edge.url.starts_with("https:") == *constraints.secure;
+  return !*constraints.secure || edge.tls_port != 0;
+}
+
+std::uint64_t rank(std::uint64_t channel, std::uint64_t site) {
+  std::uint64_t mixed = (channel ^ site) * 0x9e3779b97f4a7c15;
+  return (mixed ^ (mixed >> 32)) * 0xd6e8feb86659fd93;
+}
+
+bool is_made(const Choice& choice) {
+  return choice.destination || choice.wait > 0s;
+}
+
+}  // namespace
+
+void Dispatcher::Budget::refill(Instant now) {
+  if (now <= filled_at_) return;
+  left_ = std::min(size_, left_ + size_ * to_seconds(now - filled_at_));
+  filled_at_ = now;
+}
+
+// Among many senders a share may be a fraction of a place, which is rounded at random.
+void Dispatcher::Budget::resize(double size, double rounding, Instant now) {
+  refill(now);
+  size = std::floor(size + rounding);
+  left_ = std::clamp(left_ + std::max(0.0, size - size_), -size, size);
+  size_ = size;
+}
+
+std::optional<Duration> Dispatcher::Budget::take(Duration patience, Instant now) {
+  refill(now);
+  if (size_ == 0) return std::nullopt;
+  const Duration wait = from_seconds(std::max(0.0, (1 - left_) / size_));
+  if (wait > patience) return std::nullopt;
+  --left_;
+  return wait;
+}
+
+void Dispatcher::Deck::add(const Target& target, double weight) {
+  if (weight == 0) return;
+  targets.push_back(target);
+  sums.push_back(total() + weight);
+}
+
+const Dispatcher::Target* Dispatcher::Deck::deal(const Constraints& constraints) {
+  constexpr std::size_t kMostTries = 16;
+  const std::size_t first = std::ranges::upper_bound(sums, advance(cursor) * total()) - sums.begin();
+  for (std::size_t i = 0; i < std::min(targets.size(), kMostTries); ++i) {
+    const Target& target = targets[(first + i) % targets.size()];
+    if (allows(constraints, *target.listing, target.id)) return &target;
+  }
+  return nullptr;
+}
+
+void Dispatcher::reconfigure(std::shared_ptr<const Directory> directory, const Self& self) {
+  std::map<std::string, Site, std::less<>> sites;
+  NetworkTable<Site*> networks;
+  for (const auto& [name, listing] : *directory) {
+    Site& site = sites[name];
+    site.listing = &listing;
+    site.hash = Digest::of(name).prefix();
+    for (const EdgeListing& edge : listing.edges) {
+      if (edge.has_own_name() && edge.name != self.name) site.named.push_back({&edge, edge_id(edge.name)});
+    }
+    std::ranges::sort(site.named, {}, &Target::id);
+    if (listing.settings.overflow) {
+      site.overflow.emplace();
+      for (const std::string& other : *listing.settings.overflow) site.overflow->push_back(&sites[other]);
+    }
+    if (!self.site.empty()) continue;
+    for (const std::string& text : listing.settings.networks) {
+      if (const auto network = IpNetwork::parse(text)) networks.add(*network, &site);
+    }
+  }
+
+  const std::lock_guard lock(mutex_);
+  std::swap(directory_, directory);
+  std::swap(sites_, sites);
+  std::swap(networks_, networks);
+  const auto own = sites_.find(self.site);
+  own_site_ = own == sites_.end() ? nullptr : &own->second;
+  routers_ = self.routers;
+  live_sites_.clear();
+  for_viewers_ = {};
+}
+
+void Dispatcher::update(const Places& places, std::uint64_t random, Instant now) {
+  std::minstd_rand dice(random);
+  const auto roll = [&] { return std::uniform_real_distribution<>()(dice); };
+  const std::lock_guard lock(mutex_);
+  for (Site* site : std::exchange(live_sites_, {})) site->free = 0;
+  for_viewers_ = {.cursor = for_viewers_.cursor};
+  totals_ = {};
+
+  double senders = 0;
+  for (const SitePlaces& told : places) senders += told.redirecting;
+  for (const SitePlaces& told : places) {
+    const auto found = sites_.find(told.site);
+    if (found == sites_.end() || found->second.listing == nullptr) continue;
+    Site& site = found->second;
+    if (site.for_newcomers.cursor == 0) site.for_newcomers.cursor = roll();
+    update_site(site, told);
+    // Edges share with the others that are redirecting. A router takes twice its share, as some may be down.
+    double sharing = &site == own_site_ ? told.redirecting : senders;
+    if (own_site_ == nullptr) sharing = static_cast<double>(routers_) / 2;
+    site.budget.resize(site.free / std::max(1.0, sharing), roll(), now);
+    live_sites_.push_back(&site);
+    totals_ = {totals_.sites + 1, totals_.edges + told.edges.size(), totals_.free + told.free};
+  }
+  moves_.resize(for_viewers_.total(), 0, now);
+}
+
+void Dispatcher::update_site(Site& site, const SitePlaces& places) {
+  site.alive.clear();
+  site.for_newcomers = {.cursor = site.for_newcomers.cursor};
+  std::size_t late = 0;
+  for (const EdgePlaces& edge : places.edges) {
+    late += edge.late ? 1 : 0;
+    const auto target = std::ranges::lower_bound(site.named, edge.id, {}, &Target::id);
+    if (target == site.named.end() || target->id != edge.id) continue;
+    site.for_newcomers.add(*target, edge.free);
+    if (&site != own_site_) continue;
+    site.alive.push_back(*target);
+    for_viewers_.add(*target, edge.spare);
+  }
+  site.late = 2 * late > places.edges.size();
+  // The site's own name would lead a viewer back to the edge that it is at.
+  const bool by_site_name = &site != own_site_ && !site.listing->settings.url.empty();
+  site.free = by_site_name ? static_cast<double>(places.free) : site.for_newcomers.total();
+}
+
+Choice Dispatcher::place_newcomer(const Newcomer& newcomer, Instant now) {
+  const std::lock_guard lock(mutex_);
+  for (const bool late : {false, true}) {
+    for (const Duration patience : {kShortWait, kLongWait}) {
+      if (Choice choice = try_sites(newcomer, patience, late, now); is_made(choice)) return choice;
+    }
+  }
+  return {};
+}
+
+// The home site first, and then those to which it overflows.
+Choice Dispatcher::try_sites(const Newcomer& newcomer, Duration patience, bool late, Instant now) {
+  Site* const* by_address = networks_.find(newcomer.address);
+  Site* home = by_address != nullptr ? *by_address : own_site_;
+  const bool in_order = home != nullptr && home->overflow;
+  std::span<Site* const> others = in_order ? *home->overflow : live_sites_;
+
+  // Every node ranks the sites alike for a channel. An edge's own site already has the channel.
+  std::vector<Site*> ranked;
+  std::span<Site* const> few;
+  if (newcomer.max_sites != 0) {
+    ranked.assign(others.begin(), others.end());
+    if (in_order) ranked.push_back(home);
+    const std::uint64_t channel = Digest::of(newcomer.channel).prefix();
+    std::ranges::sort(ranked, {}, [&](const Site* site) { return rank(channel, site->hash); });
+    others = ranked;
+    few = others.first(std::min(others.size(), newcomer.max_sites));
+  }
+
+  if (home != nullptr && (few.empty() || home == own_site_ || std::ranges::count(few, home) > 0)) {
+    if (Choice choice = try_site(*home, newcomer, patience, late, now); is_made(choice)) return choice;
+  }
+  if (few.empty() && !in_order) return try_by_weight(others, newcomer, patience, late, now);
+  if (Choice choice = try_by_weight(few, newcomer, patience, late, now); is_made(choice)) return choice;
+  for (Site* site : others) {
+    if (Choice choice = try_site(*site, newcomer, patience, late, now); is_made(choice)) return choice;
+  }
+  return {};
+}
+
+Choice Dispatcher::try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience,
+                                 bool late, Instant now) {
+  const auto weight = [&](const Site* site) { return site->late == late ? site->free : 0; };
+  double total = 0;
+  for (const Site* site : sites) total += weight(site);
+  if (total == 0) return {};
+  std::size_t first = 0;
+  for (double rest = advance(cursor_) * total; first + 1 < sites.size(); ++first) {
+    if ((rest -= weight(sites[first])) < 0) break;
+  }
+  for (std::size_t i = 0; i < sites.size(); ++i) {
+    Site& site = *sites[(first + i) % sites.size()];
+    if (Choice choice = try_site(site, newcomer, patience, late, now); is_made(choice)) return choice;
+  }
+  return {};
+}
+
+Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patience, bool late, Instant now) {
+  if (site.free == 0 || site.late != late) return {};
+  const double cursor = site.for_newcomers.cursor;
+  const Target* target = site.for_newcomers.deal(newcomer.constraints);
+  if (target == nullptr && (&site == own_site_ || site.listing->settings.url.empty())) return {};
+  const std::optional<Duration> wait = newcomer.has_waited ? 0s : site.budget.take(patience, now);
+  if (wait == 0s) return {destination(site, target)};
+  site.for_newcomers.cursor = cursor;
+  return {.wait = wait.value_or(0s)};
+}
+
+std::optional<Destination> Dispatcher::place_viewer(const Constraints& constraints, Instant now) {
+  const std::lock_guard lock(mutex_);
+  const Target* target = for_viewers_.deal(constraints);
+  if (target == nullptr || !moves_.take(0s, now)) return std::nullopt;
+  return destination(*own_site_, target);
+}
+
+std::optional<Destination> Dispatcher::find(EdgeId id, const Constraints& constraints) const {
+  const std::lock_guard lock(mutex_);
+  if (own_site_ == nullptr) return std::nullopt;
+  const auto target = std::ranges::lower_bound(own_site_->alive, id, {}, &Target::id);
+  if (target == own_site_->alive.end() || target->id != id || !allows(constraints, *target->listing, id))
+    return std::nullopt;
+  return destination(*own_site_, &*target);
+}
+
+Destination Dispatcher::destination(const Site& site, const Target* target) const {
+  return {{directory_, site.listing},
+          target != nullptr ? target->listing : nullptr,
+          target != nullptr ? target->id : 0};
+}
+
+std::size_t Dispatcher::room_in_site() const {
+  const std::lock_guard lock(mutex_);
+  return static_cast<std::size_t>(for_viewers_.total());
+}
+
+Dispatcher::Totals Dispatcher::totals() const {
+  const std::lock_guard lock(mutex_);
+  return totals_;
+}
+
+}  // namespace tidewave::overload

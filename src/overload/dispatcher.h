@@ -1,0 +1,146 @@
+// Chooses where a newcomer or a playing viewer goes, from free places that are a little out of date.
+//
+// Three things keep old figures from causing a herd. Viewers are dealt to edges in proportion to their free
+// places. A node sends a site no more in a second than its share of that site's free places. And those who
+// come faster wait their turn for up to a second, so a client that asks over and over only queues behind
+// itself. The edge that a viewer reaches still has the last word.
+//
+// Safe on any thread. Does no I/O and reads no clock.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ip.h"
+#include "overload/directory.h"
+#include "overload/places.h"
+
+namespace tidewave::overload {
+
+// What limits the choice for one viewer.
+struct Constraints {
+  std::span<const EdgeId> passed;    // The nodes that have already redirected it.
+  bool reaches_this_machine = true;  // False behind a proxy, which hides the other ports.
+  std::optional<bool> secure;        // Whether the edge's URL must be HTTPS, or must not.
+};
+
+struct Newcomer {
+  Constraints constraints;
+  IpAddress address;
+  std::string_view channel;
+  std::size_t max_sites = 0;  // The channel's setting.
+  bool has_waited = false;    // For the turn that it was given.
+};
+
+// Keeps its directory alive.
+struct Destination {
+  std::shared_ptr<const SiteListing> site;
+  const EdgeListing* edge = nullptr;  // Null: the site's own URL.
+  EdgeId id = 0;
+};
+
+// With neither, there is no room.
+struct Choice {
+  std::optional<Destination> destination;
+  Duration wait{};  // Ask again after this.
+};
+
+class Dispatcher {
+ public:
+  // The node that it chooses for. A router has no site.
+  struct Self {
+    std::string name;
+    std::string site;
+    std::size_t routers = 0;
+  };
+
+  void reconfigure(std::shared_ptr<const Directory> directory, const Self& self);
+  void update(const Places& places, std::uint64_t random, Instant now);
+
+  Choice place_newcomer(const Newcomer& newcomer, Instant now);
+  // Another edge of this one's site.
+  std::optional<Destination> place_viewer(const Constraints& constraints, Instant now);
+  // That edge of this one's site, if it is still alive.
+  std::optional<Destination> find(EdgeId id, const Constraints& constraints) const;
+
+  // How many playing viewers the site's other edges could take over.
+  std::size_t room_in_site() const;
+
+  struct Totals {
+    std::size_t sites = 0;
+    std::size_t edges = 0;
+    std::uint64_t free = 0;
+  };
+  // Of those that are alive.
+  Totals totals() const;
+
+ private:
+  // A token bucket that holds and gains `size` a second, and lends as much again.
+  class Budget {
+   public:
+    void resize(double size, double rounding, Instant now);
+    // Takes a token, and says how long until it is due. None if that would be more than `patience`.
+    std::optional<Duration> take(Duration patience, Instant now);
+
+   private:
+    void refill(Instant now);
+
+    double size_ = 0;
+    double left_ = 0;
+    Instant filled_at_;
+  };
+
+  struct Target {
+    const EdgeListing* listing = nullptr;
+    EdgeId id = 0;
+  };
+  // Edges, with the running sum of their weights.
+  struct Deck {
+    std::vector<Target> targets;
+    std::vector<double> sums;
+    double cursor = 0;
+
+    void add(const Target& target, double weight);
+    const Target* deal(const Constraints& constraints);
+    double total() const { return sums.empty() ? 0 : sums.back(); }
+  };
+  struct Site {
+    const SiteListing* listing = nullptr;
+    std::uint64_t hash = 0;
+    std::vector<Target> named;  // The edges that have names of their own, by rising id. Not this one.
+    std::optional<std::vector<Site*>> overflow;
+
+    std::vector<Target> alive;
+    Deck for_newcomers;
+    double free = 0;
+    bool late = false;
+    Budget budget;
+  };
+
+  void update_site(Site& site, const SitePlaces& places);
+  Choice try_sites(const Newcomer& newcomer, Duration patience, bool late, Instant now);
+  Choice try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience, bool late,
+                       Instant now);
+  Choice try_site(Site& site, const Newcomer& newcomer, Duration patience, bool late, Instant now);
+  Destination destination(const Site& site, const Target* target) const;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Directory> directory_;
+  std::map<std::string, Site, std::less<>> sites_;
+  NetworkTable<Site*> networks_;
+  Site* own_site_ = nullptr;
+  std::size_t routers_ = 0;
+
+  std::vector<Site*> live_sites_;
+  Totals totals_;
+  double cursor_ = 0;
+  Deck for_viewers_;
+  Budget moves_;
+};
+
+}  // namespace tidewave::overload

@@ -1,0 +1,148 @@
+#include "overload/places.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/digest.h"
+
+namespace tidewave::overload {
+namespace {
+
+// How often figures travel each way. A large fleet's table is large, so it travels less often.
+constexpr Duration kShortestPeriod = 90ms;
+constexpr Duration kPeriodPerEdge = 50us;
+// Figures wait for a period at each of the nodes that they pass. They count for that long and this much more.
+constexpr int kLongestWay = 5;
+constexpr Duration kSlack = 600ms;
+// An edge is told of about this many edges outside its site, and of at least one in each site.
+constexpr std::size_t kSampleSize = 128;
+
+struct Table {
+  Places places;
+};
+
+// Keeps `size` of the edges that have room, beginning with the nth, so that all get their turn.
+void cut_to_sample(std::vector<EdgePlaces>& edges, std::size_t size, std::size_t nth) {
+  if (edges.size() <= size) return;
+  std::ranges::rotate(edges, edges.begin() + static_cast<std::ptrdiff_t>(nth * size % edges.size()));
+  std::ranges::stable_partition(edges, &EdgePlaces::free);
+  edges.resize(size);
+  std::ranges::sort(edges, {}, &EdgePlaces::id);
+}
+
+}  // namespace
+
+EdgeId edge_id(std::string_view name) {
+  return static_cast<EdgeId>(Digest::of(name).prefix());
+}
+
+void PlacesTable::reconfigure(const Fleet& fleet, std::string site) {
+  own_site_ = std::move(site);
+  period_ = std::max<Duration>(kShortestPeriod, kPeriodPerEdge * fleet.edges.size());
+  for (auto& [name, known] : sites_) known.size = 0;
+  for (const Member& edge : fleet.edges) ++sites_[edge.site].size;
+  std::erase_if(sites_, [](const auto& known) { return known.second.size == 0; });
+}
+
+Duration PlacesTable::lifetime() const {
+  return kLongestWay * period_ + kSlack;
+}
+
+void PlacesTable::report(const EdgePlaces& own, Instant now) {
+  const auto site = sites_.find(own_site_);
+  if (site != sites_.end()) site->second.edges[own.id] = {own, now, true};
+}
+
+PlacesQuery PlacesTable::ask(Instant now) {
+  if (now < asked_at_ + period_) return {};
+  asked_at_ = now;
+  PlacesQuery query{.wants_table = true, .site = own_site_};
+  for (auto& [name, site] : sites_) {
+    SitePlaces news{name};
+    for (auto& [id, entry] : site.edges) {
+      if (!std::exchange(entry.to_pass_on, false)) continue;
+      news.edges.emplace_back(entry.figures).age_ms = std::min(now - entry.measured_at, lifetime()) / 1ms;
+    }
+    if (!news.edges.empty()) query.heard.push_back(std::move(news));
+  }
+  return query;
+}
+
+void PlacesTable::hear(const Bytes& table, Instant now) {
+  if (table.view().empty()) return;
+  const auto decoded = codec::decode<Table>(table.view());
+  if (!decoded || decoded->places.empty()) return;
+  heard_at_ = now;
+  merge(decoded->places, false, now);
+}
+
+Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
+  merge(query.heard, true, now);
+  if (!query.wants_table || !(query.site.empty() || sites_.contains(query.site))) return {};
+  if (now >= answers_made_at_ + period_ / 4) {
+    answers_.clear();
+    answers_made_at_ = now;
+  }
+  const auto [answer, is_new] = answers_.try_emplace(query.site);
+  if (!is_new) return answer->second;
+
+  Table table{select(now)};
+  ++samples_drawn_;
+  for (SitePlaces& site : table.places) {
+    if (!query.site.empty() && site.site != query.site)
+      cut_to_sample(site.edges, std::max<std::size_t>(1, kSampleSize / table.places.size()), samples_drawn_);
+  }
+  return answer->second = Bytes(codec::encode(table));
+}
+
+void PlacesTable::merge(const Places& places, bool from_below, Instant now) {
+  const Instant oldest = now - lifetime();
+  for (const SitePlaces& told : places) {
+    const auto found = sites_.find(told.site);
+    if (found == sites_.end()) continue;
+    Site& site = found->second;
+    if (!from_below) {
+      site.free = told.free;
+      site.redirecting = told.redirecting;
+    }
+    // Edges that have left the fleet, or were only sampled once, make way for others.
+    if (!from_below || site.edges.size() > site.size) {
+      const auto dead = std::remove_if(site.edges.begin(), site.edges.end(),
+                                       [&](const auto& edge) { return edge.second.measured_at < oldest; });
+      site.edges.erase(dead, site.edges.end());
+    }
+    for (const EdgePlaces& figures : told.edges) {
+      const Instant measured_at = now - std::chrono::milliseconds(figures.age_ms);
+      const auto known = site.edges.find(figures.id);
+      if (known == site.edges.end()) {
+        if (site.edges.size() < 2 * site.size) site.edges[figures.id] = {figures, measured_at, from_below};
+      } else if (from_below ? measured_at + period_ > known->second.measured_at
+                            : !known->second.to_pass_on && measured_at > known->second.measured_at) {
+        // Ages leave out the time in transit, so figures that have come the long way round seem too young.
+        known->second = {figures, measured_at, from_below};
+      }
+    }
+  }
+}
+
+Places PlacesTable::select(Instant now) const {
+  Places places;
+  for (const auto& [name, site] : sites_) {
+    SitePlaces live{name};
+    for (const auto& [id, entry] : site.edges) {
+      if (entry.measured_at + lifetime() <= now) continue;
+      live.edges.emplace_back(entry.figures).age_ms = std::max<Duration>(now - entry.measured_at, 0s) / 1ms;
+      live.free += entry.figures.free;
+      live.redirecting += entry.figures.redirecting ? 1 : 0;
+    }
+    if (live.edges.empty()) continue;
+    if (!own_site_.empty() && name != own_site_) {
+      live.free = site.free;
+      live.redirecting = site.redirecting;
+    }
+    places.push_back(std::move(live));
+  }
+  return places;
+}
+
+}  // namespace tidewave::overload

@@ -1,0 +1,98 @@
+// Free places: how many more viewers each edge could take.
+//
+// They are soft state, outside the timeline. Each edge's figures ride up on refreshes to the origins, and
+// everybody's come down again on the replies. Every node keeps a PlacesTable and treats it alike: ask() goes
+// into its polls, hear() takes the replies, and answer() serves those who poll it. Any message may be lost,
+// repeated or late. The youngest figures for an edge win, and an edge that falls silent drops out.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/fleet.h"
+#include "base/time.h"
+
+namespace tidewave::overload {
+
+// Stands for a node's name. Only edges of one site need differ in it.
+using EdgeId = std::uint32_t;
+EdgeId edge_id(std::string_view name);
+
+// These travel between nodes (base/codec.h: add fields last).
+struct EdgePlaces {
+  EdgeId id = 0;
+  std::uint32_t free = 0;    // Newcomers that it would admit within the next second.
+  std::uint32_t spare = 0;   // Playing viewers that it could take over, in its failover reserve too.
+  bool redirecting = false;  // It has newcomers of its own to send elsewhere.
+  bool late = false;         // Its fills are late, so other sites are a better choice.
+  std::uint32_t age_ms = 0;
+};
+
+struct SitePlaces {
+  std::string site;
+  std::vector<EdgePlaces> edges;  // By rising id.
+  // Sums over the whole site. They matter where `edges` is only a sample.
+  std::uint64_t free = 0;
+  std::uint32_t redirecting = 0;
+};
+
+using Places = std::vector<SitePlaces>;
+
+struct PlacesQuery {
+  Places heard;  // What the asker has measured or been told from below since it last said.
+  bool wants_table = false;
+  std::string site;  // Whose edges it wants in full, with a sample of the others'. Empty: all.
+};
+
+// Belongs to one loop. Does no I/O and reads no clock.
+class PlacesTable {
+ public:
+  // `site` is that of an edge, and empty for every other role.
+  void reconfigure(const Fleet& fleet, std::string site = {});
+
+  // An edge's own figures. Call it at least ten times a second.
+  void report(const EdgePlaces& own, Instant now);
+
+  // Call it for every poll. Most give an empty query.
+  PlacesQuery ask(Instant now);
+  void hear(const Bytes& table, Instant now);
+  // The caller must have dropped what the asker may not say. Empty if no table was wanted.
+  Bytes answer(const PlacesQuery& query, Instant now);
+
+  // The edges that were alive when a table last came. So a node that is cut off keeps what it knew.
+  Places live() const { return select(heard_at_); }
+  // Changes when a table comes.
+  Instant heard_at() const { return heard_at_; }
+
+ private:
+  struct Entry {
+    EdgePlaces figures;
+    Instant measured_at;
+    bool to_pass_on = false;
+  };
+  struct Site {
+    std::size_t size = 0;
+    boost::container::flat_map<EdgeId, Entry> edges;
+    std::uint64_t free = 0;  // As last heard from above, like the next.
+    std::uint32_t redirecting = 0;
+  };
+
+  void merge(const Places& places, bool from_below, Instant now);
+  Places select(Instant now) const;
+  Duration lifetime() const;
+
+  std::string own_site_;
+  Duration period_{};
+  std::map<std::string, Site, std::less<>> sites_;
+  Instant asked_at_ = Instant::min();
+  Instant heard_at_ = Instant::min();
+  std::map<std::string, Bytes, std::less<>> answers_;  // By PlacesQuery::site.
+  Instant answers_made_at_ = Instant::min();
+  std::size_t samples_drawn_ = 0;
+};
+
+}  // namespace tidewave::overload
