@@ -67,10 +67,7 @@ Result<IpNetwork> IpNetwork::parse(std::string_view text) {
 
 Result<NetworkSet> parse_networks(std::string_view list) {
   NetworkSet networks;
-  while (!list.empty()) {
-    const std::string_view word = list.substr(0, list.find_first_of(", \t\r\n"));
-    list.remove_prefix(std::min(word.size() + 1, list.size()));
-    if (word.empty()) continue;
+  for (std::string_view word; !(word = take_list_item(list)).empty();) {
     const Result<IpNetwork> network = IpNetwork::parse(word);
     if (!network) return fail(network.error());
     networks.add(*network, true);

@@ -34,11 +34,16 @@ constexpr bool take_prefix(std::string_view& text, std::string_view prefix) {
 }
 
 std::string_view trim(std::string_view text);
+// Removes and returns the next item of a list separated by commas or white space. Empty at its end.
+std::string_view take_list_item(std::string_view& list);
 bool equal_ignoring_case(std::string_view a, std::string_view b);
 
 std::string to_hex(std::string_view bytes);
 std::optional<std::string> from_hex(std::string_view hex);
 std::string to_base64(std::string_view bytes);
 std::optional<std::string> from_base64(std::string_view text);
+// The alphabet for URLs, without padding.
+std::string to_base64url(std::string_view bytes);
+std::optional<std::string> from_base64url(std::string_view text);
 
 }  // namespace tidewave

@@ -1,6 +1,6 @@
 // Who gets a session, and when an edge sends its viewers elsewhere.
+#include "edge/access_token.h"
 #include "edge/edge_fixture.h"
-#include "edge/entry.h"
 
 namespace tidewave::edge {
 namespace {
@@ -186,16 +186,17 @@ TEST_F(Admission, APauseIsNotPressureAndClosesNothing) {
   EXPECT_TRUE(shield.reports.empty());
 }
 
-TEST_F(Admission, APaidChannelNeedsAnEntryAndShutsOutSessionsWithoutOne) {
+TEST_F(Admission, APaidChannelNeedsAnAccessTokenAndShutsOutSessionsWithoutOne) {
   const std::string free_session = join();
   reconfigure([](Configuration& configuration) { configuration.channels["match"].require_entry = true; });
   EXPECT_EQ(get(kMaster).status, 403);
   EXPECT_EQ(get(free_session).status, 403);
 
-  const std::string entry = make_entry("entry key", "match", here().host.wall_time() + 5s);
-  const std::string playlist = join(fmt::format("{}?entry={}", kMaster, entry));
+  const std::string token =
+      make_access_token(JwsKey::shared("entry key"), {"match", here().host.wall_time() + 5s});
+  const std::string playlist = join(fmt::format("{}?entry={}", kMaster, token));
   world.run_for(10s);
-  EXPECT_THAT(get(kMaster, {{"Authorization", "Bearer " + entry}}).body.view(), HasSubstr("expired"));
+  EXPECT_THAT(get(kMaster, {{"Authorization", "Bearer " + token}}).body.view(), HasSubstr("expired"));
   EXPECT_EQ(get(newest_segment(playlist)).status, 200);
   here().host.wall_offset += 25h;
   EXPECT_EQ(get(playlist).status, 403);

@@ -106,11 +106,14 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
   const std::string& channel = pending.where.channel;
   const WallTime expires = context_.loop.wall_time() + configuration.channel(channel).session_lifetime;
   const bool can_be_lowered = !(pending.keeps_its_init && has_init_segments(event));
+  // Before format 3, other edges may take a subject for a part of the site's name.
+  const bool logs_subject = configuration.settings.access_log && configuration.format >= 3;
   const std::string token =
       tokens_.write(channel, {.id = pending.session,
                               .site = can_be_lowered ? configuration.site : "",
                               .expires = std::chrono::ceil<std::chrono::seconds>(expires),
-                              .entered = pending.entered});
+                              .has_access = pending.has_access,
+                              .subject = logs_subject ? pending.subject : ""});
 
   const Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};
   timeline::Offer offer{.pathways = {session_pathway(session)}};

@@ -44,10 +44,9 @@ http::Response error_reply(int status, std::string_view message, std::string_vie
 }
 
 http::Response preflight_reply() {
-  return {204, Bytes(fmt::format("{}Access-Control-Allow-Methods: GET, HEAD, OPTIONS\r\n"
-                                 "Access-Control-Allow-Headers: *, Authorization\r\n"
+  return {204, Bytes(fmt::format("{}{}Access-Control-Allow-Methods: GET, HEAD, OPTIONS\r\n"
                                  "Access-Control-Max-Age: 86400\r\nAllow: GET, HEAD, OPTIONS\r\n",
-                                 kCorsHeaders))};
+                                 kCorsHeaders, kAnyHeader))};
 }
 
 http::Response absent_reply(const timeline::Event* event, const timeline::ObjectName& name) {

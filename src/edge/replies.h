@@ -16,6 +16,8 @@ namespace tidewave::edge {
 // On every reply: a browser hides even an error from a page without it.
 inline constexpr std::string_view kCorsHeaders =
     "Access-Control-Allow-Origin: *\r\nAccess-Control-Expose-Headers: *\r\n";
+// Follows them in the reply to a preflight.
+inline constexpr std::string_view kAnyHeader = "Access-Control-Allow-Headers: *, Authorization\r\n";
 inline constexpr std::string_view kPlaylistType = "application/vnd.apple.mpegurl";
 
 // `headers` are further whole lines, here and below.

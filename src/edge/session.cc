@@ -18,8 +18,9 @@ constexpr std::int64_t kLatestExpiry = (std::int64_t{1} << (4 * kExpirySize)) - 
 
 std::string SessionTokens::write(std::string_view channel, const Session& session) const {
   const auto expiry = std::clamp<std::int64_t>(session.expires.time_since_epoch().count(), 0, kLatestExpiry);
-  const std::string claims =
-      fmt::format(FMT_COMPILE("{}.{:016x}{:09x}{:d}"), session.site, session.id, expiry, session.entered);
+  const std::string subject = session.subject.empty() ? "" : to_base64url(session.subject) + '~';
+  const std::string claims = fmt::format(FMT_COMPILE("{}{}.{:016x}{:09x}{:d}"), subject, session.site,
+                                         session.id, expiry, session.has_access);
   return claims + signer_.sign(channel, claims);
 }
 
@@ -32,10 +33,14 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
   const auto id = parse_number<SessionId>(fields.substr(0, kIdSize), 16);
   const auto expiry = parse_number<std::int64_t>(fields.substr(kIdSize, kExpirySize), 16);
   if (!id || !expiry) return std::nullopt;
+  std::string_view site = claims.substr(0, claims.size() - kFieldsSize - 1);
+  std::string subject;
+  if (site.find('~') != std::string_view::npos) subject = from_base64url(take_until(site, '~')).value_or("");
   return Session{.id = *id,
-                 .site = std::string(claims.substr(0, claims.size() - kFieldsSize - 1)),
+                 .site = std::string(site),
                  .expires = std::chrono::sys_seconds(std::chrono::seconds(*expiry)),
-                 .entered = fields.back() == '1'};
+                 .has_access = fields.back() == '1',
+                 .subject = std::move(subject)};
 }
 
 std::string without_secrets(std::string_view target) {

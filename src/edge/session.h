@@ -1,7 +1,7 @@
 // A viewer's session, which lives wholly in a token in its URLs, so that any edge can check it alone.
 //
 // A token is "<site>.<id><expiry><flags><signature>", all in hex after the site. The signature also covers
-// the channel, which stands elsewhere in the URL.
+// the channel, which stands elsewhere in the URL. A subject comes first, in base64url and followed by "~".
 #pragma once
 
 #include <chrono>
@@ -21,7 +21,8 @@ struct Session {
   SessionId id = 0;
   std::string site;  // Whose ceilings lower it. Empty: it is never lowered.
   std::chrono::sys_seconds expires;
-  bool entered = false;  // It began with a signed entry.
+  bool has_access = false;  // It began with an access token.
+  std::string subject;      // That token's "sub", where access logs need it.
 
   bool operator==(const Session&) const = default;
 };

@@ -4,14 +4,11 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "edge/entry.h"
 #include "edge/route.h"
 #include "edge/settings.h"
 
 namespace tidewave::edge {
 namespace {
-
-using testing::HasSubstr;
 
 const std::vector<std::string> kKeys{"first", "second"};
 
@@ -19,7 +16,8 @@ Session any_session() {
   return {.id = *rc::gen::arbitrary<SessionId>(),
           .site = *rc::gen::container<std::string>(rc::gen::elementOf(std::string("ab09.-_"))),
           .expires = std::chrono::sys_seconds(std::chrono::seconds(*rc::gen::arbitrary<std::uint32_t>())),
-          .entered = *rc::gen::arbitrary<bool>()};
+          .has_access = *rc::gen::arbitrary<bool>(),
+          .subject = *rc::gen::arbitrary<std::string>()};
 }
 
 RC_GTEST_PROP(SessionTokens, ASessionSurvivesItsUrlOnAnyEdgeThatHasTheKey,
@@ -50,15 +48,6 @@ TEST(SessionTokens, AreGoodForOneChannelAndOneKey) {
   EXPECT_FALSE(SessionTokens(kKeys).read("match2", token));
   EXPECT_FALSE(SessionTokens(kKeys).read("matchn", token.substr(1)));
   EXPECT_FALSE(SessionTokens(std::span(kKeys).last(1)).read("match", token));
-}
-
-TEST(Entry, IsGoodForOneChannelUntilItExpires) {
-  const std::string entry = make_entry("second", "match", WallTime(100s));
-  EXPECT_TRUE(check_entry(kKeys, entry, "match", WallTime(99s)));
-  EXPECT_THAT(check_entry(kKeys, entry, "match", WallTime(100s)).error().message, HasSubstr("expired"));
-  EXPECT_THAT(check_entry(kKeys, entry, "other", WallTime(99s)).error().message, HasSubstr("channel"));
-  EXPECT_FALSE(check_entry(std::span(kKeys).first(1), entry, "match", WallTime(99s)));
-  EXPECT_FALSE(check_entry(kKeys, entry.substr(0, entry.rfind('.') + 1), "match", WallTime(99s)));
 }
 
 TEST(Settings, ABackupUrlMustBeFitForAPlaylist) {

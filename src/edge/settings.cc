@@ -2,10 +2,24 @@
 
 #include <boost/url/parse.hpp>
 
+#include "base/ip.h"
+#include "edge/jws.h"
+#include "edge/web_origins.h"
+
 namespace tidewave::edge {
 
 Result<> Settings::check() const {
+  if (const auto networks = parse_networks(trusted_proxies); !networks)
+    return fail("trusted_proxies: {}", networks.error().message);
+  if (const auto networks = parse_networks(proxy_protocol_from); !networks)
+    return fail("proxy_protocol_from: {}", networks.error().message);
   return check_base_url("backup_url", backup_url);
+}
+
+Result<> ChannelSettings::check() const {
+  if (const auto keys = JwsKey::read_public(entry_public_keys); !keys)
+    return fail("entry_public_keys: {}", keys.error().message);
+  return check_web_origins(web_origins);
 }
 
 Result<> check_base_url(std::string_view setting, std::string_view text) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fleet.h"
 #include "base/result.h"
 #include "base/settings.h"
 
@@ -20,6 +21,8 @@ struct Settings {
   ByteSize cache_memory{std::uint64_t{512} << 20};
   std::string backup_url;
   bool access_log = false;
+  std::string trusted_proxies;
+  std::string proxy_protocol_from;
 
   // What a range cannot say.
   Result<> check() const;
@@ -39,6 +42,12 @@ struct Settings {
         "then list each variant there too, and content steering moves players there during a drain.");
     pending.flag("access_log", access_log,
                  "Logs each viewer's request, without its signature or query. A change needs a restart.");
+    pending.text("trusted_proxies", trusted_proxies,
+                 "The networks of HTTP proxies whose `X-Forwarded-For` is believed, like \"10.0.0.0/24, "
+                 "fd00::/64\". A change needs a restart.");
+    pending.text("proxy_protocol_from", proxy_protocol_from,
+                 "The networks of balancers whose connections begin with a PROXY header, of version 1 or 2. "
+                 "A change needs a restart.");
   }
 };
 
@@ -46,10 +55,27 @@ struct ChannelSettings {
   bool require_entry = false;
   Duration session_lifetime = 24h;
   std::int64_t max_sites = 0;
+  std::string entry_public_keys;
+  bool entry_shared_keys_too = false;
+  std::string entry_audience;
+  std::string web_origins;
+
+  Result<> check() const;
+  bool takes_shared_keys() const { return entry_public_keys.empty() || entry_shared_keys_too; }
 
   void describe(SettingVisitor& pending) {
     pending.flag("require_entry", require_entry,
-                 "Admits only viewers who bring a signed entry, as `tidewave entry` makes.");
+                 "Admits only viewers who bring an access token, as `tidewave entry` makes.");
+    pending.text("entry_public_keys", entry_public_keys,
+                 "Up to 8 P-256 or Ed25519 public keys in PEM. Access tokens must then be signed with one of "
+                 "their private keys, and `secrets/entry.keys` does not count.");
+    pending.flag("entry_shared_keys_too", entry_shared_keys_too,
+                 "Lets `secrets/entry.keys` count beside `entry_public_keys`, while a backend changes over.");
+    pending.text("entry_audience", entry_audience,
+                 "What an access token's `aud` must name. Without it, a token may have no `aud`.");
+    pending.text("web_origins", web_origins,
+                 "The origins of pages that may send cookies or other credentials, like "
+                 "\"https://www.example.net, https://tv.example.net\".");
     pending.duration("session_lifetime", session_lifetime, {1s, 366 * 24h},
                      "How long a session works after its master playlist was served.");
     pending.number("max_sites", max_sites, {0, 10'000},
@@ -61,7 +87,7 @@ struct ChannelSettings {
 // In each list the first key signs, and all verify. There is at least one session key.
 struct Keys {
   std::vector<std::string> session;
-  std::vector<std::string> entry;
+  std::vector<std::string> access;
 };
 
 // All that an edge is configured with, apart from the fleet.
@@ -72,6 +98,7 @@ struct Configuration {
   Keys keys;
   ChannelSettings channel_defaults;
   std::map<std::string, ChannelSettings, std::less<>> channels;
+  std::uint32_t format = kNewestFormat;  // The cluster's.
 
   const ChannelSettings& channel(std::string_view channel_name) const {
     const auto found = channels.find(channel_name);

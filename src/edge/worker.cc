@@ -3,19 +3,14 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/fleet.h"
-#include "edge/entry.h"
 #include "edge/route.h"
 #include "edge/site_watch.h"
+#include "edge/web_origins.h"
 
 namespace tidewave::edge {
 namespace {
 
 constexpr Duration kLongestDelayForVerdicts = 40ms;
-
-std::string_view entry_of(const http::Request& request) {
-  return request.query("entry").value_or(bearer_token(request));
-}
 
 bool same_ceilings(const timeline::State& a, const timeline::State& b) {
   return std::ranges::equal(a.ceilings(), b.ceilings(), [](const auto& one, const auto& other) {
@@ -29,6 +24,7 @@ Worker::Worker(Scheduler& loop, metrics::Registry& registry,
                std::shared_ptr<const Configuration> configuration, Links links)
     : context_(loop, links.sessions, registry, std::move(configuration)),
       tokens_(context_.configuration->keys.session),
+      access_tokens_(context_.configuration),
       masters_(context_, tokens_),
       playlists_(context_),
       objects_(context_, std::move(links.fetch)),
@@ -46,6 +42,8 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
                          .resource = route.resource,
                          .where = {route.event, route.track, route.rewind, std::string(route.channel)},
                          .object = route.object};
+  pending.cors_headers =
+      cors_headers_for(request, context_.configuration->channel(route.channel).web_origins);
 
   if (request.method == http::Method::kOptions) return context_.answer(pending, preflight_reply());
   if (request.method != http::Method::kGet && request.method != http::Method::kHead) {
@@ -62,8 +60,8 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
     case Resource::kPlaylist:
     case Resource::kObject:
     case Resource::kSteering: {
-      const Result<> allowed =
-          route.resource == Resource::kMaster ? check_entry(request, pending) : check_session(route, pending);
+      const Result<> allowed = route.resource == Resource::kMaster ? check_access(request, pending)
+                                                                   : check_session(route, pending);
       return allowed ? dispatch(pending, pending.arrived)
                      : context_.answer(pending, error_reply(403, allowed.error().message));
     }
@@ -72,14 +70,15 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
   }
 }
 
-Result<> Worker::check_entry(const http::Request& request, PendingRequest& pending) const {
+Result<> Worker::check_access(const http::Request& request, PendingRequest& pending) const {
   const Configuration& configuration = *context_.configuration;
   pending.keeps_its_init = keeps_its_init(request.header("User-Agent"));
   if (!configuration.channel(pending.where.channel).require_entry) return {};
-  const Result<> valid = edge::check_entry(configuration.keys.entry, entry_of(request), pending.where.channel,
-                                           context_.loop.wall_time());
-  if (!valid) return fail("this channel needs a signed entry, and {}", valid.error().message);
-  pending.entered = true;
+  Result<std::string> subject =
+      access_tokens_.check(access_token_of(request), pending.where.channel, context_.loop.wall_time());
+  if (!subject) return fail("this channel needs an access token, and {}", subject.error().message);
+  pending.has_access = true;
+  pending.subject = std::move(*subject);
   return {};
 }
 
@@ -88,10 +87,11 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) cons
   if (!session) return fail("this is not a session of this channel: start from master.m3u8");
   if (session->expires <= context_.loop.wall_time())
     return fail("the session has expired: start from master.m3u8");
-  if (!session->entered && context_.configuration->channel(route.channel).require_entry) {
-    return fail("this channel needs a signed entry, and the session began without one");
+  if (!session->has_access && context_.configuration->channel(route.channel).require_entry) {
+    return fail("this channel needs an access token, and the session began without one");
   }
   pending.session = session->id;
+  pending.subject = std::move(session->subject);
   note_tenant(pending);
   pending.where.site = std::move(session->site);
   return {};
@@ -162,6 +162,7 @@ void Worker::apply_actions(const OverloadActions& actions) {
 
 void Worker::reconfigure(std::shared_ptr<const Configuration> configuration) {
   tokens_ = SessionTokens(configuration->keys.session);
+  access_tokens_ = AccessTokens(configuration);
   context_.configuration = std::move(configuration);
 }
 

@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 
+#include "edge/access_token.h"
 #include "edge/master_handler.h"
 #include "edge/object_handler.h"
 #include "edge/playlist_handler.h"
@@ -40,7 +41,7 @@ class Worker final : public http::Handler {
   Scheduler& loop() const { return context_.loop; }
 
  private:
-  Result<> check_entry(const http::Request& request, PendingRequest& pending) const;
+  Result<> check_access(const http::Request& request, PendingRequest& pending) const;
   Result<> check_session(const Route& route, PendingRequest& pending) const;
   http::Response fixed_reply(const http::Request& request, const Route& route, const RequestOptions& options);
   void dispatch(PendingRequest& pending, Instant now);
@@ -50,6 +51,7 @@ class Worker final : public http::Handler {
 
   WorkerContext context_;
   SessionTokens tokens_;
+  AccessTokens access_tokens_;
   MasterHandler masters_;
   PlaylistHandler playlists_;
   ObjectHandler objects_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "edge/delivery.h"
+#include "edge/web_origins.h"
 
 namespace tidewave::edge {
 namespace {
@@ -10,6 +11,14 @@ namespace {
 // Longer than a blocking reload, and short enough that a leaver's place is free within 10 s.
 constexpr std::uint32_t kLeastLingerSeconds = 7;
 constexpr std::uint32_t kMostLingerSeconds = 300;
+
+// "<session> <subject>". A newcomer that is sent away has no session.
+Bytes log_note(const PendingRequest& pending, const http::Response& response) {
+  const bool has_session =
+      pending.session != 0 && (pending.resource != Resource::kMaster || response.status == 200);
+  return Bytes(
+      fmt::format("{} {}", has_session ? fmt::format("{:016x}", pending.session) : "", pending.subject));
+}
 
 }  // namespace
 
@@ -22,6 +31,8 @@ void note_tenant(const PendingRequest& pending) {
 void WorkerContext::answer(PendingRequest& pending, http::Response response) {
   note_wait(pending, std::nullopt);
   if (response.status >= 400) meters.error(response.status);
+  if (!pending.cors_headers.empty()) replace_cors_headers(response, pending.cors_headers);
+  if (configuration->settings.access_log) response.log_note = log_note(pending, response);
   Delivery::count(pending.responder, response);
   pending.responder.send(std::move(response));
 }

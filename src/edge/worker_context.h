@@ -26,8 +26,10 @@ struct PendingRequest {
   timeline::ObjectName object;
   SessionId session = 0;
   RequestOptions options;
+  std::string subject;       // The "sub" of the viewer's access token.
+  std::string cors_headers;  // In place of the usual ones, on a channel with web_origins.
 
-  bool entered = false;         // A newcomer that showed a signed entry.
+  bool has_access = false;      // A newcomer that showed an access token.
   bool keeps_its_init = false;  // A newcomer whose player cannot follow a change of init segment.
   Duration queued{};            // A newcomer's, before it arrived.
   std::optional<Instant> put_off_until;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/text.h"
 #include "config/secrets.h"
 #include "edge/edge.h"
 #include "edge/replies.h"
@@ -38,15 +39,16 @@ constexpr Duration kLongestFarewell = 1s;
 Result<edge::Configuration> read_configuration(const Setup& setup) {
   auto session_keys = config::read_keys(setup.cluster, config::secret::kSessionKeys);
   if (!session_keys) return fail(session_keys.error());
-  auto entry_keys = config::read_keys(setup.cluster, config::secret::kEntryKeys);
-  if (!entry_keys) return fail(entry_keys.error());
+  auto access_keys = config::read_keys(setup.cluster, config::secret::kEntryKeys);
+  if (!access_keys) return fail(access_keys.error());
 
   edge::Configuration configuration{
       .name = setup.self.name,
       .site = setup.self.site,
       .settings = setup.settings<edge::Settings>(),
-      .keys = {std::move(*session_keys), std::move(*entry_keys)},
-      .channel_defaults = config::channel_defaults<edge::ChannelSettings>(setup.cluster)};
+      .keys = {std::move(*session_keys), std::move(*access_keys)},
+      .channel_defaults = config::channel_defaults<edge::ChannelSettings>(setup.cluster),
+      .format = setup.cluster.format};
   configuration.channels =
       config::channel_settings<edge::ChannelSettings, decltype(configuration.channels)>(setup.cluster);
   if (const Result<> valid = configuration.settings.check(); !valid) {
@@ -69,7 +71,11 @@ bool asks_for_master(std::string_view path) {
 }
 
 void log_access(const net::Access& access) {
+  std::string_view subject = access.note;
+  const std::string_view session = take_until(subject, ' ');
   log::info("request", {{"client", access.client.text()},
+                        {"session", session},
+                        {"sub", subject},
                         {"method", http::to_string(access.method)},
                         {"path", edge::without_secrets(access.target)},
                         {"status", access.status},
@@ -215,13 +221,16 @@ class EdgeService final : public Service, public Node {
   // With TLS once that has been loaded.
   Result<> listen(const Setup& setup, std::uint16_t port) {
     if (port == 0) return {};
+    const auto settings = setup.settings<edge::Settings>();
     net::ServerOptions options{.address = setup.listen_address(port),
                                .share_port = listeners_.size() > 1,
                                .tls = tls_,
                                .limits = {.body_size = kLargestBody},
+                               .trusted_proxies = parse_networks(settings.trusted_proxies).value(),
+                               .proxy_protocol_from = parse_networks(settings.proxy_protocol_from).value(),
                                .error_headers = std::string(edge::kCorsHeaders),
                                .is_newcomer = asks_for_master};
-    if (setup.settings<edge::Settings>().access_log) options.on_access = log_access;
+    if (settings.access_log) options.on_access = log_access;
     for (std::size_t index = 0; index < listeners_.size(); ++index) {
       if (Result<> listening = listeners_[index].listen(edge_->worker(index), options); !listening)
         return listening;

@@ -13,17 +13,17 @@ import { ROOT, until } from "./support/process.mjs";
 import { readPlaylist } from "./support/viewer.mjs";
 
 /** The manual's few lines for a web backend, as they stand there. */
-async function documentedEntryMaker() {
+async function documentedTokenMaker() {
   const source =
     (await readFile(join(ROOT, "docs/sessions.md"), "utf8")).match(/```js\n([^]*?)```/)?.[1] ?? "";
-  return (await import(`data:text/javascript,${encodeURIComponent(source)}`)).makeEntry;
+  return (await import(`data:text/javascript,${encodeURIComponent(source)}`)).makeToken;
 }
 
 /**
  * @param {string} key
  * @param {object} claims
  */
-function signedEntry(key, claims, alg = "HS256") {
+function signedToken(key, claims, alg = "HS256") {
   const signed = [{ alg }, claims]
     .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
     .join(".");
@@ -38,7 +38,7 @@ const isRefusingConnections = (url) =>
   );
 
 describe("sessions", { concurrency: true }, () => {
-  test("a paid channel takes standard entries only, and its keys rotate with nobody dropped", async (t) => {
+  test("a paid channel takes standard access tokens only, and its keys rotate with nobody dropped", async (t) => {
     const cluster = await Cluster.start(t, { shields: 1, toml: "[channels.match]\nrequire_entry = true\n" });
     const channel = await RandomChannel.start(cluster, "match", 3, "encrypted");
     const free = await (await RandomChannel.start(cluster, "free")).join();
@@ -48,19 +48,20 @@ describe("sessions", { concurrency: true }, () => {
       "";
     const fromCommand = (await cluster.command("entry", "match", "--edge-url", cluster.edges[0].url)).trim();
     const paid = await channel.join(fromCommand);
-    await listed(`${master}?entry=${(await documentedEntryMaker())(key, "match")}`);
+    await listed(`${master}?entry=${(await documentedTokenMaker())(key, "match")}`);
 
     const exp = Date.now() / 1000 + 600;
     const bad = [
       "",
-      signedEntry("another key", { channel: "match", exp }),
-      signedEntry(key, { channel: "free", exp }),
-      signedEntry(key, { channel: "match" }),
-      signedEntry(key, { channel: "match", exp: 1 }),
-      signedEntry(key, { channel: "match", exp: "never" }),
-      signedEntry(key, { channel: "match", exp, nbf: exp }),
-      signedEntry(key, { channel: "match", exp }, "none"),
-      signedEntry(key, ["match"]),
+      signedToken("another key", { channel: "match", exp }),
+      signedToken(key, { channel: "free", exp }),
+      signedToken(key, { channel: "match" }),
+      signedToken(key, { channel: "match", exp: 1 }),
+      signedToken(key, { channel: "match", exp: "never" }),
+      signedToken(key, { channel: "match", exp, nbf: exp }),
+      signedToken(key, { channel: "match", exp }, "none"),
+      signedToken(key, ["match"]),
+      signedToken(key, { channel: "match", exp, aud: "another service" }),
     ];
     for (const entry of bad) assert.equal((await ask(`${master}?entry=${entry}`)).status, 403, entry);
     const decryptionKey = new URL(

@@ -21,7 +21,7 @@ test("the watch page waits for its channel, plays it, and shows a ceiling come a
     until(`#${id} to match ${text}`, async () => text.test(await page.innerText(`#${id}`)));
 
   await page.goto(`${edge.url}/watch/match`);
-  await shows("state", /needs a valid entry/);
+  await shows("state", /needs a valid access token/);
   await page.goto(`${edge.url}/watch/match?entry=${(await cluster.command("entry", "match")).trim()}`);
   await shows("state", /Waiting for the channel/);
   cluster.workspace.start(await documentedCommand("docs/encoders.md", "ffmpeg, MPEG-TS"), {

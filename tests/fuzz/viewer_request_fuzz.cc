@@ -1,10 +1,10 @@
-// All that an edge reads from a viewer: the URL, the session token, the entry and the headers.
+// All that an edge reads from a viewer: the URL, the session token, the access token and the headers.
 // The input is a request target, then a header a line.
 #include <cassert>
 #include <vector>
 
 #include "base/text.h"
-#include "edge/entry.h"
+#include "edge/access_token.h"
 #include "edge/replies.h"
 #include "edge/route.h"
 #include "edge/session.h"
@@ -18,7 +18,13 @@ void check_tokens(const http::Request& request) {
   static const Signer signer(keys, "session");
   const Route route = parse_route(request.path());
   assert(!tokens.read(route.channel, route.token));
-  assert(!check_entry(keys, request.query("entry").value_or(""), route.channel, {}));
+  static const AccessTokens access(std::make_shared<Configuration>(Configuration{.keys = {.access = keys}}));
+  assert(!access.check(access_token_of(request), route.channel, {}));
+  const std::string text =
+      to_base64url(request.header("jose")) + '.' + to_base64url(request.header("claims"));
+  const auto subject =
+      access.check(text + '.' + to_base64url(JwsKey::shared("first").sign(text)), "match", {});
+  assert(!subject || subject->size() <= AccessClaims::kLongestSubject);
   assert(without_secrets(request.target).size() <= request.path().size());
 
   // A fuzzer cannot sign, so this takes its text past the signature check.

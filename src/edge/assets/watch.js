@@ -11,7 +11,7 @@ const channel = location.pathname.split("/").pop() ?? "";
 
 /** Why the master playlist was not given, by status. */
 const REFUSALS = new Map([
-  [403, "This channel needs a valid entry"],
+  [403, "This channel needs a valid access token"],
   [404, "Waiting for the channel to go on the air"],
   [503, "The edge is full; trying again shortly"],
 ]);

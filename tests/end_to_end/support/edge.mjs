@@ -49,6 +49,14 @@ export async function editAndReload(cluster, file, change) {
   await cluster.command("reload");
 }
 
+/**
+ * @param {import("./cluster.mjs").Node} edge
+ * @returns {{client: string, session: string, sub: string, path: string}[]}
+ */
+export function accessLog(edge) {
+  return (edge.log.match(/^\{.*"message":"request".*\}$/gm) ?? []).map((line) => JSON.parse(line));
+}
+
 /** A channel with one rendition. */
 export class RandomChannel {
   /** @type {Buffer[]} */

@@ -1,0 +1,78 @@
+// tidewave entry: makes an access token for a paid channel, as a web backend would.
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "cli/commands.h"
+#include "config/files.h"
+#include "config/secrets.h"
+#include "config/settings.h"
+#include "edge/access_token.h"
+#include "timeline/names.h"
+
+namespace tidewave::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path config;
+  std::string channel;
+  std::int64_t seconds = 600;
+  std::string edge_url;
+  std::filesystem::path private_key;
+  std::string subject;
+};
+
+edge::JwsKey signing_key(const Options& options, const config::Cluster& cluster,
+                         const edge::ChannelSettings& settings) {
+  if (options.private_key.empty()) {
+    if (!settings.takes_shared_keys()) give_up({"this channel has entry_public_keys: give --private-key"});
+    return edge::JwsKey::shared(check(config::read_secret(cluster, config::secret::kEntryKeys)));
+  }
+  const auto key = edge::JwsKey::read_private(check(config::read_file(options.private_key)));
+  if (!key) give_up({fmt::format("{}: {}", options.private_key.string(), key.error().message)});
+  return *key;
+}
+
+void print_token(const Options& options) {
+  if (!timeline::is_channel_name(options.channel)) {
+    give_up({"a channel's name is 1 to 64 letters, digits, '-', '_' and '.'"});
+  }
+  if (options.subject.size() > edge::AccessClaims::kLongestSubject)
+    give_up({fmt::format("--subject may have {} bytes at most", edge::AccessClaims::kLongestSubject)});
+  const config::Cluster cluster = check(config::load(options.config));
+  const auto settings =
+      config::channel_settings<edge::ChannelSettings>(cluster)
+          .try_emplace(options.channel, config::channel_defaults<edge::ChannelSettings>(cluster))
+          .first->second;
+  const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  const std::string token = edge::make_access_token(
+      signing_key(options, cluster, settings), {options.channel, now + std::chrono::seconds(options.seconds),
+                                                settings.entry_audience, options.subject});
+  std::string_view edge_url = options.edge_url;
+  if (edge_url.ends_with('/')) edge_url.remove_suffix(1);
+  if (edge_url.empty()) {
+    fmt::print("{}\n", token);
+  } else {
+    fmt::print("{}/live/{}/master.m3u8?entry={}\n", edge_url, options.channel, token);
+  }
+}
+
+void add_commands(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand("entry", "Print an access token for a paid channel");
+  add_config_option(*command, options->config);
+  command->add_option("channel", options->channel, "The channel")->required();
+  command->add_option("--seconds", options->seconds, "For how long the token can start a session")
+      ->check(CLI::Range(1, 366 * 24 * 3600))
+      ->capture_default_str();
+  command->add_option("--edge-url", options->edge_url, "Print the master playlist's whole URL on this edge");
+  command->add_option("--private-key", options->private_key,
+                      "Sign with this P-256 or Ed25519 key in PEM, instead of secrets/entry.keys");
+  command->add_option("--subject", options->subject, "Who the viewer is, for the access log");
+  command->callback([options] { print_token(*options); });
+}
+
+const Registration kRegistration{Section::kOperate, add_commands};
+
+}  // namespace
+}  // namespace tidewave::cli

@@ -1,0 +1,136 @@
+// Access tokens signed with private keys by another implementation, the access log, and pages that send credentials.
+import assert from "node:assert/strict";
+import { generateKeyPairSync, sign } from "node:crypto";
+import { writeFile } from "node:fs/promises";
+import { test } from "node:test";
+
+import { openPage } from "./support/browser.mjs";
+import { Cluster } from "./support/cluster.mjs";
+import { RandomChannel, accessLog, ask, editAndReload } from "./support/edge.mjs";
+import { until } from "./support/process.mjs";
+
+const pairs = {
+  ES256: generateKeyPairSync("ec", { namedCurve: "P-256" }),
+  EdDSA: generateKeyPairSync("ed25519"),
+};
+
+/**
+ * @param {"ES256" | "EdDSA"} alg
+ * @param {object} [claims]
+ * @param {object} [header]
+ */
+function token(alg, claims, header, key = pairs[alg].privateKey) {
+  const usual = { channel: "match", exp: Date.now() / 1000 + 600, aud: "live" };
+  const text = [
+    { alg, ...header },
+    { ...usual, ...claims },
+  ]
+    .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
+    .join(".");
+  const signature = sign(alg === "ES256" ? "sha256" : null, Buffer.from(text), {
+    key,
+    dsaEncoding: "ieee-p1363",
+  });
+  return `${text}.${signature.toString("base64url")}`;
+}
+
+test("a channel with public keys takes only tokens that no edge could make, and logs whose they are", async (t) => {
+  const cluster = await Cluster.start(t, {
+    shields: 1,
+    toml: '[channels.match]\nrequire_entry = true\nentry_audience = "live"\n',
+  });
+  const [edge] = cluster.edges;
+  const shared = (await cluster.command("entry", "match")).trim();
+  const pem = Object.values(pairs).map(({ publicKey }) => publicKey.export({ type: "spki", format: "pem" }));
+  await editAndReload(
+    cluster,
+    "cluster.toml",
+    (text) =>
+      `${text.replace("loops = 1", "loops = 1\naccess_log = true")}entry_shared_keys_too = true\n` +
+      `entry_public_keys = """\n${pem.join("\n").replaceAll("\n", "\r\n  ")}"""\n`,
+  );
+  await edge.restart();
+  const channel = await RandomChannel.start(cluster);
+  const url = (/** @type {string} */ entry) => `${cluster.masterUrl("match")}?entry=${entry}`;
+  await channel.join(url(shared));
+  await editAndReload(cluster, "cluster.toml", (text) => text.replace("entry_shared_keys_too = true\n", ""));
+  await assert.rejects(cluster.command("entry", "match"), /give --private-key/);
+
+  const good = [
+    token("ES256"),
+    token("EdDSA", { aud: ["other", "live"], sub: 7 }),
+    token("EdDSA", {}, { alg: "Ed25519", kid: "any" }),
+    ...["JWT", "jwt", "at+jwt", "application/at+JWT", "JOSE"].map((typ) => token("ES256", {}, { typ })),
+  ];
+  for (const { privateKey } of Object.values(pairs)) {
+    const file = cluster.workspace.path("private.pem");
+    await writeFile(file, privateKey.export({ type: "pkcs8", format: "pem" }));
+    good.push((await cluster.command("entry", "match", "--private-key", file)).trim());
+  }
+  for (const entry of good) assert.equal((await ask(url(entry))).status, 200, entry);
+
+  /** @type {[string, RegExp][]} */
+  const bad = [
+    [shared, /not signed with a key/],
+    [token("EdDSA", {}, {}, generateKeyPairSync("ed25519").privateKey), /not signed with a key/],
+    [token("ES256", {}, { alg: "EdDSA" }), /not signed with a key/],
+    [token("ES256").replace(/[^.]+$/, "A".repeat(86)), /not signed with a key/],
+    [token("ES256", { aud: "other" }), /aud/],
+    [token("ES256", { aud: undefined }), /aud/],
+    [token("ES256", {}, { crit: ["b64"], b64: true }), /crit/],
+    [token("ES256", {}, { typ: "dpop+jwt" }), /typ/],
+    [token("ES256", { sub: "a".repeat(256) }), /sub/],
+  ];
+  for (const [entry, reason] of bad) {
+    const { status, text } = await ask(url(entry));
+    assert.equal(status, 403, entry);
+    assert.match(text, reason);
+  }
+
+  const sub = 'zoë "7"\n~/';
+  await channel.join(url(token("ES256", { sub }))).then(({ segment }) => ask(segment));
+  const lines = await until("the segment's line", () => {
+    const hers = accessLog(edge).filter((line) => line.sub === sub);
+    return hers.at(-1)?.path.endsWith(".ts") && hers;
+  });
+  assert.equal(lines[0].path, "/live/match/master.m3u8");
+  assert.match(lines[0].session, /^[0-9a-f]{16}$/);
+  assert.deepEqual([...new Set(lines.map((line) => line.session))], [lines[0].session]);
+});
+
+test("a page may send credentials only from a listed origin", async (t) => {
+  const [cluster, listedPage, otherPage] = await Promise.all([
+    Cluster.start(t, { shields: 1 }),
+    openPage(t),
+    openPage(t),
+  ]);
+  const origin = new URL(listedPage.url()).origin;
+  await editAndReload(
+    cluster,
+    "cluster.toml",
+    (text) => `${text}[channels.match]\nweb_origins = "${origin}"\n`,
+  );
+  const { playlist, segment } = await (await RandomChannel.start(cluster)).join();
+  const urls = [cluster.masterUrl("match"), playlist, segment, playlist.replace("/s/", "/s/0")];
+
+  /**
+   * @param {import("playwright-core").Page} page
+   * @param {RequestCredentials} credentials
+   */
+  const statuses = (page, credentials) =>
+    page.evaluate(
+      ({ urls, credentials }) =>
+        Promise.all(
+          urls.map((url) =>
+            fetch(url, { credentials, headers: { "CMCD-Request": "bl=4000" } }).then(
+              ({ status }) => status,
+              () => 0,
+            ),
+          ),
+        ),
+      { urls, credentials },
+    );
+  assert.deepEqual(await statuses(listedPage, "include"), [200, 200, 200, 403]);
+  assert.deepEqual(await statuses(otherPage, "include"), [0, 0, 0, 0]);
+  assert.deepEqual(await statuses(otherPage, "omit"), [200, 200, 200, 403]);
+});

@@ -1,0 +1,69 @@
+// An edge behind nginx and HAProxy. Viewers come from 127.0.0.7, and the proxies from 127.0.0.2 and 127.0.0.3.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:net";
+import { test } from "node:test";
+
+import { Cluster } from "./support/cluster.mjs";
+import { RandomChannel, accessLog, ask } from "./support/edge.mjs";
+import { until } from "./support/process.mjs";
+
+async function freePort() {
+  const server = createServer();
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  await once(server.close(), "close");
+  return port;
+}
+
+test("the client's address comes through trusted proxies, and cannot be forged", async (t) => {
+  const settings =
+    'access_log = true\ntrusted_proxies = "127.0.0.2"\nproxy_protocol_from = "127.0.0.3/32, fd00::/8"';
+  const cluster = await Cluster.start(t, {
+    shields: 1,
+    init: ["--tls"],
+    prepare: async ({ config }) =>
+      writeFile(config, (await readFile(config, "utf8")).replace("loops = 1", `loops = 1\n${settings}`)),
+  });
+  const { workspace } = cluster;
+  const [edge] = cluster.edges;
+  const { segment, bytes } = await (await RandomChannel.start(cluster)).join();
+  const [plain, secure] = [edge.url, `${edge.entry.tls_url}`].map((url) => new URL(url).host);
+  const [nginx, v1, v2] = await Promise.all([freePort(), freePort(), freePort()]);
+
+  const folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((use) => `${use}_temp_path tmp;`);
+  await writeFile(
+    workspace.path("nginx.conf"),
+    `daemon off; master_process off; pid nginx.pid; events {}
+     http { access_log off; proxy_buffering off; ${folders.join(" ")}
+       upstream edge { server ${plain}; keepalive 4; }
+       server { listen 127.0.0.1:${nginx};
+         location / { proxy_pass http://edge; proxy_bind 127.0.0.2; proxy_http_version 1.1;
+           proxy_set_header Connection ""; proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for; } } }\n`,
+  );
+  await writeFile(
+    workspace.path("haproxy.cfg"),
+    `global\n maxconn 100\n nbthread 1\ndefaults\n mode tcp\n timeout connect 9s\n timeout client 9s\n timeout server 9s
+     listen v1\n bind 127.0.0.1:${v1}\n server edge ${plain} source 127.0.0.3 send-proxy check
+     listen v2\n bind 127.0.0.1:${v2}\n server edge ${secure} source 127.0.0.3 send-proxy-v2 proxy-v2-options crc32c\n`,
+  );
+  workspace.start(["/usr/sbin/nginx", "-e", "stderr", "-p", workspace.path(""), "-c", "nginx.conf"]);
+  workspace.start(["/usr/sbin/haproxy", "-db", "-f", workspace.path("haproxy.cfg")]);
+
+  const options = {
+    localAddress: "127.0.0.7",
+    rejectUnauthorized: false,
+    headers: { "X-Forwarded-For": "192.0.2.66" },
+  };
+  const doors = [edge.url, `http://127.0.0.1:${nginx}`, `http://127.0.0.1:${v1}`, `https://127.0.0.1:${v2}`];
+  for (const door of doors) {
+    const master = await until(door, () => ask(`${door}/live/match/master.m3u8`, options));
+    assert.equal(master.status, 200, door);
+    assert.deepEqual((await ask(segment.replace(edge.url, door), options)).body, bytes);
+  }
+  const clients = () => accessLog(edge).flatMap(({ client }) => (client === "127.0.0.1" ? [] : client));
+  await until("the access log", () => clients().length >= 2 * doors.length);
+  assert.deepEqual(clients(), Array(2 * doors.length).fill("127.0.0.7"));
+  assert.equal(await edge.metric("tidewave_edge_malformed_requests_total"), 0);
+});
