@@ -67,6 +67,22 @@ struct Tenant {
   bool shares = false;  // With somebody else, as behind a proxy.
 };
 
+// Whatever a handler remembers of one connection.
+class ConnectionState {
+ public:
+  virtual ~ConnectionState() = default;
+};
+
+// The kernel's view of a connection. The totals are since it opened.
+struct SocketCounters {
+  bool is_closed = false;
+  std::uint64_t acknowledged = 0;  // Bytes.
+  std::uint64_t backlog = 0;       // Bytes of replies that are not, in the process or the kernel.
+  Duration sending{};              // With bytes in the kernel that were not acknowledged.
+  Duration held_by_receiver{};     // The part of that in which the client's window was full.
+  Duration input_age{};            // Since the client's last bytes reached this machine.
+};
+
 // Where replies go: a connection, or the simulator's stand-in for one.
 class ReplySink {
  public:
@@ -77,12 +93,16 @@ class ReplySink {
   virtual std::size_t undelivered() const { return 0; }
   // How long ago the client's last bytes reached this machine. Costs a system call.
   virtual Duration input_age() const { return {}; }
+  // Costs a system call.
+  virtual SocketCounters socket_counters() const { return {}; }
   // Lets the connection send only this many more bytes, until the next call. No value lifts the limit.
   virtual void limit_output(std::optional<std::size_t> /*bytes*/) {}
 
   // The handler's own note about this connection. Starts as zero.
   std::uint64_t note = 0;
   Tenant tenant;
+  std::unique_ptr<ConnectionState> state;
+  bool favoured = false;  // When the server must close connections, it spares this one while it keeps pace.
 };
 
 // The right to answer one request, at once or later, on the loop that received it.
@@ -99,6 +119,9 @@ class Responder {
   void limit_output(std::optional<std::size_t> bytes) const { sink_->limit_output(bytes); }
   std::uint64_t& connection_note() const { return sink_->note; }
   Tenant& tenant() const { return sink_->tenant; }
+  SocketCounters socket_counters() const { return sink_->socket_counters(); }
+  std::unique_ptr<ConnectionState>& connection_state() const { return sink_->state; }
+  void favour_connection() const { sink_->favoured = true; }
 
  private:
   std::shared_ptr<ReplySink> sink_;
@@ -116,6 +139,8 @@ class Handler {
   virtual void handle(const Request& request, Responder responder) = 0;
   // A connection that was given a tenant has closed.
   virtual void on_vacated(const Tenant& /*tenant*/) {}
+  // A connection that was given a state has closed.
+  virtual void on_closed(ConnectionState& /*state*/) {}
 };
 
 }  // namespace tidewave::http

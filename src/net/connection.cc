@@ -29,7 +29,8 @@ Connection::Connection(Owner& owner, Service& service, Socket socket, const IpAd
       service_(service),
       socket_(std::move(socket)),
       peer_(peer),
-      awaits_proxy_header_(service.options.proxy_protocol_from.contains(peer)) {
+      awaits_proxy_header_(service.options.proxy_protocol_from.contains(peer)),
+      unsent_is_limited_(service.options.limits.unsent_in_kernel != 0) {
   if (service.options.tls) {
     stream_ = make_tls_stream(*service.options.tls, service.stats);
   } else {
@@ -72,6 +73,12 @@ void Connection::wake() {
 void Connection::limit_output(std::optional<std::size_t> bytes) {
   output_limit_ = bytes;
   if (bytes != 0) wake();
+}
+
+http::SocketCounters Connection::socket_counters() const {
+  http::SocketCounters counters = socket_.counters();
+  counters.backlog += unsent();
+  return counters;
 }
 
 void Connection::wind_down(Unanswered unanswered) {
@@ -144,6 +151,7 @@ bool Connection::write() {
   if (before == 0 || !(writable_ || output_ended_)) return false;
 
   if (!output_ended_) {
+    if (unsent_is_limited_ && blocked_) trust_quick_reader();
     const Stream::Sent sent = output_limit_ ? send_within_limit(queue) : stream_->send(socket_, queue);
     service_.stats.bytes_sent += queued - queue.size();
     sent_since_ += static_cast<std::int64_t>(queued - queue.size());
@@ -154,6 +162,16 @@ bool Connection::write() {
   // Requests that came whole are still delivered when their replies have nowhere to go.
   if (output_ended_) queue.consume(queue.size());
   return unsent() < before;
+}
+
+// Small writes cost more, so the limit is lifted once the client has taken it several times over in a second.
+void Connection::trust_quick_reader() {
+  const http::SocketCounters counters = socket_.counters();
+  const double seconds = std::max(1.0, to_seconds(counters.sending));
+  const auto enough = static_cast<double>(4 * service_.options.limits.unsent_in_kernel);
+  if (static_cast<double>(counters.acknowledged) < enough * seconds) return;
+  socket_.limit_unsent(0);
+  unsent_is_limited_ = false;
 }
 
 Stream::Sent Connection::send_within_limit(SendQueue& queue) {
@@ -234,8 +252,8 @@ bool Connection::is_over_its_limit(const Footprint& footprint) const {
 }
 
 bool Connection::is_playing(const Footprint& footprint) const {
-  return protocol_ && protocol_->tenant.id != 0 && footprint.requests <= kPlayerRequestMemory &&
-         lagging_for_ < kLagOfStall;
+  return protocol_ && (protocol_->favoured || protocol_->tenant.id != 0) &&
+         footprint.requests <= kPlayerRequestMemory && lagging_for_ < kLagOfStall;
 }
 
 // A useful pace would deliver what it holds within `send_silence`. The kernel is asked only about a

@@ -59,6 +59,7 @@ class Connection final : private Protocol::Carrier {
  private:
   void wake() override;
   Duration input_age() const override { return socket_.input_age(); }
+  http::SocketCounters socket_counters() const override;
   void limit_output(std::optional<std::size_t> bytes) override;
   const IpAddress& peer() const override { return peer_; }
 
@@ -66,6 +67,7 @@ class Connection final : private Protocol::Carrier {
   bool read();
   bool offer_held_input();
   bool write();
+  void trust_quick_reader();
   Stream::Sent send_within_limit(SendQueue& queue);
 
   std::size_t offer(std::string_view input);
@@ -92,6 +94,7 @@ class Connection final : private Protocol::Carrier {
   std::size_t last_undelivered_ = SIZE_MAX;
   Phase phase_ = Phase::kHead;
   bool awaits_proxy_header_;
+  bool unsent_is_limited_;
   bool readable_ = false;
   bool writable_ = true;
   bool blocked_ = false;  // The last write filled the socket.

@@ -35,12 +35,6 @@ constexpr double kCrowded = 0.9;
 
 std::atomic<std::size_t> connections_in_process{0};
 
-double connections_allowed() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return static_cast<double>(limit.rlim_cur - std::min<rlim_t>(limit.rlim_cur / 4, 1000));
-}
-
 class EpollServer final : public Server, private Connection::Owner {
  public:
   EpollServer(Loop& loop, http::Handler& handler, ServerOptions options, int epoll)
@@ -71,6 +65,7 @@ class EpollServer final : public Server, private Connection::Owner {
     if (!watch(EPOLL_CTL_ADD, *socket, nullptr))
       return fail("the kernel has no room to watch another socket");
     listener_ = std::move(*socket);
+    listener_.limit_unsent(service_.options.limits.unsent_in_kernel);
     short_queue_.reset();
     service_.options.address.port = listener_.local_port();
     return {};
@@ -136,6 +131,8 @@ class EpollServer final : public Server, private Connection::Owner {
     } else if (!backlog_since_) {
       backlog_since_ = loop_.now();
     }
+    const bool is_connecting = may_accept_ || !handshakes_.empty() || !newcomers_.empty();
+    const Instant served = is_connecting ? loop_.now() : Instant();
     bool more_to_accept = meet_crowd();
     if (!handshakes_.empty()) {
       advance_first(handshakes_);
@@ -146,6 +143,7 @@ class EpollServer final : public Server, private Connection::Owner {
       } while (has_spare_time && !newcomers_.empty() && loop_.now() < end);
       more_to_accept = may_accept_;  // Those who were sent away have left descriptors.
     }
+    if (is_connecting) service_.stats.connecting += loop_.now() - served;
     if (memory_.must_shed()) shed();
     round_due_ = false;
     if (more_to_accept || !ready_.empty() || !handshakes_.empty() || !newcomers_.empty()) {
@@ -381,6 +379,12 @@ Result<std::unique_ptr<Server>> Server::listen(Loop& loop, http::Handler& handle
   std::unique_ptr<Server> server = std::make_unique<EpollServer>(loop, handler, std::move(options), epoll);
   if (const Result<> opened = server->reopen_port(); !opened) return fail(opened.error());
   return server;
+}
+
+double connections_allowed() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return static_cast<double>(limit.rlim_cur - std::min<rlim_t>(limit.rlim_cur / 4, 1000));
 }
 
 double descriptor_use() {

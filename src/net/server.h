@@ -21,6 +21,8 @@ struct ServerLimits {
   std::size_t streams = 100;         // Open requests on one HTTP/2 connection.
   // For all the requests of one connection, beside the room that `body_size` needs.
   std::size_t request_memory = 512 << 10;
+  // What the kernel may hold unsent for a client that has not shown itself a quick reader. Zero: no limit.
+  std::size_t unsent_in_kernel = 0;
 
   Duration head_time = 10s;     // For a TLS handshake, and for a whole head.
   Duration body_silence = 60s;  // Between two pieces of a body.
@@ -73,6 +75,7 @@ struct ServerStats {
   std::uint64_t handshakes = 0;
   std::uint64_t handshakes_resumed = 0;
   std::uint64_t handshakes_failed = 0;
+  Duration connecting{};  // Spent on accepting, on handshakes, and on newcomers' first requests.
 };
 
 // What becomes of requests that the handler still holds.
@@ -99,5 +102,6 @@ class Server {
 // quarter of the limit, 1,000 at most, is kept for files and outgoing calls. From 0.9 quiet connections are
 // closed early, and at 1 new ones wait in the kernel. Safe on any thread.
 double descriptor_use();
+double connections_allowed();
 
 }  // namespace tidewave::net

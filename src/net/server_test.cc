@@ -247,6 +247,20 @@ TEST_F(ServerTest, AHandlerCanRationAReplyAndSeeWhatIsLeft) {
   EXPECT_GE(responder.input_age(), 30ms);
   responder.limit_output(std::nullopt);
   EXPECT_TRUE(client.reply().body.view() == random_bytes(100'000));
+  EXPECT_TRUE(eventually([&] { return responder.socket_counters().acknowledged > 100'000; }));
+}
+
+TEST_F(ServerTest, AClientThatDoesNotReadHoldsLittleInTheKernelAndIsSeenToHoldItsReplyBack) {
+  options.limits.unsent_in_kernel = 128 << 10;
+  start();
+  RawClient client(loop, server->port());
+  client.send(get("/hold"));
+  ASSERT_TRUE(eventually([&] { return !handler.held.empty(); }));
+  const http::Responder& responder = handler.held[0];
+  responder.send({.body = Bytes(random_bytes(4'000'000))});
+  ASSERT_TRUE(eventually([&] { return responder.socket_counters().held_by_receiver > 200ms; }));
+  EXPECT_LT(server->stats().bytes_sent - responder.socket_counters().acknowledged, 256 << 10);
+  EXPECT_TRUE(client.reply().body.view() == random_bytes(4'000'000));
 }
 
 TEST_F(ServerTest, AClosedPortFinishesItsRequestsAndCanReopen) {

@@ -2,9 +2,9 @@
 
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -134,6 +134,20 @@ std::size_t Socket::undelivered() const {
 
 Duration Socket::input_age() const {
   return std::chrono::milliseconds(tcp_info_of(descriptor_).tcpi_last_data_recv);
+}
+
+http::SocketCounters Socket::counters() const {
+  const tcp_info info = tcp_info_of(descriptor_);
+  const bool is_idle = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
+  return {.acknowledged = info.tcpi_bytes_acked,
+          .backlog = is_idle ? 0 : undelivered(),
+          .sending = Duration(info.tcpi_busy_time),
+          .held_by_receiver = Duration(info.tcpi_rwnd_limited),
+          .input_age = std::chrono::milliseconds(info.tcpi_last_data_recv)};
+}
+
+void Socket::limit_unsent(std::size_t bytes) const {
+  set_option(descriptor_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
 }
 
 std::size_t Socket::kernel_memory() const {

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/fleet.h"
+#include "base/http.h"
 #include "base/ip.h"
 #include "base/result.h"
 
@@ -59,6 +60,10 @@ class Socket {
   std::size_t kernel_memory() const;
   // Since data last came from the client.
   Duration input_age() const;
+  http::SocketCounters counters() const;
+  // Makes the kernel take no more while it holds so many bytes that it cannot send yet. Zero lifts the limit.
+  // Connections inherit it from their listener.
+  void limit_unsent(std::size_t bytes) const;
   // About how many bytes the kernel would take now.
   std::size_t room() const;
 
