@@ -40,8 +40,9 @@ void choose_cores(Options& options) {
     for (; cores.size() < count && !free.empty(); free.pop_back()) cores.push_back(free.back());
     if (cores.empty()) cores = otherwise;
   };
+  // The last core often takes the disk's interrupts, which the edge would be charged.
+  if (roomy && free.size() > 2) fill(options.tree_cores, 1, {});
   fill(options.edge_cores, 1, allowed_cores());
-  if (roomy && free.size() > 1) fill(options.tree_cores, 1, {});
   if (uses_path(options) && free.size() > 1)
     fill(path, std::min(kPathCoresPerEdgeCore * options.edge_cores.size(), free.size() / 2), {});
   fill(load, kLoadCoresPerEdgeCore * options.edge_cores.size(), options.edge_cores);
