@@ -1,28 +1,30 @@
 // Times ingest, start-up and repair on three real origins, whose disks are under $TMPDIR, and an edge's playlist
 // of the whole window. That needs h2load, from nghttp2-client.
 //
-//   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20]
+//   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20] [--unnamed]
 //
 // The first channel has segments of `scale` times the full size, and the others of a hundredth. Every channel
 // first gets `window` segments of each rendition as fast as they are taken. Then all publish at the same
-// instant every 2 s, which is the worst case.
-import { randomBytes } from "node:crypto";
+// instant every 2 s, which is the worst case. A further channel, which publishes ten times a second, shows what it
+// suffers from the others: while a shield restarts, and while four of them list 24 hours in each playlist.
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
-import { Agent, request } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
+import { Worker } from "node:worker_threads";
 
 import { Cluster } from "../tests/end_to_end/support/cluster.mjs";
 import { Workspace, until } from "../tests/end_to_end/support/process.mjs";
+import { LADDER, Publisher } from "./publisher.mjs";
 
-const LADDER = [0.4, 0.8, 1.6, 3, 5, 8];
-const LISTED = 6;
+const SEGMENTS_IN_A_DAY = 43_200;
 const CHANNELS_FILLED_AT_ONCE = 51;
 
 const text = /** @type {const} */ ({ type: "string" });
-const { values } = parseArgs({ options: { channels: text, window: text, scale: text, seconds: text } });
+const options = { channels: text, window: text, scale: text, seconds: text };
+const { values } = parseArgs({ options: { ...options, unnamed: { type: "boolean" } } });
 const channels = [...Array(Number(values.channels ?? 51)).keys()];
 const window = Number(values.window ?? 300);
 const scale = Number(values.scale ?? 1);
@@ -33,52 +35,24 @@ const cluster = await Cluster.create(workspace, { shields: 1, edges: 1 });
 const windows = `[channels]\nrewind_window = "${2 * window}s"\nretention = "${2 * window}s"\n`;
 writeFileSync(cluster.config, readFileSync(cluster.config, "utf8").replace("[channels]\n", windows));
 const { origins } = cluster;
-const agent = new Agent({ keepAlive: true, maxFreeSockets: 10_000 });
-const noise = randomBytes(2_000_000);
-
-/**
- * Cheaper than fetch(), which would be the bottleneck.
- * @param {string} url
- * @param {Buffer | string} [body]
- * @returns {Promise<string>}
- */
-function call(url, body) {
-  const headers = { authorization: `Bearer ${cluster.token}` };
-  return new Promise((resolve, reject) => {
-    const outgoing = request(url, { agent, headers, method: body ? "PUT" : "GET" }, (reply) => {
-      let answer = "";
-      reply.on("data", (part) => (answer += part));
-      reply.on("end", () => (Number(reply.statusCode) < 300 ? resolve(answer) : reject(new Error(answer))));
-    });
-    outgoing.on("error", reject).end(body);
-  });
-}
-
-/**
- * Gives the milliseconds that the segment and its playlist took.
- * @param {number} channel
- * @param {number} rung
- * @param {number} number
- */
-async function publish(channel, rung, number) {
-  const base = `${origins[0].url}/ingest/c${channel}`;
-  const size = LADDER[rung] * 250_000 * (channel === 0 ? scale : 0.01);
-  const segment = Buffer.concat([Buffer.from(`${channel}/${rung}/${number} `), noise], size);
-  const first = Math.max(0, number + 1 - LISTED);
-  let playlist = `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:${first}\n`;
-  for (let listed = first; listed <= number; listed++) playlist += `#EXTINF:2,\n${rung}-${listed}.ts\n`;
-  const begun = performance.now();
-  await call(`${base}/${rung}-${number}.ts`, segment);
-  await call(`${base}/${rung}.m3u8`, playlist);
-  return performance.now() - begun;
-}
+const publisher = new Publisher({
+  url: origins[0].url,
+  token: cluster.token,
+  run: values.unnamed ? "" : "@main.1",
+});
+const call = publisher.call.bind(publisher);
+let next = window;
 
 /**
  * @param {number[]} some Channels.
  * @param {number} number
  */
 const publishRound = (some, number) =>
-  Promise.all(some.flatMap((channel) => LADDER.map((_, rung) => publish(channel, rung, number))));
+  Promise.all(
+    some.flatMap((channel) =>
+      LADDER.map((_, rung) => publisher.publish(`c${channel}`, rung, number, channel === 0 ? { scale } : {})),
+    ),
+  );
 
 /** @param {number} begun */
 const secondsSince = (begun) => (performance.now() - begun) / 1000;
@@ -100,11 +74,7 @@ function cpuSeconds(nodes = origins) {
 }
 
 async function fillWindow() {
-  const master = LADDER.map((rate, rung) => `#EXT-X-STREAM-INF:BANDWIDTH=${rate * 1e6}\n${rung}.m3u8\n`).join(
-    "",
-  );
-  for (const channel of channels)
-    await call(`${origins[0].url}/ingest/c${channel}/master.m3u8`, `#EXTM3U\n${master}`);
+  for (const channel of channels) await publisher.master(`c${channel}`);
   const begun = performance.now();
   for (let number = 0; number < window; number++) {
     for (let at = 0; at < channels.length; at += CHANNELS_FILLED_AT_ONCE) {
@@ -119,7 +89,7 @@ async function timeIngest() {
   const begun = performance.now();
   const delays = [];
   for (let round = 0; round < rounds; round++) {
-    const [times] = await Promise.all([publishRound(channels, window + round), sleep(2000)]);
+    const [times] = await Promise.all([publishRound(channels, next++), sleep(2000)]);
     delays.push(...times);
   }
   delays.sort((a, b) => a - b);
@@ -134,6 +104,43 @@ async function timeIngest() {
   show("campaigns", await cluster.metric("tidewave_origin_campaigns_total"));
 }
 
+/**
+ * Shows the publish times of a channel of that name, while `disturb` runs every 2 s.
+ * @param {string} name
+ * @param {(round: number) => Promise<unknown>} disturb
+ */
+async function timeBeside(name, disturb) {
+  const worker = new Worker(new URL("publisher.mjs", import.meta.url), {
+    workerData: { target: publisher.target, channel: name },
+  });
+  for (let round = 0; round < rounds; round++) await Promise.all([disturb(round), sleep(2000)]);
+  worker.postMessage("stop");
+  /** @type {number[]} */
+  const delays = (await once(worker, "message"))[0].sort((a, b) => a - b);
+  show(`beside_${name}_ms_p50`, delays[delays.length >> 1]);
+  show(`beside_${name}_ms_max`, delays[delays.length - 1]);
+}
+
+async function timeIsolation() {
+  await timeBeside("channels", () => publishRound(channels, next++));
+
+  const restartShield = () => cluster.shields[0].restart().then(() => cluster.shields[0].kill());
+  await timeBeside("shield_restarts", (round) =>
+    Promise.all([publishRound(channels, next++), round % 2 === 1 && restartShield()]),
+  );
+
+  const long = [0, 1, 2, 3].map((index) => `day${index}`);
+  await Promise.all(long.map((channel) => publisher.master(channel)));
+  const shape = { listed: SEGMENTS_IN_A_DAY };
+  await timeBeside("long_playlists", (round) =>
+    Promise.all(
+      long.flatMap((channel) =>
+        LADDER.map((_, rung) => publisher.publish(channel, rung, SEGMENTS_IN_A_DAY + round, shape)),
+      ),
+    ),
+  );
+}
+
 /** Gives the edge's processor time for each request, while the stream goes on. */
 async function timePlaylist() {
   const caches = [...cluster.shields, ...cluster.edges];
@@ -144,12 +151,10 @@ async function timePlaylist() {
   const playlist = await call(url);
   show("playlist_segments", playlist.split("#EXTINF").length - 1);
   show("playlist_kb", playlist.length / 1000);
-  let number = window + rounds;
   for (const encoding of ["identity", "gzip"]) {
     const before = cpuSeconds(cluster.edges)[0];
     const load = workspace.start(["h2load", "--h1", "-c50", "-D4", `-Haccept-encoding: ${encoding}`, url]);
-    for (let round = 0; round < 2; round++)
-      await Promise.all([publishRound(channels, number++), sleep(2000)]);
+    for (let round = 0; round < 2; round++) await Promise.all([publishRound(channels, next++), sleep(2000)]);
     const served = /(\d+) 2xx, 0 3xx, 0 4xx, 0 5xx/.exec(await load.finished());
     if (!served) throw new Error("the edge refused a playlist");
     show(
@@ -185,11 +190,12 @@ try {
   await Promise.all(origins.map((origin) => origin.restart()));
   await fillWindow();
   await timeIngest();
+  await timeIsolation();
   await timePlaylist();
   await timeReturn(false);
   await timeReturn(true);
 } finally {
-  agent.destroy();
+  publisher.agent.destroy();
   await Promise.all(cluster.nodes.map((node) => node.kill()));
   rmSync(workspace.folder, { recursive: true });
 }
