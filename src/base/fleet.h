@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,7 @@ namespace tidewave {
 // How playlists are written from the timeline. Every edge must give the same text, so a cluster keeps to the
 // format that its configuration names, and a release that does not know that format refuses the file.
 inline constexpr std::uint32_t kFirstFormat = 1;
+inline constexpr std::uint32_t kFirstFormatWithCells = 3;
 inline constexpr std::uint32_t kNewestFormat = 3;
 
 struct Address {
@@ -42,6 +44,7 @@ struct Member {
   std::string name;
   Address address;   // Where other nodes call an origin or a shield, and where viewers call an edge.
   std::string site;  // Edges only.
+  std::optional<Address> peer;  // Where its neighbours call an edge. None if it belongs to no cell.
 
   bool operator==(const Member&) const = default;
 };

@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kLongestPause = 800ms;
 constexpr Duration kSweepInterval = 10s;
+// Soon enough for the site to be lowered before the next segment is published.
+constexpr Duration kLateAfter = 800ms;
+constexpr Duration kLateCountsFor = 500ms;
 // Rewinds under way share the link with the live end, so they may add up to no more than this, plus one.
 constexpr std::uint64_t kRewindBytes = 8 << 20;
 
@@ -27,7 +30,7 @@ const metrics::HistogramDef kFillTime{"tidewave_cache_fill_seconds",
 
 Filler::Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, FillPolicy policy,
                Planner planner, std::uint64_t memory_limit)
-    : track_(scheduler, transport, metrics),
+    : context_(scheduler, transport, metrics),
       policy_(policy),
       planner_(std::move(planner)),
       store_(metrics, memory_limit),
@@ -40,33 +43,49 @@ Filler::Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       fill_time_(metrics.histogram(kFillTime)),
       next_sweep_(scheduler.now() + kSweepInterval) {}
 
-void Filler::get(const ObjectRef& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done) {
+void Filler::get(const ObjectRef& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done,
+                 bool awaited) {
   auto held = stored(wanted);
   const Lookup lookup = held                                 ? Lookup::kHit
                         : fetches_.contains(wanted.digest()) ? Lookup::kCollapsed
                                                              : Lookup::kMiss;
   lookups_[static_cast<std::size_t>(lookup)]->Increment();
   if (held) return done(*std::move(held), lookup);
-  join(wanted,
-       [lookup, done = std::move(done)](Result<VerifiedBody> body) { done(std::move(body), lookup); });
+  join(
+      wanted, [lookup, done = std::move(done)](Result<VerifiedBody> body) { done(std::move(body), lookup); },
+      awaited);
 }
 
 void Filler::prefetch(const ObjectRef& wanted) {
-  if (!stored(wanted)) join(wanted, nullptr);
+  if (!stored(wanted)) join(wanted, nullptr, false);
 }
 
 std::optional<VerifiedBody> Filler::stored(const ObjectRef& wanted) {
-  return store_.find(wanted.digest(), {wanted.live(), track_.scheduler.now()});
+  return store_.find(wanted.digest(), {wanted.live(), context_.scheduler.now()});
 }
 
 void Filler::follow(const timeline::State& state) {
-  const Instant now = track_.scheduler.now();
+  const Instant now = context_.scheduler.now();
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepInterval;
   store_.sweep(state, now);
 }
 
-void Filler::join(const ObjectRef& wanted, Done waiter) {
+bool Filler::late() const {
+  const Instant now = context_.scheduler.now();
+  return now < std::max(late_until_, context_.told_congested_until) ||
+         std::ranges::any_of(fetches_, [&](const auto& one) { return is_late(one.second, now); });
+}
+
+bool Filler::is_late(const Fetch& fetch, Instant now) const {
+  return context_.links.congested(now) && fetch.wanted.live() && now - fetch.began > kLateAfter;
+}
+
+void Filler::hear_of_congestion() {
+  context_.told_congested_until = context_.scheduler.now() + kLateCountsFor;
+}
+
+void Filler::join(const ObjectRef& wanted, Done waiter, bool awaited) {
   const auto refuse = [&](const Error& error) {
     if (waiter) waiter(fail(error));
   };
@@ -78,31 +97,32 @@ void Filler::join(const ObjectRef& wanted, Done waiter) {
   Fetch& fetch = fetches_[wanted.digest()];
   if (fetch.failure) return refuse(*fetch.failure);
   if (waiter) fetch.waiters.push_back(std::move(waiter));
+  fetch.awaited |= awaited;
 
   if (is_new) {
     fetch.wanted = wanted;
-    fetch.began = track_.scheduler.now();
+    fetch.began = context_.scheduler.now();
     fetch.pause = policy_.pause;
     fetch.queued = true;
     fills_.Increment();
-    track_.budget.count_fetch();
+    context_.budget.count_fetch();
     if (!wanted.live()) rewind_queue_.push_back(wanted.digest());
   }
   if (wanted.live()) {
     fetch.wanted = wanted;
     if (fetch.queued) start_fetch(fetch);
   }
-  if (fetch.race) fetch.race->set_patience(patience_for(fetch));
+  if (fetch.running) fetch.running->set_urgency(urgency_of(fetch));
   start_queued_rewinds();
 }
 
 void Filler::start_fetch(Fetch& fetch) {
   fetch.queued = false;
   Plan plan = planner_(fetch.wanted);
-  fetch.race = std::make_unique<HedgedFetch>(
-      track_, fetch.wanted, std::move(plan.route), patience_for(fetch),
+  fetch.running = std::make_unique<HedgedFetch>(
+      context_, fetch.wanted, std::move(plan.route), urgency_of(fetch),
       [this, &fetch, spare = plan.spare](const Result<VerifiedBody>& body) {
-        fetch.race.reset();
+        fetch.running.reset();
         leave_rewind_place(fetch);
         body ? on_success(fetch, *body, spare) : on_failure(fetch, body.error());
         start_queued_rewinds();
@@ -110,8 +130,9 @@ void Filler::start_fetch(Fetch& fetch) {
 }
 
 void Filler::start_queued_rewinds() {
-  while (!rewind_queue_.empty() && rewinds_running_ < policy_.rewind_places &&
-         rewind_bytes_running_ < kRewindBytes) {
+  const std::size_t places =
+      policy_.rewinds_yield && context_.congested(context_.scheduler.now()) ? 1 : policy_.rewind_places;
+  while (!rewind_queue_.empty() && rewinds_running_ < places && rewind_bytes_running_ < kRewindBytes) {
     const auto found = fetches_.find(rewind_queue_.front());
     rewind_queue_.pop_front();
     if (found == fetches_.end() || !found->second.queued) continue;
@@ -130,9 +151,10 @@ void Filler::leave_rewind_place(Fetch& fetch) {
 }
 
 void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) {
-  const Instant now = track_.scheduler.now();
+  const Instant now = context_.scheduler.now();
   const VerifiedBody body = verified.for_sending();
   store_.put(body, {fetch.wanted.live(), now}, spare);
+  if (is_late(fetch, now)) late_until_ = now + kLateCountsFor;
   fill_time_.Observe(to_seconds(now - fetch.began));
   const std::vector<Done> waiters = std::move(fetch.waiters);
   fetches_.erase(body.digest());
@@ -141,10 +163,10 @@ void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) 
 
 void Filler::on_failure(Fetch& fetch, const Error& error) {
   const Duration pause = std::exchange(fetch.pause, std::min(2 * fetch.pause, kLongestPause));
-  if (track_.scheduler.now() - fetch.began < policy_.keep_trying) {
+  if (context_.scheduler.now() - fetch.began < policy_.keep_trying) {
     // Jittered, so that a fleet which failed together does not come back together.
-    const Duration jitter(track_.scheduler.random() % (pause.count() / 2 + 1));
-    fetch.timer = track_.scheduler.after(pause + jitter, [this, &fetch] {
+    const Duration jitter(context_.scheduler.random() % (pause.count() / 2 + 1));
+    fetch.timer = context_.scheduler.after(pause + jitter, [this, &fetch] {
       if (fetch.wanted.live()) return start_fetch(fetch);
       fetch.queued = true;
       rewind_queue_.push_back(fetch.wanted.digest());
@@ -158,12 +180,12 @@ void Filler::on_failure(Fetch& fetch, const Error& error) {
       {{"channel", fetch.wanted.channel}, {"name", fetch.wanted.name.text()}, {"reason", error.message}});
   fetch.failure = error;
   fetch.timer =
-      track_.scheduler.after(pause, [this, digest = fetch.wanted.digest()] { fetches_.erase(digest); });
+      context_.scheduler.after(pause, [this, digest = fetch.wanted.digest()] { fetches_.erase(digest); });
   for (const Done& waiter : std::exchange(fetch.waiters, {})) waiter(fail(error));
 }
 
-Duration Filler::patience_for(const Fetch& fetch) const {
-  return fetch.waiters.empty() ? policy_.prefetch_patience : policy_.patience;
+HedgedFetch::Urgency Filler::urgency_of(const Fetch& fetch) const {
+  return {fetch.awaited ? policy_.patience : policy_.prefetch_patience, fetch.awaited};
 }
 
 }  // namespace tidewave::cache

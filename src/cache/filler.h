@@ -23,11 +23,12 @@ struct FillPolicy {
   // How long a source may be silent on a quick network, while a request waits and while none does.
   Duration patience{};
   Duration prefetch_patience{};
-  // After a race in which every source failed, the next starts no sooner than this. It doubles each time.
+  // After every source has failed, the next try starts no sooner than this. It doubles each time.
   Duration pause{};
   // Waiters sit through failed hedged fetches for this long. If zero, they are refused during the pause too.
   Duration keep_trying{};
   std::size_t rewind_places = 0;
+  bool rewinds_yield = false;  // They get just one place while the links are congested.
 };
 
 class Filler {
@@ -44,18 +45,27 @@ class Filler {
   Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, FillPolicy policy,
          Planner planner, std::uint64_t memory_limit);
 
-  // Calls `done` before it returns on a hit, and on a refusal. Otherwise later.
-  void get(const ObjectRef& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done);
+  // Calls `done` before it returns on a hit, and on a refusal. Otherwise later. `awaited` says whether a
+  // player is waiting, here or further down.
+  void get(const ObjectRef& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done,
+           bool awaited = true);
   void prefetch(const ObjectRef& wanted);
   std::optional<VerifiedBody> stored(const ObjectRef& wanted);
 
   // Call with each new state. Now and then it frees what the timeline no longer lists.
   void follow(const timeline::State& state);
   void set_memory_limit(std::uint64_t limit) { store_.set_limit(limit); }
+  void set_shield_count(std::size_t count) { context_.links.set_shield_count(count); }
+
+  // Whether the links from the shields are congested, and hold up the live end so long that lower renditions
+  // are needed.
+  bool late() const;
+  // A neighbour that fetches for this cache has said that it is late().
+  void hear_of_congestion();
 
   // Cumulative.
   double lookups(Lookup kind) const { return lookups_[static_cast<std::size_t>(kind)]->Value(); }
-  double requests_to(Source::Tier tier) const { return track_.requests_to(tier).Value(); }
+  double requests_to(Source::Tier tier) const { return context_.requests_to(tier).Value(); }
   const Store& store() const { return store_; }
 
  private:
@@ -64,22 +74,24 @@ class Filler {
     Instant began;
     Duration pause{};
     std::vector<Done> waiters;
+    bool awaited = false;
     bool queued = false;
     bool has_rewind_place = false;
     std::optional<Error> failure;  // Set while it is kept only to refuse requests.
-    std::unique_ptr<HedgedFetch> race;
+    std::unique_ptr<HedgedFetch> running;
     Handle timer;
   };
 
-  void join(const ObjectRef& wanted, Done waiter);
+  void join(const ObjectRef& wanted, Done waiter, bool awaited);
   void start_fetch(Fetch& fetch);
+  bool is_late(const Fetch& fetch, Instant now) const;
   void start_queued_rewinds();
   void leave_rewind_place(Fetch& fetch);
   void on_success(Fetch& fetch, const VerifiedBody& verified, bool spare);
   void on_failure(Fetch& fetch, const Error& error);
-  Duration patience_for(const Fetch& fetch) const;
+  HedgedFetch::Urgency urgency_of(const Fetch& fetch) const;
 
-  FetchContext track_;
+  FetchContext context_;
   FillPolicy policy_;
   Planner planner_;
   Store store_;
@@ -94,6 +106,7 @@ class Filler {
   std::size_t rewinds_running_ = 0;
   std::uint64_t rewind_bytes_running_ = 0;
   Instant next_sweep_;
+  Instant late_until_ = Instant::min();
 };
 
 }  // namespace tidewave::cache

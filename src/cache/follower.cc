@@ -1,26 +1,20 @@
 #include "cache/follower.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "cache/ranking.h"
 
 namespace tidewave::cache {
 namespace {
 
-constexpr std::size_t kPolledShields = 2;
-// A shield is replaced when it has been silent for this long, or its own refresh is this old.
+// A parent is replaced when it has been silent for this long, or its own refresh is this old. A neighbour's
+// has come one step further, so it may be twice as old.
 constexpr Duration kUsefulFor = 400ms;
-// An edge is live as soon as it can reach one shield, and then has 4 s to list and fetch a segment. So
-// however long a search has failed, it passes every shield in this time.
-constexpr Duration kSlowestLap = 2500ms;
-// In shields a tick. One shield is enough to be served, so the search for a second takes its time.
-constexpr double kLeisurelyPace = 0.1;
-// This often an edge that had to move tries its own two shields again, so that the load evens out.
-constexpr std::uint64_t kTicksBetweenVisits = 20;
 
 const metrics::CounterDef kFailures{"tidewave_edge_refresh_failures_total",
-                                    "Polls of a shield that failed or were refused."};
+                                    "Polls of a shield or a neighbour that failed or were refused."};
+const metrics::GaugeDef kRelay{
+    "tidewave_edge_relay", "1 while this edge polls the shields, and 0 while it follows its cell's relays."};
 
 }  // namespace
 
@@ -30,93 +24,137 @@ Follower::Follower(Scheduler& scheduler, Transport& transport, metrics::Registry
       transport_(transport),
       name_(std::move(edge_name)),
       refreshed_(std::move(refreshed)),
-      replica_(scheduler, transport, metrics),
-      failures_(metrics.counter(kFailures)) {
+      replica_(scheduler, transport, metrics,
+               [this](const std::optional<Bytes>& entry, const timeline::State& state) {
+                 entry ? feed_.append(*entry, state) : feed_.reset(state);
+               }),
+      failures_(metrics.counter(kFailures)),
+      relay_gauge_(metrics.gauge(kRelay)) {
   reconfigure(fleet);
   timer_ = scheduler_.after(0us, [this] { tick(); });
 }
 
 void Follower::reconfigure(const Fleet& fleet) {
   cluster_id_ = fleet.cluster_id;
-  search_at_ = 0;
-  auto before = std::exchange(shields_, {});
-  const Ranking ranking(fleet.shields);
-  for (const Member* member : ranking.order(hash_name(name_))) {
+  cell_ = Cell::of(fleet, name_);
+  relay_until_.assign(cell_.candidates.size(), Instant::min());
+  std::vector<const Member*> ahead;
+  for (std::size_t i = 0; i < std::min(cell_.rank, cell_.candidates.size()); ++i)
+    ahead.push_back(&cell_.candidates[i]);
+  ahead_ = with_lines(ahead, std::move(ahead_));
+  is_relay_ = ahead_.size() < Cell::kRelays;
+  shields_ = with_lines(Ranking(fleet.shields).order(hash_name(name_)), std::move(shields_));
+  shield_choice_ = {};
+}
+
+// Keeps what is known of those that stay.
+PolledParents Follower::with_lines(const std::vector<const Member*>& members, PolledParents before) {
+  PolledParents parents;
+  for (const Member* member : members) {
     const auto same = std::ranges::find_if(
-        before, [&](const auto& shield) { return shield && shield->line.parent() == *member; });
-    shields_.push_back(same != before.end() ? std::move(*same)
-                                            : std::make_unique<Shield>(scheduler_, transport_, *member));
+        before, [&](const auto& parent) { return parent && parent->line.parent() == *member; });
+    parents.push_back(same != before.end() ? std::move(*same)
+                                           : std::make_unique<PolledParent>(scheduler_, transport_, *member));
   }
+  return parents;
+}
+
+void Follower::report(overload::Report report) {
+  const std::string edge = report.edge;
+  reports_[edge] = std::move(report);
+}
+
+std::optional<Duration> Follower::age() const {
+  if (newest_began_ == Instant::min()) return std::nullopt;
+  return scheduler_.now() - newest_began_;
+}
+
+void Follower::note_relay(std::string_view name) {
+  const std::size_t rank =
+      std::ranges::find(cell_.candidates, name, &Member::name) - cell_.candidates.begin();
+  if (cell_.rank < rank && rank < relay_until_.size()) relay_until_[rank] = scheduler_.now() + kUsefulFor;
+}
+
+std::vector<const Member*> Follower::relays() const {
+  const Instant now = scheduler_.now();
+  std::vector<const Member*> relays;
+  for (std::size_t rank = 0; rank < cell_.candidates.size(); ++rank) {
+    if (rank < ahead_.size() ? ahead_[rank]->useful(now) : is_relay_ && now < relay_until_[rank])
+      relays.push_back(&cell_.candidates[rank]);
+  }
+  relays.resize(std::min(relays.size(), Cell::kRelays - (is_relay_ ? 1 : 0)));
+  return relays;
+}
+
+bool Follower::relays_are_late() const {
+  const Instant now = scheduler_.now();
+  const auto says = [&](bool late) {
+    return std::ranges::any_of(ahead_,
+                               [&](const auto& one) { return one->useful(now) && one->late == late; });
+  };
+  return !is_relay_ && says(true) && !says(false);
 }
 
 void Follower::tick() {
   timer_ = scheduler_.after(kRefreshInterval, [this] { tick(); });
+  const Instant now = scheduler_.now();
+  const NeighbourChoice neighbours = NeighbourChoice::of(ahead_, now);
+  is_relay_ = neighbours.is_relay();
+  relay_gauge_.Set(is_relay_ ? 1 : 0);
+  const std::vector<PolledParent*> shields = choose_shields(now);
+  const bool hears_shield = std::ranges::any_of(shields, [&](const auto* one) { return one->useful(now); });
+
   Query query{cluster_id_, name_, replica_.state().position(), replica_.state().chain()};
-  if (report_) query.reports.push_back(*std::exchange(report_, std::nullopt));
+  query.from_relay = hears_shield;
+  for (const auto& [edge, report] : reports_) query.reports.push_back(report);
   const Call call = to_call(query);
-  for (Shield* shield : choose(scheduler_.now())) {
-    shield->line.ask(
-        call, [this, shield](const Result<Reply>& reply, Instant sent) { on_reply(*shield, reply, sent); });
-  }
-}
-
-// The two most preferred shields that are useful. The search fills any place left open.
-std::vector<Follower::Shield*> Follower::choose(Instant now) {
-  const std::size_t places = std::min(kPolledShields, shields_.size());
-  std::vector<Shield*> chosen;
-  const auto add = [&](std::size_t index) {
-    Shield* shield = shields_[index % shields_.size()].get();
-    if (std::ranges::find(chosen, shield) == chosen.end()) chosen.push_back(shield);
+  const auto ask = [&](const std::vector<PolledParent*>& parents, bool is_shield) {
+    bool sent = false;
+    for (PolledParent* parent : parents)
+      sent |=
+          parent->line.ask(call, std::bind_front(&Follower::on_reply, this, std::ref(*parent), is_shield));
+    return sent;
   };
-  for (std::size_t i = 0; i < shields_.size() && chosen.size() < places; ++i) {
-    if (now < shields_[i]->useful_until) add(i);
-  }
-  const double pace = search_pace(!chosen.empty());
-  if (chosen.size() < places) {
-    const std::size_t width = std::clamp(static_cast<std::size_t>(std::ceil(pace)), places, shields_.size());
-    for (auto i = static_cast<std::size_t>(search_at_); chosen.size() < width; ++i) add(i);
-    search_at_ += pace;
-  }
-  if (++ticks_ % kTicksBetweenVisits == 0) {
-    for (std::size_t home = 0; home < places; ++home) add(home);
-  }
-  return chosen;
+  ask(neighbours.retried, false);
+  const bool to_neighbour = ask(neighbours.followed, false);
+  // On a full link most ticks send nothing, and the reports matter most.
+  if (ask(shields, true) || to_neighbour) reports_.clear();
 }
 
-// The first lap after losing the last shield is run at the full rate of polls. Later ones are slower, since
-// the shields may be silent because they are too busy.
-double Follower::search_pace(bool served) {
-  const auto lap = static_cast<double>(shields_.size());
-  if (served) {
-    sprint_left_ = lap + kPolledShields;
-    return kLeisurelyPace;
+std::vector<PolledParent*> Follower::choose_shields(Instant now) {
+  if (!is_relay_) {
+    shield_choice_ = {};
+    return {};
   }
-  const double steady = std::max(kLeisurelyPace, lap / (kSlowestLap / kRefreshInterval));
-  if (sprint_left_ <= 0) return steady;
-  sprint_left_ -= kPolledShields;
-  return std::max<double>(steady, kPolledShields);
+  const bool served = std::ranges::any_of(ahead_, [&](const auto& one) { return one->useful(now); });
+  // When the origins are down every edge is stale, and the shields could not bear a search by all of them.
+  const std::size_t answering =
+      std::ranges::count_if(ahead_, [&](const auto& one) { return one->line.answering(now); });
+  return shield_choice_.choose(shields_, served, answering >= Cell::kRelays, now);
 }
 
-void Follower::on_reply(Shield& shield, const Result<Reply>& reply, Instant sent) {
+void Follower::on_reply(PolledParent& parent, bool is_shield, const Result<Reply>& reply, Instant sent) {
   const Instant received = scheduler_.now();
-  const Member& parent = shield.line.parent();
-  const Result<> absorbed = reply ? replica_.absorb(reply->update, parent.address) : fail(reply.error());
+  const Member& member = parent.line.parent();
+  const Result<> absorbed = reply ? replica_.absorb(reply->update, member.address) : fail(reply.error());
   if (!absorbed) {
-    shield.useful_until = Instant::min();
-    last_error_ = fmt::format("{}: {}", parent.name, absorbed.error().message);
+    parent.useful_until = Instant::min();
+    last_error_ = fmt::format("{}: {}", member.name, absorbed.error().message);
     failures_.Increment();
     return;
   }
-  if (reply->age < kUsefulFor) shield.useful_until = received + kUsefulFor;
+  if (reply->age < kUsefulFor * (is_shield ? 1 : 2)) parent.useful_until = received + kUsefulFor;
+  parent.late = reply->late_fills;
 
   const timeline::State* state = replica_.at(reply->update.position);
   if (state == nullptr) return;
   // The age was taken at some time after the query left, so counting back from then errs on the safe side.
   // It was also taken on another clock, whose error grows with it.
   const Instant began = sent - allowing_for_slew(reply->age);
-  if (began > newest_began_) {
-    newest_began_ = began;
-    last_heard_ = parent.name;
+  newest_began_ = std::max(newest_began_, began);
+  if (is_shield && began > newest_shield_began_) {
+    newest_shield_began_ = began;
+    last_heard_ = member.name;
   }
   refreshed_({*state, began, received});
 }

@@ -1,4 +1,5 @@
-// An edge's side of the refresh protocol: polls two shields, and looks for others when those fail it.
+// An edge's side of the refresh protocol: polls two parents, and looks for others when those fail it. A
+// cell's relays poll shields, and the other edges poll the relays.
 //
 // Invariant: a Refresh's state holds everything that was committed before its `began`.
 // Refreshes are handed on as they arrive, so neither their positions nor their `began` always rise.
@@ -6,12 +7,13 @@
 #pragma once
 
 #include <functional>
-#include <memory>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "cache/poll_line.h"
+#include "cache/feed.h"
+#include "cache/parent_choice.h"
 #include "cache/replica.h"
 
 namespace tidewave::cache {
@@ -32,42 +34,53 @@ class Follower {
 
   void reconfigure(const Fleet& fleet);
 
-  // Sends `report` once to each shield of the next poll.
-  void report(overload::Report report) { report_ = std::move(report); }
+  // Sends `report` once to each parent of the next poll, in place of an earlier one from the same edge.
+  void report(overload::Report report);
 
-  // The name of the shield that gave the newest refresh, or empty.
+  // What this edge offers its neighbours: the feed holds everything committed longer ago than age().
+  Feed& feed() { return feed_; }
+  std::optional<Duration> age() const;
+  // A neighbour behind this edge has polled it, and says that it polls the shields too.
+  void note_relay(std::string_view name);
+
+  const Cell& cell() const { return cell_; }
+  bool is_relay() const { return is_relay_; }
+  // The relays that are known to work, apart from this edge.
+  std::vector<const Member*> relays() const;
+  // Whether this edge is no relay, and all of its own say that their fills are late.
+  bool relays_are_late() const;
+
+  // The name of the shield that last gave the newest refresh, or empty.
   const std::string& last_heard() const { return last_heard_; }
   // Why the last poll that failed did so, for a status page. Empty if none has.
   const std::string& last_error() const { return last_error_; }
 
  private:
-  struct Shield {
-    Shield(Scheduler& scheduler, Transport& transport, const Member& member)
-        : line(scheduler, transport, member) {}
-
-    PollLine line;
-    Instant useful_until = Instant::min();  // Its last reply was a young refresh, and not long ago.
-  };
-
+  PolledParents with_lines(const std::vector<const Member*>& members, PolledParents before);
   void tick();
-  std::vector<Shield*> choose(Instant now);
-  double search_pace(bool served);
-  void on_reply(Shield& shield, const Result<Reply>& reply, Instant sent);
+  std::vector<PolledParent*> choose_shields(Instant now);
+  void on_reply(PolledParent& parent, bool is_shield, const Result<Reply>& reply, Instant sent);
 
   Scheduler& scheduler_;
   Transport& transport_;
   std::string cluster_id_;
   std::string name_;
   Refreshed refreshed_;
+  Feed feed_;
   Replica replica_;
   metrics::Counter& failures_;
+  metrics::Gauge& relay_gauge_;
 
-  std::vector<std::unique_ptr<Shield>> shields_;  // In this edge's order of preference.
-  double search_at_ = 0;
-  double sprint_left_ = 0;  // In shields.
-  std::uint64_t ticks_ = 0;
-  std::optional<overload::Report> report_;
+  Cell cell_;
+  PolledParents ahead_;
+  bool is_relay_ = true;
+  std::vector<Instant> relay_until_;  // For each of the cell's candidates that stands behind this edge.
+  PolledParents shields_;
+  ShieldChoice shield_choice_;
+
+  std::map<std::string, overload::Report> reports_;  // By edge.
   Instant newest_began_ = Instant::min();
+  Instant newest_shield_began_ = Instant::min();
   std::string last_heard_;
   std::string last_error_;
   Handle timer_;

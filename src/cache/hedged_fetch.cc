@@ -1,188 +1,314 @@
 #include "cache/hedged_fetch.h"
 
 #include <algorithm>
-#include <bit>
+#include <tuple>
+
+#include "base/text.h"
 
 namespace tidewave::cache {
 namespace {
 
+using Tier = Source::Tier;
+
 constexpr Duration kLongestSilence = 3s;
-// A shield begins some reply within kLongestHold, so its silence tells sooner.
-constexpr Duration kLongestShieldSilence = kLongestHold + 1s;
+// A cache begins some reply within kLongestHold, so its silence tells sooner.
+constexpr Duration kLongestCacheSilence = kLongestHold + 1s;
 constexpr Duration kLongestTransfer = 30s;
-constexpr Duration kBudgetRetry = 20ms;
+// How soon a request that the budget or a more urgent fetch has put off is considered again.
+constexpr Duration kLookAgain = 10ms;
 constexpr Duration kLeastOriginPatience = 30ms;
+// On congested links a piece is repeated only when none of it has come for this long.
+constexpr Duration kCongestedPatience = 600ms;
+// Later sources have yet to get the object themselves, over the same links.
+constexpr std::ptrdiff_t kCongestedSources = 2;
 constexpr std::size_t kLongestErrorBody = 4096;
 // A timer this late shows that this process was held up itself, and a reply may lie unread in its socket.
 constexpr Duration kOwnStall = 10ms;
 
-const metrics::CounterDef kRequests{"tidewave_cache_upstream_requests_total",
-                                    "Requests for segments that this cache sent, by tier: shield or origin."};
-const metrics::CounterDef kHedges{"tidewave_cache_hedges_total",
-                                  "Requests sent to a further parent because the last one was slow."};
-const metrics::CounterDef kRetries{"tidewave_cache_retries_total",
-                                   "Requests sent to a further parent because the others had failed."};
-const metrics::CounterDef kRescues{"tidewave_cache_rescues_total", "Fills that a hedge or a retry won."};
-const metrics::CounterDef kOverBudget{
-    "tidewave_cache_over_budget_total",
-    "Fills whose hedge or retry was put off because too many were useless."};
-const metrics::CounterDef kCorrupt{"tidewave_cache_checksum_failures_total",
-                                   "Bodies from a parent that did not match the published checksum."};
+double share(std::size_t part, std::size_t whole) {
+  return static_cast<double>(part) / static_cast<double>(std::max<std::size_t>(whole, 1));
+}
 
 }  // namespace
 
-FetchContext::FetchContext(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics)
-    : scheduler(scheduler),
-      transport(transport),
-      budget(scheduler.now()),
-      requests{&metrics.counter(kRequests, {{"tier", "shield"}}),
-               &metrics.counter(kRequests, {{"tier", "origin"}})},
-      hedges(metrics.counter(kHedges)),
-      retries(metrics.counter(kRetries)),
-      rescues(metrics.counter(kRescues)),
-      over_budget(metrics.counter(kOverBudget)),
-      corrupt(metrics.counter(kCorrupt)) {}
-
-UsualTime& FetchContext::usual_time(const ObjectRef& wanted) {
-  // Below 32 KiB, size makes no difference. Each class above is four times the last.
-  const auto size_class = static_cast<int>(std::bit_width(wanted.located.object.size >> 15) + 1) / 2;
-  return usual_times[{wanted.live(), size_class}];
-}
-
-Instant HedgedFetch::Attempt::gone_at() const {
-  const bool awaits_shield = source.tier == Source::Tier::kShield && progress.share_received == 0;
-  return progress.last_heard + (awaits_shield ? kLongestShieldSilence : kLongestSilence);
-}
-
-HedgedFetch::HedgedFetch(FetchContext& track, const ObjectRef& wanted, Route route, Duration patience,
+HedgedFetch::HedgedFetch(FetchContext& context, const ObjectRef& wanted, Route route, Urgency urgency,
                          Done done)
-    : track_(track), wanted_(wanted), route_(std::move(route)), patience_(patience), done_(std::move(done)) {
-  if (!route_.empty()) ask_next();
-  set_timer(track_.scheduler.now());
+    : context_(context),
+      wanted_(wanted),
+      route_(std::move(route)),
+      urgency_(urgency),
+      done_(std::move(done)),
+      assembly_(wanted.located.object.size) {
+  context_.fetches.insert(this);
+  const Instant now = context_.scheduler.now();
+  if (!route_.empty()) ask_next_source(now);
+  set_timer(now);
 }
 
-void HedgedFetch::set_patience(Duration patience) {
-  if (std::exchange(patience_, patience) != patience) set_timer(track_.scheduler.now());
+void HedgedFetch::set_urgency(Urgency urgency) {
+  if (std::exchange(urgency_, urgency) != urgency) set_timer(context_.scheduler.now());
 }
 
-void HedgedFetch::ask_next() {
+void HedgedFetch::ask_next_source(Instant now) {
   const Source& source = route_[attempts_.size()];
-  const Instant now = track_.scheduler.now();
-  send(attempts_.emplace_back(Attempt{source, {now, now}}));
-  track_.requests_to(source.tier).Increment();
+  const PieceSize piece(wanted_.located.object.size, context_.links.round_trip(source.address));
+  ask(attempts_.emplace_back(Attempt{source, {now, now}, piece}), now);
+  context_.requests_to(source.tier).Increment();
   excused_ = false;
 }
 
+void HedgedFetch::ask(Attempt& attempt, Instant now) {
+  std::optional<ByteRange> range;
+  if (attempt.source.tier != Tier::kOrigin) {
+    range = assembly_.has_unclaimed() ? assembly_.claim(attempt.piece.next()) : first_stuck(now)->second;
+  }
+  attempt.request = Request{.range = range, .progress = {now, now}, .moved_at = now};
+  attempt.progress.last_heard = now;
+  send(attempt);
+}
+
 void HedgedFetch::send(Attempt& attempt) {
-  const bool to_origin = attempt.source.tier == Source::Tier::kOrigin;
-  attempt.progress.share_received = 0;
-  attempt.call = track_.transport.send(
+  Request& request = *attempt.request;
+  const std::uint32_t size = wanted_.located.object.size;
+  FillOptions options{.peek = attempt.source.peek, .prefetch = !urgency_.awaited};
+  if (request.range && request.range->length < size) options.range = request.range;
+  request.sent = context_.scheduler.now();
+  request.head_at.reset();
+  request.progress.share_received = 0;
+  request.call = context_.transport.send(
       attempt.source.address,
-      {.target = to_origin ? OriginFill::target(wanted_) : ShieldFill::target(wanted_, attempt.source.peek),
+      {.target = request.range ? ShieldFill::target(wanted_, options) : OriginFill::target(wanted_),
        .timeout = kLongestTransfer,
-       .max_reply_size = std::max<std::size_t>(wanted_.located.object.size, kLongestErrorBody),
+       .max_reply_size = std::max<std::size_t>(size, kLongestErrorBody),
        .on_progress = std::bind_front(&HedgedFetch::on_progress, this, std::ref(attempt))},
       std::bind_front(&HedgedFetch::on_response, this, std::ref(attempt)));
 }
 
 void HedgedFetch::on_progress(Attempt& attempt, std::size_t received) {
-  attempt.progress.last_heard = track_.scheduler.now();
-  attempt.progress.share_received = static_cast<double>(received) / std::max(wanted_.located.object.size, 1U);
+  const Instant now = context_.scheduler.now();
+  const std::uint32_t size = wanted_.located.object.size;
+  Request& request = *attempt.request;
+  request.progress.last_heard = attempt.progress.last_heard = now;
+  request.progress.share_received = share(received, request.range ? request.range->length : size);
+  attempt.progress.share_received = share(attempt.delivered + received, size);
+  if (received > 0) request.moved_at = now;
+  request.head_at = request.head_at.value_or(now);
+  context_.links.heard(attempt.source.address, now);
+  if (attempt.source.tier == Tier::kShield)
+    context_.links.note_delay(attempt.source.address, now - *request.head_at, now);
 }
 
 void HedgedFetch::on_response(Attempt& attempt, const Result<http::Response>& response) {
-  if (response && response->status == kStatusAskAgain &&
-      track_.scheduler.now() - attempt.progress.began < kLongestTransfer) {
-    return send(attempt);
+  const Instant now = context_.scheduler.now();
+  const int status = response ? response->status : 0;
+  const std::optional<ByteRange> range = attempt.request->range;
+  if (response && range) time_transfer(attempt, *response, now);
+  if (status == kStatusAskAgain && now - attempt.progress.began < kLongestTransfer) return send(attempt);
+  if (status == kStatusPiece && range && response->body.size() == range->length)
+    return take_piece(attempt, response->body);
+  const Result<Bytes> whole = http::body_of(response);
+  if (whole) return take_whole(attempt, *whole);
+  attempt.unreachable = !response || status == kStatusCutOff;
+  give_up(attempt, whole.error());
+  advance();
+}
+
+void HedgedFetch::time_transfer(Attempt& attempt, const http::Response& response, Instant now) {
+  const Address& parent = attempt.source.address;
+  const Duration elapsed = now - attempt.request->sent;
+  const Duration held(parse_number<std::uint32_t>(response.header(kHeldHeader)).value_or(0));
+  const Duration time = elapsed - std::min(held, elapsed);
+  context_.links.transferred(parent, time, now);
+  if (attempt.source.tier == Tier::kShield) context_.links.note_delay(parent, time, now);
+  if (response.status == kStatusPiece) attempt.piece.transferred(time, *context_.links.round_trip(parent));
+}
+
+void HedgedFetch::take_piece(Attempt& attempt, const Bytes& bytes) {
+  const ByteRange range = *attempt.request->range;
+  assembly_.add(range, bytes);
+  attempt.delivered += range.length;
+  attempt.progress.share_received = share(attempt.delivered, wanted_.located.object.size);
+  attempt.request.reset();
+  // Another source that was asked for the same piece is left to finish it, since a further request would
+  // only queue behind that.
+  if (!assembly_.complete()) return advance();
+  if (const auto body = VerifiedBody::check(assembly_.joined(), wanted_.digest())) return win(attempt, *body);
+
+  // Nothing tells whose piece was wrong. So the first that gave one is dropped, and the others begin again.
+  context_.corrupt.Increment();
+  assembly_ = Assembly(wanted_.located.object.size);
+  Attempt& blamed = *std::ranges::find_if(attempts_, [](const Attempt& one) { return one.delivered > 0; });
+  for (Attempt& one : attempts_) {
+    one.delivered = 0;
+    if (one.request && one.request->range) one.request.reset();
   }
-  attempt.call.reset();
-  const Result<Bytes> bytes = http::body_of(response);
-  if (const auto body = bytes ? VerifiedBody::check(*bytes, wanted_.digest()) : std::nullopt)
-    return win(attempt, *body);
-  if (bytes) track_.corrupt.Increment();
-  last_error_ = bytes ? Error{"the bytes do not match the published checksum"} : bytes.error();
-  attempt.unreachable = !response || response->status == kStatusCutOff;
+  give_up(blamed, {"the bytes do not match the published checksum"});
+  advance();
+}
+
+void HedgedFetch::take_whole(Attempt& attempt, const Bytes& bytes) {
+  if (const auto body = VerifiedBody::check(bytes, wanted_.digest())) return win(attempt, *body);
+  context_.corrupt.Increment();
+  give_up(attempt, {"the bytes do not match the published checksum"});
   advance();
 }
 
 void HedgedFetch::win(const Attempt& attempt, const VerifiedBody& body) {
-  track_.usual_time(wanted_).add(track_.scheduler.now() - attempt.progress.began);
-  if (&attempt != &attempts_.front()) {
-    track_.budget.credit(spent_);
-    track_.rescues.Increment();
+  context_.usual_time(wanted_).add(context_.scheduler.now() - attempt.progress.began);
+  const auto helped = [&](const Attempt& one) { return &one == &attempt || one.delivered > 0; };
+  if (std::any_of(attempts_.begin() + 1, attempts_.end(), helped)) {
+    context_.budget.credit(spent_);
+    context_.rescues.Increment();
   }
   std::exchange(done_, {})(body);
 }
 
+void HedgedFetch::give_up(Attempt& attempt, Error error) {
+  const std::optional<ByteRange> range = attempt.request ? attempt.request->range : std::nullopt;
+  attempt.request.reset();
+  attempt.failed = true;
+  last_error_ = std::move(error);
+  const auto fetches_it = [&](const Attempt& one) { return one.request && one.request->range == range; };
+  if (range && std::ranges::none_of(attempts_, fetches_it)) assembly_.release(*range);
+}
+
 void HedgedFetch::advance() {
-  const Instant now = track_.scheduler.now();
+  const Instant now = context_.scheduler.now();
   for (Attempt& attempt : attempts_) {
-    if (attempt.call && now >= attempt.gone_at()) {
-      attempt.call.reset();
-      attempt.unreachable = true;
-      last_error_ = {"no answer in time"};
-    }
+    if (now < gone_at(attempt)) continue;
+    // A cache that is heard on other requests is behind a full link. Taken for gone, it would be replaced at
+    // the origins.
+    attempt.unreachable = attempt.source.tier == Tier::kOrigin ||
+                          context_.links.last_heard(attempt.source.address) <= now - kLongestCacheSilence;
+    give_up(attempt, {"no answer in time"});
   }
-  consider_next(now);
+  for (Attempt& attempt : attempts_) {
+    if (next_piece_due(attempt, now).value_or(Instant::max()) <= now) ask(attempt, now);
+  }
+  consider_next_source(now);
   if (!running()) return std::exchange(done_, {})(fail(last_error_));
   set_timer(now);
 }
 
-void HedgedFetch::consider_next(Instant now) {
-  const std::optional<Instant> due = next_source_due();
-  if (!due || now < *due) return;
+void HedgedFetch::consider_next_source(Instant now) {
+  if (now < next_source_due(now).value_or(Instant::max())) return;
   // Going on from a source that could not be reached, or was only peeked at, adds to nobody's load.
   const Attempt& last = attempts_.back();
   const bool free = last.unreachable || last.source.peek;
-  if (!free && !track_.budget.spend(wanted_.live(), now)) {
-    if (budget_retry_at_ == Instant::min()) track_.over_budget.Increment();
-    budget_retry_at_ = now + kBudgetRetry;
+  if (!free && !context_.budget.spend(wanted_.live(), now)) {
+    if (budget_retry_at_ == Instant::min()) context_.over_budget.Increment();
+    budget_retry_at_ = now + 2 * kLookAgain;
     return;
   }
   spent_ += free ? 0 : 1;
-  (running() ? track_.hedges : track_.retries).Increment();
-  ask_next();
+  (running() ? context_.hedges : context_.retries).Increment();
+  ask_next_source(now);
 }
 
 void HedgedFetch::set_timer(Instant now) {
-  Instant wake = running() ? next_source_due().value_or(Instant::max()) : now;
-  for (const Attempt& attempt : attempts_) {
-    if (attempt.call) wake = std::min(wake, attempt.gone_at());
-  }
-  wake = std::max(wake, now);
-  timer_ = track_.scheduler.after(wake - now, [this, wake] {
-    const Duration stall = track_.scheduler.now() - wake;
+  Instant wake = running() ? next_source_due(now).value_or(Instant::max()) : now;
+  for (const Attempt& attempt : attempts_)
+    wake = std::min({wake, gone_at(attempt), next_piece_due(attempt, now).value_or(Instant::max())});
+  wake = std::clamp(wake, now, now + kLongestHold);
+  timer_ = context_.scheduler.after(wake - now, [this, wake] {
+    const Duration stall = context_.scheduler.now() - wake;
     if (stall < kOwnStall || std::exchange(excused_, true)) return advance();
-    timer_ = track_.scheduler.after(std::min(stall, patience_), [this] { advance(); });
+    timer_ = context_.scheduler.after(std::min(stall, urgency_.patience), [this] { advance(); });
   });
 }
 
 bool HedgedFetch::running() const {
-  return std::ranges::any_of(attempts_, [](const Attempt& attempt) { return attempt.call != nullptr; });
+  return std::ranges::any_of(attempts_, [](const Attempt& attempt) { return !attempt.failed; });
 }
 
 Duration HedgedFetch::patience_with(const Attempt& attempt) const {
-  const UsualTime& usual = track_.usual_time(wanted_);
-  if (attempt.source.tier == Source::Tier::kShield) {
-    return usual.known() ? usual.patience(patience_) : std::max(patience_, route_.front().first_patience);
+  const UsualTime& usual = context_.usual_time(wanted_);
+  if (attempt.source.tier == Tier::kOrigin) {
+    // A shield's patience is the time until edges list the segment, so an origin gets what is left of it.
+    const Duration left = urgency_.patience - (attempt.progress.began - attempts_.front().progress.began);
+    return usual.patience(std::max(left, kLeastOriginPatience));
   }
-  // A shield's patience is the time until edges list the segment, so an origin gets only what is left of it.
-  const Duration left = patience_ - (attempt.progress.began - attempts_.front().progress.began);
-  return usual.patience(std::max(left, kLeastOriginPatience));
+  // A neighbour is given the time for a hedge of its own.
+  const Duration least = urgency_.patience * (attempt.source.tier == Tier::kNeighbour ? 2 : 1);
+  return usual.known() ? usual.patience(least) : std::max(least, route_.front().first_patience);
+}
+
+// The time from which its silence means that the request is lost.
+Instant HedgedFetch::gone_at(const Attempt& attempt) {
+  if (!attempt.request) return Instant::max();
+  const bool awaits_cache = attempt.source.tier != Tier::kOrigin && attempt.progress.share_received == 0;
+  return attempt.progress.last_heard + (awaits_cache ? kLongestCacheSilence : kLongestSilence);
+}
+
+// The missing piece that is the first to be overdue at every source that was asked for it, and when.
+std::optional<std::pair<Instant, ByteRange>> HedgedFetch::first_stuck(Instant now) const {
+  std::map<ByteRange, Instant> stuck_at;
+  for (const Attempt& attempt : attempts_) {
+    const std::optional<Request>& request = attempt.request;
+    if (!request || !request->range || assembly_.has(*request->range)) continue;
+    Instant at = request->progress.slow_at(patience_with(attempt));
+    if (context_.congested(now)) at = std::max(at, request->moved_at + kCongestedPatience);
+    Instant& latest = stuck_at.try_emplace(*request->range, at).first->second;
+    latest = std::max(latest, at);
+  }
+  if (stuck_at.empty()) return std::nullopt;
+  const auto& [range, at] =
+      *std::ranges::min_element(stuck_at, {}, [](const auto& one) { return one.second; });
+  return std::pair(at, range);
+}
+
+// For a source that is between two pieces. None if, as things stand, it is not to be asked.
+std::optional<Instant> HedgedFetch::next_piece_due(const Attempt& attempt, Instant now) const {
+  if (attempt.failed || attempt.request || leaves_it_to_a_neighbour(attempt.source, now)) return std::nullopt;
+  const Instant due = assembly_.has_unclaimed() ? now : first_stuck(now)->first;
+  const auto goes_first = [&](const HedgedFetch* other) {
+    return other->goes_before(*this, attempt.source.address);
+  };
+  const bool yields = context_.congested(now) && attempt.source.tier == Tier::kShield &&
+                      std::ranges::any_of(context_.fetches, goes_first);
+  return yields ? std::max(due, now + kLookAgain) : due;
 }
 
 // None if, as things stand, the next source is not to be asked at all.
-std::optional<Instant> HedgedFetch::next_source_due() const {
+std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
   if (attempts_.size() == route_.size()) return std::nullopt;
-  const Source::When when = route_[attempts_.size()].when;
+  const Source& next = route_[attempts_.size()];
+  if (leaves_it_to_a_neighbour(next, now)) return std::nullopt;
+  const bool crowded = context_.congested(now) && next.tier == Tier::kShield &&
+                       std::ranges::count_if(attempts_, [](const Attempt& attempt) {
+                         return !attempt.failed && attempt.source.tier == Tier::kShield;
+                       }) >= kCongestedSources;
   Instant due = Instant::min();
   for (const Attempt& attempt : attempts_) {
-    if (when == Source::When::kUnreachable && !attempt.unreachable) return std::nullopt;
-    if (!attempt.call) continue;
-    if (when == Source::When::kFailed) return std::nullopt;
-    due = std::max({due, attempt.progress.slow_at(patience_with(attempt)), budget_retry_at_});
+    if (next.when == Source::When::kUnreachable && !attempt.unreachable) return std::nullopt;
+    if (attempt.failed) continue;
+    if (next.when == Source::When::kFailed || (crowded && !attempt.request)) return std::nullopt;
+    due = std::max({due, attempt.progress.slow_at(patience_with(attempt)), budget_retry_at_,
+                    attempts_.front().progress.began + next.not_before});
+    if (crowded) due = std::max(due, attempt.request->moved_at + kCongestedPatience);
   }
-  return due;
+  if (next.tier == Tier::kOrigin || assembly_.has_unclaimed()) return due;
+  return std::max(due, first_stuck(now)->first);
+}
+
+// When the links above are full, a second copy for the same cell would only slow the first.
+bool HedgedFetch::leaves_it_to_a_neighbour(const Source& source, Instant now) const {
+  return source.tier == Tier::kShield && context_.congested(now) &&
+         std::ranges::any_of(attempts_, [](const Attempt& attempt) {
+           return !attempt.failed && attempt.source.tier == Tier::kNeighbour;
+         });
+}
+
+// Whether this fetch is using a link that `other` wants, and is more urgent: the live end before rewinds,
+// what a player waits for before prefetches, and low renditions before high.
+bool HedgedFetch::goes_before(const HedgedFetch& other, const Address& parent) const {
+  if (wanted_.live() != other.wanted_.live()) return wanted_.live();
+  const auto rank = [](const HedgedFetch& fetch) {
+    return std::tuple(!fetch.urgency_.awaited, fetch.wanted_.located.object.size);
+  };
+  return rank(*this) < rank(other) && std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+           return attempt.request && attempt.delivered > 0 && attempt.source.address == parent;
+         });
 }
 
 }  // namespace tidewave::cache

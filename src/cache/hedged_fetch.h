@@ -1,95 +1,91 @@
-// One try at getting an object: asks the sources of a route in order, each when the last is slow or has
-// failed, and takes the first body that matches the published checksum.
+// One try at getting an object: asks the sources of a route in order, each when the earlier ones are slow or
+// have failed, and checks the result against the published checksum.
 //
-// Invariant: no source is asked twice. Destroying a race cancels its requests. Belongs to one loop.
+// Caches are asked for one piece at a time, and origins for the whole. A further source takes on pieces that
+// nobody is fetching yet, so a hedge adds a link and repeats only a piece that is stuck. While the links are
+// congested, pieces wait for those of more urgent fetches.
+//
+// Invariant: a source that has failed is not asked again. Destroying a fetch cancels its requests. Belongs to
+// one loop.
 #pragma once
 
-#include <array>
 #include <deque>
 #include <functional>
-#include <map>
-#include <vector>
 
-#include "base/metrics.h"
-#include "base/ports.h"
-#include "cache/hedging.h"
-#include "cache/object_ref.h"
+#include "cache/assembly.h"
+#include "cache/fetch_context.h"
 
 namespace tidewave::cache {
 
-struct Source {
-  enum class Tier : std::uint8_t { kShield, kOrigin };
-  // What must be true of all the sources before it.
-  enum class When : std::uint8_t { kSlow, kFailed, kUnreachable };
-
-  Address address;
-  Tier tier = Tier::kShield;
-  When when = When::kSlow;
-  bool peek = false;  // As in ShieldFill.
-  // For a route's first source: the least patience while the cache does not know how long such fetches take.
-  Duration first_patience{};
-};
-using Route = std::vector<Source>;
-
-// What all the hedged fetches of one cache share.
-struct FetchContext {
-  FetchContext(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics);
-  metrics::Counter& requests_to(Source::Tier tier) const { return *requests[static_cast<std::size_t>(tier)]; }
-  // Of objects about as large. The live end is kept apart, because the whole fleet fetches it at once.
-  UsualTime& usual_time(const ObjectRef& wanted);
-
-  Scheduler& scheduler;
-  Transport& transport;
-  HedgeBudget budget;
-  std::map<std::pair<bool, int>, UsualTime> usual_times;
-  std::array<metrics::Counter*, 2> requests;
-  metrics::Counter& hedges;
-  metrics::Counter& retries;
-  metrics::Counter& rescues;
-  metrics::Counter& over_budget;
-  metrics::Counter& corrupt;
-};
-
 class HedgedFetch {
  public:
-  // Called once, never from the constructor. It may destroy the race.
+  // Called once, never from the constructor. It may destroy the fetch.
   using Done = std::function<void(Result<VerifiedBody>)>;
+  struct Urgency {
+    Duration patience{};  // How long a source may keep us waiting on a quick network.
+    bool awaited = false;
 
-  // `patience` is how long a source may keep us waiting on a quick network. `wanted` must outlive the race.
-  HedgedFetch(FetchContext& track, const ObjectRef& wanted, Route route, Duration patience, Done done);
+    bool operator==(const Urgency&) const = default;
+  };
+
+  // `wanted` must outlive the fetch.
+  HedgedFetch(FetchContext& context, const ObjectRef& wanted, Route route, Urgency urgency, Done done);
+  ~HedgedFetch() { context_.fetches.erase(this); }
   HedgedFetch(const HedgedFetch&) = delete;
   HedgedFetch& operator=(const HedgedFetch&) = delete;
 
-  void set_patience(Duration patience);
+  void set_urgency(Urgency urgency);
 
  private:
+  struct Request {
+    std::optional<ByteRange> range;  // None at an origin.
+    Progress progress;
+    Instant sent;      // Again after each "ask again".
+    Instant moved_at;  // When bytes of the body last came, or else when it was first sent.
+    std::optional<Instant> head_at;
+    Handle call;
+  };
+  // All that is asked of one source.
   struct Attempt {
     const Source& source;
     Progress progress;
-    Handle call;  // Null once it has failed.
+    PieceSize piece;
+    std::optional<Request> request;
+    std::size_t delivered = 0;
+    bool failed = false;
     bool unreachable = false;
-
-    // The time from which its silence means that the source is gone.
-    Instant gone_at() const;
   };
 
-  void ask_next();
+  void ask_next_source(Instant now);
+  void ask(Attempt& attempt, Instant now);
   void send(Attempt& attempt);
   void on_progress(Attempt& attempt, std::size_t received);
   void on_response(Attempt& attempt, const Result<http::Response>& response);
+  void time_transfer(Attempt& attempt, const http::Response& response, Instant now);
+  void take_piece(Attempt& attempt, const Bytes& bytes);
+  void take_whole(Attempt& attempt, const Bytes& bytes);
   void win(const Attempt& attempt, const VerifiedBody& body);
+  void give_up(Attempt& attempt, Error error);
+
   void advance();
-  void consider_next(Instant now);
+  void consider_next_source(Instant now);
   void set_timer(Instant now);
+
   bool running() const;
   Duration patience_with(const Attempt& attempt) const;
-  std::optional<Instant> next_source_due() const;
+  static Instant gone_at(const Attempt& attempt);
+  std::optional<std::pair<Instant, ByteRange>> first_stuck(Instant now) const;
+  std::optional<Instant> next_piece_due(const Attempt& attempt, Instant now) const;
+  std::optional<Instant> next_source_due(Instant now) const;
+  bool leaves_it_to_a_neighbour(const Source& source, Instant now) const;
+  bool goes_before(const HedgedFetch& other, const Address& parent) const;
 
-  FetchContext& track_;
+  FetchContext& context_;
   const ObjectRef& wanted_;
   Route route_;
-  Duration patience_;
+  Urgency urgency_;
   Done done_;
+  Assembly assembly_;
   std::deque<Attempt> attempts_;  // One for each source asked so far.
   int spent_ = 0;
   Instant budget_retry_at_ = Instant::min();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cache/parent_links.h"
+
 namespace tidewave::cache {
 
 void UsualTime::add(Duration sample) {
@@ -25,6 +27,26 @@ Instant Progress::slow_at(Duration patience) const {
   constexpr double kPatiencesForBody = 4;
   const Duration earned = from_seconds(to_seconds(patience) * kPatiencesForBody * share_received);
   return std::min(began + earned, last_heard) + patience;
+}
+
+PieceSize::PieceSize(std::size_t object_size, std::optional<Duration> round_trip)
+    : least_(std::max<std::size_t>(16 << 10, object_size / 32)), most_(object_size), next_(object_size) {
+  // A distant parent is asked for what a fast link holds, as every further piece costs a round trip.
+  constexpr double kBytesPerSecond = 64e6;
+  if (round_trip) next_ = least_ + static_cast<std::size_t>(to_seconds(*round_trip) * kBytesPerSecond);
+}
+
+void PieceSize::transferred(Duration time, Duration round_trip) {
+  const Duration queued = time - round_trip;
+  // While twice the bytes take little longer, the delay is distance or others' traffic, and not our own.
+  const bool size_is_free = doubled_ && (!last_time_ || time < *last_time_ * 3 / 2);
+  last_time_ = time;
+  doubled_ = size_is_free || queued <= ParentLinks::kQueueTarget;
+  if (doubled_) {
+    next_ = std::min(most_, 2 * next_);
+  } else if (queued > 4 * ParentLinks::kQueueTarget) {
+    next_ = std::max(least_, next_ / 2);
+  }
 }
 
 bool HedgeBudget::spend(bool live, Instant now) {

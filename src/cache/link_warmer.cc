@@ -13,8 +13,12 @@ constexpr Duration kTimeout = 3s;
 
 }  // namespace
 
-LinkWarmer::LinkWarmer(Scheduler& scheduler, Transport& transport, const Fleet& fleet, std::string own_name)
-    : scheduler_(scheduler), transport_(transport), own_name_(std::move(own_name)) {
+LinkWarmer::LinkWarmer(Scheduler& scheduler, Transport& transport, const Fleet& fleet, std::string own_name,
+                       std::function<bool()> needed)
+    : scheduler_(scheduler),
+      transport_(transport),
+      own_name_(std::move(own_name)),
+      needed_(std::move(needed)) {
   reconfigure(fleet);
   rest();
 }
@@ -28,7 +32,7 @@ void LinkWarmer::reconfigure(const Fleet& fleet) {
 }
 
 void LinkWarmer::greet_next() {
-  if (shields_.empty()) return rest();
+  if (shields_.empty() || !needed_()) return rest();
   pending_ = transport_.send(shields_[greeted_++ % shields_.size()],
                              {.target = std::string(kGreetingPath), .timeout = kTimeout},
                              [this](const Result<http::Response>&) { rest(); });

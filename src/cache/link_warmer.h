@@ -16,7 +16,9 @@ inline constexpr std::string_view kGreetingPath = "/hello";
 
 class LinkWarmer {
  public:
-  LinkWarmer(Scheduler& scheduler, Transport& transport, const Fleet& fleet, std::string own_name);
+  LinkWarmer(
+      Scheduler& scheduler, Transport& transport, const Fleet& fleet, std::string own_name,
+      std::function<bool()> needed = [] { return true; });
 
   void reconfigure(const Fleet& fleet);
 
@@ -27,6 +29,7 @@ class LinkWarmer {
   Scheduler& scheduler_;
   Transport& transport_;
   std::string own_name_;
+  std::function<bool()> needed_;
   std::vector<Address> shields_;  // In an order of this node's own.
   std::size_t greeted_ = 0;
   Handle pending_;

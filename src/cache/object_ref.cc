@@ -18,9 +18,14 @@ std::optional<ObjectRef> ObjectRef::find(const timeline::State& state, std::stri
   return ObjectRef{std::string(channel), event, name, *located};
 }
 
-std::string ShieldFill::target(const ObjectRef& wanted, bool peek) {
-  return fmt::format("{}{}/{}/{}?at={}{}", kShieldPrefix, wanted.channel, wanted.event, wanted.name.text(),
-                     wanted.located.position, peek ? "&peek=1" : "");
+std::string ShieldFill::target(const ObjectRef& wanted, const FillOptions& options) {
+  std::string target = fmt::format("{}{}/{}/{}?at={}", kShieldPrefix, wanted.channel, wanted.event,
+                                   wanted.name.text(), wanted.located.position);
+  if (options.range)
+    target += fmt::format("&offset={}&length={}", options.range->offset, options.range->length);
+  if (options.peek) target += "&peek=1";
+  if (options.prefetch) target += "&prefetch=1";
+  return target;
 }
 
 std::optional<ShieldFill> ShieldFill::parse(const http::Request& request) {
@@ -31,7 +36,12 @@ std::optional<ShieldFill> ShieldFill::parse(const http::Request& request) {
   const auto name = timeline::ObjectName::parse(path);
   const auto position = parse_number<timeline::Position>(request.query("at").value_or(""));
   if (!event || !name || !position) return std::nullopt;
-  return ShieldFill{std::string(channel), *event, *name, *position, request.query("peek").has_value()};
+  FillOptions options{.peek = request.query("peek").has_value(),
+                      .prefetch = request.query("prefetch").has_value()};
+  const auto offset = parse_number<std::uint32_t>(request.query("offset").value_or(""));
+  const auto length = parse_number<std::uint32_t>(request.query("length").value_or(""));
+  if (offset && length) options.range = ByteRange{*offset, *length};
+  return ShieldFill{std::string(channel), *event, *name, *position, options};
 }
 
 std::string OriginFill::target(const ObjectRef& wanted) {

@@ -30,15 +30,29 @@ struct ObjectRef {
   static constexpr timeline::Number kLiveSegments = 8;
 };
 
-// A GET to a shield names the object's place in the timeline, and the shield looks it up in its own copy.
+struct ByteRange {
+  std::uint32_t offset = 0;
+  std::uint32_t length = 0;
+
+  auto operator<=>(const ByteRange&) const = default;
+};
+
+struct FillOptions {
+  std::optional<ByteRange> range;  // 206 carries these bytes. The parent may send all, with 200, instead.
+  bool peek = false;               // Answer at once, from memory or with 404.
+  bool prefetch = false;           // No player is waiting yet.
+};
+
+// A GET to a shield, or to an edge that stands in for one, names the object's place in the timeline. The
+// parent looks it up in its own copy.
 struct ShieldFill {
   std::string channel;
   timeline::EventId event = 0;
   timeline::ObjectName name;
   timeline::Position position = 0;  // A shield that has not reached this waits until it has.
-  bool peek = false;                // Answer at once, from memory or with 404.
+  FillOptions options;
 
-  static std::string target(const ObjectRef& wanted, bool peek = false);
+  static std::string target(const ObjectRef& wanted, const FillOptions& options = {});
   static std::optional<ShieldFill> parse(const http::Request& request);
 };
 
@@ -46,6 +60,9 @@ struct ShieldFill {
 // alive.
 inline constexpr Duration kLongestHold = 500ms;
 inline constexpr int kStatusAskAgain = 202;
+inline constexpr int kStatusPiece = 206;
+// On a reply that was not immediate: for how many microseconds the parent held the request.
+inline constexpr std::string_view kHeldHeader = "Held";
 // A shield's answer when it is too far behind the origins to help. Askers treat it as unreachable.
 inline constexpr int kStatusCutOff = 421;
 

@@ -13,12 +13,11 @@ constexpr Duration kTimeout = 2s;
 
 }  // namespace
 
-void PollLine::ask(Call query, Done done) {
+bool PollLine::ask(Call query, Done done) {
   const Instant sent = scheduler_.now();
-  const bool answering = sent < answering_until_;
-  if (open_.size() >= (answering ? kFreelyOpen : 1) &&
-      sent - last_sent_ < (answering ? kSlowInterval : kAnswerCountsFor))
-    return;
+  if (open_.size() >= (answering(sent) ? kFreelyOpen : 1) &&
+      sent - last_sent_ < (answering(sent) ? kSlowInterval : kAnswerCountsFor))
+    return false;
   last_sent_ = sent;
   query.timeout = kTimeout;
   const std::uint64_t id = ++asked_;
@@ -29,6 +28,7 @@ void PollLine::ask(Call query, Done done) {
                         if (response) answering_until_ = scheduler_.now() + kAnswerCountsFor;
                         done(read_reply(response), sent);
                       });
+  return true;
 }
 
 }  // namespace tidewave::cache

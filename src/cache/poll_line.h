@@ -22,9 +22,12 @@ class PollLine {
   PollLine& operator=(const PollLine&) = delete;
 
   const Member& parent() const { return parent_; }
+  // Whether it has lately given any answer, of use or not.
+  bool answering(Instant now) const { return now < answering_until_; }
 
-  // Sends `query`, made by to_call(), unless too many are open. `done` is called only if it is sent.
-  void ask(Call query, Done done);
+  // Sends `query`, made by to_call(), unless too many are open. Says whether it did: only then is `done`
+  // called.
+  bool ask(Call query, Done done);
 
  private:
   Scheduler& scheduler_;

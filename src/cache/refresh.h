@@ -1,7 +1,7 @@
-// The messages by which the timeline flows from origins to shields, and from shields to edges.
+// The messages by which the timeline flows from origins to shields, to edges, and on to their neighbours.
 //
 // A cache POSTs a Query to kRefreshPath and gets a Reply at once. If the reply's entries do not reach back to
-// what it knows, it GETs kSnapshotPath. Both tiers use the same messages (base/codec.h: add fields last).
+// what it knows, it GETs kSnapshotPath. All tiers use the same messages (base/codec.h: add fields last).
 #pragma once
 
 #include <string>
@@ -17,6 +17,8 @@ namespace tidewave::cache {
 inline constexpr std::string_view kRefreshPath = "/refresh";
 inline constexpr std::string_view kSnapshotPath = "/snapshot";
 inline constexpr Duration kRefreshInterval = 50ms;
+// A cache whose newest refresh is older than this cannot do its job.
+inline constexpr Duration kCutOffAge = 1500ms;
 
 struct Query {
   std::string cluster_id;
@@ -24,6 +26,7 @@ struct Query {
   timeline::Position known = 0;  // It has seen this much committed.
   Digest chain;                  // Its chain at that position.
   std::vector<overload::Report> reports;
+  bool from_relay = false;  // From an edge that hears a shield itself.
 };
 
 // What is committed, as far as the answering node knows.
@@ -37,8 +40,9 @@ struct Reply {
   Update update;
   // From an origin: the highest entry that it had synced, committed or not, after the query arrived.
   timeline::Position accepted = 0;
-  // From a shield: the update holds everything that was committed this long before the reply was made.
+  // From a cache: the update holds everything that was committed this long before the reply was made.
   Duration age{};
+  bool late_fills = false;  // From an edge: as Filler::late().
 };
 
 Call to_call(const Query& query);

@@ -11,11 +11,16 @@ constexpr FillPolicy kPolicy{.patience = 30ms,
                              .prefetch_patience = 150ms,
                              .pause = 100ms,
                              .keep_trying = SegmentCache::kKeepTrying,
-                             .rewind_places = 32};
+                             .rewind_places = 32,
+                             .rewinds_yield = true};
 
 // A segment that needs a spread queues on the shields' links, and hedges make the queues longer. An edge that
 // has yet to learn how long that takes waits for nearly as long as the segment stays unlisted.
 constexpr Duration kFirstBurstPatience = 300ms;
+
+// When both relays are slow, the cause is likely to lie above them, and the whole cell would only add to it.
+// By this time they have said so, if it is a full link.
+constexpr Duration kPatienceWithRelays = 1s;
 
 constexpr std::size_t kRankedHedges = 2;
 constexpr std::size_t kLongestRoute = 6;
@@ -31,32 +36,59 @@ SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::
       filler_(
           scheduler, transport, metrics, kPolicy,
           [this](const ObjectRef& wanted) { return Filler::Plan{route(wanted)}; }, memory_limit),
-      warmer_(scheduler, transport, fleet, name_) {
+      warmer_(scheduler, transport, fleet, name_,
+              // When the origins are down every edge turns to the shields, but only for the timeline.
+              [this] { return follower_.is_relay() && follower_.cell().rank < Cell::kCandidates; }) {
   reconfigure(fleet, memory_limit);
 }
 
 void SegmentCache::reconfigure(const Fleet& fleet, std::uint64_t memory_limit) {
   shields_ = Ranking(fleet.shields);
-  edge_count_ = fleet.edges.size();
-  place_ = std::ranges::find(fleet.edges, name_, &Member::name) - fleet.edges.begin();
+  filler_.set_shield_count(fleet.shields.size());
   warmer_.reconfigure(fleet);
   filler_.set_memory_limit(memory_limit);
 }
 
+void SegmentCache::follow(const timeline::State& state) {
+  filler_.follow(state);
+  if (follower_.relays_are_late()) filler_.hear_of_congestion();
+}
+
+// The checksum says which relay fetches an object for the cell. A relay waits only on one that scores higher,
+// so two never wait on each other, and never for a rewind, which may be queued behind one that it waits for.
 Route SegmentCache::route(const ObjectRef& wanted) const {
+  const auto score_of = [&](std::string_view name) {
+    return score(hash_name(name), wanted.digest().prefix());
+  };
+  std::vector<const Member*> relays = follower_.relays();
+  std::ranges::sort(relays, std::greater(), [&](const Member* relay) { return score_of(relay->name); });
+  Route route;
+  for (const Member* relay : relays) {
+    if (!follower_.is_relay() || (wanted.live() && score_of(relay->name) > score_of(name_)))
+      route.push_back({relay->address, Source::Tier::kNeighbour});
+  }
+  for (Source& shield : route_to_shields(wanted)) {
+    if (route.size() == Cell::kRelays && !follower_.is_relay()) shield.not_before = kPatienceWithRelays;
+    route.push_back(std::move(shield));
+  }
+  return route;
+}
+
+Route SegmentCache::route_to_shields(const ObjectRef& wanted) const {
   const std::uint64_t key = wanted.digest().prefix();
   std::vector<const Member*> order = shields_.order(key);
   if (order.empty()) return {};
 
-  // Only the live end is wanted by every edge at once. The edges are dealt to the top shields in turn, since
+  // Only the live end is wanted by every cell at once. The cells are dealt to the top shields in turn, since
   // the largest group decides when the burst is over, and hashing would make it half as large again.
   bool burst = false;
   if (wanted.live()) {
-    const Spread spread = Spread::of(edge_count_, order.size(), wanted.located.object.size);
+    const Cell& cell = follower_.cell();
+    const Spread spread = Spread::of(cell.cells_in_fleet, order.size(), wanted.located.object.size);
     burst = spread.width > 1;
     const auto top = order.begin();
     std::rotate(top, top + spread.first, top + spread.first + spread.width);
-    std::rotate(top, top + (place_ + key % spread.width) % spread.width, top + spread.width);
+    std::rotate(top, top + (cell.index + key % spread.width) % spread.width, top + spread.width);
   }
   // An edge that can reach only a few shields must not search the whole ranking for one.
   const auto heard = std::ranges::find(order, follower_.last_heard(), &Member::name);

@@ -1,5 +1,5 @@
-// An edge's segments: held in memory, and fetched from the shields. An edge never contacts an origin.
-// Belongs to one loop.
+// An edge's segments: held in memory, and fetched from its cell's relays or the shields. An edge never
+// contacts an origin. Belongs to one loop.
 #pragma once
 
 #include <functional>
@@ -19,26 +19,28 @@ class SegmentCache {
   // Failed fetches are repeated for this long before their waiters get an error.
   static constexpr Duration kKeepTrying = 15s;
 
-  // `follower` must outlive the cache. It says which shield is known to be within reach.
+  // `follower` must outlive the cache. It says which parents are known to be within reach.
   SegmentCache(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, const Fleet& fleet,
                std::string_view edge_name, const Follower& follower, std::uint64_t memory_limit);
 
   void reconfigure(const Fleet& fleet, std::uint64_t memory_limit);
-  // Call with each refresh's state, so that what has expired is freed.
-  void follow(const timeline::State& state) { filler_.follow(state); }
+  // Call with each refresh's state.
+  void follow(const timeline::State& state);
 
   // Calls `done` before it returns on a hit, and on a refusal. ObjectRef::live() decides the priority.
   void get(const ObjectRef& wanted, Done done) { filler_.get(wanted, std::move(done)); }
   void prefetch(const ObjectRef& wanted) { filler_.prefetch(wanted); }
+  // Whether a full link above this edge makes the live end late, so that its site must be lowered.
+  bool late() const { return filler_.late(); }
+  Filler& filler() { return filler_; }
 
  private:
   Route route(const ObjectRef& wanted) const;
+  Route route_to_shields(const ObjectRef& wanted) const;
 
   const Follower& follower_;
   std::string name_;
   Ranking shields_;
-  std::size_t edge_count_ = 0;
-  std::size_t place_ = 0;  // In the fleet's list of edges.
   Filler filler_;
   LinkWarmer warmer_;
 };

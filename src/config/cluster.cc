@@ -45,7 +45,10 @@ Fleet Cluster::fleet() const {
     std::vector<Member> all;
     all.reserve(chosen.size());
     for (const NodeConfig* node : chosen) {
-      if (!node->drained) all.push_back({node->name, node->address(), node->site});
+      if (node->drained) continue;
+      Member& member = all.emplace_back(Member{node->name, node->address(), node->site});
+      if (role == Role::kEdge && node->peer_port != 0 && format >= kFirstFormatWithCells)
+        member.peer = Address{node->host, node->peer_port};
     }
     return all;
   };

@@ -46,7 +46,7 @@ struct NodeConfig {
 
   std::uint16_t port = 0;          // Viewers at an edge, packagers at an origin, other nodes at a shield.
   std::uint16_t tls_port = 0;      // The same over HTTPS, at an edge or an origin.
-  std::uint16_t peer_port = 0;     // Other nodes at an origin.
+  std::uint16_t peer_port = 0;     // Other nodes at an origin, and the edges of its site at an edge.
   std::uint16_t admin_port = 0;    // Plain HTTP, on loopback unless told otherwise.
   std::uint16_t control_port = 0;  // The admin routes under mutual TLS, for operators on other machines.
 

@@ -59,6 +59,7 @@ void read_ports(TableReader& table, NodeConfig& node) {
   node.admin_port = port("admin_port");
   node.control_port = port("control_port", 0);
   if (node.role == Role::kOrigin) node.peer_port = port("peer_port");
+  if (node.role == Role::kEdge) node.peer_port = port("peer_port", 0);
   if (node.role != Role::kShield) node.tls_port = port("tls_port", 0);
 }
 

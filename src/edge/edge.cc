@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "cache/cell_server.h"
 #include "cache/follower.h"
 #include "cache/segment_cache.h"
 #include "edge/status.h"
@@ -33,6 +34,7 @@ class RunningEdge final : public Edge {
                   [this](const cache::Refresh& refresh) { on_refresh(refresh); }),
         segments_(loop_, ports_.shields, registry, fleet, configuration_->name, follower_,
                   configuration_->settings.cache_memory.bytes),
+        cell_(loop_, registry, fleet, configuration_->site, follower_, segments_),
         site_(loop_, ports_.neighbours),
         loops_(ports_.loops.size(), {loop_.now()}) {
     site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
@@ -40,11 +42,13 @@ class RunningEdge final : public Edge {
   }
 
   http::Handler& worker(std::size_t loop) override { return *workers_.at(loop); }
+  http::Handler& peer_handler() override { return cell_; }
 
   void reconfigure(const Fleet& fleet, Configuration configuration) override {
     configuration_ = std::make_shared<const Configuration>(std::move(configuration));
     follower_.reconfigure(fleet);
     segments_.reconfigure(fleet, configuration_->settings.cache_memory.bytes);
+    cell_.reconfigure(fleet);
     site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
     tell_workers([configuration = configuration_](Worker& worker) { worker.reconfigure(configuration); });
   }
@@ -118,6 +122,7 @@ class RunningEdge final : public Edge {
       prefetch();
     }
     segments_.follow(state_);
+    cell_.on_refresh();
     tell_workers([refresh](Worker& worker) { worker.refresh(refresh); });
   }
 
@@ -161,10 +166,15 @@ class RunningEdge final : public Edge {
     if (std::exchange(actions_, actions) != actions)
       tell_workers([actions](Worker& worker) { worker.apply_actions(actions); });
 
-    if (assessment_.strained && !was_strained) {
+    const bool were_late = std::exchange(late_fills_, segments_.late());
+    if (late_fills_ && !were_late) {
+      log::warn("fills are late: a link above this edge is full");
+      report(now);
+    } else if (assessment_.strained && !was_strained) {
       log::warn("viewers are about to stall", {{"limit", to_string(assessment_.tightest())}});
       report(now);
-    } else if ((assessment_.strained || ceiling().automatic != 0) && now - reported_at_ >= kReportPeriod) {
+    } else if ((assessment_.strained || late_fills_ || ceiling().automatic != 0) &&
+               now - reported_at_ >= kReportPeriod) {
       report(now);
     }
     consider_leaving(now);
@@ -193,8 +203,8 @@ class RunningEdge final : public Edge {
 
   void report(Instant now) {
     reported_at_ = now;
-    follower_.report({configuration_->name, configuration_->site, assessment_.strained,
-                      watched_.ladder(state_, now), site_.edges_in_site()});
+    follower_.report({configuration_->name, configuration_->site, assessment_.strained || late_fills_,
+                      watched_.ladder(state_, now), site_.edges_in_site(), late_fills_});
   }
 
   void consider_leaving(Instant now) {
@@ -237,6 +247,8 @@ class RunningEdge final : public Edge {
 
   cache::Follower follower_;
   cache::SegmentCache segments_;
+  cache::CellServer cell_;
+  bool late_fills_ = false;
   timeline::State state_;  // The newest.
   Freshness freshness_;
   WatchList watched_;

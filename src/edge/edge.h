@@ -20,8 +20,8 @@ namespace tidewave::edge {
 
 struct Ports {
   std::vector<Scheduler*> loops;  // The transports and the two functions belong to the first.
-  Transport& shields;
-  Transport& neighbours;  // To the other edges' viewer ports, where it must present no token.
+  Transport& shields;             // And to the other edges' peer ports.
+  Transport& neighbours;          // To the other edges' viewer ports, where it must present no token.
   std::function<Vitals()> read_vitals = [] { return Vitals{}; };
   // Told why to close the viewers' ports, or with kNone to open them again.
   std::function<void(Departure)> depart = [](Departure) {};
@@ -35,6 +35,8 @@ class Edge : public Node {
 
   // For the servers of that loop.
   virtual http::Handler& worker(std::size_t loop) = 0;
+  // For the port on which the edges of its site call it, on the first loop.
+  virtual http::Handler& peer_handler() = 0;
   virtual void reconfigure(const Fleet& fleet, Configuration configuration) = 0;
   // Brings the gauges up to date.
   virtual void collect_metrics() = 0;

@@ -171,6 +171,9 @@ class EdgeService final : public Service, public Node {
     edge_ =
         edge::Edge::start(std::move(ports), setup.cluster.fleet(), std::move(configuration), host_.metrics());
 
+    if (setup.self.peer_port != 0) {
+      if (Result<> serving = host_.serve_peers(edge_->peer_handler()); !serving) return serving;
+    }
     if (Result<> listening = listen(setup, setup.self.port); !listening) return listening;
     if (setup.self.tls_port != 0) {
       auto tls = read_tls_options(setup).and_then(net::TlsServer::load);

@@ -38,13 +38,15 @@ Result<> Links::load_certificates(const config::Cluster& cluster) {
 }
 
 Result<> Links::serve_peers(http::Handler& handler) {
-  net::ServerOptions options{.address = {settings_.listen, self_.role_port()}, .tls = tls_server_};
+  const bool is_shield = self_.role == config::Role::kShield;
+  net::ServerOptions options{.address = {settings_.listen, is_shield ? self_.port : self_.peer_port},
+                             .tls = tls_server_};
   const bool is_origin = self_.role == config::Role::kOrigin;
   options.limits.idle_time = 2 * net::PooledTransport::kKeptIdleFor;
   // Origins send each other whole segments.
   options.limits.body_size = is_origin ? Call().max_reply_size : std::size_t{4} << 20;
   caller_check_ = std::make_unique<CallerCheck>(handler, role_tokens_);
-  return serve(is_origin ? "peer_port" : "port", *caller_check_, std::move(options));
+  return serve(is_shield ? "port" : "peer_port", *caller_check_, std::move(options));
 }
 
 Result<> Links::serve_admin(http::Handler& handler) {

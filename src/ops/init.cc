@@ -36,7 +36,7 @@ Result<> place_nodes(Cluster& cluster, const InitOptions& options, int base_port
 Result<std::uint16_t> choose_base_port(const InitOptions& options) {
   if (options.base_port != 0) return options.base_port;
   constexpr int kRoomToGrow = 16;
-  const int ports_per_node = options.tls ? 3 : 2;
+  const int ports_per_node = options.tls ? 4 : 3;
   return find_free_ports(3 + (3 + options.shields + options.edges + options.routers) * ports_per_node +
                          kRoomToGrow);
 }

@@ -24,6 +24,7 @@ struct Report {
   bool strained = false;         // Refusing newcomers is not enough: playing viewers will stall.
   std::vector<Rung> ladder;      // Of the watched channels, unwatched rungs too, by rising bandwidth.
   std::uint32_t site_edges = 0;  // How many edges the site has.
+  bool late_fills = false;       // The strain is on the links above the edge.
 
   bool operator==(const Report&) const = default;
 };

@@ -8,7 +8,6 @@ namespace tidewave::shield {
 namespace {
 
 constexpr Duration kShortestInterval = 10ms;
-constexpr Duration kCutOffAge = 1500ms;
 constexpr std::size_t kMaxOpenRounds = 256;
 constexpr std::size_t kMaxReports = 4096;
 // An origin whose answers are this far behind another's is passed over for kSuspectFor.
@@ -51,7 +50,7 @@ std::optional<Duration> Refresher::age() const {
 }
 
 bool Refresher::cut_off() const {
-  return age().value_or(Duration::max()) > kCutOffAge;
+  return age().value_or(Duration::max()) > cache::kCutOffAge;
 }
 
 void Refresher::hurry() {

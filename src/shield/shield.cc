@@ -20,10 +20,6 @@ const metrics::CounterDef kUnauthorized{"tidewave_shield_unauthorized_total",
 const metrics::GaugeDef kRefreshAge{"tidewave_shield_refresh_age_seconds",
                                     "How long ago the newest complete refresh began. Normally under 0.1."};
 
-http::Response not_following() {
-  return http::text_response(cache::kStatusCutOff, "this shield cannot reach two origins");
-}
-
 }  // namespace
 
 Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, const Fleet& fleet,
@@ -39,6 +35,10 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
           scheduler, transport, metrics, kPolicy,
           [this](const cache::ObjectRef& wanted) { return routes_.plan(wanted); },
           settings.cache_memory.bytes),
+      fills_(scheduler, metrics, filler_,
+             {.state = [this]() -> const timeline::State& { return refresher_.state(); },
+              .cut_off = [this] { return refresher_.cut_off(); },
+              .hurry = [this] { refresher_.hurry(); }}),
       warmer_(scheduler, transport, fleet, name_) {
   reconfigure(fleet, settings);
 }
@@ -65,7 +65,8 @@ void Shield::handle(const http::Request& request, http::Responder responder) {
   if (request.path() == cache::kSnapshotPath)
     return refresher_.feed().send_snapshot(scheduler_, std::move(responder));
   if (request.path() == cache::kGreetingPath) return responder.send({.status = 204});
-  if (auto fill = cache::ShieldFill::parse(request)) return take_fill(*std::move(fill), std::move(responder));
+  if (auto fill = cache::ShieldFill::parse(request))
+    return fills_.serve(*std::move(fill), std::move(responder));
   responder.send(http::text_response(404, "a shield serves refreshes, snapshots and fills"));
 }
 
@@ -75,62 +76,9 @@ http::Response Shield::answer_refresh(const http::Request& request) {
   overload::check_reports(query->reports, *request.caller, sites_);
   for (overload::Report& report : query->reports) refresher_.pass_on(std::move(report));
   const std::optional<Duration> age = refresher_.age();
-  if (!age) return not_following();
+  if (!age) return cache::cut_off_response();
   refreshes_.Increment();
   return cache::to_response({.update = refresher_.feed().since(query->known), .age = *age});
-}
-
-http::Response Shield::answer_peek(const cache::ShieldFill& fill) {
-  const auto wanted = cache::ObjectRef::find(refresher_.state(), fill.channel, fill.event, fill.name);
-  const auto body = wanted ? filler_.stored(*wanted) : std::nullopt;
-  return body ? http::Response{.body = body->bytes()}
-              : http::text_response(404, "the object is not in memory");
-}
-
-void Shield::take_fill(cache::ShieldFill fill, http::Responder responder) {
-  if (fill.peek) return responder.send(answer_peek(fill));
-  const timeline::Position position = fill.position;
-  const bool ahead = position > refresher_.state().position();
-
-  const HeldId id = ++last_held_;
-  held_.emplace(id, Held{std::move(fill), std::move(responder), scheduler_.now() + cache::kLongestHold});
-  if (ahead) {
-    if (ahead_.empty()) refresher_.hurry();
-    ahead_.emplace(position, id);
-  } else {
-    serve(id);
-  }
-  if (!expiry_timer_) expire_held();
-}
-
-void Shield::serve(HeldId id) {
-  const auto held = held_.find(id);
-  if (held == held_.end()) return;
-  const cache::ShieldFill& fill = held->second.fill;
-  const auto wanted = cache::ObjectRef::find(refresher_.state(), fill.channel, fill.event, fill.name);
-  if (!wanted) return answer(id, http::text_response(404, "the timeline does not list this object"));
-  filler_.get(*wanted, [this, id](const Result<VerifiedBody>& body, cache::Lookup) {
-    if (body) return answer(id, {.body = body->bytes()});
-    answer(id, refresher_.cut_off() ? not_following() : http::text_response(503, body.error().message));
-  });
-}
-
-void Shield::answer(HeldId id, http::Response response) {
-  if (const auto held = held_.extract(id)) held.mapped().responder.send(std::move(response));
-}
-
-// The fetch goes on. The answer tells the asker that this shield is alive, so it must not take its place.
-void Shield::expire_held() {
-  const Instant now = scheduler_.now();
-  while (!held_.empty() && held_.begin()->second.deadline <= now) {
-    answer(held_.begin()->first,
-           refresher_.cut_off() ? not_following() : http::Response{.status = cache::kStatusAskAgain});
-  }
-  std::erase_if(ahead_, [&](const auto& waiting) { return !held_.contains(waiting.second); });
-  if (held_.empty()) return expiry_timer_.reset();
-  // Deadlines close together share one pass.
-  const Duration wait = std::max<Duration>(held_.begin()->second.deadline - now, 50ms);
-  expiry_timer_ = scheduler_.after(wait, [this] { expire_held(); });
 }
 
 void Shield::on_advanced(const std::vector<Bytes>& entries) {
@@ -141,9 +89,7 @@ void Shield::on_advanced(const std::vector<Bytes>& entries) {
     if (!entry || state.clock() - entry->clock > kPrefetchHorizon) break;
     prefetch_new_segments(*entry);
   }
-  while (!ahead_.empty() && ahead_.begin()->first <= state.position()) {
-    serve(ahead_.extract(ahead_.begin()).mapped());
-  }
+  fills_.on_advanced();
 }
 
 void Shield::prefetch_new_segments(const timeline::Entry& entry) {

@@ -5,12 +5,11 @@
 // Starts at once. Does no I/O of its own. Belongs to one loop.
 #pragma once
 
-#include <map>
 #include <string>
 
 #include "base/node.h"
 #include "base/site_directory.h"
-#include "cache/filler.h"
+#include "cache/fill_server.h"
 #include "cache/link_warmer.h"
 #include "shield/refresher.h"
 #include "shield/routes.h"
@@ -34,20 +33,7 @@ class Shield final : public http::Handler, public Node {
   void collect_metrics();
 
  private:
-  // A fill that has not been answered yet.
-  struct Held {
-    cache::ShieldFill fill;
-    http::Responder responder;
-    Instant deadline;
-  };
-  using HeldId = std::uint64_t;
-
   http::Response answer_refresh(const http::Request& request);
-  http::Response answer_peek(const cache::ShieldFill& fill);
-  void take_fill(cache::ShieldFill fill, http::Responder responder);
-  void serve(HeldId id);
-  void answer(HeldId id, http::Response response);
-  void expire_held();
   void on_advanced(const std::vector<Bytes>& entries);
   void prefetch_new_segments(const timeline::Entry& entry);
 
@@ -62,12 +48,8 @@ class Shield final : public http::Handler, public Node {
   Refresher refresher_;
   Routes routes_;
   cache::Filler filler_;
+  cache::FillServer fills_;
   cache::LinkWarmer warmer_;
-
-  std::map<HeldId, Held> held_;  // Deadlines rise with ids.
-  HeldId last_held_ = 0;
-  std::multimap<timeline::Position, HeldId> ahead_;  // Fills that name a position not reached yet.
-  Handle expiry_timer_;
 };
 
 }  // namespace tidewave::shield

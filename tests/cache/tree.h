@@ -5,8 +5,9 @@
 #include <deque>
 #include <optional>
 
+#include "cache/cell_server.h"
+#include "cache/corrupter.h"
 #include "cache/parent.h"
-#include "cache/segment_cache.h"
 #include "shield/shield.h"
 
 namespace tidewave::cache {
@@ -27,9 +28,15 @@ class Tree {
         : host(host),
           follower(host, host, metrics, fleet, host.name(),
                    [this](const Refresh& got) { follow(got.state); }),
-          cache(host, host, metrics, fleet, host.name(), follower, 64 << 20) {}
+          cache(host, host, metrics, fleet, host.name(), follower, 64 << 20),
+          server(host, metrics, fleet, "", follower, cache),
+          port(server, [this] { return corrupts; }) {
+      host.serve(80, port);
+    }
 
     void follow(const timeline::State& state) {
+      cache.follow(state);
+      server.on_refresh();
       if (state.position() <= position) return;
       position = state.position();
       const timeline::Event& event = *state.event(Broadcast::kChannel, Broadcast::kEvent);
@@ -45,16 +52,22 @@ class Tree {
     metrics::Registry metrics;
     Follower follower;
     SegmentCache cache;
+    CellServer server;
+    Corrupter port;
+    bool corrupts = false;
     timeline::Position position = 0;
   };
 
-  Tree(std::uint64_t seed, int shield_count, int edge_count, timeline::TrackId tracks = 1)
+  Tree(std::uint64_t seed, int shield_count, int edge_count, timeline::TrackId tracks = 1, bool cells = false)
       : world(seed), broadcast(tracks) {
     for (int i = 0; i < 3; ++i) {
       fleet.origins.push_back(origins.emplace_back(world, fmt::format("origin-{}", i), broadcast).member());
     }
     for (int i = 0; i < shield_count; ++i) fleet.shields.push_back(member(fmt::format("shield-{}", i)));
     for (int i = 0; i < edge_count; ++i) fleet.edges.push_back(member(fmt::format("edge-{}", i)));
+    for (Member& edge : fleet.edges) {
+      if (cells) edge.peer = edge.address;
+    }
     for (const Member& shield : fleet.shields) start(shields.emplace_back(add_host(shield, Role::kShield)));
     for (const Member& edge : fleet.edges) edges.emplace_back(add_host(edge, Role::kEdge), fleet);
     world.run_for(300ms);
@@ -73,11 +86,14 @@ class Tree {
   }
 
   // Asks every edge for each of `all` after `delay`. None if some edge fails, or else how long the last took.
-  std::optional<Duration> serve_everywhere(const std::vector<ObjectRef>& all, Duration delay = {}) {
+  std::optional<Duration> serve_everywhere(const std::vector<ObjectRef>& all, Duration delay = {},
+                                           const EdgeNode* except = nullptr) {
     world.run_for(delay);
     const Duration start = world.elapsed();
-    const auto missing = std::make_shared<std::size_t>(all.size() * edges.size());
+    const auto missing =
+        std::make_shared<std::size_t>(all.size() * (edges.size() - (except != nullptr ? 1 : 0)));
     for (EdgeNode& edge : edges) {
+      if (&edge == except) continue;
       for (const ObjectRef& wanted : all) {
         edge.cache.get(wanted,
                        [missing](const Result<VerifiedBody>& body, Lookup) { *missing -= body ? 1 : 0; });

@@ -111,6 +111,15 @@ Undo cut_from_shields(Stage& stage, const std::string& victim) {
   return cut(stage, victim, stage.tree.shields());
 }
 
+Undo cut_from_edges(Stage& stage, const std::string& victim) {
+  return cut(stage, victim, stage.tree.edges());
+}
+
+Undo corrupt_fills(Stage& stage, const std::string& victim) {
+  stage.tree.corrupting.insert(victim);
+  return [&stage, victim] { stage.tree.corrupting.erase(victim); };
+}
+
 // Long and uneven delays on all of a node's links, so that its messages overtake each other.
 Undo lag(Stage& stage, const std::string& victim) {
   std::vector<Undo> undos;
@@ -301,6 +310,11 @@ constexpr std::array kEdgeFaults{
     Fault{"paused", Harm::kNode, pause},
     Fault{"stutters", Harm::kNode, stutter},
     Fault{"lags", Harm::kNode, lag},
+    Fault{"loses power", Harm::kNode, cut_power},
+    Fault{"trickles", Harm::kNode, trickle},
+    Fault{"cut from some", Harm::kNode, cut_from_some},
+    Fault{"cut from its neighbours", Harm::kNone, cut_from_edges},
+    Fault{"sends its neighbours wrong bytes", Harm::kNone, corrupt_fills},
     Fault{"cut from the shields", Harm::kNode, cut_from_shields},
     Fault{"cut from one shield", Harm::kNone, cut_from_one_shield},
     Fault{"has its calendar jump", Harm::kNone, jump_calendar},

@@ -25,7 +25,7 @@ class Match {
   Match(std::uint64_t seed, bool verbose)
       : world_(seed),
         judge_(world_, verbose),
-        tree_(choose_distance(), 4, 3, world_.chance(0.8) ? 300ms : world_.between(0ms, 500ms)),
+        tree_{choose_distance(), 4, 4, choose_delta(), world_.chance(0.8)},
         stage_{world_, tree_, judge_},
         with_faults_(world_.chance(0.95)),
         with_disasters_(world_.chance(0.4)) {}
@@ -52,6 +52,8 @@ class Match {
     judge_.note(fmt::format("links take {} us each way", world_.usual_link.delay.count()));
     return world_;
   }
+
+  Duration choose_delta() { return world_.chance(0.8) ? 300ms : world_.between(0ms, 500ms); }
 
   void run_for(Duration span) {
     world_.run_until([this] { return judge_.failed(); }, span);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cache/corrupter.h"
 #include "edge/edge.h"
 #include "origin/origin.h"
 #include "shield/shield.h"
@@ -42,7 +43,7 @@ std::string disk_name(std::size_t index) {
   return fmt::format("disk-{}", index);
 }
 
-Tree::Tree(World& world, std::size_t shields, std::size_t edges, Duration delta)
+Tree::Tree(World& world, std::size_t shields, std::size_t edges, Duration delta, bool cells)
     : world_(world), delta_(delta) {
   fleet_.cluster_id = "simulated";
   const auto add = [&](std::string_view role, std::size_t count, std::uint16_t port,
@@ -57,6 +58,9 @@ Tree::Tree(World& world, std::size_t shields, std::size_t edges, Duration delta)
   add("origin", kOrigins, kPeerPort, origins_, fleet_.origins, Role::kOrigin);
   add("shield", shields, kPeerPort, shields_, fleet_.shields, Role::kShield);
   add("edge", edges, kViewerPort, edges_, fleet_.edges, Role::kEdge);
+  for (Member& edge : fleet_.edges) {
+    if (cells) edge.peer = Address{edge.name, kPeerPort};
+  }
 }
 
 std::vector<std::string> Tree::nodes() const {
@@ -129,6 +133,9 @@ void Tree::start_edge(Host& host, Process& process) const {
   const edge::Configuration configuration{host.name(), std::string(kSite), {}, {.session = {"session key"}}};
   auto edge = edge::Edge::start(std::move(ports), fleet_, configuration, process.metrics);
   host.serve(kViewerPort, edge->worker(0));
+  process.peer_port = std::make_unique<cache::Corrupter>(
+      edge->peer_handler(), [this, &host] { return corrupting.contains(host.name()); });
+  host.serve(kPeerPort, *process.peer_port);
   process.node = std::move(edge);
 }
 

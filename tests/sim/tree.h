@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,7 +26,7 @@ std::string disk_name(std::size_t index);
 
 class Tree {
  public:
-  Tree(World& world, std::size_t shields, std::size_t edges, Duration delta);
+  Tree(World& world, std::size_t shields, std::size_t edges, Duration delta, bool cells);
 
   World& world() const { return world_; }
   Host& host(const std::string& node) const { return *world_.find_host(node); }
@@ -43,11 +44,15 @@ class Tree {
   bool has_ceiling() const;
   std::size_t shield_starts() const { return shield_starts_; }
 
+  // Edges that spoil the segments which they send to their neighbours.
+  std::set<std::string> corrupting;
+
  private:
   struct Process {
     metrics::Registry metrics;
     std::unique_ptr<Transport> second_transport;
     std::unique_ptr<Node> node;
+    std::unique_ptr<http::Handler> peer_port;
   };
 
   void start_origin(Host& host, Process& process) const;

@@ -26,6 +26,7 @@ plant(refresh_skips_the_floor shield/refresher.cc "!floor || *floor > state().po
 plant(refresh_trusts_one_origin shield/refresher.cc
   "if (accepted.size() < 2) return std::nullopt" "if (accepted.size() < 2) return accepted.empty() ? std::nullopt : std::optional(accepted.front())" backwards)
 plant(age_counted_from_receipt cache/follower.cc "began = sent -" "began = received -" backwards)
+plant(relay_hides_its_age cache/cell_server.cc ".age = *age" ".age = 0us" backwards)
 plant(stale_playlist_served edge/read_barrier.cc "refresh.at >= arrived - delta" "true" backwards)
 plant(version_served_unsettled edge/read_barrier.cc "receipt.at + settling_time(delta) > now" "false" backwards)
 plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published" "false" "wrong bytes")

@@ -1,0 +1,57 @@
+#include "cache/cell_server.h"
+
+#include <algorithm>
+
+#include "overload/check_reports.h"
+
+namespace tidewave::cache {
+
+CellServer::CellServer(Scheduler& scheduler, metrics::Registry& metrics, const Fleet& fleet, std::string site,
+                       Follower& follower, SegmentCache& segments)
+    : scheduler_(scheduler),
+      site_(std::move(site)),
+      follower_(follower),
+      segments_(segments),
+      fills_(scheduler, metrics, segments.filler(),
+             {.state = [this]() -> const timeline::State& { return follower_.feed().state(); },
+              .cut_off = [this] { return follower_.age().value_or(Duration::max()) > kCutOffAge; }}) {
+  reconfigure(fleet);
+}
+
+void CellServer::reconfigure(const Fleet& fleet) {
+  cluster_id_ = fleet.cluster_id;
+  Fleet site;
+  std::ranges::copy_if(fleet.edges, std::back_inserter(site.edges),
+                       [this](const Member& edge) { return edge.site == site_; });
+  own_site_ = SiteDirectory(site);
+}
+
+std::optional<http::Response> CellServer::screen(const http::Request& head) {
+  if (head.is_from(Role::kEdge) && head.caller->speaks_for(site_)) return std::nullopt;
+  return http::text_response(401, "only the edges of this edge's site may call it here",
+                             "WWW-Authenticate: Bearer\r\n");
+}
+
+void CellServer::handle(const http::Request& request, http::Responder responder) {
+  if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
+  if (request.path() == kRefreshPath) return responder.send(answer_refresh(request));
+  if (request.path() == kSnapshotPath)
+    return follower_.feed().send_snapshot(scheduler_, std::move(responder));
+  if (auto fill = ShieldFill::parse(request)) return fills_.serve(*std::move(fill), std::move(responder));
+  responder.send(http::text_response(404, "an edge serves refreshes, snapshots and fills here"));
+}
+
+http::Response CellServer::answer_refresh(const http::Request& request) {
+  auto query = read_query(request, cluster_id_);
+  if (!query) return http::text_response(400, query.error().message);
+  overload::check_reports(query->reports, *request.caller, own_site_);
+  for (overload::Report& report : query->reports) follower_.report(std::move(report));
+  if (query->from_relay) follower_.note_relay(query->from);
+  const std::optional<Duration> age = follower_.age();
+  if (!age) return cut_off_response();
+  Reply reply{.update = follower_.feed().since(query->known), .age = *age};
+  reply.late_fills = segments_.late();
+  return to_response(reply);
+}
+
+}  // namespace tidewave::cache

@@ -1,0 +1,57 @@
+// The sources of an object, and what all the fetches of one cache share. Belongs to one loop.
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/ports.h"
+#include "cache/hedging.h"
+#include "cache/object_ref.h"
+#include "cache/parent_links.h"
+
+namespace tidewave::cache {
+
+struct Source {
+  enum class Tier : std::uint8_t { kShield, kOrigin, kNeighbour };
+  // What must be true of all the sources before it.
+  enum class When : std::uint8_t { kSlow, kFailed, kUnreachable };
+
+  Address address;
+  Tier tier = Tier::kShield;
+  When when = When::kSlow;
+  bool peek = false;  // As in FillOptions.
+  // For a route's first source: the least patience while the cache does not know how long such fetches take.
+  Duration first_patience{};
+  // While an earlier source may still deliver, this one is not asked before the fetch is this old.
+  Duration not_before{};
+};
+using Route = std::vector<Source>;
+
+class HedgedFetch;
+
+struct FetchContext {
+  FetchContext(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics);
+  metrics::Counter& requests_to(Source::Tier tier) const { return *requests[static_cast<std::size_t>(tier)]; }
+  // Of objects about as large. The live end is kept apart, because the whole fleet fetches it at once.
+  UsualTime& usual_time(const ObjectRef& wanted);
+  bool congested(Instant now) const { return now < told_congested_until || links.congested(now); }
+
+  Scheduler& scheduler;
+  Transport& transport;
+  HedgeBudget budget;
+  ParentLinks links;
+  Instant told_congested_until = Instant::min();  // By a neighbour that fetches for this cache.
+  std::map<std::pair<bool, int>, UsualTime> usual_times;
+  std::set<const HedgedFetch*> fetches;  // Those under way.
+  std::array<metrics::Counter*, 3> requests;
+  metrics::Counter& hedges;
+  metrics::Counter& retries;
+  metrics::Counter& rescues;
+  metrics::Counter& over_budget;
+  metrics::Counter& corrupt;
+};
+
+}  // namespace tidewave::cache

@@ -1,0 +1,59 @@
+// Answers other caches' fills from a Filler: at a shield, and at an edge that fetches for its cell.
+//
+// Invariant: every fill gets some answer within about kLongestHold. Belongs to one loop.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cache/filler.h"
+
+namespace tidewave::cache {
+
+class FillServer {
+ public:
+  struct Owner {
+    std::function<const timeline::State&()> state;
+    // Whether it is too far behind the timeline to help.
+    std::function<bool()> cut_off;
+    // Told that somebody has seen further.
+    std::function<void()> hurry = [] {};
+  };
+
+  FillServer(Scheduler& scheduler, metrics::Registry& metrics, Filler& filler, Owner owner);
+
+  void serve(ShieldFill fill, http::Responder responder);
+  // Call when the state has moved.
+  void on_advanced();
+
+ private:
+  // A fill that has not been answered yet.
+  struct Held {
+    ShieldFill fill;
+    http::Responder responder;
+    Instant since;
+  };
+  using HeldId = std::uint64_t;
+
+  std::optional<ObjectRef> find(const ShieldFill& fill) const;
+  http::Response with_body(const Bytes& body, std::optional<ByteRange> range);
+  void fetch(HeldId id);
+  void answer(HeldId id, http::Response response);
+  void expire_held();
+
+  Scheduler& scheduler_;
+  Filler& filler_;
+  Owner owner_;
+  metrics::Counter& requests_;
+  metrics::Counter& bytes_;
+
+  std::map<HeldId, Held> held_;  // The oldest first.
+  HeldId last_held_ = 0;
+  std::multimap<timeline::Position, HeldId> ahead_;  // Fills that name a position not reached yet.
+  Handle expiry_timer_;
+};
+
+// The answer of a cache that has no recent refresh.
+http::Response cut_off_response();
+
+}  // namespace tidewave::cache

@@ -1,0 +1,80 @@
+#include "cache/parent_choice.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidewave::cache {
+namespace {
+
+constexpr std::size_t kPolledShields = 2;
+// An edge is live as soon as it can reach one shield, and then has 4 s to list and fetch a segment. So
+// however long a search has failed, it passes every shield in this time.
+constexpr Duration kSlowestLap = 2500ms;
+// In shields a tick. One parent is enough to be served, so the search for a second takes its time.
+constexpr double kLeisurelyPace = 0.1;
+// This often an edge that had to move tries its own two shields again, so that the load evens out.
+constexpr std::uint64_t kTicksBetweenVisits = 20;
+
+// The time that a neighbour gets to notice that it is a relay, and to hear from a shield.
+constexpr Duration kTrial = 400ms;
+constexpr Duration kRetryInterval = 800ms;
+
+}  // namespace
+
+std::vector<PolledParent*> ShieldChoice::choose(const PolledParents& shields, bool served_by_neighbour,
+                                                bool leaves_search_to_others, Instant now) {
+  const std::size_t places = std::min(kPolledShields, shields.size());
+  std::vector<PolledParent*> chosen;
+  const auto add = [&](std::size_t index) {
+    PolledParent* shield = shields[index % shields.size()].get();
+    if (std::ranges::find(chosen, shield) == chosen.end()) chosen.push_back(shield);
+  };
+  for (std::size_t i = 0; i < shields.size() && chosen.size() < places; ++i) {
+    if (shields[i]->useful(now)) add(i);
+  }
+  const double pace = search_pace(shields.size(), served_by_neighbour || !chosen.empty());
+  if (leaves_search_to_others) search_at_ = 0;
+  if (chosen.size() < places) {
+    const std::size_t width = std::clamp(static_cast<std::size_t>(std::ceil(pace)), places, shields.size());
+    for (auto i = static_cast<std::size_t>(search_at_); chosen.size() < width; ++i) add(i);
+    search_at_ += pace;
+  }
+  if (++ticks_ % kTicksBetweenVisits == 0) {
+    for (std::size_t home = 0; home < places; ++home) add(home);
+  }
+  return chosen;
+}
+
+// The first lap after losing the last parent is run at the full rate of polls. Later ones are slower, since
+// the shields may be silent because they are too busy.
+double ShieldChoice::search_pace(std::size_t shields, bool served) {
+  const auto lap = static_cast<double>(shields);
+  if (served) {
+    sprint_left_ = lap + kPolledShields;
+    return kLeisurelyPace;
+  }
+  const double steady = std::max(kLeisurelyPace, lap / (kSlowestLap / kRefreshInterval));
+  if (sprint_left_ <= 0) return steady;
+  sprint_left_ -= kPolledShields;
+  return std::max<double>(steady, kPolledShields);
+}
+
+NeighbourChoice NeighbourChoice::of(const PolledParents& ahead, Instant now) {
+  NeighbourChoice choice;
+  for (const auto& neighbour : ahead) {
+    if (!choice.is_relay()) {
+      neighbour->trial_until.reset();
+      continue;
+    }
+    if (!neighbour->trial_until) neighbour->trial_until = now + kTrial;
+    if (neighbour->useful(now) || now < *neighbour->trial_until) {
+      choice.followed.push_back(neighbour.get());
+    } else if (now >= neighbour->retry_at) {
+      neighbour->retry_at = now + kRetryInterval;
+      choice.retried.push_back(neighbour.get());
+    }
+  }
+  return choice;
+}
+
+}  // namespace tidewave::cache

@@ -1,0 +1,56 @@
+// Which parents an edge polls at each tick: two neighbours in its cell, or two shields. Reads no clock.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "cache/cell.h"
+#include "cache/poll_line.h"
+
+namespace tidewave::cache {
+
+struct PolledParent {
+  PolledParent(Scheduler& scheduler, Transport& transport, const Member& member)
+      : line(scheduler, transport, member) {}
+
+  bool useful(Instant now) const { return now < useful_until; }
+
+  PollLine line;
+  Instant useful_until = Instant::min();  // Its last reply was a young refresh, and not long ago.
+  // The rest is for neighbours.
+  bool late = false;                   // As its last reply said.
+  std::optional<Instant> trial_until;  // Set once it has been asked.
+  Instant retry_at = Instant::min();
+};
+// In order of preference.
+using PolledParents = std::vector<std::unique_ptr<PolledParent>>;
+
+// The two most preferred shields that are useful, and a search for any place left open.
+class ShieldChoice {
+ public:
+  // With `leaves_search_to_others`, it tries only its own two.
+  std::vector<PolledParent*> choose(const PolledParents& shields, bool served_by_neighbour,
+                                    bool leaves_search_to_others, Instant now);
+
+ private:
+  double search_pace(std::size_t shields, bool served);
+
+  double search_at_ = 0;
+  double sprint_left_ = 0;  // In shields.
+  std::uint64_t ticks_ = 0;
+};
+
+// The first two neighbours ahead of this edge that are useful, or are still on trial. If it has not got two,
+// this edge is a relay. So when a relay fails, only the next in order turns to the shields.
+struct NeighbourChoice {
+  static NeighbourChoice of(const PolledParents& ahead, Instant now);
+
+  bool is_relay() const { return followed.size() < Cell::kRelays; }
+
+  std::vector<PolledParent*> followed;
+  std::vector<PolledParent*> retried;  // Now and then, those that were passed over.
+};
+
+}  // namespace tidewave::cache

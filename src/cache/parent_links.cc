@@ -1,0 +1,45 @@
+#include "cache/parent_links.h"
+
+#include <algorithm>
+
+namespace tidewave::cache {
+namespace {
+
+constexpr Duration kRoundTripWindow = 30s;
+// Longer than a usual segment, so that the verdict carries over to the next one's burst.
+constexpr Duration kQueueCountsFor = 3s;
+
+}  // namespace
+
+Instant ParentLinks::last_heard(const Address& parent) const {
+  const auto link = links_.find(parent);
+  return link == links_.end() ? Instant::min() : link->second.heard_at;
+}
+
+void ParentLinks::transferred(const Address& parent, Duration time, Instant now) {
+  Link& link = links_[parent];
+  if (now >= link.window_ends) {
+    link.quickest = {time, link.quickest[0]};
+    link.window_ends = now + kRoundTripWindow;
+  }
+  link.quickest[0] = std::min(link.quickest[0], time);
+}
+
+std::optional<Duration> ParentLinks::round_trip(const Address& parent) const {
+  const auto link = links_.find(parent);
+  if (link == links_.end() || link->second.quickest[0] == Duration::max()) return std::nullopt;
+  return std::ranges::min(link->second.quickest);
+}
+
+void ParentLinks::note_delay(const Address& shield, Duration time, Instant now) {
+  const std::optional<Duration> usual = round_trip(shield);
+  if (!usual || time <= *usual + kQueueTarget) return;
+  if (queued_[0].shield != shield) queued_[1] = queued_[0];
+  queued_[0] = {shield, now + kQueueCountsFor};
+}
+
+bool ParentLinks::congested(Instant now) const {
+  return now < queued_[shield_count_ == 1 ? 0 : 1].until;
+}
+
+}  // namespace tidewave::cache

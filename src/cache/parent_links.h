@@ -1,0 +1,50 @@
+// What a cache has learned from its fills about the links to its parents. Reads no clock.
+//
+// A transfer's time runs from the request to the last byte, less the time for which the parent held it.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <map>
+#include <optional>
+
+#include "base/fleet.h"
+#include "base/time.h"
+
+namespace tidewave::cache {
+
+class ParentLinks {
+ public:
+  // A transfer that takes this much longer than a round trip has met a queue.
+  static constexpr Duration kQueueTarget = 100ms;
+
+  void set_shield_count(std::size_t count) { shield_count_ = count; }
+
+  void heard(const Address& parent, Instant now) { links_[parent].heard_at = now; }
+  Instant last_heard(const Address& parent) const;
+  void transferred(const Address& parent, Duration time, Instant now);
+  // The quickest recent transfer. None before the first.
+  std::optional<Duration> round_trip(const Address& parent) const;
+
+  // A transfer from this shield has taken `time`, and may still be under way.
+  void note_delay(const Address& shield, Duration time, Instant now);
+  // Whether transfers from more than one shield are queueing, so that asking another will not help.
+  bool congested(Instant now) const;
+
+ private:
+  struct Link {
+    Instant heard_at = Instant::min();
+    std::array<Duration, 2> quickest{Duration::max(), Duration::max()};  // In this window and the last.
+    Instant window_ends = Instant::min();
+  };
+  struct Queued {
+    Address shield;
+    Instant until = Instant::min();
+  };
+
+  std::size_t shield_count_ = 0;
+  std::map<Address, Link> links_;
+  std::array<Queued, 2> queued_;  // At the last two shields that had a queue, the latest first.
+};
+
+}  // namespace tidewave::cache

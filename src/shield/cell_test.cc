@@ -1,0 +1,225 @@
+// Cells of edges below real shields, in virtual time.
+#include "cache/cell.h"
+
+#include <gmock/gmock.h>
+
+#include "cache/tree.h"
+
+namespace tidewave::cache {
+namespace {
+
+using testing::Lt;
+using testing::Optional;
+
+// From a segment's commit until edges list it.
+constexpr Duration kListedAfter = 360ms;
+constexpr std::size_t kLarge = 500'000;
+
+Tree::EdgeNode& ranked_edge(Tree& tree, std::size_t rank) {
+  return *std::ranges::find(tree.edges, rank, [](const auto& edge) { return edge.follower.cell().rank; });
+}
+
+std::ptrdiff_t relays(const Tree& tree) {
+  return std::ranges::count_if(tree.edges, [](const auto& edge) {
+    return edge.host.running() && !edge.host.paused() && edge.follower.is_relay();
+  });
+}
+
+double total(const Tree& tree, const std::string& metric) {
+  double sum = 0;
+  for (const Tree::EdgeNode& edge : tree.edges) sum += edge.metrics.total(metric);
+  return sum;
+}
+
+// What edges ask of the shields while it lives.
+struct ShieldLoad {
+  explicit ShieldLoad(Tree& tree) : tree(tree) {
+    tree.world.on_request = [this](const sim::Host& from, const sim::Host& to, const http::Request& request) {
+      if (!from.name().starts_with("edge") || !to.name().starts_with("shield")) return;
+      ++requests;
+      callers.insert(from.name());
+      if (const auto fill = ShieldFill::parse(request))
+        bytes += fill->options.range ? fill->options.range->length : kLarge;
+    };
+  }
+  ~ShieldLoad() { tree.world.on_request = nullptr; }
+
+  Tree& tree;
+  std::size_t requests = 0;
+  std::size_t bytes = 0;
+  std::set<std::string> callers;
+};
+
+TEST(Cell, SplitsEachSiteEvenlyAndLeavesEdgesWithoutAPeerPortAlone) {
+  Fleet fleet;
+  for (int i = 0; i < 131; ++i) {
+    fleet.edges.push_back({fmt::format("edge-{}", i), {}, i < 100 ? "north" : "south"});
+    if (i != 130) fleet.edges.back().peer = Address{"host", 1};
+  }
+  std::map<std::size_t, std::set<std::size_t>> ranks;
+  for (const Member& edge : fleet.edges) {
+    const Cell cell = Cell::of(fleet, edge.name);
+    EXPECT_EQ(cell.cells_in_fleet, 3 + 1 + 1);
+    EXPECT_TRUE(ranks[cell.index].insert(cell.rank).second);
+    for (const Member& candidate : cell.candidates) EXPECT_EQ(candidate.site, edge.site);
+  }
+  std::multiset<std::size_t> sizes;
+  for (const auto& [index, members] : ranks) sizes.insert(members.size());
+  EXPECT_THAT(sizes, testing::ElementsAre(1, 30, 33, 33, 34));
+  EXPECT_TRUE(Cell::of(fleet, "router-0").candidates.empty());
+}
+
+TEST(Cell, ASiteOfAHundredEdgesAsksATenthOfTheShields) {
+  std::map<bool, std::array<std::size_t, 3>> loads;
+  for (const bool cells : {false, true}) {
+    Tree tree(1, 8, 100, 1, cells);
+    const ShieldLoad load(tree);
+    for (int i = 0; i < 5; ++i) {
+      const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
+      EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(0us));
+      EXPECT_EQ(tree.origin_fetches(wanted), 1);
+      tree.world.run_for(1s);
+    }
+    EXPECT_EQ(total(tree, "tidewave_cache_hedges_total"), 0);
+    loads[cells] = {load.requests, load.bytes, load.callers.size()};
+  }
+  for (std::size_t i = 0; i < 3; ++i) EXPECT_LT(10 * loads[true][i], loads[false][i]);
+  EXPECT_EQ(loads[true][1], kLarge * 5 * 3);
+}
+
+enum class Fault : std::uint8_t {
+  kKilled,
+  kPowerCut,
+  kStopped,
+  kTrickling,
+  kCutFromShields,
+  kCutFromCell,
+  kCorrupt
+};
+
+void strike(Tree& tree, Tree::EdgeNode& victim, Fault fault) {
+  if (fault == Fault::kKilled) victim.host.kill();
+  if (fault == Fault::kPowerCut) victim.host.cut_power();
+  if (fault == Fault::kStopped) victim.host.pause();
+  if (fault == Fault::kTrickling) victim.host.egress_bytes_per_second = 100'000;
+  victim.corrupts = fault == Fault::kCorrupt;
+  if (fault == Fault::kCutFromShields) {
+    for (Tree::ShieldNode& shield : tree.shields) tree.world.cut_both_ways(victim.host, shield.host);
+  }
+  if (fault == Fault::kCutFromCell) {
+    for (Tree::EdgeNode& edge : tree.edges) tree.world.cut_both_ways(victim.host, edge.host);
+  }
+}
+
+TEST(Cell, AFaultyRelayDelaysNobodyAndBringsNoHerdToTheShields) {
+  for (std::uint64_t seed = 0; seed < 28; ++seed) {
+    SCOPED_TRACE(seed);
+    Tree tree(seed, 4, 20, 1, true);
+    tree.serve_everywhere({tree.broadcast.publish(0, kLarge + seed)}, 1s);
+    Tree::EdgeNode& victim = ranked_edge(tree, seed / 7 % 2);
+    const ShieldLoad load(tree);
+    strike(tree, victim, static_cast<Fault>(seed % 7));
+    for (int i = 0; i < 8; ++i) {
+      const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
+      EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter, &victim), Optional(Lt(100ms)));
+      EXPECT_EQ(tree.origin_fetches(wanted), 1);
+    }
+    EXPECT_LE(load.callers.size(), 3);
+    for (const Tree::EdgeNode& edge : tree.edges) EXPECT_TRUE(&edge == &victim || !edge.cache.late());
+  }
+}
+
+TEST(Cell, TheNextTwoStepInForBothRelaysAndStepBack) {
+  Tree tree(1, 4, 30, 1, true);
+  EXPECT_EQ(relays(tree), 2);
+  const ShieldLoad load(tree);
+  for (const std::size_t rank : {0, 1}) ranked_edge(tree, rank).host.pause();
+  tree.world.run_for(700ms);
+  EXPECT_THAT(ranked_edge(tree, 29).follower.age(), Optional(Lt(200ms)));
+  tree.world.run_for(3s);
+  EXPECT_EQ(load.callers.size(), 2);
+  for (const std::size_t rank : {0, 1}) ranked_edge(tree, rank).host.resume();
+  tree.world.run_for(2s);
+  EXPECT_EQ(relays(tree), 2);
+  EXPECT_TRUE(ranked_edge(tree, 0).follower.is_relay());
+}
+
+TEST(Cell, AnEdgeThatReachesNoNeighbourIsServedByTheShields) {
+  Tree tree(1, 4, 30, 1, true);
+  Tree::EdgeNode& last = ranked_edge(tree, 29);
+  strike(tree, last, Fault::kCutFromCell);
+  const ObjectRef wanted = tree.broadcast.publish();
+  tree.world.run_for(2s);
+  EXPECT_EQ(last.position, wanted.located.position);
+  EXPECT_THAT(tree.serve_everywhere({wanted}), Optional(0us));
+}
+
+TEST(Cell, WhileTheOriginsAreDownEdgesDoNotSearchTheShields) {
+  Tree tree(1, 40, 30, 1, true);
+  for (Parent& origin : tree.origins) origin.host.pause();
+  std::set<std::string> asked;
+  const sim::Host& last = ranked_edge(tree, 29).host;
+  tree.world.on_request = [&](const sim::Host& from, const sim::Host& to, const http::Request&) {
+    if (&from == &last && to.name().starts_with("shield")) asked.insert(to.name());
+  };
+  tree.world.run_for(10s);
+  EXPECT_EQ(asked.size(), 2);
+  for (Parent& origin : tree.origins) origin.host.resume();
+  tree.world.run_for(2s);
+  EXPECT_EQ(relays(tree), 2);
+}
+
+TEST(Cell, RewindsByEveryEdgeCostTheShieldsTwoCopiesAtMost) {
+  Tree tree(1, 4, 10, 1, true);
+  for (Tree::EdgeNode& edge : tree.edges) edge.host.pause();
+  for (int i = 0; i < 110; ++i) tree.broadcast.publish(0, kLarge);
+  for (Tree::EdgeNode& edge : tree.edges) edge.host.resume();
+  tree.world.run_for(3s);
+  std::vector<ObjectRef> old;
+  for (timeline::Number number = 0; number < 100; ++number) old.push_back(tree.broadcast.wanted(0, number));
+  const ShieldLoad load(tree);
+  EXPECT_THAT(tree.serve_everywhere(old), Optional(Lt(1s)));
+  EXPECT_LE(load.bytes, 2 * old.size() * kLarge);
+}
+
+TEST(Cell, OnlyItsOwnSiteMayCallAnEdge) {
+  Tree tree(1, 1, 2, 1, true);
+  const auto status_for = [&](Caller identity) {
+    sim::Host& host = tree.edges[0].host;
+    host.identity = std::move(identity);
+    int status = 0;
+    const Handle call =
+        host.send(*tree.fleet.edges[1].peer, {.target = std::string(kSnapshotPath)},
+                  [&](const Result<http::Response>& reply) { status = reply.value().status; });
+    tree.world.run_for(1s);
+    return status;
+  };
+  EXPECT_EQ(status_for({"edge-0", Role::kEdge, ""}), 200);
+  EXPECT_EQ(status_for({"edge-9", Role::kEdge, "elsewhere"}), 401);
+  EXPECT_EQ(status_for({"router-0", Role::kRouter, ""}), 401);
+}
+
+// Six renditions at full size.
+std::vector<ObjectRef> publish_round(Tree& tree) {
+  std::vector<ObjectRef> round;
+  for (const std::size_t kilobytes : {100, 200, 400, 750, 1250, 2000})
+    round.push_back(tree.broadcast.publish(round.size(), kilobytes * 1000));
+  return round;
+}
+
+TEST(FullLinks, OneNarrowShieldOrASlowOriginLowersNobody) {
+  Tree tree(1, 4, 6, 6, true);
+  tree.serve_everywhere(publish_round(tree), 1s);
+  tree.shields[0].host.egress_bytes_per_second = 100'000;
+  for (int i = 0; i < 10; ++i) {
+    for (Parent& origin : tree.origins) origin.read_time = i < 5 ? 0s : 1500ms;
+    publish_round(tree);
+    const auto late = [&] {
+      return std::ranges::any_of(tree.edges, [](const auto& edge) { return edge.cache.late(); });
+    };
+    EXPECT_FALSE(tree.world.run_until(late, 2s));
+  }
+}
+
+}  // namespace
+}  // namespace tidewave::cache
