@@ -70,6 +70,7 @@ void add_init(CLI::App& app) {
 void check_folder(const std::filesystem::path& file) {
   const auto cluster = check(config::load(file));
   check(config::check_secrets(cluster));
+  check(config::check_listen_addresses(cluster));
   fmt::print("{} is valid: 3 origins, {} shields, {} edges.\n", file.string(),
              cluster.with_role(config::Role::kShield).size(), cluster.with_role(config::Role::kEdge).size());
 }

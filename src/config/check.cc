@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/ip.h"
 #include "config/folder.h"
 #include "config/host_settings.h"
 #include "config/machine_tls.h"
@@ -50,6 +51,18 @@ Result<std::string> read_node_token(const Cluster& cluster, Role role) {
 Result<> check_shared_secrets(const Cluster& cluster) {
   for (const Role role : kRoles) {
     if (auto valid = check_role(cluster, role); !valid) return valid;
+  }
+  return {};
+}
+
+Result<> check_listen_addresses(const Cluster& cluster) {
+  for (const NodeConfig& node : cluster.nodes) {
+    const std::string listen = settings_of<HostSettings>(cluster, node).listen;
+    const std::optional<IpAddress> called = IpAddress::parse(node.host);
+    if (!called || node.advertise || listen == "::" || called->is_v4() == IpAddress::parse(listen)->is_v4())
+      continue;
+    return fail(R"({}: {} is called at {} but listens on {}; set listen = "::")", cluster.file.string(),
+                node.name, node.host, listen);
   }
   return {};
 }

@@ -8,6 +8,8 @@ namespace tidewave::config {
 // Reads the keys and certificates of the nodes that the folder is for. In an operator's folder for many
 // machines, those are the shared secrets.
 Result<> check_secrets(const Cluster& cluster);
+// That no node which is called at an IP address listens in the other family only.
+Result<> check_listen_addresses(const Cluster& cluster);
 // Reads the tokens and keys that hosts get copies of.
 Result<> check_shared_secrets(const Cluster& cluster);
 

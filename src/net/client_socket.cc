@@ -7,6 +7,8 @@
 #include <boost/asio/post.hpp>
 #include <deque>
 
+#include "net/resolver.h"
+
 namespace tidewave::net {
 namespace {
 
@@ -66,13 +68,12 @@ void ClientSocket::connect(const Address& to, const ClientOptions& options, Conn
     attempt->addresses.emplace_back(address, to.port);
     return try_next_address(std::move(attempt));
   }
-  auto resolver = std::make_shared<Tcp::resolver>(socket_.get_executor());
-  resolver->async_resolve(
-      to.host, std::to_string(to.port), Tcp::resolver::numeric_service,
-      [this, attempt, resolver](error_code error, const Tcp::resolver::results_type& found) {
+  asio::use_service<Resolver>(socket_.get_executor().context())
+      .resolve(to.host, [this, attempt](const Resolver::Answer& answer) {
         if (closed_) return;
-        attempt->last_error = error;
-        attempt->addresses.assign(found.begin(), found.end());
+        attempt->last_error = answer.error;
+        for (const asio::ip::address& found : answer.addresses)
+          attempt->addresses.emplace_back(found, attempt->to.port);
         try_next_address(attempt);
       });
 }

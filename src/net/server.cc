@@ -16,6 +16,7 @@
 #include "net/first_bytes.h"
 #include "net/listen_queue.h"
 #include "net/memory_budget.h"
+#include "net/shared_port.h"
 
 namespace tidewave::net {
 namespace {
@@ -54,13 +55,16 @@ class EpollServer final : public Server, private Connection::Owner {
   void close_port(Unanswered unanswered) override {
     if (listener_.is_open()) watch(EPOLL_CTL_DEL, listener_, nullptr);
     listener_ = Socket();
+    port_membership_.reset();
     may_accept_ = false;
     for (const auto& connection : connections_) connection->wind_down(unanswered);
   }
 
   Result<> reopen_port() override {
     if (listener_.is_open()) return {};
-    Result<Socket> socket = Socket::listen(service_.options.address, service_.options.share_port);
+    const Address& address = service_.options.address;
+    Result<Socket> socket = service_.options.share_port ? listen_on_shared_port(address, port_membership_)
+                                                        : Socket::listen(address, false);
     if (!socket) return fail(socket.error());
     if (!watch(EPOLL_CTL_ADD, *socket, nullptr))
       return fail("the kernel has no room to watch another socket");
@@ -356,6 +360,7 @@ class EpollServer final : public Server, private Connection::Owner {
   Service service_;
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> epoll_;
   MemoryAccount memory_;
+  std::shared_ptr<void> port_membership_;
   Socket listener_;
   ListenQueue listen_queue_;
   std::optional<std::size_t> short_queue_;  // The length that the kernel was last given.

@@ -51,7 +51,11 @@ Result<Socket> Socket::listen(const Address& address, bool share_port) {
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owned(found, freeaddrinfo);
 
   Socket socket(::socket(found->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // "::" means every address, also where the kernel has no IPv6.
+  if (!socket.is_open() && errno == EAFNOSUPPORT && address.host == "::")
+    return listen({"0.0.0.0", address.port}, share_port);
   if (socket.is_open()) {
+    if (found->ai_family == AF_INET6) set_option(socket.descriptor_, IPPROTO_IPV6, IPV6_V6ONLY, 0);
     set_option(socket.descriptor_, SOL_SOCKET, SO_REUSEADDR, 1);
     set_option(socket.descriptor_, SOL_SOCKET, SO_REUSEPORT, int{share_port});
     set_option(socket.descriptor_, IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.

@@ -97,6 +97,7 @@ class NodeProcess final : public Host, public Administered {
     NodeReport report = identity_;
     if (const auto is_ready = ready(); !is_ready) report.waiting_for = is_ready.error().message;
     report.status = service_->node().status();
+    report.status.figures["wall_clock_seconds"] = to_seconds(loop_.wall_time().time_since_epoch());
     if (!last_reload_)
       report.status.problems.push_back(
           {.text = "runs on an older configuration: " + last_reload_.error().message});

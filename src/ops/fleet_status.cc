@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cctype>
+#include <cmath>
+#include <ctime>
 
 #include "ops/status_format.h"
 
@@ -12,6 +14,9 @@ using config::Cluster;
 using config::NodeConfig;
 using config::Role;
 using Severity = Problem::Severity;
+
+// Longer than a survey of the largest fleet takes.
+constexpr double kHarmlessClockSeconds = 120;
 
 bool adds_up(std::string_view name) {
   return !name.ends_with("_seconds") && !name.ends_with("_max") && name != "pressure" && name != "position" &&
@@ -56,6 +61,7 @@ NodeState state_of(const NodeConfig& node, const Result<NodeReport>& report) {
   NodeState state{node.name, std::string(to_string(node.role)), node.host, node.site, "down"};
   if (!report) return state;
   state.figures = report->status.figures;
+  state.figures.erase("wall_clock_seconds");
   state.state = report->waiting_for.empty() ? "ready" : "waiting";
   if (node.drained || figure(state.figures, "draining") != 0) state.state = "draining";
   return state;
@@ -74,6 +80,17 @@ void note_problems(ProblemList& problems, const Cluster& cluster, const NodeStat
     problems.add(Severity::kNotice,
                  "runs on a cluster.toml that differs from this one; copy it there and run `tidewave reload`",
                  node.name);
+  }
+  if (const double clock = figure(report->status.figures, "wall_clock_seconds"); clock != 0) {
+    const double ahead = clock - static_cast<double>(std::time(nullptr));
+    if (std::abs(ahead) > kHarmlessClockSeconds) {
+      problems.add(
+          Severity::kWarning,
+          fmt::format("its clock is {:.0f} min {} this machine's, and sessions and access tokens expire by "
+                      "the clock; run NTP",
+                      std::abs(ahead) / 60, ahead > 0 ? "ahead of" : "behind"),
+          node.name);
+    }
   }
   for (const Problem& problem : report->status.problems)
     problems.add(problem.severity, problem.text, node.name);

@@ -1,5 +1,8 @@
 #include "ops/hosts_file.h"
 
+#include <algorithm>
+#include <set>
+
 #include "base/text.h"
 #include "config/sites.h"
 #include "config/toml_reader.h"
@@ -35,6 +38,31 @@ std::vector<std::string> read_names(TableReader& table, std::string_view key,
   return names;
 }
 
+// The ports that viewers call, where they are not to follow from `base_port`. Zero if they are.
+struct ViewerPorts {
+  std::uint16_t plain;
+  std::uint16_t tls;
+
+  explicit ViewerPorts(TableReader& table)
+      : plain(table.number("viewer_port", {1, 65535}, 0)),
+        tls(table.number("viewer_tls_port", {1, 65535}, 0)) {}
+
+  Result<> give_to(config::NodeConfig& node, const config::Cluster& cluster) const {
+    if (!faces_viewers(node.role) || (plain == 0 && tls == 0)) return {};
+    if (tls != 0 && node.tls_port == 0) return fail("`viewer_tls_port` needs `tls = true` at the top");
+    if (plain != 0) node.port = plain;
+    if (tls != 0) node.tls_port = tls;
+    std::set<std::uint16_t> taken;
+    const auto clashes = [&](const config::NodeConfig& other) {
+      return other.host == node.host && std::ranges::any_of(config::kPortFields, [&](const auto& field) {
+               return other.*field.member != 0 && !taken.insert(other.*field.member).second;
+             });
+    };
+    if (!clashes(node) && std::ranges::none_of(cluster.nodes, clashes)) return {};
+    return fail("`viewer_port` or `viewer_tls_port` would be used twice on {}", node.host);
+  }
+};
+
 // One [[hosts]] table: the same nodes on each of its hosts, with the edges dealt to its sites in turn.
 void read_group(TableReader& table, Placement& placement, config::Cluster& cluster) {
   const auto hosts = read_names(table, "names", config::is_host_name);
@@ -45,6 +73,7 @@ void read_group(TableReader& table, Placement& placement, config::Cluster& clust
   std::map<Role, std::int64_t> counts;
   for (const Role role : config::kRoles)
     counts[role] = table.number(fmt::format("{}s", to_string(role)), {0, 10'000}, 0);
+  const ViewerPorts viewer_ports(table);
   table.finish();
   if (hosts.empty())
     table.reject("names", R"(`names` is missing from this table; add names = ["a.example.net"])");
@@ -66,6 +95,8 @@ void read_group(TableReader& table, Placement& placement, config::Cluster& clust
           return table.reject("names", "a cluster has at most 50,000 nodes");
         auto node = placement.place(role, host, role == Role::kEdge ? sites[edges++ % sites.size()] : "");
         if (!node) return table.reject("names", node.error().message);
+        if (const Result<> given = viewer_ports.give_to(*node, cluster); !given)
+          return table.reject("names", given.error().message);
         if (role == floating && address != addresses.end()) node->floating_address = *address++;
         if (role == Role::kEdge && !urls.empty()) node->public_url = urls[edges - 1];
         if (count > 1) share_cores(*node, cluster);
@@ -115,7 +146,7 @@ Result<config::Cluster> read_hosts_file(const std::filesystem::path& file) {
   config::Cluster cluster;
   cluster.mutual_tls = root.flag("mutual_tls", true);
   read_settings_tables(root, cluster);
-  for (auto& [role, settings] : cluster.settings) settings.try_emplace("listen", "0.0.0.0");
+  for (auto& [role, settings] : cluster.settings) settings.try_emplace("listen", "::");
 
   Placement placement(cluster, root.number("base_port", {1, 65535}, kDefaultBasePort),
                       root.flag("tls", false));

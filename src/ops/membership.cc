@@ -33,6 +33,12 @@ Result<std::string> given_or_only(const std::string& given, const NodeList& node
   return fail("the cluster has more than one {0}; say which with --{0}", option);
 }
 
+// Ports that were chosen for viewers, such as 443, stand apart from the node's others.
+void keep_viewer_ports(const NodeConfig& model, NodeConfig& node) {
+  if (model.port != model.admin_port - 1) node.port = model.port;
+  if (model.tls_port != model.admin_port + 1) node.tls_port = model.tls_port;
+}
+
 Result<std::vector<NodeConfig>> place_nodes(const Cluster& cluster, Role role, int count,
                                             const NewPlace& place) {
   const auto host = given_or_only(place.host, cluster.all(), &NodeConfig::host, "host");
@@ -45,14 +51,18 @@ Result<std::vector<NodeConfig>> place_nodes(const Cluster& cluster, Role role, i
   const auto site = given_or_only(place.site, alike, &NodeConfig::site, "site");
   if (!site) return fail(site.error());
 
-  Placement placement(cluster, std::ranges::min(cluster.nodes, {}, &NodeConfig::port).port,
+  Placement placement(cluster, std::ranges::min(cluster.nodes, {}, &NodeConfig::admin_port).admin_port - 1,
                       alike.back()->tls_port != 0);
   if (place.base_port != 0) placement.skip_to(*host, place.base_port);
+  const bool has_viewer_ports = std::ranges::any_of(
+      cluster.nodes, [&](const NodeConfig& node) { return node.host == *host && faces_viewers(node.role); });
   std::vector<NodeConfig> placed;
   while (std::ssize(placed) < count) {
     auto node = placement.place(role, *host, *site);
     if (!node) return fail(node.error());
     if (count + std::ranges::count(alike, *host, &NodeConfig::host) > 1) share_cores(*node, cluster);
+    if (faces_viewers(role) && placed.empty() && !has_viewer_ports) keep_viewer_ports(*alike.back(), *node);
+    if (host->find(':') != std::string::npos) node->settings["listen"] = "::";
     if (spans_machines(cluster)) confine_to_loopback_host(*node);
     placed.push_back(std::move(*node));
   }

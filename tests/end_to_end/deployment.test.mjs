@@ -1,0 +1,66 @@
+// What a real deployment brings: IPv6, chosen ports, a neighbour's cluster, and a wrong clock.
+import assert from "node:assert/strict";
+import { randomInt } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import { test } from "node:test";
+
+import { Cluster } from "./support/cluster.mjs";
+import { ask } from "./support/edge.mjs";
+import { Operator } from "./support/operator.mjs";
+import { Workspace, until } from "./support/process.mjs";
+
+const hasIpv6 = (await readFile("/proc/net/if_inet6", "utf8").catch(() => "")).includes(" lo\n");
+
+/**
+ * One host, ::1, with every role.
+ * @param {Operator} operator
+ */
+async function initOnIpv6(operator) {
+  const base = randomInt(20_000, 30_000);
+  const [port, tlsPort] = [base - 80, base - 443];
+  await writeFile(
+    operator.path("hosts.toml"),
+    `base_port = ${base}\ntls = true\n[[hosts]]\nnames = "::1"\norigins = 3\nshields = 1\nedges = 1\n` +
+      `viewer_port = ${port}\nviewer_tls_port = ${tlsPort}\n[edge]\nloops = 2\n`,
+  );
+  await operator.run("tidewave init --dir fleet --hosts hosts.toml");
+  return { port, tlsPort, config: "--config fleet/hosts/::1/cluster.toml" };
+}
+
+test(
+  "a hosts file of IPv6 addresses runs, with viewers on the ports that it names",
+  { skip: !hasIpv6 && "no IPv6" },
+  async (t) => {
+    const operator = await Operator.begin(t);
+    const { port, tlsPort, config } = await initOnIpv6(operator);
+    await operator.up(config);
+    await until(
+      "a healthy fleet",
+      async () => (await operator.status("--config fleet/cluster.toml")).problems.length === 0,
+    );
+    for (const url of [`http://[::1]:${port}`, `https://[::1]:${tlsPort}`])
+      assert.equal((await ask(`${url}/watch/match`, { rejectUnauthorized: false })).status, 200);
+
+    await operator.run("tidewave add edge --config fleet/cluster.toml --host 2001:db8::7");
+    const file = operator.path("fleet/cluster.toml");
+    const text = await readFile(file, "utf8");
+    assert.match(text, RegExp(`"2001:db8::7"[^[]*\\bport = ${port}\\b[^[]*tls_port = ${tlsPort}`));
+    await writeFile(file, text.replaceAll('"::"', '"0.0.0.0"'));
+    assert.match(
+      await operator.run(`tidewave check --config ${file}`, 1),
+      /called at ::1 but listens on 0\.0\.0\.0/,
+    );
+  },
+);
+
+test("a second cluster's edge cannot share a viewers' port", async (t) => {
+  /** @type {(cluster: Cluster, change?: (text: string) => string) => Promise<void>} */
+  const useTwoLoops = async ({ config }, change = (text) => text) =>
+    writeFile(config, change(await readFile(config, "utf8")).replace("loops = 1", "loops = 2"));
+  const first = await Cluster.start(t, { shields: 1, prepare: useTwoLoops });
+  const second = await Cluster.create(await Workspace.open(t), { shields: 1 });
+  const [taken, own] = [first, second].map(({ edges }) => new URL(edges[0].url).port);
+  await useTwoLoops(second, (text) => text.replace(`\nport = ${own}\n`, `\nport = ${taken}\n`));
+  second.edges[0].start();
+  await assert.rejects(second.edges[0].ready(), RegExp(`${taken}: Address already in use`));
+});
