@@ -3,12 +3,16 @@
 
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/container/small_vector.hpp>
+#include <forward_list>
 #include <string>
 #include <string_view>
 
 #include "net/protocol.h"
 
 namespace tidewave::net {
+
+// Only these may come as trailers, and then count as headers. Other trailers are dropped.
+bool is_digest_field(std::string_view name);
 
 class RequestParser final : private boost::beast::http::basic_parser<true> {
  public:
@@ -31,7 +35,9 @@ class RequestParser final : private boost::beast::http::basic_parser<true> {
   bool expects_continue() const { return expects_continue_; }
   bool is_http10() const { return http10_; }
   using basic_parser::is_done;
-  using basic_parser::keep_alive;
+  // HTTP/1.0 has no chunks, so a proxy on the way may have seen another end of the body (RFC 9112,
+  // section 6.1).
+  bool keep_alive() const { return basic_parser::keep_alive() && !(http10_ && chunked()); }
 
  private:
   using Text = boost::beast::string_view;
@@ -39,6 +45,7 @@ class RequestParser final : private boost::beast::http::basic_parser<true> {
 
   Refusal refusal_for(const Code& error) const;
   void refuse(Refusal refusal, Code& error);
+  void on_trailer(Text name, Text value, Code& error);
 
   void on_request_impl(boost::beast::http::verb, Text method, Text target, int version, Code& error) override;
   void on_field_impl(boost::beast::http::field field, Text name, Text value, Code& error) override;
@@ -55,6 +62,7 @@ class RequestParser final : private boost::beast::http::basic_parser<true> {
   std::string_view method_;
   std::string_view target_;
   boost::container::small_vector<http::Header, 24> headers_;
+  std::forward_list<std::string> trailers_;
   std::string body_;
   std::optional<Refusal> refusal_;
   int hosts_ = 0;

@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "ingest/notes.h"
+#include "timeline/playlist.h"
+#include "timeline/splicing.h"
+#include "timeline/target_duration.h"
 
 namespace tidewave::origin {
 namespace {
@@ -13,6 +16,56 @@ bool is_stalled(const timeline::Event& event, timeline::StreamClock clock) {
   return !event.ended && std::ranges::none_of(event.tracks, [&](const auto& track) {
     return track->next > track->first && clock - track->at(track->next - 1).added <= patience;
   });
+}
+
+void add_duration_problems(const std::string& name, const timeline::Event& event, NodeStatus& status) {
+  const std::uint32_t target = event.policy.target_duration;
+  if (event.first_target_duration != 0) {
+    status.problems.push_back(
+        {Problem::Severity::kNotice,
+         fmt::format("{}: the target duration rose from {} s to {} s; set `target_duration` to begin with it",
+                     name, event.first_target_duration, target)});
+  }
+  Duration longest{};
+  for (std::size_t id = 0; id < event.tracks.size(); ++id) {
+    const timeline::Track& track = *event.tracks[id];
+    for (auto number = first_listed(event, {static_cast<timeline::TrackId>(id)}); number < track.next;
+         ++number) {
+      if (exceeds_target(event, track.at(number))) longest = std::max(longest, track.at(number).duration);
+    }
+  }
+  if (longest == Duration::zero()) return;
+  status.problems.push_back({Problem::Severity::kWarning,
+                             fmt::format("{}: a segment of {:.1f} s exceeds the target duration of {} s",
+                                         name, to_seconds(longest), target)});
+}
+
+// Names the highest variant that a ceiling cannot bring down to the lowest of its kind.
+void add_lowering_problem(const std::string& name, const timeline::Event& event, NodeStatus& status) {
+  const timeline::Variant* stuck = nullptr;
+  for (const timeline::Variant& variant : event.master->variants) {
+    const timeline::Variant& floor = lowered_variant(event, variant, 1);
+    const auto is_out_of_reach = [&](const timeline::Variant& other) {
+      const bool is_alike =
+          other.family == variant.family || (!other.ladder.empty() && other.ladder == variant.ladder);
+      const timeline::TrackId lowest = lowered_variant(event, other, 1).track;
+      return is_alike && other.bandwidth < floor.bandwidth && lowest != floor.track;
+    };
+    const bool is_higher = stuck == nullptr || floor.bandwidth > stuck->bandwidth;
+    if (is_higher && std::ranges::any_of(event.master->variants, is_out_of_reach)) stuck = &floor;
+  }
+  if (stuck == nullptr) return;
+  status.problems.push_back(
+      {Problem::Severity::kNotice, fmt::format("{}: cannot be lowered below {} bit/s, as lower variants have "
+                                               "other PIDs, audio or segment lengths",
+                                               name, stuck->bandwidth)});
+}
+
+// Whether viewers of some variant get another's segments under this ceiling.
+bool lowers(const timeline::Event& event, std::uint64_t ceiling) {
+  return event.master && std::ranges::any_of(event.master->variants, [&](const timeline::Variant& variant) {
+           return lowered_variant(event, variant, ceiling).track != variant.track;
+         });
 }
 
 }  // namespace
@@ -34,8 +87,12 @@ void add_channels(const ingest::Ledger& ledger, WallTime now, NodeStatus& status
       figures["stalled"] = is_stalled(event, state.clock()) ? 1 : 0;
     }
     for (const auto& [site, ceiling] : state.ceilings()) {
-      if (ceiling.in_force() != 0) figures["ceiling:" + site] = static_cast<double>(ceiling.in_force());
+      if (lowers(event, ceiling.in_force()))
+        figures["ceiling:" + site] = static_cast<double>(ceiling.in_force());
     }
+    if (event.ended || !event.master) continue;
+    add_duration_problems(name, event, status);
+    add_lowering_problem(name, event, status);
   }
 }
 

@@ -84,7 +84,13 @@ std::vector<Trim> due_trims(const Event& event, StreamClock clock) {
     const Number retained = reached_by(group, clock - retention(policy));
     const Number listed =
         lowest_listed(group, policy.listed_span(true), reached_by(group, clock - grace(policy)), oldest);
-    if (const Number first = std::min(retained, listed); first > oldest) {
+    Number first = std::min(retained, listed);
+    // A gap may be shown as the segment before it.
+    const auto has_gap = [&](const Track* track) {
+      return track->has(first) && track->at(first).kind == Slot::Kind::kGap;
+    };
+    if (first > oldest && std::ranges::any_of(group.tracks, has_gap)) --first;
+    if (first > oldest) {
       due.push_back({event.id, first, groups.size() > 1 ? group.ids : std::vector<TrackId>()});
     }
   }

@@ -3,65 +3,13 @@
 #include <rapidcheck/gtest.h>
 
 #include "base/text.h"
-#include "timeline/expiry.h"
-#include "timeline/gaps.h"
-#include "timeline/names.h"
-#include "timeline/playlist.h"
+#include "timeline/broadcast_fixture.h"
 
 namespace tidewave::timeline {
 namespace {
 
 using testing::HasSubstr;
 using testing::Not;
-
-Object object_of(std::string_view content, Format format = Format::kTs) {
-  return {Digest::of(content), static_cast<std::uint32_t>(content.size()), format};
-}
-
-// One channel with three variants, of 1, 2 and 3 Mbit/s.
-class Broadcast {
- public:
-  explicit Broadcast(Policy policy = {.format = kNewestFormat}) {
-    commit({OpenEvent{policy}, AddTrack{0}, AddTrack{1}, AddTrack{2}});
-    publish_round();
-    Master master;
-    for (TrackId id = 0; id < 3; ++id) {
-      master.variants.push_back(
-          {id, (id + 1) * 1'000'000UL, fmt::format("BANDWIDTH={}000000,AUDIO=\"a\"", id + 1)});
-    }
-    commit({SetMaster{master}});
-  }
-
-  using What = decltype(Change::what);
-  Result<State> attempt(const std::vector<What>& whats) const {
-    std::vector<Change> changes;
-    changes.reserve(whats.size());
-    for (const What& what : whats) changes.push_back({"match", what});
-    return state.apply(state.next_entry(clock, {}, changes));
-  }
-  void commit(const std::vector<What>& whats) { state = attempt(whats).value(); }
-
-  AddSegment next_segment(TrackId track, Duration duration = 2s) const {
-    const Number number = event().tracks[track]->next;
-    return {track, number, object_of(fmt::format("{}/{}", track, number)), duration, WallTime(number * 2s)};
-  }
-  void publish_round() {
-    clock += 2s;
-    for (TrackId id = 0; id < 3; ++id) commit({next_segment(id)});
-  }
-  void expire() { state = state.apply(state.next_entry(clock, {}, due_expiry(state, clock))).value(); }
-
-  const Event& event() const { return state.channel("match")->newest(); }
-  std::string playlist(const View& view, bool delta = false) const {
-    return write_media_playlist(event(), view, delta);
-  }
-  std::string name(TrackId track, Number number) const {
-    return ObjectName::of(track, number, shown_at(event(), track, number).object).text();
-  }
-
-  State state;
-  StreamClock clock{};
-};
 
 TEST(State, RefusesForksAndEntriesOutOfPlace) {
   const Broadcast ours;
@@ -150,6 +98,51 @@ TEST(MediaPlaylist, ListsAFewGapsOnlyWithTheSegmentThatFollowsThem) {
     match.commit({AddStandIn{0, number, std::nullopt, 2s}});
     EXPECT_EQ(playlist_version(match.event(), {0})->next, number < 7 ? 3 : number + 1);
   }
+}
+
+TEST(MediaPlaylist, ListsDeclaredGapsAtOnceWithTheirOwnDatesAndMarkers) {
+  Broadcast match;
+  for (Number number = 1; number <= 6; ++number) {
+    match.commit({AddStandIn{0, number, std::nullopt, 2s, true, WallTime(number * 3s), {{"#EXT-X-CUE-IN"}}}});
+    EXPECT_EQ(playlist_version(match.event(), {0})->next, number + 1);
+  }
+  EXPECT_THAT(match.playlist({0}), testing::EndsWith(":18.000Z\n#EXT-X-CUE-IN\n#EXT-X-GAP\n#EXTINF:2.000,\n" +
+                                                     match.name(0, 6) + "\n"));
+}
+
+TEST(MediaPlaylist, ListsAClosingSegmentOnlyWithTheEndOrWhatFollows) {
+  Broadcast match;
+  for (TrackId id = 0; id < 2; ++id) {
+    AddSegment last = match.next_segment(id, 600ms);
+    last.placement.closing = true;
+    match.commit({last});
+    EXPECT_EQ(playlist_version(match.event(), {id})->next, 1);
+  }
+  AddSegment restarted = match.next_segment(0);
+  restarted.placement.discontinuity_sequence = 1;
+  match.commit({restarted});
+  EXPECT_THAT(match.playlist({0}), HasSubstr(match.name(0, 1) + "\n#EXT-X-DISCONTINUITY\n"));
+  match.commit({EndEvent{}});
+  EXPECT_THAT(match.playlist({1}), testing::EndsWith(match.name(1, 1) + "\n#EXT-X-ENDLIST\n"));
+}
+
+// What TARGETDURATION says after each of these segments.
+std::string targets(std::initializer_list<int> seconds, std::uint32_t format = kNewestFormat) {
+  Broadcast match({.format = format});
+  std::string all;
+  for (const int each : seconds) {
+    match.commit({match.next_segment(0, std::chrono::seconds(each))});
+    const std::string text = match.playlist({0});
+    all += text.at(text.find("TARGETDURATION:") + 15);
+  }
+  return all;
+}
+
+TEST(MediaPlaylist, RaisesTheTargetDurationOnceWhenSegmentsKeepExceedingIt) {
+  EXPECT_EQ(targets({2, 6, 6, 6, 9, 9, 9}), "2266666");
+  EXPECT_EQ(targets({4, 2, 4, 2, 4, 2}), "222244");
+  EXPECT_EQ(targets({2, 6, 2, 2, 7, 2}), "222222");
+  EXPECT_EQ(targets({6, 6, 6}, 2), "222");
 }
 
 TEST(MediaPlaylist, RepeatsTheLastSegmentOfATrackThatARestartLeftAWholeSegmentShort) {
@@ -280,6 +273,26 @@ TEST(Expiry, KeepsAPausedStreamAndForgetsAnEndedOne) {
   EXPECT_EQ(match.state.channel("match"), nullptr);
 }
 
+// Sound in 1.5 s segments beside pictures in 2 s and subtitles in 6 s.
+TEST(Expiry, TrimsEachFamilyByItself) {
+  Broadcast match({.rewind_window = 0s, .retention = 60s, .format = kNewestFormat});
+  constexpr std::array<Duration, 3> kDurations = {2s, 1500ms, 6s};
+  for (; match.clock < 1h; match.clock += 500ms) {
+    for (TrackId id = 0; id < 3; ++id) {
+      if (match.clock % kDurations[id] != 0s) continue;
+      AddSegment segment = match.next_segment(id, kDurations[id]);
+      segment.placement.family = id;
+      match.commit({segment});
+    }
+    if (match.clock % 5s == 0s) match.expire();
+  }
+  for (TrackId id = 0; id < 3; ++id) {
+    const Track& track = *match.event().tracks[id];
+    EXPECT_GE((track.next - track.first) * kDurations[id], 66s) << id;
+    EXPECT_LE((track.next - track.first) * kDurations[id], 120s) << id;
+  }
+}
+
 RC_GTEST_PROP(ObjectName, HasOneSpelling,
               (TrackId track, Number number, std::uint64_t checksum, bool shared)) {
   const ObjectName name{track, shared ? std::nullopt : std::optional(number), checksum, Format::kMp4};
@@ -288,60 +301,6 @@ RC_GTEST_PROP(ObjectName, HasOneSpelling,
   text.insert(*rc::gen::inRange<std::size_t>(0, text.size()), 1, *rc::gen::elementOf(std::string("0Aa-+.x")));
   const auto other = ObjectName::parse(text);
   RC_ASSERT((!other || other->text() == text));
-}
-
-void take_random_step(Broadcast& match) {
-  const auto track = *rc::gen::inRange<TrackId>(0, 3);
-  const Number number = match.event().tracks[track]->next;
-  const int choice = *rc::gen::resize(100, rc::gen::inRange(0, 12));
-  match.clock += 3s;
-  if (choice == 0) return match.commit({SetCeiling{"north", *rc::gen::element(0UL, 1UL, 2'000'000UL)}});
-  if (choice == 1) return match.commit({AddDiscontinuity{match.event().frontier()}});
-  if (choice == 2) return match.commit({AddStandIn{track, number, std::nullopt, 2s}});
-  if (choice == 3) return match.expire();
-  const auto stood_in = match.attempt({AddStandIn{track, number, static_cast<TrackId>((track + 1) % 3)}});
-  if (choice == 4 && stood_in) {
-    match.state = *stood_in;
-  } else {
-    match.commit({match.next_segment(track, *rc::gen::element(500ms, 2000ms, 6000ms))});
-  }
-}
-
-// The lines of each entry, by number.
-std::map<Number, std::string> entries_of(const Event& event, const View& view) {
-  const std::string text = write_media_playlist(event, view);
-  std::string_view rest = std::string_view(text).substr(text.find("#EXT-X-DISCONTINUITY-SEQUENCE"));
-  take_until(rest, '\n');
-  std::map<Number, std::string> entries;
-  for (Number number = first_listed(event, view); !rest.empty();) {
-    const std::string_view line = take_until(rest, '\n');
-    entries[number].append("\n").append(line);
-    if (!line.starts_with('#')) ++number;
-  }
-  return entries;
-}
-
-RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ()) {
-  Broadcast match({.live_window = 6s, .rewind_window = 0s, .retention = 0s, .format = kNewestFormat});
-  const View view{2, "north"};
-  for (int step = 0; step < 200; ++step) {
-    const State earlier = match.state;
-    const Event& before = earlier.channel("match")->newest();
-    take_random_step(match);
-    const Event& after = match.event();
-    const PlaylistVersion was = *playlist_version(before, view);
-    const PlaylistVersion is = *playlist_version(after, view);
-    RC_ASSERT(is >= was);
-    RC_ASSERT(first_listed(after, view) >= first_listed(before, view));
-    RC_ASSERT((is != was || write_media_playlist(after, view) == write_media_playlist(before, view)));
-    const auto earlier_entries = entries_of(before, view);
-    for (const auto& [number, lines] : entries_of(after, view)) {
-      RC_ASSERT((number >= was.next || earlier_entries.at(number) == lines));
-      const ObjectName name = ObjectName::parse(lines.substr(lines.rfind('\n') + 1)).value();
-      RC_ASSERT((locate(after, name) || gap_body(after, name)));
-    }
-  }
-  RC_ASSERT(State::from_snapshot(match.state.snapshot()).has_value());
 }
 
 }  // namespace

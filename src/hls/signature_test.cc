@@ -1,0 +1,54 @@
+// Real encoders' segments are compared in tests/end_to_end/broadcast.test.mjs.
+#include "hls/signature.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "base/text.h"
+
+namespace tidewave::hls {
+namespace {
+
+std::string bytes(std::string_view hex) {
+  return from_hex(hex).value_or("");
+}
+
+// One packet that begins a section or a PES packet.
+std::string packet(int pid, std::string_view payload) {
+  std::string all = bytes(fmt::format("47{:04x}10{}", 0x4000 | pid, payload));
+  all.resize(188, '\xFF');
+  return all;
+}
+
+// H.264, timed ID3 and one audio frame with this header.
+std::string segment(int first_pid, std::string_view audio) {
+  return packet(0, "0000b00d0001c100000001f00000000000") +
+         packet(4096, fmt::format("0002b01c0001c10000e100f0001b{:04x}f00015e1fff0000f{:04x}f00000000000",
+                                  first_pid, first_pid + 1)) +
+         packet(first_pid, "000001e000008000000000000109") +
+         packet(first_pid + 1, fmt::format("000001c00000800000{}", audio));
+}
+
+TEST(Signature, ReadsThePidsAndAudioOfATransportStream) {
+  EXPECT_EQ(describe_media(segment(256, "fff14c80")),
+            "PMT 4096, PID 256 type 27, PID 257 type 15 aac profile 1 rate 3 channels 2");
+  EXPECT_EQ(media_signature(segment(256, "fff14c80")), media_signature(segment(256, "fff14c83ff")));
+  EXPECT_NE(media_signature(segment(256, "fff14c80")), media_signature(segment(481, "fff14c80")));
+  EXPECT_NE(media_signature(segment(256, "fff14c80")), media_signature(segment(256, "fff15840")));
+}
+
+TEST(Signature, ReadsPackedAudioBehindItsTag) {
+  const std::string tag = "ID3" + bytes("04000000000002abcd");
+  EXPECT_EQ(describe_media(tag + bytes("fff15840")), "aac profile 1 rate 6 channels 1");
+  EXPECT_EQ(describe_media(tag + bytes("0b7700001c40e1")), "ac-3 rate 0 channels 15");
+  EXPECT_EQ(describe_media(tag + bytes("fffb9040")), "mpeg audio 13 rate 0 channels 2");
+}
+
+RC_GTEST_PROP(Signature, IsZeroForBytesThatAreNotMedia, (const std::string& noise)) {
+  RC_ASSERT(media_signature(noise) == 0U);
+  RC_ASSERT(media_signature("G" + noise) == 0U);
+}
+
+}  // namespace
+}  // namespace tidewave::hls

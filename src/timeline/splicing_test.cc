@@ -1,0 +1,86 @@
+#include "timeline/splicing.h"
+
+#include <gmock/gmock.h>
+
+#include "timeline/broadcast_fixture.h"
+
+namespace tidewave::timeline {
+namespace {
+
+class Splicing : public testing::Test, public Broadcast {
+ protected:
+  // A segment of each track, with these signatures.
+  void publish(std::array<std::uint32_t, 3> signatures, std::array<std::uint32_t, 3> families = {}) {
+    for (TrackId id = 0; id < 3; ++id) {
+      AddSegment segment = next_segment(id);
+      segment.object.signature = signatures[id];
+      segment.placement.family = families[id];
+      commit({segment});
+    }
+  }
+
+  // Whose segment the top variant's lowered playlist lists at each number.
+  std::string sources() const {
+    const View view{2, "north"};
+    std::string all;
+    for (Number number = 0; number < playlist_version(event(), view).value_or(PlaylistVersion()).next;
+         ++number) {
+      all += std::to_string(listed_slot(event(), view, number).source);
+    }
+    return all;
+  }
+};
+
+TEST_F(Splicing, LowersToTheLowestVariantWithTheSameSignature) {
+  publish({7, 9, 9});
+  commit({SetCeiling{"north", 1}});
+  publish({7, 9, 9});
+  EXPECT_EQ(sources(), "221");
+  EXPECT_EQ(lowered_variant(event(), event().master->variants[1], 1).track, 1);
+}
+
+TEST_F(Splicing, BytesThatAreNotMediaMatchAnything) {
+  publish({0, 7, 9});
+  commit({SetCeiling{"north", 1}});
+  publish({0, 7, 9});
+  EXPECT_EQ(sources(), "220");
+}
+
+TEST_F(Splicing, FollowsAChangeOfTheEncodersSettingsWhileLowered) {
+  commit({SetCeiling{"north", 1}});
+  publish({9, 9, 9});
+  publish({7, 7, 7});
+  publish({7, 5, 5});
+  publish({7, 5, 5});
+  publish({7, 5, 3});
+  EXPECT_EQ(sources(), "202212");
+}
+
+TEST_F(Splicing, NeverLowersToAVariantThatIsCutAtOtherTimes) {
+  commit({SetCeiling{"north", 1}});
+  publish({}, {1, 0, 0});
+  EXPECT_EQ(sources(), "21");
+}
+
+TEST_F(Splicing, LowersAcrossAudioGroupsButNotAcrossCodecs) {
+  commit({SetMaster{{.variants = {{0, 1'000'000, "", "hvc1/low", "hvc1"},
+                                  {1, 2'000'000, "", "avc1/low", "avc1"},
+                                  {2, 3'000'000, "", "avc1/high", "avc1"}}}},
+          SetCeiling{"north", 1}});
+  publish({});
+  EXPECT_EQ(sources(), "21");
+}
+
+TEST_F(Splicing, AStandInMustMatchWhatTheTrackHadLast) {
+  publish({7, 9, 9});
+  for (const auto& [id, signature] : {std::pair<TrackId, int>(0, 7), {1, 9}}) {
+    AddSegment segment = next_segment(id);
+    segment.object.signature = signature;
+    commit({segment});
+  }
+  EXPECT_FALSE(can_stand_in(event(), 2, 0, 2));
+  EXPECT_TRUE(can_stand_in(event(), 2, 1, 2));
+}
+
+}  // namespace
+}  // namespace tidewave::timeline
