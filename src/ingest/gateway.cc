@@ -2,11 +2,13 @@
 
 #include "base/text.h"
 #include "hls/parse.h"
+#include "hls/signature.h"
 #include "ingest/checks.h"
 #include "ingest/limits.h"
 #include "ingest/notes.h"
 #include "ingest/outbox.h"
 #include "ingest/read_playlist.h"
+#include "ingest/webdav.h"
 #include "timeline/names.h"
 
 namespace tidewave::ingest {
@@ -74,13 +76,16 @@ class Gateway::Parts {
         metrics::Registry& metrics)
       : settings(std::move(settings)),
         publisher(publisher),
+        scheduler(scheduler),
         monitor(scheduler, metrics),
+        left_out_report(metrics),
         outbox_(scheduler, publisher, monitor),
         stamp_{origin, scheduler.random()} {}
 
   // All that can be judged from a request's head.
   tl::expected<Location, http::Response> admit(const http::Request& head) {
-    const auto where = Location::of_target(head.target);
+    const auto where = Location::of_target(is_webdav(head.method) ? fmt::format("{}/file", head.path())
+                                                                  : std::string(head.target));
     const auto refuse = [&](Reason reason, std::string message) {
       return tl::unexpected(monitor.refuse(where.value_or(Location{}), {reason, std::move(message)}));
     };
@@ -94,7 +99,7 @@ class Gateway::Parts {
       return refuse(Reason::kUnauthorized,
                     "present this channel's ingest key, as a bearer token or a password");
     }
-    if (head.method == Method::kOptions || head.method == Method::kOther) {
+    if (head.method == Method::kOther) {
       return refuse(Reason::kBadRequest, "ingest takes PUT, POST, DELETE, and GET of a playlist");
     }
     if (const auto coding = head.header("Content-Encoding"); !coding.empty() && coding != "identity") {
@@ -112,6 +117,7 @@ class Gateway::Parts {
   void handle(const http::Request& request, const http::Responder& responder) {
     const auto where = admit(request);
     if (!where) return responder.send(where.error());
+    if (is_webdav(request.method)) return responder.send(webdav_reply(request));
     if (request.method == Method::kGet || request.method == Method::kHead)
       return responder.send(echoes_.get(*where));
     // Origins keep their own window, and viewers get no DASH.
@@ -131,7 +137,9 @@ class Gateway::Parts {
 
   Settings settings;
   Publisher& publisher;
+  Scheduler& scheduler;
   Monitor monitor;
+  LeftOutReport left_out_report;
 
  private:
   tl::expected<Parcel, Refusal> pack(const http::Request& request, const Location& where) {
@@ -148,7 +156,10 @@ class Gateway::Parts {
     }
     Parcel parcel{where, {.channel = where.channel, .stamp = next_stamp()}, {}, request.body.size()};
     if (!is_playlist(where.path)) {
-      parcel.fact.what = Uploaded{where.path, {body.digest(), static_cast<std::uint32_t>(parcel.size)}};
+      parcel.fact.what = Uploaded{where.path,
+                                  {.digest = body.digest(),
+                                   .size = static_cast<std::uint32_t>(parcel.size),
+                                   .signature = hls::media_signature(request.body.view())}};
       parcel.body = body;
     } else if (const auto read = read_playlist(request, where, parcel.fact); !read) {
       return refuse(Reason::kBadPlaylist, read.error().message);
@@ -161,12 +172,15 @@ class Gateway::Parts {
     const std::string credential = credential_of(request).value_or("");
     const Source source{where, request.header("Host"), credential};
     const std::string_view text = request.body.view();
+    const ChannelSettings& channel = settings.of(where.channel);
+    LeftOut left_out;
     const auto keep = [&](auto playlist) {
+      left_out_report.note(where.channel, left_out, scheduler.now());
       fact.what = std::move(playlist);
       echoes_.keep(where, request.body);
     };
-    if (hls::is_master(text)) return read_offering(text, source).map(keep);
-    return read_listing(text, source, settings.of(where.channel)).map(keep);
+    if (hls::is_master(text)) return read_offering(text, source, channel, left_out).map(keep);
+    return read_listing(text, source, channel, left_out).map(keep);
   }
 
   Outbox outbox_;
@@ -202,6 +216,7 @@ void Gateway::command(const Command& command, Node::CommandDone done) {
 
 void Gateway::add_problems(NodeStatus& status) const {
   parts_->monitor.add_problems(status);
+  parts_->left_out_report.add_problems(status, parts_->scheduler.now());
   const Ledger& ledger = parts_->publisher.ledger();
   for (const auto& [name, channel] : ledger.state().channels()) {
     const ChannelNote* note = find_note(ledger.notes().channels, name);

@@ -64,7 +64,7 @@ TEST_F(GatewayTest, AChannelsOwnKeyOpensThatChannelOnly) {
 
 TEST_F(GatewayTest, RefusesTargetsThatNameNoFileInAChannel) {
   for (const char* target : {"/", "/ingest/match", "/ingest/match/", "/ingest/.x/a.ts", "/ingest/../a/b.ts",
-                             "/ingest/a%20b/c.ts", "/ingest/match/a%0Ab.ts", "/ingest/match/%zz"}) {
+                             "/ingest/a%20b/c.ts", "/ingest/match/a%0Ab.ts"}) {
     EXPECT_EQ(await(send(Method::kPut, target, "bytes")).status, 400) << target;
   }
   EXPECT_EQ(put(std::string(600, 'a'), "bytes"), 400);
@@ -94,20 +94,16 @@ TEST_F(GatewayTest, AcknowledgesDeleteAndManifestsAndGivesPlaylistsBack) {
   EXPECT_EQ(listed(0), "v0");
 }
 
-TEST_F(GatewayTest, RefusesByNameWhatItCannotCarry) {
+TEST_F(GatewayTest, RefusesByNameWhatChangesTheMeaningOfSegments) {
   const auto media = [&](std::string_view line) {
     return refusal_of(fmt::format("#EXT-X-TARGETDURATION:2\n{}\n#EXTINF:2,\nv0.ts", line));
   };
-  for (const std::string tag :
-       {"EXT-X-BYTERANGE", "EXT-X-PART", "EXT-X-I-FRAMES-ONLY", "EXT-X-DEFINE", "EXT-X-NEW"}) {
-    EXPECT_THAT(media("#" + tag + ":1"), ContainsRegex("^400 .*" + tag + ".* not supported"));
-  }
-  EXPECT_THAT(media("#EXT-X-PROGRAM-DATE-TIME:noon"), HasSubstr("not an ISO 8601 date"));
-  EXPECT_THAT(media("#EXT-X-DATERANGE:ID=\"a\",START-DATE=\"2027-01-04T21:30:00Z\""),
-              HasSubstr("PROGRAM-DATE-TIME"));
-  EXPECT_THAT(refusal_of("#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-I-FRAME-STREAM-INF:URI=\"i.m3u8\""),
-              HasSubstr("400 EXT-X-I-FRAME-STREAM-INF"));
-  EXPECT_EQ(refused(), 8);
+  EXPECT_THAT(media("#EXT-X-BYTERANGE:1"), ContainsRegex("^400 .*EXT-X-BYTERANGE.* not supported"));
+  EXPECT_THAT(media("#EXT-X-SKIP:SKIPPED-SEGMENTS=1"), ContainsRegex("^400 .*EXT-X-SKIP.* not supported"));
+  EXPECT_THAT(media("#EXT-X-KEY:METHOD=AES-nan,URI=\"k\""), HasSubstr("400 EXT-X-KEY: METHOD cannot be"));
+  EXPECT_THAT(media("#EXT-X-KEY:METHOD=AES-128,URI=\"k\",IV=0x-inf"),
+              HasSubstr("400 EXT-X-KEY: IV cannot be"));
+  EXPECT_EQ(refused(), 4);
   EXPECT_TRUE(publisher.facts.empty());
   NodeStatus status;
   gateways[0]->add_problems(status);
@@ -237,12 +233,6 @@ TEST_F(GatewayTest, RefusesASmallPlaylistThatWouldTakeMuchMemoryOrTime) {
   EXPECT_THAT(refusal(v.playlist(v.window)), HasSubstr("over 32 MiB"));
   for (int copy = 0; copy < v.window; ++copy) v.head += "#EXT-X-MAP:URI=\"init.mp4\"\n";
   EXPECT_THAT(refusal(v.playlist(0)), HasSubstr("over 32 MiB"));
-
-  v.head = "#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:00Z\n";
-  for (int number = 0; number <= 1024; ++number)
-    v.tags[number] = fmt::format("#EXT-X-DATERANGE:ID=\"{}\"", number);
-  EXPECT_EQ(refusal(v.playlist(1023)), "");
-  EXPECT_THAT(refusal(v.playlist(1024)), HasSubstr("EXT-X-DATERANGE: a playlist may have 1024"));
 }
 
 TEST_F(GatewayTest, NothingIsKeptOfEventsAndChannelsThatAreLongOver) {

@@ -2,23 +2,35 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/url/parse.hpp>
-#include <boost/url/url_view.hpp>
 #include <filesystem>
 
 #include "base/text.h"
+#include "hls/variables.h"
 #include "ingest/limits.h"
 #include "timeline/names.h"
 
 namespace tidewave::ingest {
 namespace {
 
-// Packagers copy a query from the ingest URL into their playlists, credentials and all.
-Result<boost::urls::url_view> parse_without_query(std::string_view uri) {
-  const auto parsed = boost::urls::parse_uri_reference(uri.substr(0, uri.find_first_of("?#")));
-  if (!parsed) return fail("a URI is malformed: percent-encode spaces and other special characters");
-  return *parsed;
-}
+// A URI as encoders write it, which is often a file's bare name: with spaces, colons, accents or a lone %.
+struct Uri {
+  explicit Uri(std::string_view text) {
+    // Packagers copy a query from the ingest URL into their playlists, credentials and all.
+    text = text.substr(0, text.find_first_of("?#"));
+    const std::size_t slash = text.find('/');
+    has_host = text.starts_with("//") ||
+               (slash != 0 && slash != std::string_view::npos && text.substr(slash - 1).starts_with("://"));
+    if (has_host) text.remove_prefix(std::min(text.find('/', slash + 2), text.size()));
+    while (!text.empty()) {
+      const auto byte = text.front() == '%' && text.size() >= 3 ? from_hex(text.substr(1, 2)) : std::nullopt;
+      path += byte ? byte->front() : text.front();
+      text.remove_prefix(byte ? 3 : 1);
+    }
+  }
+
+  bool has_host = false;
+  std::string path;  // Percent-decoded.
+};
 
 Result<Location> locate(const std::string& decoded_path) {
   if (decoded_path.size() > kLongestPath) return fail("a path is longer than {} bytes", kLongestPath);
@@ -52,16 +64,15 @@ std::string extension_of(std::string_view path) {
 }
 
 Result<Location> Location::of_target(std::string_view target) {
-  return parse_without_query(target).and_then(
-      [](const boost::urls::url_view& url) { return locate(url.path()); });
+  return locate(Uri(target).path);
 }
 
 Result<std::optional<std::string>> Source::find(std::string_view uri) const {
-  const auto url = parse_without_query(uri);
-  if (!url) return fail(url.error());
-  std::string path = url->path();
+  const Uri url(uri);
+  std::string path = url.path;
+  if (hls::has_variable(path)) return fail("a URI uses a variable that this playlist gives no VALUE");
   const std::string root = fmt::format("{}{}/", kPathPrefix, location.channel);
-  if (url->has_scheme() || url->has_authority() || path.starts_with('/')) {
+  if (url.has_host || path.starts_with('/')) {
     if (!path.starts_with(root)) return std::nullopt;
   } else {
     path = fmt::format("{}{}{}", root, folder_of(location.path), path);
@@ -76,6 +87,11 @@ Result<std::string> Source::find_uploaded(std::string_view uri) const {
   auto path = find(uri);
   if (path && !*path) path = find(fmt::format("./{}", name_of(uri.substr(0, uri.find_first_of("?#")))));
   return path.map([](const std::optional<std::string>& found) { return found.value_or(""); });
+}
+
+std::string Source::foreign_path(std::string_view uri) const {
+  const auto path = find(uri);
+  return path && !*path ? Uri(uri).path : "";
 }
 
 Result<> Source::check_public(std::string_view text) const {

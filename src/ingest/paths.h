@@ -38,6 +38,8 @@ struct Source {
   // The same for a file that must be uploaded. If the URI says where viewers would get it, as with a
   // packager's base URL, the file is taken to be beside the playlist.
   Result<std::string> find_uploaded(std::string_view uri) const;
+  // The path within a URL that says where viewers would get a file. Empty for any other URI.
+  std::string foreign_path(std::string_view uri) const;
   // Refuses text that would show viewers a password, or the way to the ingest port.
   Result<> check_public(std::string_view text) const;
 

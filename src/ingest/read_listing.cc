@@ -1,14 +1,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 
-#include "base/text.h"
 #include "hls/date.h"
 #include "hls/parse.h"
+#include "hls/variables.h"
 #include "ingest/limits.h"
+#include "ingest/read_date_ranges.h"
 #include "ingest/read_playlist.h"
+#include "ingest/read_tags.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -16,25 +17,11 @@ namespace {
 using timeline::Format;
 
 // These describe the packager's playlist, not the media. Viewers' playlists say their own.
-constexpr std::array kSuperseded = {"EXT-X-VERSION", "EXT-X-PLAYLIST-TYPE",  "EXT-X-ALLOW-CACHE",
-                                    "EXT-X-START",   "EXT-X-SERVER-CONTROL", "EXT-X-INDEPENDENT-SEGMENTS",
-                                    "EXT-X-BITRATE"};
-
-constexpr std::array kAdMarkers = {"EXT-X-CUE-OUT",
-                                   "EXT-X-CUE-OUT-CONT",
-                                   "EXT-X-CUE-IN",
-                                   "EXT-X-CUE",
-                                   "EXT-X-CUE-SPAN",
-                                   "EXT-X-SCTE35",
-                                   "EXT-OATCLS-SCTE35",
-                                   "EXT-X-ASSET",
-                                   "EXT-X-SPLICEPOINT-SCTE35",
-                                   "EXT-X-PLACEMENT-OPPORTUNITY"};
-
-// How long a date range that gives no end is taken to last, unless a later tag ends it.
-constexpr Duration kOpenRange = 1h;
-constexpr Duration kLongestRange = 24h * 365;
-constexpr Duration kLongestTarget = 60s;
+bool is_superseded(std::string_view tag) {
+  return is_among(tag,
+                  {"EXT-X-VERSION", "EXT-X-PLAYLIST-TYPE", "EXT-X-ALLOW-CACHE", "EXT-X-START",
+                   "EXT-X-SERVER-CONTROL", "EXT-X-INDEPENDENT-SEGMENTS", "EXT-X-BITRATE", "EXT-X-DEFINE"});
+}
 
 Format format_of(std::string_view path, bool has_init) {
   static const std::map<std::string, Format, std::less<>> by_extension = {
@@ -45,25 +32,8 @@ Format format_of(std::string_view path, bool has_init) {
   return has_init ? Format::kMp4 : Format::kTs;
 }
 
-std::string line_of(const hls::Tag& tag) {
-  return fmt::format("#{}{}{}", tag.name, tag.value.empty() ? "" : ":", tag.value);
-}
-
-Result<WallTime> end_of_range(const hls::Attributes& range, WallTime segment_date) {
-  if (const auto end = range.find("END-DATE")) return hls::parse_date(*end);
-  const auto start_text = range.find("START-DATE");
-  auto start = start_text ? hls::parse_date(*start_text) : segment_date;
-  if (!start) return start;
-  for (const char* name : {"DURATION", "PLANNED-DURATION"}) {
-    const auto text = range.find(name);
-    if (!text) continue;
-    const auto seconds = parse_number<double>(*text);
-    if (!seconds || !(*seconds >= 0 && *seconds <= to_seconds(kLongestRange)))
-      return fail("{} is no duration", name);
-    return *start + from_seconds(*seconds);
-  }
-  const bool is_instant = range.find("SCTE35-IN") || range.find("SCTE35-CMD");
-  return is_instant ? std::max(*start, segment_date) : *start + kOpenRange;
+bool is_date_range(const timeline::Marker& marker) {
+  return marker.until.has_value();
 }
 
 std::size_t weight_of(const std::vector<ListedKey>& keys) {
@@ -83,26 +53,21 @@ std::size_t weight_of(const ListedSegment& segment) {
 // Walks a playlist from the top, keeping what is in force.
 class ListingReader {
  public:
-  ListingReader(const hls::MediaPlaylist& playlist, const Source& source)
-      : playlist_(playlist), source_(source) {}
+  ListingReader(const hls::MediaPlaylist& playlist, const Source& source, LeftOut& left_out)
+      : playlist_(playlist), source_(source), left_out_(left_out) {}
 
   Result<std::vector<ListedSegment>> read() {
     std::vector<ListedSegment> segments;
-    auto tag = playlist_.other_tags.begin();
-    // Tags after the last segment are checked now, and passed on when their segment is listed.
-    for (std::size_t index = 0; index <= playlist_.segments.size(); ++index) {
-      const hls::Segment* segment = index < playlist_.segments.size() ? &playlist_.segments[index] : nullptr;
-      if (const auto dated = segment ? read_date(*segment) : Result<>(); !dated) return fail(dated.error());
-      for (; tag != playlist_.other_tags.end() && tag->before == index; ++tag) {
-        if (const auto taken = read_tag(*tag); !taken)
-          return fail("{:.64}: {}", tag->name, taken.error().message);
-      }
-      if (segment == nullptr) break;
-      auto listed = read_segment(*segment);
-      if (!listed) return fail("segment {}: {}", segment->number, listed.error().message);
+    for (const hls::Segment& segment : playlist_.segments) {
+      read_date(segment);
+      if (const auto taken = read_tags_before(segments.size()); !taken) return fail(taken.error());
+      auto listed = read_segment(segment);
+      if (!listed) return fail("segment {}: {}", segment.number, listed.error().message);
       if (const auto borne = bear(weight_of(*listed)); !borne) return fail(borne.error());
       segments.push_back(std::move(*listed));
     }
+    if (const auto taken = read_tags_before(segments.size()); !taken) return fail(taken.error());
+    if (!segments.empty()) finish_date_ranges(segments);
     return segments;
   }
 
@@ -119,10 +84,48 @@ class ListingReader {
                 kHeaviestListing >> 20);
   }
 
-  Result<> read_date(const hls::Segment& segment) {
+  // After a date that cannot be read, the dates go on from the last one.
+  void read_date(const hls::Segment& segment) {
     if (segment.discontinuity) date_.reset();
-    if (segment.date.empty()) return {};
-    return hls::parse_date(segment.date).map([&](WallTime date) { date_ = date; });
+    if (segment.date.empty()) return;
+    const auto date = hls::parse_date(segment.date);
+    if (!date) return left_out_.add("EXT-X-PROGRAM-DATE-TIME", date.error().message);
+    date_ = *date;
+  }
+
+  Result<> read_tags_before(std::size_t segment) {
+    const auto& tags = playlist_.other_tags;
+    for (; next_tag_ < tags.size() && tags[next_tag_].before == segment; ++next_tag_) {
+      const hls::Tag& tag = tags[next_tag_];
+      if (is_superseded(tag.name)) continue;
+      if (tag.name != "EXT-X-KEY" && tag.name != "EXT-X-MAP") {
+        if (const auto read = read_marker(tag); !read) left_out_.add(tag.name, read.error().message);
+        continue;
+      }
+      const auto read = hls::Attributes::parse(tag.value).and_then([&](const hls::Attributes& attributes) {
+        return tag.name == "EXT-X-KEY" ? read_key(attributes) : read_map(attributes);
+      });
+      if (!read) return fail("{}: {}", tag.name, read.error().message);
+    }
+    return {};
+  }
+
+  // A date range belongs to no segment, and some packagers put all of them last. Other tags that stand there
+  // are passed on when their segment is listed.
+  void finish_date_ranges(std::vector<ListedSegment>& segments) {
+    std::ranges::copy_if(markers_, std::back_inserter(segments.back().markers), is_date_range);
+    std::optional<WallTime> live_end;
+    for (const ListedSegment& segment : segments) {
+      if (segment.date) live_end = *segment.date + segment.duration;
+    }
+    for (ListedSegment& segment : segments) {
+      if (!live_end && std::erase_if(segment.markers, is_date_range) > 0) {
+        left_out_.add("EXT-X-DATERANGE", "it needs EXT-X-PROGRAM-DATE-TIME in the playlist");
+      }
+      for (timeline::Marker& marker : segment.markers) {
+        if (live_end && marker.until) marker.until = date_ranges_.until(marker.id, *live_end);
+      }
+    }
   }
 
   Result<ListedSegment> read_segment(const hls::Segment& segment) {
@@ -136,7 +139,9 @@ class ListingReader {
                          .init_path = init_path_,
                          .init_keys = init_keys_,
                          .keys = keys_at(segment.number),
-                         .markers = std::exchange(markers_, {})};
+                         .markers = std::exchange(markers_, {}),
+                         .gap = segment.gap};
+    segment_tags_ = 0;
     if (date_) *date_ += segment.duration;
     return listed;
   }
@@ -151,36 +156,21 @@ class ListingReader {
     return all;
   }
 
-  Result<> read_tag(const hls::Tag& tag) {
-    const auto is = [&](std::string_view name) { return name == tag.name; };
-    if (std::ranges::any_of(kSuperseded, is)) return {};
-    if (std::ranges::any_of(kAdMarkers, is)) return add_marker({line_of(tag)});
-    if (!is("EXT-X-KEY") && !is("EXT-X-MAP") && !is("EXT-X-DATERANGE"))
-      return fail("this tag is not supported");
-    const auto attributes = hls::Attributes::parse(tag.value);
-    if (!attributes) return fail(attributes.error());
-    if (is("EXT-X-KEY")) return read_key(*attributes);
-    if (is("EXT-X-MAP")) return read_map(*attributes);
-    return read_date_range(tag, *attributes);
-  }
-
-  Result<> add_marker(timeline::Marker marker) {
-    if (markers_.size() == kMostMarkers)
-      return fail("more than {} markers stand before a segment", kMostMarkers);
-    return source_.check_public(marker.line).map([&] { markers_.push_back(std::move(marker)); });
-  }
-
-  Result<> read_date_range(const hls::Tag& tag, const hls::Attributes& range) {
-    const auto id = range.find("ID");
-    if (!id) return fail("it has no ID");
-    if (++date_ranges_ > kMostDateRanges) return fail("a playlist may have {} of these", kMostDateRanges);
-    const auto has_date = [](const hls::Segment& segment) { return !segment.date.empty(); };
-    if (!playlist_.segments.empty() && !date_ && std::ranges::none_of(playlist_.segments, has_date)) {
-      return fail("it needs EXT-X-PROGRAM-DATE-TIME in the playlist");
+  Result<> read_marker(const hls::Tag& tag) {
+    if (tag.name == "EXT-X-DATERANGE") {
+      if (++date_range_count_ > kMostDateRanges)
+        return fail("a playlist may have {} of these", kMostDateRanges);
+      return hls::Attributes::parse(tag.value)
+          .and_then([&](const hls::Attributes& attributes) { return date_ranges_.read(attributes, source_); })
+          .map([&](timeline::Marker marker) { markers_.push_back(std::move(marker)); });
     }
-    return end_of_range(range, date_.value_or(WallTime())).and_then([&](WallTime until) {
-      return add_marker({line_of(tag), until, std::string(*id)});
-    });
+    return segment_tag_line(tag, next_tag_ < playlist_.head_tags, source_)
+        .and_then([&](std::string line) -> Result<> {
+          if (++segment_tags_ > kMostMarkers)
+            return fail("more than {} tags stand before a segment", kMostMarkers);
+          markers_.push_back({std::move(line)});
+          return {};
+        });
   }
 
   Result<> read_map(const hls::Attributes& map) {
@@ -200,32 +190,34 @@ class ListingReader {
       return {};
     }
     if (!method || !uri) return fail("it needs METHOD and URI");
-    const auto path =
-        uri->starts_with("data:") || uri->starts_with("skd:") ? std::nullopt : source_.find(*uri);
+    const bool is_for_player = is_among(uri->substr(0, uri->find(':') + 1), {"data:", "skd:", "urn:"});
+    const auto path = is_for_player ? std::nullopt : source_.find(*uri);
     if (!path) return fail(path.error());
     if (!*path && uri->starts_with('/')) return fail("its URI is neither in this channel nor a whole URL");
 
-    std::vector<std::string_view> kept;
-    for (const hls::Attribute& attribute : key.all) {
-      if (attribute.name != "URI" || !*path) kept.push_back(attribute.text);
-    }
-    const std::string attributes = fmt::format("{}", fmt::join(kept, ","));
+    const auto attributes =
+        *path ? public_attributes(key, source_, {}, {"URI"}) : public_attributes(key, source_, {});
+    if (!attributes) return fail(attributes.error());
     const std::string_view format = key.find("KEYFORMAT").value_or("identity");
     const bool has_iv =
         method == "AES-128" || (method == "SAMPLE-AES" && format == "identity" && init_path_.empty());
-    keys_[format] = {{attributes, path->value_or("")}, has_iv && !key.find("IV")};
+    keys_[format] = {{*attributes, path->value_or("")}, has_iv && !key.find("IV")};
     if (keys_.size() > kMostKeys) return fail("more than {} key formats are in force", kMostKeys);
-    return source_.check_public(attributes);
+    return {};
   }
 
   const hls::MediaPlaylist& playlist_;
   const Source& source_;
+  LeftOut& left_out_;
+  std::size_t next_tag_ = 0;
   std::optional<WallTime> date_;  // Of the next segment.
   std::map<std::string_view, KeyInForce> keys_;
   std::string init_path_;
   std::vector<ListedKey> init_keys_;
   std::vector<timeline::Marker> markers_;
-  std::size_t date_ranges_ = 0;
+  std::size_t segment_tags_ = 0;  // Those of `markers_` that are no date ranges.
+  DateRangeReader date_ranges_;
+  std::size_t date_range_count_ = 0;
   std::size_t weight_ = 0;
 };
 
@@ -234,7 +226,8 @@ timeline::Policy policy_of(const ChannelSettings& settings, Duration packagers_t
   return {
       .delta = settings.delta,
       .target_duration = static_cast<std::uint32_t>(
-          std::chrono::ceil<std::chrono::seconds>(std::clamp<Duration>(target, 1s, kLongestTarget)).count()),
+          std::chrono::ceil<std::chrono::seconds>(std::clamp<Duration>(target, 1s, timeline::kLongestTarget))
+              .count()),
       .live_window = settings.live_window,
       .rewind_window = settings.rewind_window,
       .retention = settings.retention,
@@ -250,11 +243,19 @@ std::size_t weight_of(const Listing& listing) {
   return weight;
 }
 
-Result<Listing> read_listing(std::string_view text, const Source& source, const ChannelSettings& settings) {
-  const auto playlist = hls::parse_media(text);
+Result<Listing> read_listing(std::string_view text, const Source& source, const ChannelSettings& settings,
+                             LeftOut& left_out) {
+  for (const char* tag : {"EXT-X-I-FRAMES-ONLY", "EXT-X-IMAGES-ONLY"}) {
+    if (!hls::has_tag(text, tag)) continue;
+    left_out.add(tag);
+    return Listing{};
+  }
+  const auto expanded = hls::expand_variables(text, kLargestPlaylist);
+  if (!expanded) return fail(expanded.error());
+  const auto playlist = hls::parse_media(*expanded);
   if (!playlist) return fail(playlist.error());
   if (playlist->skipped > 0) return fail("EXT-X-SKIP: this tag is not supported");
-  return ListingReader(*playlist, source).read().map([&](std::vector<ListedSegment> segments) {
+  return ListingReader(*playlist, source, left_out).read().map([&](std::vector<ListedSegment> segments) {
     return Listing{.path = source.location.path,
                    .first = static_cast<Sequence>(playlist->media_sequence),
                    .segments = std::move(segments),

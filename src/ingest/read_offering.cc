@@ -1,33 +1,41 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/text.h"
 #include "hls/parse.h"
+#include "hls/values.h"
+#include "hls/variables.h"
 #include "ingest/limits.h"
 #include "ingest/read_playlist.h"
+#include "ingest/read_tags.h"
 
 namespace tidewave::ingest {
 namespace {
 
-// Edges give each variant its own URI and pathway.
-Result<std::string> public_attributes(const hls::Attributes& attributes, const Source& source) {
-  std::vector<std::string_view> kept;
-  for (const hls::Attribute& attribute : attributes.all) {
-    if (attribute.name != "URI" && attribute.name != "PATHWAY-ID") kept.push_back(attribute.text);
-  }
-  std::string text = fmt::format("{}", fmt::join(kept, ","));
-  return source.check_public(text).map([&] { return text; });
+std::set<std::string_view> codecs_of(const hls::Attributes& variant) {
+  std::set<std::string_view> codecs;
+  for (std::string_view list = variant.find("CODECS").value_or(""); !list.empty();)
+    codecs.insert(trim(take_until(list, ',')));
+  return codecs;
 }
 
-// Equal for variants that differ only in quality. Without CODECS, only RESOLUTION tells video from audio.
+// Such as avc1 for avc1.64001f.
+std::string_view kind_of(std::string_view codec) {
+  return take_until(codec, '.');
+}
+
+// Without CODECS, only RESOLUTION tells video from audio.
+std::string_view kind_without_codecs(const hls::Attributes& variant) {
+  return variant.find("RESOLUTION") ? "video" : "unknown";
+}
+
+// As in timeline::Variant.
 std::string family_of(const hls::Attributes& variant) {
   std::set<std::string_view> kinds;
-  for (std::string_view codecs = variant.find("CODECS").value_or(""); !codecs.empty();) {
-    std::string_view codec = trim(take_until(codecs, ','));
-    kinds.insert(take_until(codec, '.'));
-  }
-  if (kinds.empty()) kinds.insert(variant.find("RESOLUTION") ? "video" : "unknown");
+  for (const std::string_view codec : codecs_of(variant)) kinds.insert(kind_of(codec));
+  if (kinds.empty()) kinds.insert(kind_without_codecs(variant));
   std::string family = fmt::format("{}", fmt::join(kinds, "+"));
   for (const char* name : {"AUDIO", "VIDEO", "SUBTITLES", "VIDEO-RANGE"}) {
     family += fmt::format("/{}", variant.find(name).value_or(""));
@@ -35,57 +43,172 @@ std::string family_of(const hls::Attributes& variant) {
   return family;
 }
 
-Result<OfferedRendition> read_rendition(std::string_view uri, const hls::Attributes& attributes,
-                                        const Source& source) {
-  auto path = uri.empty() ? std::string() : source.find_uploaded(uri);
-  if (!path) return fail(path.error());
-  return public_attributes(attributes, source).map([&](std::string text) {
-    return OfferedRendition{std::move(*path), std::move(text)};
-  });
+// Whether each rendition in the variant's group of this type has a playlist of its own.
+bool has_separate(std::string_view type, const hls::Attributes& variant, const hls::MasterPlaylist& master) {
+  bool any = false;
+  for (const hls::Rendition& rendition : master.renditions) {
+    if (rendition.type != type || rendition.group != variant.find(type)) continue;
+    if (rendition.uri.empty()) return false;
+    any = true;
+  }
+  return any;
 }
 
-// Gives no line for a tag that edges write themselves.
-Result<std::optional<std::string>> read_line(const hls::Tag& tag, const Source& source) {
-  if (tag.name == "EXT-X-VERSION") return std::nullopt;
-  if (tag.name == "EXT-X-INDEPENDENT-SEGMENTS") return fmt::format("#{}", tag.name);
-  if (tag.name != "EXT-X-START" && tag.name != "EXT-X-SESSION-DATA" && tag.name != "EXT-X-SESSION-KEY") {
-    return fail("this tag is not supported");
+// What the variant's own segments hold. Audio counts with its profile, as HE-AAC has the headers of AAC-LC.
+std::string ladder_of(const hls::Attributes& variant, const hls::MasterPlaylist& master) {
+  std::set<std::string_view> video;
+  std::set<std::string_view> audio;
+  for (const std::string_view codec : codecs_of(variant)) {
+    const std::string_view kind = kind_of(codec);
+    if (is_among(kind, {"mp4a", "ac-3", "ec-3", "ac-4", "mp3", "opus", "Opus", "flac", "fLaC", "alac", "mhm1",
+                        "dtsc", "dtse", "dtsx"})) {
+      audio.insert(codec);
+    } else if (kind != "wvtt" && kind != "stpp") {
+      video.insert(kind);
+    }
   }
-  const auto attributes = hls::Attributes::parse(tag.value);
-  if (!attributes) return fail(attributes.error());
-  if (const auto uri = attributes->find("URI"); uri && uri->find(':') == std::string_view::npos) {
-    return fail("only a whole URL on another server is supported here");
-  }
-  return source.check_public(tag.value).map(
-      [&] { return std::optional(fmt::format("#{}:{}", tag.name, tag.value)); });
+  if (video.empty() && audio.empty()) video.insert(kind_without_codecs(variant));
+  if (!video.empty() && has_separate("AUDIO", variant, master)) audio.clear();
+  const std::string_view angle =
+      has_separate("VIDEO", variant, master) ? variant.find("VIDEO").value_or("") : "";
+  return fmt::format("{}/{}/{}/{}", fmt::join(video, "+"), fmt::join(audio, "+"), angle,
+                     variant.find("VIDEO-RANGE").value_or("SDR"));
 }
+
+// Section 8 of the HLS specification. Edges write 6 unless told otherwise.
+int version_for(const hls::Attributes& attributes) {
+  const auto is_requirement = [](const hls::Attribute& attribute) {
+    return attribute.name.starts_with("REQ-");
+  };
+  const auto stream = attributes.find("INSTREAM-ID");
+  if (stream && attributes.find("TYPE") != "CLOSED-CAPTIONS") return 13;
+  if (std::ranges::any_of(attributes.all, is_requirement)) return 12;
+  return stream && stream->starts_with("SERVICE") ? 7 : 0;
+}
+
+// A steered master repeats its ladder for each pathway. Edges have pathways of their own.
+void keep_first_pathway(hls::MasterPlaylist& master) {
+  const auto pathway = master.variants.front().attributes.find("PATHWAY-ID");
+  const auto is_other = [&](const hls::Variant& variant) {
+    return variant.attributes.find("PATHWAY-ID") != pathway;
+  };
+  std::erase_if(master.renditions, [&](const hls::Rendition& rendition) {
+    bool named = false;
+    for (const hls::Variant& variant : master.variants) {
+      if (variant.attributes.find(rendition.type) != rendition.group) continue;
+      if (!is_other(variant)) return false;
+      named = true;
+    }
+    return named;
+  });
+  std::erase_if(master.variants, is_other);
+}
+
+class OfferingReader {
+ public:
+  OfferingReader(const Source& source, LeftOut& left_out) : source_(source), left_out_(left_out) {}
+
+  Result<Offering> read(const hls::MasterPlaylist& master, bool states_version) {
+    for (const hls::Tag& tag : master.other_tags) {
+      if (const auto read = read_tag(tag); !read) left_out_.add(tag.name, read.error().message);
+    }
+    for (const hls::Rendition& rendition : master.renditions) {
+      if (const auto read = read_alternative(rendition); !read)
+        left_out_.add("EXT-X-MEDIA", read.error().message);
+    }
+    for (const hls::Variant& variant : master.variants) {
+      auto offered = read_rendition("EXT-X-STREAM-INF", variant.uri, variant.attributes, {"BANDWIDTH"});
+      if (!offered) return fail("EXT-X-STREAM-INF: {}", offered.error().message);
+      offered->bandwidth = variant.bandwidth;
+      offered->family = family_of(variant.attributes);
+      offered->ladder = ladder_of(variant.attributes, master);
+      add(offering_.variants, std::move(*offered));
+    }
+    if (states_version && version_ != 0)
+      offering_.lines.insert(offering_.lines.begin(), fmt::format("#EXT-X-VERSION:{}", version_));
+    return std::move(offering_);
+  }
+
+ private:
+  // A redundant variant, on another host, is the same one here.
+  static void add(std::vector<OfferedRendition>& all, OfferedRendition rendition) {
+    if (std::ranges::find(all, rendition) == all.end()) all.push_back(std::move(rendition));
+  }
+
+  // ExoPlayer refuses the whole master if one of these has no NAME, or captions have no INSTREAM-ID.
+  Result<> read_alternative(const hls::Rendition& rendition) {
+    const hls::Attributes& attributes = rendition.attributes;
+    const std::string_view needed = rendition.type == "CLOSED-CAPTIONS" ? "INSTREAM-ID" : "TYPE";
+    return read_rendition("EXT-X-MEDIA", rendition.uri, attributes, {"TYPE", "GROUP-ID", needed})
+        .map([&](OfferedRendition offered) {
+          if (attributes.find("NAME").value_or("").empty()) {
+            offered.attributes += fmt::format(",NAME=\"{}\"", offering_.alternatives.size() + 1);
+          }
+          offered.group = fmt::format("{}=\"{}\"", rendition.type, rendition.group);
+          add(offering_.alternatives, std::move(offered));
+        });
+  }
+
+  // Edges give each rendition its own URI and pathway. It can do without a malformed attribute, unless
+  // `needed`.
+  Result<OfferedRendition> read_rendition(std::string_view tag, std::string_view uri,
+                                          hls::Attributes attributes, Names needed) {
+    auto path = uri.empty() ? std::string() : source_.find_uploaded(uri);
+    if (!path) return fail(path.error());
+    std::erase_if(attributes.all, [&](const hls::Attribute& attribute) {
+      const auto text = hls::well_formed(attribute);
+      if (text || is_among(attribute.name, needed)) return false;
+      if (!attribute.value.empty())
+        left_out_.add(fmt::format("{} of {}", attribute.name, tag), text.error().message);
+      return true;
+    });
+    version_ = std::max(version_, version_for(attributes));
+    return public_attributes(attributes, source_, needed, {"URI", "PATHWAY-ID"}).map([&](std::string text) {
+      return OfferedRendition{.path = std::move(*path), .attributes = std::move(text)};
+    });
+  }
+
+  Result<> read_tag(const hls::Tag& tag) {
+    if (is_among(tag.name, {"EXT-X-VERSION", "EXT-X-DEFINE", "EXT-X-ALLOW-CACHE"})) return {};
+    if (tag.name == "EXT-X-INDEPENDENT-SEGMENTS") {
+      offering_.lines.push_back(fmt::format("#{}", tag.name));
+      return {};
+    }
+    if (tag.name == "EXT-X-START") return pass_on(tag, {"TIME-OFFSET"});
+    if (tag.name == "EXT-X-SESSION-DATA") return pass_on(tag, {"DATA-ID"});
+    if (tag.name == "EXT-X-SESSION-KEY") return pass_on(tag, {"METHOD", "URI"});
+    return fail(Error{});
+  }
+
+  Result<> pass_on(const hls::Tag& tag, Names needed) {
+    const auto attributes = hls::Attributes::parse(tag.value);
+    if (!attributes) return fail(attributes.error());
+    if (const auto uri = attributes->find("URI"); uri && uri->find(':') == std::string_view::npos) {
+      return fail("its URI is not a whole URL");
+    }
+    return public_attributes(*attributes, source_, needed).map([&](const std::string& text) {
+      offering_.lines.push_back(fmt::format("#{}:{}", tag.name, text));
+    });
+  }
+
+  const Source& source_;
+  LeftOut& left_out_;
+  Offering offering_;
+  int version_ = 0;
+};
 
 }  // namespace
 
-Result<Offering> read_offering(std::string_view text, const Source& source) {
+Result<Offering> read_offering(std::string_view text, const Source& source, const ChannelSettings& settings,
+                               LeftOut& left_out) {
   if (text.size() > kLargestMaster) return fail("a master playlist may have {} bytes", kLargestMaster);
-  const auto master = hls::parse_master(text);
+  const auto expanded = hls::expand_variables(text, kLargestMaster);
+  if (!expanded) return fail(expanded.error());
+  auto master = hls::parse_master(*expanded);
   if (!master) return fail(master.error());
-  Offering offering;
-  for (const hls::Tag& tag : master->other_tags) {
-    const auto line = read_line(tag, source);
-    if (!line) return fail("{:.64}: {}", tag.name, line.error().message);
-    if (const auto& kept = *line) offering.lines.push_back(*kept);
-  }
-  for (const hls::Rendition& rendition : master->renditions) {
-    auto offered = read_rendition(rendition.uri, rendition.attributes, source);
-    if (!offered) return fail("EXT-X-MEDIA: {}", offered.error().message);
-    offered->group = fmt::format("{}=\"{}\"", rendition.type, rendition.group);
-    offering.alternatives.push_back(std::move(*offered));
-  }
-  for (const hls::Variant& variant : master->variants) {
-    auto offered = read_rendition(variant.uri, variant.attributes, source);
-    if (!offered) return fail("EXT-X-STREAM-INF: {}", offered.error().message);
-    offered->bandwidth = variant.bandwidth;
-    offered->family = family_of(variant.attributes);
-    offering.variants.push_back(std::move(*offered));
-  }
-  return offering;
+  keep_first_pathway(*master);
+  // An edge that does not know format 3 would write a second EXT-X-VERSION.
+  return OfferingReader(source, left_out).read(*master, settings.format >= 3);
 }
 
 }  // namespace tidewave::ingest

@@ -1,21 +1,26 @@
-// Turns a packager's playlists into facts. Whatever Tidewave cannot carry to viewers is refused by name.
+// Turns a packager's playlists into facts. A tag that Tidewave cannot carry to viewers is left out. A
+// playlist is refused only if it cannot be read, or if its segments would mean something else without the
+// tag.
 #pragma once
 
 #include <string_view>
 
 #include "base/result.h"
 #include "ingest/fact.h"
+#include "ingest/left_out.h"
 #include "ingest/paths.h"
 #include "ingest/settings.h"
 
 namespace tidewave::ingest {
 
-// Has no segments if the playlist has none.
-Result<Listing> read_listing(std::string_view text, const Source& source, const ChannelSettings& settings);
+// Has no segments if the playlist has none, or only I-frames or images.
+Result<Listing> read_listing(std::string_view text, const Source& source, const ChannelSettings& settings,
+                             LeftOut& left_out);
 
 // About how many bytes of memory it takes, which can be far more than its text had.
 std::size_t weight_of(const Listing& listing);
 
-Result<Offering> read_offering(std::string_view text, const Source& source);
+Result<Offering> read_offering(std::string_view text, const Source& source, const ChannelSettings& settings,
+                               LeftOut& left_out);
 
 }  // namespace tidewave::ingest

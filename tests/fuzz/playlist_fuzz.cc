@@ -10,7 +10,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string text(reinterpret_cast<const char*>(data), size);
   ingest::Location::of_target(text);
   const ingest::Source source{{"match", "v.m3u8"}, "origin.test:8000", ingest::Rig::kToken};
-  if (!ingest::read_listing(text, source, {}) && !ingest::read_offering(text, source)) return 0;
+  ingest::LeftOut left_out;
+  if (!ingest::read_listing(text, source, {}, left_out) && !ingest::read_offering(text, source, {}, left_out))
+    return 0;
 
   ingest::Rig rig;
   ingest::Encoder encoder{&rig};
