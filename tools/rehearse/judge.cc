@@ -280,6 +280,7 @@ std::string why_blind(const Records& records) {
 
 std::string why_void(const Findings& findings) {
   const Records& records = findings.records;
+  if (records.doubt) return *records.doubt;
   if (!records.missing.empty()) {
     return fmt::format("{} of the records are missing: {}", records.missing.size(), records.missing.front());
   }

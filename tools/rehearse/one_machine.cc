@@ -5,6 +5,7 @@
 
 #include "ops/init.h"
 #include "ops/temporary_folder.h"
+#include "path/path.h"
 #include "rehearse/audience_part.h"
 #include "rehearse/packager_part.h"
 #include "rehearse/stage.h"
@@ -27,7 +28,29 @@ bool finished(const std::future<Result<>>& part) {
   return part.wait_for(0s) == std::future_status::ready;
 }
 
-Result<> play(Run& run, const std::optional<Shaper>& shaper) {
+bool has_cap(const Scenario& scenario) {
+  return std::ranges::count(scenario.steps, Action::kCap, &Step::action) > 0;
+}
+
+// Null if the scenario has none.
+Result<std::unique_ptr<path::Path>> make_path(const Scenario& scenario) {
+  constexpr double kFullSizeViewersPerThread = 100;  // It also runs much of the edges' TCP.
+  if (!scenario.path) return nullptr;
+  if (has_cap(scenario))
+    return fail("a cap limits loopback, so a scenario cannot have both a cap and a [path]");
+  const double load = static_cast<double>(scenario.peak_viewers()) * std::max(scenario.byte_scale, 0.05);
+  return path::Path::make(
+      {.mix = *scenario.path, .threads = 1 + static_cast<std::size_t>(load / kFullSizeViewersPerThread)});
+}
+
+std::optional<std::string> doubt_about(path::Path* path) {
+  const path::Counts counts = path != nullptr ? path->take_counts() : path::Counts();
+  if (counts.late * 10 <= counts.segments) return std::nullopt;
+  return fmt::format("the audience ran late: its path delayed {}% of the packets",
+                     100 * counts.late / counts.segments);
+}
+
+Result<> play(Run& run, const std::optional<Shaper>& shaper, const path::Path* path) {
   const std::string host = run.hosts().front();
   Stage stage(run, host, shaper);
   if (Result<> opened = stage.open(kReadyWithin); !opened) return opened;
@@ -36,7 +59,11 @@ Result<> play(Run& run, const std::optional<Shaper>& shaper) {
   std::promise<void> caches_cold;
   const std::future<void> cold = caches_cold.get_future();
   auto packager = launch([&] { return play_packager(run, [&] { cold.wait(); }); });
-  auto audience = launch([&] { return play_audience(run, host); });
+  auto audience = launch([&] {
+    std::optional<path::Namespace::Entered> among_viewers;
+    if (path != nullptr) among_viewers.emplace(path->viewers());
+    return play_audience(run, host);
+  });
   const Result<> staged = stage.play().or_else([](const Error&) { abandon_run(); });
   stage.supervise_until([&] { return finished(audience); });
   if (!run_abandoned()) {
@@ -58,11 +85,15 @@ Result<Outcome> rehearse_on_this_machine(Run run) {
   const Scenario& scenario = run.scenario;
   forget_judgement(run);
   std::optional<Shaper> shaper;
-  if (std::ranges::count(scenario.steps, Action::kCap, &Step::action) > 0) {
+  if (scenario.path || has_cap(scenario)) {
     const Result<Shaper> made = Shaper::in_private_network();
     if (!made) return fail(made.error());
     shaper = *made;
   }
+  const Result<std::unique_ptr<path::Path>> path = make_path(scenario);
+  if (!path) return fail(path.error());
+  std::optional<path::Namespace::Entered> among_servers;
+  if (*path) among_servers.emplace((*path)->servers());
 
   const ops::TemporaryFolder scratch;
   auto cluster = ops::init({.dir = scratch.path(),
@@ -78,7 +109,9 @@ Result<Outcome> rehearse_on_this_machine(Run run) {
 
   fmt::print("{}: starting 3 origins, {} shields and {} edges for {} viewers and {:.0f} s.\n", scenario.title,
              scenario.shields, scenario.edges, scenario.peak_viewers(), to_seconds(scenario.length));
-  return play(run, shaper).and_then([&] { return give_judgement(run); });
+  return play(run, shaper, path->get()).and_then([&] {
+    return give_judgement(run, doubt_about(path->get()));
+  });
 }
 
 }  // namespace tidewave::rehearse

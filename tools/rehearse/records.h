@@ -73,6 +73,7 @@ struct Records {
   std::optional<PackagerRecord> packager;
   std::vector<StageRecord> stages;
   std::vector<std::string> missing;  // What was wrong with each record that should be there and is not.
+  std::optional<std::string> doubt;  // Another reason to give no verdict.
 };
 
 Result<> save(const Run& run, const PackagerRecord& record);

@@ -92,8 +92,10 @@ void forget_judgement(const Run& run) {
   for (const char* file : {kResultFile, kPageFile}) std::filesystem::remove(run.results / file, ignored);
 }
 
-Result<Outcome> give_judgement(const Run& run) {
-  const Report report = judge(run, gather(run));
+Result<Outcome> give_judgement(const Run& run, const std::optional<std::string>& doubt) {
+  Records records = gather(run);
+  records.doubt = doubt;
+  const Report report = judge(run, records);
   const std::filesystem::path page = run.results / kPageFile;
   fmt::print("{}Report: {}\n", to_text(report), page.string());
   return config::write_file(run.results / kResultFile, to_json(report))

@@ -65,6 +65,7 @@ std::string to_html(const Report& report);
 // Removes the result and the report of an earlier run, so that they cannot be taken for this one's.
 void forget_judgement(const Run& run);
 // Judges the records in `run.results`, prints the verdicts, and writes result.json and report.html there.
-Result<Outcome> give_judgement(const Run& run);
+// A `doubt` says why the run can have no verdict, unless it found a wrong answer.
+Result<Outcome> give_judgement(const Run& run, const std::optional<std::string>& doubt = {});
 
 }  // namespace tidewave::rehearse

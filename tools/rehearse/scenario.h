@@ -10,6 +10,7 @@
 #include "audience/plan.h"
 #include "base/result.h"
 #include "config/cluster.h"
+#include "path/link.h"
 
 namespace tidewave::rehearse {
 
@@ -119,6 +120,8 @@ struct Scenario {
   // Bounds on the report's figures, by name.
   std::map<std::string, double> at_least;
   std::map<std::string, double> at_most;
+
+  std::optional<path::LinkMix> path;  // Between the edges and the viewers. Otherwise loopback.
 
   std::vector<Step> steps;  // In order of their beginnings.
 

@@ -1,4 +1,6 @@
 // Reads scenario files. A key that is absent leaves the value that the file's base gave it.
+#include <algorithm>
+
 #include "config/schema.h"
 #include "config/units.h"
 #include "rehearse/assets.h"
@@ -94,6 +96,27 @@ void read_bounds(TableReader& root, std::string_view key, std::map<std::string, 
     bounds[std::string(name.str())] = table.real(name, {0, 1e12});
 }
 
+void read_numbers(TableReader& table, std::string_view key, Range<double> range,
+                  std::vector<double>& numbers) {
+  const toml::node* list = table.find(key);
+  if (list == nullptr) return;
+  numbers.clear();
+  if (list->is_array()) {
+    for (const toml::node& item : *list->as_array()) numbers.push_back(item.value_or(-1.0));
+  }
+  const auto fits = [&](double number) { return number >= range.least && number <= range.most; };
+  if (numbers.empty() || !std::ranges::all_of(numbers, fits))
+    table.reject(key, fmt::format("`{}` is a list of numbers from {} to {}", key, range.least, range.most));
+}
+
+void read_path(TableReader table, path::LinkMix& links) {
+  read_numbers(table, "round_trips_ms", {0, 1000}, links.round_trip_ms);
+  read_numbers(table, "link_rates_mbit", {0.1, 10'000}, links.mbit);
+  links.loss = table.real("loss", {0, 0.5}, links.loss);
+  links.shared = table.flag("shared", links.shared);
+  table.finish();
+}
+
 std::vector<Step> read_steps(TableReader& root, Duration length) {
   std::vector<Step> steps;
   for (TableReader& table : root.tables("step")) {
@@ -139,6 +162,8 @@ Result<Scenario> read_scenario(Result<TomlFile> file, int depth = 0) {
   read_stream(root.table("stream"), scenario);
   read_bounds(root, "at_least", scenario.at_least);
   read_bounds(root, "at_most", scenario.at_most);
+  if (root.has("path") && !scenario.path) scenario.path.emplace();
+  if (TableReader table = root.table("path"); scenario.path) read_path(std::move(table), *scenario.path);
   const TableReader audience = root.table("audience");
   scenario.steps = read_steps(root, scenario.length);
   root.finish();

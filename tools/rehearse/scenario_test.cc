@@ -56,6 +56,7 @@ TEST(Scenario, MistakesNameTheLineAndTheCure) {
               AllOf(HasSubstr("mine.toml:3"), HasSubstr("edgs"), HasSubstr("edges")));
   EXPECT_THAT(mistake_in("[fleet]\nedges = 0"), AllOf(HasSubstr("mine.toml:3"), HasSubstr("1 to 10000")));
   EXPECT_THAT(mistake_in("length = 60"), AllOf(HasSubstr("mine.toml:2"), HasSubstr("length")));
+  EXPECT_THAT(mistake_in("[path]\nround_trips_ms = [10, \"x\"]"), HasSubstr("a list of numbers"));
   EXPECT_THAT(mistake_in("title = "), HasSubstr("mine.toml:2"));
   EXPECT_THAT(mistake_in("[audience]\ncurve = [[\"9s\", 1], [\"8s\", 2]]"), HasSubstr("in order"));
   EXPECT_THAT(mistake_in("[[step]]\nat = \"1s\"\ndo = \"kil\""),

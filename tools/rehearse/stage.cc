@@ -31,6 +31,8 @@ Stage::Stage(const Run& run, std::string host, std::optional<Shaper> shaper)
 
 Result<> Stage::open(Duration limit) {
   const WallTime deadline = wall_time() + limit;
+  if (run_.scenario.path && !shaper_)
+    return fail("[path] can be had only in a rehearsal that makes its own cluster");
   if (auto aimed = aim_steps(run_).map([&](auto aims) { aims_ = std::move(aims); }); !aimed) return aimed;
   for (std::size_t place = 0; place < run_.cluster.nodes.size(); ++place) {
     const config::NodeConfig& node = run_.cluster.nodes[place];
