@@ -69,6 +69,28 @@ On real processes with 1,500 viewers and six channels, the longest wait for an a
 `origin-disks`, 631 ms in `origin-stalls` and 632 ms in `origin-links` (one run each, side by side on a busy
 machine).
 
+## An upload that waited 1.15 s
+
+Two large runs that killed and stuttered origins each had an upload of 1.15 or 1.17 s. The first guess was a slow change of
+leader, or a stuttering origin that takes the lead back. It was neither. Release 919eca0, with 120 channels that publish at
+random moments, on a busy machine, while the leader is killed or stopped for 900 ms of each second:
+
+| The packager sends to | Fault | Segments | Over 1 s | Longest |
+|---|---|---|---|---|
+| A healthy origin | Stutter | 1,588 | 0 | 504 ms |
+| A healthy origin | Kill | 1,018 | 0 | 357 ms |
+| The victim, and leaves after 600 ms for any one request | Kill | 1,022 | 0 | 631 ms |
+| The same | Stutter | 1,289 | 53 | 1,376 ms |
+
+The slowest all went the same way. The segment lay in the stopped origin for some 450 ms, and was acknowledged when it woke. Its
+playlist then met the next stop, and waited out a whole timeout of its own. With 32 channels on a memory disk both fitted into
+the 100 ms between stops, and the longest was 618 ms, which is why only large runs saw it.
+
+No origin can mend that: while the packager waits, the process that holds its request is not running, and the other two have
+not heard of it. A woken origin could refuse uploads so as to send packagers away, but ffmpeg has one URL and never retries, so it would lose
+segments that are only late. So the rehearsal's packager now gives an origin 600 ms for a segment and its playlist together.
+The bound of 1 s is as it was. A packager that sends to all three origins never waits for the faulty one.
+
 ## The stream clock
 
 The obvious estimate, the highest "entry's clock plus time since I saw it", lets an origin that stayed up jump

@@ -10,7 +10,8 @@ namespace {
 
 constexpr std::uint64_t kListed = 15;
 constexpr int kConflict = 409;
-// Doubles with each round of the origins, so that a slow disk or link gets its turn.
+// For a segment and its playlist together, or an origin that stutters would be waited for twice. It doubles
+// with each round of the origins, so that a slow disk or link gets its turn.
 constexpr Duration kFirstTimeout = 600ms;
 constexpr Duration kLongestTimeout = 5s;
 // A copy that fails is not sent again, and a slow one holds up no other.
@@ -72,6 +73,8 @@ class Packager::Uploader {
   using Next = void (Uploader::*)();
 
   void send_master() {
+    const auto rounds = std::min<std::size_t>(failures_ / options_.origins.size(), 8);
+    leave_origin_at_ = packager_.scheduler_.now() + std::min(kFirstTimeout * (1 << rounds), kLongestTimeout);
     if (master_sent_) return send_segment();
     put("master.m3u8", master_playlist(options_.programme.ladder), &Uploader::send_segment);
   }
@@ -121,12 +124,11 @@ class Packager::Uploader {
   }
 
   void put(const std::string& name, std::string body, Next next) {
-    const auto rounds = std::min<std::size_t>(failures_ / options_.origins.size(), 8);
+    const Duration left = std::max<Duration>(leave_origin_at_ - packager_.scheduler_.now(), 1ms);
     Call call{.method = http::Method::kPut,
               .target = options_.path + options_.programme.channels[upload_.channel] + "/" + name,
               .body = Bytes(std::move(body)),
-              .timeout = options_.replicate ? kReplicaTimeout
-                                            : std::min(kFirstTimeout * (1 << rounds), kLongestTimeout)};
+              .timeout = options_.replicate ? kReplicaTimeout : left};
     pending_ =
         packager_.transport_.send(options_.origins[origin_], std::move(call), [this, next](auto reply) {
           if (!reply) return retry(reply.error().message);
@@ -142,6 +144,7 @@ class Packager::Uploader {
   Acknowledgement upload_;  // The segment in progress, or the next.
   std::uint64_t due_ = 0;
   std::size_t failures_ = 0;
+  Instant leave_origin_at_;
   bool master_sent_ = false;
   Handle pending_;
 };
