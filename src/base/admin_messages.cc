@@ -12,8 +12,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Problem, severity, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, figures, channels, problems)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, name, arguments)
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, name, cluster_id, version, revision, incarnation, waiting_for,
-                                   status)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, version, revision, incarnation,
+                                                waiting_for, status, keys_revision)
 
 namespace {
 

@@ -24,6 +24,7 @@ struct NodeReport {
   std::string incarnation;  // Differs after each start.
   std::string waiting_for;  // Empty once the node is ready.
   NodeStatus status;
+  std::string keys_revision;  // Of the shared keys in force. Empty from a release that has no node keys.
 };
 
 std::string to_string(Problem::Severity severity);

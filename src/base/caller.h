@@ -10,6 +10,15 @@ namespace tidewave {
 
 enum class Role : std::uint8_t { kOrigin, kShield, kEdge, kRouter };
 
+inline std::string_view to_string(Role role) {
+  constexpr std::string_view kNames[] = {"origin", "shield", "edge", "router"};
+  return kNames[static_cast<std::size_t>(role)];
+}
+
+inline bool faces_viewers(Role role) {
+  return role == Role::kEdge || role == Role::kRouter;
+}
+
 // As the receiver's cluster.toml lists it. Nothing here is the caller's own word.
 struct Caller {
   // Empty if it showed only its role's shared token, which a fleet accepts until its upgrade is finished.

@@ -29,8 +29,14 @@ struct Address {
 // Recognises a token without holding it.
 struct TokenCheck {
   Digest digest;
+  std::vector<Digest> others;  // Accepted too, while the token is being replaced.
 
-  bool accepts(std::string_view token) const { return Digest::of(token) == digest; }
+  // Both need at least one. The text has SHA-256 checksums in hex, with spaces between them.
+  static TokenCheck of(const std::vector<std::string>& tokens);
+  static std::optional<TokenCheck> from_hex(std::string_view text);
+  std::string hex() const;
+
+  bool accepts(std::string_view token) const;
   // Whether the request carries the token as "Authorization: Bearer".
   bool accepts(const http::Request& request) const;
 };
@@ -54,11 +60,6 @@ struct Fleet {
   std::vector<Member> origins;  // Three, in the same order on every node.
   std::vector<Member> shields;
   std::vector<Member> edges;
-
-  // Each recognises calls made by nodes of that role.
-  TokenCheck origin_token;
-  TokenCheck shield_token;
-  TokenCheck edge_token;
 };
 
 }  // namespace tidewave

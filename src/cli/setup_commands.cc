@@ -2,6 +2,7 @@
 #include "cli/commands.h"
 #include "config/check.h"
 #include "ops/init.h"
+#include "ops/membership.h"
 #include "ops/placement.h"
 #include "ops/provision.h"
 
@@ -76,12 +77,7 @@ void check_folder(const std::filesystem::path& file) {
 }
 
 void refresh_hosts(const std::filesystem::path& file) {
-  const auto cluster = check(config::load(file));
-  if (!std::filesystem::exists(config::host_folders(cluster)))
-    give_up({"this folder has no hosts/; it is for `tidewave init --hosts`"});
-  check(ops::write_host_folders(cluster));
-  fmt::print("Copy {}/<host>/ to each host again, and run `tidewave reload`.\n",
-             config::host_folders(cluster).string());
+  check(ops::export_folder(check(config::load(file))));
 }
 
 void add_file_command(CLI::App& app, const std::string& name, const std::string& help,
@@ -94,8 +90,7 @@ void add_set_up(CLI::App& app) {
   add_init(app);
   add_file_command(app, "check", "Check a configuration, its keys and its certificates, and start nothing",
                    check_folder);
-  add_file_command(app, "export",
-                   "Bring each host's folder up to date, after an edit of the configuration or keys",
+  add_file_command(app, "export", "Bring keys and hosts' folders up to date, after an edit by hand",
                    refresh_hosts);
 }
 

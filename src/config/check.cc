@@ -3,10 +3,13 @@
 #include <set>
 
 #include "base/ip.h"
+#include "config/files.h"
 #include "config/folder.h"
 #include "config/host_settings.h"
 #include "config/machine_tls.h"
+#include "config/node_keys.h"
 #include "config/settings.h"
+#include "net/certificates.h"
 
 namespace tidewave::config {
 namespace {
@@ -19,12 +22,37 @@ Result<> check_role(const Cluster& cluster, Role role) {
   for (const std::string& name : secrets_of(role)) {
     if (const auto keys = read_keys(cluster, name); !keys) return fail(keys.error());
   }
-  return read_node_token(cluster, role).map([](const auto&) {});
+  if (cluster.role_tokens.empty()) return {};
+  return read_role_token(cluster, role).map([](const auto&) {});
+}
+
+// Of the host's nodes, or of all.
+Result<> check_node_keys(const Cluster& cluster, const std::optional<std::string>& host) {
+  if (!cluster.has_node_keys()) return {};
+  return NodeKeys::read(cluster).and_then([&](const NodeKeys& keys) -> Result<> {
+    for (const NodeConfig& node : cluster.nodes) {
+      if (host && node.host != *host) continue;
+      if (const auto secret = keys.secret_of(cluster, node); !secret) return fail(secret.error());
+    }
+    return {};
+  });
+}
+
+Result<> check_machine_tls(const Cluster& cluster) {
+  if (!cluster.mutual_tls) return {};
+  const net::TlsFiles files = machine_tls_files(cluster);
+  return check_tls(files).and_then([&]() -> Result<> {
+    const auto serial =
+        net::serial_of(read_file(files.certificate).value_or(""), read_file(files.authority).value_or(""));
+    if (!serial || !cluster.revoked.contains(*serial)) return {};
+    return fail("{} is revoked in {}; copy this host's folder again", files.certificate,
+                cluster.file.string());
+  });
 }
 
 // Reads each file once, however many nodes share it.
 Result<> check_host(const Cluster& cluster, const std::optional<std::string>& host) {
-  Result<> outcome = cluster.mutual_tls ? check_tls(machine_tls_files(cluster)) : Result<>();
+  Result<> outcome = check_machine_tls(cluster).and_then([&] { return check_node_keys(cluster, host); });
   std::set<Role> roles;
   std::set<std::pair<std::string, std::string>> certificates;
   for (const NodeConfig& node : cluster.nodes) {
@@ -40,10 +68,11 @@ Result<> check_host(const Cluster& cluster, const std::optional<std::string>& ho
 
 }  // namespace
 
-Result<std::string> read_node_token(const Cluster& cluster, Role role) {
-  const std::string name = secret::node_token(role);
+Result<std::string> read_role_token(const Cluster& cluster, Role role) {
+  if (role == Role::kRouter) role = Role::kEdge;
+  const std::string name = secret::role_token(role);
   auto token = read_secret(cluster, name);
-  if (!token || cluster.node_tokens.at(role).accepts(*token)) return token;
+  if (!token || cluster.role_tokens.at(role).accepts(*token)) return token;
   return fail("{} does not match `{}` under [token_checksums] in {}; copy both from one `tidewave init`",
               secret_path(cluster, name).string(), to_string(role), cluster.file.string());
 }
@@ -52,7 +81,7 @@ Result<> check_shared_secrets(const Cluster& cluster) {
   for (const Role role : kRoles) {
     if (auto valid = check_role(cluster, role); !valid) return valid;
   }
-  return {};
+  return check_node_keys(cluster, std::nullopt);
 }
 
 Result<> check_listen_addresses(const Cluster& cluster) {

@@ -10,10 +10,10 @@ namespace tidewave::config {
 Result<> check_secrets(const Cluster& cluster);
 // That no node which is called at an IP address listens in the other family only.
 Result<> check_listen_addresses(const Cluster& cluster);
-// Reads the tokens and keys that hosts get copies of.
+// Reads the keys that hosts get copies of.
 Result<> check_shared_secrets(const Cluster& cluster);
 
-// The token that nodes of `role` present, if it is the one that the configuration recognises.
-Result<std::string> read_node_token(const Cluster& cluster, Role role);
+// The shared token that nodes of `role` present, if it is the one in Cluster::role_tokens.
+Result<std::string> read_role_token(const Cluster& cluster, Role role);
 
 }  // namespace tidewave::config

@@ -7,11 +7,6 @@
 
 namespace tidewave::config {
 
-std::string_view to_string(Role role) {
-  constexpr std::string_view kNames[] = {"origin", "shield", "edge", "router"};
-  return kNames[static_cast<std::size_t>(role)];
-}
-
 std::optional<Role> role_named(std::string_view name) {
   for (const Role role : kRoles) {
     if (to_string(role) == name) return role;
@@ -39,6 +34,11 @@ Address NodeConfig::address() const {
   return advertise.value_or(Address{host, role_port()});
 }
 
+bool Cluster::has_node_keys() const {
+  return role_tokens.empty() ||
+         std::ranges::any_of(nodes, [](const NodeConfig& node) { return node.public_key.has_value(); });
+}
+
 Fleet Cluster::fleet() const {
   const auto members = [&](Role role) {
     const auto chosen = with_role(role);
@@ -55,10 +55,7 @@ Fleet Cluster::fleet() const {
   return {.cluster_id = id,
           .origins = members(Role::kOrigin),
           .shields = members(Role::kShield),
-          .edges = members(Role::kEdge),
-          .origin_token = node_tokens.at(Role::kOrigin),
-          .shield_token = node_tokens.at(Role::kShield),
-          .edge_token = node_tokens.at(Role::kEdge)};
+          .edges = members(Role::kEdge)};
 }
 
 Result<const NodeConfig*> Cluster::find(std::string_view name) const {

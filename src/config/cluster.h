@@ -13,23 +13,16 @@
 
 #include "base/fleet.h"
 #include "base/result.h"
-#include "config/admin_key.h"
+#include "config/public_key.h"
 #include "overload/directory.h"
 
 namespace tidewave::config {
 
-enum class Role : std::uint8_t { kOrigin, kShield, kEdge, kRouter };
+using tidewave::faces_viewers;
+using tidewave::Role;
+using tidewave::to_string;
 inline constexpr Role kRoles[] = {Role::kOrigin, Role::kShield, Role::kEdge, Role::kRouter};
 
-inline bool faces_viewers(Role role) {
-  return role == Role::kEdge || role == Role::kRouter;
-}
-// A router presents the edges' token.
-inline Role token_role(Role role) {
-  return role == Role::kRouter ? Role::kEdge : role;
-}
-
-std::string_view to_string(Role role);
 std::optional<Role> role_named(std::string_view name);
 
 // Settings by name, as the file has them: sizes and durations are text. config/settings.h gives them types.
@@ -50,9 +43,10 @@ struct NodeConfig {
   std::uint16_t admin_port = 0;    // Plain HTTP, on loopback unless told otherwise.
   std::uint16_t control_port = 0;  // The admin routes under mutual TLS, for operators on other machines.
 
-  std::optional<Address> advertise;  // Replaces address(), when a relay or NAT stands in between.
-  std::filesystem::path data_dir;    // Origins only. Give it to Cluster::resolve().
-  Values settings;                   // These override the role's.
+  std::optional<Address> advertise;     // Replaces address(), when a relay or NAT stands in between.
+  std::filesystem::path data_dir;       // Origins only. Give it to Cluster::resolve().
+  std::optional<PublicKey> public_key;  // Other nodes know it by this.
+  Values settings;                      // These override the role's.
 
   std::string public_url;        // Edges only. Where redirects to this edge point.
   std::string floating_address;  // Edges and routers. Another machine takes it over when this node fails.
@@ -86,6 +80,9 @@ std::string to_string(const Address& address);
 bool is_plain_name(std::string_view name);
 bool is_host_name(std::string_view name);
 
+// Certificates that no longer count: their hosts, by serial number.
+using Revoked = std::map<std::string, std::string>;
+
 struct Cluster {
   std::filesystem::path file;  // Absolute. Other paths are relative to its folder, which can thus be moved.
   std::string revision;        // A checksum of the text as loaded, which shows copies that differ.
@@ -93,9 +90,11 @@ struct Cluster {
   bool mutual_tls = false;  // Whether calls between nodes use it.
   std::uint32_t format = kNewestFormat;
 
-  std::map<Role, TokenCheck> node_tokens;  // Recognise calls made by nodes of a role.
+  std::map<Role, TokenCheck>
+      role_tokens;  // Shared by a role's nodes. Only in a fleet that is being upgraded.
   TokenCheck ingest_token;
-  AdminKey admin_key;
+  PublicKey admin_key;
+  Revoked revoked;
 
   std::map<Role, Values> settings;
   Values channel_defaults;
@@ -103,6 +102,8 @@ struct Cluster {
   std::vector<NodeConfig> nodes;
   std::map<std::string, overload::SiteSettings> sites;
 
+  // False until the upgrade of a fleet that was made with role tokens has begun to replace them.
+  bool has_node_keys() const;
   Fleet fleet() const;
   overload::Directory directory() const;
   Result<const NodeConfig*> find(std::string_view name) const;
@@ -121,5 +122,8 @@ Result<> save(const Cluster& cluster);
 
 // One [[node]] table, as save() writes it.
 std::string to_toml(const NodeConfig& node);
+// Likewise [token_checksums], and the [[revoked]] tables.
+std::string token_table(const Cluster& cluster);
+std::string to_toml(const Revoked& revoked);
 
 }  // namespace tidewave::config

@@ -208,7 +208,7 @@ TEST_F(ConfigFile, AnEditKeepsCommentsAndTheOriginsOrder) {
   moved.host = "elsewhere";
   const NodeConfig added{.name = "e2", .site = "south", .port = 30, .admin_port = 31};
 
-  const Cluster edited = edit_nodes(cluster, {.put = {moved, added}, .remove = {"e0"}}).value();
+  const Cluster edited = edit(cluster, {.put = {moved, added}, .remove = {"e0"}}).value();
 
   const auto& old = cluster.nodes;
   EXPECT_EQ(edited.nodes, (std::vector{old[0], moved, old[2], old[3], old[5], added}));
@@ -219,21 +219,21 @@ TEST_F(ConfigFile, AnEditKeepsCommentsAndTheOriginsOrder) {
 
 TEST_F(ConfigFile, AnInvalidOrOvertakenEditChangesNothing) {
   const Cluster cluster = load_text(sample());
-  EXPECT_THAT(edit_nodes(cluster, {.remove = {"s0"}}).error().message, HasSubstr("nothing was changed"));
+  EXPECT_THAT(edit(cluster, {.remove = {"s0"}}).error().message, HasSubstr("nothing was changed"));
   EXPECT_EQ(read_file(file_).value(), sample());
 
   load_text(sample() + "# Someone else was here.\n");
-  EXPECT_THAT(edit_nodes(cluster, {.remove = {"e0"}}).error().message, HasSubstr("has changed meanwhile"));
+  EXPECT_THAT(edit(cluster, {.remove = {"e0"}}).error().message, HasSubstr("has changed meanwhile"));
 }
 
-TEST(AdminKey, ATokenIsGoodAtOneNodeOfOneCluster) {
-  const AdminKey key = AdminKey::from_hex(AdminKey::of("ours").hex()).value_or(AdminKey{});
-  const std::string token = admin_token_for("edge-1", "ours");
-  EXPECT_TRUE(key.accepts("edge-1", token));
-  EXPECT_FALSE(key.accepts("edge-2", token));
+TEST(PublicKey, ATokenIsGoodAtOneNodeOfOneCluster) {
+  const PublicKey key = PublicKey::from_hex(PublicKey::of("ours").hex()).value_or(PublicKey{});
+  const std::string token = sign("edge-1", "ours");
+  EXPECT_TRUE(key.verifies("edge-1", token));
+  EXPECT_FALSE(key.verifies("edge-2", token));
   for (const std::string& wrong :
-       {admin_token_for("edge-1", "theirs"), token.substr(2), token + "00", key.hex(), std::string()})
-    EXPECT_FALSE(key.accepts("edge-1", wrong)) << wrong;
+       {sign("edge-1", "theirs"), token.substr(2), token + "00", key.hex(), std::string()})
+    EXPECT_FALSE(key.verifies("edge-1", wrong)) << wrong;
 }
 
 TEST(Units, ReadWhatPeopleWrite) {

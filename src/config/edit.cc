@@ -26,7 +26,15 @@ std::string& blank_out(std::vector<std::string>& lines, const toml::table& table
   return lines[first];
 }
 
-std::string edited_text(const TomlFile& file, const NodeChanges& changes) {
+void set_key(std::vector<std::string>& lines, const toml::table& node, const PublicKey& key) {
+  const std::string line = fmt::format("public_key = \"{}\"\n", key.hex());
+  if (const toml::node* old = node.get("public_key"))
+    lines.at(old->source().begin.line - 1) = line;
+  else
+    lines.at(node.get("name")->source().end.line - 1) += line;
+}
+
+std::string edited_text(const TomlFile& file, const Cluster& cluster, const ClusterChanges& changes) {
   std::map<std::string, const toml::table*> tables;
   for (const toml::node& node : *file.root["node"].as_array()) {
     tables[node.at_path("name").value_or(std::string())] = node.as_table();
@@ -37,6 +45,15 @@ std::string edited_text(const TomlFile& file, const NodeChanges& changes) {
     (tables.contains(node.name) ? blank_out(lines, *tables[node.name]) : lines.emplace_back()) =
         to_toml(node);
   }
+  for (const auto& [name, key] : changes.keys) set_key(lines, *tables.at(name), key);
+  const toml::table& tokens_table = *file.root["token_checksums"].as_table();
+  if (changes.ingest_token || changes.withdraw_role_tokens) {
+    Cluster tokens{.ingest_token = changes.ingest_token.value_or(cluster.ingest_token)};
+    if (!changes.withdraw_role_tokens) tokens.role_tokens = cluster.role_tokens;
+    blank_out(lines, tokens_table) = token_table(tokens);
+  }
+  if (!changes.revoke.empty())
+    lines.at(tokens_table.source().begin.line - 1).insert(0, to_toml(changes.revoke).substr(1) + "\n");
   return fmt::format("{}", fmt::join(lines, ""));
 }
 
@@ -45,13 +62,13 @@ struct Draft {
   Cluster cluster;
 };
 
-Result<Draft> draft(const Cluster& cluster, const NodeChanges& changes) {
+Result<Draft> draft(const Cluster& cluster, const ClusterChanges& changes) {
   const auto file = TomlFile::read(cluster.file);
   if (!file) return fail(file.error());
   if (revision_of(file->text) != cluster.revision)
     return fail("{} has changed meanwhile; run the command again", file->name);
 
-  std::string text = edited_text(*file, changes);
+  std::string text = edited_text(*file, cluster, changes);
   auto edited = parse(cluster.file, text);
   if (!edited) return fail("nothing was changed, as the result would be invalid: {}", edited.error().message);
   return Draft{std::move(text), std::move(*edited)};
@@ -59,11 +76,11 @@ Result<Draft> draft(const Cluster& cluster, const NodeChanges& changes) {
 
 }  // namespace
 
-Result<> check_edit(const Cluster& cluster, const NodeChanges& changes) {
+Result<> check_edit(const Cluster& cluster, const ClusterChanges& changes) {
   return draft(cluster, changes).map([](const Draft&) {});
 }
 
-Result<Cluster> edit_nodes(const Cluster& cluster, const NodeChanges& changes) {
+Result<Cluster> edit(const Cluster& cluster, const ClusterChanges& changes) {
   return draft(cluster, changes).and_then([](Draft edited) {
     return write_file(edited.cluster.file, edited.text).map([&] { return std::move(edited.cluster); });
   });

@@ -1,5 +1,4 @@
-// Changes the [[node]] tables of cluster.toml in place. The rest of the file, with its comments, stays as it
-// is.
+// Changes cluster.toml in place. The rest of the file, with its comments, stays as it is.
 #pragma once
 
 #include <string>
@@ -9,15 +8,19 @@
 
 namespace tidewave::config {
 
-struct NodeChanges {
+struct ClusterChanges {
   std::vector<NodeConfig> put;  // Each replaces the node of its name, or is added.
   std::vector<std::string> remove;
+  std::map<std::string, PublicKey> keys;  // New ones, for nodes that are otherwise unchanged.
+  Revoked revoke;
+  std::optional<TokenCheck> ingest_token;
+  bool withdraw_role_tokens = false;
 };
 
 // Returns the new cluster. The file is untouched if the result is invalid, or if it has changed since
 // `cluster` was loaded.
-Result<Cluster> edit_nodes(const Cluster& cluster, const NodeChanges& changes);
+Result<Cluster> edit(const Cluster& cluster, const ClusterChanges& changes);
 // Whether that would succeed.
-Result<> check_edit(const Cluster& cluster, const NodeChanges& changes);
+Result<> check_edit(const Cluster& cluster, const ClusterChanges& changes);
 
 }  // namespace tidewave::config

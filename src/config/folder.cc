@@ -10,12 +10,21 @@ namespace tidewave::config {
 namespace fs = std::filesystem;
 
 std::vector<std::string> secrets_of(Role role) {
-  std::vector<std::string> names{secret::node_token(role)};
+  std::vector<std::string> names;
   if (faces_viewers(role)) {
     for (const auto name : {secret::kSessionKeys, secret::kEntryKeys, secret::kTicketKeys})
       names.emplace_back(name);
   }
   return names;
+}
+
+std::string keys_revision(const Cluster& cluster, Role role) {
+  std::string all;
+  for (const std::string& name : secrets_of(role)) {
+    for (const std::string& key : read_keys(cluster, name).value_or(std::vector<std::string>()))
+      all += fmt::format("{} {}\n", name, key);
+  }
+  return revision_of(all);
 }
 
 fs::path host_folders(const Cluster& cluster) {

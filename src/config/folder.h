@@ -9,8 +9,10 @@ namespace tidewave::config {
 // In a host's folder. It holds the host's name.
 inline constexpr std::string_view kHostFile = "host";
 
-// The files of keys and tokens that nodes of `role` read.
+// The files of keys that all nodes of `role` share.
 std::vector<std::string> secrets_of(Role role);
+// A checksum of those keys, which shows copies that differ.
+std::string keys_revision(const Cluster& cluster, Role role);
 
 std::filesystem::path host_folders(const Cluster& cluster);
 

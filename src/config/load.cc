@@ -1,6 +1,7 @@
 // Reads cluster.toml, and checks that it describes a cluster that can run.
 #include <algorithm>
 #include <boost/url/authority_view.hpp>
+#include <set>
 
 #include "config/cluster.h"
 #include "config/files.h"
@@ -13,25 +14,36 @@ namespace {
 
 constexpr Range<std::int64_t> kPorts{1, 65535};
 
-TokenCheck read_token_check(TableReader& table, const std::string& key) {
-  const auto digest = Digest::from_hex(table.text(key));
-  if (!digest) table.reject(key, fmt::format("`{}` must be the token's SHA-256, as 64 hex digits", key));
-  return {digest.value_or(Digest{})};
+TokenCheck read_token_check(TableReader& table, std::string_view key) {
+  const auto check = TokenCheck::from_hex(table.text(key));
+  if (!check) table.reject(key, fmt::format("`{}` must be the token's SHA-256, as 64 hex digits", key));
+  return check.value_or(TokenCheck{});
 }
 
 void read_token_checks(TableReader table, Cluster& cluster) {
-  for (const Role role : kRoles) {
-    cluster.node_tokens[role] = read_token_check(table, std::string(to_string(token_role(role))));
+  if (table.has("origin") || table.has("shield") || table.has("edge")) {
+    for (const Role role : {Role::kOrigin, Role::kShield, Role::kEdge})
+      cluster.role_tokens[role] = read_token_check(table, to_string(role));
   }
   cluster.ingest_token = read_token_check(table, "ingest");
   table.finish();
 }
 
-AdminKey read_admin_key(TableReader& table) {
-  const auto key = AdminKey::from_hex(table.text("admin_public_key"));
-  if (!key)
-    table.reject("admin_public_key", "`admin_public_key` must be 64 hex digits, as `init` wrote them");
-  return key.value_or(AdminKey{});
+PublicKey read_public_key(TableReader& table, std::string_view name) {
+  const auto key = PublicKey::from_hex(table.text(name));
+  if (!key) table.reject(name, fmt::format("`{}` must be 64 hex digits, as `tidewave` wrote them", name));
+  return key.value_or(PublicKey{});
+}
+
+void read_revoked(TableReader& root, Cluster& cluster) {
+  for (TableReader& table : root.tables("revoked")) {
+    std::string serial = table.text("serial");
+    if (serial.empty() || serial.find_first_not_of("0123456789ABCDEF") != std::string::npos)
+      table.reject("serial",
+                   "`serial` must be hex digits in upper case, as `openssl x509 -serial` prints them");
+    cluster.revoked.emplace(std::move(serial), table.text("host"));
+    table.finish();
+  }
 }
 
 std::string read_name(TableReader& table, std::string_view key, std::optional<std::string> fallback = {}) {
@@ -73,6 +85,7 @@ NodeConfig read_node(TableReader& table) {
   if (!is_host_name(node.host))
     table.reject("host", "`host` must be a host name or an IP address, with no port");
   read_ports(table, node);
+  if (table.has("public_key")) node.public_key = read_public_key(table, "public_key");
   node.advertise = read_advertised(table);
   read_public_names(table, node);
   if (node.role == Role::kEdge) node.site = read_name(table, "site");
@@ -87,6 +100,11 @@ class Claims {
  public:
   void add(TableReader& table, const NodeConfig& node) {
     claim(table, node, "name", "name " + node.name);
+    if (node.public_key && !keys_.insert(*node.public_key).second) {
+      table.reject(
+          "public_key",
+          "another node has this `public_key`; remove the line, and `tidewave export` makes a new one");
+    }
     for (const PortField& field : kPortFields) {
       const std::uint16_t port = node.*field.member;
       if (port != 0) claim(table, node, field.name, fmt::format("port {} of {}", port, node.host));
@@ -107,6 +125,7 @@ class Claims {
   }
 
   std::map<std::string, std::string> owners_;
+  std::set<PublicKey> keys_;
 };
 
 void read_nodes(TableReader& root, Cluster& cluster) {
@@ -159,7 +178,8 @@ Result<Cluster> parse(const std::filesystem::path& file, std::string text) {
   cluster.mutual_tls = root.flag("mutual_tls", true);
   cluster.format =
       static_cast<std::uint32_t>(root.number("format", {kFirstFormat, kNewestFormat}, kFirstFormat));
-  cluster.admin_key = read_admin_key(root);
+  cluster.admin_key = read_public_key(root, "admin_public_key");
+  read_revoked(root, cluster);
   read_settings_tables(root, cluster);
   read_token_checks(root.table("token_checksums"), cluster);
   read_nodes(root, cluster);

@@ -9,7 +9,10 @@ namespace tidewave::config {
 inline net::TlsFiles machine_tls_files(const Cluster& cluster) {
   return {.certificate = secret_path(cluster, secret::kMachineCertificate),
           .key = secret_path(cluster, secret::kMachineKey),
-          .authority = secret_path(cluster, secret::kAuthority)};
+          .authority = secret_path(cluster, secret::kAuthority),
+          .is_revoked = [revoked = cluster.revoked](const std::string& serial) {
+            return revoked.contains(serial);
+          }};
 }
 
 }  // namespace tidewave::config

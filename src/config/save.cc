@@ -43,16 +43,20 @@ std::string settings_tables(const Cluster& cluster) {
   return text;
 }
 
+}  // namespace
+
 std::string token_table(const Cluster& cluster) {
-  std::string text =
-      "\n# With these a node can recognise a token that it does not hold.\n[token_checksums]\n";
-  for (const Role role : kRoles) {
-    if (token_role(role) == role) text += line(to_string(role), cluster.node_tokens.at(role).digest.hex());
-  }
-  return text + line("ingest", cluster.ingest_token.digest.hex());
+  std::string text = "\n[token_checksums]\n";
+  for (const auto& [role, token] : cluster.role_tokens) text += line(to_string(role), token.hex());
+  return text + line("ingest", cluster.ingest_token.hex());
 }
 
-}  // namespace
+std::string to_toml(const Revoked& revoked) {
+  std::string text;
+  for (const auto& [serial, host] : revoked)
+    text += "\n[[revoked]]\n" + line("host", host) + line("serial", serial);
+  return text;
+}
 
 std::string to_toml(const NodeConfig& node) {
   std::string text = "\n[[node]]\n" + line("name", node.name) +
@@ -66,6 +70,7 @@ std::string to_toml(const NodeConfig& node) {
   if (node.drained) text += line("drained", true);
   if (node.advertise) text += line("advertise", to_string(*node.advertise));
   if (node.role == Role::kOrigin) text += line("data_dir", node.data_dir.string());
+  if (node.public_key) text += line("public_key", node.public_key->hex());
   return text + lines(node.settings);
 }
 
@@ -76,7 +81,7 @@ Result<> save(const Cluster& cluster) {
   text += line("id", cluster.id) + line("mutual_tls", cluster.mutual_tls);
   if (cluster.format != kFirstFormat) text += line("format", std::int64_t{cluster.format});
   text += line("admin_public_key", cluster.admin_key.hex());
-  text += settings_tables(cluster) + sites_to_toml(cluster) + token_table(cluster);
+  text += settings_tables(cluster) + sites_to_toml(cluster) + token_table(cluster) + to_toml(cluster.revoked);
   for (const NodeConfig& node : cluster.nodes) text += to_toml(node);
   return write_file(cluster.file, text);
 }

@@ -29,6 +29,10 @@ Schema schema_of() {
                 Result<> outcome;
                 ((outcome = outcome ? check_against<Settings>(values) : outcome), ...);
                 return outcome;
+              },
+          .describe_with =
+              [](const Values& values, SettingVisitor& visitor) {
+                (overridden(Settings(), values).describe(visitor), ...);
               }};
 }
 
@@ -82,6 +86,24 @@ std::vector<SettingInfo> list_settings(const Schema& schema) {
   Lister lister;
   schema.describe(lister);
   return std::move(lister.settings);
+}
+
+std::map<std::string, std::string> fixed_at_start(const Cluster& cluster, const NodeConfig& node) {
+  std::map<std::string, std::string> fixed{{"id", cluster.id},
+                                           {"mutual_tls", cluster.mutual_tls ? "true" : "false"},
+                                           {"site", node.site},
+                                           {"data_dir", node.data_dir.string()}};
+  for (const PortField& field : kPortFields) fixed.emplace(field.name, std::to_string(node.*field.member));
+
+  Values values = node.settings;
+  values.merge(Values(cluster.settings.at(node.role)));
+  Lister lister;
+  role_schema(node.role).describe_with(values, lister);
+  for (const SettingInfo& setting : lister.settings) {
+    if (setting.help.find("needs a restart") != std::string::npos)
+      fixed[setting.name] = setting.default_value;
+  }
+  return fixed;
 }
 
 }  // namespace tidewave::config

@@ -12,6 +12,8 @@ struct Schema {
   Describe describe;
   // Fails on a value of the wrong type or range, or one that its struct's check(), if it has one, refuses.
   std::function<Result<>(const Values&)> check;
+  // As `describe`, with these values in place of the defaults.
+  std::function<void(const Values&, SettingVisitor&)> describe_with;
 };
 
 // For the role's table, and for the [[node]] tables of that role.
@@ -27,5 +29,9 @@ struct SettingInfo {
 };
 
 std::vector<SettingInfo> list_settings(const Schema& schema);
+
+// What a running node cannot change about itself, by name. That includes each setting whose help says that it
+// "needs a restart".
+std::map<std::string, std::string> fixed_at_start(const Cluster& cluster, const NodeConfig& node);
 
 }  // namespace tidewave::config

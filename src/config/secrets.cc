@@ -11,8 +11,8 @@
 
 namespace tidewave::config {
 
-std::string secret::node_token(Role role) {
-  return fmt::format("{}.token", to_string(token_role(role)));
+std::string secret::role_token(Role role) {
+  return fmt::format("{}.token", to_string(role));
 }
 
 std::filesystem::path secret_path(const Cluster& cluster, std::string_view name) {

@@ -27,8 +27,10 @@ inline constexpr std::string_view kAuthorityKey = "authority.key";  // Operators
 inline constexpr std::string_view kMachineCertificate = "machine.pem";
 inline constexpr std::string_view kMachineKey = "machine.key";
 
-// What nodes of `role` present to other nodes.
-std::string node_token(Role role);
+// The private keys of the folder's nodes: see config/node_keys.h.
+inline constexpr std::string_view kNodeKeys = "node.keys";
+// What all nodes of `role` present, in a fleet that still has Cluster::role_tokens.
+std::string role_token(Role role);
 
 }  // namespace secret
 

@@ -1,5 +1,6 @@
 #include "net/certificates.h"
 
+#include <fmt/format.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -20,6 +21,10 @@ struct Extension {
 
 Memory reader_of(const std::string& text) {
   return Memory(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+}
+
+Certificate parse(const std::string& pem) {
+  return Certificate(PEM_read_bio_X509(reader_of(pem).get(), nullptr, nullptr, nullptr));
 }
 
 std::string text_of(const Memory& memory) {
@@ -83,6 +88,21 @@ bool is_ip_address(const std::string& host) {
 
 }  // namespace
 
+std::string serial_of(const X509* certificate) {
+  const ASN1_INTEGER* serial = X509_get0_serialNumber(certificate);
+  const unsigned char* digits = ASN1_STRING_get0_data(serial);
+  return fmt::format("{:02X}", fmt::join(digits, digits + ASN1_STRING_length(serial), ""));
+}
+
+std::optional<std::string> serial_of(const std::string& certificate, const std::string& authority) {
+  const Certificate issued = parse(certificate);
+  const Certificate issuer = parse(authority);
+  if (issued && issuer && X509_verify(issued.get(), X509_get0_pubkey(issuer.get())) == 1)
+    return serial_of(issued.get());
+  ERR_clear_error();
+  return std::nullopt;
+}
+
 Result<Credential> make_authority(const std::string& name) {
   return issue(
       name, {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}},
@@ -91,8 +111,7 @@ Result<Credential> make_authority(const std::string& name) {
 
 Result<Credential> make_certificate(const Credential& authority, const std::string& name,
                                     const std::vector<std::string>& hosts) {
-  const Certificate issuer(
-      PEM_read_bio_X509(reader_of(authority.certificate).get(), nullptr, nullptr, nullptr));
+  const Certificate issuer = parse(authority.certificate);
   const Key issuer_key(PEM_read_bio_PrivateKey(reader_of(authority.key).get(), nullptr, nullptr, nullptr));
   if (!issuer || !issuer_key)
     return fail("the authority is not a PEM certificate and key: {}", take_openssl_error());

@@ -1,10 +1,13 @@
 // Makes the certificates of a new cluster: ECDSA P-256, valid for ten years.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
+
+struct x509_st;
 
 namespace tidewave::net {
 
@@ -20,5 +23,11 @@ Result<Credential> make_authority(const std::string& name);
 // a client, so that it cannot pose as another node.
 Result<Credential> make_certificate(const Credential& authority, const std::string& name,
                                     const std::vector<std::string>& hosts);
+
+// In hex, as `openssl x509 -serial` prints it. Unlike a checksum of the whole certificate, its holder cannot
+// change it.
+std::string serial_of(const x509_st* certificate);
+// The same from PEM text. None unless `authority` signed the certificate.
+std::optional<std::string> serial_of(const std::string& certificate, const std::string& authority);
 
 }  // namespace tidewave::net

@@ -37,6 +37,7 @@ struct PeerPool::Job {
   Handle timer;
   std::size_t received = 0;
   bool resent = false;
+  bool retired = false;  // Its connection.
 
   bool worth_finishing() const { return call.body.size() + received <= kBytesWorthFinishing; }
 };
@@ -76,6 +77,11 @@ void PeerPool::close_idle() {
     return !one.connection->usable() ||
            now - one.since > (one.connection.get() == kept ? kKeptIdleFor : kSpareIdleFor);
   });
+}
+
+void PeerPool::retire_connections() {
+  idle_.clear();
+  for (const auto& job : running_) job->retired = true;
 }
 
 void PeerPool::dispatch() {
@@ -124,7 +130,7 @@ void PeerPool::on_reply(Job& job, tl::expected<http::Response, ClientFailure> re
   const Transport::Done done = std::exchange(job.done, {});
   if (reply) {
     answering_until_ = loop_.now() + kAnswerCountsFor;
-    idle_.push_back({std::move(job.connection), loop_.now()});
+    if (!job.retired) idle_.push_back({std::move(job.connection), loop_.now()});
   }
   running_.erase(job.place);
   dispatch();

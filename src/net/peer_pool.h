@@ -31,6 +31,8 @@ class PeerPool {
   // As Transport::send. The handle may outlive the pool.
   [[nodiscard]] Handle send(Call call, Transport::Done done);
   void close_idle();
+  // Uses none of the present connections for a further call.
+  void retire_connections();
 
  private:
   using Connection = std::unique_ptr<ClientConnection>;

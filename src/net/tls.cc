@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/digest.h"
+#include "net/certificates.h"
 #include "net/openssl.h"
 #include "net/tls_engine.h"
 
@@ -67,13 +68,31 @@ Result<> narrow_policy(SSL_CTX* context) {
   return {};
 }
 
+// For the cluster's own certificates. None is issued ahead of time, so one that is not yet valid only shows
+// that this machine's clock is behind.
+int check_certificate(X509_STORE_CTX* store, void* is_revoked) {
+  X509_STORE_CTX_set_verify_cb(store, [](int valid, X509_STORE_CTX* checked) {
+    if (X509_STORE_CTX_get_error(checked) != X509_V_ERR_CERT_NOT_YET_VALID) return valid;
+    X509_STORE_CTX_set_error(checked, X509_V_OK);
+    return 1;
+  });
+  if (X509_verify_cert(store) != 1) return 0;
+  const auto& refuses = *static_cast<const decltype(TlsFiles::is_revoked)*>(is_revoked);
+  if (!refuses(serial_of(X509_STORE_CTX_get0_cert(store)))) return 1;
+  X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REVOKED);
+  return 0;
+}
+
 Result<Context> make_context(const SSL_METHOD* method, const TlsFiles& files, bool needs_identity) {
   ERR_clear_error();
-  const Context context(SSL_CTX_new(method), SSL_CTX_free);
+  // The context's deleter keeps this alive.
+  const auto is_revoked = std::make_shared<decltype(files.is_revoked)>(files.is_revoked);
+  const Context context(SSL_CTX_new(method), [is_revoked](SSL_CTX* done) { SSL_CTX_free(done); });
   if (!context) return fail("cannot start TLS: {}", take_openssl_error());
   if (const Result<> narrowed = narrow_policy(context.get()); !narrowed) return fail(narrowed.error());
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  if (files.is_revoked) SSL_CTX_set_cert_verify_callback(context.get(), check_certificate, is_revoked.get());
   if (needs_identity) {
     if (const Result<> loaded = load_identity(context.get(), files); !loaded) return fail(loaded.error());
   }
@@ -131,7 +150,9 @@ Result<> TlsServer::reload(const TlsServerOptions& options) {
   if (mutual) SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_session_id_context(context, as_octets(scope.data()), scope.size());
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context, 1);
+  // A resumed session would escape the check for a revoked certificate.
+  if (options.files.is_revoked) SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+  SSL_CTX_set_num_tickets(context, options.files.is_revoked ? 0 : 1);
   SSL_CTX_set_timeout(context, kTicketSeconds);
   if (!options.ticket_secret.empty()) share_tickets(context, options.ticket_secret);
 

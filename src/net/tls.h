@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -22,6 +23,8 @@ struct TlsFiles {
   // Who must have signed the other side's certificate. If empty, a server asks for no certificate, and a
   // client trusts the system's authorities.
   std::string authority;
+  // Optional. Asked in each handshake, with the serial number of the other side's certificate.
+  std::function<bool(const std::string& serial)> is_revoked;
 };
 
 struct SslDeleter {

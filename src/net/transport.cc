@@ -14,6 +14,10 @@ Handle PooledTransport::send(const Address& to, Call call, Done done) {
   return peers_.try_emplace(to, loop_, to, options_).first->second.send(std::move(call), std::move(done));
 }
 
+void PooledTransport::retire_connections(const Address& to) {
+  if (const auto peer = peers_.find(to); peer != peers_.end()) peer->second.retire_connections();
+}
+
 void PooledTransport::close_idle() {
   timer_ = loop_.after(10s, [this] { close_idle(); });
   for (auto& [address, peer] : peers_) peer.close_idle();

@@ -20,6 +20,8 @@ class PooledTransport final : public Transport {
   PooledTransport(Loop& loop, std::string_view token, ClientOptions options = {});
 
   [[nodiscard]] Handle send(const Address& to, Call call, Done done) override;
+  // For when the node at that address is no longer trusted, or another has taken its place.
+  void retire_connections(const Address& to);
 
  private:
   void close_idle();

@@ -8,6 +8,7 @@
 #include "base/program.h"
 #include "config/check.h"
 #include "config/folder.h"
+#include "config/schema.h"
 #include "config/secrets.h"
 #include "net/descriptor_limit.h"
 #include "net/memory_budget.h"
@@ -30,16 +31,6 @@ const metrics::GaugeDef kReloadFailed{
 
 using Starter = Started (*)(Host&, const Setup&);
 constexpr Starter kStarters[] = {start_origin, start_shield, start_edge, start_router};
-
-// What a running process cannot change about itself.
-auto fixed_part(const Setup& setup) {
-  const config::NodeConfig& node = setup.self;
-  const auto settings = setup.settings<config::HostSettings>();
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", setup.cluster.id, setup.cluster.mutual_tls,
-                     setup.cluster.node_tokens.at(node.role).digest.hex(), node.site, node.port,
-                     node.tls_port, node.peer_port, node.admin_port, node.control_port,
-                     node.data_dir.string(), settings.listen, settings.admin_listen);
-}
 
 // Stands in while a role starts. An origin runs the loop meanwhile, to open its disk.
 class Starting final : public Service, public Node {
@@ -76,12 +67,12 @@ class NodeProcess final : public Host, public Administered {
 
   net::Loop& loop() override { return loop_; }
   metrics::Registry& metrics() override { return metrics_; }
-  Transport& transport() override { return links_->transport(); }
+  Transport& transport() override { return *links_; }
   Result<> serve_peers(http::Handler& handler) override { return links_->serve_peers(handler); }
   std::uint64_t descriptor_limit() const override { return descriptor_limit_; }
 
   bool is_admin_token(std::string_view token) const override {
-    return admin_key_.accepts(identity_.name, token);
+    return admin_key_.verifies(identity_.name, token);
   }
   Result<> ready() override { return stopping_ ? fail("stopping") : service_->node().ready(); }
 
@@ -98,6 +89,7 @@ class NodeProcess final : public Host, public Administered {
     if (const auto is_ready = ready(); !is_ready) report.waiting_for = is_ready.error().message;
     report.status = service_->node().status();
     report.status.figures["wall_clock_seconds"] = to_seconds(loop_.wall_time().time_since_epoch());
+    if (links_) links_->add_problems(report.status);
     if (!last_reload_)
       report.status.problems.push_back(
           {.text = "runs on an older configuration: " + last_reload_.error().message});
@@ -137,7 +129,7 @@ class NodeProcess final : public Host, public Administered {
   }
 
   Result<> start(const Setup& setup) {
-    fixed_part_ = fixed_part(setup);
+    fixed_ = config::fixed_at_start(setup.cluster, setup.self);
     net::limit_connection_memory(Allotment::read().memory_for_connections());
     command_ = config::node_command(setup.cluster, setup.self);
     metrics_.gauge(kNodeInfo, {{"node", identity_.name}, {"version", identity_.version}}).Set(1);
@@ -155,17 +147,18 @@ class NodeProcess final : public Host, public Administered {
   void adopt(const Setup& setup) {
     identity_.cluster_id = setup.cluster.id;
     identity_.revision = setup.cluster.revision;
+    identity_.keys_revision = keys_revision(setup.cluster, role_);
     machine_survey_.configure(setup);
     admin_key_ = setup.cluster.admin_key;
   }
 
   Result<> reload() {
     last_reload_ = with_setup([this](const Setup& setup) -> Result<> {
-      if (fixed_part(setup) == fixed_part_) return service_->reload(setup).map([&] { adopt(setup); });
-      return fail(
-          "{}: a reload cannot change a node's ports, site, folder or token, or the cluster's id or "
-          "mutual_tls; use `tidewave restart`",
-          file_.string());
+      for (const auto& [name, value] : config::fixed_at_start(setup.cluster, setup.self)) {
+        if (value != fixed_.at(name))
+          return fail("{}: a reload cannot change `{}`; use `tidewave restart`", file_.string(), name);
+      }
+      return links_->reload(setup, [&] { return service_->reload(setup); }).map([&] { adopt(setup); });
     });
     if (last_reload_)
       log::info("reloaded", {{"revision", identity_.revision}});
@@ -184,8 +177,8 @@ class NodeProcess final : public Host, public Administered {
   std::filesystem::path file_;
   NodeReport identity_;  // The fields that say who this is.
   std::vector<std::string> command_;
-  std::string fixed_part_;
-  config::AdminKey admin_key_;
+  std::map<std::string, std::string> fixed_;
+  config::PublicKey admin_key_;
   Result<> last_reload_;
   bool stopping_ = false;
   bool restarting_ = false;

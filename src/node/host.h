@@ -39,9 +39,10 @@ class Host {
 
   virtual net::Loop& loop() = 0;
   virtual metrics::Registry& metrics() = 0;
-  // Calls other nodes with this role's token, under mutual TLS if the cluster uses it.
+  // Calls other nodes with this node's credential, under mutual TLS if the cluster uses it.
   virtual Transport& transport() = 0;
-  // Opens the port on which other nodes call this origin or shield, likewise. The handler checks tokens.
+  // Opens the port on which other nodes call this origin or shield, likewise. The handler must refuse a
+  // request that has no `caller`.
   virtual Result<> serve_peers(http::Handler& handler) = 0;
   // The process's limit, which has been raised as far as it goes.
   virtual std::uint64_t descriptor_limit() const = 0;

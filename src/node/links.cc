@@ -1,25 +1,104 @@
 #include "node/links.h"
 
-#include "config/check.h"
+#include <fmt/format.h>
+
+#include "base/log.h"
 #include "config/folder.h"
 #include "config/machine_tls.h"
-#include "net/transport.h"
 
 namespace tidewave::node {
+namespace {
 
-Links::Links(net::Loop& loop, const Setup& setup)
-    : loop_(loop), self_(setup.self), settings_(setup.settings<config::HostSettings>()) {
-  for (const auto& [role, token] : setup.cluster.node_tokens) role_tokens_[static_cast<Role>(role)] = token;
-}
+constexpr Duration kRefusalShownFor = 30s;
+constexpr std::size_t kMostRefusalsShown = 16;
+
+}  // namespace
+
+Links::Links(net::Loop& loop, const Setup& setup, Credentials credentials)
+    : loop_(loop),
+      self_(setup.self),
+      settings_(setup.settings<config::HostSettings>()),
+      credentials_(std::move(credentials)),
+      revoked_(setup.cluster.revoked) {}
 
 Result<std::unique_ptr<Links>> Links::open(net::Loop& loop, const Setup& setup) {
-  std::unique_ptr<Links> links(new Links(loop, setup));
-  const auto token = config::read_node_token(setup.cluster, setup.self.role);
-  if (!token) return fail(token.error());
+  auto credentials = Credentials::read(setup.cluster, setup.self, {});
+  if (!credentials) return fail(credentials.error());
+  std::unique_ptr<Links> links(new Links(loop, setup, std::move(*credentials)));
   if (const auto loaded = links->load_certificates(setup.cluster); !loaded) return fail(loaded.error());
-  links->transport_ = std::make_unique<net::PooledTransport>(
-      loop, *token, net::ClientOptions{.tls = links->tls_client_.get()});
+  links->transport_ =
+      std::make_unique<net::PooledTransport>(loop, "", net::ClientOptions{.tls = links->tls_client_.get()});
   return links;
+}
+
+Handle Links::send(const Address& to, Call call, Done done) {
+  call.headers += credentials_.headers_for(to);
+  return transport_->send(to, std::move(call), std::move(done));
+}
+
+Result<> Links::reload(const Setup& setup, const std::function<Result<>()>& reload_role) {
+  auto next = Credentials::read(setup.cluster, setup.self, credentials_);
+  if (!next) return fail(next.error());
+  // The role may call new nodes while it reloads.
+  Credentials earlier = std::exchange(credentials_, std::move(*next));
+  if (auto reloaded = reload_role(); !reloaded) {
+    credentials_ = std::move(earlier);
+    return reloaded;
+  }
+  for (const Address& address : credentials_.vacated_since(earlier)) transport_->retire_connections(address);
+
+  // Reading the control port takes only a certificate, so its clients must show theirs again.
+  if (std::exchange(revoked_, setup.cluster.revoked) == setup.cluster.revoked || control_server_ == nullptr)
+    return {};
+  control_server_->close_port(net::Unanswered::kFinish);
+  return control_server_->reopen_port();
+}
+
+std::optional<http::Response> Links::screen(const http::Request& head) {
+  return peer_handler_->screen(identified(head));
+}
+
+void Links::handle(const http::Request& request, http::Responder responder) {
+  peer_handler_->handle(identified(request), std::move(responder));
+}
+
+http::Request Links::identified(http::Request request) {
+  request.caller = credentials_.identify(request);
+  if (request.caller == nullptr) note_refusal(Credentials::claimed_name(request));
+  return request;
+}
+
+bool Links::is_revoked(const std::string& serial) {
+  const auto found = revoked_.find(serial);
+  if (found != revoked_.end()) note_refusal(found->second);
+  return found != revoked_.end();
+}
+
+void Links::note_refusal(std::string_view name) {
+  if (name.empty()) return;
+  const Instant now = loop_.now();
+  std::erase_if(refused_, [&](const auto& refusal) { return now - refusal.second > kRefusalShownFor; });
+  if (const auto known = refused_.find(name); known != refused_.end()) {
+    known->second = now;
+  } else if (refused_.size() < kMostRefusalsShown) {
+    refused_.emplace(name, now);
+    log::warn("refused a node that is revoked or not listed", {{"caller", name}});
+  }
+}
+
+void Links::add_problems(NodeStatus& status) {
+  std::vector<std::string_view> names;
+  for (const auto& [name, at] : refused_) {
+    if (loop_.now() - at <= kRefusalShownFor) names.emplace_back(name);
+  }
+  if (!names.empty()) {
+    status.problems.push_back(
+        {.text = fmt::format("refuses {}: revoked, or not in its cluster.toml", fmt::join(names, ", "))});
+  }
+  if (credentials_.accepts_role_tokens()) {
+    status.problems.push_back({.text = "accepts shared tokens, so no host can be revoked; finish the upgrade "
+                                       "with `tidewave rotate role-tokens`"});
+  }
 }
 
 Result<> Links::load_certificates(const config::Cluster& cluster) {
@@ -28,7 +107,8 @@ Result<> Links::load_certificates(const config::Cluster& cluster) {
     return fail("the operator's folder has no certificate for {}; use the cluster.toml in {}", self_.name,
                 (config::host_folders(cluster) / self_.host).string());
   }
-  const net::TlsFiles files = config::machine_tls_files(cluster);
+  net::TlsFiles files = config::machine_tls_files(cluster);
+  files.is_revoked = std::bind_front(&Links::is_revoked, this);
   auto server = net::TlsServer::load({.files = files, .http2 = false});
   auto client = net::TlsClient::load(files);
   if (!server || !client) return fail(server ? client.error() : server.error());
@@ -45,8 +125,8 @@ Result<> Links::serve_peers(http::Handler& handler) {
   options.limits.idle_time = 2 * net::PooledTransport::kKeptIdleFor;
   // Origins send each other whole segments.
   options.limits.body_size = is_origin ? Call().max_reply_size : std::size_t{4} << 20;
-  caller_check_ = std::make_unique<CallerCheck>(handler, role_tokens_);
-  return serve(is_shield ? "port" : "peer_port", *caller_check_, std::move(options));
+  peer_handler_ = &handler;
+  return serve(is_shield ? "port" : "peer_port", *this, std::move(options));
 }
 
 Result<> Links::serve_admin(http::Handler& handler) {
@@ -54,7 +134,8 @@ Result<> Links::serve_admin(http::Handler& handler) {
                       {.address = {settings_.admin_listen, self_.admin_port}, .use_reserve = true});
   if (!served || self_.control_port == 0) return served;
   return serve("control_port", handler,
-               {.address = {settings_.listen, self_.control_port}, .use_reserve = true, .tls = tls_server_});
+               {.address = {settings_.listen, self_.control_port}, .use_reserve = true, .tls = tls_server_})
+      .map([this] { control_server_ = servers_.back().get(); });
 }
 
 Result<> Links::serve(std::string_view setting, http::Handler& handler, net::ServerOptions options) {

@@ -1,39 +1,56 @@
-// A node's ports and calls inside the cluster, with their token and mutual TLS. Viewers and packagers use
-// others.
+// A node's ports and calls inside the cluster, with its credentials and mutual TLS. Viewers and packagers use
+// other ports. Belongs to the first loop.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "net/server.h"
 #include "net/tls.h"
-#include "node/caller_check.h"
+#include "net/transport.h"
+#include "node/credentials.h"
 #include "node/host.h"
 
 namespace tidewave::node {
 
-class Links {
+class Links final : public Transport, private http::Handler {
  public:
   static Result<std::unique_ptr<Links>> open(net::Loop& loop, const Setup& setup);
 
-  Transport& transport() { return *transport_; }
+  Handle send(const Address& to, Call call, Done done) override;
+  // The handler's requests say who made them: see http::Request::caller.
   Result<> serve_peers(http::Handler& handler);
   Result<> serve_admin(http::Handler& handler);
 
+  // Takes the new list of nodes, on open connections too, unless it or `reload_role` fails.
+  Result<> reload(const Setup& setup, const std::function<Result<>()>& reload_role);
+  void add_problems(NodeStatus& status);
+
  private:
-  Links(net::Loop& loop, const Setup& setup);
+  Links(net::Loop& loop, const Setup& setup, Credentials credentials);
   Result<> load_certificates(const config::Cluster& cluster);
   Result<> serve(std::string_view setting, http::Handler& handler, net::ServerOptions options);
+
+  std::optional<http::Response> screen(const http::Request& head) override;
+  void handle(const http::Request& request, http::Responder responder) override;
+  http::Request identified(http::Request request);
+  bool is_revoked(const std::string& serial);
+  void note_refusal(std::string_view name);
 
   net::Loop& loop_;
   config::NodeConfig self_;
   config::HostSettings settings_;
+  Credentials credentials_;
+  config::Revoked revoked_;
+  std::map<std::string, Instant, std::less<>> refused_;  // Nodes and hosts, and when each last called.
+
   std::shared_ptr<net::TlsServer> tls_server_;
   std::shared_ptr<net::TlsClient> tls_client_;
-  std::unique_ptr<Transport> transport_;
-  std::map<Role, TokenCheck> role_tokens_;
-  std::unique_ptr<CallerCheck> caller_check_;
+  std::unique_ptr<net::PooledTransport> transport_;
+  http::Handler* peer_handler_ = nullptr;
   std::vector<std::unique_ptr<net::Server>> servers_;
+  net::Server* control_server_ = nullptr;
 };
 
 }  // namespace tidewave::node

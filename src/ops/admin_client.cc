@@ -89,7 +89,7 @@ class Client final : public AdminClient {
     return ask(nodes, timeout, [&](const NodeConfig& node) {
       return Call{.method = http::Method::kPost,
                   .target = kCommandPath,
-                  .headers = bearer_header(config::admin_token_for(node.name, *token)),
+                  .headers = bearer_header(config::sign(node.name, *token)),
                   .body = Bytes(encode_command(command))};
     });
   }

@@ -2,6 +2,7 @@
 
 #include "config/check.h"
 #include "config/edit.h"
+#include "config/node_keys.h"
 #include "ops/cluster_fixture.h"
 #include "ops/free_ports.h"
 #include "ops/hosts_file.h"
@@ -78,12 +79,16 @@ TEST_F(Init, LeavesNothingAfterAFailure) {
 TEST_F(Init, GivesEachHostOnlyTheSecretsOfItsRoles) {
   ASSERT_TRUE(must(from_hosts(kHosts)).mutual_tls);
   EXPECT_THAT(files_in(dir() / "hosts/core2/secrets"),
-              ElementsAre("authority.pem", "machine.key", "machine.pem", "origin.token"));
+              ElementsAre("authority.pem", "machine.key", "machine.pem", "node.keys"));
   EXPECT_THAT(files_in(dir() / "hosts/core1/secrets"),
-              ElementsAre("authority.pem", "machine.key", "machine.pem", "origin.token", "shield.token"));
+              ElementsAre("authority.pem", "machine.key", "machine.pem", "node.keys"));
   EXPECT_THAT(files_in(dir() / "hosts/rack09/secrets"),
-              ElementsAre("authority.pem", "edge.token", "entry.keys", "machine.key", "machine.pem",
+              ElementsAre("authority.pem", "entry.keys", "machine.key", "machine.pem", "node.keys",
                           "session.keys", "ticket.keys"));
+  const auto keys = must(config::NodeKeys::read(must(config::load(dir() / "hosts/rack09/cluster.toml"))));
+  const auto cluster = must(config::load(dir() / "cluster.toml"));
+  for (const auto& node : cluster.nodes)
+    EXPECT_EQ(keys.secret_of(cluster, node).has_value(), node.host == "rack09") << node.name;
 }
 
 TEST_F(Init, AHostsFolderWorksWhereverItIsMoved) {
@@ -159,11 +164,36 @@ TEST_F(Init, ABadKeyInTheOperatorsFolderReachesNoHost) {
   EXPECT_EQ(must(config::read_file(dir() / "hosts/rack09/secrets/session.keys")), keys);
 }
 
-TEST_F(Init, TheCheckFindsATokenOfAnotherCluster) {
+TEST_F(Init, TheCheckFindsKeysOfAnotherCluster) {
   const auto cluster = on_one_machine();
-  ASSERT_TRUE(config::write_file(dir() / "secrets/shield.token", std::string(64, 'a') + "\r\n"));
-  EXPECT_THAT(error_of(check_secrets(cluster)),
-              HasSubstr("shield.token does not match `shield` under [token_checksums]"));
+  config::NodeKeys others;
+  others.add();
+  ASSERT_TRUE(others.write(cluster));
+  EXPECT_THAT(error_of(check_secrets(cluster)), HasSubstr("node.keys lacks the private key of origin-0"));
+}
+
+TEST_F(Init, AnExportGivesANodeThatWasAddedByHandItsKey) {
+  auto cluster = must(from_hosts(kHosts));
+  cluster = must(
+      edit(cluster, {.put = {{.name = "new", .host = "new", .site = "north", .port = 1, .admin_port = 2}}}));
+  EXPECT_THAT(error_of(check_secrets(cluster)), HasSubstr("new has no `public_key`; `tidewave export`"));
+  ASSERT_EQ(error_of(export_folder(cluster)), "no error");
+  EXPECT_EQ(error_of(check_secrets(must(config::load(dir() / "hosts/new/cluster.toml")))), "no error");
+}
+
+TEST_F(Init, AHostThatComesBackHasANewCertificate) {
+  auto cluster = must(from_hosts(kHosts));
+  const fs::path stolen = dir().parent_path() / "stolen";
+  fs::copy(dir() / "hosts/rack09", stolen, fs::copy_options::recursive);
+  config::ClusterChanges by_hand;
+  for (const auto* node : must(select_nodes(cluster, {"rack09"}))) by_hand.remove.push_back(node->name);
+  ASSERT_EQ(error_of(export_folder(must(edit(cluster, by_hand)))), "no error");
+  cluster = must(config::load(cluster.file));
+  ASSERT_EQ(error_of(add_nodes(cluster, Role::kEdge, 1, {.host = "rack09", .site = "north"})), "no error");
+
+  EXPECT_EQ(error_of(check_secrets(must(config::load(dir() / "hosts/rack09/cluster.toml")))), "no error");
+  fs::copy(cluster.file, stolen, fs::copy_options::overwrite_existing);
+  EXPECT_THAT(error_of(check_secrets(must(config::load(stolen / "cluster.toml")))), HasSubstr("is revoked"));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "config/edit.h"
+#include "config/node_keys.h"
 #include "ops/fleet_status.h"
 #include "ops/init.h"
 #include "ops/placement.h"
@@ -15,7 +16,7 @@ namespace tidewave::ops {
 namespace {
 
 using config::Cluster;
-using config::NodeChanges;
+using config::ClusterChanges;
 using config::NodeConfig;
 using config::Role;
 
@@ -66,16 +67,24 @@ Result<std::vector<NodeConfig>> place_nodes(const Cluster& cluster, Role role, i
     if (spans_machines(cluster)) confine_to_loopback_host(*node);
     placed.push_back(std::move(*node));
   }
-  return placed;
+  if (!cluster.has_node_keys()) return placed;
+  return config::NodeKeys::read(cluster).and_then([&](config::NodeKeys keys) {
+    for (NodeConfig& node : placed) node.public_key = keys.add();
+    return keys.write(cluster).map([&] { return placed; });
+  });
 }
 
 // What follows an edit of the file, on one machine with running nodes.
 using TakeEffect = std::function<Result<>(Orders&, const Cluster& edited)>;
 
-Result<> change(const Cluster& cluster, const NodeChanges& changes, const TakeEffect& take_effect) {
-  const auto edited = config::edit_nodes(cluster, changes);
+Result<> change(const Cluster& cluster, ClusterChanges changes, const TakeEffect& take_effect) {
+  if (cluster.has_node_keys()) changes.revoke.merge(certificates_of_former_hosts(cluster, changes));
+  const auto edited = config::edit(cluster, changes);
   if (!edited) return fail(edited.error());
-  fmt::print("Changed {}.\n", edited->file.string());
+  if (edited->revision != cluster.revision) fmt::print("Changed {}.\n", edited->file.string());
+  for (const auto& [serial, host] : changes.revoke)
+    fmt::print("Revoked certificate {} of {}.\n", serial, host);
+  if (auto dropped = drop_unused_secrets(*edited); !dropped) return dropped;
   if (spans_machines(*edited)) {
     return write_host_folders(*edited).map([&] {
       fmt::print("Copy {}/<host>/ to each host again, start any new node, and run `tidewave reload`.\n",
@@ -91,6 +100,14 @@ Result<> change(const Cluster& cluster, const NodeChanges& changes, const TakeEf
 
 Result<> reload_all(Orders& orders, const Cluster& edited) {
   return orders.reload(edited.all());
+}
+
+Result<> make_keys(const Cluster& cluster, const NodeList& nodes, ClusterChanges& changes) {
+  if (nodes.empty()) return {};
+  return config::NodeKeys::read(cluster).and_then([&](config::NodeKeys keys) {
+    for (const NodeConfig* node : nodes) changes.keys.emplace(node->name, keys.add());
+    return keys.write(cluster);
+  });
 }
 
 Result<> await_start(Orders& orders, const Cluster& edited, const std::vector<NodeConfig>& nodes,
@@ -133,22 +150,44 @@ Result<> retire(Orders& orders, const NodeConfig& origin) {
 
 }  // namespace
 
+Result<> change(const Cluster& cluster, const ClusterChanges& changes) {
+  return change(cluster, changes, reload_all);
+}
+
+Result<> change_with_new_keys(const Cluster& cluster, ClusterChanges changes, const NodeList& nodes) {
+  return make_keys(cluster, nodes, changes).and_then([&] { return change(cluster, changes); });
+}
+
+Result<> export_folder(const Cluster& cluster) {
+  if (folder_host(cluster))
+    return fail("this is a host's folder; run it in the operator's, which has hosts/");
+  NodeList keyless = cluster.has_node_keys() ? cluster.all() : NodeList();
+  std::erase_if(keyless, [](const NodeConfig* node) { return node->public_key.has_value(); });
+  ClusterChanges changes;
+  return make_keys(cluster, keyless, changes).and_then([&] {
+    return change(cluster, changes, [](Orders&, const Cluster&) {
+      fmt::print("Start any new node, and run `tidewave reload`.\n");
+      return Result<>();
+    });
+  });
+}
+
 Result<> add_nodes(const Cluster& cluster, Role role, int count, const NewPlace& place) {
   const auto added =
       Orders::open(cluster).and_then([&](const Orders&) { return place_nodes(cluster, role, count, place); });
   if (!added) return fail(added.error());
   for (const NodeConfig& node : *added)
     fmt::print("Adding {} at {}.\n", node.name, config::to_string(node.address()));
-  // The others learn of a node only once it can serve them.
+  // Those who will call a node learn of it only once it can serve them.
   return change(cluster, {.put = *added}, [&](Orders& orders, const Cluster& edited) {
-    return await_start(orders, edited, *added, kStartLimit).and_then([&] {
-      return reload_all(orders, edited);
-    });
+    return orders.reload(edited.with_role(role == Role::kShield ? Role::kOrigin : Role::kShield))
+        .and_then([&] { return await_start(orders, edited, *added, kStartLimit); })
+        .and_then([&] { return reload_all(orders, edited); });
   });
 }
 
 Result<> set_draining(const Cluster& cluster, const NodeList& nodes, bool draining) {
-  NodeChanges changes;
+  ClusterChanges changes;
   for (const NodeConfig* shield : only(nodes, Role::kShield))
     changes.put.emplace_back(*shield).drained = draining;
   return refuse_origins(nodes)
@@ -163,7 +202,7 @@ Result<> set_draining(const Cluster& cluster, const NodeList& nodes, bool draini
 Result<> remove_nodes(const Cluster& cluster, const NodeList& nodes, Duration patience) {
   auto orders = refuse_origins(nodes).and_then([&] { return Orders::open(cluster); });
   if (!orders) return fail(orders.error());
-  NodeChanges changes;
+  ClusterChanges changes;
   for (const NodeConfig* node : nodes) changes.remove.push_back(node->name);
 
   const NodeList running = orders->running(nodes);

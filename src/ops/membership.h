@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "config/edit.h"
 #include "ops/orders.h"
 
 namespace tidewave::ops {
@@ -16,6 +17,14 @@ struct NewPlace {
   std::string site;   // For edges. May be empty if the cluster has only one.
   int base_port = 0;  // 0 goes on after the host's highest port.
 };
+
+Result<> change(const config::Cluster& cluster, const config::ClusterChanges& changes);
+// Likewise, and gives each of `nodes` a new key.
+Result<> change_with_new_keys(const config::Cluster& cluster, config::ClusterChanges changes,
+                              const NodeList& nodes);
+
+// After an edit by hand: makes keys for new nodes, revokes the hosts that are gone, and updates the folders.
+Result<> export_folder(const config::Cluster& cluster);
 
 Result<> add_nodes(const config::Cluster& cluster, config::Role role, int count, const NewPlace& place);
 

@@ -7,6 +7,7 @@
 #include "config/check.h"
 #include "config/files.h"
 #include "config/host_settings.h"
+#include "config/node_keys.h"
 #include "config/secrets.h"
 #include "net/certificates.h"
 
@@ -40,10 +41,22 @@ Result<net::Credential> read_authority(const Cluster& cluster) {
   return net::Credential{*certificate, *key};
 }
 
-// Does nothing if the certificate exists.
+// None if there is no such file, or the cluster's authority did not sign it.
+std::optional<std::string> serial_in(const Cluster& cluster, const fs::path& certificate) {
+  return net::serial_of(config::read_file(certificate).value_or(""),
+                        config::read_file(secret_path(cluster, secret::kAuthority)).value_or(""));
+}
+
+bool is_revoked(const Cluster& cluster, const fs::path& certificate, const std::vector<std::string>& hosts) {
+  const auto for_these = [&](const auto& revoked) { return std::ranges::count(hosts, revoked.second) > 0; };
+  return std::ranges::any_of(cluster.revoked, for_these) &&
+         cluster.revoked.contains(serial_in(cluster, certificate).value_or(""));
+}
+
+// Does nothing if the certificate exists and still counts.
 Result<> issue(const Cluster& cluster, const std::string& holder, const std::vector<std::string>& hosts,
                const fs::path& certificate, const fs::path& key) {
-  if (fs::exists(certificate)) return {};
+  if (fs::exists(certificate) && !is_revoked(cluster, certificate, hosts)) return {};
   const auto made = read_authority(cluster).and_then(
       [&](const net::Credential& authority) { return net::make_certificate(authority, holder, hosts); });
   return write_credential(made, certificate, key);
@@ -72,6 +85,7 @@ Result<> create_certificates(const Cluster& cluster) {
 }
 
 struct Machine {
+  config::NodeList nodes;
   std::set<Role> roles;
   std::set<std::string> names;  // By which it is called.
   bool https = false;
@@ -81,6 +95,7 @@ std::map<std::string, Machine> machines_of(const Cluster& cluster) {
   std::map<std::string, Machine> machines;
   for (const NodeConfig& node : cluster.nodes) {
     Machine& machine = machines[node.host];
+    machine.nodes.push_back(&node);
     machine.roles.insert(node.role);
     machine.names.insert({node.host, node.address().host});
     machine.https |= node.tls_port != 0;
@@ -88,18 +103,28 @@ std::map<std::string, Machine> machines_of(const Cluster& cluster) {
   return machines;
 }
 
-Result<> write_host_folder(const Cluster& cluster, const std::string& host, const Machine& machine) {
+Result<> write_host_folder(const Cluster& cluster, const std::string& host, const Machine& machine,
+                           const config::NodeKeys& keys) {
   const fs::path folder = host_folders(cluster) / host;
   const auto hand_over = [&](std::string_view name, Access access) {
     return copy_file(secret_path(cluster, name), folder / "secrets" / name, access);
   };
   auto done = config::write_file(folder / config::kHostFile, host + "\n");
   if (done) done = copy_file(cluster.file, folder / "cluster.toml", Access::kEveryone);
+  if (done && cluster.has_node_keys())
+    done = keys.write(folder / "secrets" / secret::kNodeKeys, machine.nodes);
+  const auto files_of = [](Role role) {
+    std::vector<std::string> names = config::secrets_of(role);
+    names.push_back(secret::role_token(role == Role::kRouter ? Role::kEdge : role));
+    return names;
+  };
   std::set<std::string> needed;
-  for (const Role role : machine.roles)
-    std::ranges::copy(secrets_of(role), std::inserter(needed, needed.end()));
+  for (const Role role : machine.roles) {
+    std::ranges::copy(cluster.role_tokens.empty() ? config::secrets_of(role) : files_of(role),
+                      std::inserter(needed, needed.end()));
+  }
   for (const Role role : config::kRoles) {
-    for (const std::string& name : secrets_of(role)) {
+    for (const std::string& name : files_of(role)) {
       if (!needed.contains(name))
         fs::remove(folder / "secrets" / name);
       else if (done)
@@ -121,26 +146,68 @@ Result<> create_secrets(Cluster& cluster) {
     made.emplace(name, config::make_secret());
   const auto made_as = [&](std::string_view name) { return made.find(name)->second; };
   for (const Role role : config::kRoles) {
-    for (const std::string& name : secrets_of(role)) made.emplace(name, config::make_secret());
-    cluster.node_tokens[role] = {Digest::of(made_as(secret::node_token(role)))};
+    for (const std::string& name : config::secrets_of(role)) made.emplace(name, config::make_secret());
   }
   cluster.ingest_token = {Digest::of(made_as(secret::kIngestToken))};
-  cluster.admin_key = config::AdminKey::of(made_as(secret::kAdminToken));
+  cluster.admin_key = config::PublicKey::of(made_as(secret::kAdminToken));
   cluster.id = config::make_secret().substr(0, 16);
 
   for (const auto& [name, value] : made) {
     if (auto written = write_file(secret_path(cluster, name), value + "\n", Access::kOwner); !written)
       return written;
   }
-  return create_certificates(cluster);
+  config::NodeKeys keys;
+  for (NodeConfig& node : cluster.nodes) node.public_key = keys.add();
+  return keys.write(cluster).and_then([&] { return create_certificates(cluster); });
 }
 
 Result<> write_host_folders(const Cluster& cluster) {
   if (auto valid = check_shared_secrets(cluster); !valid) return valid;
+  const auto keys = config::NodeKeys::read(cluster);
+  if (!keys) return fail(keys.error());
   for (const auto& [host, machine] : machines_of(cluster)) {
-    if (auto written = write_host_folder(cluster, host, machine); !written) return written;
+    if (auto written = write_host_folder(cluster, host, machine, *keys); !written) return written;
   }
   return {};
+}
+
+config::Revoked certificates_of(const Cluster& cluster, const std::string& host) {
+  const fs::path folder = host_folders(cluster) / host;
+  config::Revoked found;
+  // The HTTPS certificate that `init` makes would pass between nodes too.
+  for (const fs::path& file :
+       {folder / "secrets" / secret::kMachineCertificate, folder / config::HttpsSettings().certificate}) {
+    const auto serial = serial_in(cluster, file);
+    if (serial && !cluster.revoked.contains(*serial)) found.emplace(*serial, host);
+  }
+  return found;
+}
+
+config::Revoked certificates_of_former_hosts(const Cluster& cluster, const config::ClusterChanges& changes) {
+  std::map<std::string_view, std::string_view> hosts;  // By node.
+  for (const NodeConfig& node : cluster.nodes) hosts[node.name] = node.host;
+  for (const NodeConfig& node : changes.put) hosts[node.name] = node.host;
+  for (const std::string& name : changes.remove) hosts.erase(name);
+  std::set<std::string_view> listed;
+  for (const auto& [name, host] : hosts) listed.insert(host);
+
+  config::Revoked found;
+  std::error_code no_folder;
+  for (const auto& entry : fs::directory_iterator(host_folders(cluster), no_folder)) {
+    const std::string host = entry.path().filename();
+    if (!listed.contains(host)) found.merge(certificates_of(cluster, host));
+  }
+  return found;
+}
+
+Result<> drop_unused_secrets(const Cluster& cluster) {
+  if (!cluster.has_node_keys()) return {};
+  if (cluster.role_tokens.empty()) {
+    for (const Role role : config::kRoles) fs::remove(secret_path(cluster, secret::role_token(role)));
+  }
+  return config::NodeKeys::read(cluster).and_then([&](const config::NodeKeys& keys) {
+    return keys.write(secret_path(cluster, secret::kNodeKeys), cluster.all());
+  });
 }
 
 }  // namespace tidewave::ops

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "config/edit.h"
 #include "config/folder.h"
 
 namespace tidewave::ops {
@@ -13,7 +14,16 @@ namespace tidewave::ops {
 // placed.
 Result<> create_secrets(config::Cluster& cluster);
 
-// Brings hosts/ up to date with the saved cluster and the operator's keys. Existing certificates stay.
+// Brings hosts/ up to date with the saved cluster and the operator's keys. Certificates stay until revoked.
 Result<> write_host_folders(const config::Cluster& cluster);
+
+// Those of the cluster's certificates in a host's folder that still count.
+config::Revoked certificates_of(const config::Cluster& cluster, const std::string& host);
+// Likewise for all hosts that have a folder, but no node once `changes` are made.
+config::Revoked certificates_of_former_hosts(const config::Cluster& cluster,
+                                             const config::ClusterChanges& changes);
+
+// Deletes from the operator's folder the node keys and tokens that the cluster no longer lists.
+Result<> drop_unused_secrets(const config::Cluster& cluster);
 
 }  // namespace tidewave::ops

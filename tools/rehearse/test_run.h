@@ -18,7 +18,6 @@ inline Run test_run(const Scenario& scenario, int hosts = 1) {
            .host = fmt::format("host-{}", index * hosts / count),
            .site = edge ? fmt::format("site-{}", index * scenario.sites / count) : ""});
     }
-    run.cluster.node_tokens[role] = {};
   };
   add(config::Role::kOrigin, 3);
   add(config::Role::kShield, scenario.shields);

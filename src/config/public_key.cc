@@ -1,4 +1,4 @@
-#include "config/admin_key.h"
+#include "config/public_key.h"
 
 #include <openssl/evp.h>
 
@@ -28,8 +28,8 @@ void require(bool succeeded) {
   if (!succeeded) throw std::runtime_error("this OpenSSL cannot do Ed25519");
 }
 
-Key private_key(std::string_view admin_token) {
-  const auto seed = Digest::of(admin_token).bytes;
+Key private_key(std::string_view secret) {
+  const auto seed = Digest::of(secret).bytes;
   Key key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()), EVP_PKEY_free);
   require(key != nullptr);
   return key;
@@ -37,41 +37,41 @@ Key private_key(std::string_view admin_token) {
 
 }  // namespace
 
-AdminKey AdminKey::of(std::string_view admin_token) {
-  AdminKey key;
+PublicKey PublicKey::of(std::string_view secret) {
+  PublicKey key;
   std::size_t size = key.bytes_.size();
-  require(EVP_PKEY_get_raw_public_key(private_key(admin_token).get(), key.bytes_.data(), &size) == 1);
+  require(EVP_PKEY_get_raw_public_key(private_key(secret).get(), key.bytes_.data(), &size) == 1);
   return key;
 }
 
-std::optional<AdminKey> AdminKey::from_hex(std::string_view hex) {
-  AdminKey key;
+std::optional<PublicKey> PublicKey::from_hex(std::string_view hex) {
+  PublicKey key;
   const std::string bytes = tidewave::from_hex(hex).value_or("");
   if (bytes.size() != key.bytes_.size()) return std::nullopt;
   std::ranges::copy(bytes, key.bytes_.begin());
   return key;
 }
 
-std::string AdminKey::hex() const {
+std::string PublicKey::hex() const {
   return hex_of(bytes_);
 }
 
-bool AdminKey::accepts(std::string_view node, std::string_view token) const {
-  const std::string signature = tidewave::from_hex(token).value_or("");
+bool PublicKey::verifies(std::string_view message, std::string_view signature) const {
+  const std::string raw = tidewave::from_hex(signature).value_or("");
   const Key key(EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, bytes_.data(), bytes_.size()),
                 EVP_PKEY_free);
   const Context context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   require(key && context && EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1);
-  return EVP_DigestVerify(context.get(), octets(signature), signature.size(), octets(node), node.size()) == 1;
+  return EVP_DigestVerify(context.get(), octets(raw), raw.size(), octets(message), message.size()) == 1;
 }
 
-std::string admin_token_for(std::string_view node, std::string_view admin_token) {
-  const Key key = private_key(admin_token);
+std::string sign(std::string_view message, std::string_view secret) {
+  const Key key = private_key(secret);
   const Context context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   std::array<unsigned char, 64> signature{};
   std::size_t size = signature.size();
   require(context && EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
-          EVP_DigestSign(context.get(), signature.data(), &size, octets(node), node.size()) == 1);
+          EVP_DigestSign(context.get(), signature.data(), &size, octets(message), message.size()) == 1);
   return hex_of(signature);
 }
 

@@ -1,0 +1,53 @@
+// The commands that replace keys.
+#include "cli/commands.h"
+#include "ops/orders.h"
+#include "ops/rotation.h"
+
+namespace tidewave::cli {
+namespace {
+
+constexpr const char* kRoleTokens = "role-tokens";
+
+struct Arguments {
+  std::filesystem::path config;
+  std::string secret;
+  bool retire = false;
+  std::vector<std::string> names;
+};
+
+void rotate(const Arguments& arguments) {
+  const auto cluster = check(config::load(arguments.config));
+  if (arguments.secret == kRoleTokens) return check(ops::replace_role_tokens(cluster));
+  check(arguments.retire ? ops::retire_old_keys(cluster, arguments.secret)
+                         : ops::rotate(cluster, arguments.secret));
+}
+
+void rekey(const Arguments& arguments) {
+  const auto cluster = check(config::load(arguments.config));
+  check(ops::rekey(cluster, check(ops::select_nodes(cluster, arguments.names))));
+}
+
+void add_secret_commands(CLI::App& app) {
+  static Arguments arguments;
+  std::vector<std::string> secrets = ops::shared_secrets();
+  secrets.emplace_back(kRoleTokens);
+  CLI::App& rotation = *app.add_subcommand("rotate", "Replace a shared secret, with no outage");
+  add_config_option(rotation, arguments.config);
+  rotation.add_option("secret", arguments.secret, "Which one; role-tokens is a step of an upgrade")
+      ->required()
+      ->check(CLI::IsMember(secrets))
+      ->type_name("");
+  rotation.add_flag("--retire", arguments.retire, "Stop accepting the keys from before the last rotation");
+  rotation.callback([] { rotate(arguments); });
+
+  CLI::App& rekeying =
+      *app.add_subcommand("rekey", "Revoke a host's keys and certificates, and make new ones for it");
+  add_config_option(rekeying, arguments.config);
+  rekeying.add_option("nodes", arguments.names, "Hosts, or nodes on them")->required()->type_name("NAME");
+  rekeying.callback([] { rekey(arguments); });
+}
+
+const Registration kRegistration{Section::kChange, add_secret_commands};
+
+}  // namespace
+}  // namespace tidewave::cli

@@ -1,0 +1,117 @@
+#include "node/credentials.h"
+
+#include "base/text.h"
+#include "config/check.h"
+#include "config/node_keys.h"
+
+namespace tidewave::node {
+namespace {
+
+using config::NodeConfig;
+
+constexpr std::string_view kHeader = "Tidewave-Caller";  // The caller's name, a space and its token.
+
+bool calls(const NodeConfig& from, const NodeConfig& to) {
+  switch (to.role) {
+    case Role::kOrigin:
+      return from.role == Role::kOrigin || from.role == Role::kShield;
+    case Role::kShield:
+      return from.role != Role::kOrigin;
+    case Role::kEdge:
+      return from.role == Role::kEdge && from.site == to.site;
+    case Role::kRouter:
+      break;
+  }
+  return false;
+}
+
+std::string message_for(const config::PublicKey& receiver) {
+  return "tidewave call to " + receiver.hex();
+}
+
+}  // namespace
+
+Result<Credentials> Credentials::read(const config::Cluster& cluster, const NodeConfig& self,
+                                      const Credentials& earlier) {
+  Credentials made;
+  made.name_ = self.name;
+  made.key_ = self.public_key;
+  if (self.public_key || cluster.role_tokens.empty()) {
+    auto secret = read_node_secret(cluster, self);
+    if (!secret) return fail(secret.error());
+    made.secret_ = std::move(*secret);
+  }
+  if (!cluster.role_tokens.empty()) {
+    const auto token = read_role_token(cluster, self.role);
+    if (!token) return fail(token.error());
+    made.role_header_ = bearer_header(*token);
+    for (const auto& [role, check] : cluster.role_tokens) {
+      if (calls({.role = role, .site = self.site}, self))
+        made.by_role_token_.emplace_back(check, Caller{.role = role});
+    }
+  }
+  for (const NodeConfig& node : cluster.nodes) {
+    if (calls(node, self)) made.add_peer(node, earlier);
+    if (!calls(self, node)) continue;
+    made.add_receiver(node.address(), node, earlier);
+    if (node.role == Role::kEdge && node.peer_port != 0)
+      made.add_receiver({node.host, node.peer_port}, node, earlier);
+  }
+  return made;
+}
+
+void Credentials::add_peer(const NodeConfig& node, const Credentials& earlier) {
+  if (!node.public_key) return;
+  Peer peer{{node.name, node.role, node.site}, *node.public_key};
+  const auto known = earlier.peers_.find(node.name);
+  if (known != earlier.peers_.end() && known->second.key == peer.key && earlier.key_ == key_)
+    peer.token = known->second.token;
+  peers_.emplace(node.name, std::move(peer));
+}
+
+void Credentials::add_receiver(const Address& address, const NodeConfig& node, const Credentials& earlier) {
+  const auto known = earlier.receivers_.find(address);
+  const bool same =
+      known != earlier.receivers_.end() && known->second.key == node.public_key && earlier.key_ == key_;
+  receivers_.emplace(address, same ? known->second : Receiver{node.public_key});
+}
+
+std::string Credentials::headers_for(const Address& to) {
+  const auto found = receivers_.find(to);
+  if (found == receivers_.end()) return role_header_;
+  auto& [key, header] = found->second;
+  if (header.empty() && key && key_)
+    header = fmt::format("{}: {} {}\r\n", kHeader, name_, config::sign(message_for(*key), secret_));
+  return header + role_header_;
+}
+
+const Caller* Credentials::identify(const http::Request& request) {
+  std::string_view token = request.header(kHeader);
+  if (const auto found = peers_.find(take_until(token, ' ')); found != peers_.end() && key_) {
+    Peer& peer = found->second;
+    const Digest checksum = Digest::of(token);
+    if (peer.token != checksum && peer.key.verifies(message_for(*key_), token)) peer.token = checksum;
+    if (peer.token == checksum) return &peer.caller;
+  }
+  for (const auto& [check, caller] : by_role_token_) {
+    if (check.accepts(request)) return &caller;
+  }
+  return nullptr;
+}
+
+std::string_view Credentials::claimed_name(const http::Request& request) {
+  std::string_view header = request.header(kHeader);
+  const std::string_view name = take_until(header, ' ');
+  return config::is_plain_name(name) ? name : "";
+}
+
+std::vector<Address> Credentials::vacated_since(const Credentials& earlier) const {
+  std::vector<Address> vacated;
+  for (const auto& [address, before] : earlier.receivers_) {
+    const auto now = receivers_.find(address);
+    if (now == receivers_.end() || (before.key && before.key != now->second.key)) vacated.push_back(address);
+  }
+  return vacated;
+}
+
+}  // namespace tidewave::node

@@ -1,0 +1,30 @@
+// Replaces secrets in a running cluster. These block, and print their progress.
+//
+// A shared secret changes in steps, each safe only once every node has taken the one before. On one machine
+// the steps follow each other at once. On many, each call takes one, and the operator copies hosts/ out and
+// reloads in between.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "config/cluster.h"
+
+namespace tidewave::ops {
+
+// "session", "entry" and "ingest".
+std::vector<std::string> shared_secrets();
+
+// Makes a new key, has every node accept it, and then puts it to use. Older keys are still accepted.
+Result<> rotate(const config::Cluster& cluster, const std::string& secret);
+// Refuses all keys but the one in use.
+Result<> retire_old_keys(const config::Cluster& cluster, const std::string& secret);
+
+// For a fleet made with a shared token for each role: gives every node a key, and then withdraws the tokens.
+Result<> replace_role_tokens(const config::Cluster& cluster);
+
+// Gives new keys to these nodes. On many machines that includes the other nodes of their hosts, and the
+// hosts' certificates. The old ones stop counting as soon as the others reload.
+Result<> rekey(const config::Cluster& cluster, const config::NodeList& nodes);
+
+}  // namespace tidewave::ops

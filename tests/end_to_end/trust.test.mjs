@@ -1,0 +1,212 @@
+// What a node's credential is good for, and how credentials are revoked and replaced under a stream.
+import assert from "node:assert/strict";
+import { createHash, createPrivateKey, sign } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import { Agent } from "node:https";
+import { test } from "node:test";
+
+import { Cluster } from "./support/cluster.mjs";
+import { RandomChannel, ask, editAndReload } from "./support/edge.mjs";
+import { Fleet, Stream, nodesIn } from "./support/fleet.mjs";
+import { Operator } from "./support/operator.mjs";
+import { Workspace, until } from "./support/process.mjs";
+
+/** @param {import("node:test").TestContext} t */
+async function runningFleet(t) {
+  const fleet = new Fleet(await Workspace.open(t));
+  await fleet.init();
+  await fleet.start();
+  return fleet;
+}
+
+/**
+ * The header with which one node of a one-machine cluster calls another.
+ * @param {Cluster} cluster @param {string} from @param {string} to
+ */
+async function credential(cluster, from, to, claimed = from) {
+  const nodes = await nodesIn(cluster.config);
+  const keyOf = (/** @type {string} */ wanted) => nodes.find(({ name }) => name === wanted)?.public_key;
+  const keys = await readFile(cluster.workspace.path("cluster/secrets/node.keys"), "utf8");
+  const seed = createHash("sha256")
+    .update(keys.split(` ${keyOf(from)}`)[0].slice(-64))
+    .digest("hex");
+  const der = Buffer.from(`302e020100300506032b657004220420${seed}`, "hex");
+  const key = createPrivateKey({ key: der, format: "der", type: "pkcs8" });
+  const token = sign(null, Buffer.from(`tidewave call to ${keyOf(to)}`), key).toString("hex");
+  return { "Tidewave-Caller": `${claimed} ${token}` };
+}
+
+/** A length-delimited field of base/codec.h, under 16 KiB. @param {number} number @param {string | Buffer} value */
+const field = (number, value) =>
+  Buffer.concat([
+    Buffer.from([number * 8 + 2, (value.length % 128) + 128, value.length >> 7]),
+    Buffer.from(value),
+  ]);
+/** @param {number} number @param {number} value Under 128. */
+const small = (number, value) => Buffer.from([number * 8, value]);
+
+test("a node's token is good under its own name, at one receiver, while it is listed", async (t) => {
+  const cluster = await Cluster.start(t, { edges: 3 });
+  const status = async (/** @type {Record<string, string>} */ headers, url = cluster.shields[0].url) =>
+    (await ask(`${url}/snapshot`, { headers })).status;
+  const genuine = await credential(cluster, "edge-2", "shield-0");
+  assert.equal(await status(genuine), 200);
+  assert.equal(await status({}), 401);
+  assert.equal(await status(genuine, cluster.shields[1].url), 401);
+  assert.equal(await status(await credential(cluster, "edge-2", "edge-0")), 401);
+  assert.equal(await status(await credential(cluster, "edge-2", "shield-0", "edge-1")), 401);
+  const [{ peer_port }] = await nodesIn(cluster.config);
+  const origin = `http://127.0.0.1:${peer_port}`;
+  assert.equal(await status(await credential(cluster, "shield-0", "origin-0"), origin), 200);
+  assert.equal(await status(await credential(cluster, "edge-2", "origin-0"), origin), 401);
+
+  await cluster.command("rekey", "edge-2");
+  assert.equal(await status(genuine), 401);
+  const renewed = await credential(cluster, "edge-2", "shield-0");
+  assert.equal(await status(renewed), 200);
+  await cluster.command("remove", "edge-2", "--wait", "0");
+  assert.equal(await status(renewed), 401);
+});
+
+test("an edge's reports lower its own site and no other", async (t) => {
+  const cluster = await Cluster.start(t, { edges: 2, init: ["--sites", "2"] });
+  const headers = await credential(cluster, "edge-0", "shield-0");
+  const [, id] = (await readFile(cluster.config, "utf8")).match(/^id = "(\w+)"/m) ?? [];
+  const ladder = [1, 100].map((bandwidth) => field(1, Buffer.concat([small(1, bandwidth), small(2, 9)])));
+  const reports = [
+    ["edge-0", "site-1"],
+    ["edge-1", "site-1"],
+    ["edge-9", "moon"],
+    ["edge-0", "site-0"],
+  ].map(([edge, site]) =>
+    field(1, Buffer.concat([field(1, edge), field(2, site), small(3, 1), field(4, Buffer.concat(ladder))])),
+  );
+  const body = Buffer.concat([field(1, id), field(2, "edge-1"), field(5, Buffer.concat(reports))]);
+  const lowered = () => [
+    ...cluster.origins
+      .map(({ log }) => log)
+      .join("")
+      .matchAll(/"site": ?"([\w-]+)"/g),
+  ];
+  await until("a ceiling", async () => {
+    const reply = await fetch(`${cluster.shields[0].url}/refresh`, { method: "POST", headers, body });
+    await reply.arrayBuffer();
+    return lowered().length > 0;
+  });
+  assert.deepEqual([...new Set(lowered().map(([, site]) => site))], ["site-0"]);
+});
+
+test("a removed host is cut off, on open connections too, and the others play on", async (t) => {
+  const fleet = await runningFleet(t);
+  const [stolen, ...others] = await Promise.all([0, 1, 2, 3].map((n) => fleet.node(`edge-${n}`)));
+  const stream = await Stream.start(t, fleet.config);
+  for (const edge of others) await stream.watch([edge]);
+
+  const secret = (/** @type {string} */ name) =>
+    readFile(fleet.operator.path(`${stolen.host}/secrets/${name}`));
+  const agents = await Promise.all(
+    ["machine", "https"].map(async (name) => {
+      const [ca, cert, key] = await Promise.all(["authority.pem", `${name}.pem`, `${name}.key`].map(secret));
+      return new Agent({ keepAlive: true, ca, cert, key });
+    }),
+  );
+  const shield = await fleet.node("shield-0");
+  const readStatus = (/** @type {Agent} */ agent) =>
+    ask(`https://${shield.host}:${shield.control_port}/status`, { agent });
+  for (const agent of agents) assert.equal((await readStatus(agent)).status, 200);
+
+  // By hand, so that the edge is neither drained nor stopped.
+  const tables = (await readFile(fleet.config, "utf8")).split("[[node]]");
+  await writeFile(fleet.config, tables.filter((table) => !table.includes('"edge-0"')).join("[[node]]"));
+  await fleet.apply("export");
+  const reloaded = performance.now();
+  const admin = `http://${stolen.host}:${stolen.admin_port}`;
+  const position = async () => JSON.parse((await ask(`${admin}/status`)).text).status.figures.position;
+  await until(
+    "the removed edge to lose the stream",
+    async () => (await ask(`${admin}/readyz`)).status === 503,
+    10,
+  );
+  t.diagnostic(`not ready ${Math.round(performance.now() - reloaded)} ms after the reload`);
+  const last = await position();
+  for (const agent of agents) await assert.rejects(readStatus(agent));
+  assert.match(await fleet.run("status"), /refuses .*edge-0/);
+
+  t.diagnostic(`slowest segment: ${await stream.finish()} ms`);
+  assert.ok(last > 0 && (await position()) === last);
+});
+
+test("a rekeyed shield serves again only from its new folder", async (t) => {
+  const fleet = await runningFleet(t);
+  const stream = await Stream.start(t, fleet.config);
+  await stream.watch([await fleet.node("edge-0")]);
+  const shield = await fleet.node("shield-1");
+  await fleet.run(`rekey ${shield.host}`);
+  await fleet.copyOut(shield.host);
+  await fleet.run("reload");
+  await until("status to show it", async () => {
+    const text = await fleet.run("status");
+    return /shield down: .*certificate revoked/.test(text) && /refuses .*shield-1/.test(text);
+  });
+
+  await fleet.running.get(shield.name)?.stop();
+  await fleet.copyOut();
+  fleet.startNode(shield);
+  await fleet.ready();
+  t.diagnostic(`slowest segment: ${await stream.finish()} ms`);
+});
+
+test("shared secrets rotate under a stream, one step at a time", async (t) => {
+  const fleet = await runningFleet(t);
+  const stream = await Stream.start(t, fleet.config);
+  const edges = await Promise.all([0, 3].map((n) => fleet.node(`edge-${n}`)));
+  const earlier = await stream.watch([edges[0]]);
+  const oldToken = stream.token;
+
+  for (const secret of ["session", "entry", "ingest"]) {
+    assert.match(await fleet.run(`rotate ${secret}`), /step 1 of 2/);
+    assert.match(await fleet.run(`rotate ${secret}`, 1), /must take the last change first/);
+    await fleet.apply("export");
+    assert.match(await fleet.run(`rotate ${secret} --retire`, 1), /not in use yet/);
+    await fleet.apply(`rotate ${secret}`);
+  }
+  [stream.token] = (await readFile(fleet.operator.path("fleet/secrets/ingest.token"), "utf8")).split("\n");
+  const later = await stream.watch([edges[1]]);
+  await fleet.apply("rotate ingest --retire");
+  t.diagnostic(`slowest segment: ${await stream.finish()} ms`);
+
+  const headers = { Authorization: `Bearer ${oldToken}` };
+  assert.equal(
+    (await fetch(`${stream.origins[0]}/ingest/match/x.ts`, { method: "PUT", headers, body: "x" })).status,
+    401,
+  );
+  await fleet.apply("rotate session --retire");
+  assert.equal((await ask(earlier.url)).status, 403);
+  assert.equal((await ask(later.url)).status, 200);
+});
+
+test("on one machine a rotation is one command", async (t) => {
+  const cluster = await Cluster.start(t);
+  const { playlist } = await (await RandomChannel.start(cluster)).join();
+  assert.match(await cluster.command("rotate", "session"), /The new key is the first line/);
+  assert.equal((await ask(playlist)).status, 200);
+  await cluster.command("rotate", "session", "--retire");
+  assert.equal((await ask(playlist)).status, 403);
+});
+
+test("a reload refuses each setting that needs a restart", async (t) => {
+  const cluster = await Cluster.start(t);
+  const good = await readFile(cluster.config, "utf8");
+  const operator = new Operator(cluster.workspace, "cluster");
+  for (const [name, from, to] of [
+    ["loops", "loops = 1", "loops = 2"],
+    ["access_log", "[edge]", "[edge]\naccess_log = true"],
+    ["log_history", "[origin]", '[origin]\nlog_history = "1 MiB"'],
+  ]) {
+    await writeFile(cluster.config, good.replace(from, to));
+    assert.match(await operator.run("tidewave reload", 1), new RegExp(`cannot change \`${name}\``));
+  }
+  await editAndReload(cluster, "cluster.toml", () =>
+    good.replace("[origin]", '[origin]\nlog_history = "16384 KiB"'),
+  );
+});
