@@ -31,31 +31,68 @@ void add_to(Figures& group, const NodeState& node) {
   }
 }
 
+// Orders problems of one severity so that causes stand above their effects: from the top of the tree down,
+// and within a tier in the order of these.
+enum class Stage : std::uint8_t { kNodeDown, kTier, kNodeWaiting, kNode };
+using Depth = std::pair<Role, Stage>;
+
 // Gathers problems whose texts differ only in their numbers, so that a fleet's thousands read as a few.
 class ProblemList {
  public:
-  void add(Severity severity, const std::string& text, const std::string& node = {}) {
+  void add(Severity severity, Depth depth, const std::string& text, const std::string& node = {}) {
     std::string kind = text;
     if (!node.empty()) std::erase_if(kind, [](unsigned char c) { return std::isdigit(c) != 0; });
     const auto [place, is_new] = places_.try_emplace({severity, kind}, problems_.size());
-    if (is_new) problems_.push_back({severity, text});
-    std::vector<std::string>& nodes = problems_[place->second].nodes;
+    if (is_new) problems_.push_back({{severity, text}, depth});
+    std::vector<std::string>& nodes = problems_[place->second].first.nodes;
     if (!node.empty() && (nodes.empty() || nodes.back() != node)) nodes.push_back(node);
   }
 
-  // Among equals the order of adding stays.
+  // Among equals, the problem that more nodes have comes first.
   std::vector<FleetProblem> worst_first() const {
-    std::vector<FleetProblem> all = problems_;
-    std::ranges::stable_sort(all, std::greater(), [](const FleetProblem& problem) {
-      return std::tuple(problem.severity, problem.nodes.empty(), problem.nodes.size());
+    auto sorted = problems_;
+    std::ranges::stable_sort(sorted, {}, [](const auto& listed) {
+      const auto& [problem, depth] = listed;
+      return std::tuple(-static_cast<int>(problem.severity), depth, -std::ssize(problem.nodes));
     });
+    std::vector<FleetProblem> all;
+    for (auto& [problem, depth] : sorted) all.push_back(std::move(problem));
     return all;
   }
 
  private:
-  std::vector<FleetProblem> problems_;
+  std::vector<std::pair<FleetProblem, Depth>> problems_;
   std::map<std::pair<Severity, std::string>, std::size_t> places_;  // By kind.
 };
+
+bool too_few_origins(const FleetStatus& status) {
+  return status.tiers.at("origin").at("ready") < 2;
+}
+
+bool too_few_shields(const FleetStatus& status) {
+  const Figures& shields = status.tiers.at("shield");
+  const double lost = shields.at("nodes") - shields.at("ready");
+  return shields.at("ready") == 0 || (lost > 1 && lost * 4 >= shields.at("nodes"));
+}
+
+std::vector<std::string> stalled_channels(const FleetStatus& status) {
+  std::vector<std::string> stalled;
+  for (const auto& [name, channel] : status.channels) {
+    if (figure(channel, "stalled") != 0) stalled.push_back(name);
+  }
+  return stalled;
+}
+
+// A node that is out is as serious as what it may have caused.
+Severity severity_of_outage(const FleetStatus& status, const NodeConfig& node) {
+  const auto is_a_cause = [&] {
+    if (node.role == Role::kOrigin) return too_few_origins(status) || !stalled_channels(status).empty();
+    if (node.role == Role::kShield) return too_few_shields(status);
+    const bool is_edge = node.role == Role::kEdge;
+    return (is_edge ? status.sites.at(node.site) : status.tiers.at("router")).at("ready") == 0;
+  };
+  return is_a_cause() ? Severity::kCritical : Severity::kWarning;
+}
 
 NodeState state_of(const NodeConfig& node, const Result<NodeReport>& report) {
   NodeState state{node.name, std::string(to_string(node.role)), node.host, node.site, "down"};
@@ -64,62 +101,60 @@ NodeState state_of(const NodeConfig& node, const Result<NodeReport>& report) {
   state.figures.erase("wall_clock_seconds");
   state.state = report->waiting_for.empty() ? "ready" : "waiting";
   if (node.drained || figure(state.figures, "draining") != 0) state.state = "draining";
+  if (state.state != "ready" && state.figures.contains("spare")) state.figures["spare"] = 0;
   return state;
 }
 
-void note_problems(ProblemList& problems, const Cluster& cluster, const NodeState& node,
-                   const Result<NodeReport>& report) {
-  if (!report)
-    return problems.add(Severity::kWarning, fmt::format("{} down: {}", node.role, report.error().message),
-                        node.name);
-  if (node.state == "waiting") {
-    problems.add(Severity::kWarning, fmt::format("{} not ready: {}", node.role, report->waiting_for),
-                 node.name);
+void note_problems(ProblemList& problems, const Cluster& cluster, const FleetStatus& status,
+                   std::size_t index, const Result<NodeReport>& report) {
+  const NodeConfig& node = cluster.nodes[index];
+  const auto add = [&](Severity severity, Stage stage, const std::string& text) {
+    problems.add(severity, {node.role, stage}, text, node.name);
+  };
+  if (!report) {
+    return add(severity_of_outage(status, node), Stage::kNodeDown,
+               fmt::format("{} down: {}", to_string(node.role), report.error().message));
+  }
+  if (status.nodes[index].state == "waiting") {
+    add(severity_of_outage(status, node), Stage::kNodeWaiting,
+        fmt::format("{} not ready: {}", to_string(node.role), report->waiting_for));
   }
   if (report->revision != cluster.revision) {
-    problems.add(Severity::kNotice,
-                 "runs on a cluster.toml that differs from this one; copy it there and run `tidewave reload`",
-                 node.name);
+    add(Severity::kNotice, Stage::kNode,
+        "runs on a cluster.toml that differs from this one; copy it there and run `tidewave reload`");
   }
   if (const double clock = figure(report->status.figures, "wall_clock_seconds"); clock != 0) {
     const double ahead = clock - static_cast<double>(std::time(nullptr));
     if (std::abs(ahead) > kHarmlessClockSeconds) {
-      problems.add(
-          Severity::kWarning,
+      add(Severity::kWarning, Stage::kNode,
           fmt::format("its clock is {:.0f} min {} this machine's, and sessions and access tokens expire by "
                       "the clock; run NTP",
-                      std::abs(ahead) / 60, ahead > 0 ? "ahead of" : "behind"),
-          node.name);
+                      std::abs(ahead) / 60, ahead > 0 ? "ahead of" : "behind"));
     }
   }
-  for (const Problem& problem : report->status.problems)
-    problems.add(problem.severity, problem.text, node.name);
+  for (const Problem& problem : report->status.problems) add(problem.severity, Stage::kNode, problem.text);
 }
 
-// What no single node can see. Causes come before their effects, from the top of the tree down.
+// What no single node can see.
 void note_fleet_problems(ProblemList& problems, const FleetStatus& status) {
-  const Figures& origins = status.tiers.at("origin");
-  if (origins.at("ready") < 2) {
-    problems.add(Severity::kCritical,
-                 fmt::format("{} of 3 origins are ready, and publishing needs 2", origins.at("ready")));
+  const auto add = [&](Role role, const std::string& text) {
+    problems.add(Severity::kCritical, {role, Stage::kTier}, text);
+  };
+  if (too_few_origins(status)) {
+    add(Role::kOrigin, fmt::format("{} of 3 origins are ready, and publishing needs 2",
+                                   status.tiers.at("origin").at("ready")));
   }
-  std::vector<std::string> stalled;
-  for (const auto& [name, channel] : status.channels) {
-    if (figure(channel, "stalled") != 0) stalled.push_back(name);
-  }
-  if (!stalled.empty())
-    problems.add(Severity::kWarning, "new segments have stopped in " + list_briefly(stalled));
-  const Figures& shields = status.tiers.at("shield");
-  const double lost = shields.at("nodes") - shields.at("ready");
-  if (shields.at("ready") == 0 || (lost > 1 && lost * 4 >= shields.at("nodes"))) {
-    problems.add(Severity::kCritical,
-                 fmt::format("{} of {} shields are ready", shields.at("ready"), shields.at("nodes")));
+  if (const auto stalled = stalled_channels(status); !stalled.empty())
+    add(Role::kOrigin, "new segments have stopped in " + list_briefly(stalled));
+  if (too_few_shields(status)) {
+    const Figures& shields = status.tiers.at("shield");
+    add(Role::kShield, fmt::format("{} of {} shields are ready", shields.at("ready"), shields.at("nodes")));
   }
   std::vector<std::string> dark;
   for (const auto& [name, site] : status.sites) {
     if (site.at("ready") == 0) dark.push_back(name);
   }
-  if (!dark.empty()) problems.add(Severity::kCritical, "no edge is ready in " + list_briefly(dark));
+  if (!dark.empty()) add(Role::kEdge, "no edge is ready in " + list_briefly(dark));
 }
 
 // Edges count a channel's viewers. The rest comes from the origin that is furthest ahead.
@@ -158,8 +193,8 @@ FleetStatus summarize(const Cluster& cluster, const std::vector<Result<NodeRepor
     const NodeState& node = status.nodes.emplace_back(state_of(cluster.nodes[i], reports[i]));
     add_to(status.tiers[node.role], node);
     if (node.role == "edge") add_to(status.sites[node.site], node);
-    note_problems(problems, cluster, node, reports[i]);
   }
+  for (std::size_t i = 0; i < reports.size(); ++i) note_problems(problems, cluster, status, i, reports[i]);
   drop_unknown_spare(status);
   note_fleet_problems(problems, status);
   status.problems = problems.worst_first();

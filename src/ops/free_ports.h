@@ -7,6 +7,18 @@
 
 namespace tidewave::ops {
 
+struct PortRange {
+  int first = 0;
+  int end = 0;
+
+  int size() const { return end - first; }
+  bool operator==(const PortRange&) const = default;
+};
+
+// Where to look for `count` ports: outside the kernel's range for outgoing connections, any of which could
+// take a port before its node listens, unless that range leaves no room.
+PortRange ports_to_search(PortRange ephemeral, int count);
+
 // The first of `count` free ports in a row, which no recent call has given, in any process of this user.
 Result<std::uint16_t> find_free_ports(int count);
 

@@ -69,8 +69,8 @@ std::string problems_text(const std::vector<FleetProblem>& problems) {
   if (problems.empty()) return "Nothing is wrong.\n";
   std::vector<Row> rows{{"SEVERITY", "PROBLEM"}};
   for (const FleetProblem& problem : problems) {
-    const std::string who = problem.nodes.empty() ? "" : " (" + list_briefly(problem.nodes) + ")";
-    rows.push_back({to_string(problem.severity), problem.text + who});
+    const std::string who = problem.nodes.empty() ? "" : list_briefly(problem.nodes) + ": ";
+    rows.push_back({to_string(problem.severity), who + problem.text});
   }
   return table(rows).substr(1);
 }

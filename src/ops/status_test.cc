@@ -44,10 +44,22 @@ TEST_F(Status, PutsTheWorstFirstAndGathersWhatIsAlike) {
 
   const auto problems = status().problems;
   ASSERT_EQ(problems.size(), 5);
-  EXPECT_EQ(problems[0].text, "1 of 3 origins are ready, and publishing needs 2");
+  EXPECT_THAT(problems[0].nodes, ElementsAre("origin-0"));
+  EXPECT_EQ(problems[1].text, "1 of 3 origins are ready, and publishing needs 2");
   EXPECT_TRUE(status().critical());
-  EXPECT_EQ(problems[1].nodes.size(), 100);
+  EXPECT_EQ(problems[3].nodes.size(), 100);
   EXPECT_THAT(problems[4].nodes, ElementsAre("shield-0"));
+}
+
+TEST_F(Status, PutsCausesAboveTheirEffectsAndTheNodesNameFirst) {
+  report("origin-1") = report("origin-2") = fail("refused");
+  for (const auto* node : cluster_.with_role(config::Role::kEdge)) {
+    report(node->name)->waiting_for = "a refresh";
+    report(node->name)->status = {.figures = {{"spare", 5}}, .problems = {{Severity::kCritical, "stale"}}};
+  }
+  EXPECT_THAT(status_text(status()),
+              testing::ContainsRegex("PROBLEM\ncritical +origin-1, origin-2: origin down: refused\n"));
+  EXPECT_EQ(status().tiers["edge"].at("spare"), 0);
 }
 
 TEST_F(Status, OneOriginAndOneShieldDownIsNotCritical) {
@@ -68,6 +80,7 @@ TEST_F(Status, NamesAChannelWhoseSegmentsHaveStopped) {
   report("origin-0")->status = {{}, {{"final", {{"stalled", 1}}}, {"studio", {{"stalled", 0}}}}};
   ASSERT_EQ(status().problems.size(), 1);
   EXPECT_EQ(status().problems[0].text, "new segments have stopped in final");
+  EXPECT_TRUE(status().critical());
 }
 
 TEST_F(Status, GivesSparePlacesOnlyWhereEveryEdgeKnowsItsOwn) {

@@ -23,7 +23,7 @@ test("the watch page waits for its channel, plays it, and shows a ceiling come a
   await page.goto(`${edge.url}/watch/match`);
   await shows("state", /needs a valid access token/);
   await page.goto(`${edge.url}/watch/match?entry=${(await cluster.command("entry", "match")).trim()}`);
-  await shows("state", /Waiting for the channel/);
+  await shows("state", /No channel named “match” is on the air/);
   cluster.workspace.start(await documentedCommand("docs/encoders.md", "ffmpeg, MPEG-TS"), {
     TOKEN: cluster.token,
     ...Object.fromEntries(
@@ -33,6 +33,13 @@ test("the watch page waits for its channel, plays it, and shows a ceiling come a
   await shows("state", /Playing/);
   await shows("buffer", /^[1-9][\d.]* s$/);
   await shows("delay", /^[1-9][\d.]* s$/);
+
+  const delay = async () => parseFloat(await page.innerText("#delay"));
+  const before = await delay();
+  await page.$eval("video", (video) => video.pause());
+  await shows("state", /Paused/);
+  await until("the delay to grow", async () => (await delay()) > before + 2);
+  await page.$eval("video", (video) => video.play());
 
   await page.selectOption("#quality", "5");
   await cluster.command("ceiling", "site-0", "1");

@@ -172,7 +172,7 @@ test("status names a node that hangs", async (t) => {
   const { cluster, operator } = await runningCluster(t);
   cluster.node("shield-1").pause();
   await until("just that node to be down", async () =>
-    /shield down: no answer .*\(shield-1\)/.test(await operator.run("tidewave status")),
+    / {2}shield-1: shield down: no answer /.test(await operator.run("tidewave status")),
   );
 });
 

@@ -28,6 +28,11 @@ State held_if(bool condition) {
   return condition ? State::kHeld : State::kBroken;
 }
 
+// A promise has not held if nothing tested it.
+State held_if(bool condition, std::uint64_t evidence) {
+  return condition && evidence == 0 ? State::kUnjudged : held_if(condition);
+}
+
 std::string text_of(Duration span) {
   return span < 10s ? fmt::format("{:.0f} ms", to_milliseconds(span))
                     : fmt::format("{:.1f} s", to_seconds(span));
@@ -54,7 +59,7 @@ Check right_bytes(const Findings& findings) {
   const std::uint64_t wrong = findings.total.wrong_segments + sweep.wrong;
   return {
       .name = "1. Every segment matches its checksum",
-      .state = held_if(wrong == 0),
+      .state = held_if(wrong == 0, findings.total.segments + sweep.intact),
       .measured = fmt::format("{} wrong, {} right", wrong, findings.total.segments + sweep.intact),
       .examples = examples(findings, "wrong_segments", sweep.wrong > 0 ? sweep.examples : Sweep{}.examples)};
 }
@@ -65,7 +70,8 @@ Check nothing_lost(const Findings& findings) {
   std::vector<std::string> more = sweep.missing > 0 ? sweep.examples : Sweep{}.examples;
   if (packager.unacknowledged > 0) more.push_back("the last upload that failed, at " + packager.last_failure);
   return {.name = "2. Published means stored twice, and fetchable for 10 minutes",
-          .state = held_if(findings.total.lost_segments + sweep.missing + packager.unacknowledged == 0),
+          .state = held_if(findings.total.lost_segments + sweep.missing + packager.unacknowledged == 0,
+                           sweep.intact),
           .measured = fmt::format(
               "{} not found, {} never acknowledged; afterwards {} of {} came through {}caches",
               findings.total.lost_segments, packager.unacknowledged, sweep.intact,
@@ -75,7 +81,7 @@ Check nothing_lost(const Findings& findings) {
 
 Check never_backwards(const Findings& findings) {
   return {.name = "3. Playlists never go backwards",
-          .state = held_if(findings.total.bad_playlists == 0),
+          .state = held_if(findings.total.bad_playlists == 0, findings.total.playlist_wait.count()),
           .measured =
               fmt::format("{} of {} did", findings.total.bad_playlists, findings.total.playlist_wait.count()),
           .examples = examples(findings, "bad_playlists")};
@@ -93,7 +99,7 @@ Check on_every_edge(const Findings& findings) {
   const audience::Histogram& delay = findings.judged_publish_delay;
   const std::uint64_t dark = findings.judged.dark_edges;
   Check check{.name = "4. Fetchable from every live edge in 4 s",
-              .state = held_if(late.empty() && dark == 0),
+              .state = held_if(late.empty() && dark == 0, delay.count()),
               .measured = fmt::format("{} late; the slowest of {} probes took {}", late.size(), delay.count(),
                                       text_of(delay.max()))};
   late.resize(std::min(late.size(), kExamples));
@@ -110,7 +116,7 @@ Check no_stalls(const Findings& findings) {
   if (excused > 0) measured += fmt::format(" ({} more stalls beyond the promises)", excused);
   if (!bounded) measured += fmt::format("; {} origin fetches of one segment", findings.fetches.most);
   return {.name = "5. Overload refuses or steers, and never stalls a viewer",
-          .state = held_if(findings.judged.stalls == 0 && bounded),
+          .state = held_if(findings.judged.stalls == 0 && bounded, findings.judged.segments),
           .measured = measured,
           .examples = examples(findings, "stalls")};
 }
@@ -302,24 +308,31 @@ std::string why_void(const Findings& findings) {
 }
 
 void conclude(const Findings& findings, Report& report) {
-  const auto broken = [](const std::vector<Check>& checks) {
-    return std::ranges::count(checks, State::kBroken, &Check::state);
-  };
   // A wrong answer is wrong however late the audience was.
   const bool wrong_answer = findings.total.lost_segments > 0 || report.promises[0].state == State::kBroken ||
                             report.promises[2].state == State::kBroken;
-  if (const std::string why = why_void(findings); !why.empty() && !wrong_answer) {
+  const auto promises = std::ranges::count(report.promises, State::kBroken, &Check::state);
+  std::string why = why_void(findings);
+  const auto untested = std::ranges::find(report.promises, State::kUnjudged, &Check::state);
+  if (why.empty() && promises == 0 && untested != report.promises.end())
+    why = fmt::format("nothing tested promise {}", untested->name);
+  if (!why.empty() && !wrong_answer) {
     report.outcome = Outcome::kVoid;
     report.summary = fmt::format("No verdict: {}.", why);
     return;
   }
-  const auto promises = broken(report.promises);
-  const auto guards = broken(report.guards);
+  std::vector<std::string> missed;
+  for (const Check& guard : report.guards) {
+    if (guard.state == State::kBroken) missed.push_back(fmt::format("\"{}\"", guard.name));
+  }
   report.outcome = promises == 0 ? Outcome::kHeld : Outcome::kBroken;
   report.summary = fmt::format(
       "{}, and {}.",
       promises == 0 ? "All five promises held" : fmt::format("{} of the five promises broke", promises),
-      guards == 0 ? "no guard was missed" : fmt::format("{} of the guards did not hold", guards));
+      missed.empty()
+          ? "no guard was missed"
+          : fmt::format("{} missed: {}", missed.size() == 1 ? "one guard was" : "these guards were",
+                        fmt::join(missed, ", ")));
 }
 
 std::string setting(const Run& run, double peak_viewers) {

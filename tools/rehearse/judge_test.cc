@@ -19,6 +19,7 @@ class Judge : public testing::Test {
     audience::Figures second{
         .viewers = 10, .arrivals = 1, .segments = 5000, .wanted_kbit = 9, .received_kbit = 9};
     second.segment_wait.add(1ms, 5000);
+    second.playlist_wait.add(1ms, 5000);
     records_.audience.seconds.assign(70, second);
     spread().sent = 32s;
     spread().delay.add(400ms, 70);
@@ -58,6 +59,18 @@ class Judge : public testing::Test {
 TEST_F(Judge, PassesAFlawlessRun) {
   EXPECT_THAT(broken_promises(), IsEmpty());
   EXPECT_THAT(missed_guards(), IsEmpty());
+}
+
+TEST_F(Judge, GivesNoVerdictOnAPromiseThatNothingTested) {
+  records_.packager->sweep.intact = 0;
+  EXPECT_EQ(report().promises[1].state, Check::State::kUnjudged);
+  EXPECT_EQ(report().outcome, Outcome::kVoid);
+  EXPECT_THAT(report().summary, HasSubstr("nothing tested promise 2."));
+}
+
+TEST_F(Judge, NamesTheGuardThatWasMissed) {
+  at(10).start_up.add(3s, 10);
+  EXPECT_EQ(report().summary, "All five promises held, and one guard was missed: \"Start-up\".");
 }
 
 TEST_F(Judge, WrongBytesInTheSweepBreakTheFirstPromise) {
@@ -105,6 +118,11 @@ TEST_F(Judge, OriginFetchesAreSummedOverTheOrigins) {
 }
 
 TEST_F(Judge, AStepBeyondThePromisesExcusesStallsButNoWrongAnswer) {
+  // One segment comes before the step, or nothing would test the fourth promise.
+  audience::Spread& earlier = records_.audience.spreads[{"match", kNumber - 10}];
+  earlier.sent = 12s;
+  earlier.delay.add(400ms, 70);
+  records_.packager->publications.push_back({0, kNumber - 10, 12'010ms, 12'020ms});
   run_.scenario.steps[0].beyond_promises = true;
   at(50).stalls = 1;
   EXPECT_THAT(broken_promises(), IsEmpty());

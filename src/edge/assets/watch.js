@@ -12,7 +12,7 @@ const channel = location.pathname.split("/").pop() ?? "";
 /** Why the master playlist was not given, by status. */
 const REFUSALS = new Map([
   [403, "This channel needs a valid access token"],
-  [404, "Waiting for the channel to go on the air"],
+  [404, `No channel named “${channel}” is on the air. Check the name, or wait: this page keeps trying`],
   [503, "The edge is full; trying again shortly"],
 ]);
 
@@ -54,7 +54,10 @@ function describePlaying(player, fragment) {
 /** @param {Player} player */
 function showFigures(player) {
   show("buffer", `${(player.mainForwardBufferInfo?.len ?? 0).toFixed(1)} s`);
-  show("delay", player.latency > 0 ? `${player.latency.toFixed(1)} s` : "–");
+  // The player's own `latency` stands still whenever the video does.
+  const playlist = player.latestLevelDetails;
+  const delay = playlist?.live && video.currentTime > 0 && playlist.edge + playlist.age - video.currentTime;
+  show("delay", delay ? `${delay.toFixed(1)} s` : "–");
 }
 
 /**
@@ -93,6 +96,7 @@ document.title = `${channel} · Tidewave`;
 show("channel", channel);
 video.onplaying = () => show("state", "Playing");
 video.onwaiting = () => show("state", "Buffering");
+video.onpause = () => show("state", "Paused");
 video.onended = () => show("state", "The stream has ended");
 if (Hls.isSupported()) play();
 else video.src = masterUrl();

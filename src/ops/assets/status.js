@@ -92,8 +92,8 @@ function showProblems(problems) {
       "p",
       {},
       html("span", { class: `pill ${severity}` }, severity),
-      ` ${text} `,
-      html("span", { class: "quiet" }, listBriefly(nodes)),
+      html("b", {}, nodes.length > 0 ? ` ${listBriefly(nodes)}:` : ""),
+      ` ${text}`,
     ),
   );
   show("problems", ...rows);

@@ -11,7 +11,7 @@
 
 const AREA = { left: 46, right: 552, top: 18, bottom: 168 };
 /** @type {Record<string, string>} */
-const MARKS = { held: "✓ held", broken: "✗ broken", unjudged: "reported" };
+const MARKS = { held: "✓ held", broken: "✗ broken", unjudged: "not judged" };
 const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 2 });
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 2 });
 
@@ -48,7 +48,7 @@ function checkRow(check) {
     html("td", { class: `mark ${check.state}` }, MARKS[check.state]),
     html("td", {}, check.name),
     html("td", {}, check.measured, ...examples),
-    html("td", {}, check.limit),
+    html("td", { class: "limit" }, check.limit),
   );
 }
 
