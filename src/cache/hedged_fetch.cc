@@ -19,8 +19,8 @@ constexpr Duration kLookAgain = 10ms;
 constexpr Duration kLeastOriginPatience = 30ms;
 // On congested links a piece is repeated only when none of it has come for this long.
 constexpr Duration kCongestedPatience = 600ms;
-// Later sources have yet to get the object themselves, over the same links.
-constexpr std::ptrdiff_t kCongestedSources = 2;
+// A further shield would first have to copy the object from these, over the same links.
+constexpr std::ptrdiff_t kWarmShields = 2;
 constexpr std::size_t kLongestErrorBody = 4096;
 // A timer this late shows that this process was held up itself, and a reply may lie unread in its socket.
 constexpr Duration kOwnStall = 10ms;
@@ -51,7 +51,7 @@ void HedgedFetch::set_urgency(Urgency urgency) {
 
 void HedgedFetch::ask_next_source(Instant now) {
   const Source& source = route_[attempts_.size()];
-  const PieceSize piece(wanted_.located.object.size, context_.links.round_trip(source.address));
+  const PieceSize piece(wanted_.located.object.size, context_.links.likely_round_trip(source.address));
   ask(attempts_.emplace_back(Attempt{source, {now, now}, piece}), now);
   context_.requests_to(source.tier).Increment();
   excused_ = false;
@@ -120,7 +120,7 @@ void HedgedFetch::time_transfer(Attempt& attempt, const http::Response& response
   const Duration time = elapsed - std::min(held, elapsed);
   context_.links.transferred(parent, time, now);
   if (attempt.source.tier == Tier::kShield) context_.links.note_delay(parent, time, now);
-  if (response.status == kStatusPiece) attempt.piece.transferred(time, *context_.links.round_trip(parent));
+  if (response.status == kStatusPiece) attempt.piece.transferred(response.body.size(), time, *context_.links.round_trip(parent));
 }
 
 void HedgedFetch::take_piece(Attempt& attempt, const Bytes& bytes) {
@@ -274,10 +274,7 @@ std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
   if (attempts_.size() == route_.size()) return std::nullopt;
   const Source& next = route_[attempts_.size()];
   if (leaves_it_to_a_neighbour(next, now)) return std::nullopt;
-  const bool crowded = context_.congested(now) && next.tier == Tier::kShield &&
-                       std::ranges::count_if(attempts_, [](const Attempt& attempt) {
-                         return !attempt.failed && attempt.source.tier == Tier::kShield;
-                       }) >= kCongestedSources;
+  const bool crowded = next.tier == Tier::kShield && shields_in_touch(now) >= kWarmShields;
   Instant due = Instant::min();
   for (const Attempt& attempt : attempts_) {
     if (next.when == Source::When::kUnreachable && !attempt.unreachable) return std::nullopt;
@@ -289,6 +286,15 @@ std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
   }
   if (next.tier == Tier::kOrigin || assembly_.has_unclaimed()) return due;
   return std::max(due, first_stuck(now)->first);
+}
+
+// Those that are being asked, and are slow at worst.
+std::ptrdiff_t HedgedFetch::shields_in_touch(Instant now) const {
+  return std::ranges::count_if(attempts_, [&](const Attempt& attempt) {
+    return !attempt.failed && attempt.source.tier == Tier::kShield &&
+           (context_.congested(now) ||
+            context_.links.last_heard(attempt.source.address) > attempts_.front().progress.began);
+  });
 }
 
 // When the links above are full, a second copy for the same cell would only slow the first.

@@ -30,22 +30,23 @@ Instant Progress::slow_at(Duration patience) const {
 }
 
 PieceSize::PieceSize(std::size_t object_size, std::optional<Duration> round_trip)
-    : least_(std::max<std::size_t>(16 << 10, object_size / 32)), most_(object_size), next_(object_size) {
+    : least_(std::max<std::size_t>(16 << 10, object_size / 32)), next_(object_size) {
   // A distant parent is asked for what a fast link holds, as every further piece costs a round trip.
   constexpr double kBytesPerSecond = 64e6;
   if (round_trip) next_ = least_ + static_cast<std::size_t>(to_seconds(*round_trip) * kBytesPerSecond);
 }
 
-void PieceSize::transferred(Duration time, Duration round_trip) {
+void PieceSize::transferred(std::size_t length, Duration time, Duration round_trip) {
   const Duration queued = time - round_trip;
   // While twice the bytes take little longer, the delay is distance or others' traffic, and not our own.
-  const bool size_is_free = doubled_ && (!last_time_ || time < *last_time_ * 3 / 2);
+  const bool too_long = queued > 4 * ParentLinks::kQueueTarget;
+  const bool size_is_free = doubled_ && !too_long && (!last_time_ || time < *last_time_ * 3 / 2);
   last_time_ = time;
   doubled_ = size_is_free || queued <= ParentLinks::kQueueTarget;
   if (doubled_) {
-    next_ = std::min(most_, 2 * next_);
-  } else if (queued > 4 * ParentLinks::kQueueTarget) {
-    next_ = std::max(least_, next_ / 2);
+    next_ = std::max(least_, 2 * length);
+  } else if (too_long) {
+    next_ = std::max(least_, length / 2);
   }
 }
 

@@ -43,11 +43,10 @@ class PieceSize {
   PieceSize(std::size_t object_size, std::optional<Duration> round_trip);
 
   std::size_t next() const { return next_; }
-  void transferred(Duration time, Duration round_trip);
+  void transferred(std::size_t length, Duration time, Duration round_trip);
 
  private:
   std::size_t least_;
-  std::size_t most_;
   std::size_t next_;
   bool doubled_ = true;
   std::optional<Duration> last_time_;

@@ -31,6 +31,13 @@ std::optional<Duration> ParentLinks::round_trip(const Address& parent) const {
   return std::ranges::min(link->second.quickest);
 }
 
+std::optional<Duration> ParentLinks::likely_round_trip(const Address& parent) const {
+  std::optional<Duration> likely = round_trip(parent);
+  if (likely) return likely;
+  for (const auto& [other, link] : links_) likely = std::max(likely, round_trip(other));
+  return likely;
+}
+
 void ParentLinks::note_delay(const Address& shield, Duration time, Instant now) {
   const std::optional<Duration> usual = round_trip(shield);
   if (!usual || time <= *usual + kQueueTarget) return;

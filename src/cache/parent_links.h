@@ -25,6 +25,8 @@ class ParentLinks {
   void transferred(const Address& parent, Duration time, Instant now);
   // The quickest recent transfer. None before the first.
   std::optional<Duration> round_trip(const Address& parent) const;
+  // The same, or for a parent not met yet, that of the farthest one.
+  std::optional<Duration> likely_round_trip(const Address& parent) const;
 
   // A transfer from this shield has taken `time`, and may still be under way.
   void note_delay(const Address& shield, Duration time, Instant now);

@@ -87,15 +87,7 @@ TEST(Cell, ASiteOfAHundredEdgesAsksATenthOfTheShields) {
   EXPECT_EQ(loads[true][1], kLarge * 5 * 3);
 }
 
-enum class Fault : std::uint8_t {
-  kKilled,
-  kPowerCut,
-  kStopped,
-  kTrickling,
-  kCutFromShields,
-  kCutFromCell,
-  kCorrupt
-};
+enum class Fault : std::uint8_t { kKilled, kPowerCut, kStopped, kTrickling, kCutFromShields, kCutFromCell, kCorrupt };
 
 void strike(Tree& tree, Tree::EdgeNode& victim, Fault fault) {
   if (fault == Fault::kKilled) victim.host.kill();
@@ -188,9 +180,8 @@ TEST(Cell, OnlyItsOwnSiteMayCallAnEdge) {
     sim::Host& host = tree.edges[0].host;
     host.identity = std::move(identity);
     int status = 0;
-    const Handle call =
-        host.send(*tree.fleet.edges[1].peer, {.target = std::string(kSnapshotPath)},
-                  [&](const Result<http::Response>& reply) { status = reply.value().status; });
+    const Handle call = host.send(*tree.fleet.edges[1].peer, {.target = std::string(kSnapshotPath)},
+                                  [&](const Result<http::Response>& reply) { status = reply.value().status; });
     tree.world.run_for(1s);
     return status;
   };
@@ -205,6 +196,35 @@ std::vector<ObjectRef> publish_round(Tree& tree) {
   for (const std::size_t kilobytes : {100, 200, 400, 750, 1250, 2000})
     round.push_back(tree.broadcast.publish(round.size(), kilobytes * 1000));
   return round;
+}
+
+TEST(FullLinks, EveryEdgeSaysSoBeforeTheNextSegmentAndFewBytesAreWasted) {
+  for (const bool cells : {true, false}) {
+    SCOPED_TRACE(cells);
+    const int edges = cells ? 14 : 4;
+    Tree tree(1, 4, edges, 6, cells);
+    for (int i = 0; i < 3; ++i) tree.serve_everywhere(publish_round(tree), 2s);
+    const double before = total(tree, "tidewave_cache_served_bytes_total");
+    const double needed = 4.7e6 * (cells ? 1 : edges);
+    for (Tree::ShieldNode& shield : tree.shields) shield.host.egress_bytes_per_second = (needed + 4.7e6) / 16;
+
+    const ShieldLoad load(tree);
+    const std::vector<ObjectRef> round = publish_round(tree);
+    tree.world.run_for(1200ms);
+    for (const Tree::EdgeNode& edge : tree.edges) {
+      EXPECT_TRUE(edge.cache.late());
+      EXPECT_THAT(edge.follower.age(), Optional(Lt(1s)));
+    }
+    EXPECT_THAT(tree.serve_everywhere(round), Optional(Lt(4s)));
+    EXPECT_LT(load.bytes, 1.25 * needed);
+    EXPECT_EQ(total(tree, "tidewave_cache_served_bytes_total") > before, cells);
+    for (const ObjectRef& wanted : round) EXPECT_LE(tree.origin_fetches(wanted), 2);
+
+    for (Tree::ShieldNode& shield : tree.shields) shield.host.egress_bytes_per_second = 0;
+    EXPECT_THAT(tree.serve_everywhere(publish_round(tree), kListedAfter), Optional(0us));
+    tree.world.run_for(1s);
+    for (const Tree::EdgeNode& edge : tree.edges) EXPECT_FALSE(edge.cache.late());
+  }
 }
 
 TEST(FullLinks, OneNarrowShieldOrASlowOriginLowersNobody) {
