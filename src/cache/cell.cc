@@ -23,7 +23,8 @@ Cell Cell::of(const Fleet& fleet, std::string_view edge_name) {
   };
 
   Cell cell{.index = place_in(alone), .cells_in_fleet = alone.size()};
-  for (const auto& [site, edges] : sites) {
+  for (const auto& site : sites) {
+    const std::vector<const Member*>& edges = site.second;
     const std::size_t cells = cells_for(edges.size());
     if (const std::size_t place = place_in(edges); place < edges.size()) {
       // Neighbours in the list are likely to be neighbours in a rack.

@@ -120,7 +120,8 @@ void HedgedFetch::time_transfer(Attempt& attempt, const http::Response& response
   const Duration time = elapsed - std::min(held, elapsed);
   context_.links.transferred(parent, time, now);
   if (attempt.source.tier == Tier::kShield) context_.links.note_delay(parent, time, now);
-  if (response.status == kStatusPiece) attempt.piece.transferred(response.body.size(), time, *context_.links.round_trip(parent));
+  if (response.status == kStatusPiece)
+    attempt.piece.transferred(response.body.size(), time, *context_.links.round_trip(parent));
 }
 
 void HedgedFetch::take_piece(Attempt& attempt, const Bytes& bytes) {

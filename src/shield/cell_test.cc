@@ -87,7 +87,15 @@ TEST(Cell, ASiteOfAHundredEdgesAsksATenthOfTheShields) {
   EXPECT_EQ(loads[true][1], kLarge * 5 * 3);
 }
 
-enum class Fault : std::uint8_t { kKilled, kPowerCut, kStopped, kTrickling, kCutFromShields, kCutFromCell, kCorrupt };
+enum class Fault : std::uint8_t {
+  kKilled,
+  kPowerCut,
+  kStopped,
+  kTrickling,
+  kCutFromShields,
+  kCutFromCell,
+  kCorrupt
+};
 
 void strike(Tree& tree, Tree::EdgeNode& victim, Fault fault) {
   if (fault == Fault::kKilled) victim.host.kill();
@@ -180,8 +188,9 @@ TEST(Cell, OnlyItsOwnSiteMayCallAnEdge) {
     sim::Host& host = tree.edges[0].host;
     host.identity = std::move(identity);
     int status = 0;
-    const Handle call = host.send(*tree.fleet.edges[1].peer, {.target = std::string(kSnapshotPath)},
-                                  [&](const Result<http::Response>& reply) { status = reply.value().status; });
+    const Handle call =
+        host.send(*tree.fleet.edges[1].peer, {.target = std::string(kSnapshotPath)},
+                  [&](const Result<http::Response>& reply) { status = reply.value().status; });
     tree.world.run_for(1s);
     return status;
   };

@@ -99,6 +99,8 @@ Result<> check(const Run& run, const Step& step, const Aim& aim) {
   if ((step.disk != DiskState::kKept || step.action == Action::kFlipBytes) && !only(Role::kOrigin)) {
     return fail("only an origin has a disk");
   }
+  if (step.action == Action::kCap && step.direction == Direction::kIn && !only(Role::kEdge))
+    return fail("only edges have an uplink to cap");
   if (step.action == Action::kCrowd && !only(Role::kEdge)) return fail("a crowd can only come to a site");
   const auto has_capacity = [&](std::size_t node) { return run.capacity(run.cluster.nodes[node]) > 0; };
   if (step.action == Action::kCrowd && step.share > 0 && !std::ranges::all_of(aim.on, has_capacity)) {

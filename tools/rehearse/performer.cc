@@ -28,7 +28,8 @@ fs::path backup_of(const StagedNode& origin, std::size_t step) {
 
 }  // namespace
 
-std::uint16_t capped_port(const Run& run, const config::NodeConfig& node) {
+std::uint16_t capped_link(const Run& run, const Step& step, const Aim& aim, const config::NodeConfig& node) {
+  if (step.direction == Direction::kIn) return run.cluster.nodes[aim.on.front()].admin_port;
   if (node.role == config::Role::kEdge && run.scenario.tls) return node.tls_port;
   return run.software == Software::kTidewave ? node.role_port() : node.port;
 }
@@ -50,9 +51,10 @@ void Performer::perform() {
 }
 
 Result<> Performer::act() {
-  // These two have work to do before they begin.
+  // These have work to do before they begin.
   if (step_.action == Action::kKill) return kill();
   if (step_.action == Action::kCap) return cap();
+  if (step_.action == Action::kLimitCpu) return limit_cpu();
   begin();
   if (run_abandoned()) return {};
   switch (step_.action) {
@@ -65,8 +67,6 @@ Result<> Performer::act() {
       return {};
     case Action::kStutter:
       return stutter();
-    case Action::kLimitCpu:
-      return limit_cpu();
     case Action::kFillDisk:
       return set_control(&shim::Controls::disk_full, true);
     case Action::kSlowSyncs:
@@ -199,14 +199,22 @@ Result<> Performer::stutter() {
 // Stops a node that has used its quota until the next period, as a control group would, but without
 // privileges.
 Result<> Performer::limit_cpu() {
-  const Duration quota = from_seconds(step_.share * to_seconds(kQuotaPeriod));
+  run_.sleep_until(step_.period.from - kMeasuredBeforeCap);
   std::map<StagedNode*, Duration> allowed;
-  for (StagedNode* node : nodes_) allowed[node] = node->cpu_time();
+  for (StagedNode* node : local(aim_.on)) allowed[node] = node->cpu_time();
+  begin();
+  std::erase_if(allowed, [&](const auto& one) { return std::ranges::count(nodes_, one.first) == 0; });
+  std::map<StagedNode*, Duration> quotas;
+  for (auto& [node, limit] : allowed) {
+    const Duration before = std::exchange(limit, node->cpu_time());
+    const double cores = step_.share_of_use ? to_seconds(limit - before) / to_seconds(kMeasuredBeforeCap) : 1;
+    quotas[node] = from_seconds(step_.share * cores * to_seconds(kQuotaPeriod));
+  }
   for (Duration period = step_.period.from; period < step_.period.until && !run_abandoned();
        period += kQuotaPeriod) {
     Nodes running;
     for (auto& [node, limit] : allowed) {
-      limit = std::min(limit, node->cpu_time()) + quota;
+      limit = std::min(limit, node->cpu_time()) + quotas[node];
       if (node->cpu_time() < limit) running.push_back(node);
     }
     for (StagedNode* node : running) node->signal(SIGCONT);
@@ -263,7 +271,7 @@ Result<> Performer::cap() {
 
   std::map<std::uint16_t, double> rates;
   for (const StagedNode* node : nodes_) {
-    const std::uint16_t port = capped_port(run_, node->config());
+    const std::uint16_t port = capped_link(run_, step_, aim_, node->config());
     const double used = ((*after)[port] - (*before)[port]) * 8 / to_seconds(kMeasuredBeforeCap);
     rates[port] = step_.share > 0 ? step_.share * used : step_.bits_per_second;
   }

@@ -8,8 +8,8 @@
 
 namespace tidewave::rehearse {
 
-// The port whose sending a cap on this node limits.
-std::uint16_t capped_port(const Run& run, const config::NodeConfig& node);
+// The Shaper's name for the link that a step caps at this node. Edges share one uplink.
+std::uint16_t capped_link(const Run& run, const Step& step, const Aim& aim, const config::NodeConfig& node);
 
 class Performer {
  public:

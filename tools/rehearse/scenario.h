@@ -74,6 +74,7 @@ struct Step {
   DiskState disk = DiskState::kKept;
   Duration amount{};
   double share = 0;
+  bool share_of_use = false;  // Of the processor time that a node was using, and not of a core.
   double bits_per_second = 0;
   std::uint64_t viewers = 0;
   std::vector<std::string> arguments;

@@ -34,13 +34,16 @@ Result<Shaper> Shaper::in_private_network() {
   return path::enter_private_network().map([] { return Shaper(); });
 }
 
-Result<> Shaper::attach(const std::vector<std::uint16_t>& ports) const {
+Result<> Shaper::attach(const Links& links) const {
   std::string commands(kRoot);
-  for (const std::uint16_t port : ports) {
+  for (const auto& [port, addresses] : links) {
     commands += limit("add", port, kUncapped);
-    commands += fmt::format(
-        "filter add dev lo parent 1: protocol ip prio 1 u32 match ip sport {0} 0xffff flowid 1:{0:x}\n",
-        port);
+    const auto filter = [&, id = port](const std::string& match) {
+      commands += fmt::format("filter add dev lo parent 1: protocol ip prio 1 u32 match {} flowid 1:{:x}\n",
+                              match, id);
+    };
+    if (addresses.empty()) filter(fmt::format("ip sport {} 0xffff", port));
+    for (const std::uint32_t address : addresses) filter(fmt::format("u32 {:#x} 0xffffffff at 16", address));
   }
   return traffic_control(commands);
 }

@@ -41,17 +41,19 @@ Result<> Stage::open(Duration limit) {
   if (Result<> readable = check_counts_readable(); !readable) return readable;
   net::raise_descriptor_limit();
 
-  std::set<std::uint16_t> capped;
+  Shaper::Links capped;
   for (std::size_t index = 0; index < aims_.size(); ++index) {
     const Step& step = run_.scenario.steps[index];
     if (Result<> rigged = rig(step, aims_[index]); !rigged) return rigged;
     if (step.action != Action::kCap) continue;
-    for (const std::size_t place : aims_[index].on)
-      capped.insert(capped_port(run_, run_.cluster.nodes[place]));
+    for (const std::size_t place : aims_[index].on) {
+      auto& addresses = capped[capped_link(run_, step, aims_[index], run_.cluster.nodes[place])];
+      if (step.direction == Direction::kIn) addresses.push_back(Relay::source_address(place));
+    }
   }
   if (!capped.empty()) {
     if (!shaper_) return fail("a cap can be had only in a rehearsal that makes its own cluster");
-    if (Result<> attached = shaper_->attach({capped.begin(), capped.end()}); !attached) return attached;
+    if (Result<> attached = shaper_->attach(capped); !attached) return attached;
   }
 
   Result<> ready;
@@ -85,6 +87,8 @@ Result<> Stage::rig(const Step& step, const Aim& aim) {
     if (step.action == Action::kForgetShields) {
       rigged = rigged.and_then([&] { return by_place_[place]->reconfigure(run_.cluster); });
     }
+    if (step.action == Action::kCap && step.direction == Direction::kIn)
+      rigged = rigged.and_then([&] { return rig_uplink(place); });
     for (const std::size_t other : aim.with) {
       rigged = rigged.and_then([&] { return rig_detour(place, other); }).and_then([&] {
         return rig_detour(other, place);
@@ -103,10 +107,23 @@ Result<> Stage::rig_shim(std::size_t node) {
   return by_place_.at(node)->preload(shim);
 }
 
+// The edge calls the shields from an address of its own, by which the kernel knows their replies.
+Result<> Stage::rig_uplink(std::size_t edge) {
+  return rig_shim(edge).map([&] {
+    shim::Controls& controls = by_place_[edge]->controls();
+    controls.source_address = Relay::source_address(edge);
+    for (const config::NodeConfig* shield : run_.cluster.with_role(Role::kShield)) {
+      if (controls.detours[shield->port] == 0) controls.detours[shield->port] = shield->port;
+    }
+  });
+}
+
 Result<> Stage::rig_detour(std::size_t caller, std::size_t callee) {
   const config::NodeConfig& node = run_.cluster.nodes[callee];
-  if (node.role == Role::kEdge || caller == callee) return {};
-  const std::uint16_t port = run_.software == Software::kTidewave ? node.role_port() : node.port;
+  const bool ours = run_.software == Software::kTidewave;
+  const bool neighbours = ours && node.peer_port != 0 && node.site == run_.cluster.nodes[caller].site;
+  if ((faces_viewers(node.role) && !neighbours) || caller == callee) return {};
+  const std::uint16_t port = ours && node.role != Role::kShield ? node.peer_port : node.port;
   if (!relay_ports_.contains(callee)) relay_ports_[callee] = relay_.open(callee, port);
   return rig_shim(caller).map([&] {
     shim::Controls& controls = by_place_[caller]->controls();

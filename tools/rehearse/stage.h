@@ -35,6 +35,7 @@ class Stage {
 
   Result<> rig(const Step& step, const Aim& aim);
   Result<> rig_shim(std::size_t node);
+  Result<> rig_uplink(std::size_t edge);
   Result<> rig_detour(std::size_t caller, std::size_t callee);
   Result<> check_counts_readable() const;
   void supervise();

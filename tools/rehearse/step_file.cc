@@ -94,6 +94,7 @@ void read_details(TableReader& table, Step& step) {
       break;
     case Action::kLimitCpu:
       step.share = table.real("share", {0.001, 64});
+      step.share_of_use = read_choice<bool>(table, "of", {"core", "use"});
       break;
     case Action::kSlowSyncs:
       step.amount = table.duration("by", {1ms, 1min}, 2s);
@@ -107,6 +108,8 @@ void read_details(TableReader& table, Step& step) {
     case Action::kCap:
       step.share = table.real("share", {0.01, 10}, 0);
       if (step.share == 0) step.bits_per_second = read_rate(table);
+      step.direction =
+          read_choice<bool>(table, "direction", {"out", "in"}) ? Direction::kIn : Direction::kOut;
       break;
     case Action::kDelay:
       step.amount = table.duration("by", {1ms, 1min});
