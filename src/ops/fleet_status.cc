@@ -56,6 +56,7 @@ class ProblemList {
       return std::tuple(-static_cast<int>(problem.severity), depth, -std::ssize(problem.nodes));
     });
     std::vector<FleetProblem> all;
+    all.reserve(sorted.size());
     for (auto& [problem, depth] : sorted) all.push_back(std::move(problem));
     return all;
   }

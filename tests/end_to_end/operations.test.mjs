@@ -84,9 +84,8 @@ test("a bad file leaves the old configuration in force, and a good one replaces 
 test("orders need the admin credential, and logs hold no secret", async (t) => {
   const { cluster, operator } = await runningCluster(t);
   const files = await readdir(operator.path("secrets"));
-  const secrets = await Promise.all(
-    files.map(async (name) => (await readFile(operator.path(`secrets/${name}`), "utf8")).trim()),
-  );
+  const texts = await Promise.all(files.map((name) => readFile(operator.path(`secrets/${name}`), "utf8")));
+  const secrets = texts.flatMap((text) => text.trim().split(/\s+/));
   for (const node of cluster.nodes) {
     for (const token of ["", ...secrets]) {
       const order = {
