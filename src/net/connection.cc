@@ -253,13 +253,21 @@ bool Connection::is_over_its_limit(const Footprint& footprint) const {
 
 bool Connection::is_playing(const Footprint& footprint) const {
   return protocol_ && (protocol_->favoured || protocol_->tenant.id != 0) &&
-         footprint.requests <= kPlayerRequestMemory && lagging_for_ < kLagOfStall;
+         (footprint.requests <= kPlayerRequestMemory || service_.options.trusted_proxies.contains(peer_)) &&
+         lagging_for_ < kLagOfStall;
+}
+
+bool Connection::makes_progress() const {
+  if (handshaking() || stuck_for() >= kLagOfStall) return false;
+  const Phase phase = current_phase();
+  return phase == Phase::kBody ? protocol_->uploads() : phase != Phase::kHead;
 }
 
 // A useful pace would deliver what it holds within `send_silence`. The kernel is asked only about a
 // connection that has replies in hand, or has been quiet for longer than a player is.
 void Connection::measure_pace(Duration elapsed) {
-  const std::size_t replies = footprint().replies - std::exchange(kernel_memory_, 0);
+  kernel_memory_ = 0;
+  const std::size_t replies = phase_ == Phase::kIdle ? 0 : footprint().replies;
   const bool is_suspect = replies > 0 || lagging_for_ > 0s || (waited_ >= kLagOfStall && !kernel_is_clear_);
   if (!is_suspect || output_limit_) {
     lagging_for_ = {};

@@ -46,6 +46,10 @@ class Connection final : private Protocol::Carrier {
   bool is_over_its_limit(const Footprint& footprint) const;
   // A viewer that asks no more than a player does, and takes its replies at a useful pace.
   bool is_playing(const Footprint& footprint) const;
+  // Past its handshake and head, and moving: an accepted upload, or replies.
+  bool makes_progress() const;
+  // Holds what it held when it was last advanced.
+  bool is_at_rest() const { return phase_ == Phase::kIdle && lagging_for_ == 0s; }
   // For how long it has got nowhere.
   Duration stuck_for() const { return std::max(waited_, lagging_for_); }
 

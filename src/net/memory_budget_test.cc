@@ -55,6 +55,29 @@ TEST_F(MemoryBudgetTest, UnfinishedUploadsAreShedLargestFirst) {
   EXPECT_TRUE(eventually([&] { return connection_memory().held == 0; }));
 }
 
+TEST_F(MemoryBudgetTest, ManySmallStrangersDoNotCostALargeUpload) {
+  limit_connection_memory(3 * kMiB);
+  start();
+  RawClient& packager = connect();
+  packager.send(upload(2 * kMiB).substr(0, kMiB));
+  for (int i = 0; i < 200; ++i) {
+    connect().send("GET / HTTP/1.1\r\nCookie: " + std::string(15'000, 'a'));
+    packager.send("a");
+  }
+  EXPECT_TRUE(eventually([&] { return shed() > 0; }));
+  packager.send(upload(2 * kMiB).substr(kMiB + 200));
+  EXPECT_EQ(packager.ask("a").status, 200);
+}
+
+TEST_F(MemoryBudgetTest, ASlowViewerThatKeepsPaceIsNotShed) {
+  start();
+  RawClient& viewer = connect_viewer();
+  limit_connection_memory(1);
+  viewer.send(get("/bytes/6000000"));
+  for (int i = 0; i < 50; ++i, idle_for(100ms)) ASSERT_EQ(viewer.read(120'000).size(), 120'000);
+  EXPECT_EQ(shed(), 0);
+}
+
 TEST_F(MemoryBudgetTest, APlayingViewerStaysWhenAllElseMustGo) {
   start();
   RawClient& viewer = connect_viewer();

@@ -232,25 +232,28 @@ class EpollServer final : public Server, private Connection::Owner {
     MemoryAccount::note_shed();
   }
 
-  // Closes those that have held the most for the longest. Shares of replies shift as others come and go, so
-  // all are counted afresh.
+  // Closes those that have held the most for the longest. Those that make progress are spared if the others
+  // hold enough. Shares of replies shift as connections come and go, so all are counted afresh.
   void shed() {
-    std::vector<std::pair<double, Connection*>> candidates;
+    std::vector<Connection*> candidates;
+    std::size_t held_without_progress = 0;
     for (const auto& connection : connections_) {
       const Footprint footprint = connection->footprint();
       memory_.change(std::exchange(connection->charged, footprint.total()), footprint.total());
       if (connection->is_playing(footprint)) continue;
-      candidates.emplace_back(
-          static_cast<double>(footprint.total()) * to_seconds(connection->stuck_for() + 1s),
-          connection.get());
+      candidates.push_back(connection.get());
+      if (!connection->makes_progress()) held_without_progress += footprint.total();
     }
     memory_.publish();
-    std::ranges::sort(candidates);
-    for (std::size_t excess = memory_.excess(); excess > 0 && !candidates.empty(); candidates.pop_back()) {
-      Connection& connection = *candidates.back().second;
-      excess -= std::min(excess, connection.charged);
-      condemn(connection);
-      remove(connection);
+    std::size_t excess = memory_.excess();
+    if (held_without_progress >= excess) std::erase_if(candidates, std::mem_fn(&Connection::makes_progress));
+    std::ranges::sort(candidates, {}, [](const Connection* connection) {
+      return static_cast<double>(connection->charged) * to_seconds(connection->stuck_for() + 1s);
+    });
+    for (; excess > 0 && !candidates.empty(); candidates.pop_back()) {
+      excess -= std::min(excess, candidates.back()->charged);
+      condemn(*candidates.back());
+      remove(*candidates.back());
     }
     memory_.done_shedding();
   }
@@ -347,7 +350,11 @@ class EpollServer final : public Server, private Connection::Owner {
     const Duration period = std::min<Duration>(shortest / 4, 1s);
     service_.crowded = !service_.options.use_reserve && descriptor_use() >= kCrowded;
     for (std::size_t i = connections_.size(); i-- > 0;) {
-      if (!connections_[i]->age(period) || !charge(*connections_[i])) remove(*connections_[i]);
+      Connection& connection = *connections_[i];
+      const bool was_at_rest = connection.is_at_rest();
+      const bool stays =
+          connection.age(period) && ((was_at_rest && connection.is_at_rest()) || charge(connection));
+      if (!stays) remove(connection);
     }
     memory_.publish();
     if (memory_.excess() > 0) shed();

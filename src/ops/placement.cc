@@ -46,7 +46,8 @@ void share_cores(NodeConfig& node, const config::Cluster& cluster) {
 }
 
 void confine_to_loopback_host(NodeConfig& node) {
-  if (node.host.starts_with("127.")) node.settings["listen"] = node.settings["admin_listen"] = node.host;
+  if (node.host.starts_with("127.") || node.host == "::1")
+    node.settings["listen"] = node.settings["admin_listen"] = node.host;
 }
 
 }  // namespace tidewave::ops

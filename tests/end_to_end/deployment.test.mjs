@@ -45,7 +45,7 @@ test(
     const file = operator.path("fleet/cluster.toml");
     const text = await readFile(file, "utf8");
     assert.match(text, RegExp(`"2001:db8::7"[^[]*\\bport = ${port}\\b[^[]*tls_port = ${tlsPort}`));
-    await writeFile(file, text.replaceAll('"::"', '"0.0.0.0"'));
+    await writeFile(file, text.replaceAll(/listen = "::1?"/g, 'listen = "0.0.0.0"'));
     assert.match(
       await operator.run(`tidewave check --config ${file}`, 1),
       /called at ::1 but listens on 0\.0\.0\.0/,

@@ -1,0 +1,32 @@
+# Clients' addresses, names and ports
+
+## Behind a balancer
+
+There are two lists of networks, not one list and detection. A TCP balancer passes the client's own `X-Forwarded-For` through, and one that sends no
+PROXY header passes the client's own PROXY line. So a listed balancer must send the header, and the address in it is then judged like any peer's.
+`X-Forwarded-For` is read from the right, up to the first address that is not a listed proxy.
+
+The PROXY header is peeked at until it is whole, and exactly its bytes are read. The server's look at the first bytes, and TLS, then work unchanged.
+
+## DNS
+
+Asio resolves on one thread for each loop, with no cache. One name that hung would hold up every new connection, and new connections are what a failover needs.
+
+| Option | Verdict |
+|---|---|
+| c-ares | Lookups run side by side, but a dead resolver still blocks a failover, and it does not follow all of `nsswitch.conf` |
+| Resolve at start only | A moved host needs a restart |
+| `getaddrinfo` on a thread for each name, and the last answer meanwhile | Chosen |
+
+An answer older than 2 s is used once more while it is renewed, so a moved host costs one failed attempt. A failed lookup keeps the last answer. A name
+that this process has never called still needs DNS.
+
+## A shared port
+
+`SO_REUSEPORT` lets any process of the same user join. A lock file would keep out only ourselves, and a trial bind at start misses a port that is
+taken during a drain. Linux honours the option when it is set after `listen`, so the first loop binds exclusively and then opens the port to the
+others. A program that asks to share can still join later.
+
+## Listening
+
+A hosts file now gives `listen = "::"`, dual-stack. Choosing by the hosts' spelling would miss a name that has only an AAAA record.
