@@ -35,7 +35,10 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
   if (!id || !expiry) return std::nullopt;
   std::string_view site = claims.substr(0, claims.size() - kFieldsSize - 1);
   std::string subject;
-  if (site.find('~') != std::string_view::npos) subject = from_base64url(take_until(site, '~')).value_or("");
+  if (const std::size_t end = site.rfind('~'); end != std::string_view::npos) {
+    subject = from_base64url(site.substr(0, end)).value_or("");
+    site.remove_prefix(end + 1);
+  }
   return Session{.id = *id,
                  .site = std::string(site),
                  .expires = std::chrono::sys_seconds(std::chrono::seconds(*expiry)),

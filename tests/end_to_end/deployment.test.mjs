@@ -2,14 +2,16 @@
 import assert from "node:assert/strict";
 import { randomInt } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
+import { dirname, join } from "node:path";
 import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
 import { ask } from "./support/edge.mjs";
 import { Operator } from "./support/operator.mjs";
-import { Workspace, until } from "./support/process.mjs";
+import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
 
 const hasIpv6 = (await readFile("/proc/net/if_inet6", "utf8").catch(() => "")).includes(" lo\n");
+const sanitized = Boolean(process.env.ASAN_OPTIONS);
 
 /**
  * One host, ::1, with every role.
@@ -50,6 +52,28 @@ test(
       await operator.run(`tidewave check --config ${file}`, 1),
       /called at ::1 but listens on 0\.0\.0\.0/,
     );
+  },
+);
+
+test(
+  "a node whose clock is two days behind works under mutual TLS, and status names it",
+  { skip: (!hasIpv6 && "no IPv6") || (sanitized && "a sanitizer must be loaded first") },
+  async (t) => {
+    const operator = await Operator.begin(t);
+    const { config } = await initOnIpv6(operator);
+    const controls = Buffer.alloc(1 << 18);
+    controls.writeBigInt64LE(-2n * 24n * 3600n, 8);
+    await writeFile(operator.path("controls"), controls);
+    const behind = `env LD_PRELOAD=${join(dirname(TIDEWAVE), "shim.so")} TIDEWAVE_SHIM_CONTROLS=controls`;
+    for (const name of ["origin-0", "origin-1", "origin-2", "shield-0", "edge-0"])
+      operator.start(
+        `${name === "shield-0" ? behind : ""} tidewave ${name.split("-")[0]} ${config} --name ${name}`,
+      );
+    const { problems } = await until("every node to be ready", async () => {
+      const status = await operator.status("--config fleet/cluster.toml");
+      return status.nodes.every(({ state }) => state === "ready") && status;
+    });
+    assert.deepEqual(problems.find(({ text }) => /clock is 2880 min behind/.test(text))?.nodes, ["shield-0"]);
   },
 );
 

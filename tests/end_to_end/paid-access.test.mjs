@@ -1,7 +1,7 @@
 // Access tokens signed with private keys by another implementation, the access log, and pages that send credentials.
 import assert from "node:assert/strict";
 import { generateKeyPairSync, sign } from "node:crypto";
-import { writeFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
 import { openPage } from "./support/browser.mjs";
@@ -38,6 +38,11 @@ test("a channel with public keys takes only tokens that no edge could make, and 
   const cluster = await Cluster.start(t, {
     shields: 1,
     toml: '[channels.match]\nrequire_entry = true\nentry_audience = "live"\n',
+    prepare: async ({ config }) =>
+      writeFile(
+        config,
+        (await readFile(config, "utf8")).replace("loops = 1", "loops = 1\naccess_log = true"),
+      ),
   });
   const [edge] = cluster.edges;
   const shared = (await cluster.command("entry", "match")).trim();
@@ -46,10 +51,9 @@ test("a channel with public keys takes only tokens that no edge could make, and 
     cluster,
     "cluster.toml",
     (text) =>
-      `${text.replace("loops = 1", "loops = 1\naccess_log = true")}entry_shared_keys_too = true\n` +
+      `${text}entry_shared_keys_too = true\n` +
       `entry_public_keys = """\n${pem.join("\n").replaceAll("\n", "\r\n  ")}"""\n`,
   );
-  await edge.restart();
   const channel = await RandomChannel.start(cluster);
   const url = (/** @type {string} */ entry) => `${cluster.masterUrl("match")}?entry=${entry}`;
   await channel.join(url(shared));
