@@ -33,6 +33,7 @@ struct Request {
   Bytes body;
   const Caller* caller = nullptr;  // The listed node that sent it. Null for anybody else.
   IpAddress client;                // Behind a trusted balancer or proxy, the address that it reports.
+  bool secure = false;             // It came over TLS.
   bool via_proxy = false;  // The connection is a trusted HTTP proxy's, and may carry many clients' requests.
 
   bool is_from(Role role) const { return caller != nullptr && caller->role == role; }

@@ -51,6 +51,8 @@ http::Response CellServer::answer_refresh(const http::Request& request) {
   if (!age) return cut_off_response();
   Reply reply{.update = follower_.feed().since(query->known), .age = *age};
   reply.late_fills = segments_.late();
+  overload::check_places(query->places, *request.caller);
+  reply.places = follower_.answer_places(query->places);
   return to_response(reply);
 }
 

@@ -36,6 +36,8 @@ Follower::Follower(Scheduler& scheduler, Transport& transport, metrics::Registry
 
 void Follower::reconfigure(const Fleet& fleet) {
   cluster_id_ = fleet.cluster_id;
+  const auto self = std::ranges::find(fleet.edges, name_, &Member::name);
+  places_.reconfigure(fleet, self == fleet.edges.end() ? "" : self->site);
   cell_ = Cell::of(fleet, name_);
   relay_until_.assign(cell_.candidates.size(), Instant::min());
   std::vector<const Member*> ahead;
@@ -107,6 +109,8 @@ void Follower::tick() {
   Query query{cluster_id_, name_, replica_.state().position(), replica_.state().chain()};
   query.from_relay = hears_shield;
   for (const auto& [edge, report] : reports_) query.reports.push_back(report);
+  if (auto news = places_.ask(now); news.wants_table) places_query_ = std::move(news);
+  query.places = places_query_;
   const Call call = to_call(query);
   const auto ask = [&](const std::vector<PolledParent*>& parents, bool is_shield) {
     bool sent = false;
@@ -118,7 +122,10 @@ void Follower::tick() {
   ask(neighbours.retried, false);
   const bool to_neighbour = ask(neighbours.followed, false);
   // On a full link most ticks send nothing, and the reports matter most.
-  if (ask(shields, true) || to_neighbour) reports_.clear();
+  if (ask(shields, true) || to_neighbour) {
+    reports_.clear();
+    places_query_ = {};
+  }
 }
 
 std::vector<PolledParent*> Follower::choose_shields(Instant now) {
@@ -146,6 +153,7 @@ void Follower::on_reply(PolledParent& parent, bool is_shield, const Result<Reply
   if (reply->age < kUsefulFor * (is_shield ? 1 : 2)) parent.useful_until = received + kUsefulFor;
   parent.late = reply->late_fills;
 
+  places_.hear(reply->places, received);
   const timeline::State* state = replica_.at(reply->update.position);
   if (state == nullptr) return;
   // The age was taken at some time after the query left, so counting back from then errs on the safe side.

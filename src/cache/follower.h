@@ -37,6 +37,11 @@ class Follower {
   // Sends `report` once to each parent of the next poll, in place of an earlier one from the same edge.
   void report(overload::Report report);
 
+  // The fleet's free places, which ride on the polls and their replies.
+  overload::PlacesTable& places() { return places_; }
+  const overload::PlacesTable& places() const { return places_; }
+  Bytes answer_places(const overload::PlacesQuery& query) { return places_.answer(query, scheduler_.now()); }
+
   // What this edge offers its neighbours: the feed holds everything committed longer ago than age().
   Feed& feed() { return feed_; }
   std::optional<Duration> age() const;
@@ -80,6 +85,8 @@ class Follower {
 
   std::map<std::string, overload::Report> reports_;  // By edge.
   Instant newest_began_ = Instant::min();
+  overload::PlacesTable places_;
+  overload::PlacesQuery places_query_;  // Not yet sent.
   Instant newest_shield_began_ = Instant::min();
   std::string last_heard_;
   std::string last_error_;

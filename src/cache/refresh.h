@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ports.h"
+#include "overload/places.h"
 #include "overload/report.h"
 #include "timeline/entry.h"
 
@@ -27,6 +28,7 @@ struct Query {
   Digest chain;                  // Its chain at that position.
   std::vector<overload::Report> reports;
   bool from_relay = false;  // From an edge that hears a shield itself.
+  overload::PlacesQuery places;
 };
 
 // What is committed, as far as the answering node knows.
@@ -43,6 +45,7 @@ struct Reply {
   // From a cache: the update holds everything that was committed this long before the reply was made.
   Duration age{};
   bool late_fills = false;  // From an edge: as Filler::late().
+  Bytes places;             // From overload::PlacesTable::answer().
 };
 
 Call to_call(const Query& query);

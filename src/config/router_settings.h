@@ -1,23 +1,12 @@
-// What an operator can set on a router.
+// What an operator can set on a router: those of an edge's settings that concern the viewers' ports.
 #pragma once
 
-#include <cstdint>
-
-#include "base/settings.h"
+#include "edge/settings.h"
 
 namespace tidewave::config {
 
-struct RouterSettings {
-  std::int64_t loops = 0;
-  bool access_log = false;
-
-  void describe(SettingVisitor& visit) {
-    visit.number(
-        "loops", loops, {0, 256},
-        "Event loops, each on a thread of its own. 0 is one for each core. A change needs a restart.");
-    visit.flag("access_log", access_log,
-               "Logs each viewer's request, without its query. A change needs a restart.");
-  }
+struct RouterSettings : edge::Settings {
+  void describe(SettingVisitor& visit) { describe_ports(visit); }
 };
 
 }  // namespace tidewave::config

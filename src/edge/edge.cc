@@ -38,6 +38,7 @@ class RunningEdge final : public Edge {
         site_(loop_, ports_.neighbours),
         loops_(ports_.loops.size(), {loop_.now()}) {
     site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
+    balancer_.reconfigure(*configuration_);
     for (std::size_t index = 0; index < ports_.loops.size(); ++index) add_worker(index);
   }
 
@@ -50,6 +51,8 @@ class RunningEdge final : public Edge {
     segments_.reconfigure(fleet, configuration_->settings.cache_memory.bytes);
     cell_.reconfigure(fleet);
     site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
+    balancer_.reconfigure(*configuration_);
+    balancer_.follow(follower_.places(), loop_.random(), loop_.now());
     tell_workers([configuration = configuration_](Worker& worker) { worker.reconfigure(configuration); });
   }
 
@@ -59,6 +62,8 @@ class RunningEdge final : public Edge {
   NodeStatus status() const override {
     NodeStatus status = describe(standing());
     Meters::add_figures(registry_, status.figures);
+    status.figures["redirected"] = redirected_newcomers(registry_);
+    status.figures["moved"] = moved_viewers(registry_);
     const auto viewers = sessions_.viewers_by_channel();
     for (const auto& [name, channel] : state_.channels()) {
       const auto count = viewers.find(channel_mark(name));
@@ -97,8 +102,8 @@ class RunningEdge final : public Edge {
       run_on_first_loop(
           home, [this, index, observation = std::move(observation)] { on_observation(index, observation); });
     };
-    workers_.push_back(
-        std::make_unique<Worker>(home, registry_, configuration_, Worker::Links{sessions_, fetch, observe}));
+    workers_.push_back(std::make_unique<Worker>(home, registry_, configuration_,
+                                                Worker::Links{sessions_, balancer_, fetch, observe}));
   }
 
   template <class Task>
@@ -177,7 +182,23 @@ class RunningEdge final : public Edge {
                now - reported_at_ >= kReportPeriod) {
       report(now);
     }
+    balancer_.follow(follower_.places(), loop_.random(), now);
+    balancer_.report(room(), follower_.places(), now);
     consider_leaving(now);
+  }
+
+  Room room() const {
+    constexpr std::size_t kMostJoins = 5000;
+    const std::size_t viewers = sessions_.viewers();
+    const auto capacity = static_cast<std::size_t>(configuration_->settings.max_viewers);
+    const Allowance& allowance = assessment_.allowance;
+    Room room{.free = std::min(allowance.places - std::min(allowance.places, viewers), kMostJoins),
+              .late = late_fills_};
+    if (allowance.joins_per_second) room.free = std::min<std::size_t>(room.free, *allowance.joins_per_second);
+    room.spare = room.free;
+    if (capacity != 0 && !draining_since_) room.spare = capacity - std::min(capacity, viewers);
+    if (capacity != 0) room.excess = viewers - std::min(capacity, viewers);
+    return room;
   }
 
   Signs signs(Instant now) const {
@@ -255,6 +276,7 @@ class RunningEdge final : public Edge {
   std::optional<Duration> last_publish_delay_;
 
   SessionTable sessions_;
+  Balancer balancer_;
   LinkGauge link_;
   Pressure pressure_;
   Assessment assessment_;

@@ -80,15 +80,23 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::Event& event,
             context_.sessions.admit(context_.activity(pending, event), pending.queued >= kLongQueue, now)) {
       const bool passes_soon =
           (limit == Limit::kProcessor || limit == Limit::kLink) && !context_.actions.rationing;
-      if (passes_soon && pending.queued + (now - pending.arrived) < kLongestWaitForRoom)
-        return context_.hold(pending, Wait::kAdmission);
-      return refuse(pending, *limit);
+      const bool is_patient = pending.queued + (now - pending.arrived) < kLongestWaitForRoom;
+      return turn_away(pending, *limit, passes_soon && is_patient, now);
     }
     context_.meters.admitted(context_.actions.short_ladder);
     Delivery::note_join(pending.responder);
   }
   context_.answer(pending,
                   private_reply(kPlaylistType, master_playlist(pending, event), pending.options.gzip));
+}
+
+void MasterHandler::turn_away(PendingRequest& pending, Limit limit, bool may_wait, Instant now) {
+  // A short wait is better than a second redirect.
+  if (may_wait && !pending.join->grant.hops.empty()) return context_.hold(pending, Wait::kAdmission);
+  if (auto redirect = redirector_.send_elsewhere(*pending.join, now))
+    return context_.answer(pending, *std::move(redirect));
+  if (may_wait || pending.join->turn_at) return context_.hold(pending, Wait::kAdmission);
+  refuse(pending, limit);
 }
 
 void MasterHandler::refuse(PendingRequest& pending, Limit limit) {

@@ -1,6 +1,7 @@
-// Admits newcomers: the one place where a viewer can be refused.
+// Admits newcomers: the one place where a viewer can be refused, and only if no other edge has room.
 #pragma once
 
+#include "edge/redirector.h"
 #include "edge/session.h"
 #include "edge/worker_context.h"
 
@@ -8,7 +9,8 @@ namespace tidewave::edge {
 
 class MasterHandler {
  public:
-  MasterHandler(WorkerContext& context, const SessionTokens& tokens) : context_(context), tokens_(tokens) {}
+  MasterHandler(WorkerContext& context, const SessionTokens& tokens, Redirector& redirector)
+      : context_(context), tokens_(tokens), redirector_(redirector) {}
 
   // Answers or holds the request.
   void serve(PendingRequest& pending, Instant now);
@@ -18,11 +20,14 @@ class MasterHandler {
  private:
   void greet(PendingRequest& pending);
   void admit(PendingRequest& pending, const timeline::Event& event, Instant now);
+  // `may_wait`: there will soon be room here.
+  void turn_away(PendingRequest& pending, Limit limit, bool may_wait, Instant now);
   void refuse(PendingRequest& pending, Limit limit);
   std::string master_playlist(const PendingRequest& pending, const timeline::Event& event) const;
 
   WorkerContext& context_;
   const SessionTokens& tokens_;
+  Redirector& redirector_;
 };
 
 // Whether this player goes on decoding fMP4 with its first init segment, whatever the playlist says.

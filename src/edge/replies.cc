@@ -43,6 +43,12 @@ http::Response error_reply(int status, std::string_view message, std::string_vie
   return http::text_response(status, message, fmt::format("{}{}{}", kCorsHeaders, kNoStoreHeader, headers));
 }
 
+std::optional<http::Response> reply_unless_reading(const http::Request& request) {
+  if (request.method == http::Method::kGet || request.method == http::Method::kHead) return std::nullopt;
+  if (request.method == http::Method::kOptions) return preflight_reply();
+  return error_reply(405, "an edge takes GET, HEAD and OPTIONS", "Allow: GET, HEAD, OPTIONS\r\n");
+}
+
 http::Response preflight_reply() {
   return {204, Bytes(fmt::format("{}{}Access-Control-Allow-Methods: GET, HEAD, OPTIONS\r\n"
                                  "Access-Control-Max-Age: 86400\r\nAllow: GET, HEAD, OPTIONS\r\n",

@@ -22,6 +22,8 @@ inline constexpr std::string_view kPlaylistType = "application/vnd.apple.mpegurl
 
 // `headers` are further whole lines, here and below.
 http::Response error_reply(int status, std::string_view message, std::string_view headers = {});
+// The answer to any method but GET and HEAD.
+std::optional<http::Response> reply_unless_reading(const http::Request& request);
 http::Response preflight_reply();
 // For a name that is no stored object: a gap's filler, or else 404.
 http::Response absent_reply(const timeline::Event* event, const timeline::ObjectName& name);

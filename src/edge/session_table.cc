@@ -59,7 +59,8 @@ void SessionTable::note(std::span<const SessionActivity> activities, Instant now
   for (const SessionActivity& activity : activities) {
     const auto known = viewers_.find(activity.session);
     if (known == viewers_.end()) {
-      if (activity.is_segment) viewers_[activity.session] = {leaving_time(activity, now), activity.channel};
+      if (activity.is_segment && !released_.contains(activity.session))
+        viewers_[activity.session] = {leaving_time(activity, now), activity.channel};
     } else if (activity.is_segment || known->second.admitted_here) {
       known->second.leaves = leaving_time(activity, now);
     }
@@ -75,6 +76,17 @@ void SessionTable::leave(SessionId session) {
   ++places_for_queued_;
 }
 
+bool SessionTable::counts(SessionId session) const {
+  const std::lock_guard lock(mutex_);
+  return viewers_.contains(session);
+}
+
+void SessionTable::release(SessionId session, Instant now) {
+  const std::lock_guard lock(mutex_);
+  viewers_.erase(session);
+  released_[session] = now + 4s;
+}
+
 void SessionTable::allow(const Allowance& allowance, Instant now) {
   const std::lock_guard lock(mutex_);
   const double pace = allowance.joins_per_second.value_or(0);
@@ -88,6 +100,7 @@ void SessionTable::allow(const Allowance& allowance, Instant now) {
   allowed_at_ = now;
   if (now - swept_at_ < kSweepPeriod) return;
   swept_at_ = now;
+  boost::unordered::erase_if(released_, [&](const auto& session) { return session.second <= now; });
   boost::unordered::erase_if(viewers_, [&](const auto& viewer) { return viewer.second.leaves <= now; });
 }
 

@@ -57,6 +57,9 @@ class SessionTable {
   Duration refuse(Instant now);
   void note(std::span<const SessionActivity> activities, Instant now);
   void leave(SessionId session);
+  bool counts(SessionId session) const;
+  // Stops counting a session that has been moved, although it may still fetch a segment that was listed here.
+  void release(SessionId session, Instant now);
   // Also frees the places of those who have left. Call it every tick.
   void allow(const Allowance& allowance, Instant now);
 
@@ -79,6 +82,7 @@ class SessionTable {
 
   mutable std::mutex mutex_;
   boost::unordered_flat_map<SessionId, Viewer> viewers_;
+  boost::unordered_flat_map<SessionId, Instant> released_;  // Until when.
   Allowance allowance_;
   double join_credit_ = 0;
   double places_for_queued_ = kPlacesForQueued;

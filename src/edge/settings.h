@@ -3,12 +3,14 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/fleet.h"
 #include "base/result.h"
 #include "base/settings.h"
+#include "overload/directory.h"
 
 namespace tidewave::edge {
 
@@ -28,9 +30,6 @@ struct Settings {
   Result<> check() const;
 
   void describe(SettingVisitor& pending) {
-    pending.number(
-        "loops", loops, {0, 256},
-        "Event loops, each on a thread of its own. 0 is one for each core. A change needs a restart.");
     pending.number("max_viewers", max_viewers, {0, 100'000'000},
                    "The edge's capacity. Newcomers get 85% of it, and the rest is kept for viewers who fail "
                    "over. 0 leaves the limit to the edge's measured pressure alone.");
@@ -40,6 +39,14 @@ struct Settings {
         "backup_url", backup_url,
         "Another edge or site as viewers reach it, like \"https://b.example.net\". Master playlists "
         "then list each variant there too, and content steering moves players there during a drain.");
+    describe_ports(pending);
+  }
+
+  // Those that a router has too.
+  void describe_ports(SettingVisitor& pending) {
+    pending.number(
+        "loops", loops, {0, 256},
+        "Event loops, each on a thread of its own. 0 is one for each core. A change needs a restart.");
     pending.flag("access_log", access_log,
                  "Logs each viewer's request, without its signature or query. A change needs a restart.");
     pending.text("trusted_proxies", trusted_proxies,
@@ -90,7 +97,7 @@ struct Keys {
   std::vector<std::string> access;
 };
 
-// All that an edge is configured with, apart from the fleet.
+// All that an edge or a router is configured with, apart from the fleet. A router has no site.
 struct Configuration {
   std::string name;
   std::string site;
@@ -99,6 +106,13 @@ struct Configuration {
   ChannelSettings channel_defaults;
   std::map<std::string, ChannelSettings, std::less<>> channels;
   std::uint32_t format = kNewestFormat;  // The cluster's.
+
+  // For redirects: how this node is called, how many routers share the work, and where viewers can be sent.
+  std::string host;
+  std::uint16_t port = 0;
+  std::uint16_t tls_port = 0;
+  std::size_t routers = 0;
+  std::shared_ptr<const overload::Directory> directory = std::make_shared<const overload::Directory>();
 
   const ChannelSettings& channel(std::string_view channel_name) const {
     const auto found = channels.find(channel_name);

@@ -5,7 +5,6 @@
 
 #include "edge/route.h"
 #include "edge/site_watch.h"
-#include "edge/web_origins.h"
 
 namespace tidewave::edge {
 namespace {
@@ -24,8 +23,8 @@ Worker::Worker(Scheduler& loop, metrics::Registry& registry,
                std::shared_ptr<const Configuration> configuration, Links links)
     : context_(loop, links.sessions, registry, std::move(configuration)),
       tokens_(context_.configuration->keys.session),
-      access_tokens_(context_.configuration),
-      masters_(context_, tokens_),
+      redirector_(loop, links.balancer, registry, context_.configuration),
+      masters_(context_, tokens_, redirector_),
       playlists_(context_),
       objects_(context_, std::move(links.fetch)),
       observe_(std::move(links.observe)),
@@ -42,14 +41,9 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
                          .resource = route.resource,
                          .where = {route.event, route.track, route.rewind, std::string(route.channel)},
                          .object = route.object};
-  pending.cors_headers =
-      cors_headers_for(request, context_.configuration->channel(route.channel).web_origins);
+  pending.cors_headers = redirector_.cors_headers_for(request, route);
 
-  if (request.method == http::Method::kOptions) return context_.answer(pending, preflight_reply());
-  if (request.method != http::Method::kGet && request.method != http::Method::kHead) {
-    return context_.answer(
-        pending, error_reply(405, "an edge takes GET, HEAD and OPTIONS", "Allow: GET, HEAD, OPTIONS\r\n"));
-  }
+  if (auto reply = reply_unless_reading(request)) return context_.answer(pending, *std::move(reply));
   if (const Result<> read = read_options(request, pending.options); !read) {
     return context_.answer(pending, error_reply(400, read.error().message));
   }
@@ -62,8 +56,12 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
     case Resource::kSteering: {
       const Result<> allowed = route.resource == Resource::kMaster ? check_access(request, pending)
                                                                    : check_session(route, pending);
-      return allowed ? dispatch(pending, pending.arrived)
-                     : context_.answer(pending, error_reply(403, allowed.error().message));
+      if (!allowed) return context_.answer(pending, error_reply(403, allowed.error().message));
+      if (route.resource == Resource::kPlaylist) {
+        if (auto moved = redirector_.move(request, pending.session, context_.sessions, pending.arrived))
+          return context_.answer(pending, *std::move(moved));
+      }
+      return dispatch(pending, pending.arrived);
     }
     default:
       return context_.answer(pending, fixed_reply(request, route, pending.options));
@@ -71,15 +69,12 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
 }
 
 Result<> Worker::check_access(const http::Request& request, PendingRequest& pending) const {
-  const Configuration& configuration = *context_.configuration;
   pending.keeps_its_init = keeps_its_init(request.header("User-Agent"));
-  if (!configuration.channel(pending.where.channel).require_entry) return {};
-  Result<std::string> subject =
-      access_tokens_.check(access_token_of(request), pending.where.channel, context_.loop.wall_time());
-  if (!subject) return fail("this channel needs an access token, and {}", subject.error().message);
-  pending.has_access = true;
-  pending.subject = std::move(*subject);
-  return {};
+  return redirector_.read_join(request, pending.where.channel).map([&](Join join) {
+    pending.has_access = join.grant.has_access;
+    pending.subject = join.grant.subject;
+    pending.join = std::make_shared<Join>(std::move(join));
+  });
 }
 
 Result<> Worker::check_session(const Route& route, PendingRequest& pending) const {
@@ -162,7 +157,7 @@ void Worker::apply_actions(const OverloadActions& actions) {
 
 void Worker::reconfigure(std::shared_ptr<const Configuration> configuration) {
   tokens_ = SessionTokens(configuration->keys.session);
-  access_tokens_ = AccessTokens(configuration);
+  redirector_.reconfigure(configuration);
   context_.configuration = std::move(configuration);
 }
 

@@ -8,7 +8,6 @@
 #include <functional>
 #include <memory>
 
-#include "edge/access_token.h"
 #include "edge/master_handler.h"
 #include "edge/object_handler.h"
 #include "edge/playlist_handler.h"
@@ -24,6 +23,7 @@ class Worker final : public http::Handler {
   // The worker's ways to the control part.
   struct Links {
     SessionTable& sessions;
+    Balancer& balancer;
     Fetch fetch;
     std::function<void(Observation)> observe;
   };
@@ -51,7 +51,7 @@ class Worker final : public http::Handler {
 
   WorkerContext context_;
   SessionTokens tokens_;
-  AccessTokens access_tokens_;
+  Redirector redirector_;
   MasterHandler masters_;
   PlaylistHandler playlists_;
   ObjectHandler objects_;

@@ -17,6 +17,8 @@
 
 namespace tidewave::edge {
 
+struct Join;
+
 // A viewer's request that has passed its checks. It owns all that is needed to answer it later.
 struct PendingRequest {
   http::Responder responder;
@@ -31,6 +33,7 @@ struct PendingRequest {
 
   bool has_access = false;      // A newcomer that showed an access token.
   bool keeps_its_init = false;  // A newcomer whose player cannot follow a change of init segment.
+  std::shared_ptr<Join> join;   // A newcomer's.
   Duration queued{};            // A newcomer's, before it arrived.
   std::optional<Instant> put_off_until;
   std::optional<Wait> waiting_for;

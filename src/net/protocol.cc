@@ -47,6 +47,7 @@ std::string_view Protocol::date() {
 Protocol::Exchange Protocol::begin_exchange(http::Request& request) {
   const NetworkSet& proxies = service_.options.trusted_proxies;
   request.client = carrier_->peer();
+  request.secure = service_.options.tls != nullptr;
   request.via_proxy = proxies.contains(request.client);
   if (request.via_proxy) request.client = forwarded_client(request.client, request.headers, proxies);
   ++service_.stats.requests;

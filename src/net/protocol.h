@@ -108,7 +108,7 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
 
   // Only errors are searched, which keeps the search off the common path.
   static bool asks_to_close(const http::Response& response) {
-    return response.status >= 400 && response.header("connection") == "close";
+    return (response.status >= 400 || response.status == 302) && response.header("connection") == "close";
   }
 
   bool attached() const { return carrier_ != nullptr; }

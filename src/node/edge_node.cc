@@ -1,19 +1,12 @@
 // Wires an Edge to its process: a thread and a pair of viewers' ports for each loop.
-#include <cmath>
 #include <deque>
 #include <thread>
 
 #include "base/log.h"
-#include "base/text.h"
-#include "config/secrets.h"
 #include "edge/edge.h"
-#include "edge/replies.h"
 #include "edge/route.h"
-#include "edge/session.h"
-#include "net/server.h"
-#include "net/tls.h"
 #include "net/transport.h"
-#include "node/host.h"
+#include "node/viewer_ports.h"
 #include "node/vitals.h"
 
 namespace tidewave::node {
@@ -31,56 +24,12 @@ const metrics::CounterDef kResumed{"tidewave_edge_tls_resumed_total",
                                    "TLS handshakes that resumed a session."};
 const metrics::CounterDef kFailedHandshakes{"tidewave_edge_tls_failed_total", "TLS handshakes that failed."};
 
-constexpr std::size_t kLargestBody = 1024;  // No request to an edge needs one.
 constexpr Duration kUpkeepPeriod = 500ms;
 // For replies that are under way when the process is told to stop.
 constexpr Duration kLongestFarewell = 1s;
 
-Result<edge::Configuration> read_configuration(const Setup& setup) {
-  auto session_keys = config::read_keys(setup.cluster, config::secret::kSessionKeys);
-  if (!session_keys) return fail(session_keys.error());
-  auto access_keys = config::read_keys(setup.cluster, config::secret::kEntryKeys);
-  if (!access_keys) return fail(access_keys.error());
-
-  edge::Configuration configuration{
-      .name = setup.self.name,
-      .site = setup.self.site,
-      .settings = setup.settings<edge::Settings>(),
-      .keys = {std::move(*session_keys), std::move(*access_keys)},
-      .channel_defaults = config::channel_defaults<edge::ChannelSettings>(setup.cluster),
-      .format = setup.cluster.format};
-  configuration.channels =
-      config::channel_settings<edge::ChannelSettings, decltype(configuration.channels)>(setup.cluster);
-  if (const Result<> valid = configuration.settings.check(); !valid) {
-    return fail("{}: {}", setup.cluster.file.string(), valid.error().message);
-  }
-  return configuration;
-}
-
-Result<net::TlsServerOptions> read_tls_options(const Setup& setup) {
-  const auto ticket_key = config::read_secret(setup.cluster, config::secret::kTicketKeys);
-  if (!ticket_key) return fail(ticket_key.error());
-  const auto https = setup.settings<config::HttpsSettings>();
-  return net::TlsServerOptions{
-      .files = {setup.cluster.resolve(https.certificate), setup.cluster.resolve(https.key)},
-      .ticket_secret = fmt::format("{} {}", *ticket_key, setup.self.site)};
-}
-
 bool asks_for_master(std::string_view path) {
   return edge::parse_route(path).resource == edge::Resource::kMaster;
-}
-
-void log_access(const net::Access& access) {
-  std::string_view subject = access.note;
-  const std::string_view session = take_until(subject, ' ');
-  log::info("request", {{"client", access.client.text()},
-                        {"session", session},
-                        {"sub", subject},
-                        {"method", http::to_string(access.method)},
-                        {"path", edge::without_secrets(access.target)},
-                        {"status", access.status},
-                        {"bytes", access.body_size},
-                        {"wait_us", access.wait.count()}});
 }
 
 // The viewers' ports on one loop, to which it belongs.
@@ -199,12 +148,8 @@ class EdgeService final : public Service, public Node {
   }
 
   Result<> reload(const Setup& setup) override {
-    auto configuration = read_configuration(setup);
+    auto configuration = reread_configuration(setup, tls_.get());
     if (!configuration) return fail(configuration.error());
-    if (tls_) {
-      const auto reload_tls = [this](const net::TlsServerOptions& options) { return tls_->reload(options); };
-      if (Result<> reloaded = read_tls_options(setup).and_then(reload_tls); !reloaded) return reloaded;
-    }
     edge_->reconfigure(setup.cluster.fleet(), std::move(*configuration));
     return {};
   }
@@ -224,16 +169,8 @@ class EdgeService final : public Service, public Node {
   // With TLS once that has been loaded.
   Result<> listen(const Setup& setup, std::uint16_t port) {
     if (port == 0) return {};
-    const auto settings = setup.settings<edge::Settings>();
-    net::ServerOptions options{.address = setup.listen_address(port),
-                               .share_port = listeners_.size() > 1,
-                               .tls = tls_,
-                               .limits = {.body_size = kLargestBody},
-                               .trusted_proxies = parse_networks(settings.trusted_proxies).value(),
-                               .proxy_protocol_from = parse_networks(settings.proxy_protocol_from).value(),
-                               .error_headers = std::string(edge::kCorsHeaders),
-                               .is_newcomer = asks_for_master};
-    if (settings.access_log) options.on_access = log_access;
+    net::ServerOptions options = viewer_port_options(setup, port, listeners_.size(), tls_);
+    options.is_newcomer = asks_for_master;
     for (std::size_t index = 0; index < listeners_.size(); ++index) {
       if (Result<> listening = listeners_[index].listen(edge_->worker(index), options); !listening)
         return listening;
@@ -273,9 +210,7 @@ class EdgeService final : public Service, public Node {
 Started start_edge(Host& host, const Setup& setup) {
   auto configuration = read_configuration(setup);
   if (!configuration) return fail(configuration.error());
-  const std::int64_t asked = configuration->settings.loops;
-  const auto loops = static_cast<std::size_t>(asked != 0 ? asked : std::ceil(Allotment::read().cores));
-  auto service = std::make_unique<EdgeService>(host, loops);
+  auto service = std::make_unique<EdgeService>(host, loop_count(configuration->settings));
   if (const Result<> started = service->start(setup, std::move(*configuration)); !started)
     return fail(started.error());
   return service;

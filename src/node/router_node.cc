@@ -1,10 +1,81 @@
-// Wires a Router to its process.
-#include "node/host.h"
+// Wires a Router to its process: a thread and a pair of viewers' ports for each loop.
+#include <deque>
+#include <thread>
+
+#include "node/viewer_ports.h"
+#include "router/router.h"
 
 namespace tidewave::node {
+namespace {
 
-Started start_router(Host& /*host*/, const Setup& /*setup*/) {
-  return fail("this build cannot run a router yet");
+// A browser would keep its connection for minutes, and never use it again.
+constexpr Duration kIdleTime = 3s;
+
+class RouterService final : public Service {
+ public:
+  RouterService(Host& host, std::size_t loops) : other_loops_(loops - 1), loops_{&host.loop()} {
+    for (net::Loop& loop : other_loops_) loops_.push_back(&loop);
+  }
+
+  ~RouterService() override {
+    for (net::Loop& loop : other_loops_) loop.stop();
+    threads_.clear();
+  }
+
+  Result<> start(Host& host, const Setup& setup, edge::Configuration configuration) {
+    router_ = std::make_unique<router::Router>(std::vector<Scheduler*>(loops_.begin(), loops_.end()),
+                                               host.transport(), setup.cluster.fleet(),
+                                               std::move(configuration), host.metrics());
+    if (Result<> listening = listen(setup, setup.self.port); !listening) return listening;
+    if (setup.self.tls_port != 0) {
+      auto tls = read_tls_options(setup).and_then(net::TlsServer::load);
+      if (!tls) return fail(tls.error());
+      tls_ = std::move(*tls);
+      if (Result<> listening = listen(setup, setup.self.tls_port); !listening) return listening;
+    }
+    for (net::Loop& loop : other_loops_) threads_.emplace_back([&loop] { loop.run(); });
+    return {};
+  }
+
+  Node& node() override { return *router_; }
+  void collect_metrics() override { router_->collect_metrics(); }
+
+  Result<> reload(const Setup& setup) override {
+    return reread_configuration(setup, tls_.get()).map([&](edge::Configuration configuration) {
+      router_->reconfigure(setup.cluster.fleet(), std::move(configuration));
+    });
+  }
+
+ private:
+  // With TLS once that has been loaded.
+  Result<> listen(const Setup& setup, std::uint16_t port) {
+    net::ServerOptions options = viewer_port_options(setup, port, loops_.size(), tls_);
+    options.limits.idle_time = kIdleTime;
+    for (std::size_t index = 0; index < loops_.size(); ++index) {
+      auto server = net::Server::listen(*loops_[index], router_->worker(index), options);
+      if (!server) return fail(server.error());
+      servers_.push_back(std::move(*server));
+    }
+    return {};
+  }
+
+  std::deque<net::Loop> other_loops_;
+  std::vector<net::Loop*> loops_;
+  std::shared_ptr<net::TlsServer> tls_;
+  std::unique_ptr<router::Router> router_;
+  std::vector<std::unique_ptr<net::Server>> servers_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+Started start_router(Host& host, const Setup& setup) {
+  auto configuration = read_configuration(setup);
+  if (!configuration) return fail(configuration.error());
+  auto service = std::make_unique<RouterService>(host, loop_count(configuration->settings));
+  if (const Result<> started = service->start(host, setup, std::move(*configuration)); !started)
+    return fail(started.error());
+  return service;
 }
 
 }  // namespace tidewave::node

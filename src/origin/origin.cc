@@ -45,6 +45,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
     }
     fleet_ = std::move(fleet);
     sites_ = SiteDirectory(fleet_);
+    places_.reconfigure(fleet_);
     settings_ = std::move(settings);
     gateway_.reconfigure(settings_.ingest);
     return {};
@@ -182,13 +183,15 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
       return http::text_response(503, joined.error().message);
     overload::check_reports(query->reports, *request.caller, sites_);
     ceilings_->hear(query->reports);
-    return cache::to_response(
-        {.update = feed_.since(query->known), .accepted = replica_->accepted_position()});
+    return cache::to_response({.update = feed_.since(query->known),
+                               .accepted = replica_->accepted_position(),
+                               .places = places_.answer(query->places, ports_.scheduler.now())});
   }
 
   Ports ports_;
   Fleet fleet_;
   SiteDirectory sites_{fleet_};
+  overload::PlacesTable places_{fleet_};
   std::size_t index_;
   Settings settings_;
   std::optional<Result<>> opened_;

@@ -15,4 +15,8 @@ void check_reports(std::vector<Report>& reports, const Caller& caller, const Sit
   for (Report& report : reports) report.site_edges = sites.edges_in(report.site);
 }
 
+void check_places(PlacesQuery& query, const Caller& caller) {
+  std::erase_if(query.heard, [&](const SitePlaces& places) { return !caller.speaks_for(places.site); });
+}
+
 }  // namespace tidewave::overload

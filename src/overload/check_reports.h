@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/site_directory.h"
+#include "overload/places.h"
 #include "overload/report.h"
 
 namespace tidewave::overload {
@@ -11,5 +12,8 @@ namespace tidewave::overload {
 // Drops the reports that `caller` may not make, or that are too large to pass on. Takes each site's size from
 // the directory.
 void check_reports(std::vector<Report>& reports, const Caller& caller, const SiteDirectory& sites);
+
+// Drops the figures of the sites that `caller` does not speak for.
+void check_places(PlacesQuery& query, const Caller& caller);
 
 }  // namespace tidewave::overload

@@ -115,7 +115,10 @@ void Dispatcher::update(const Places& places, std::uint64_t random, Instant now)
   std::minstd_rand dice(random);
   const auto roll = [&] { return std::uniform_real_distribution<>()(dice); };
   const std::lock_guard lock(mutex_);
-  for (Site* site : std::exchange(live_sites_, {})) site->free = 0;
+  for (Site* site : std::exchange(live_sites_, {})) {
+    site->free = 0;
+    site->alive.clear();
+  }
   for_viewers_ = {.cursor = for_viewers_.cursor};
   totals_ = {};
 
@@ -138,7 +141,6 @@ void Dispatcher::update(const Places& places, std::uint64_t random, Instant now)
 }
 
 void Dispatcher::update_site(Site& site, const SitePlaces& places) {
-  site.alive.clear();
   site.for_newcomers = {.cursor = site.for_newcomers.cursor};
   std::size_t late = 0;
   for (const EdgePlaces& edge : places.edges) {

@@ -24,8 +24,9 @@ struct Table {
 // Keeps `size` of the edges that have room, beginning with the nth, so that all get their turn.
 void cut_to_sample(std::vector<EdgePlaces>& edges, std::size_t size, std::size_t nth) {
   if (edges.size() <= size) return;
-  std::ranges::rotate(edges, edges.begin() + static_cast<std::ptrdiff_t>(nth * size % edges.size()));
-  std::ranges::stable_partition(edges, &EdgePlaces::free);
+  std::rotate(edges.begin(), edges.begin() + static_cast<std::ptrdiff_t>(nth * size % edges.size()),
+              edges.end());
+  std::stable_partition(edges.begin(), edges.end(), [](const EdgePlaces& edge) { return edge.free > 0; });
   edges.resize(size);
   std::ranges::sort(edges, {}, &EdgePlaces::id);
 }

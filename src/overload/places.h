@@ -51,6 +51,9 @@ struct PlacesQuery {
 // Belongs to one loop. Does no I/O and reads no clock.
 class PlacesTable {
  public:
+  PlacesTable() = default;
+  explicit PlacesTable(const Fleet& fleet) { reconfigure(fleet); }
+
   // `site` is that of an edge, and empty for every other role.
   void reconfigure(const Fleet& fleet, std::string site = {});
 

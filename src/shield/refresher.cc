@@ -37,6 +37,7 @@ Refresher::Refresher(Scheduler& scheduler, Transport& transport, metrics::Regist
 
 void Refresher::reconfigure(const Fleet& fleet) {
   cluster_id_ = fleet.cluster_id;
+  places_.reconfigure(fleet);
   origins_.resize(fleet.origins.size());
   for (std::size_t i = 0; i < origins_.size(); ++i) {
     if (origins_[i].line && origins_[i].line->parent() == fleet.origins[i]) continue;
@@ -89,6 +90,7 @@ void Refresher::start_round() {
 
   cache::Query query{cluster_id_, name_, state().position(), state().chain()};
   for (auto& [edge, report] : std::exchange(reports_, {})) query.reports.push_back(std::move(report));
+  query.places = places_.ask(last_start_);
   const Call call = cache::to_call(query);
   for (std::size_t i = 0; i < origins_.size(); ++i) {
     origins_[i].line->ask(call, std::bind_front(&Refresher::on_reply, this, i, round));
@@ -101,6 +103,7 @@ void Refresher::on_reply(std::size_t index, std::uint64_t round, const Result<ca
   const Member& member = origin.line->parent();
   const Result<> absorbed = reply ? replica_.absorb(reply->update, member.address) : fail(reply.error());
   if (absorbed) {
+    places_.hear(reply->places, scheduler_.now());
     if (!std::exchange(origin.error, {}).empty())
       log::info("an origin answers again", {{"origin", member.name}});
     origin.answered_round = std::max(origin.answered_round, sent);

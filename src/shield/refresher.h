@@ -31,6 +31,7 @@ class Refresher {
 
   void reconfigure(const Fleet& fleet);
 
+  overload::PlacesTable& places() { return places_; }
   cache::Feed& feed() { return feed_; }
   const timeline::State& state() const { return feed_.state(); }
   // How long ago the newest complete round began. None before the first.
@@ -85,6 +86,7 @@ class Refresher {
   std::optional<Instant> began_;
   std::optional<Error> lost_history_;
   std::map<std::string, overload::Report> reports_;  // By edge.
+  overload::PlacesTable places_;
   Handle timer_;
 };
 

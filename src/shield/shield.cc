@@ -78,7 +78,10 @@ http::Response Shield::answer_refresh(const http::Request& request) {
   const std::optional<Duration> age = refresher_.age();
   if (!age) return cache::cut_off_response();
   refreshes_.Increment();
-  return cache::to_response({.update = refresher_.feed().since(query->known), .age = *age});
+  overload::check_places(query->places, *request.caller);
+  return cache::to_response({.update = refresher_.feed().since(query->known),
+                             .age = *age,
+                             .places = refresher_.places().answer(query->places, scheduler_.now())});
 }
 
 void Shield::on_advanced(const std::vector<Bytes>& entries) {

@@ -116,13 +116,15 @@ describe("sessions", { concurrency: true }, () => {
     await until("the port to open", () => listed(playlist));
   });
 
-  test("a full edge refuses newcomers, and takes its neighbour's viewers", async (t) => {
+  test("a full edge refuses newcomers who will not go elsewhere, and takes its neighbour's viewers", async (t) => {
     const cluster = await Cluster.start(t, { shields: 1, edges: 2, init: ["--edge-max-viewers", "20"] });
     const [full, neighbour] = cluster.edges;
     const { segment, bytes } = await (
       await RandomChannel.start(cluster)
     ).join(cluster.masterUrl("match", neighbour));
-    const replies = await Promise.all(Array.from({ length: 40 }, () => ask(cluster.masterUrl("match"))));
+    const replies = await Promise.all(
+      Array.from({ length: 40 }, () => ask(`${cluster.masterUrl("match")}?stay`)),
+    );
     const refusals = replies.filter(
       (reply) => reply.status === 503 && Number(reply.headers["retry-after"]) > 0,
     );

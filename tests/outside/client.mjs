@@ -58,7 +58,8 @@ export class Client {
   /** @param {Node} edge @param {Get["what"]} what @param {Variant} target @param {number} [awaited] */
   async #get(edge, what, { path, rendition }, awaited) {
     const { stage, who, session, channel, patience } = this;
-    const query = awaited === undefined ? "" : `?_HLS_msn=${awaited}`;
+    // Each edge is judged by its own answers, so it is asked not to redirect.
+    const query = awaited === undefined ? "?stay" : `?stay&_HLS_msn=${awaited}`;
     const reply = await request(edge.url + path + query, { agent: this.#agent, patience });
     const { t, end, status, headers } = reply;
     const sha = sha256(reply.body);

@@ -1,0 +1,90 @@
+#include "edge/balancer.h"
+
+#include <cmath>
+
+namespace tidewave::edge {
+namespace {
+
+constexpr Duration kRecently = 1s;
+// Longer than any player takes between reloads.
+constexpr Duration kMoveRemembered = 60s;
+
+std::uint32_t narrow(double count) {
+  return static_cast<std::uint32_t>(std::clamp(std::ceil(count), 0.0, 1e8));
+}
+
+}  // namespace
+
+void Balancer::reconfigure(const Configuration& configuration) {
+  id_ = overload::edge_id(configuration.name);
+  dispatcher_.reconfigure(configuration.directory,
+                          {configuration.name, configuration.site, configuration.routers});
+  followed_ = Instant::min();
+}
+
+void Balancer::follow(const overload::PlacesTable& places, std::uint64_t random, Instant now) {
+  if (std::exchange(followed_, places.heard_at()) != places.heard_at())
+    dispatcher_.update(places.live(), random, now);
+}
+
+void Balancer::report(const Room& room, overload::PlacesTable& places, Instant now) {
+  // An edge that reports room and then has none for those who come counts for less.
+  broken_promises_ *= std::exp(-to_seconds(now - std::exchange(reported_at_, now)) / to_seconds(kRecently));
+  broken_promises_ = std::min<double>(broken_promises_ + sent_here_in_vain_.exchange(0), room.free);
+  if (turned_away_.exchange(0) > 0) turned_away_at_ = now;
+  places.report({.id = id_,
+                 .free = narrow(static_cast<double>(room.free) - broken_promises_),
+                 .spare = narrow(static_cast<double>(room.spare)),
+                 .redirecting = now < turned_away_at_ + kRecently,
+                 .late = room.late},
+                now);
+
+  const std::lock_guard lock(mutex_);
+  excess_ = room.excess;
+  if (now - swept_at_ >= kMoveRemembered / 4) {
+    swept_at_ = now;
+    boost::unordered::erase_if(
+        moves_, [&](const auto& move) { return now - move.second.asked_at > kMoveRemembered; });
+  }
+  is_moving_ = excess_ > 0 || !moves_.empty();
+}
+
+void Balancer::note_turned_away(bool was_sent_here) {
+  ++turned_away_;
+  if (was_sent_here) ++sent_here_in_vain_;
+}
+
+std::optional<overload::Destination> Balancer::moved_to(SessionId session,
+                                                        const overload::Constraints& constraints,
+                                                        Instant now) {
+  const std::lock_guard lock(mutex_);
+  const auto known = moves_.find(session);
+  if (known == moves_.end()) return std::nullopt;
+  auto destination = dispatcher_.find(known->second.to, constraints);
+  // The viewers of an edge that has died would be too many here as well.
+  if (!destination) destination = dispatcher_.place_viewer(constraints, now);
+  if (destination) {
+    known->second = {destination->id, now};
+  } else {
+    moves_.erase(known);
+  }
+  return destination;
+}
+
+std::optional<overload::Destination> Balancer::move(SessionId session,
+                                                    const overload::Constraints& constraints, Instant now) {
+  const std::lock_guard lock(mutex_);
+  auto destination = excess_ > 0 ? dispatcher_.place_viewer(constraints, now) : std::nullopt;
+  if (destination) {
+    --excess_;
+    moves_[session] = {destination->id, now};
+  }
+  return destination;
+}
+
+void Balancer::forget(SessionId session) {
+  const std::lock_guard lock(mutex_);
+  moves_.erase(session);
+}
+
+}  // namespace tidewave::edge

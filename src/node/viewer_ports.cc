@@ -1,0 +1,93 @@
+#include "node/viewer_ports.h"
+
+#include <cmath>
+
+#include "base/log.h"
+#include "base/text.h"
+#include "config/secrets.h"
+#include "edge/replies.h"
+#include "edge/session.h"
+#include "node/vitals.h"
+
+namespace tidewave::node {
+namespace {
+
+constexpr std::size_t kLargestBody = 1024;  // No request of a viewer needs one.
+
+void log_access(const net::Access& access) {
+  std::string_view subject = access.note;
+  const std::string_view session = take_until(subject, ' ');
+  log::info("request", {{"client", access.client.text()},
+                        {"session", session},
+                        {"sub", subject},
+                        {"method", http::to_string(access.method)},
+                        {"path", edge::without_secrets(access.target)},
+                        {"status", access.status},
+                        {"bytes", access.body_size},
+                        {"wait_us", access.wait.count()}});
+}
+
+}  // namespace
+
+Result<edge::Configuration> read_configuration(const Setup& setup) {
+  auto session_keys = config::read_keys(setup.cluster, config::secret::kSessionKeys);
+  if (!session_keys) return fail(session_keys.error());
+  auto access_keys = config::read_keys(setup.cluster, config::secret::kEntryKeys);
+  if (!access_keys) return fail(access_keys.error());
+
+  edge::Configuration configuration{
+      .name = setup.self.name,
+      .site = setup.self.site,
+      .settings = setup.settings<edge::Settings>(),
+      .keys = {std::move(*session_keys), std::move(*access_keys)},
+      .channel_defaults = config::channel_defaults<edge::ChannelSettings>(setup.cluster),
+      .format = setup.cluster.format,
+      .host = setup.self.host,
+      .port = setup.self.port,
+      .tls_port = setup.self.tls_port,
+      .routers = setup.cluster.with_role(config::Role::kRouter).size(),
+      .directory = std::make_shared<const overload::Directory>(setup.cluster.directory())};
+  configuration.channels =
+      config::channel_settings<edge::ChannelSettings, decltype(configuration.channels)>(setup.cluster);
+  if (const Result<> valid = configuration.settings.check(); !valid) {
+    return fail("{}: {}", setup.cluster.file.string(), valid.error().message);
+  }
+  return configuration;
+}
+
+Result<net::TlsServerOptions> read_tls_options(const Setup& setup) {
+  const auto ticket_key = config::read_secret(setup.cluster, config::secret::kTicketKeys);
+  if (!ticket_key) return fail(ticket_key.error());
+  const auto https = setup.settings<config::HttpsSettings>();
+  return net::TlsServerOptions{
+      .files = {setup.cluster.resolve(https.certificate), setup.cluster.resolve(https.key)},
+      .ticket_secret = fmt::format("{} {}", *ticket_key, setup.self.site)};
+}
+
+Result<edge::Configuration> reread_configuration(const Setup& setup, net::TlsServer* tls) {
+  auto configuration = read_configuration(setup);
+  if (!configuration || tls == nullptr) return configuration;
+  const auto reload = [&](const net::TlsServerOptions& options) { return tls->reload(options); };
+  if (Result<> reloaded = read_tls_options(setup).and_then(reload); !reloaded) return fail(reloaded.error());
+  return configuration;
+}
+
+std::size_t loop_count(const edge::Settings& settings) {
+  return static_cast<std::size_t>(settings.loops != 0 ? settings.loops : std::ceil(Allotment::read().cores));
+}
+
+net::ServerOptions viewer_port_options(const Setup& setup, std::uint16_t port, std::size_t loops,
+                                       std::shared_ptr<const net::TlsServer> tls) {
+  const auto settings = setup.settings<edge::Settings>();
+  net::ServerOptions options{.address = setup.listen_address(port),
+                             .share_port = loops > 1,
+                             .tls = std::move(tls),
+                             .limits = {.body_size = kLargestBody},
+                             .trusted_proxies = parse_networks(settings.trusted_proxies).value(),
+                             .proxy_protocol_from = parse_networks(settings.proxy_protocol_from).value(),
+                             .error_headers = std::string(edge::kCorsHeaders)};
+  if (settings.access_log) options.on_access = log_access;
+  return options;
+}
+
+}  // namespace tidewave::node

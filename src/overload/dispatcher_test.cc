@@ -1,0 +1,185 @@
+#include "overload/dispatcher.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+namespace tidewave::overload {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+using Counts = std::map<std::string, int>;
+
+// Sites a, b and c, with edges a0, a1, a2, b0 and so on.
+class Dispatching : public testing::Test {
+ protected:
+  Dispatching() {
+    for (const std::string site : {"a", "b", "c"}) {
+      for (int i = 0; i < 3; ++i)
+        directory_[site].edges.push_back({fmt::format("{}{}", site, i), "https://e"});
+    }
+  }
+
+  void start(const Dispatcher::Self& self) {
+    dispatcher_.reconfigure(std::make_shared<const Directory>(directory_), self);
+  }
+
+  // Edges that are not named are dead.
+  void tell(const Counts& free, std::uint32_t redirecting = 0, std::string_view late_site = {}) {
+    std::map<std::string, SitePlaces> sites;
+    for (const auto& [edge, count] : free) {
+      SitePlaces& site = sites[edge.substr(0, 1)];
+      site.site = edge.substr(0, 1);
+      const auto places = static_cast<std::uint32_t>(count);
+      site.edges.push_back({edge_id(edge), places, places + 10, false, site.site == late_site});
+      site.free += places;
+      site.redirecting = redirecting;
+    }
+    Places places;
+    for (auto& [name, site] : sites) {
+      std::ranges::sort(site.edges, {}, &EdgePlaces::id);
+      places.push_back(site);
+    }
+    dispatcher_.update(places, 12345, now_);
+  }
+
+  static std::string name_of(const Choice& choice) {
+    if (!choice.destination) return choice.wait > 0s ? "wait" : "refused";
+    const Destination& to = *choice.destination;
+    return to.edge != nullptr ? to.edge->name : to.site->settings.url;
+  }
+
+  Counts send(int newcomers, const Newcomer& newcomer = {}) {
+    Counts sent;
+    for (int i = 0; i < newcomers; ++i) ++sent[name_of(dispatcher_.place_newcomer(newcomer, now_))];
+    return sent;
+  }
+
+  static Newcomer from(std::string_view address) {
+    return {.address = IpAddress::parse(address).value_or(IpAddress{})};
+  }
+
+  Directory directory_;
+  Dispatcher dispatcher_;
+  Instant now_{100s};
+};
+
+TEST_F(Dispatching, DealsNewcomersInProportionToFreePlacesAndNoneToTheFullOrDead) {
+  start({"router"});
+  tell({{"a0", 100}, {"a1", 300}, {"a2", 0}, {"b0", 600}});
+  Counts sent = send(900);
+  EXPECT_EQ(sent.size(), 3);
+  EXPECT_NEAR(sent["a0"], 90, 3);
+  EXPECT_NEAR(sent["a1"], 270, 3);
+  EXPECT_NEAR(sent["b0"], 540, 3);
+}
+
+TEST_F(Dispatching, ACrowdGetsTheFreePlacesAndAsManyTurnsAndTheRestAreRefused) {
+  start({"router"});
+  tell({{"a0", 100}});
+  Counts sent = send(10'000);
+  EXPECT_EQ(sent["a0"], 100);
+  EXPECT_NEAR(sent["wait"], 100, 1);
+  EXPECT_THAT(send(1, {.has_waited = true}), ElementsAre(Pair("a0", 1)));
+  tell({{"a0", 0}});
+  EXPECT_THAT(send(1, {.has_waited = true}), ElementsAre(Pair("refused", 1)));
+}
+
+TEST_F(Dispatching, AClientThatAsksOverAndOverCostsOthersNoRefusal) {
+  start({"router"});
+  for (int round = 0; round < 5000; ++round) {
+    if (round % 10 == 0) tell({{"a0", 100}});
+    if (round % 50 == 0) {
+      ASSERT_NE(name_of(dispatcher_.place_newcomer({}, now_)), "refused") << round;
+    }
+    now_ += dispatcher_.place_newcomer({}, now_).wait;
+  }
+}
+
+TEST_F(Dispatching, FullEdgesShareThePlacesThatAreLeft) {
+  start({"a0", "a"});
+  tell({{"a0", 0}, {"a1", 100}}, 4);
+  EXPECT_EQ(send(1000)["a1"], 25);
+}
+
+TEST_F(Dispatching, AnEdgeFillsItsOwnSiteFirstAndNeverChoosesItselfOrOneThatWasPassed) {
+  start({"a0", "a"});
+  tell({{"a0", 50}, {"a1", 50}, {"a2", 50}, {"b0", 500}});
+  const EdgeId passed[] = {edge_id("a2")};
+  EXPECT_THAT(send(40, {.constraints = {passed}}), ElementsAre(Pair("a1", 40)));
+  tell({{"a0", 50}, {"a1", 0}, {"a2", 0}, {"b0", 500}});
+  EXPECT_THAT(send(40), ElementsAre(Pair("b0", 40)));
+}
+
+TEST_F(Dispatching, ARouterGoesByTheNarrowestNetworkAndThenByTheOverflowList) {
+  directory_["a"].settings = {.networks = {"10.0.0.0/8", "2001:db8::/32"}, .overflow = {{"c"}}};
+  directory_["b"].settings = {.networks = {"10.1.0.0/16"}, .overflow = std::vector<std::string>()};
+  start({"router"});
+  tell({{"a0", 50}, {"b0", 50}, {"c0", 50}});
+  EXPECT_THAT(send(9, from("10.2.3.4")), ElementsAre(Pair("a0", 9)));
+  EXPECT_THAT(send(9, from("2001:db8::1")), ElementsAre(Pair("a0", 9)));
+  EXPECT_THAT(send(9, from("10.1.3.4")), ElementsAre(Pair("b0", 9)));
+  EXPECT_EQ(send(9, from("192.0.2.1")).size(), 3);
+  tell({{"b0", 50}, {"c0", 50}});
+  EXPECT_THAT(send(9, from("10.2.3.4")), ElementsAre(Pair("c0", 9)));
+  tell({{"a0", 50}, {"b0", 0}, {"c0", 50}});
+  EXPECT_THAT(send(9, from("10.1.3.4")), ElementsAre(Pair("refused", 9)));
+}
+
+TEST_F(Dispatching, ASideChannelKeepsToItsSitesWhileTheyHaveRoom) {
+  start({"router"});
+  Counts free{{"a0", 500}, {"b0", 500}, {"c0", 500}};
+  tell(free);
+  std::set<std::string> used;
+  for (int side = 0; side < 20; ++side) {
+    const Counts sent = send(10, {.channel = fmt::format("side-{}", side), .max_sites = 1});
+    ASSERT_EQ(sent.size(), 1);
+    used.insert(sent.begin()->first);
+  }
+  EXPECT_EQ(used.size(), 3);
+
+  const std::string first = send(1, {.channel = "side", .max_sites = 1}).begin()->first;
+  free[first] = 0;
+  tell(free);
+  const Counts sent = send(10, {.channel = "side", .max_sites = 1});
+  ASSERT_EQ(sent.size(), 1);
+  EXPECT_GT(free[sent.begin()->first], 0);
+}
+
+TEST_F(Dispatching, ASiteWithLateFillsIsTheLastResort) {
+  start({"router"});
+  tell({{"a0", 500}, {"b0", 50}}, 0, "a");
+  EXPECT_THAT(send(20), ElementsAre(Pair("b0", 20)));
+  tell({{"a0", 500}, {"b0", 0}}, 0, "a");
+  EXPECT_THAT(send(20), ElementsAre(Pair("a0", 20)));
+}
+
+TEST_F(Dispatching, EdgesWithoutNamesAreReachedOnlyThroughAnotherSitesName) {
+  for (auto& [name, site] : directory_) {
+    for (EdgeListing& edge : site.edges) edge.url.clear();
+    if (name != "c") site.settings.url = "https://" + name;
+  }
+  start({"a0", "a"});
+  tell({{"a1", 500}, {"b0", 50}, {"c0", 500}});
+  EXPECT_THAT(send(20), ElementsAre(Pair("https://b", 20)));
+  EXPECT_EQ(dispatcher_.room_in_site(), 0);
+  EXPECT_FALSE(dispatcher_.place_viewer({}, now_));
+}
+
+TEST_F(Dispatching, PlayingViewersStayInTheirSiteAndSchemeAndMayUseTheReserve) {
+  start({"a0", "a"});
+  tell({{"a0", 0}, {"a1", 0}, {"b0", 500}});
+  EXPECT_EQ(dispatcher_.room_in_site(), 10);
+  EXPECT_FALSE(dispatcher_.place_viewer({.secure = false}, now_));
+  Counts sent;
+  for (int i = 0; i < 15; ++i) ++sent[name_of({dispatcher_.place_viewer({.secure = true}, now_)})];
+  EXPECT_THAT(sent, ElementsAre(Pair("a1", 10), Pair("refused", 5)));
+  EXPECT_TRUE(dispatcher_.find(edge_id("a1"), {}));
+  tell({{"b0", 500}});
+  EXPECT_FALSE(dispatcher_.find(edge_id("a1"), {}));
+}
+
+}  // namespace
+}  // namespace tidewave::overload

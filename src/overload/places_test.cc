@@ -1,0 +1,96 @@
+#include "overload/places.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace tidewave::overload {
+namespace {
+
+// An origin, two shields, a router, and edges that each poll one of the shields.
+class Tables : public testing::Test {
+ protected:
+  void build(std::size_t sites, std::size_t edges_a_site) {
+    for (std::size_t i = 0; i < sites * edges_a_site; ++i)
+      fleet_.edges.push_back(
+          {.name = fmt::format("edge-{}", i), .site = fmt::format("site-{}", i / edges_a_site)});
+    for (PlacesTable* table : {&origin_, &shields_[0], &shields_[1], &router_}) table->reconfigure(fleet_);
+    edges_.resize(fleet_.edges.size());
+    for (std::size_t i = 0; i < edges_.size(); ++i) edges_[i].reconfigure(fleet_, fleet_.edges[i].site);
+    free_.assign(edges_.size(), 10);
+  }
+
+  void poll(PlacesTable& asker, PlacesTable& parent) const {
+    asker.hear(parent.answer(asker.ask(now_), now_), now_);
+  }
+
+  void run(Duration span, bool router_is_cut_off = false) {
+    for (const Instant end = now_ + span; now_ < end; now_ += 50ms) {
+      if (!router_is_cut_off) poll(router_, shields_[0]);
+      for (PlacesTable& shield : shields_) poll(shield, origin_);
+      for (std::size_t i = 0; i < edges_.size(); ++i) {
+        if (!free_[i]) continue;
+        edges_[i].report({edge_id(fleet_.edges[i].name), free_[i].value_or(0)}, now_);
+        poll(edges_[i], shields_[i % 2]);
+      }
+    }
+  }
+
+  static std::uint64_t free_in(const PlacesTable& table) {
+    std::uint64_t sum = 0;
+    for (const SitePlaces& site : table.live()) sum += site.free;
+    return sum;
+  }
+
+  Fleet fleet_;
+  PlacesTable origin_;
+  std::array<PlacesTable, 2> shields_;
+  PlacesTable router_;
+  std::vector<PlacesTable> edges_;
+  std::vector<std::optional<std::uint32_t>> free_;  // None: it is dead.
+  Instant now_{100s};
+};
+
+TEST_F(Tables, NewsReachesEverybodyWithinHalfASecondAndADeadEdgeDropsOut) {
+  build(2, 3);
+  run(500ms);
+  EXPECT_EQ(free_in(router_), 60);
+  free_[1] = 3;
+  run(500ms);
+  EXPECT_EQ(free_in(router_), 53);
+  EXPECT_EQ(free_in(edges_[4]), 53);
+  free_[1].reset();
+  run(1300ms);
+  EXPECT_EQ(free_in(router_), 50);
+  EXPECT_EQ(edges_[0].live().front().edges.size(), 2);
+}
+
+TEST_F(Tables, ANodeThatIsCutOffKeepsWhatItKnew) {
+  build(2, 3);
+  run(1s);
+  run(30s, true);
+  EXPECT_EQ(free_in(router_), 60);
+}
+
+TEST_F(Tables, AnEdgeHearsOfItsOwnSiteInFullAndOfTheOthersInSums) {
+  build(20, 30);
+  run(600ms);
+  EXPECT_EQ(free_in(edges_[0]), 6000);
+  EXPECT_EQ(edges_[0].live().front().edges.size(), 30);
+  EXPECT_LT(shields_[0].answer({.wants_table = true, .site = "site-0"}, now_).size(), 4000);
+}
+
+TEST_F(Tables, AReporterCannotMakeTheTableGrow) {
+  build(1, 3);
+  PlacesQuery query{{{"site-0"}, {"unknown", {{1, 5}}}}, true, "unknown"};
+  for (EdgeId id = 0; id < 1000; ++id) query.heard[0].edges.push_back({id, 1});
+  EXPECT_EQ(origin_.answer(query, now_).size(), 0);
+  poll(router_, origin_);
+  EXPECT_EQ(free_in(router_), 6);
+}
+
+}  // namespace
+}  // namespace tidewave::overload

@@ -1,0 +1,58 @@
+#include "router/router.h"
+
+namespace tidewave::router {
+namespace {
+
+const metrics::GaugeDef kFreePlaces{"tidewave_router_free_places",
+                                    "Newcomers that the edges would admit now, as far as this router knows."};
+
+constexpr Duration kCutOffAfter = 3s;
+
+}  // namespace
+
+Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, const Fleet& fleet,
+               edge::Configuration configuration, metrics::Registry& registry)
+    : loop_(*loops.front()),
+      registry_(registry),
+      follower_(loop_, shields, registry, fleet, configuration.name,
+                [this](const cache::Refresh&) { follow_places(); }) {
+  balancer_.reconfigure(configuration);
+  const auto shared = std::make_shared<const edge::Configuration>(std::move(configuration));
+  for (Scheduler* loop : loops)
+    workers_.push_back(std::make_unique<Worker>(*loop, balancer_, registry, shared));
+}
+
+void Router::follow_places() {
+  balancer_.follow(follower_.places(), loop_.random(), loop_.now());
+}
+
+void Router::reconfigure(const Fleet& fleet, edge::Configuration configuration) {
+  follower_.reconfigure(fleet);
+  balancer_.reconfigure(configuration);
+  follow_places();
+  const auto shared = std::make_shared<const edge::Configuration>(std::move(configuration));
+  for (const auto& worker : workers_)
+    worker->loop().post([&worker = *worker, shared] { worker.reconfigure(shared); });
+}
+
+Result<> Router::ready() const {
+  if (loop_.now() < follower_.places().heard_at() + kCutOffAfter) return {};
+  const std::string& error = follower_.last_error();
+  return fail("waiting to hear of free places ({})", error.empty() ? "no edge has reported any" : error);
+}
+
+NodeStatus Router::status() const {
+  const auto totals = balancer_.dispatcher().totals();
+  NodeStatus status{.figures = {{"free_places", static_cast<double>(totals.free)},
+                                {"edges_heard", static_cast<double>(totals.edges)},
+                                {"redirected", edge::redirected_newcomers(registry_)},
+                                {"refused", Worker::refused(registry_)}}};
+  if (ready() && totals.free == 0) status.problems.push_back({.text = "refuses newcomers: no edge has room"});
+  return status;
+}
+
+void Router::collect_metrics() {
+  registry_.gauge(kFreePlaces).Set(static_cast<double>(balancer_.dispatcher().totals().free));
+}
+
+}  // namespace tidewave::router

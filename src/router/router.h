@@ -1,0 +1,44 @@
+// The door in front of the edges. It answers master playlists with a redirect to an edge or site with room,
+// by the same code as a full edge, and so keeps a crowd's handshakes away from the viewers who are playing.
+//
+// It holds nothing that matters, so any number may run. One that is cut off goes by the places it last heard
+// of.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/node.h"
+#include "cache/follower.h"
+#include "edge/balancer.h"
+#include "router/worker.h"
+
+namespace tidewave::router {
+
+// Belongs to the first loop. Make it before the other loops run.
+class Router final : public Node {
+ public:
+  // `shields` belongs to the first loop.
+  Router(const std::vector<Scheduler*>& loops, Transport& shields, const Fleet& fleet,
+         edge::Configuration configuration, metrics::Registry& registry);
+
+  // For the servers of that loop.
+  http::Handler& worker(std::size_t loop) { return *workers_.at(loop); }
+  void reconfigure(const Fleet& fleet, edge::Configuration configuration);
+  // Brings the gauges up to date.
+  void collect_metrics();
+
+  Result<> ready() const override;
+  NodeStatus status() const override;
+
+ private:
+  void follow_places();
+
+  Scheduler& loop_;
+  metrics::Registry& registry_;
+  edge::Balancer balancer_;
+  cache::Follower follower_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+};
+
+}  // namespace tidewave::router

@@ -1,0 +1,86 @@
+#include "router/worker.h"
+
+#include "edge/web_origins.h"
+
+namespace tidewave::router {
+namespace {
+
+using edge::Resource;
+
+const metrics::CounterDef kRefused{"tidewave_router_refused_total",
+                                   "Newcomers refused because no permitted site had room."};
+
+constexpr Duration kQueueTick = 5ms;
+constexpr std::uint64_t kLeastRetrySeconds = 2;
+constexpr std::uint64_t kMostRetrySeconds = 15;
+
+}  // namespace
+
+Worker::Worker(Scheduler& loop, edge::Balancer& balancer, metrics::Registry& registry,
+               std::shared_ptr<const edge::Configuration> configuration)
+    : loop_(loop),
+      refused_(registry.counter(kRefused)),
+      configuration_(std::move(configuration)),
+      redirector_(loop, balancer, registry, configuration_) {}
+
+void Worker::reconfigure(std::shared_ptr<const edge::Configuration> configuration) {
+  configuration_ = std::move(configuration);
+  redirector_.reconfigure(configuration_);
+}
+
+double Worker::refused(metrics::Registry& registry) {
+  return registry.counter(kRefused).Value();
+}
+
+void Worker::handle(const http::Request& request, http::Responder responder) {
+  const edge::Route route = edge::parse_route(request.path());
+  Exchange exchange{std::move(responder), redirector_.cors_headers_for(request, route)};
+  if (auto reply = edge::reply_unless_reading(request)) return answer(exchange, *std::move(reply));
+  if (route.resource != Resource::kMaster) return answer(exchange, fixed_reply(request, route));
+
+  Result<edge::Join> join = redirector_.read_join(request, route.channel);
+  if (!join) return answer(exchange, edge::error_reply(403, join.error().message));
+  exchange.join = std::move(*join);
+  place(std::move(exchange));
+}
+
+http::Response Worker::fixed_reply(const http::Request& request, const edge::Route& route) {
+  edge::RequestOptions options;
+  if (const Result<> read = read_options(request, options); !read)
+    return edge::error_reply(400, read.error().message);
+  if (route.resource == Resource::kWatchPage) return watch_page_.page(options);
+  if (route.resource == Resource::kAsset) return watch_page_.script(route.asset, options);
+  return edge::error_reply(404, "this is a router: a stream starts at /live/<channel>/master.m3u8");
+}
+
+void Worker::place(Exchange exchange) {
+  if (auto redirect = redirector_.send_elsewhere(exchange.join, loop_.now()))
+    return answer(exchange, *std::move(redirect));
+  if (const std::optional<Instant> turn = exchange.join.turn_at) {
+    if (waiting_.empty()) timer_ = loop_.after(kQueueTick, [this] { place_those_due(); });
+    waiting_.emplace(*turn, std::move(exchange));
+    return;
+  }
+  refused_.Increment();
+  const std::uint64_t retry_after =
+      kLeastRetrySeconds + loop_.random() % (kMostRetrySeconds - kLeastRetrySeconds + 1);
+  answer(exchange, edge::error_reply(503, "no edge has room for a new viewer now",
+                                     fmt::format("Retry-After: {}\r\nConnection: close\r\n", retry_after)));
+}
+
+void Worker::place_those_due() {
+  const Instant now = loop_.now();
+  while (!waiting_.empty() && waiting_.begin()->first <= now) {
+    Exchange exchange = std::move(waiting_.extract(waiting_.begin()).mapped());
+    if (!exchange.responder.client_gone()) place(std::move(exchange));
+  }
+  if (!waiting_.empty()) timer_ = loop_.after(kQueueTick, [this] { place_those_due(); });
+}
+
+void Worker::answer(const Exchange& exchange, http::Response response) const {
+  if (!exchange.cors_headers.empty()) edge::replace_cors_headers(response, exchange.cors_headers);
+  if (configuration_->settings.access_log) response.log_note = Bytes(" " + exchange.join.grant.subject);
+  exchange.responder.send(std::move(response));
+}
+
+}  // namespace tidewave::router

@@ -1,0 +1,45 @@
+// The part of a router that faces viewers on one loop.
+#pragma once
+
+#include <map>
+
+#include "edge/redirector.h"
+#include "edge/watch_page.h"
+
+namespace tidewave::router {
+
+// Belongs to its loop, but may be made before that runs.
+class Worker final : public http::Handler {
+ public:
+  Worker(Scheduler& loop, edge::Balancer& balancer, metrics::Registry& registry,
+         std::shared_ptr<const edge::Configuration> configuration);
+
+  void handle(const http::Request& request, http::Responder responder) override;
+  void reconfigure(std::shared_ptr<const edge::Configuration> configuration);
+  Scheduler& loop() const { return loop_; }
+
+  // Over all loops.
+  static double refused(metrics::Registry& registry);
+
+ private:
+  struct Exchange {
+    http::Responder responder;
+    std::string cors_headers;  // In place of the usual ones, if any.
+    edge::Join join;
+  };
+
+  http::Response fixed_reply(const http::Request& request, const edge::Route& route);
+  void place(Exchange exchange);
+  void place_those_due();
+  void answer(const Exchange& exchange, http::Response response) const;
+
+  Scheduler& loop_;
+  metrics::Counter& refused_;
+  std::shared_ptr<const edge::Configuration> configuration_;
+  edge::Redirector redirector_;
+  edge::WatchPage watch_page_;
+  std::multimap<Instant, Exchange> waiting_;  // By their turn.
+  Handle timer_;
+};
+
+}  // namespace tidewave::router
