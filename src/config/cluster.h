@@ -114,7 +114,7 @@ struct Cluster {
 
 // Reads and checks a file. An error names the file, the setting and the cure.
 Result<Cluster> load(const std::filesystem::path& file);
-Result<Cluster> parse(const std::filesystem::path& file, std::string text);
+Result<Cluster> parse(const std::filesystem::path& file, std::string_view text);
 std::string revision_of(std::string_view text);
 
 // Writes `cluster.file` in one step. A copy under another name in the same folder shares the secrets.

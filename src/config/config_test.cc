@@ -107,6 +107,28 @@ TEST(Config, ANodeOverridesItsRoleAndAChannelTheDefaults) {
   EXPECT_EQ(cluster.fleet().origins.at(1).address, (Address{"127.0.0.1", 6}));
 }
 
+TEST(Config, ALongFileKeepsItsOrderAndItsLineNumbersHoweverItsTablesAreWritten) {
+  for (const std::string heading : {"[[node]]", "  [[node]]  # Ours.\r", "[[ node ]]"}) {
+    std::string text = sample();
+    for (int i = 0; i < 1000; ++i) {
+      if (i == 700) text += "[channels.between]\n";
+      text += fmt::format("{}\nname = 'n{}'\nrole = 'edge'\nsite = 's'\nport = {}\nadmin_port = {}\n",
+                          i == 500 ? heading : "[[node]]", i, 1000 + i, 2000 + i);
+    }
+    const Cluster cluster = parse("c.toml", text).value();
+    ASSERT_EQ(cluster.nodes.size(), 1006);
+    for (int i = 0; i < 1000; ++i) ASSERT_EQ(cluster.nodes[6 + i].port, 1000 + i);
+    EXPECT_TRUE(cluster.channels.contains("between"));
+    EXPECT_THAT(parse("c.toml", text + "tls_port = 12").error().message,
+                HasSubstr(fmt::format("c.toml:{}: e0 already has", std::ranges::count(text, '\n') + 1)));
+  }
+}
+
+TEST(Config, AHeadingInsideATextIsNoNode) {
+  const auto cluster = parse("c.toml", sample() + "tls_key = '''\n[[node]]\n[edge]\n'''\n").value();
+  EXPECT_EQ(cluster.nodes.back().settings.at("tls_key"), Value("[[node]]\n[edge]\n"));
+}
+
 TEST(Config, AShieldsCacheFitsItsMachineUnlessItsSizeIsSet) {
   constexpr std::uint64_t kGiB = 1 << 30;
   const auto cache_size = [](const std::string& line, std::uint64_t memory) {

@@ -1,10 +1,11 @@
 // Reads cluster.toml, and checks that it describes a cluster that can run.
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/url/authority_view.hpp>
-#include <set>
 
 #include "config/cluster.h"
 #include "config/files.h"
+#include "config/node_batches.h"
 #include "config/schema.h"
 #include "config/sites.h"
 #include "config/toml_reader.h"
@@ -98,45 +99,61 @@ NodeConfig read_node(TableReader& table) {
 // Finds what two nodes cannot share.
 class Claims {
  public:
-  void add(TableReader& table, const NodeConfig& node) {
-    claim(table, node, "name", "name " + node.name);
-    if (node.public_key && !keys_.insert(*node.public_key).second) {
+  explicit Claims(const std::vector<NodeConfig>& nodes) : nodes_(nodes) {}
+
+  // For the last of the nodes.
+  void add(TableReader& table) {
+    const NodeConfig& node = nodes_.back();
+    claim(table, "name", "name {}", node.name);
+    if (node.public_key && !owners_.emplace(hash(node.public_key->hex()), nodes_.size() - 1).second) {
       table.reject(
           "public_key",
           "another node has this `public_key`; remove the line, and `tidewave export` makes a new one");
     }
     for (const PortField& field : kPortFields) {
       const std::uint16_t port = node.*field.member;
-      if (port != 0) claim(table, node, field.name, fmt::format("port {} of {}", port, node.host));
+      if (port != 0) claim(table, field.name, "port {} of {}", port, node.host);
     }
     if (node.role == Role::kEdge && !node.floating_address.empty())
-      claim(table, node, "floating_address",
-            fmt::format("address {}, port {}", node.floating_address, node.port));
+      claim(table, "floating_address", "address {}, port {}", node.floating_address, node.port);
     if (node.role != Role::kOrigin) return;
-    claim(table, node, "data_dir",
-          fmt::format("folder {} of {}", (node.data_dir / "").lexically_normal().string(), node.host));
+    claim(table, "data_dir", "folder {} of {}", (node.data_dir / "").lexically_normal().string(), node.host);
   }
 
  private:
-  void claim(TableReader& table, const NodeConfig& node, std::string_view key, const std::string& what) {
-    const auto [owner, added] = owners_.emplace(what, node.name);
+  static std::size_t hash(std::string_view what) { return std::hash<std::string_view>()(what); }
+
+  template <class... Parts>
+  void claim(TableReader& table, std::string_view key, fmt::format_string<const Parts&...> format,
+             const Parts&... parts) {
+    const std::string what = fmt::format(format, parts...);
+    const auto [owner, added] = owners_.emplace(hash(what), nodes_.size() - 1);
     if (added) return;
-    table.reject(key, fmt::format("{} already has the {}; choose another `{}`", owner->second, what, key));
+    table.reject(key, fmt::format("{} already has the {}; choose another `{}`", nodes_[owner->second].name,
+                                  what, key));
   }
 
-  std::map<std::string, std::string> owners_;
-  std::set<PublicKey> keys_;
+  const std::vector<NodeConfig>& nodes_;
+  boost::unordered_flat_map<std::size_t, std::size_t> owners_;  // By a 64-bit hash of what they have.
 };
 
-void read_nodes(TableReader& root, Cluster& cluster) {
-  Claims claims;
+void read_nodes(TableReader& root, Cluster& cluster, Claims& claims) {
   for (TableReader& table : root.tables("node")) {
     const NodeConfig& node = cluster.nodes.emplace_back(read_node(table));
-    claims.add(table, node);
+    claims.add(table);
     if (node.control_port != 0 && !cluster.mutual_tls) {
       table.reject("control_port", "`control_port` needs mutual_tls = true; set that, or remove the port");
     }
   }
+}
+
+Result<> read_batch(std::string_view text, Cluster& cluster, Claims& claims) {
+  return TomlFile::parse("", std::string(text)).and_then([&](TomlFile toml) {
+    TableReader root(toml);
+    read_nodes(root, cluster, claims);
+    root.finish();
+    return toml.outcome;
+  });
 }
 
 void check_counts(TableReader& root, const Cluster& cluster) {
@@ -150,6 +167,35 @@ void check_counts(TableReader& root, const Cluster& cluster) {
       continue;
     root.reject("node", fmt::format(R"(no [[node]] in service has role = "{}"; add one)", to_string(role)));
   }
+}
+
+Result<Cluster> read_cluster(const std::filesystem::path& file, NodeBatches text) {
+  auto toml = TomlFile::parse(file, std::move(text.rest));
+  if (!toml) return fail(toml.error());
+
+  TableReader root(*toml);
+  Cluster cluster;
+  cluster.file = std::filesystem::absolute(file).lexically_normal();
+  cluster.id = read_name(root, "id");
+  cluster.mutual_tls = root.flag("mutual_tls", true);
+  cluster.format =
+      static_cast<std::uint32_t>(root.number("format", {kFirstFormat, kNewestFormat}, kFirstFormat));
+  cluster.admin_key = read_public_key(root, "admin_public_key");
+  read_revoked(root, cluster);
+  read_settings_tables(root, cluster);
+  read_token_checks(root.table("token_checksums"), cluster);
+  if (text.nodes > 0 && root.has("node")) return fail("the split has missed a node");
+  cluster.nodes.reserve(text.nodes);
+  Claims claims(cluster.nodes);
+  read_nodes(root, cluster, claims);
+  for (const std::string_view batch : text.batches) {
+    if (const Result<> read = read_batch(batch, cluster, claims); !read) return fail(read.error());
+  }
+  read_sites(root, cluster);
+  root.finish();
+  check_counts(root, cluster);
+  if (!toml->outcome) return fail(toml->outcome.error());
+  return cluster;
 }
 
 }  // namespace
@@ -166,27 +212,11 @@ Result<Cluster> load(const std::filesystem::path& file) {
   return parse(file, *text);
 }
 
-Result<Cluster> parse(const std::filesystem::path& file, std::string text) {
-  auto toml = TomlFile::parse(file, std::move(text));
-  if (!toml) return fail(toml.error());
-
-  TableReader root(*toml);
-  Cluster cluster;
-  cluster.file = std::filesystem::absolute(file).lexically_normal();
-  cluster.revision = revision_of(toml->text);
-  cluster.id = read_name(root, "id");
-  cluster.mutual_tls = root.flag("mutual_tls", true);
-  cluster.format =
-      static_cast<std::uint32_t>(root.number("format", {kFirstFormat, kNewestFormat}, kFirstFormat));
-  cluster.admin_key = read_public_key(root, "admin_public_key");
-  read_revoked(root, cluster);
-  read_settings_tables(root, cluster);
-  read_token_checks(root.table("token_checksums"), cluster);
-  read_nodes(root, cluster);
-  read_sites(root, cluster);
-  root.finish();
-  check_counts(root, cluster);
-  if (!toml->outcome) return fail(toml->outcome.error());
+Result<Cluster> parse(const std::filesystem::path& file, std::string_view text) {
+  auto cluster = read_cluster(file, split_off_nodes(text));
+  // Only the whole file can tell a mistake from a bad cut, and name its line.
+  if (!cluster) cluster = read_cluster(file, {.rest = std::string(text)});
+  if (cluster) cluster->revision = revision_of(text);
   return cluster;
 }
 

@@ -77,8 +77,10 @@ void TableReader::read(std::string_view key, const toml::node* node, const Descr
 }
 
 std::string TableReader::text(std::string_view key, std::optional<std::string> fallback) {
-  std::string value = fallback.value_or("");
-  read(key, find(key, !fallback), [&](SettingVisitor& visit) { visit.text(key, value, ""); });
+  const toml::node* node = find(key, !fallback);
+  if (node != nullptr && node->is_string()) return node->as_string()->get();
+  std::string value = std::move(fallback).value_or("");
+  read(key, node, [&](SettingVisitor& visit) { visit.text(key, value, ""); });
   return value;
 }
 

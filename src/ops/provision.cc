@@ -21,9 +21,14 @@ using config::Cluster;
 using config::NodeConfig;
 using config::Role;
 
+// A large fleet's folders mostly stay as they are.
+Result<> update_file(const fs::path& path, std::string_view text, Access access = Access::kEveryone) {
+  return config::read_file(path) == text ? Result<>() : write_file(path, text, access);
+}
+
 Result<> copy_file(const fs::path& from, const fs::path& to, Access access) {
   return config::read_file(from).and_then(
-      [&](const std::string& text) { return write_file(to, text, access); });
+      [&](const std::string& text) { return update_file(to, text, access); });
 }
 
 Result<> write_credential(const Result<net::Credential>& made, const fs::path& certificate,
@@ -103,14 +108,34 @@ std::map<std::string, Machine> machines_of(const Cluster& cluster) {
   return machines;
 }
 
+// Copies for 20,000 hosts would fill 100 GB, so a large fleet's are hard links to the first.
+Result<> hand_out_configuration(const Cluster& cluster, const std::map<std::string, Machine>& machines) {
+  constexpr std::size_t kMostInCopies = std::size_t{256} << 20;
+  const auto text = config::read_file(cluster.file);
+  if (!text) return fail(text.error());
+  fs::path first;
+  for (const auto& [host, machine] : machines) {
+    const fs::path path = host_folders(cluster) / host / "cluster.toml";
+    if (first.empty() || text->size() * machines.size() <= kMostInCopies) {
+      if (auto written = update_file(path, *text); !written) return written;
+      first = path;
+      continue;
+    }
+    std::error_code error;
+    fs::remove(path, error);
+    fs::create_hard_link(first, path, error);
+    if (error) return fail("{}: cannot be written: {}", path.string(), error.message());
+  }
+  return {};
+}
+
 Result<> write_host_folder(const Cluster& cluster, const std::string& host, const Machine& machine,
                            const config::NodeKeys& keys) {
   const fs::path folder = host_folders(cluster) / host;
   const auto hand_over = [&](std::string_view name, Access access) {
     return copy_file(secret_path(cluster, name), folder / "secrets" / name, access);
   };
-  auto done = config::write_file(folder / config::kHostFile, host + "\n");
-  if (done) done = copy_file(cluster.file, folder / "cluster.toml", Access::kEveryone);
+  auto done = update_file(folder / config::kHostFile, host + "\n");
   if (done && cluster.has_node_keys())
     done = keys.write(folder / "secrets" / secret::kNodeKeys, machine.nodes);
   const auto files_of = [](Role role) {
@@ -165,10 +190,11 @@ Result<> write_host_folders(const Cluster& cluster) {
   if (auto valid = check_shared_secrets(cluster); !valid) return valid;
   const auto keys = config::NodeKeys::read(cluster);
   if (!keys) return fail(keys.error());
-  for (const auto& [host, machine] : machines_of(cluster)) {
+  const auto machines = machines_of(cluster);
+  for (const auto& [host, machine] : machines) {
     if (auto written = write_host_folder(cluster, host, machine, *keys); !written) return written;
   }
-  return {};
+  return hand_out_configuration(cluster, machines);
 }
 
 config::Revoked certificates_of(const Cluster& cluster, const std::string& host) {
