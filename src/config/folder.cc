@@ -12,8 +12,7 @@ namespace fs = std::filesystem;
 std::vector<std::string> secrets_of(Role role) {
   std::vector<std::string> names;
   if (faces_viewers(role)) {
-    for (const auto name : {secret::kSessionKeys, secret::kEntryKeys, secret::kTicketKeys})
-      names.emplace_back(name);
+    for (const auto name : {secret::kSessionKeys, secret::kEntryKeys}) names.emplace_back(name);
   }
   return names;
 }

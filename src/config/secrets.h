@@ -19,7 +19,6 @@ inline constexpr std::string_view kIngestToken = "ingest.token";
 // Edges. Each file has a key a line: the first signs, and all verify.
 inline constexpr std::string_view kSessionKeys = "session.keys";
 inline constexpr std::string_view kEntryKeys = "entry.keys";
-inline constexpr std::string_view kTicketKeys = "ticket.keys";
 
 // PEM, for mutual TLS: the cluster's authority, and this machine's certificate.
 inline constexpr std::string_view kAuthority = "authority.pem";

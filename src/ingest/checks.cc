@@ -48,7 +48,8 @@ std::optional<std::string> credential_of(const http::Request& request) {
 bool may_publish(std::string_view credential, std::string_view channel, const Settings& settings) {
   const std::string& own_key = settings.of(channel).ingest_key_sha256;
   if (own_key.empty()) return settings.token.accepts(credential);
-  return Digest::from_hex(own_key) == Digest::of(credential);
+  const auto own = TokenCheck::from_hex(own_key);
+  return own && own->accepts(credential);
 }
 
 Result<> check_digests(const http::Request& request, const Digest& sha256) {

@@ -19,7 +19,8 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
                "Ignore the packager's EXT-X-ENDLIST, so that only an operator ends the event.");
   visitor.text(
       "ingest_key_sha256", ingest_key_sha256,
-      "The SHA-256, in hex, of a key that uploads must present in place of the cluster's ingest token.");
+      "The SHA-256, in hex, of a key that uploads must present in place of the cluster's ingest token. "
+      "To replace the key, list both for a while, with a space between them.");
 }
 
 void Settings::describe(SettingVisitor& visitor) {

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/digest.h"
 #include "net/certificates.h"
 #include "net/openssl.h"
 #include "net/tls_engine.h"
@@ -19,8 +18,6 @@ using Context = std::shared_ptr<SSL_CTX>;
 constexpr const char* kTls13Ciphers =
     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
 constexpr const char* kTls12Ciphers = "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20";
-// Longer than a match, so that a viewer who fails over near its end still resumes.
-constexpr long kTicketSeconds = 6 * 60 * 60;
 
 Result<> load_identity(SSL_CTX* context, const TlsFiles& files) {
   // Without this, an encrypted key makes OpenSSL wait for a password on the terminal.
@@ -102,15 +99,6 @@ Result<Context> make_context(const SSL_METHOD* method, const TlsFiles& files, bo
   return context;
 }
 
-void share_tickets(SSL_CTX* context, std::string_view secret) {
-  std::string keys;
-  for (const char* use : {"name", "authentication", "encryption"}) {
-    keys += Digest::of(fmt::format("tidewave ticket {}: {}", use, secret)).view();
-  }
-  constexpr long kKeysSize = 16 + 32 + 32;
-  SSL_CTX_set_tlsext_ticket_keys(context, keys.data() + keys.size() - kKeysSize, kKeysSize);
-}
-
 // `ours` is in ALPN's wire form, best first.
 int choose_protocol(SSL*, const unsigned char** chosen, unsigned char* chosen_size,
                     const unsigned char* theirs, unsigned their_size, void* ours) {
@@ -153,8 +141,7 @@ Result<> TlsServer::reload(const TlsServerOptions& options) {
   // A resumed session would escape the check for a revoked certificate.
   if (options.files.is_revoked) SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_set_num_tickets(context, options.files.is_revoked ? 0 : 1);
-  SSL_CTX_set_timeout(context, kTicketSeconds);
-  if (!options.ticket_secret.empty()) share_tickets(context, options.ticket_secret);
+  ticket_keys_.attach(context);
 
   const char* protocols = options.http2 ? "\2h2\10http/1.1\10http/1.0" : "\10http/1.1\10http/1.0";
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, const_cast<char*>(protocols));

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "net/ticket_keys.h"
 
 struct ssl_ctx_st;
 struct ssl_session_st;
@@ -35,8 +36,6 @@ using TlsTicket = std::shared_ptr<ssl_session_st>;
 
 struct TlsServerOptions {
   TlsFiles files;
-  // Servers with the same secret resume each other's sessions. If empty, only this one resumes its own.
-  std::string ticket_secret;
   bool http2 = true;                        // Offered by ALPN.
   std::uint64_t records_per_key = 1 << 24;  // AES-GCM is safe for 2^24.5 full records under one key.
 };
@@ -50,8 +49,10 @@ class TlsServer {
   Result<> reload(const TlsServerOptions& options);
   Ssl new_connection() const;
   std::uint64_t records_per_key() const { return records_per_key_; }
+  TicketKeys& ticket_keys() { return ticket_keys_; }
 
  private:
+  TicketKeys ticket_keys_;
   std::atomic<std::uint64_t> records_per_key_ = 0;
   mutable std::mutex mutex_;
   std::shared_ptr<ssl_ctx_st> context_;

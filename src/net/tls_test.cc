@@ -170,15 +170,15 @@ TEST_F(TlsTest, AtTheRecordLimitChangesKeyOrSaysGoodbye) {
 TEST_F(TlsTest, ResumesOnAnotherServerOnlyWithTheSameSecret) {
   for (const Suite& suite : {kSuites.front(), kSuites.back()}) {
     for (const std::string second_secret : {"site a", "site b", ""}) {
-      tls_options.ticket_secret = "site a";
       start_tls();
+      tls->ticket_keys().share(Digest::of("site a"), {Digest::of("site a")});
       SecureClient first = connect();
       insist_on(first.ssl(), suite);
       first.ask(get("/"));
       const Session session(SSL_get1_session(first.ssl()));
 
-      tls_options.ticket_secret = second_secret;
       start_tls();
+      if (!second_secret.empty()) tls->ticket_keys().share(std::nullopt, {Digest::of(second_secret)});
       SecureClient second = connect();
       insist_on(second.ssl(), suite);
       SSL_set_session(second.ssl(), session.get());

@@ -6,6 +6,7 @@
 #include "edge/edge.h"
 #include "edge/route.h"
 #include "net/transport.h"
+#include "node/site_tickets.h"
 #include "node/viewer_ports.h"
 #include "node/vitals.h"
 
@@ -125,9 +126,11 @@ class EdgeService final : public Service, public Node {
     }
     if (Result<> listening = listen(setup, setup.self.port); !listening) return listening;
     if (setup.self.tls_port != 0) {
-      auto tls = read_tls_options(setup).and_then(net::TlsServer::load);
+      auto tls = net::TlsServer::load(tls_options(setup));
       if (!tls) return fail(tls.error());
       tls_ = std::move(*tls);
+      ticket_keys_.emplace(host_.loop(), host_.transport(), setup.cluster.fleet(), setup.self.site,
+                           tls_->ticket_keys());
       if (Result<> listening = listen(setup, setup.self.tls_port); !listening) return listening;
     }
     for (net::Loop& loop : other_loops_) threads_.emplace_back([&loop] { loop.run(); });
@@ -150,7 +153,9 @@ class EdgeService final : public Service, public Node {
   Result<> reload(const Setup& setup) override {
     auto configuration = reread_configuration(setup, tls_.get());
     if (!configuration) return fail(configuration.error());
-    edge_->reconfigure(setup.cluster.fleet(), std::move(*configuration));
+    const Fleet fleet = setup.cluster.fleet();
+    if (ticket_keys_) ticket_keys_->reconfigure(fleet);
+    edge_->reconfigure(fleet, std::move(*configuration));
     return {};
   }
 
@@ -198,6 +203,7 @@ class EdgeService final : public Service, public Node {
   net::PooledTransport neighbours_;
   VitalsReader vitals_;
   std::shared_ptr<net::TlsServer> tls_;
+  std::optional<TicketKeyFollower> ticket_keys_;
   std::unique_ptr<edge::Edge> edge_;
   std::deque<Listeners> listeners_;
   std::vector<std::jthread> threads_;

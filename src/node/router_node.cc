@@ -28,7 +28,7 @@ class RouterService final : public Service {
                                                std::move(configuration), host.metrics());
     if (Result<> listening = listen(setup, setup.self.port); !listening) return listening;
     if (setup.self.tls_port != 0) {
-      auto tls = read_tls_options(setup).and_then(net::TlsServer::load);
+      auto tls = net::TlsServer::load(tls_options(setup));
       if (!tls) return fail(tls.error());
       tls_ = std::move(*tls);
       if (Result<> listening = listen(setup, setup.self.tls_port); !listening) return listening;

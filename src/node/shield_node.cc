@@ -1,6 +1,7 @@
 // Wires a Shield to its process.
 #include "net/loop.h"
 #include "node/host.h"
+#include "node/site_tickets.h"
 #include "node/vitals.h"
 #include "shield/shield.h"
 
@@ -15,9 +16,11 @@ class ShieldService final : public Service {
  public:
   ShieldService(Host& host, const Setup& setup)
       : shield_(host.loop(), host.transport(), host.metrics(), setup.cluster.fleet(), setup.self.name,
-                read_settings(setup)) {}
+                read_settings(setup)),
+        ticket_keys_(host.loop(), shield_) {}
 
   shield::Shield& node() override { return shield_; }
+  http::Handler& handler() { return ticket_keys_; }
 
   Result<> reload(const Setup& setup) override {
     shield_.reconfigure(setup.cluster.fleet(), read_settings(setup));
@@ -28,13 +31,14 @@ class ShieldService final : public Service {
 
  private:
   shield::Shield shield_;
+  TicketKeySource ticket_keys_;
 };
 
 }  // namespace
 
 Started start_shield(Host& host, const Setup& setup) {
   auto service = std::make_unique<ShieldService>(host, setup);
-  if (const Result<> serving = host.serve_peers(service->node()); !serving) return fail(serving.error());
+  if (const Result<> serving = host.serve_peers(service->handler()); !serving) return fail(serving.error());
   return service;
 }
 

@@ -55,20 +55,15 @@ Result<edge::Configuration> read_configuration(const Setup& setup) {
   return configuration;
 }
 
-Result<net::TlsServerOptions> read_tls_options(const Setup& setup) {
-  const auto ticket_key = config::read_secret(setup.cluster, config::secret::kTicketKeys);
-  if (!ticket_key) return fail(ticket_key.error());
+net::TlsServerOptions tls_options(const Setup& setup) {
   const auto https = setup.settings<config::HttpsSettings>();
-  return net::TlsServerOptions{
-      .files = {setup.cluster.resolve(https.certificate), setup.cluster.resolve(https.key)},
-      .ticket_secret = fmt::format("{} {}", *ticket_key, setup.self.site)};
+  return {.files = {setup.cluster.resolve(https.certificate), setup.cluster.resolve(https.key)}};
 }
 
 Result<edge::Configuration> reread_configuration(const Setup& setup, net::TlsServer* tls) {
   auto configuration = read_configuration(setup);
   if (!configuration || tls == nullptr) return configuration;
-  const auto reload = [&](const net::TlsServerOptions& options) { return tls->reload(options); };
-  if (Result<> reloaded = read_tls_options(setup).and_then(reload); !reloaded) return fail(reloaded.error());
+  if (Result<> reloaded = tls->reload(tls_options(setup)); !reloaded) return fail(reloaded.error());
   return configuration;
 }
 

@@ -82,9 +82,9 @@ TEST_F(Init, GivesEachHostOnlyTheSecretsOfItsRoles) {
               ElementsAre("authority.pem", "machine.key", "machine.pem", "node.keys"));
   EXPECT_THAT(files_in(dir() / "hosts/core1/secrets"),
               ElementsAre("authority.pem", "machine.key", "machine.pem", "node.keys"));
-  EXPECT_THAT(files_in(dir() / "hosts/rack09/secrets"),
-              ElementsAre("authority.pem", "entry.keys", "machine.key", "machine.pem", "node.keys",
-                          "session.keys", "ticket.keys"));
+  EXPECT_THAT(
+      files_in(dir() / "hosts/rack09/secrets"),
+      ElementsAre("authority.pem", "entry.keys", "machine.key", "machine.pem", "node.keys", "session.keys"));
   const auto keys = must(config::NodeKeys::read(must(config::load(dir() / "hosts/rack09/cluster.toml"))));
   const auto cluster = must(config::load(dir() / "cluster.toml"));
   for (const auto& node : cluster.nodes)

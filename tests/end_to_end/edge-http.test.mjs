@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
-import { readFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { connect } from "node:http2";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
@@ -122,9 +122,8 @@ test("an edge's HTTP", async (t) => {
 test("an edge on four loops makes one fetch, and logs no secret", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1 });
   const [edge] = cluster.edges;
-  await editAndReload(cluster, "cluster.toml", (text) =>
-    text.replace("loops = 1", "loops = 4\naccess_log = true"),
-  );
+  const text = await readFile(cluster.config, "utf8");
+  await writeFile(cluster.config, text.replace("loops = 1", "loops = 4\naccess_log = true"));
   const { playlist, segment, bytes } = await (await RandomChannel.start(cluster)).join();
   await edge.restart();
 

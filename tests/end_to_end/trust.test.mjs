@@ -1,9 +1,11 @@
 // What a node's credential is good for, and how credentials are revoked and replaced under a stream.
 import assert from "node:assert/strict";
 import { createHash, createPrivateKey, sign } from "node:crypto";
+import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { Agent } from "node:https";
 import { test } from "node:test";
+import { connect } from "node:tls";
 
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, ask, editAndReload } from "./support/edge.mjs";
@@ -183,6 +185,36 @@ test("shared secrets rotate under a stream, one step at a time", async (t) => {
   await fleet.apply("rotate session --retire");
   assert.equal((await ask(earlier.url)).status, 403);
   assert.equal((await ask(later.url)).status, 200);
+});
+
+test("a TLS session resumes on the edges of its own site only", async (t) => {
+  const fleet = await runningFleet(t);
+  const [first, neighbour, far] = await Promise.all([0, 1, 2].map((n) => fleet.node(`edge-${n}`)));
+  const ca = await readFile(fleet.operator.path("fleet/secrets/authority.pem"));
+  for (const maxVersion of /** @type {const} */ (["TLSv1.2", "TLSv1.3"])) {
+    /** @param {Record<string, string>} edge @param {Buffer} [session] */
+    const visit = async ({ host, tls_port }, session) => {
+      const socket = connect({
+        host,
+        port: Number(tls_port),
+        servername: "localhost",
+        ca,
+        maxVersion,
+        session,
+      });
+      const ticket = once(socket, "session").then(([given]) => given);
+      await once(socket, "secureConnect");
+      const resumed = socket.isSessionReused();
+      const visited = { resumed, ticket: resumed ? session : await ticket };
+      socket.destroy();
+      return visited;
+    };
+    await until(
+      "a resumed session",
+      async () => (await visit(neighbour, (await visit(first)).ticket)).resumed,
+    );
+    assert.equal((await visit(far, (await visit(first)).ticket)).resumed, false);
+  }
 });
 
 test("on one machine a rotation is one command", async (t) => {
