@@ -250,6 +250,8 @@ Result<Listing> read_listing(std::string_view text, const Source& source, const 
     left_out.add(tag);
     return Listing{};
   }
+  // Shaka Packager sends its master before it knows of any variant.
+  if (hls::has_tag(text, "EXT-X-MEDIA") && !hls::has_tag(text, "EXTINF")) return Listing{};
   const auto expanded = hls::expand_variables(text, kLargestPlaylist);
   if (!expanded) return fail(expanded.error());
   const auto playlist = hls::parse_media(*expanded);

@@ -11,7 +11,6 @@
 #include "base/text.h"
 #include "net/http2_session.h"
 #include "net/protocol.h"
-#include "net/request_parser.h"
 
 namespace tidewave::net {
 namespace {
@@ -145,8 +144,7 @@ class Http2 final : public Protocol {
 
   void on_header(std::int32_t id, std::string_view name, std::string_view value) {
     Stream* stream = find(id, Phase::kHead);
-    if (stream == nullptr && is_digest_field(name)) stream = find(id, Phase::kBody);
-    if (stream == nullptr) return;  // Another trailer.
+    if (stream == nullptr) return;  // A trailer. Uploads come only over HTTP/1.1.
     const ServerLimits& limits = service().options.limits;
     stream->header_count += name.starts_with(':') ? 0 : 1;
     stream->head_too_large |= stream->header_count > limits.header_count ||
@@ -198,8 +196,6 @@ class Http2 final : public Protocol {
   }
 
   void deliver(std::int32_t id, Stream& stream) {
-    if (stream.head_too_large)
-      return answer(id, stream, reply_to(Refusal::head_too_large(service().options.limits)));
     Headers headers;
     const std::string head = std::move(stream.head);
     http::Request request = request_of(head, headers);

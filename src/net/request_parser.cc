@@ -7,10 +7,6 @@ namespace tidewave::net {
 
 namespace beast_http = boost::beast::http;
 
-bool is_digest_field(std::string_view name) {
-  return equal_ignoring_case(name, "Content-Digest") || equal_ignoring_case(name, "Repr-Digest");
-}
-
 RequestParser::RequestParser(const ServerLimits& limits) : limits_(limits) {
   header_limit(limits.head_size);
   body_limit(limits.body_size);
@@ -63,9 +59,10 @@ void RequestParser::on_request_impl(beast_http::verb, Text method, Text target, 
   if (!target_.starts_with('/') && target_ != "*") refuse({400, "the target must begin with /"}, error);
 }
 
-// The bytes of a trailer are gone before the request is delivered.
+// Digests count as headers, and other trailers are dropped. Their bytes are gone before the request is
+// delivered.
 void RequestParser::on_trailer(Text name, Text value, Code& error) {
-  if (!is_digest_field(name)) return;
+  if (!equal_ignoring_case(name, "Content-Digest") && !equal_ignoring_case(name, "Repr-Digest")) return;
   if (headers_.size() == limits_.header_count) return refuse(Refusal::head_too_large(limits_), error);
   const std::string_view kept = trailers_.emplace_front(std::string(name).append(value));
   headers_.push_back({kept.substr(0, name.size()), kept.substr(name.size())});

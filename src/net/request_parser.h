@@ -11,9 +11,6 @@
 
 namespace tidewave::net {
 
-// Only these may come as trailers, and then count as headers. Other trailers are dropped.
-bool is_digest_field(std::string_view name);
-
 class RequestParser final : private boost::beast::http::basic_parser<true> {
  public:
   // How many bytes were taken.

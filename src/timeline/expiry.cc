@@ -4,6 +4,8 @@
 #include <limits>
 #include <set>
 
+#include "timeline/gaps.h"
+
 namespace tidewave::timeline {
 namespace {
 
@@ -82,8 +84,9 @@ std::vector<Trim> due_trims(const Event& event, StreamClock clock) {
   for (const Group& group : groups) {
     const Number oldest = (*std::ranges::min_element(group.tracks, {}, &Track::first))->first;
     const Number retained = reached_by(group, clock - retention(policy));
-    const Number listed =
-        lowest_listed(group, policy.listed_span(true), reached_by(group, clock - grace(policy)), oldest);
+    Number next = reached_by(group, clock - grace(policy));
+    for (const TrackId id : group.ids) next = std::min(next, listable_end(event, id));
+    const Number listed = lowest_listed(group, policy.listed_span(true), next, oldest);
     Number first = std::min(retained, listed);
     // A gap may be shown as the segment before it.
     const auto has_gap = [&](const Track* track) {
