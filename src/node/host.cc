@@ -50,8 +50,9 @@ class NodeProcess final : public Host, public Administered {
   }
 
   Result<> run() {
-    const Handle signals = net::watch_signals(
-        loop_, {SIGINT, SIGTERM, SIGHUP}, [this](int number) { number == SIGHUP ? void(reload()) : stop(); });
+    const Handle signals = net::watch_signals(loop_, {SIGINT, SIGTERM, SIGHUP}, [this](int number) {
+      number == SIGHUP ? reload([](const auto&) {}) : stop();
+    });
     if (auto started = with_setup([this](const Setup& setup) { return start(setup); }); !started)
       return started;
     log::info("started", {{"role", to_string(role_)}, {"version", identity_.version}});
@@ -99,7 +100,7 @@ class NodeProcess final : public Host, public Administered {
   void survey_machine(MachineSurvey::Done done) override { machine_survey_.run(std::move(done)); }
 
   void obey(const Command& command, Node::CommandDone done) override {
-    if (command.name == "reload") return done(reload().map([this] { return identity_.revision; }));
+    if (command.name == "reload") return reload(std::move(done));
     if (command.name != "stop" && command.name != "restart")
       return service_->node().command(command, std::move(done));
     if (command.name == "restart") {
@@ -115,8 +116,12 @@ class NodeProcess final : public Host, public Administered {
   }
 
  private:
-  Result<> with_setup(const std::function<Result<>(const Setup&)>& use) {
-    auto outcome = config::load(file_).and_then([&](const config::Cluster& cluster) -> Result<> {
+  using UseSetup = std::function<Result<>(const Setup&)>;
+
+  Result<> with_setup(const UseSetup& use) { return with_setup(config::load(file_), use); }
+
+  Result<> with_setup(Result<config::Cluster> loaded, const UseSetup& use) {
+    auto outcome = loaded.and_then([&](const config::Cluster& cluster) -> Result<> {
       const auto self = cluster.find(identity_.name);
       if (!self) return fail(self.error());
       if ((*self)->role == role_) return use({cluster, **self});
@@ -124,6 +129,7 @@ class NodeProcess final : public Host, public Administered {
                   to_string((*self)->role));
     });
     // Parsing a large fleet's file leaves megabytes of freed memory.
+    loaded = config::Cluster();
     malloc_trim(0);
     return outcome;
   }
@@ -152,8 +158,19 @@ class NodeProcess final : public Host, public Administered {
     admin_key_ = setup.cluster.admin_key;
   }
 
-  Result<> reload() {
-    last_reload_ = with_setup([this](const Setup& setup) -> Result<> {
+  // A large fleet's file takes so long to parse that nodes which all did it on their loops would pause the
+  // stream.
+  void reload(Node::CommandDone done) {
+    loop_.offload(Scheduler::Lane::kLong, [this, file = file_, done = std::move(done)]() mutable {
+      auto loaded = std::make_shared<Result<config::Cluster>>(config::load(file));
+      return [this, loaded, done = std::move(done)] {
+        done(apply(std::move(*loaded)).map([this] { return identity_.revision; }));
+      };
+    });
+  }
+
+  Result<> apply(Result<config::Cluster> loaded) {
+    last_reload_ = with_setup(std::move(loaded), [this](const Setup& setup) -> Result<> {
       for (const auto& [name, value] : config::fixed_at_start(setup.cluster, setup.self)) {
         if (value != fixed_.at(name))
           return fail("{}: a reload cannot change `{}`; use `tidewave restart`", file_.string(), name);

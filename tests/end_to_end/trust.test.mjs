@@ -48,7 +48,7 @@ const field = (number, value) =>
 const small = (number, value) => Buffer.from([number * 8, value]);
 
 test("a node's token is good under its own name, at one receiver, while it is listed", async (t) => {
-  const cluster = await Cluster.start(t, { edges: 3 });
+  const cluster = await Cluster.start(t, { edges: 4, init: ["--sites", "2"] });
   const status = async (/** @type {Record<string, string>} */ headers, url = cluster.shields[0].url) =>
     (await ask(`${url}/snapshot`, { headers })).status;
   const genuine = await credential(cluster, "edge-2", "shield-0");
@@ -57,8 +57,12 @@ test("a node's token is good under its own name, at one receiver, while it is li
   assert.equal(await status(genuine, cluster.shields[1].url), 401);
   assert.equal(await status(await credential(cluster, "edge-2", "edge-0")), 401);
   assert.equal(await status(await credential(cluster, "edge-2", "shield-0", "edge-1")), 401);
-  const [{ peer_port }] = await nodesIn(cluster.config);
-  const origin = `http://127.0.0.1:${peer_port}`;
+  const nodes = await nodesIn(cluster.config);
+  const [origin, neighbour] = ["origin-0", "edge-3"].map(
+    (wanted) => `http://127.0.0.1:${nodes.find(({ name }) => name === wanted)?.peer_port}`,
+  );
+  assert.equal(await status(await credential(cluster, "edge-2", "edge-3"), neighbour), 200);
+  assert.equal(await status(await credential(cluster, "edge-0", "edge-3"), neighbour), 401);
   assert.equal(await status(await credential(cluster, "shield-0", "origin-0"), origin), 200);
   assert.equal(await status(await credential(cluster, "edge-2", "origin-0"), origin), 401);
 
@@ -66,7 +70,9 @@ test("a node's token is good under its own name, at one receiver, while it is li
   assert.equal(await status(genuine), 401);
   const renewed = await credential(cluster, "edge-2", "shield-0");
   assert.equal(await status(renewed), 200);
+  const toNeighbour = await credential(cluster, "edge-2", "edge-3");
   await cluster.command("remove", "edge-2", "--wait", "0");
+  assert.equal(await status(toNeighbour, neighbour), 401);
   assert.equal(await status(renewed), 401);
 });
 
