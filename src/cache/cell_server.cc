@@ -11,7 +11,6 @@ CellServer::CellServer(Scheduler& scheduler, metrics::Registry& metrics, const F
     : scheduler_(scheduler),
       site_(std::move(site)),
       follower_(follower),
-      segments_(segments),
       fills_(scheduler, metrics, segments.filler(),
              {.state = [this]() -> const timeline::State& { return follower_.feed().state(); },
               .cut_off = [this] { return follower_.age().value_or(Duration::max()) > kCutOffAge; }}) {
@@ -50,7 +49,7 @@ http::Response CellServer::answer_refresh(const http::Request& request) {
   const std::optional<Duration> age = follower_.age();
   if (!age) return cut_off_response();
   Reply reply{.update = follower_.feed().since(query->known), .age = *age};
-  reply.late_fills = segments_.late();
+  reply.uplink = follower_.uplink();
   overload::check_places(query->places, *request.caller);
   reply.places = follower_.answer_places(query->places);
   return to_response(reply);

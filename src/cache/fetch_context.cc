@@ -1,9 +1,18 @@
 #include "cache/fetch_context.h"
 
+#include <algorithm>
 #include <bit>
+
+#include "cache/hedged_fetch.h"
 
 namespace tidewave::cache {
 namespace {
+
+constexpr std::size_t kLeastPiece = 4 << 10;
+// After this long without a request, what the window has learned of a free link no longer counts.
+constexpr Duration kBurstGap = 50ms;
+// Requests that are overdue leave the window without any event.
+constexpr Duration kLookAgain = 10ms;
 
 const metrics::CounterDef kRequests{
     "tidewave_cache_upstream_requests_total",
@@ -20,6 +29,18 @@ const metrics::CounterDef kCorrupt{"tidewave_cache_checksum_failures_total",
                                    "Bodies from a parent that did not match the published checksum."};
 
 }  // namespace
+
+std::size_t WindowUse::room(const Address& shield) const {
+  const auto there = open_at.find(shield);
+  const std::size_t used = there == open_at.end() ? 0 : there->second;
+  const std::size_t room = std::min(size - std::min(size, open), share - std::min(share, used));
+  return room < std::max(kLeastPiece, share / 4) ? 0 : room;
+}
+
+void WindowUse::add(const Address& shield, std::size_t length) {
+  open += length;
+  open_at[shield] += length;
+}
 
 FetchContext::FetchContext(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics)
     : scheduler(scheduler),
@@ -38,6 +59,30 @@ UsualTime& FetchContext::usual_time(const ObjectRef& wanted) {
   // Below 32 KiB, size makes no difference. Each class above is four times the last.
   const auto size_class = static_cast<int>(std::bit_width(wanted.located.object.size >> 15) + 1) / 2;
   return usual_times[{wanted.live(), size_class}];
+}
+
+void FetchContext::share_window() {
+  if (!std::exchange(share_is_due_, true))
+    share_timer_ = scheduler.after(0us, [this] { share_window_now(); });
+}
+
+void FetchContext::share_window_now() {
+  share_is_due_ = false;
+  const Instant now = scheduler.now();
+  WindowUse use;
+  std::vector<HedgedFetch*> waiting;
+  for (HedgedFetch* fetch : fetches) {
+    if (fetch->count_in(use, now)) waiting.push_back(fetch);
+  }
+  if (use.open == 0 && busy_at_ < now - kBurstGap && !links.congested(now)) window.restart(links.farthest());
+  busy_at_ = now;
+  use.size = window.size(use.demand);
+  use.share = use.size / (links.has_one_shield() ? 1 : links.congested(now) ? 4 : 2);
+
+  std::ranges::stable_sort(waiting, {}, &HedgedFetch::priority);
+  bool left_waiting = false;
+  for (HedgedFetch* fetch : waiting) left_waiting |= fetch->ask_for_pieces(use, now);
+  if (left_waiting) share_timer_ = scheduler.after(kLookAgain, [this] { share_window_now(); });
 }
 
 }  // namespace tidewave::cache

@@ -2,12 +2,13 @@
 #pragma once
 
 #include <array>
+#include <list>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "base/metrics.h"
 #include "base/ports.h"
+#include "cache/fill_window.h"
 #include "cache/hedging.h"
 #include "cache/object_ref.h"
 #include "cache/parent_links.h"
@@ -17,7 +18,7 @@ namespace tidewave::cache {
 struct Source {
   enum class Tier : std::uint8_t { kShield, kOrigin, kNeighbour };
   // What must be true of all the sources before it.
-  enum class When : std::uint8_t { kSlow, kFailed, kUnreachable };
+  enum class When : std::uint8_t { kSlow, kFailed, kUnreachable, kUnreachableOrCongested };
 
   Address address;
   Tier tier = Tier::kShield;
@@ -32,12 +33,27 @@ using Route = std::vector<Source>;
 
 class HedgedFetch;
 
+// What the fetches have under way at the shields.
+struct WindowUse {
+  // For a further piece from this shield.
+  std::size_t room(const Address& shield) const;
+  void add(const Address& shield, std::size_t length);
+
+  std::size_t demand = 0;  // As in FillWindow.
+  std::size_t size = 0;
+  std::size_t share = 0;  // The most for one shield, so that a narrow or silent one holds up no other.
+  std::size_t open = 0;
+  std::map<Address, std::size_t> open_at;
+};
+
 struct FetchContext {
   FetchContext(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics);
   metrics::Counter& requests_to(Source::Tier tier) const { return *requests[static_cast<std::size_t>(tier)]; }
   // Of objects about as large. The live end is kept apart, because the whole fleet fetches it at once.
   UsualTime& usual_time(const ObjectRef& wanted);
   bool congested(Instant now) const { return now < told_congested_until || links.congested(now); }
+  // Soon gives the room in the window to the fetches that wait for it, the most urgent first.
+  void share_window();
 
   Scheduler& scheduler;
   Transport& transport;
@@ -45,13 +61,21 @@ struct FetchContext {
   ParentLinks links;
   Instant told_congested_until = Instant::min();  // By a neighbour that fetches for this cache.
   std::map<std::pair<bool, int>, UsualTime> usual_times;
-  std::set<const HedgedFetch*> fetches;  // Those under way.
+  FillWindow window;
+  std::list<HedgedFetch*> fetches;  // Those under way, the oldest first.
   std::array<metrics::Counter*, 3> requests;
   metrics::Counter& hedges;
   metrics::Counter& retries;
   metrics::Counter& rescues;
   metrics::Counter& over_budget;
   metrics::Counter& corrupt;
+
+ private:
+  void share_window_now();
+
+  Instant busy_at_ = Instant::min();
+  bool share_is_due_ = false;
+  Handle share_timer_;
 };
 
 }  // namespace tidewave::cache

@@ -73,7 +73,7 @@ void Filler::follow(const timeline::State& state) {
 
 bool Filler::late() const {
   const Instant now = context_.scheduler.now();
-  return now < std::max(late_until_, context_.told_congested_until) ||
+  return now < late_until_ ||
          std::ranges::any_of(fetches_, [&](const auto& one) { return is_late(one.second, now); });
 }
 
@@ -130,9 +130,8 @@ void Filler::start_fetch(Fetch& fetch) {
 }
 
 void Filler::start_queued_rewinds() {
-  const std::size_t places =
-      policy_.rewinds_yield && context_.congested(context_.scheduler.now()) ? 1 : policy_.rewind_places;
-  while (!rewind_queue_.empty() && rewinds_running_ < places && rewind_bytes_running_ < kRewindBytes) {
+  while (!rewind_queue_.empty() && rewinds_running_ < policy_.rewind_places &&
+         rewind_bytes_running_ < kRewindBytes) {
     const auto found = fetches_.find(rewind_queue_.front());
     rewind_queue_.pop_front();
     if (found == fetches_.end() || !found->second.queued) continue;

@@ -28,7 +28,6 @@ struct FillPolicy {
   // Waiters sit through failed hedged fetches for this long. If zero, they are refused during the pause too.
   Duration keep_trying{};
   std::size_t rewind_places = 0;
-  bool rewinds_yield = false;  // They get just one place while the links are congested.
 };
 
 class Filler {
@@ -57,10 +56,11 @@ class Filler {
   void set_memory_limit(std::uint64_t limit) { store_.set_limit(limit); }
   void set_shield_count(std::size_t count) { context_.links.set_shield_count(count); }
 
-  // Whether the links from the shields are congested, and hold up the live end so long that lower renditions
-  // are needed.
+  // Whether transfers from the shields are queueing.
+  bool congested() const { return context_.links.congested(context_.scheduler.now()); }
+  // Whether that holds up the live end for so long that lower renditions are needed.
   bool late() const;
-  // A neighbour that fetches for this cache has said that it is late().
+  // A neighbour that fetches for this cache has said that it is congested().
   void hear_of_congestion();
 
   // Cumulative.

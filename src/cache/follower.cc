@@ -7,9 +7,11 @@
 namespace tidewave::cache {
 namespace {
 
-// A parent is replaced when it has been silent for this long, or its own refresh is this old. A neighbour's
-// has come one step further, so it may be twice as old.
+// A parent is replaced when it has been silent for this long, or its own refresh is this old.
 constexpr Duration kUsefulFor = 400ms;
+// How much longer a full link may keep a shield's replies. A relay that is stale for that reason is kept, as
+// its neighbours share the link, and would swamp it.
+constexpr Duration kQueueAllowance = 1s;
 
 const metrics::CounterDef kFailures{"tidewave_edge_refresh_failures_total",
                                     "Polls of a shield or a neighbour that failed or were refused."};
@@ -88,13 +90,23 @@ std::vector<const Member*> Follower::relays() const {
   return relays;
 }
 
-bool Follower::relays_are_late() const {
+Uplink Follower::uplink() const {
+  if (const Uplink by_fills = uplink_by_fills_(); by_fills != Uplink::kClear) return by_fills;
+  const Instant lately = scheduler_.now() - kQueueAllowance;
+  const bool heard =
+      std::ranges::any_of(shields_, [&](const auto& shield) { return shield->useful(lately); });
+  return heard ? Uplink::kClear : Uplink::kSilent;
+}
+
+std::pair<Uplink, Uplink> Follower::relays_uplinks() const {
   const Instant now = scheduler_.now();
-  const auto says = [&](bool late) {
-    return std::ranges::any_of(ahead_,
-                               [&](const auto& one) { return one->useful(now) && one->late == late; });
-  };
-  return !is_relay_ && says(true) && !says(false);
+  std::vector<Uplink> reported;
+  for (const auto& neighbour : ahead_) {
+    if (!is_relay_ && neighbour->useful(now) && reported.size() < Cell::kRelays)
+      reported.push_back(neighbour->uplink);
+  }
+  if (reported.empty()) return {};
+  return {std::ranges::min(reported), std::ranges::max(reported)};
 }
 
 void Follower::tick() {
@@ -137,7 +149,8 @@ std::vector<PolledParent*> Follower::choose_shields(Instant now) {
   // When the origins are down every edge is stale, and the shields could not bear a search by all of them.
   const std::size_t answering =
       std::ranges::count_if(ahead_, [&](const auto& one) { return one->line.answering(now); });
-  return shield_choice_.choose(shields_, served, answering >= Cell::kRelays, now);
+  return shield_choice_.choose(shields_, served, answering >= Cell::kRelays,
+                               uplink_by_fills_() == Uplink::kClear ? now : now - kQueueAllowance);
 }
 
 void Follower::on_reply(PolledParent& parent, bool is_shield, const Result<Reply>& reply, Instant sent) {
@@ -150,8 +163,9 @@ void Follower::on_reply(PolledParent& parent, bool is_shield, const Result<Reply
     failures_.Increment();
     return;
   }
-  if (reply->age < kUsefulFor * (is_shield ? 1 : 2)) parent.useful_until = received + kUsefulFor;
-  parent.late = reply->late_fills;
+  parent.uplink = reply->uplink;
+  if (reply->age < kUsefulFor || (!is_shield && reply->uplink != Uplink::kSilent))
+    parent.useful_until = received + kUsefulFor;
 
   places_.hear(reply->places, received);
   const timeline::State* state = replica_.at(reply->update.position);

@@ -52,8 +52,12 @@ class Follower {
   bool is_relay() const { return is_relay_; }
   // The relays that are known to work, apart from this edge.
   std::vector<const Member*> relays() const;
-  // Whether this edge is no relay, and all of its own say that their fills are late.
-  bool relays_are_late() const;
+  // What the fills say of the links from the shields. While those are congested, a shield that is slow to
+  // answer is kept: a search would only add connections.
+  void judge_uplink_by(std::function<Uplink()> fills) { uplink_by_fills_ = std::move(fills); }
+  Uplink uplink() const;
+  // The best and the worst that its relays report. Both are kSilent if this edge is one itself.
+  std::pair<Uplink, Uplink> relays_uplinks() const;
 
   // The name of the shield that last gave the newest refresh, or empty.
   const std::string& last_heard() const { return last_heard_; }
@@ -82,6 +86,7 @@ class Follower {
   std::vector<Instant> relay_until_;  // For each of the cell's candidates that stands behind this edge.
   PolledParents shields_;
   ShieldChoice shield_choice_;
+  std::function<Uplink()> uplink_by_fills_ = [] { return Uplink::kClear; };
 
   std::map<std::string, overload::Report> reports_;  // By edge.
   Instant newest_began_ = Instant::min();

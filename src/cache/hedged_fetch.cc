@@ -1,7 +1,6 @@
 #include "cache/hedged_fetch.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/text.h"
 
@@ -14,13 +13,12 @@ constexpr Duration kLongestSilence = 3s;
 // A cache begins some reply within kLongestHold, so its silence tells sooner.
 constexpr Duration kLongestCacheSilence = kLongestHold + 1s;
 constexpr Duration kLongestTransfer = 30s;
-// How soon a request that the budget or a more urgent fetch has put off is considered again.
-constexpr Duration kLookAgain = 10ms;
+constexpr Duration kBudgetRetry = 20ms;
 constexpr Duration kLeastOriginPatience = 30ms;
 // On congested links a piece is repeated only when none of it has come for this long.
 constexpr Duration kCongestedPatience = 600ms;
 // A further shield would first have to copy the object from these, over the same links.
-constexpr std::ptrdiff_t kWarmShields = 2;
+constexpr std::ptrdiff_t kWarmShields = 3;
 constexpr std::size_t kLongestErrorBody = 4096;
 // A timer this late shows that this process was held up itself, and a reply may lie unread in its socket.
 constexpr Duration kOwnStall = 10ms;
@@ -34,12 +32,12 @@ double share(std::size_t part, std::size_t whole) {
 HedgedFetch::HedgedFetch(FetchContext& context, const ObjectRef& wanted, Route route, Urgency urgency,
                          Done done)
     : context_(context),
+      place_(context.fetches.insert(context.fetches.end(), this)),
       wanted_(wanted),
       route_(std::move(route)),
       urgency_(urgency),
       done_(std::move(done)),
       assembly_(wanted.located.object.size) {
-  context_.fetches.insert(this);
   const Instant now = context_.scheduler.now();
   if (!route_.empty()) ask_next_source(now);
   set_timer(now);
@@ -49,19 +47,49 @@ void HedgedFetch::set_urgency(Urgency urgency) {
   if (std::exchange(urgency_, urgency) != urgency) set_timer(context_.scheduler.now());
 }
 
+bool HedgedFetch::count_in(WindowUse& use, Instant now) const {
+  // A piece that is overdue on a free link is being held, or its shield is silent.
+  const Instant overdue =
+      now - (context_.links.congested(now) ? kCongestedPatience : ParentLinks::kQueueTarget);
+  bool from_shields = false;
+  bool waiting = false;
+  for (const Attempt& attempt : attempts_) {
+    from_shields |= attempt.source.tier == Tier::kShield && !leaves_it_to_a_neighbour(attempt.source, now);
+    waiting |= next_piece_due(attempt, now) <= now;
+    const std::optional<Request>& request = attempt.request;
+    if (request && request->range && !request->held && request->moved_at > overdue)
+      use.add(attempt.source.address, request->range->length);
+  }
+  if (from_shields && wanted_.live()) use.demand += wanted_.located.object.size;
+  return waiting;
+}
+
+bool HedgedFetch::ask_for_pieces(WindowUse& use, Instant now) {
+  bool waiting = false;
+  bool asked = false;
+  for (Attempt& attempt : attempts_) {
+    if (now < next_piece_due(attempt, now)) continue;
+    const std::size_t room = use.room(attempt.source.address);
+    waiting |= room == 0;
+    if (room == 0) continue;
+    const ByteRange range = assembly_.has_unclaimed() ? assembly_.claim(room) : first_stuck(now)->second;
+    use.add(attempt.source.address, range.length);
+    ask(attempt, range, now);
+    asked = true;
+  }
+  if (asked) set_timer(now);
+  return waiting;
+}
+
 void HedgedFetch::ask_next_source(Instant now) {
   const Source& source = route_[attempts_.size()];
-  const PieceSize piece(wanted_.located.object.size, context_.links.likely_round_trip(source.address));
-  ask(attempts_.emplace_back(Attempt{source, {now, now}, piece}), now);
+  Attempt& attempt = attempts_.emplace_back(Attempt{source, {now, now}});
+  source.tier == Tier::kShield ? context_.share_window() : ask(attempt, std::nullopt, now);
   context_.requests_to(source.tier).Increment();
   excused_ = false;
 }
 
-void HedgedFetch::ask(Attempt& attempt, Instant now) {
-  std::optional<ByteRange> range;
-  if (attempt.source.tier != Tier::kOrigin) {
-    range = assembly_.has_unclaimed() ? assembly_.claim(attempt.piece.next()) : first_stuck(now)->second;
-  }
+void HedgedFetch::ask(Attempt& attempt, std::optional<ByteRange> range, Instant now) {
   attempt.request = Request{.range = range, .progress = {now, now}, .moved_at = now};
   attempt.progress.last_heard = now;
   send(attempt);
@@ -77,7 +105,8 @@ void HedgedFetch::send(Attempt& attempt) {
   request.progress.share_received = 0;
   request.call = context_.transport.send(
       attempt.source.address,
-      {.target = request.range ? ShieldFill::target(wanted_, options) : OriginFill::target(wanted_),
+      {.target = attempt.source.tier == Tier::kOrigin ? OriginFill::target(wanted_)
+                                                      : ShieldFill::target(wanted_, options),
        .timeout = kLongestTransfer,
        .max_reply_size = std::max<std::size_t>(size, kLongestErrorBody),
        .on_progress = std::bind_front(&HedgedFetch::on_progress, this, std::ref(attempt))},
@@ -102,7 +131,9 @@ void HedgedFetch::on_response(Attempt& attempt, const Result<http::Response>& re
   const Instant now = context_.scheduler.now();
   const int status = response ? response->status : 0;
   const std::optional<ByteRange> range = attempt.request->range;
+  if (range) context_.share_window();
   if (response && range) time_transfer(attempt, *response, now);
+  attempt.request->held = status == kStatusAskAgain;
   if (status == kStatusAskAgain && now - attempt.progress.began < kLongestTransfer) return send(attempt);
   if (status == kStatusPiece && range && response->body.size() == range->length)
     return take_piece(attempt, response->body);
@@ -113,15 +144,14 @@ void HedgedFetch::on_response(Attempt& attempt, const Result<http::Response>& re
   advance();
 }
 
-void HedgedFetch::time_transfer(Attempt& attempt, const http::Response& response, Instant now) {
+void HedgedFetch::time_transfer(const Attempt& attempt, const http::Response& response, Instant now) {
   const Address& parent = attempt.source.address;
   const Duration elapsed = now - attempt.request->sent;
   const Duration held(parse_number<std::uint32_t>(response.header(kHeldHeader)).value_or(0));
   const Duration time = elapsed - std::min(held, elapsed);
   context_.links.transferred(parent, time, now);
-  if (attempt.source.tier == Tier::kShield) context_.links.note_delay(parent, time, now);
-  if (response.status == kStatusPiece)
-    attempt.piece.transferred(response.body.size(), time, *context_.links.round_trip(parent));
+  context_.links.note_delay(parent, time, now);
+  context_.window.transferred(response.body.size(), time - *context_.links.round_trip(parent));
 }
 
 void HedgedFetch::take_piece(Attempt& attempt, const Bytes& bytes) {
@@ -176,16 +206,15 @@ void HedgedFetch::give_up(Attempt& attempt, Error error) {
 void HedgedFetch::advance() {
   const Instant now = context_.scheduler.now();
   for (Attempt& attempt : attempts_) {
-    if (now < gone_at(attempt)) continue;
+    if (now < gone_at(attempt, now)) continue;
     // A cache that is heard on other requests is behind a full link. Taken for gone, it would be replaced at
     // the origins.
     attempt.unreachable = attempt.source.tier == Tier::kOrigin ||
                           context_.links.last_heard(attempt.source.address) <= now - kLongestCacheSilence;
     give_up(attempt, {"no answer in time"});
   }
-  for (Attempt& attempt : attempts_) {
-    if (next_piece_due(attempt, now).value_or(Instant::max()) <= now) ask(attempt, now);
-  }
+  const auto wants_piece = [&](const Attempt& attempt) { return next_piece_due(attempt, now) <= now; };
+  if (std::ranges::any_of(attempts_, wants_piece)) context_.share_window();
   consider_next_source(now);
   if (!running()) return std::exchange(done_, {})(fail(last_error_));
   set_timer(now);
@@ -198,7 +227,7 @@ void HedgedFetch::consider_next_source(Instant now) {
   const bool free = last.unreachable || last.source.peek;
   if (!free && !context_.budget.spend(wanted_.live(), now)) {
     if (budget_retry_at_ == Instant::min()) context_.over_budget.Increment();
-    budget_retry_at_ = now + 2 * kLookAgain;
+    budget_retry_at_ = now + kBudgetRetry;
     return;
   }
   spent_ += free ? 0 : 1;
@@ -208,8 +237,10 @@ void HedgedFetch::consider_next_source(Instant now) {
 
 void HedgedFetch::set_timer(Instant now) {
   Instant wake = running() ? next_source_due(now).value_or(Instant::max()) : now;
-  for (const Attempt& attempt : attempts_)
-    wake = std::min({wake, gone_at(attempt), next_piece_due(attempt, now).value_or(Instant::max())});
+  for (const Attempt& attempt : attempts_) {
+    wake = std::min(wake, gone_at(attempt, now));
+    if (const Instant due = next_piece_due(attempt, now); due > now) wake = std::min(wake, due);
+  }
   wake = std::clamp(wake, now, now + kLongestHold);
   timer_ = context_.scheduler.after(wake - now, [this, wake] {
     const Duration stall = context_.scheduler.now() - wake;
@@ -235,9 +266,10 @@ Duration HedgedFetch::patience_with(const Attempt& attempt) const {
 }
 
 // The time from which its silence means that the request is lost.
-Instant HedgedFetch::gone_at(const Attempt& attempt) {
+Instant HedgedFetch::gone_at(const Attempt& attempt, Instant now) const {
   if (!attempt.request) return Instant::max();
-  const bool awaits_cache = attempt.source.tier != Tier::kOrigin && attempt.progress.share_received == 0;
+  const bool awaits_cache = attempt.source.tier != Tier::kOrigin && attempt.progress.share_received == 0 &&
+                            !context_.links.congested(now);
   return attempt.progress.last_heard + (awaits_cache ? kLongestCacheSilence : kLongestSilence);
 }
 
@@ -258,16 +290,11 @@ std::optional<std::pair<Instant, ByteRange>> HedgedFetch::first_stuck(Instant no
   return std::pair(at, range);
 }
 
-// For a source that is between two pieces. None if, as things stand, it is not to be asked.
-std::optional<Instant> HedgedFetch::next_piece_due(const Attempt& attempt, Instant now) const {
-  if (attempt.failed || attempt.request || leaves_it_to_a_neighbour(attempt.source, now)) return std::nullopt;
-  const Instant due = assembly_.has_unclaimed() ? now : first_stuck(now)->first;
-  const auto goes_first = [&](const HedgedFetch* other) {
-    return other->goes_before(*this, attempt.source.address);
-  };
-  const bool yields = context_.congested(now) && attempt.source.tier == Tier::kShield &&
-                      std::ranges::any_of(context_.fetches, goes_first);
-  return yields ? std::max(due, now + kLookAgain) : due;
+// For a shield that is between two pieces. From then on it waits for room in the window.
+Instant HedgedFetch::next_piece_due(const Attempt& attempt, Instant now) const {
+  if (attempt.failed || attempt.request || leaves_it_to_a_neighbour(attempt.source, now))
+    return Instant::max();
+  return assembly_.has_unclaimed() ? now : first_stuck(now)->first;
 }
 
 // None if, as things stand, the next source is not to be asked at all.
@@ -276,16 +303,22 @@ std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
   const Source& next = route_[attempts_.size()];
   if (leaves_it_to_a_neighbour(next, now)) return std::nullopt;
   const bool crowded = next.tier == Tier::kShield && shields_in_touch(now) >= kWarmShields;
+  const bool congested = context_.congested(now);
+  const bool needs_unreachable = next.when == Source::When::kUnreachable ||
+                                 (next.when == Source::When::kUnreachableOrCongested && !congested);
   Instant due = Instant::min();
   for (const Attempt& attempt : attempts_) {
-    if (next.when == Source::When::kUnreachable && !attempt.unreachable) return std::nullopt;
+    if (needs_unreachable && !attempt.unreachable) return std::nullopt;
     if (attempt.failed) continue;
     if (next.when == Source::When::kFailed || (crowded && !attempt.request)) return std::nullopt;
-    due = std::max({due, attempt.progress.slow_at(patience_with(attempt)), budget_retry_at_,
-                    attempts_.front().progress.began + next.not_before});
+    // A copy from an origin spares a full link, however steadily that delivers.
+    const bool spares_link = congested && next.tier == Tier::kOrigin && attempt.source.tier == Tier::kShield;
+    const Instant slow_at = spares_link ? attempts_.front().progress.began + urgency_.patience
+                                        : attempt.progress.slow_at(patience_with(attempt));
+    due = std::max({due, slow_at, budget_retry_at_, attempts_.front().progress.began + next.not_before});
     if (crowded) due = std::max(due, attempt.request->moved_at + kCongestedPatience);
   }
-  if (next.tier == Tier::kOrigin || assembly_.has_unclaimed()) return due;
+  if (next.tier != Tier::kShield || assembly_.has_unclaimed()) return due;
   return std::max(due, first_stuck(now)->first);
 }
 
@@ -303,18 +336,6 @@ bool HedgedFetch::leaves_it_to_a_neighbour(const Source& source, Instant now) co
   return source.tier == Tier::kShield && context_.congested(now) &&
          std::ranges::any_of(attempts_, [](const Attempt& attempt) {
            return !attempt.failed && attempt.source.tier == Tier::kNeighbour;
-         });
-}
-
-// Whether this fetch is using a link that `other` wants, and is more urgent: the live end before rewinds,
-// what a player waits for before prefetches, and low renditions before high.
-bool HedgedFetch::goes_before(const HedgedFetch& other, const Address& parent) const {
-  if (wanted_.live() != other.wanted_.live()) return wanted_.live();
-  const auto rank = [](const HedgedFetch& fetch) {
-    return std::tuple(!fetch.urgency_.awaited, fetch.wanted_.located.object.size);
-  };
-  return rank(*this) < rank(other) && std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
-           return attempt.request && attempt.delivered > 0 && attempt.source.address == parent;
          });
 }
 

@@ -1,9 +1,9 @@
 // One try at getting an object: asks the sources of a route in order, each when the earlier ones are slow or
 // have failed, and checks the result against the published checksum.
 //
-// Caches are asked for one piece at a time, and origins for the whole. A further source takes on pieces that
-// nobody is fetching yet, so a hedge adds a link and repeats only a piece that is stuck. While the links are
-// congested, pieces wait for those of more urgent fetches.
+// Origins and neighbours are asked for the whole. A shield is asked for one piece at a time, when the cache's
+// window has room. A further shield takes on pieces that nobody is fetching yet, so a hedge adds a link, and
+// repeats only a piece that is stuck.
 //
 // Invariant: a source that has failed is not asked again. Destroying a fetch cancels its requests. Belongs to
 // one loop.
@@ -11,6 +11,7 @@
 
 #include <deque>
 #include <functional>
+#include <tuple>
 
 #include "cache/assembly.h"
 #include "cache/fetch_context.h"
@@ -30,26 +31,35 @@ class HedgedFetch {
 
   // `wanted` must outlive the fetch.
   HedgedFetch(FetchContext& context, const ObjectRef& wanted, Route route, Urgency urgency, Done done);
-  ~HedgedFetch() { context_.fetches.erase(this); }
+  ~HedgedFetch() { context_.fetches.erase(place_); }
   HedgedFetch(const HedgedFetch&) = delete;
   HedgedFetch& operator=(const HedgedFetch&) = delete;
 
   void set_urgency(Urgency urgency);
 
+  // For FetchContext::share_window(). The first two say whether a piece is (still) waiting for room.
+  bool count_in(WindowUse& use, Instant now) const;
+  bool ask_for_pieces(WindowUse& use, Instant now);
+  // The least goes first: the live end before rewinds, what a player waits for before prefetches, and low
+  // renditions before high.
+  std::tuple<bool, bool, std::uint32_t> priority() const {
+    return {!wanted_.live(), !urgency_.awaited, wanted_.located.object.size};
+  }
+
  private:
   struct Request {
-    std::optional<ByteRange> range;  // None at an origin.
+    std::optional<ByteRange> range;  // At a shield.
     Progress progress;
     Instant sent;      // Again after each "ask again".
     Instant moved_at;  // When bytes of the body last came, or else when it was first sent.
     std::optional<Instant> head_at;
+    bool held = false;  // The source has said that it has yet to get the object.
     Handle call;
   };
   // All that is asked of one source.
   struct Attempt {
     const Source& source;
     Progress progress;
-    PieceSize piece;
     std::optional<Request> request;
     std::size_t delivered = 0;
     bool failed = false;
@@ -57,11 +67,11 @@ class HedgedFetch {
   };
 
   void ask_next_source(Instant now);
-  void ask(Attempt& attempt, Instant now);
+  void ask(Attempt& attempt, std::optional<ByteRange> range, Instant now);
   void send(Attempt& attempt);
   void on_progress(Attempt& attempt, std::size_t received);
   void on_response(Attempt& attempt, const Result<http::Response>& response);
-  void time_transfer(Attempt& attempt, const http::Response& response, Instant now);
+  void time_transfer(const Attempt& attempt, const http::Response& response, Instant now);
   void take_piece(Attempt& attempt, const Bytes& bytes);
   void take_whole(Attempt& attempt, const Bytes& bytes);
   void win(const Attempt& attempt, const VerifiedBody& body);
@@ -73,15 +83,15 @@ class HedgedFetch {
 
   bool running() const;
   Duration patience_with(const Attempt& attempt) const;
-  static Instant gone_at(const Attempt& attempt);
+  Instant gone_at(const Attempt& attempt, Instant now) const;
   std::optional<std::pair<Instant, ByteRange>> first_stuck(Instant now) const;
-  std::optional<Instant> next_piece_due(const Attempt& attempt, Instant now) const;
+  Instant next_piece_due(const Attempt& attempt, Instant now) const;
   std::optional<Instant> next_source_due(Instant now) const;
   std::ptrdiff_t shields_in_touch(Instant now) const;
   bool leaves_it_to_a_neighbour(const Source& source, Instant now) const;
-  bool goes_before(const HedgedFetch& other, const Address& parent) const;
 
   FetchContext& context_;
+  std::list<HedgedFetch*>::iterator place_;
   const ObjectRef& wanted_;
   Route route_;
   Urgency urgency_;

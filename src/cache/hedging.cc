@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cache/parent_links.h"
-
 namespace tidewave::cache {
 
 void UsualTime::add(Duration sample) {
@@ -27,27 +25,6 @@ Instant Progress::slow_at(Duration patience) const {
   constexpr double kPatiencesForBody = 4;
   const Duration earned = from_seconds(to_seconds(patience) * kPatiencesForBody * share_received);
   return std::min(began + earned, last_heard) + patience;
-}
-
-PieceSize::PieceSize(std::size_t object_size, std::optional<Duration> round_trip)
-    : least_(std::max<std::size_t>(16 << 10, object_size / 32)), next_(object_size) {
-  // A distant parent is asked for what a fast link holds, as every further piece costs a round trip.
-  constexpr double kBytesPerSecond = 64e6;
-  if (round_trip) next_ = least_ + static_cast<std::size_t>(to_seconds(*round_trip) * kBytesPerSecond);
-}
-
-void PieceSize::transferred(std::size_t length, Duration time, Duration round_trip) {
-  const Duration queued = time - round_trip;
-  // While twice the bytes take little longer, the delay is distance or others' traffic, and not our own.
-  const bool too_long = queued > 4 * ParentLinks::kQueueTarget;
-  const bool size_is_free = doubled_ && !too_long && (!last_time_ || time < *last_time_ * 3 / 2);
-  last_time_ = time;
-  doubled_ = size_is_free || queued <= ParentLinks::kQueueTarget;
-  if (doubled_) {
-    next_ = std::max(least_, 2 * length);
-  } else if (too_long) {
-    next_ = std::max(least_, length / 2);
-  }
 }
 
 bool HedgeBudget::spend(bool live, Instant now) {

@@ -3,7 +3,6 @@
 
 #include <array>
 #include <cstddef>
-#include <optional>
 
 #include "base/time.h"
 
@@ -33,23 +32,6 @@ struct Progress {
   // The time from which it is slow: it has gone silent, or its body is coming too slowly to be worth the
   // wait.
   Instant slow_at(Duration patience) const;
-};
-
-// How much of an object to ask of one source at a time. On a free link the pieces double, and on a full one
-// they stay small: so little waits in its queue ahead of the timeline, and little is wasted by a hedge.
-class PieceSize {
- public:
-  // With no known round trip, the first piece is the whole object.
-  PieceSize(std::size_t object_size, std::optional<Duration> round_trip);
-
-  std::size_t next() const { return next_; }
-  void transferred(std::size_t length, Duration time, Duration round_trip);
-
- private:
-  std::size_t least_;
-  std::size_t next_;
-  bool doubled_ = true;
-  std::optional<Duration> last_time_;
 };
 
 // Hedges and retries draw on one allowance, which fills with the number of fetches and with time.

@@ -20,7 +20,7 @@ struct PolledParent {
   PollLine line;
   Instant useful_until = Instant::min();  // Its last reply was a young refresh, and not long ago.
   // The rest is for neighbours.
-  bool late = false;                   // As its last reply said.
+  Uplink uplink = Uplink::kSilent;     // As its last reply said.
   std::optional<Instant> trial_until;  // Set once it has been asked.
   Instant retry_at = Instant::min();
 };

@@ -31,11 +31,10 @@ std::optional<Duration> ParentLinks::round_trip(const Address& parent) const {
   return std::ranges::min(link->second.quickest);
 }
 
-std::optional<Duration> ParentLinks::likely_round_trip(const Address& parent) const {
-  std::optional<Duration> likely = round_trip(parent);
-  if (likely) return likely;
-  for (const auto& [other, link] : links_) likely = std::max(likely, round_trip(other));
-  return likely;
+std::optional<Duration> ParentLinks::farthest() const {
+  std::optional<Duration> longest;
+  for (const auto& [parent, link] : links_) longest = std::max(longest, round_trip(parent));
+  return longest;
 }
 
 void ParentLinks::note_delay(const Address& shield, Duration time, Instant now) {
@@ -46,7 +45,7 @@ void ParentLinks::note_delay(const Address& shield, Duration time, Instant now) 
 }
 
 bool ParentLinks::congested(Instant now) const {
-  return now < queued_[shield_count_ == 1 ? 0 : 1].until;
+  return now < queued_[has_one_shield() ? 0 : 1].until;
 }
 
 }  // namespace tidewave::cache

@@ -1,4 +1,4 @@
-// What a cache has learned from its fills about the links to its parents. Reads no clock.
+// What a cache has learned from its fills about the links to the shields. Reads no clock.
 //
 // A transfer's time runs from the request to the last byte, less the time for which the parent held it.
 #pragma once
@@ -19,14 +19,15 @@ class ParentLinks {
   static constexpr Duration kQueueTarget = 100ms;
 
   void set_shield_count(std::size_t count) { shield_count_ = count; }
+  bool has_one_shield() const { return shield_count_ == 1; }
 
   void heard(const Address& parent, Instant now) { links_[parent].heard_at = now; }
   Instant last_heard(const Address& parent) const;
   void transferred(const Address& parent, Duration time, Instant now);
   // The quickest recent transfer. None before the first.
   std::optional<Duration> round_trip(const Address& parent) const;
-  // The same, or for a parent not met yet, that of the farthest one.
-  std::optional<Duration> likely_round_trip(const Address& parent) const;
+  // The longest of those.
+  std::optional<Duration> farthest() const;
 
   // A transfer from this shield has taken `time`, and may still be under way.
   void note_delay(const Address& shield, Duration time, Instant now);

@@ -38,14 +38,22 @@ struct Update {
   std::vector<Bytes> entries;  // Encoded, from `known` + 1 to `position`. None if they are no longer kept.
 };
 
+// How an edge finds its own way to the shields.
+enum class Uplink : std::uint8_t {
+  kSilent,  // It has not lately heard one that follows the origins.
+  kClear,
+  kCongested,  // As Filler::congested().
+  kLate,       // As Filler::late().
+};
+
 struct Reply {
   Update update;
   // From an origin: the highest entry that it had synced, committed or not, after the query arrived.
   timeline::Position accepted = 0;
   // From a cache: the update holds everything that was committed this long before the reply was made.
   Duration age{};
-  bool late_fills = false;  // From an edge: as Filler::late().
-  Bytes places;             // From overload::PlacesTable::answer().
+  Uplink uplink = Uplink::kSilent;  // From an edge.
+  Bytes places;                     // From overload::PlacesTable::answer().
 };
 
 Call to_call(const Query& query);

@@ -11,8 +11,7 @@ constexpr FillPolicy kPolicy{.patience = 30ms,
                              .prefetch_patience = 150ms,
                              .pause = 100ms,
                              .keep_trying = SegmentCache::kKeepTrying,
-                             .rewind_places = 32,
-                             .rewinds_yield = true};
+                             .rewind_places = 32};
 
 // A segment that needs a spread queues on the shields' links, and hedges make the queues longer. An edge that
 // has yet to learn how long that takes waits for nearly as long as the segment stays unlisted.
@@ -22,13 +21,13 @@ constexpr Duration kFirstBurstPatience = 300ms;
 // By this time they have said so, if it is a full link.
 constexpr Duration kPatienceWithRelays = 1s;
 
-constexpr std::size_t kRankedHedges = 2;
+constexpr std::size_t kRankedHedges = 3;
 constexpr std::size_t kLongestRoute = 6;
 
 }  // namespace
 
 SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics,
-                           const Fleet& fleet, std::string_view edge_name, const Follower& follower,
+                           const Fleet& fleet, std::string_view edge_name, Follower& follower,
                            std::uint64_t memory_limit)
     : follower_(follower),
       name_(edge_name),
@@ -40,6 +39,9 @@ SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::
               // When the origins are down every edge turns to the shields, but only for the timeline.
               [this] { return follower_.is_relay() && follower_.cell().rank < Cell::kCandidates; }) {
   reconfigure(fleet, memory_limit);
+  follower.judge_uplink_by([this] {
+    return filler_.late() ? Uplink::kLate : filler_.congested() ? Uplink::kCongested : Uplink::kClear;
+  });
 }
 
 void SegmentCache::reconfigure(const Fleet& fleet, std::uint64_t memory_limit) {
@@ -51,7 +53,7 @@ void SegmentCache::reconfigure(const Fleet& fleet, std::uint64_t memory_limit) {
 
 void SegmentCache::follow(const timeline::State& state) {
   filler_.follow(state);
-  if (follower_.relays_are_late()) filler_.hear_of_congestion();
+  if (follower_.relays_uplinks().second >= Uplink::kCongested) filler_.hear_of_congestion();
 }
 
 // The checksum says which relay fetches an object for the cell. A relay waits only on one that scores higher,

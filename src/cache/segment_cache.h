@@ -21,7 +21,7 @@ class SegmentCache {
 
   // `follower` must outlive the cache. It says which parents are known to be within reach.
   SegmentCache(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, const Fleet& fleet,
-               std::string_view edge_name, const Follower& follower, std::uint64_t memory_limit);
+               std::string_view edge_name, Follower& follower, std::uint64_t memory_limit);
 
   void reconfigure(const Fleet& fleet, std::uint64_t memory_limit);
   // Call with each refresh's state.
@@ -31,7 +31,7 @@ class SegmentCache {
   void get(const ObjectRef& wanted, Done done) { filler_.get(wanted, std::move(done)); }
   void prefetch(const ObjectRef& wanted) { filler_.prefetch(wanted); }
   // Whether a full link above this edge makes the live end late, so that its site must be lowered.
-  bool late() const { return filler_.late(); }
+  bool late() const { return filler_.late() || follower_.relays_uplinks().first == Uplink::kLate; }
   Filler& filler() { return filler_; }
 
  private:

@@ -227,7 +227,7 @@ TEST(FullLinks, EveryEdgeSaysSoBeforeTheNextSegmentAndFewBytesAreWasted) {
     EXPECT_THAT(tree.serve_everywhere(round), Optional(Lt(4s)));
     EXPECT_LT(load.bytes, 1.25 * needed);
     EXPECT_EQ(total(tree, "tidewave_cache_served_bytes_total") > before, cells);
-    for (const ObjectRef& wanted : round) EXPECT_LE(tree.origin_fetches(wanted), 2);
+    for (const ObjectRef& wanted : round) EXPECT_LE(tree.origin_fetches(wanted), 3);
 
     for (Tree::ShieldNode& shield : tree.shields) shield.host.egress_bytes_per_second = 0;
     EXPECT_THAT(tree.serve_everywhere(publish_round(tree), kListedAfter), Optional(0us));

@@ -17,8 +17,9 @@ Routes::Routes(const Fleet& fleet, std::string_view shield_name, const Refresher
       origins_(fleet.origins),
       refresher_(&refresher) {}
 
-bool Routes::keeps(const Digest& digest) const {
-  return listed_ && shields_above(digest).size() < kKeepers;
+std::optional<std::size_t> Routes::rank(const Digest& digest) const {
+  if (!listed_) return std::nullopt;
+  return shields_above(digest).size();
 }
 
 cache::Filler::Plan Routes::plan(const cache::ObjectRef& wanted) const {
@@ -38,7 +39,9 @@ cache::Filler::Plan Routes::plan(const cache::ObjectRef& wanted) const {
                      route.size() < kKeepers ? Source::When::kSlow : Source::When::kUnreachable});
   }
   // The top shield may be slow because its first origin is, so the second starts with the other.
-  Source::When when = keeper ? Source::When::kSlow : Source::When::kUnreachable;
+  Source::When when = keeper             ? Source::When::kSlow
+                      : rank == kKeepers ? Source::When::kUnreachableOrCongested
+                                         : Source::When::kUnreachable;
   for (const std::size_t origin : origins_to_ask(wanted.located.object, rank == 1)) {
     route.push_back(
         {origins_[origin].address, Source::Tier::kOrigin, std::exchange(when, Source::When::kSlow)});

@@ -13,6 +13,7 @@ constexpr cache::FillPolicy kPolicy{
     .patience = 300ms, .prefetch_patience = 300ms, .pause = 500ms, .rewind_places = 8};
 // A shield that catches up does not prefetch what the edges have long had.
 constexpr Duration kPrefetchHorizon = 2s;
+constexpr Duration kSecondCopyPause = 10s;
 
 const metrics::CounterDef kRefreshes{"tidewave_shield_refreshes_served_total", "Polls by edges answered."};
 const metrics::CounterDef kUnauthorized{"tidewave_shield_unauthorized_total",
@@ -97,10 +98,15 @@ void Shield::on_advanced(const std::vector<Bytes>& entries) {
 
 void Shield::prefetch_new_segments(const timeline::Entry& entry) {
   const timeline::State& state = refresher_.state();
+  // The second copies can be half of what the shields send, and no viewer needs them.
+  if (filler_.congested()) no_second_copies_until_ = scheduler_.now() + kSecondCopyPause;
+  const std::size_t copies = scheduler_.now() < no_second_copies_until_ ? 1 : cache::kKeepers;
   for (const timeline::Change& change : entry.changes) {
     const auto* added = std::get_if<timeline::AddSegment>(&change.what);
     const timeline::Channel* channel = state.channel(change.channel);
-    if (added == nullptr || channel == nullptr || !routes_.keeps(added->object.digest)) continue;
+    if (added == nullptr || channel == nullptr ||
+        routes_.rank(added->object.digest).value_or(copies) >= copies)
+      continue;
     const auto name = timeline::ObjectName::of(added->track, added->number, added->object);
     if (const auto wanted = cache::ObjectRef::find(state, change.channel, channel->newest().id, name)) {
       filler_.prefetch(*wanted);

@@ -50,6 +50,7 @@ class Shield final : public http::Handler, public Node {
   cache::Filler filler_;
   cache::FillServer fills_;
   cache::LinkWarmer warmer_;
+  Instant no_second_copies_until_ = Instant::min();
 };
 
 }  // namespace tidewave::shield
