@@ -3,12 +3,13 @@ include(GNUInstallDirs)
 
 install(TARGETS tidewave tidewave-tools)
 install(DIRECTORY monitoring scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tidewave)
+install(PROGRAMS packaging/prepare-floating-addresses DESTINATION ${CMAKE_INSTALL_DATADIR}/tidewave)
 install(DIRECTORY docs journal DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES tests/outside/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/tests/outside)
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 
 # The units name the program by its path, which is known only at installation.
-foreach(role origin shield edge)
+foreach(role origin shield edge router)
   set(storage "")
   if(role STREQUAL origin)
     set(storage "ReadWritePaths=/var/lib/tidewave")
@@ -34,6 +35,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, procps")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS ffmpeg)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "keepalived, nftables, curl")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
   ${CMAKE_CURRENT_LIST_DIR}/debian/postinst ${CMAKE_CURRENT_LIST_DIR}/debian/prerm)
 include(CPack)

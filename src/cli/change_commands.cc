@@ -74,13 +74,13 @@ void add_node_orders(CLI::App& app, Arguments& arguments) {
 }
 
 void add_membership(CLI::App& app, Arguments& arguments) {
-  CLI::App& add =
-      add_change(app, arguments, "add", "Add edges or shields", [&](const auto& cluster, const auto&) {
+  CLI::App& add = add_change(
+      app, arguments, "add", "Add edges, shields or routers", [&](const auto& cluster, const auto&) {
         return ops::add_nodes(cluster, *config::role_named(arguments.role), arguments.count, arguments.place);
       });
   add.add_option("role", arguments.role, "What to add")
       ->required()
-      ->check(CLI::IsMember({"edge", "shield"}))
+      ->check(CLI::IsMember({"edge", "shield", "router"}))
       ->type_name("");
   add.add_option("--count", arguments.count, "How many")
       ->check(CLI::Range(1, 10'000).description(""))
@@ -90,11 +90,12 @@ void add_membership(CLI::App& app, Arguments& arguments) {
       ->type_name("SITE");
   take_place(add, arguments.place);
 
-  CLI::App& remove = add_change(
-      app, arguments, "remove", "Drain and stop edges or shields, and take them out of the configuration",
-      [&](const auto& cluster, const auto& nodes) {
-        return ops::remove_nodes(cluster, nodes, std::chrono::seconds(arguments.wait_seconds));
-      });
+  CLI::App& remove =
+      add_change(app, arguments, "remove",
+                 "Drain and stop edges, shields or routers, and take them out of the configuration",
+                 [&](const auto& cluster, const auto& nodes) {
+                   return ops::remove_nodes(cluster, nodes, std::chrono::seconds(arguments.wait_seconds));
+                 });
   take_nodes(remove, arguments, true);
   remove.add_option("--wait", arguments.wait_seconds, "The longest wait for viewers to leave")
       ->type_name("SECONDS")

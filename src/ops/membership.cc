@@ -49,11 +49,14 @@ Result<std::vector<NodeConfig>> place_nodes(const Cluster& cluster, Role role, i
                 cluster.nodes.front().host);
   }
   const NodeList alike = cluster.with_role(role);
-  const auto site = given_or_only(place.site, alike, &NodeConfig::site, "site");
+  const auto site =
+      alike.empty() ? std::string() : given_or_only(place.site, alike, &NodeConfig::site, "site");
+  // The first router has the ports of an edge.
+  const NodeConfig& model = alike.empty() ? *cluster.with_role(Role::kEdge).back() : *alike.back();
   if (!site) return fail(site.error());
 
   Placement placement(cluster, std::ranges::min(cluster.nodes, {}, &NodeConfig::admin_port).admin_port - 1,
-                      alike.back()->tls_port != 0);
+                      model.tls_port != 0);
   if (place.base_port != 0) placement.skip_to(*host, place.base_port);
   const bool has_viewer_ports = std::ranges::any_of(
       cluster.nodes, [&](const NodeConfig& node) { return node.host == *host && faces_viewers(node.role); });
@@ -62,7 +65,7 @@ Result<std::vector<NodeConfig>> place_nodes(const Cluster& cluster, Role role, i
     auto node = placement.place(role, *host, *site);
     if (!node) return fail(node.error());
     if (count + std::ranges::count(alike, *host, &NodeConfig::host) > 1) share_cores(*node, cluster);
-    if (faces_viewers(role) && placed.empty() && !has_viewer_ports) keep_viewer_ports(*alike.back(), *node);
+    if (faces_viewers(role) && placed.empty() && !has_viewer_ports) keep_viewer_ports(model, *node);
     if (host->find(':') != std::string::npos) node->settings["listen"] = "::";
     if (spans_machines(cluster)) confine_to_loopback_host(*node);
     placed.push_back(std::move(*node));

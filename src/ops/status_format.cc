@@ -79,15 +79,22 @@ std::string tiers_text(const FleetStatus& status) {
   const Figures& origins = status.tiers.at("origin");
   const Figures& shields = status.tiers.at("shield");
   const Figures& edges = status.tiers.at("edge");
-  return table(
-      {{"TIER", "READY", ""},
-       {"origins", ready(origins),
-        fmt::format("copies missing {}, most fetches of one segment {}", count(origins, "copies_missing"),
-                    count(origins, "fetches_per_segment_max"))},
-       {"shields", ready(shields), fmt::format("origin fetches {}", count(shields, "origin_fetches"))},
-       {"edges", ready(edges),
-        fmt::format("viewers {}, spare {}, refused {}", count(edges, "viewers"), count(edges, "spare"),
-                    count(edges, "refused"))}});
+  std::vector<Row> rows{
+      {"TIER", "READY", ""},
+      {"origins", ready(origins),
+       fmt::format("copies missing {}, most fetches of one segment {}", count(origins, "copies_missing"),
+                   count(origins, "fetches_per_segment_max"))},
+      {"shields", ready(shields), fmt::format("origin fetches {}", count(shields, "origin_fetches"))},
+      {"edges", ready(edges),
+       fmt::format("viewers {}, spare {}, redirected {}, moved {}, refused {}", count(edges, "viewers"),
+                   count(edges, "spare"), count(edges, "redirected"), count(edges, "moved"),
+                   count(edges, "refused"))}};
+  if (const auto routers = status.tiers.find("router"); routers != status.tiers.end()) {
+    rows.push_back({"routers", ready(routers->second),
+                    fmt::format("redirected {}, refused {}", count(routers->second, "redirected"),
+                                count(routers->second, "refused"))});
+  }
+  return table(rows);
 }
 
 std::string sites_text(const FleetStatus& status) {

@@ -42,7 +42,7 @@ void StatusHistory::record(const FleetStatus& status, WallTime time, Duration el
     }
   }
   for (const auto& [role, grown] : growth(status, previous_)) {
-    for (const char* name : {"admitted", "refused", "segment_fetches", "bytes_sent"}) {
+    for (const char* name : {"admitted", "redirected", "refused", "segment_fetches", "bytes_sent"}) {
       if (grown.contains(name)) point[role + "_" + name + "_rate"] = grown.at(name) / to_seconds(elapsed);
     }
     const double lookups = figure(grown, "hits") + figure(grown, "misses");

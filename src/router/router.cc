@@ -43,8 +43,8 @@ Result<> Router::ready() const {
 
 NodeStatus Router::status() const {
   const auto totals = balancer_.dispatcher().totals();
-  NodeStatus status{.figures = {{"free_places", static_cast<double>(totals.free)},
-                                {"edges_heard", static_cast<double>(totals.edges)},
+  NodeStatus status{.figures = {{"free_places_max", static_cast<double>(totals.free)},
+                                {"edges_heard_max", static_cast<double>(totals.edges)},
                                 {"redirected", edge::redirected_newcomers(registry_)},
                                 {"refused", Worker::refused(registry_)}}};
   if (ready() && totals.free == 0) status.problems.push_back({.text = "refuses newcomers: no edge has room"});

@@ -14,7 +14,7 @@ test("the package holds a program that stands alone, and a unit for each role", 
   assert.match(await operator.run("root/usr/bin/tidewave --version"), /^tidewave \d+\.\d+\.\d+\n$/);
   assert.match(await operator.run("root/usr/bin/tidewave rehearse --list"), /kick-off/);
 
-  for (const role of ["origin", "shield", "edge"]) {
+  for (const role of ["origin", "shield", "edge", "router"]) {
     const unit = await readFile(
       operator.path(`root/usr/lib/systemd/system/tidewave-${role}@.service`),
       "utf8",

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.mjs";
 import { LossyUplink } from "./support/lossy-uplink.mjs";
-import { openPlayers } from "./support/players.mjs";
+import { each, openPlayers } from "./support/players.mjs";
 import { configure, shareName, sharedName } from "./support/site.mjs";
 import { FRAME_RATE, LOWEST, MIDDLE, SOUND, TOP, TestCard } from "./support/test-card.mjs";
 import { Session } from "./support/viewer.mjs";
@@ -15,18 +15,6 @@ import { Session } from "./support/viewer.mjs";
 
 const CHANNELS = ["ts", "fmp4"];
 const IGNORE_DATES = { manifest: { hls: { ignoreManifestProgramDateTime: true } } };
-
-/**
- * Waits for all of them, so that a failure names every player that it concerns.
- * @template T
- * @param {T[]} players
- * @param {(player: T) => unknown} check
- */
-async function each(players, check) {
-  const outcomes = await Promise.allSettled(players.map(async (player) => check(player)));
-  const failures = outcomes.flatMap((outcome) => (outcome.status === "rejected" ? `${outcome.reason}` : []));
-  assert.equal(failures.length, 0, failures.join("\n"));
-}
 
 /**
  * The players that can be told to switch and to rewind.

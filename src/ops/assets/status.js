@@ -35,7 +35,12 @@ const PLOTS = [
   },
   {
     title: "Newcomers a second",
-    series: { edge_admitted_rate: "admitted", edge_refused_rate: "refused" },
+    series: {
+      edge_admitted_rate: "admitted",
+      edge_redirected_rate: "sent on",
+      edge_refused_rate: "refused",
+      router_refused_rate: "refused by routers",
+    },
     format: compact,
     leastTop: 2,
   },
@@ -100,7 +105,7 @@ function showProblems(problems) {
 }
 
 /** @param {Record<string, Figures>} tiers */
-function showFigures({ origin, shield, edge }) {
+function showFigures({ origin, shield, edge, router }) {
   const ready = (/** @type {Figures} */ tier) => `${whole(tier.ready)} / ${whole(tier.nodes)}`;
   const figures = {
     Viewers: whole(edge.viewers),
@@ -108,6 +113,7 @@ function showFigures({ origin, shield, edge }) {
     "Origins ready": ready(origin),
     "Shields ready": ready(shield),
     "Edges ready": ready(edge),
+    ...(router ? { "Routers ready": ready(router) } : {}),
     "Copies missing": whole(origin.copies_missing),
     "Fetches a segment, max": whole(origin.fetches_per_segment_max),
   };
@@ -157,6 +163,14 @@ function showTree({ nodes, sites, tiers }) {
       "Edges",
       html("div", { class: tiers.edge.nodes > CROWDED_EDGES ? "sites crowded" : "sites" }, ...siteBlocks),
     ),
+    ...(tiers.router
+      ? [
+          tier(
+            "Routers",
+            squares((node) => node.role === "router"),
+          ),
+        ]
+      : []),
   );
 }
 

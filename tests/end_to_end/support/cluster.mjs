@@ -99,6 +99,7 @@ export class Cluster {
     this.origins = withRole("origin");
     this.shields = withRole("shield");
     this.edges = withRole("edge");
+    this.routers = withRole("router");
   }
 
   /**

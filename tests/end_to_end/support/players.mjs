@@ -1,4 +1,5 @@
 // Six real players behind one interface. Each has its default settings and no recovery code, and watches a test card.
+import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
@@ -8,6 +9,18 @@ import { ROOT, until } from "./process.mjs";
 import { BARS, TOP, readPicture } from "./test-card.mjs";
 
 /** @typedef {import("./test-card.mjs").Picture} Picture */
+
+/**
+ * Waits for all of them, so that a failure names every player that it concerns.
+ * @template T
+ * @param {T[]} players
+ * @param {(player: T) => unknown} check
+ */
+export async function each(players, check) {
+  const outcomes = await Promise.allSettled(players.map(async (player) => check(player)));
+  const failures = outcomes.flatMap((outcome) => (outcome.status === "rejected" ? `${outcome.reason}` : []));
+  assert.equal(failures.length, 0, failures.join("\n"));
+}
 
 export class Player {
   /** @type {Picture[]} What it has shown, in order. */

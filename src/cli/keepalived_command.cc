@@ -1,0 +1,34 @@
+#include "cli/commands.h"
+#include "ops/keepalived.h"
+
+namespace tidewave::cli {
+namespace {
+
+struct Arguments {
+  std::filesystem::path config;
+  ops::KeepalivedOptions options{.script = "/usr/share/tidewave/prepare-floating-addresses"};
+};
+
+void add_keepalived(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  ops::KeepalivedOptions& options = arguments->options;
+  CLI::App& command = *app.add_subcommand(
+      "keepalived", "Print the keepalived.conf that moves floating addresses to and from one node's machine");
+  add_config_option(command, arguments->config);
+  command.add_option("--name", options.node, "An edge or a router")->required()->type_name("NAME");
+  command.add_option("--interface", options.interface, "The machine's interface that viewers reach")
+      ->required()
+      ->type_name("NAME");
+  command.add_option("--script", options.script, "Where prepare-floating-addresses is installed")
+      ->type_name("FILE")
+      ->capture_default_str();
+  command.callback([arguments] {
+    const auto cluster = check(config::load(arguments->config));
+    fmt::print("{}", check(ops::keepalived_configuration(cluster, arguments->options)));
+  });
+}
+
+const Registration kRegistration{Section::kSetUp, add_keepalived};
+
+}  // namespace
+}  // namespace tidewave::cli

@@ -1,0 +1,180 @@
+// Real players come through a router to edges on machines of their own, whose addresses keepalived moves. They
+// must play on when they are moved, and when the edge that they were sent to dies in any way.
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { Cluster } from "./support/cluster.mjs";
+import { editAndReload } from "./support/edge.mjs";
+import { BRIDGE_ADDRESS, Machine } from "./support/lan.mjs";
+import { LossyUplink } from "./support/lossy-uplink.mjs";
+import { each, openPlayers } from "./support/players.mjs";
+import { ROOT, Workspace, until } from "./support/process.mjs";
+import { configure } from "./support/site.mjs";
+import { TestCard } from "./support/test-card.mjs";
+import { Session } from "./support/viewer.mjs";
+
+const PORT = 8080;
+const FLOATING = ["10.77.0.21", "10.77.0.22"];
+// When the first process of a PID namespace ends, so does all that keepalived has forked.
+const UNSHARE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"];
+
+/**
+ * @param {Cluster} cluster
+ * @param {Machine[]} machines One for each edge.
+ */
+async function layOut(cluster, machines) {
+  for (const shield of cluster.shields) {
+    await configure(cluster, shield, { host: BRIDGE_ADDRESS, listen: "0.0.0.0", admin_listen: "0.0.0.0" });
+  }
+  for (const [index, edge] of cluster.edges.entries()) {
+    const { address, prefix } = machines[index];
+    const everywhere = { listen: "0.0.0.0", admin_listen: "0.0.0.0" };
+    await configure(cluster, edge, {
+      host: address,
+      port: PORT,
+      floating_address: FLOATING[index],
+      ...everywhere,
+    });
+    edge.url = `http://${address}:${PORT}`;
+    edge.entry.admin_url = edge.entry.admin_url.replace("127.0.0.1", address);
+    edge.entry.command.unshift(...prefix);
+  }
+}
+
+/**
+ * @param {Cluster} cluster
+ * @param {string} name
+ * @param {Machine} machine
+ */
+async function startKeepalived(cluster, name, machine) {
+  const script = join(ROOT, "packaging/prepare-floating-addresses");
+  const file = cluster.workspace.path(`${name}.conf`);
+  await writeFile(
+    file,
+    await cluster.command("keepalived", "--name", name, "--interface", "eth0", "--script", script),
+  );
+  const files = ["--use-file", file, "--pid", `${file}.pid`, "--vrrp_pid", `${file}.vrrp.pid`];
+  const child = cluster.workspace.start([
+    ...machine.prefix,
+    "keepalived",
+    "--dont-fork",
+    "--log-console",
+    "--vrrp",
+    ...files,
+  ]);
+  // Its own children would keep the pipes open.
+  child.process.on("exit", () =>
+    [child.process.stdout, child.process.stderr].forEach((pipe) => pipe.destroy()),
+  );
+}
+
+/**
+ * Gives a function that says for how long each player's picture has stood still at most, since it was last called.
+ * @param {import("node:test").TestContext} t
+ * @param {Record<string, import("./support/players.mjs").Player>} players
+ */
+function timeFreezes(t, players) {
+  const watched = Object.entries(players).map(([name, player]) => ({
+    name,
+    player,
+    seen: 0,
+    at: 0,
+    longest: 0,
+  }));
+  const timer = setInterval(() => {
+    for (const one of watched) {
+      const now = performance.now();
+      if (one.seen > 0) one.longest = Math.max(one.longest, now - one.at);
+      if (one.player.pictures.length > one.seen) [one.seen, one.at] = [one.player.pictures.length, now];
+    }
+  }, 50);
+  t.after(() => clearInterval(timer));
+  return () => {
+    const text = watched.map(({ name, longest }) => `${name} ${(longest / 1000).toFixed(1)} s`).join(", ");
+    for (const one of watched) one.longest = 0;
+    return text;
+  };
+}
+
+/** @param {import("node:test").TestContext} t */
+async function playThroughFailures(t) {
+  const network = await Workspace.open(t);
+  await Machine.makeBridge(network);
+  const machines = [await Machine.plugIn(network, 11), await Machine.plugIn(network, 12)];
+  const init = ["--routers", "1", "--edge-max-viewers", "100"];
+  const cluster = await Cluster.start(t, {
+    shields: 1,
+    edges: 2,
+    init,
+    prepare: (made) => layOut(made, machines),
+  });
+  const [first, second] = cluster.edges;
+  const card = new TestCard(cluster, await LossyUplink.open(t, cluster));
+  await each([0, 1], (index) => startKeepalived(cluster, cluster.edges[index].name, machines[index]));
+  await second.kill();
+  const session = await until("the channel", () => Session.join(cluster.masterUrl("ts")));
+  await session.watchUntil("four segments", ({ entries }) => entries.length >= 4);
+  await until("the first machine to hold its address", () => machines[0].holds(FLOATING[0]));
+
+  const open = await openPlayers(t, cluster.workspace, []);
+  const url = cluster.masterUrl("ts", cluster.routers[0]);
+  const players = {
+    "hls.js": await open.browser("hls.js", url),
+    Shaka: await open.browser("Shaka", url),
+    Chromium: await open.browser("Chromium", url),
+    ffmpeg: open.ffmpeg(url),
+    playbin3: open.gstreamer("playbin3", url),
+    playbin: open.gstreamer("playbin", url),
+  };
+  const freezes = timeFreezes(t, players);
+
+  /** What is encoded after the step cannot have been in any buffer. @param {string} name @param {() => unknown} act */
+  const step = (name, act) =>
+    t.test(name, async (subtest) => {
+      await act();
+      const goal = card.liveFrame;
+      await each(Object.values(players), (player) =>
+        player.shows(`play past frame ${goal}`, ({ frame }) => frame > goal),
+      );
+      subtest.diagnostic(`longest freeze: ${freezes()}`);
+    });
+
+  await step("start through the router, which then dies", async () => {
+    await each(Object.values(players), (player) => player.shows("start", () => true));
+    await cluster.routers[0].kill();
+    await second.restart();
+    await until("the second machine to hold its address", () => machines[1].holds(FLOATING[1]));
+  });
+  await step("their edge is killed", () => first.kill());
+  await step("it returns, and takes its address back", async () => {
+    await first.restart();
+    await until("the address to return", () => machines[0].holds(FLOATING[0]));
+  });
+  await step("it has too many viewers, and moves them", async () => {
+    await editAndReload(cluster, "cluster.toml", (text) =>
+      text.replace('name = "edge-0"', "$&\nmax_viewers = 1"),
+    );
+    await until(
+      "five to be moved",
+      async () => (await first.metric("tidewave_edge_moved_viewers_total")) >= 5,
+    );
+  });
+  await step("the machine that they were moved to goes silent", () => machines[1].goSilent());
+}
+
+if (process.env.TIDEWAVE_OWN_NETWORK) {
+  test("redirected and moved players survive their edge", playThroughFailures);
+} else {
+  const able = spawnSync(UNSHARE[0], [...UNSHARE.slice(1), "nft", "add table inet probe"]).status === 0;
+  const skip = !able && "it needs root, network namespaces and nftables";
+  test("players survive failures, in a network of their own", { skip }, async (t) => {
+    const command = [...UNSHARE, process.execPath, "--test-reporter=tap", new URL(import.meta.url).pathname];
+    const env = { TIDEWAVE_OWN_NETWORK: "1", NODE_TEST_CONTEXT: "" };
+    const output = await (await Workspace.open(t)).start(command, env).finished();
+    assert.match(output, /^# pass 6$/m);
+    for (const line of output.match(/(?<=# )longest freeze.*/g) ?? []) t.diagnostic(line);
+  });
+}
