@@ -43,6 +43,11 @@ Kernel buffers count only once a connection has lagged for 3 s. Healthy download
 The first design had only rules 1 and 3. Under it thousands of small strangers would get an encoder's upload shed, since that is the largest
 single holder. A strict order, stalled before moving, fails the other way: fresh 60 MiB uploads would cost every idle connection first, and free nothing.
 
+Rule 1 alone left a hole. Connections that each asked for one session's playlist, and then sent 15 KB of a head, were all protected, and an edge
+under a cap of 96 MiB died at about 1,800 of them. A lower bound for each only changes the number. So when the requests of protected connections fill
+the limit by themselves, the largest go. Their replies do not count for that, as honest viewers' can be large. A request that awaits its answer is
+also charged its head, since a newcomer that is held keeps its whole URL.
+
 Loops share no lists. A server sheds only what it holds beyond an equal share of the limit, so a flood on one port costs another nothing. The
 price: a server within its share goes on growing until the guilty one's next sweep, a second at most.
 

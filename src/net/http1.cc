@@ -39,7 +39,7 @@ class Http1 final : public Protocol {
   bool uploads() const override { return uploads_; }
 
   Footprint footprint() const override {
-    return {(exchange_ ? exchange_->memory() : 0) +
+    return {(exchange_ ? exchange_->memory() + head_size_ : 0) +
             (upload_ ? sizeof(Upload) + upload_->head.size() + upload_->parser.body_memory() : 0)};
   }
 
@@ -73,6 +73,7 @@ class Http1 final : public Protocol {
     const RequestParser::Taken taken = parser.read_head(input);
     if (!taken) return refuse(taken.error(), method_named(parser.method()));
     if (*taken == 0) return 0;
+    head_size_ = *taken;
     if (parser.is_done()) {
       deliver(parser);
     } else {
@@ -161,6 +162,7 @@ class Http1 final : public Protocol {
   std::optional<Exchange> exchange_;  // The request that awaits its answer.
   std::unique_ptr<Upload> upload_;
   std::uint64_t ticket_ = 0;
+  std::size_t head_size_ = 0;  // Of the latest request. The handler may keep any of it until it answers.
   bool closing_ = false;
   bool http10_ = false;
   bool uploads_ = false;

@@ -100,6 +100,7 @@ class Http2 final : public Protocol {
     Footprint footprint{session_->memory()};
     for (const auto& [id, stream] : streams_) {
       footprint.requests += stream.exchange.memory() + stream.head.capacity() + stream.body.capacity();
+      if (stream.phase == Phase::kAnswer) footprint.requests += stream.delivered_head;
       footprint.replies += stream.unsent.share_of_memory();
     }
     return footprint;
@@ -116,6 +117,7 @@ class Http2 final : public Protocol {
     std::string head;  // Each name and each value, followed by a line feed, which neither can hold.
     std::size_t header_count = 0;
     bool head_too_large = false;
+    std::size_t delivered_head = 0;  // Its size. The handler may keep any of it until it answers.
     std::string body;
     Exchange exchange;
     Bytes unsent;
@@ -198,6 +200,7 @@ class Http2 final : public Protocol {
   void deliver(std::int32_t id, Stream& stream) {
     Headers headers;
     const std::string head = std::move(stream.head);
+    stream.delivered_head = head.size();
     http::Request request = request_of(head, headers);
     if (!stream.body.empty()) request.body = Bytes(std::move(stream.body));
     stream.phase = Phase::kAnswer;

@@ -68,6 +68,34 @@ test("HTTP/2 clients that take no replies are shed, and a viewer plays on", { sk
   assert.ok((await edge.metric("tidewave_connection_memory_bytes")) < 1.1 * limit);
 });
 
+test("a session does not let its holder fill the memory, and viewers play on", { skip }, async (t) => {
+  const cluster = await startCapped(t, "edge-0", 112 * MIB);
+  const [edge] = cluster.edges;
+  const { playlist } = await (await RandomChannel.start(cluster)).join();
+  const head = `HEAD ${new URL(playlist).pathname} HTTP/1.1\r\nHost: a\r\n`;
+
+  /** @param {net.Socket} socket */
+  const reload = (socket) =>
+    new Promise((resolve) => {
+      if (socket.closed) resolve("closed");
+      socket.once("data", resolve).once("close", resolve).write(`${head}\r\n`);
+    });
+  const connect = () => {
+    const socket = net.connect(Number(new URL(edge.url).port), "127.0.0.1").on("error", () => {});
+    t.after(() => socket.destroy());
+    return socket.setMaxListeners(0);
+  };
+  const viewers = [connect(), connect(), connect()];
+  for (let round = 0; round < 40; ++round) {
+    for (const viewer of viewers) assert.match(String(await reload(viewer)), /^HTTP\/1.1 200/);
+    const crowd = Array.from({ length: 100 }, connect);
+    await Promise.all(crowd.map(reload));
+    for (const socket of crowd) socket.write(`${head}Cookie: ${"a".repeat(15_000)}`);
+  }
+  const limit = await edge.metric("tidewave_connection_memory_limit_bytes");
+  assert.ok((await edge.metric("tidewave_connection_memory_bytes")) < 1.2 * limit);
+});
+
 test("unfinished uploads are shed, and a packager publishes on", { skip }, async (t) => {
   const cluster = await startCapped(t, "origin-0", 512 * MIB);
   const [origin] = cluster.origins;
