@@ -33,9 +33,10 @@ Hops read_hops(std::string_view text) {
 }
 
 std::string Grants::write(std::string_view channel, const Grant& grant, WallTime now) const {
+  const std::string terms =
+      fmt::format(FMT_COMPILE("{:d}{:x}"), grant.has_access, seconds_of(now + kLifetime));
   const std::string claims =
-      fmt::format(FMT_COMPILE("{}.{}.{:d}{:x}"), write_hops(grant.hops), to_hex(grant.subject),
-                  grant.has_access, seconds_of(now + kLifetime));
+      fmt::format(FMT_COMPILE("{}.{}.{}"), write_hops(grant.hops), sealer_.seal(terms, grant.subject), terms);
   return claims + signer_.sign(channel, claims);
 }
 
@@ -46,7 +47,8 @@ Grant Grants::read(std::string_view channel, std::string_view text, WallTime now
   if (!signer_.verifies(channel, claims, text.substr(claims.size()))) return grant;
 
   take_until(claims, '.');
-  std::optional<std::string> subject = from_hex(take_until(claims, '.'));
+  const std::string_view sealed = take_until(claims, '.');
+  std::optional<std::string> subject = sealer_.open(claims, sealed);
   if (!subject || claims.empty() || parse_number<std::int64_t>(claims.substr(1), 16) <= seconds_of(now))
     return grant;
   return {std::move(grant.hops), true, claims.front() == '1', std::move(*subject)};

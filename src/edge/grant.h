@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "edge/sealer.h"
 #include "edge/signer.h"
 #include "overload/places.h"
 
@@ -34,19 +35,20 @@ struct Grant {
   bool operator==(const Grant&) const = default;
 };
 
-// A grant is "<hops>.<subject>.<flag><expiry><signature>", in hex. The signature also covers the channel.
-// Belongs to one thread.
+// A grant is "<hops>.<subject>.<flag><expiry><signature>", in hex but for the encrypted subject. The
+// signature also covers the channel. Belongs to one thread.
 class Grants {
  public:
   static constexpr Duration kLifetime = 60s;
 
-  explicit Grants(std::span<const std::string> keys) : signer_(keys, "grant") {}
+  explicit Grants(std::span<const std::string> keys) : signer_(keys, "grant"), sealer_(keys) {}
 
   std::string write(std::string_view channel, const Grant& grant, WallTime now) const;
   Grant read(std::string_view channel, std::string_view text, WallTime now) const;
 
  private:
   Signer signer_;
+  Sealer sealer_;
 };
 
 }  // namespace tidewave::edge

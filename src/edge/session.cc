@@ -18,9 +18,10 @@ constexpr std::int64_t kLatestExpiry = (std::int64_t{1} << (4 * kExpirySize)) - 
 
 std::string SessionTokens::write(std::string_view channel, const Session& session) const {
   const auto expiry = std::clamp<std::int64_t>(session.expires.time_since_epoch().count(), 0, kLatestExpiry);
-  const std::string subject = session.subject.empty() ? "" : to_base64url(session.subject) + '~';
-  const std::string claims = fmt::format(FMT_COMPILE("{}{}.{:016x}{:09x}{:d}"), subject, session.site,
-                                         session.id, expiry, session.has_access);
+  std::string claims =
+      fmt::format(FMT_COMPILE("{}.{:016x}{:09x}{:d}"), session.site, session.id, expiry, session.has_access);
+  if (!session.subject.empty())
+    claims = sealer_.seal(claims.substr(claims.size() - kFieldsSize), session.subject) + '~' + claims;
   return claims + signer_.sign(channel, claims);
 }
 
@@ -36,7 +37,7 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
   std::string_view site = claims.substr(0, claims.size() - kFieldsSize - 1);
   std::string subject;
   if (const std::size_t end = site.rfind('~'); end != std::string_view::npos) {
-    subject = from_base64url(site.substr(0, end)).value_or("");
+    subject = sealer_.open(fields, site.substr(0, end)).value_or("");
     site.remove_prefix(end + 1);
   }
   return Session{.id = *id,

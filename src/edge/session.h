@@ -1,7 +1,7 @@
 // A viewer's session, which lives wholly in a token in its URLs, so that any edge can check it alone.
 //
 // A token is "<site>.<id><expiry><flags><signature>", all in hex after the site. The signature also covers
-// the channel, which stands elsewhere in the URL. A subject comes first, in base64url and followed by "~".
+// the channel, which stands elsewhere in the URL. A subject comes first, encrypted and followed by "~".
 #pragma once
 
 #include <chrono>
@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "edge/sealer.h"
 #include "edge/signer.h"
 
 namespace tidewave::edge {
@@ -30,7 +31,7 @@ struct Session {
 // Belongs to one thread.
 class SessionTokens {
  public:
-  explicit SessionTokens(std::span<const std::string> keys) : signer_(keys, "session") {}
+  explicit SessionTokens(std::span<const std::string> keys) : signer_(keys, "session"), sealer_(keys) {}
 
   std::string write(std::string_view channel, const Session& session) const;
   // Accepts only what write() gave for this channel under one of the keys. Does not look at the expiry.
@@ -38,6 +39,7 @@ class SessionTokens {
 
  private:
   Signer signer_;
+  Sealer sealer_;
 };
 
 // `target` without its query and without the signature of any token in it, and so fit for a log.

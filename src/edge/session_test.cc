@@ -50,6 +50,12 @@ TEST(SessionTokens, AreGoodForOneChannelAndOneKey) {
   EXPECT_FALSE(SessionTokens(std::span(kKeys).last(1)).read("match", token));
 }
 
+TEST(Settings, NoWebOriginStandsForEverySite) {
+  EXPECT_TRUE(ChannelSettings{.web_origins = "https://a.example, http://b.example:8080"}.check());
+  for (const char* bad : {"null", "https://a.example null", "*", "https://*.example"})
+    EXPECT_FALSE(ChannelSettings{.web_origins = bad}.check()) << bad;
+}
+
 TEST(Settings, ABackupUrlMustBeFitForAPlaylist) {
   EXPECT_TRUE(Settings{.backup_url = "https://b.example:8443/edge"}.check());
   for (const char* bad :

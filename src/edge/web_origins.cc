@@ -26,7 +26,9 @@ bool is_origin(std::string_view text) {
 
 Result<> check_web_origins(std::string_view list) {
   for (std::string_view origin; !(origin = take_list_item(list)).empty();) {
-    if (origin != "null" && !is_origin(origin)) {
+    if (origin == "null")
+      return fail(R"(web_origins: any site can take the origin "null", and redirects work without it)");
+    if (!is_origin(origin)) {
       return fail(
           R"(web_origins: "{}" must be like "https://www.example.net", with no path, "*" or default port)",
           origin);
