@@ -81,7 +81,8 @@ Result<> check_edit(const Cluster& cluster, const ClusterChanges& changes) {
 }
 
 Result<Cluster> edit(const Cluster& cluster, const ClusterChanges& changes) {
-  return draft(cluster, changes).and_then([](Draft edited) {
+  return draft(cluster, changes).and_then([&](Draft edited) -> Result<Cluster> {
+    if (edited.cluster.revision == cluster.revision) return std::move(edited.cluster);
     return write_file(edited.cluster.file, edited.text).map([&] { return std::move(edited.cluster); });
   });
 }

@@ -90,7 +90,8 @@ Result<> rotate(const Cluster& cluster, const std::string& secret) {
     return set_keys(now, file, *keys, true);
   };
   const auto use = [&](const Cluster& now) {
-    std::ranges::rotate(*keys, keys->end() - 1);
+    keys->insert(keys->begin(), std::string(keys->back()));
+    keys->pop_back();
     return set_keys(now, file, *keys).map([&] {
       fmt::print("The new key is the first line of {}. `tidewave rotate {} --retire` withdraws the old.\n",
                  secret_path(now, file).string(), secret);
