@@ -198,6 +198,8 @@ auto read_playlist(std::string_view text, Reader reader) -> decltype(reader.fini
       }
     } else if (line == "#EXTM3U") {
       begun = true;
+    } else if (line.starts_with("#EXTM3U\r")) {
+      return fail("the playlist's lines end with CR alone: use LF or CRLF");
     } else {
       break;
     }

@@ -45,6 +45,7 @@ TEST(MediaPlaylist, ErrorsNameTheLineAndTheCause) {
   EXPECT_THAT(error_in("#EXTINF:2,\na.ts\n#EXT-X-MEDIA-SEQUENCE:1"), HasSubstr("comes after a segment"));
   EXPECT_THAT(error_in("#EXT-X-MAP:URI=\"a\",BYTERANGE=\"1@0\""), HasSubstr("not supported"));
   EXPECT_THAT(error_in("#EXT-X-CUE-OUT:1\r#EXT-X-ENDLIST"), HasSubstr("control character"));
+  EXPECT_THAT(parse_media("#EXTM3U\r#EXT-X-TARGETDURATION:2\r").error().message, HasSubstr("CR alone"));
   EXPECT_FALSE(parse_media("<html>"));
   EXPECT_FALSE(parse_media("#EXTM3U\n"));
 }

@@ -138,7 +138,11 @@ class OfferingReader {
   // ExoPlayer refuses the whole master if one of these has no NAME, or captions have no INSTREAM-ID.
   Result<> read_alternative(const hls::Rendition& rendition) {
     const hls::Attributes& attributes = rendition.attributes;
-    const std::string_view needed = rendition.type == "CLOSED-CAPTIONS" ? "INSTREAM-ID" : "TYPE";
+    const bool is_captions = rendition.type == "CLOSED-CAPTIONS";
+    const std::string_view channel = attributes.find("INSTREAM-ID").value_or("");
+    if (is_captions && !channel.starts_with("CC") && !channel.starts_with("SERVICE"))
+      return fail("captions need an INSTREAM-ID such as CC1");
+    const std::string_view needed = is_captions ? "INSTREAM-ID" : "TYPE";
     return read_rendition("EXT-X-MEDIA", rendition.uri, attributes, {"TYPE", "GROUP-ID", needed})
         .map([&](OfferedRendition offered) {
           if (attributes.find("NAME").value_or("").empty()) {

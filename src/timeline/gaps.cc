@@ -4,7 +4,10 @@ namespace tidewave::timeline {
 namespace {
 
 // Beyond so many the rendition has stopped, and its playlist must go on sliding with the others.
-constexpr Number kMostHeldGaps = 4;
+// ExoPlayer gives up when a second blocking reload brings nothing, which a fourth held gap would cause.
+Number most_held(const Policy& policy) {
+  return policy.format >= 3 ? 3 : 4;
+}
 
 // Subtitles take no EXT-X-GAP: a segment with no cues says the same to every player.
 bool needs_mark(const Slot& slot) {
@@ -31,7 +34,7 @@ Shown filled_with(std::string_view body, const Slot& gap) {
 Number listable_end(const Event& event, TrackId track) {
   const Track& slots = *event.tracks[track];
   if (!event.policy.smooths_gaps()) return slots.next;
-  for (Number end = slots.next; end > slots.first && slots.next - end <= kMostHeldGaps; --end) {
+  for (Number end = slots.next; end > slots.first && slots.next - end <= most_held(event.policy); --end) {
     const Slot& last = slots.at(end - 1);
     const bool waits = (needs_mark(last) && !last.declared) || (last.placement.closing && !event.ended);
     if (!waits) return end;

@@ -96,7 +96,7 @@ TEST(MediaPlaylist, ListsAFewGapsOnlyWithTheSegmentThatFollowsThem) {
 
   for (Number number = 3; number < 10; ++number) {
     match.commit({AddStandIn{0, number, std::nullopt, 2s}});
-    EXPECT_EQ(playlist_version(match.event(), {0})->next, number < 7 ? 3 : number + 1);
+    EXPECT_EQ(playlist_version(match.event(), {0})->next, number < 6 ? 3 : number + 1);
   }
 }
 
