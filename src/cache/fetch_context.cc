@@ -34,12 +34,9 @@ std::size_t WindowUse::room(const Address& shield) const {
   const auto there = open_at.find(shield);
   const std::size_t used = there == open_at.end() ? 0 : there->second;
   const std::size_t room = std::min(size - std::min(size, open), share - std::min(share, used));
-  return room < std::max(kLeastPiece, share / 4) ? 0 : room;
-}
-
-void WindowUse::add(const Address& shield, std::size_t length) {
-  open += length;
-  open_at[shield] += length;
+  if (room >= std::max(kLeastPiece, share / 4)) return room;
+  // This finds out whether it is the link that is full, or the other shields that are silent.
+  return used == 0 ? kLeastPiece : 0;
 }
 
 FetchContext::FetchContext(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics)

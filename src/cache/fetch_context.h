@@ -37,7 +37,6 @@ class HedgedFetch;
 struct WindowUse {
   // For a further piece from this shield.
   std::size_t room(const Address& shield) const;
-  void add(const Address& shield, std::size_t length);
 
   std::size_t demand = 0;  // As in FillWindow.
   std::size_t size = 0;
@@ -62,6 +61,7 @@ struct FetchContext {
   Instant told_congested_until = Instant::min();  // By a neighbour that fetches for this cache.
   std::map<std::pair<bool, int>, UsualTime> usual_times;
   FillWindow window;
+  Instant last_answered = Instant::min();  // When the newest piece that has been answered was asked for.
   std::list<HedgedFetch*> fetches;  // Those under way, the oldest first.
   std::array<metrics::Counter*, 3> requests;
   metrics::Counter& hedges;

@@ -15,7 +15,8 @@ constexpr Duration kLongestCacheSilence = kLongestHold + 1s;
 constexpr Duration kLongestTransfer = 30s;
 constexpr Duration kBudgetRetry = 20ms;
 constexpr Duration kLeastOriginPatience = 30ms;
-// On congested links a piece is repeated only when none of it has come for this long.
+// On congested links a piece is repeated only when none of it has come for this long, which is more than
+// a shield holds a request.
 constexpr Duration kCongestedPatience = 600ms;
 // A further shield would first have to copy the object from these, over the same links.
 constexpr std::ptrdiff_t kWarmShields = 3;
@@ -48,17 +49,18 @@ void HedgedFetch::set_urgency(Urgency urgency) {
 }
 
 bool HedgedFetch::count_in(WindowUse& use, Instant now) const {
-  // A piece that is overdue on a free link is being held, or its shield is silent.
-  const Instant overdue =
-      now - (context_.links.congested(now) ? kCongestedPatience : ParentLinks::kQueueTarget);
+  const Instant overdue = now - (context_.links.congested(now) ? 2 * kCongestedPatience : ParentLinks::kQueueTarget);
   bool from_shields = false;
   bool waiting = false;
   for (const Attempt& attempt : attempts_) {
     from_shields |= attempt.source.tier == Tier::kShield && !leaves_it_to_a_neighbour(attempt.source, now);
     waiting |= next_piece_due(attempt, now) <= now;
     const std::optional<Request>& request = attempt.request;
-    if (request && request->range && !request->held && request->moved_at > overdue)
-      use.add(attempt.source.address, request->range->length);
+    if (!request || !request->range || request->held) continue;
+    // An overdue piece that a later one has overtaken is in no queue that they share.
+    const bool recent = request->moved_at > overdue;
+    if (recent) use.open_at[attempt.source.address] += request->range->length;
+    if (recent || request->sent > context_.last_answered) use.open += request->range->length;
   }
   if (from_shields && wanted_.live()) use.demand += wanted_.located.object.size;
   return waiting;
@@ -73,7 +75,8 @@ bool HedgedFetch::ask_for_pieces(WindowUse& use, Instant now) {
     waiting |= room == 0;
     if (room == 0) continue;
     const ByteRange range = assembly_.has_unclaimed() ? assembly_.claim(room) : first_stuck(now)->second;
-    use.add(attempt.source.address, range.length);
+    use.open += range.length;
+    use.open_at[attempt.source.address] += range.length;
     ask(attempt, range, now);
     asked = true;
   }
@@ -149,6 +152,7 @@ void HedgedFetch::time_transfer(const Attempt& attempt, const http::Response& re
   const Duration elapsed = now - attempt.request->sent;
   const Duration held(parse_number<std::uint32_t>(response.header(kHeldHeader)).value_or(0));
   const Duration time = elapsed - std::min(held, elapsed);
+  context_.last_answered = std::max(context_.last_answered, attempt.request->sent);
   context_.links.transferred(parent, time, now);
   context_.links.note_delay(parent, time, now);
   context_.window.transferred(response.body.size(), time - *context_.links.round_trip(parent));
@@ -206,6 +210,8 @@ void HedgedFetch::give_up(Attempt& attempt, Error error) {
 void HedgedFetch::advance() {
   const Instant now = context_.scheduler.now();
   for (Attempt& attempt : attempts_) {
+    if (attempt.request && attempt.request->range && now - attempt.request->progress.last_heard > kCongestedPatience)
+      context_.links.note_silence(attempt.source.address);
     if (now < gone_at(attempt, now)) continue;
     // A cache that is heard on other requests is behind a full link. Taken for gone, it would be replaced at
     // the origins.
@@ -241,7 +247,7 @@ void HedgedFetch::set_timer(Instant now) {
     wake = std::min(wake, gone_at(attempt, now));
     if (const Instant due = next_piece_due(attempt, now); due > now) wake = std::min(wake, due);
   }
-  wake = std::clamp(wake, now, now + kLongestHold);
+  wake = std::clamp(wake, now, now + ParentLinks::kQueueTarget);
   timer_ = context_.scheduler.after(wake - now, [this, wake] {
     const Duration stall = context_.scheduler.now() - wake;
     if (stall < kOwnStall || std::exchange(excused_, true)) return advance();

@@ -44,6 +44,10 @@ void ParentLinks::note_delay(const Address& shield, Duration time, Instant now) 
   queued_[0] = {shield, now + kQueueCountsFor};
 }
 
+void ParentLinks::note_silence(const Address& shield) {
+  if (queued_[0].shield != shield) queued_[1] = {shield, queued_[0].until};
+}
+
 bool ParentLinks::congested(Instant now) const {
   return now < queued_[has_one_shield() ? 0 : 1].until;
 }

@@ -31,6 +31,8 @@ class ParentLinks {
 
   // A transfer from this shield has taken `time`, and may still be under way.
   void note_delay(const Address& shield, Duration time, Instant now);
+  // This shield has not answered in time. That counts as a queue only beside one at another shield.
+  void note_silence(const Address& shield);
   // Whether transfers from more than one shield are queueing, so that asking another will not help.
   bool congested(Instant now) const;
 
