@@ -18,8 +18,9 @@ constexpr Duration kLeastOriginPatience = 30ms;
 // On congested links a piece is repeated only when none of it has come for this long, which is more than
 // a shield holds a request.
 constexpr Duration kCongestedPatience = 600ms;
-// A further shield would first have to copy the object from these, over the same links.
-constexpr std::ptrdiff_t kWarmShields = 3;
+// The keepers, and the next in rank, which goes to an origin when their links are full.
+constexpr std::size_t kUsefulShields = 3;
+constexpr Duration kHeardCountsFor = 1min;
 constexpr std::size_t kLongestErrorBody = 4096;
 // A timer this late shows that this process was held up itself, and a reply may lie unread in its socket.
 constexpr Duration kOwnStall = 10ms;
@@ -308,7 +309,7 @@ std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
   if (attempts_.size() == route_.size()) return std::nullopt;
   const Source& next = route_[attempts_.size()];
   if (leaves_it_to_a_neighbour(next, now)) return std::nullopt;
-  const bool crowded = next.tier == Tier::kShield && shields_in_touch(now) >= kWarmShields;
+  if (next.tier == Tier::kShield && has_enough_shields(now)) return std::nullopt;
   const bool congested = context_.congested(now);
   const bool needs_unreachable = next.when == Source::When::kUnreachable ||
                                  (next.when == Source::When::kUnreachableOrCongested && !congested);
@@ -316,25 +317,27 @@ std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
   for (const Attempt& attempt : attempts_) {
     if (needs_unreachable && !attempt.unreachable) return std::nullopt;
     if (attempt.failed) continue;
-    if (next.when == Source::When::kFailed || (crowded && !attempt.request)) return std::nullopt;
+    if (next.when == Source::When::kFailed) return std::nullopt;
     // A copy from an origin spares a full link, however steadily that delivers.
     const bool spares_link = congested && next.tier == Tier::kOrigin && attempt.source.tier == Tier::kShield;
     const Instant slow_at = spares_link ? attempts_.front().progress.began + urgency_.patience
                                         : attempt.progress.slow_at(patience_with(attempt));
     due = std::max({due, slow_at, budget_retry_at_, attempts_.front().progress.began + next.not_before});
-    if (crowded) due = std::max(due, attempt.request->moved_at + kCongestedPatience);
   }
   if (next.tier != Tier::kShield || assembly_.has_unclaimed()) return due;
   return std::max(due, first_stuck(now)->first);
 }
 
-// Those that are being asked, and are slow at worst.
-std::ptrdiff_t HedgedFetch::shields_in_touch(Instant now) const {
-  return std::ranges::count_if(attempts_, [&](const Attempt& attempt) {
-    return !attempt.failed && attempt.source.tier == Tier::kShield &&
-           (context_.congested(now) ||
-            context_.links.last_heard(attempt.source.address) > attempts_.front().progress.began);
-  });
+// Unless this cache hears none of them, a further shield would only copy the object over their links.
+bool HedgedFetch::has_enough_shields(Instant now) const {
+  std::size_t asked = 0;
+  bool heard = context_.congested(now);
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.failed || attempt.source.tier != Tier::kShield) continue;
+    ++asked;
+    heard |= context_.links.last_heard(attempt.source.address) > now - kHeardCountsFor;
+  }
+  return heard && asked >= kUsefulShields;
 }
 
 // When the links above are full, a second copy for the same cell would only slow the first.

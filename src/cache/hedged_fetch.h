@@ -87,7 +87,7 @@ class HedgedFetch {
   std::optional<std::pair<Instant, ByteRange>> first_stuck(Instant now) const;
   Instant next_piece_due(const Attempt& attempt, Instant now) const;
   std::optional<Instant> next_source_due(Instant now) const;
-  std::ptrdiff_t shields_in_touch(Instant now) const;
+  bool has_enough_shields(Instant now) const;
   bool leaves_it_to_a_neighbour(const Source& source, Instant now) const;
 
   FetchContext& context_;
