@@ -62,7 +62,7 @@ struct FetchContext {
   std::map<std::pair<bool, int>, UsualTime> usual_times;
   FillWindow window;
   Instant last_answered = Instant::min();  // When the newest piece that has been answered was asked for.
-  std::list<HedgedFetch*> fetches;  // Those under way, the oldest first.
+  std::list<HedgedFetch*> fetches;         // Those under way, the oldest first.
   std::array<metrics::Counter*, 3> requests;
   metrics::Counter& hedges;
   metrics::Counter& retries;

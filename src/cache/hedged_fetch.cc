@@ -50,7 +50,8 @@ void HedgedFetch::set_urgency(Urgency urgency) {
 }
 
 bool HedgedFetch::count_in(WindowUse& use, Instant now) const {
-  const Instant overdue = now - (context_.links.congested(now) ? 2 * kCongestedPatience : ParentLinks::kQueueTarget);
+  const Instant overdue =
+      now - (context_.links.congested(now) ? 2 * kCongestedPatience : ParentLinks::kQueueTarget);
   bool from_shields = false;
   bool waiting = false;
   for (const Attempt& attempt : attempts_) {
@@ -211,7 +212,8 @@ void HedgedFetch::give_up(Attempt& attempt, Error error) {
 void HedgedFetch::advance() {
   const Instant now = context_.scheduler.now();
   for (Attempt& attempt : attempts_) {
-    if (attempt.request && attempt.request->range && now - attempt.request->progress.last_heard > kCongestedPatience)
+    if (attempt.request && attempt.request->range &&
+        now - attempt.request->progress.last_heard > kCongestedPatience)
       context_.links.note_silence(attempt.source.address);
     if (now < gone_at(attempt, now)) continue;
     // A cache that is heard on other requests is behind a full link. Taken for gone, it would be replaced at

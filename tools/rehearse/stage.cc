@@ -19,6 +19,7 @@ using config::Role;
 constexpr Duration kSuperviseEvery = 25ms;
 // Origins that return at the very end get the guard's time, and a little more, to be whole.
 constexpr Duration kRepairTime = 33s;
+constexpr std::size_t kAskedAtOnce = 8;
 constexpr std::size_t kMishapsKept = 20;
 
 }  // namespace
@@ -57,8 +58,15 @@ Result<> Stage::open(Duration limit) {
   }
 
   Result<> ready;
+  // A few at a time, as each question may be a TLS handshake with a machine that is busy starting.
+  std::vector<const config::NodeConfig*> unready = configs();
   supervise_until([&] {
-    ready = record_.mishaps.empty() ? servers_->all_ready(configs()) : fail("{}", record_.mishaps.front());
+    ready = record_.mishaps.empty() ? Result<>() : fail("{}", record_.mishaps.front());
+    while (ready && !unready.empty()) {
+      const auto some = std::span(unready).last(std::min(unready.size(), kAskedAtOnce));
+      ready = servers_->all_ready(some);
+      if (ready) unready.resize(unready.size() - some.size());
+    }
     return ready || !record_.mishaps.empty() || wall_time() > deadline;
   });
   record_ = {};
