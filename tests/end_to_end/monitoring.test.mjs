@@ -91,7 +91,8 @@ test("a live cluster shows in Prometheus and on the status page", async (t) => {
       if (/origin-[12]\0/.test(await readFile(`/proc/${pid}/cmdline`, "utf8")))
         process.kill(Number(pid), "SIGTERM");
     }
-    await shows("#problems p:first-child", /critical .*origins are ready, and publishing needs 2/);
+    await shows("#problems p:first-child", /critical origin-1, origin-2: origin down/);
+    await shows("#problems p:nth-child(2)", /critical .*origins are ready, and publishing needs 2/);
     await until(
       "the alert",
       async () => (await query('ALERTS{alertname="TooFewOrigins",alertstate="firing"}')).length,
