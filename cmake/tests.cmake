@@ -29,6 +29,9 @@ add_library(simulator STATIC ${sim_sources})
 target_link_libraries(simulator PUBLIC sim_world tidewave_origin tidewave_shield tidewave_edge)
 add_executable(simulate tests/sim/main.cc)
 target_link_libraries(simulate PRIVATE simulator)
+file(GLOB load_sources CONFIGURE_DEPENDS tests/sim/load/*.cc)
+add_executable(simulate_overload ${load_sources})
+target_link_libraries(simulate_overload PRIVATE sim_world tidewave_overload)
 include(tests/sim/planted/bugs.cmake)
 
 # The target `fuzz` runs every fuzzer for a short while, from the seeds in tests/fuzz/corpus/<name>, if any.

@@ -61,13 +61,6 @@ Response text_response(int status, std::string_view message, std::string_view he
 // The body of a 200, or else an error that gives the status and the peer's reason.
 Result<Bytes> body_of(const Result<Response>& response);
 
-// The handler's record of whose requests a connection has carried.
-struct Tenant {
-  std::uint64_t id = 0;
-  bool came_again = false;
-  bool shares = false;  // With somebody else, as behind a proxy.
-};
-
 // Whatever a handler remembers of one connection.
 class ConnectionState {
  public:
@@ -90,18 +83,11 @@ class ReplySink {
   virtual ~ReplySink() = default;
   virtual void reply(std::uint64_t ticket, Response response) = 0;
   virtual bool wants(std::uint64_t ticket) const = 0;
-  // Bytes of earlier replies that the client has not acknowledged. Costs a system call.
-  virtual std::size_t undelivered() const { return 0; }
-  // How long ago the client's last bytes reached this machine. Costs a system call.
-  virtual Duration input_age() const { return {}; }
   // Costs a system call.
   virtual SocketCounters socket_counters() const { return {}; }
   // Lets the connection send only this many more bytes, until the next call. No value lifts the limit.
   virtual void limit_output(std::optional<std::size_t> /*bytes*/) {}
 
-  // The handler's own note about this connection. Starts as zero.
-  std::uint64_t note = 0;
-  Tenant tenant;
   std::unique_ptr<ConnectionState> state;
   bool favoured = false;  // When the server must close connections, it spares this one while it keeps pace.
 };
@@ -115,11 +101,7 @@ class Responder {
   // Call once. Does nothing if the client has gone.
   void send(Response response) const { sink_->reply(ticket_, std::move(response)); }
   bool client_gone() const { return !sink_->wants(ticket_); }
-  std::size_t undelivered() const { return sink_->undelivered(); }
-  Duration input_age() const { return sink_->input_age(); }
   void limit_output(std::optional<std::size_t> bytes) const { sink_->limit_output(bytes); }
-  std::uint64_t& connection_note() const { return sink_->note; }
-  Tenant& tenant() const { return sink_->tenant; }
   SocketCounters socket_counters() const { return sink_->socket_counters(); }
   std::unique_ptr<ConnectionState>& connection_state() const { return sink_->state; }
   void favour_connection() const { sink_->favoured = true; }
@@ -138,8 +120,6 @@ class Handler {
   // Sees the head of a request that has a body, before the body is read. A reply refuses the request.
   virtual std::optional<Response> screen(const Request& /*head*/) { return std::nullopt; }
   virtual void handle(const Request& request, Responder responder) = 0;
-  // A connection that was given a tenant has closed.
-  virtual void on_vacated(const Tenant& /*tenant*/) {}
   // A connection that was given a state has closed.
   virtual void on_closed(ConnectionState& /*state*/) {}
 };

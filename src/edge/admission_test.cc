@@ -7,31 +7,42 @@ namespace {
 
 using testing::HasSubstr;
 
-struct QueuedAnswer : Answer {
-  explicit QueuedAnswer(Duration queued) : queued(queued) {}
-  Duration input_age() const override { return queued; }
-
-  Duration queued;
-};
+// What a server would keep of one connection.
+using Connection = std::unique_ptr<http::ConnectionState>;
 
 class Admission : public EdgeFixture {
  protected:
+  // Those who are admitted begin to play.
   int admitted_of(int newcomers) {
     int admitted = 0;
-    for (; newcomers > 0; --newcomers) admitted += get(kMaster).status == 200 ? 1 : 0;
+    for (; newcomers > 0; --newcomers) {
+      const http::Response master = get(kMaster);
+      if (master.status != 200) continue;
+      get(newest_segment(beside(kMaster, uris(master).back())));
+      ++admitted;
+    }
     return admitted;
+  }
+  // Starts a session that plays, and gives the path of its playlist.
+  std::string play() {
+    std::string playlist = join();
+    get(newest_segment(playlist));
+    world.run_for(2 * kTick);
+    return playlist;
   }
   void set_capacity(int viewers) {
     reconfigure([&](Configuration& configuration) { configuration.settings.max_viewers = viewers; });
   }
-  // On a connection that has carried the requests of `tenant`.
-  int status_on(http::Tenant& tenant, std::string_view target, Duration queued = 0s) {
-    const auto answer = std::make_shared<QueuedAnswer>(queued);
-    answer->tenant = tenant;
+  http::Response get_on(Connection& connection, std::string_view target) {
+    const auto answer = std::make_shared<Answer>();
+    answer->state = std::move(connection);
     here().edge->worker(0).handle({http::Method::kGet, target}, http::Responder(answer, 0));
     world.run_until([&] { return answer->response.has_value(); }, 20s);
-    tenant = answer->tenant;
-    return answer->response.value().status;
+    connection = std::move(answer->state);
+    return answer->response.value();
+  }
+  void close(Connection& connection) {
+    here().edge->worker(0).on_closed(*std::exchange(connection, nullptr));
   }
   double viewers() { return here().edge->status().figures.at("viewers"); }
 };
@@ -48,7 +59,7 @@ TEST_F(Admission, KeepsAReserveForViewersWhoFailOver) {
 
 TEST_F(Admission, RefusalsSpreadTheRetries) {
   set_capacity(1);
-  join();
+  play();
   std::set<std::string> delays;
   for (int i = 0; i < 100; ++i) {
     const http::Response refusal = get(kMaster);
@@ -75,75 +86,94 @@ TEST_F(Admission, RetriesAreSpreadFurtherOnlyWhileManyAreRefused) {
   EXPECT_EQ(longest_retry(300, 100ms), 15);
 }
 
-TEST_F(Admission, APlaceIsKeptWhileItsViewerPlaysAndFreedSoonAfter) {
+TEST_F(Admission, APlaceIsKeptWhileItsViewerPlaysOrTheStreamPausesAndFreedSoonAfter) {
   set_capacity(1);
-  const std::string playlist = join();
-  for (int reload = 0; reload < 10; ++reload) {
-    world.run_for(2s);
-    get(playlist);
+  const std::string playlist = play();
+  for (int reload = 0; reload < 20; ++reload) {
+    publish(reload < 10 ? 1 : 0);
+    reload < 10 ? get(newest_segment(playlist)) : get(playlist);
     EXPECT_EQ(admitted_of(1), 0);
   }
   world.run_for(9s);
   EXPECT_EQ(admitted_of(1), 1);
 }
 
+TEST_F(Admission, ReloadsAloneKeepNoPlace) {
+  const std::string playlist = play();
+  for (int reload = 0; reload < 10; ++reload) {
+    publish();
+    get(playlist);
+  }
+  EXPECT_EQ(viewers(), 0);
+}
+
+TEST_F(Admission, ABurstOfNewcomersGetsNoMorePlacesThanThereAre) {
+  set_capacity(20);
+  std::vector<std::shared_ptr<Answer>> masters(100);
+  for (auto& master : masters) master = ask(kMaster);
+  world.run_for(500ms);
+  const auto is_admitted = [](const auto& one) { return one->response && one->response->status == 200; };
+  for (const auto& master : masters) {
+    if (is_admitted(master)) get(newest_segment(beside(kMaster, uris(*master->response).back())));
+  }
+  world.run_for(2s);
+  EXPECT_EQ(std::ranges::count_if(masters, is_admitted), 17);
+}
+
+TEST_F(Admission, MastersThatNobodyPlaysTakeNoPlaces) {
+  set_capacity(20);
+  Connection connection;
+  int admitted = 0;
+  for (int round = 0; round < 17; ++round) {
+    for (int master = 0; master < 200; ++master) get_on(connection, kMaster);
+    admitted += admitted_of(1);
+  }
+  EXPECT_EQ(admitted, 17);
+}
+
 TEST_F(Admission, APlayerThatRestartsGetsItsOwnPlaceBack) {
   set_capacity(1);
   for (const bool on_the_same_connection : {false, true}) {
     const std::string segment = newest_segment(join());
-    world.run_for(100ms);
-    http::Tenant connection;
-    for (int request = 0; request < 2; ++request) status_on(connection, segment);
+    Connection connection;
+    for (int request = 0; request < 2; ++request) {
+      get_on(connection, segment);
+      world.run_for(2s);
+    }
     EXPECT_EQ(admitted_of(1), 0);
-    if (!on_the_same_connection) here().edge->worker(0).on_vacated(std::exchange(connection, {}));
-    EXPECT_EQ(status_on(connection, kMaster), 200);
-    world.run_for(100ms);
-    EXPECT_EQ(viewers(), 1);
+    if (!on_the_same_connection) close(connection);
+    EXPECT_EQ(get_on(connection, kMaster).status, 200);
     world.run_for(9s);
   }
 }
 
-TEST_F(Admission, TheEndOfASharedOrSingleUseConnectionFreesNoPlace) {
-  const std::array playlists{join(), join()};
-  http::Tenant single_use;
-  status_on(single_use, playlists[0]);
-  http::Tenant shared;
-  for (const int viewer : {0, 1, 1, 1}) status_on(shared, playlists[viewer]);
-  for (const http::Tenant& closed : {single_use, shared}) here().edge->worker(0).on_vacated(closed);
-  EXPECT_EQ(viewers(), 2);
+TEST_F(Admission, ViewersWhoTakeTurnsOnAProxysConnectionAllCount) {
+  set_capacity(20);
+  Connection upstream;
+  int admitted = 0;
+  for (int viewer = 0; viewer < 100; ++viewer) {
+    const http::Response master = get_on(upstream, kMaster);
+    if (master.status != 200) continue;
+    const std::string playlist = beside(kMaster, uris(master).back());
+    for (const std::string& segment : uris(get_on(upstream, playlist)))
+      get_on(upstream, beside(playlist, segment));
+    ++admitted;
+  }
+  close(upstream);
+  EXPECT_EQ(admitted, 17);
+  EXPECT_EQ(viewers(), 17);
 }
 
 TEST_F(Admission, APlayerThatKeepsClosingItsConnectionsStillTakesAPlace) {
   const std::string playlist = join();
   for (int round = 0; round < 5; ++round) {
-    http::Tenant connection;
-    status_on(connection, playlist);
-    status_on(connection, newest_segment(playlist));
-    here().edge->worker(0).on_vacated(connection);
+    Connection connection;
+    get_on(connection, playlist);
+    get_on(connection, newest_segment(playlist));
+    close(connection);
     world.run_for(2s);
-    EXPECT_EQ(viewers(), round == 0 ? 0 : 1) << round;
+    EXPECT_EQ(viewers(), 1) << round;
   }
-}
-
-TEST_F(Admission, OfACrowdThatHadToQueueOnlyAFewGetInButAllWhoRestart) {
-  const auto admitted_after_queueing = [&](int newcomers) {
-    int admitted = 0;
-    for (http::Tenant none; newcomers > 0; --newcomers)
-      admitted += status_on(none, kMaster, 300ms) == 200 ? 1 : 0;
-    return admitted;
-  };
-  EXPECT_NEAR(admitted_after_queueing(500), 100, 5);
-  world.run_for(100ms);
-  EXPECT_EQ(admitted_of(1), 0);
-  world.run_for(3s);
-
-  std::vector<http::Tenant> connections(500);
-  for (http::Tenant& connection : connections) {
-    const std::string playlist = join();
-    for (int request = 0; request < 2; ++request) status_on(connection, playlist);
-  }
-  for (const http::Tenant& connection : connections) here().edge->worker(0).on_vacated(connection);
-  EXPECT_EQ(admitted_after_queueing(500), 500);
 }
 
 TEST_F(Admission, AHoppersReloadsTakeNoPlace) {
@@ -154,24 +184,29 @@ TEST_F(Admission, AHoppersReloadsTakeNoPlace) {
   EXPECT_EQ(viewers(), 0);
 }
 
-TEST_F(Admission, RisingLoadShortensTheLadderAndThenRefuses) {
-  const auto master_at = [&](double processor) {
-    here().vitals.processor = processor;
-    world.run_for(3s);
-    return get(kMaster);
+TEST_F(Admission, TheWholeCoresTimeLimitsThePlaces) {
+  for (int viewer = 0; viewer < 20; ++viewer) play();
+  const auto admitted_with = [&](const overload::Vitals& vitals) {
+    here().vitals = vitals;
+    world.run_for(2 * kTick);
+    return admitted_of(1);
   };
-  EXPECT_EQ(uris(master_at(0.6)).size(), 3);
-  EXPECT_EQ(uris(master_at(0.83)).size(), 2);
-  EXPECT_EQ(master_at(0.9).status, 503);
-  EXPECT_EQ(uris(master_at(0.6)).size(), 3);
+  EXPECT_EQ(admitted_with({.cores_busy = 1}), 1);
+  EXPECT_EQ(admitted_with({.cores_busy = 1, .interrupts = 0.99}), 0);
+  EXPECT_EQ(admitted_with({.quota = 0.99}), 0);
+  EXPECT_EQ(admitted_with({}), 1);
 }
 
-TEST_F(Admission, ScarceDescriptorsOrMemoryRefuse) {
-  for (const Vitals& vitals : {Vitals{.memory = 0.9}, Vitals{.descriptors = 0.9}}) {
-    here().vitals = vitals;
-    world.run_for(100ms);
-    EXPECT_EQ(admitted_of(1), 0);
-  }
+TEST_F(Admission, ScarceMemoryRefuses) {
+  here().vitals.memory = 0.9;
+  world.run_for(100ms);
+  EXPECT_EQ(admitted_of(1), 0);
+}
+
+TEST_F(Admission, DescriptorsLimitTheViewersButIdleConnectionsCannotUseThemUp) {
+  here().vitals = {.connections = 95, .most_connections = 100};
+  world.run_for(100ms);
+  EXPECT_EQ(admitted_of(100), 85);
 }
 
 TEST_F(Admission, APauseIsNotPressureAndClosesNothing) {

@@ -35,8 +35,9 @@ class RunningEdge final : public Edge {
         segments_(loop_, ports_.shields, registry, fleet, configuration_->name, follower_,
                   configuration_->settings.cache_memory.bytes),
         cell_(loop_, registry, fleet, configuration_->site, follower_, segments_),
+        controller_(ports_.loops.size()),
         site_(loop_, ports_.neighbours),
-        loops_(ports_.loops.size(), {loop_.now()}) {
+        waiting_(ports_.loops.size()) {
     site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
     balancer_.reconfigure(*configuration_);
     for (std::size_t index = 0; index < ports_.loops.size(); ++index) add_worker(index);
@@ -66,7 +67,7 @@ class RunningEdge final : public Edge {
     status.figures["moved"] = moved_viewers(registry_);
     const auto viewers = sessions_.viewers_by_channel();
     for (const auto& [name, channel] : state_.channels()) {
-      const auto count = viewers.find(channel_mark(name));
+      const auto count = viewers.find(overload::channel_mark(name));
       if (count != viewers.end()) status.channels[name]["viewers"] = static_cast<double>(count->second);
     }
     return status;
@@ -82,13 +83,6 @@ class RunningEdge final : public Edge {
   }
 
  private:
-  struct LoopState {
-    Instant heard_at;
-    Duration timer_delay{};
-    Duration request_wait{};
-    std::size_t waiting = 0;
-  };
-
   void add_worker(std::size_t index) {
     Scheduler& home = *ports_.loops[index];
     const auto fetch = [this, &home](const cache::ObjectRef& wanted, const cache::SegmentCache::Done& done) {
@@ -102,8 +96,10 @@ class RunningEdge final : public Edge {
       run_on_first_loop(
           home, [this, index, observation = std::move(observation)] { on_observation(index, observation); });
     };
-    workers_.push_back(std::make_unique<Worker>(home, registry_, configuration_,
-                                                Worker::Links{sessions_, balancer_, fetch, observe}));
+    workers_.push_back(std::make_unique<Worker>(
+        home, registry_, configuration_, Worker::Links{sessions_, balancer_, fetch, observe, [this, index] {
+                                                         return ports_.read_totals(index);
+                                                       }}));
   }
 
   template <class Task>
@@ -148,8 +144,8 @@ class RunningEdge final : public Edge {
 
   void on_observation(std::size_t index, const Observation& observation) {
     const Instant now = loop_.now();
-    loops_[index] = {now, observation.timer_delay, observation.request_wait, observation.waiting};
-    link_.add(observation.deliveries);
+    waiting_[index] = observation.waiting;
+    controller_.add(index, observation.usage, now);
     bool newly_watched = false;
     for (const Observation::Demand& demand : observation.demand) newly_watched |= watched_.note(demand, now);
     if (newly_watched) prefetch();
@@ -160,14 +156,18 @@ class RunningEdge final : public Edge {
   void take_stock() {
     const Instant now = loop_.now();
     freshness_.update(now);
-    link_.update(now);
-    const bool was_strained = assessment_.strained;
-    assessment_ = pressure_.assess(signs(now), link_, now);
-    sessions_.allow(assessment_.allowance, now);
+    const bool was_strained = decision_.strained;
+    decision_ = controller_.decide(situation(), now);
+    sessions_.allow(decision_.allowance, now);
+    for (std::size_t index = 0; index < workers_.size(); ++index) {
+      Worker& worker = *workers_[index];
+      const auto apply = [&worker, rates = decision_.rates[index]] { worker.apply_rates(rates); };
+      index == 0 ? apply() : worker.loop().post(apply);
+    }
 
     const bool draining = draining_since_.has_value();
-    const OverloadActions actions{assessment_.short_ladder, assessment_.rationing, assessment_.pacing,
-                                  draining, !draining && freshness_.fresh_for(kSteadyAfter, now)};
+    const OverloadActions actions{decision_.excess > 0, draining,
+                                  !draining && freshness_.fresh_for(kSteadyAfter, now)};
     if (std::exchange(actions_, actions) != actions)
       tell_workers([actions](Worker& worker) { worker.apply_actions(actions); });
 
@@ -175,10 +175,10 @@ class RunningEdge final : public Edge {
     if (late_fills_ && !were_late) {
       log::warn("fills are late: a link above this edge is full");
       report(now);
-    } else if (assessment_.strained && !was_strained) {
-      log::warn("viewers are about to stall", {{"limit", to_string(assessment_.tightest())}});
+    } else if (decision_.strained && !was_strained) {
+      log::warn("viewers are about to stall", {{"limit", to_string(decision_.tightest())}});
       report(now);
-    } else if ((assessment_.strained || late_fills_ || ceiling().automatic != 0) &&
+    } else if ((decision_.strained || late_fills_ || ceiling().automatic != 0) &&
                now - reported_at_ >= kReportPeriod) {
       report(now);
     }
@@ -188,33 +188,19 @@ class RunningEdge final : public Edge {
   }
 
   Room room() const {
-    constexpr std::size_t kMostJoins = 5000;
-    const std::size_t viewers = sessions_.viewers();
-    const auto capacity = static_cast<std::size_t>(configuration_->settings.max_viewers);
-    const Allowance& allowance = assessment_.allowance;
-    Room room{.free = std::min(allowance.places - std::min(allowance.places, viewers), kMostJoins),
-              .late = late_fills_};
-    if (allowance.joins_per_second) room.free = std::min<std::size_t>(room.free, *allowance.joins_per_second);
-    room.spare = room.free;
-    if (capacity != 0 && !draining_since_) room.spare = capacity - std::min(capacity, viewers);
-    if (capacity != 0) room.excess = viewers - std::min(capacity, viewers);
-    return room;
+    // An edge that has met no limit yet is not trusted with more than this.
+    const auto count = [](double places) { return static_cast<std::size_t>(std::min(places, 1e5)); };
+    return {count(sessions_.free_places()), count(decision_.spare), count(decision_.excess), late_fills_};
   }
 
-  Signs signs(Instant now) const {
-    Signs signs{.vitals = ports_.read_vitals(),
-                .viewers = sessions_.viewers(),
-                .admitted = sessions_.admitted(),
-                .refused = sessions_.refused(),
-                .max_viewers = static_cast<std::size_t>(configuration_->settings.max_viewers),
-                .lowered = ceiling().automatic != 0,
-                .draining = draining_since_.has_value(),
-                .mobbed = sessions_.is_mobbed()};
-    for (const LoopState& loop : loops_) {
-      signs.timer_delay = std::max({signs.timer_delay, loop.timer_delay, now - loop.heard_at - kTick});
-      signs.request_wait = std::max(signs.request_wait, loop.request_wait);
-    }
-    return signs;
+  overload::Situation situation() const {
+    const auto most = static_cast<double>(configuration_->settings.max_viewers);
+    return {.vitals = ports_.read_vitals(),
+            .viewers = static_cast<double>(sessions_.viewers()),
+            .max_viewers = most == 0 ? overload::kUnlimited : most,
+            .room_in_site = static_cast<double>(balancer_.room_in_site()),
+            .lowered = ceiling().automatic != 0,
+            .draining = draining_since_.has_value()};
   }
 
   timeline::Ceiling ceiling() const {
@@ -224,7 +210,7 @@ class RunningEdge final : public Edge {
 
   void report(Instant now) {
     reported_at_ = now;
-    follower_.report({configuration_->name, configuration_->site, assessment_.strained || late_fills_,
+    follower_.report({configuration_->name, configuration_->site, decision_.strained || late_fills_,
                       watched_.ladder(state_, now), site_.edges_in_site(), late_fills_});
   }
 
@@ -246,7 +232,7 @@ class RunningEdge final : public Edge {
   }
 
   EdgeStatus standing() const {
-    EdgeStatus standing{.assessment = assessment_,
+    EdgeStatus standing{.decision = decision_,
                         .viewers = sessions_.viewers(),
                         .max_viewers = configuration_->settings.max_viewers,
                         .position = state_.position(),
@@ -256,7 +242,7 @@ class RunningEdge final : public Edge {
                         .draining = draining_since_.has_value(),
                         .departure = departure_};
     if (const auto began = freshness_.newest_began()) standing.refresh_age = loop_.now() - *began;
-    for (const LoopState& loop : loops_) standing.waiting += loop.waiting;
+    for (const std::size_t waiting : waiting_) standing.waiting += waiting;
     return standing;
   }
 
@@ -275,11 +261,10 @@ class RunningEdge final : public Edge {
   WatchList watched_;
   std::optional<Duration> last_publish_delay_;
 
-  SessionTable sessions_;
+  overload::SessionTable sessions_;
   Balancer balancer_;
-  LinkGauge link_;
-  Pressure pressure_;
-  Assessment assessment_;
+  overload::Controller controller_;
+  overload::Decision decision_;
   OverloadActions actions_;
   Instant reported_at_;
 
@@ -287,7 +272,7 @@ class RunningEdge final : public Edge {
   std::optional<Instant> draining_since_;
   Departure departure_ = Departure::kNone;
 
-  std::vector<LoopState> loops_;
+  std::vector<std::size_t> waiting_;  // Requests, by loop.
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

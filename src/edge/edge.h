@@ -12,17 +12,22 @@
 #include "base/metrics.h"
 #include "base/node.h"
 #include "base/ports.h"
-#include "edge/pressure.h"
 #include "edge/settings.h"
+#include "edge/signals.h"
 #include "edge/site_watch.h"
+#include "overload/controller.h"
 
 namespace tidewave::edge {
 
 struct Ports {
-  std::vector<Scheduler*> loops;  // The transports and the two functions belong to the first.
+  std::vector<Scheduler*> loops;  // The rest belongs to the first, unless it says otherwise.
   Transport& shields;             // And to the other edges' peer ports.
   Transport& neighbours;          // To the other edges' viewer ports, where it must present no token.
-  std::function<Vitals()> read_vitals = [] { return Vitals{}; };
+  std::function<overload::Vitals()> read_vitals = [] { return overload::Vitals{}; };
+  // Called on that loop.
+  std::function<overload::LoopTotals(std::size_t loop)> read_totals = [](std::size_t) {
+    return overload::LoopTotals{};
+  };
   // Told why to close the viewers' ports, or with kNone to open them again.
   std::function<void(Departure)> depart = [](Departure) {};
 };

@@ -93,7 +93,8 @@ class EdgeFixture : public testing::Test {
     sim::Host& host;
     Configuration configuration;
     metrics::Registry metrics;
-    Vitals vitals;
+    overload::Vitals vitals;
+    overload::LoopTotals totals;
     Departure departure = Departure::kNone;
     std::unique_ptr<Edge> edge;
   };
@@ -115,6 +116,7 @@ class EdgeFixture : public testing::Test {
                              .shields = host,
                              .neighbours = host,
                              .read_vitals = [&made] { return made.vitals; },
+                             .read_totals = [&made](std::size_t) { return made.totals; },
                              .depart = [&made](Departure departure) { made.departure = departure; }},
                             fleet, made.configuration, made.metrics);
     host.serve(80, made.edge->worker(0));

@@ -5,17 +5,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "edge/delivery.h"
 #include "edge/replies.h"
 #include "edge/route.h"
 
 namespace tidewave::edge {
 namespace {
 
-// Load comes in spikes, so a newcomer waits a little for room before it is refused.
-constexpr Duration kLongestWaitForRoom = 750ms;
-// The server gives newcomers only spare time, so this shows that there is none.
-constexpr Duration kLongQueue = 250ms;
 constexpr std::uint64_t kLeastRetrySeconds = 2;
 
 constexpr std::string_view kMainPathway = "main";
@@ -36,26 +31,13 @@ bool has_init_segments(const timeline::Event& event) {
   });
 }
 
-std::uint64_t short_ladder_bandwidth(const timeline::Master& master) {
-  std::uint64_t top = 0;
-  for (const timeline::Variant& variant : master.variants) top = std::max(top, variant.bandwidth);
-  return top / 2;
-}
-
 }  // namespace
 
 bool keeps_its_init(std::string_view user_agent) {
   return user_agent.starts_with("Lavf/") || user_agent.starts_with("GStreamer");
 }
 
-void MasterHandler::greet(PendingRequest& pending) {
-  pending.queued = pending.responder.input_age();
-  http::Tenant& tenant = pending.responder.tenant();
-  context_.vacate(std::exchange(tenant, {.shares = tenant.shares}));
-}
-
 void MasterHandler::serve(PendingRequest& pending, Instant now) {
-  if (!pending.waiting_for) greet(pending);
   const std::string& channel = pending.where.channel;
   const auto version_of = [&](const timeline::State& state) {
     const timeline::Event* event = open_event(state, channel);
@@ -76,21 +58,19 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::Event& event,
   pending.session = context_.loop.random();
   // HEAD gets no token, so it takes no place.
   if (!pending.options.head_only) {
-    if (const std::optional<Limit> limit =
-            context_.sessions.admit(context_.activity(pending, event), pending.queued >= kLongQueue, now)) {
-      const bool passes_soon =
-          (limit == Limit::kProcessor || limit == Limit::kLink) && !context_.actions.rationing;
-      const bool is_patient = pending.queued + (now - pending.arrived) < kLongestWaitForRoom;
-      return turn_away(pending, *limit, passes_soon && is_patient, now);
+    const overload::Verdict verdict =
+        context_.sessions.admit(pending.session, pending.queued + (now - pending.arrived), now);
+    if (verdict.answer != overload::Verdict::kAdmit) {
+      const bool may_wait = verdict.answer == overload::Verdict::kWait && context_.held() < overload::kCrowd;
+      return turn_away(pending, verdict.limit, may_wait, now);
     }
-    context_.meters.admitted(context_.actions.short_ladder);
-    Delivery::note_join(pending.responder);
+    context_.meters.admitted();
   }
   context_.answer(pending,
                   private_reply(kPlaylistType, master_playlist(pending, event), pending.options.gzip));
 }
 
-void MasterHandler::turn_away(PendingRequest& pending, Limit limit, bool may_wait, Instant now) {
+void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now) {
   // A short wait is better than a second redirect.
   if (may_wait && !pending.join->grant.hops.empty()) return context_.hold(pending, Wait::kAdmission);
   if (auto redirect = redirector_.send_elsewhere(*pending.join, now))
@@ -99,7 +79,7 @@ void MasterHandler::turn_away(PendingRequest& pending, Limit limit, bool may_wai
   refuse(pending, limit);
 }
 
-void MasterHandler::refuse(PendingRequest& pending, Limit limit) {
+void MasterHandler::refuse(PendingRequest& pending, overload::Limit limit) {
   context_.meters.refused(limit);
   const std::uint64_t spread = context_.sessions.refuse(context_.loop.now()) / 1s - kLeastRetrySeconds + 1;
   const std::uint64_t retry_after = kLeastRetrySeconds + context_.loop.random() % spread;
@@ -125,7 +105,6 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
 
   const Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};
   timeline::Offer offer{.pathways = {session_pathway(session)}};
-  if (context_.actions.short_ladder) offer.max_bandwidth = short_ladder_bandwidth(*event.master);
   if (!configuration.settings.backup_url.empty()) {
     offer.pathways.push_back(session_pathway(session, configuration.settings.backup_url));
     offer.pathways.front().id = kMainPathway;

@@ -18,11 +18,10 @@ class MasterHandler {
   http::Response steering_manifest() const;
 
  private:
-  void greet(PendingRequest& pending);
   void admit(PendingRequest& pending, const timeline::Event& event, Instant now);
   // `may_wait`: there will soon be room here.
-  void turn_away(PendingRequest& pending, Limit limit, bool may_wait, Instant now);
-  void refuse(PendingRequest& pending, Limit limit);
+  void turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now);
+  void refuse(PendingRequest& pending, overload::Limit limit);
   std::string master_playlist(const PendingRequest& pending, const timeline::Event& event) const;
 
   WorkerContext& context_;

@@ -15,12 +15,12 @@ const metrics::CounterDef kLookups{"tidewave_edge_segment_lookups_total",
 const metrics::CounterDef kWaits{
     "tidewave_edge_waits_total",
     "Requests that were held, by `reason`: gate (no playlist was safe to serve yet), next_segment (a "
-    "blocking reload), fill, rationing (a repeat or rewind under pressure), admission or link (a segment "
+    "blocking reload), fill, rationing (beyond its session's share), admission or link (a segment "
     "queued for a full link)."};
 const metrics::HistogramDef kBarrierWait{"tidewave_edge_gate_wait_seconds",
                                          "How long requests were held until a playlist was safe to serve."};
 const metrics::CounterDef kAdmitted{"tidewave_edge_admitted_total",
-                                    "Sessions begun, by the `ladder` that they were offered: full or short."};
+                                    "Sessions begun. The label `ladder` is always full."};
 const metrics::CounterDef kRefused{
     "tidewave_edge_refused_total",
     "Newcomers refused at the master playlist, by the `limit` that was reached."};
@@ -55,8 +55,8 @@ Meters::Meters(metrics::Registry& registry)
       errors_(tallies(registry, kErrors, "status", kErrorNames)),
       lookups_(tallies(registry, kLookups, "result", names("hit", "miss"))),
       waits_(tallies(registry, kWaits, "reason", kWaitNames)),
-      admitted_(tallies(registry, kAdmitted, "ladder", names("full", "short"))),
-      refused_(tallies(registry, kRefused, "limit", kLimitNames)),
+      admitted_(tallies(registry, kAdmitted, "ladder", names("full"))),
+      refused_(tallies(registry, kRefused, "limit", overload::kLimitNames)),
       client_buffers_(tallies(registry, kClientBuffers, "buffer", kBufferNames)),
       barrier_wait_(registry.histogram(kBarrierWait)) {}
 

@@ -7,7 +7,7 @@
 #include "base/metrics.h"
 #include "edge/request_options.h"
 #include "edge/route.h"
-#include "edge/session_table.h"
+#include "overload/session_table.h"
 
 namespace tidewave::edge {
 
@@ -25,8 +25,8 @@ class Meters {
   void miss() { ++lookups_[1].count; }
   void wait_began(Wait wait) { ++waits_[static_cast<std::size_t>(wait)].count; }
   void barrier_wait_ended(Duration waited) { barrier_wait_.Observe(to_seconds(waited)); }
-  void admitted(bool short_ladder) { ++admitted_[short_ladder ? 1 : 0].count; }
-  void refused(Limit limit) { ++refused_[static_cast<std::size_t>(limit)].count; }
+  void admitted() { ++admitted_[0].count; }
+  void refused(overload::Limit limit) { ++refused_[static_cast<std::size_t>(limit)].count; }
 
   void flush();
 

@@ -8,23 +8,12 @@ namespace {
 constexpr timeline::Number kNearLive = 4;  // Players join three segments behind.
 constexpr Duration kKeptReadyFor = 3s;
 
-constexpr Duration kRationingDelay = 400ms;
-constexpr std::size_t kLatelyAskedSlots = 1 << 14;
-
 // A viewer gets an error only when its player must long since have given up.
 constexpr Duration kLongestWait = cache::SegmentCache::kKeepTrying;
 constexpr Duration kRetryDelay = 250ms;
 
 bool near_live(const timeline::Located& located) {
   return located.behind_live < kNearLive;
-}
-
-// On a full link, those with the least in their buffers go first: viewers who have lost time on another edge,
-// and then those who are not at the newest segment.
-Duration head_start(Delivery::Stage stage, const timeline::Located& located) {
-  if (!near_live(located) || stage == Delivery::Stage::kStarting) return 0s;
-  if (stage == Delivery::Stage::kFailingOver) return 3s;
-  return located.behind_live > 0 ? 1500ms : 0s;
 }
 
 std::string_view cache_status(cache::Lookup lookup) {
@@ -38,10 +27,15 @@ void ObjectHandler::serve(PendingRequest& pending, Instant now) {
   const timeline::Event* event = context_.barrier.newest().event(pending.where.channel, pending.where.event);
   const auto located = event == nullptr ? std::nullopt : timeline::locate(*event, pending.object);
   if (!located) return serve_unknown(pending);
-  if (put_off(pending, *located, now))
-    return context_.hold(pending, pending.waiting_for.value_or(Wait::kRationing));
+  if (pending.put_off_until && now < *pending.put_off_until) return context_.hold(pending, Wait::kFill);
+  if (!pending.grant) {
+    pending.grant = charge(pending, *event, *located, now);
+    const double bytes = pending.options.head_only ? 0 : located->object.size;
+    if (pending.grant->is_excess && !context_.control.take_spare(bytes, now))
+      return context_.await_spare(pending, bytes,
+                                  [this](PendingRequest& later) { serve(later, context_.loop.now()); });
+  }
 
-  context_.sight(pending, *event);
   const auto ready = ready_.find(located->object.digest);
   if (ready == ready_.end()) return await(pending, *located);
   if (near_live(*located)) ready->second.used_at = now;
@@ -59,16 +53,18 @@ void ObjectHandler::serve_unknown(PendingRequest& pending) {
                                pending.object));
 }
 
-// Under pressure, rewinds and repeats wait a little. That slows their senders, and live requests go first.
-bool ObjectHandler::put_off(PendingRequest& pending, const timeline::Located& located, Instant now) {
-  if (pending.put_off_until) return now < *pending.put_off_until;
-  if (!context_.actions.rationing) return false;
-  lately_asked_.resize(kLatelyAskedSlots);
-  const std::uint64_t mark = pending.session ^ pending.object.checksum_prefix;
-  const bool is_repeat = std::exchange(lately_asked_[mark % kLatelyAskedSlots], mark) == mark;
-  if (!is_repeat && located.behind_live < cache::ObjectRef::kLiveSegments) return false;
-  pending.put_off_until = now + kRationingDelay;
-  return true;
+overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timeline::Event& event,
+                                      const timeline::Located& located, Instant now) {
+  const std::optional<timeline::Number> number = pending.object.number;
+  if (!number)
+    return {.is_excess = !context_.control.charge_request(pending.responder, pending.session, now)};
+  std::uint32_t top_size = std::max<std::uint32_t>(1, located.object.size);
+  for (const auto& track : event.tracks) {
+    if (track->has(*number)) top_size = std::max(top_size, track->at(*number).object.size);
+  }
+  const overload::Segment segment{*number, event.tracks[pending.object.track]->at(*number).duration,
+                                  static_cast<double>(located.object.size) / top_size, near_live(located)};
+  return context_.control.charge_segment(pending.responder, pending.session, segment, now);
 }
 
 void ObjectHandler::await(PendingRequest& pending, const timeline::Located& located) {
@@ -113,21 +109,18 @@ void ObjectHandler::on_fetched(const timeline::Located& located, const Result<Ve
 
 void ObjectHandler::send(PendingRequest& pending, http::Response response, const timeline::Located& located,
                          Instant now) {
-  if (!pending.options.head_only && !response.body.empty()) {
-    const Delivery::Stage stage = Delivery::note_segment(pending.responder);
-    sampler_.sending(pending.responder, response, stage == Delivery::Stage::kPlaying && near_live(located),
-                     now);
-    if (pacer_.engaged() && pacer_.sending({pending.responder, response}, head_start(stage, located), now))
+  // A look at a segment is not playing it.
+  if (pending.object.number && !pending.options.head_only && 2 * response.body.size() > located.object.size) {
+    if (const timeline::Event* event =
+            context_.barrier.newest().event(pending.where.channel, pending.where.event))
+      context_.note_activity(pending, *event);
+    if (context_.control.sending(pending.responder, response, *pending.grant, pending.arrived, now))
       context_.meters.wait_began(Wait::kLink);
   }
   context_.answer(pending, std::move(response));
 }
 
 void ObjectHandler::tick(Instant now, Observation& observation) {
-  observation.deliveries = sampler_.tick(now);
-  bytes_per_second_ += observation.deliveries.bytes_delivered - bytes_per_second_ * to_seconds(kTick);
-  pacer_.update({context_.actions.pacing, sampler_.usual(), bytes_per_second_});
-  observation.waiting += pacer_.waiting();
   for (auto& [digest, waiting] : awaited_) {
     // The first stays, as the sign that a fetch is under way.
     waiting.erase(std::remove_if(waiting.begin() + 1, waiting.end(), is_abandoned), waiting.end());
@@ -135,7 +128,6 @@ void ObjectHandler::tick(Instant now, Observation& observation) {
   }
   boost::unordered::erase_if(ready_,
                              [&](const auto& entry) { return now - entry.second.used_at > kKeptReadyFor; });
-  if (!context_.actions.rationing) lately_asked_.clear();
 }
 
 }  // namespace tidewave::edge

@@ -8,8 +8,6 @@
 #include <vector>
 
 #include "cache/segment_cache.h"
-#include "edge/delivery_sampler.h"
-#include "edge/pacer.h"
 #include "edge/replies.h"
 #include "edge/worker_context.h"
 
@@ -20,8 +18,7 @@ using Fetch = std::function<void(const cache::ObjectRef&, cache::SegmentCache::D
 
 class ObjectHandler {
  public:
-  ObjectHandler(WorkerContext& context, Fetch fetch)
-      : context_(context), fetch_(std::move(fetch)), pacer_(context.loop) {}
+  ObjectHandler(WorkerContext& context, Fetch fetch) : context_(context), fetch_(std::move(fetch)) {}
 
   // Answers, holds or keeps the request.
   void serve(PendingRequest& pending, Instant now);
@@ -34,19 +31,16 @@ class ObjectHandler {
   };
 
   void serve_unknown(PendingRequest& pending);
-  bool put_off(PendingRequest& pending, const timeline::Located& located, Instant now);
+  overload::Grant charge(const PendingRequest& pending, const timeline::Event& event,
+                         const timeline::Located& located, Instant now);
   void await(PendingRequest& pending, const timeline::Located& located);
   void on_fetched(const timeline::Located& located, const Result<VerifiedBody>& body, cache::Lookup lookup);
   void send(PendingRequest& pending, http::Response response, const timeline::Located& located, Instant now);
 
   WorkerContext& context_;
   Fetch fetch_;
-  DeliverySampler sampler_;
-  Pacer pacer_;
-  double bytes_per_second_ = 0;  // Delivered, and smoothed.
   boost::unordered_flat_map<Digest, Ready, std::hash<Digest>> ready_;
   std::map<Digest, std::vector<PendingRequest>> awaited_;
-  std::vector<std::uint64_t> lately_asked_;  // Marks of session and object, kept only while rationing.
 };
 
 }  // namespace tidewave::edge

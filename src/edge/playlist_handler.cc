@@ -9,8 +9,6 @@ namespace {
 
 constexpr Duration kUnwantedAfter = 10s;
 constexpr int kLongestBlockInTargetDurations = 3;
-constexpr Duration kRepeatWithin = 400ms;  // Sooner than any player that follows the standard reloads.
-constexpr Duration kLongestHoldOfRepeat = 400ms;
 
 // Until an event has its master, a ceiling may still change what its playlists list.
 const timeline::Event* settled_event(const timeline::State& state, const PlaylistId& id) {
@@ -46,7 +44,6 @@ void PlaylistHandler::serve_from(const timeline::Event& event, PendingRequest& p
     playlist.version = version;
     playlist.replies = {};
     playlist.unblock_at = now;
-    playlist.lately_served.clear();
   }
 
   if (const auto wanted = pending.options.block_until; wanted && *wanted >= version.next && !version.ended) {
@@ -58,14 +55,9 @@ void PlaylistHandler::serve_from(const timeline::Event& event, PendingRequest& p
         pending.arrived + kLongestBlockInTargetDurations * std::chrono::seconds(event.policy.target_duration);
     if (now < deadline) return block(playlist, pending, Wait::kNextSegment, deadline);
   }
-  // On a tight link, a player that polls is not sent the same text over and over. News still comes at once.
-  if (context_.actions.pacing && !playlist.lately_served.insert(pending.session).second &&
-      now < pending.arrived + kLongestHoldOfRepeat) {
-    return block(playlist, pending, Wait::kRationing, pending.arrived + kLongestHoldOfRepeat);
-  }
 
   ++playlist.requests;
-  context_.sight(pending, event);
+  context_.note_activity(pending, event);
   context_.answer(pending, replies(playlist, event, pending).reply(pending.options));
 }
 
@@ -97,7 +89,7 @@ std::string PlaylistHandler::server_data_header(std::string_view site) const {
   const auto& ceilings = context_.barrier.newest().ceilings();
   const auto ceiling = ceilings.find(site.empty() ? context_.configuration->site : site);
   const std::uint64_t bandwidth = ceiling == ceilings.end() ? 0 : ceiling->second.in_force();
-  const bool under_duress = context_.actions.draining || context_.actions.rationing;
+  const bool under_duress = context_.actions.draining || context_.actions.overloaded;
   return fmt::format("CMSD-Dynamic: \"tidewave\"{}{}\r\n",
                      bandwidth == 0 ? "" : fmt::format(";mb={}", (bandwidth + 999) / 1000),
                      under_duress ? ";du" : "");
@@ -115,10 +107,7 @@ void PlaylistHandler::release(Instant now) {
 }
 
 void PlaylistHandler::tick(Instant now, Observation& observation) {
-  const bool forget = now - forgot_at_ >= kRepeatWithin;
-  if (forget) forgot_at_ = now;
   for (auto& [id, playlist] : playlists_) {
-    if (forget) playlist.lately_served.clear();
     observation.waiting += playlist.blocked.size();
     if (playlist.requests != 0) observation.demand.push_back({id, std::exchange(playlist.requests, 0)});
   }

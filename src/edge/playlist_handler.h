@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <optional>
 #include <vector>
@@ -30,7 +29,6 @@ class PlaylistHandler {
     timeline::PlaylistVersion version;
     std::array<std::optional<TextReplies>, 2> replies;  // Whole, and as a delta update.
     std::vector<PendingRequest> blocked;
-    boost::unordered_flat_set<SessionId> lately_served;  // With this version, while the link is tight.
     Instant unblock_at;
     Instant asked_at;
     std::uint32_t requests = 0;
@@ -43,7 +41,6 @@ class PlaylistHandler {
 
   WorkerContext& context_;
   std::map<PlaylistId, Playlist> playlists_;
-  Instant forgot_at_;
 };
 
 }  // namespace tidewave::edge

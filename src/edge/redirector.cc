@@ -138,7 +138,7 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
 }
 
 std::optional<http::Response> Redirector::move(const http::Request& request, SessionId session,
-                                               SessionTable& sessions, Instant now) {
+                                               overload::SessionTable& sessions, Instant now) {
   if (!balancer_.is_moving() || has_flag(request, "stay")) return std::nullopt;
   Hops hops = read_hops(request.query(kVia).value_or(""));
   // It has come back, as when this machine has taken over the address of the edge that it was sent to.

@@ -16,7 +16,7 @@
 #include "edge/balancer.h"
 #include "edge/grant.h"
 #include "edge/route.h"
-#include "edge/session_table.h"
+#include "overload/session_table.h"
 
 namespace tidewave::edge {
 
@@ -53,8 +53,8 @@ class Redirector {
   std::optional<http::Response> send_elsewhere(Join& join, Instant now);
 
   // For a media playlist: the redirect, if this session has been moved or must move now.
-  std::optional<http::Response> move(const http::Request& request, SessionId session, SessionTable& sessions,
-                                     Instant now);
+  std::optional<http::Response> move(const http::Request& request, SessionId session,
+                                     overload::SessionTable& sessions, Instant now);
 
   // As in web_origins.h. But after one of the cluster's redirects a browser hides the page's origin, and then
   // the origin "null" is allowed too.

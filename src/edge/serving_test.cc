@@ -22,25 +22,6 @@ TEST_F(Serving, ASessionWorksOnEveryEdgeWithTheSameText) {
   EXPECT_EQ(get(segment).body.view(), StandInShield::content(2, 0));
 }
 
-TEST_F(Serving, WhilePacingARepeatedReloadWaitsBrieflyForNews) {
-  // Of three requests, the first and the last go to the same loop.
-  const auto repeated_reload = [&] {
-    ask(playlist);
-    ask(playlist);
-    auto repeat = ask(playlist);
-    world.run_for(kTick);
-    return repeat;
-  };
-  EXPECT_TRUE(repeated_reload()->response);
-
-  shield.commit({timeline::SetCeiling{.site = "north", .bandwidth = 1'000'000}});
-  world.run_for(1s);
-  const auto unchanged = repeated_reload();
-  EXPECT_FALSE(unchanged->response);
-  world.run_for(450ms);
-  EXPECT_EQ(unchanged->response.value().status, 200);
-}
-
 TEST_F(Serving, AllLoopsShareOneFetchWhateverTheRequestsSay) {
   const std::string segment = beside(playlist, uris(get(playlist)).back());
   current = 1;
@@ -172,18 +153,23 @@ TEST_F(Serving, ATakenDownChannelIsGoneEvenFromReadyReplies) {
     EXPECT_EQ(get(target).status, 404);
 }
 
-TEST_F(Serving, UnderPressureRewindsAndRepeatsWaitBehindLiveRequests) {
+TEST_F(Serving, WhatASessionTakesBeyondItsShareWaitsBehindItsLiveRequestsAndEverybodyElse) {
   publish(14);
   const std::string rewind = beside(playlist, uris(get(playlist)).front());
-  const std::string live = newest_segment(playlist);
-  here().vitals.processor = 1;
-  world.run_for(3s);
-  const std::vector answers{ask(rewind), ask(live), ask(playlist), ask(live)};
+  const std::string other = newest_segment(join());
+  get(other);
+  here().vitals.socket_memory = 1;
+  world.run_for(1s);
+  std::vector<std::shared_ptr<Answer>> downloads(100);
+  for (auto& download : downloads) download = ask(rewind);
+  const std::vector needed{ask(newest_segment(playlist)), ask(playlist), ask(other)};
   world.run_for(100ms);
-  EXPECT_TRUE(answers[1]->response && answers[2]->response);
-  EXPECT_FALSE(answers[0]->response || answers[3]->response);
-  world.run_for(500ms);
-  for (const auto& answer : answers) EXPECT_EQ(answer->response.value().status, 200);
+  for (const auto& answer : needed) EXPECT_TRUE(answer->response);
+  EXPECT_LT(std::ranges::count_if(downloads, [](const auto& one) { return one->response.has_value(); }), 30);
+
+  here().vitals.socket_memory = 0;
+  world.run_for(1s);
+  for (const auto& download : downloads) EXPECT_EQ(download->response.value().status, 200);
 }
 
 TEST_F(Serving, AnEventHasNoMediaPlaylistUntilItsMasterHasSettledTheCeiling) {

@@ -8,12 +8,13 @@
 #include <vector>
 
 #include "base/time.h"
+#include "overload/signals.h"
+#include "overload/tuning.h"
 #include "timeline/playlist.h"
 
 namespace tidewave::edge {
 
-// How often a worker reports, and the control part takes stock.
-inline constexpr Duration kTick = 50ms;
+using overload::kTick;
 // How often players that follow content steering ask where to go.
 inline constexpr std::chrono::seconds kSteeringPeriod = 5s;
 
@@ -33,18 +34,6 @@ struct PlaylistId {
   }
 };
 
-// What became of the sampled segments that were sent to viewers who keep up.
-struct Deliveries {
-  std::uint32_t prompt = 0;
-  std::uint32_t late = 0;
-  std::uint32_t unhindered = 0;  // Of the prompt ones: so quick that they cannot have met a queue.
-  // Verdicts of a loop that was behind, and so may have made deliveries late by itself. Not counted above.
-  std::uint32_t doubtful_prompt = 0;
-  std::uint32_t doubtful_late = 0;
-  double bytes_served = 0;     // Of all segments.
-  double bytes_delivered = 0;  // Of all segments, estimated from the sample.
-};
-
 // From a worker, about its last tick.
 struct Observation {
   struct Demand {
@@ -52,18 +41,14 @@ struct Observation {
     std::uint32_t requests = 0;
   };
 
-  Duration timer_delay{};
-  Duration request_wait{};  // How long one request lay in the kernel before it was read.
-  Deliveries deliveries;
+  overload::Usage usage;
   std::vector<Demand> demand;
   std::size_t waiting = 0;
 };
 
 // To the workers: how to treat viewers now.
 struct OverloadActions {
-  bool short_ladder = false;  // Offer newcomers less.
-  bool rationing = false;     // Put repeats and rewinds behind live requests.
-  bool pacing = false;        // The link is full, or may be at any moment.
+  bool overloaded = false;  // Some viewers must move.
   bool draining = false;
   bool steady = false;  // It could take over another edge's viewers.
 

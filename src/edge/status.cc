@@ -9,7 +9,8 @@ namespace {
 const metrics::GaugeDef kViewers{"tidewave_edge_viewers",
                                  "Sessions that have played here in the last few seconds."};
 const metrics::GaugeDef kPressure{"tidewave_edge_pressure",
-                                  "The share in use of each `limit`. From 0.85 newcomers are refused."};
+                                  "The viewers as a share of the places that each `limit` allows, or the "
+                                  "share of memory in use. From 0.85 the edge takes no newcomers."};
 const metrics::GaugeDef kStrained{"tidewave_edge_strained",
                                   "1 while playing viewers will stall unless the site is lowered."};
 const metrics::GaugeDef kCeiling{
@@ -23,27 +24,27 @@ const metrics::GaugeDef kDraining{"tidewave_edge_draining", "1 while an operator
 const metrics::GaugeDef kPortClosed{
     "tidewave_edge_port_closed", "1 while the edge has closed its port to send viewers to its neighbours."};
 
-Result<> freshness(const EdgeStatus& standing) {
-  if (standing.refresh_age && *standing.refresh_age <= kFreshWithin) return {};
-  return fail("no shield gives a fresh timeline{}{}", standing.refresh_error.empty() ? "" : ": ",
-              standing.refresh_error);
+Result<> freshness(const EdgeStatus& edge) {
+  if (edge.refresh_age && *edge.refresh_age <= kFreshWithin) return {};
+  return fail("no shield gives a fresh timeline{}{}", edge.refresh_error.empty() ? "" : ": ",
+              edge.refresh_error);
 }
 
-std::vector<Problem> problems(const EdgeStatus& standing) {
+std::vector<Problem> problems(const EdgeStatus& edge) {
   using enum Problem::Severity;
   std::vector<Problem> found;
-  if (const Result<> fresh = freshness(standing); !fresh) found.push_back({kCritical, fresh.error().message});
-  if (standing.departure == Departure::kCutOff)
+  if (const Result<> fresh = freshness(edge); !fresh) found.push_back({kCritical, fresh.error().message});
+  if (edge.departure == Departure::kCutOff)
     found.push_back({kCritical, "has closed its port, being cut off"});
-  const std::string_view limit = to_string(standing.assessment.tightest());
-  if (standing.assessment.strained) {
+  const std::string_view limit = to_string(edge.decision.tightest());
+  if (edge.decision.strained) {
     found.push_back(
         {kCritical, fmt::format("is overloaded ({}), and asks for its site to be lowered", limit)});
-  } else if (standing.assessment.level() >= Pressure::kAdmissionShare) {
-    found.push_back({kWarning, fmt::format("is full ({}), and refuses newcomers", limit)});
+  } else if (edge.decision.level() >= overload::kAdmissionShare) {
+    found.push_back({kWarning, fmt::format("is full ({}), and takes no newcomers", limit)});
   }
-  if (standing.draining) {
-    const bool left = standing.departure == Departure::kDrained;
+  if (edge.draining) {
+    const bool left = edge.departure == Departure::kDrained;
     found.push_back({kNotice, left ? "is drained, and its port is closed" : "is draining"});
   }
   return found;
@@ -51,45 +52,45 @@ std::vector<Problem> problems(const EdgeStatus& standing) {
 
 }  // namespace
 
-Result<> readiness(const EdgeStatus& standing) {
-  if (standing.draining) return fail("an operator is draining this edge");
-  return freshness(standing);
+Result<> readiness(const EdgeStatus& edge) {
+  if (edge.draining) return fail("an operator is draining this edge");
+  return freshness(edge);
 }
 
-NodeStatus describe(const EdgeStatus& standing) {
-  NodeStatus status{.figures = {{"viewers", standing.viewers},
-                                {"capacity", standing.max_viewers},
-                                {"pressure", standing.assessment.level()},
-                                {"waiting", standing.waiting},
-                                {"draining", standing.draining},
-                                {"ceiling", standing.ceiling},
-                                {"position", standing.position}},
-                    .problems = problems(standing)};
-  if (standing.max_viewers != 0) {
-    const std::size_t places = standing.assessment.allowance.places;
-    status.figures["spare"] = static_cast<double>(places - std::min(places, standing.viewers));
+NodeStatus describe(const EdgeStatus& edge) {
+  NodeStatus status{.figures = {{"viewers", edge.viewers},
+                                {"capacity", edge.max_viewers},
+                                {"pressure", edge.decision.level()},
+                                {"waiting", edge.waiting},
+                                {"draining", edge.draining},
+                                {"ceiling", edge.ceiling},
+                                {"position", edge.position}},
+                    .problems = problems(edge)};
+  if (edge.max_viewers != 0) {
+    status.figures["spare"] =
+        std::max(0.0, edge.decision.allowance.places - static_cast<double>(edge.viewers));
   }
-  if (standing.refresh_age) status.figures["refresh_age_seconds"] = to_seconds(*standing.refresh_age);
-  if (standing.publish_delay) status.figures["publish_delay_seconds"] = to_seconds(*standing.publish_delay);
+  if (edge.refresh_age) status.figures["refresh_age_seconds"] = to_seconds(*edge.refresh_age);
+  if (edge.publish_delay) status.figures["publish_delay_seconds"] = to_seconds(*edge.publish_delay);
   return status;
 }
 
-void set_gauges(const EdgeStatus& standing, metrics::Registry& registry) {
+void set_gauges(const EdgeStatus& edge, metrics::Registry& registry) {
   const auto set = [&](const metrics::GaugeDef& def, auto value) {
     registry.gauge(def).Set(static_cast<double>(value));
   };
-  set(kViewers, standing.viewers);
-  set(kStrained, standing.assessment.strained);
-  set(kCeiling, standing.ceiling);
-  set(kWaiting, standing.waiting);
+  set(kViewers, edge.viewers);
+  set(kStrained, edge.decision.strained);
+  set(kCeiling, edge.ceiling);
+  set(kWaiting, edge.waiting);
   set(kRefreshAge,
-      standing.refresh_age ? to_seconds(*standing.refresh_age) : std::numeric_limits<double>::infinity());
-  set(kDraining, standing.draining);
-  set(kPortClosed, standing.departure != Departure::kNone);
-  for (std::size_t limit = 0; limit < standing.assessment.use.size(); ++limit) {
-    if (static_cast<Limit>(limit) == Limit::kDraining) continue;
-    registry.gauge(kPressure, {{"limit", std::string(kLimitNames[limit])}})
-        .Set(standing.assessment.use[limit]);
+      edge.refresh_age ? to_seconds(*edge.refresh_age) : std::numeric_limits<double>::infinity());
+  set(kDraining, edge.draining);
+  set(kPortClosed, edge.departure != Departure::kNone);
+  for (std::size_t limit = 0; limit < edge.decision.use.size(); ++limit) {
+    if (static_cast<overload::Limit>(limit) == overload::Limit::kDraining) continue;
+    registry.gauge(kPressure, {{"limit", std::string(overload::kLimitNames[limit])}})
+        .Set(edge.decision.use[limit]);
   }
 }
 

@@ -6,13 +6,14 @@
 
 #include "base/metrics.h"
 #include "base/node.h"
-#include "edge/pressure.h"
 #include "edge/site_watch.h"
+#include "overload/controller.h"
+#include "timeline/entry.h"
 
 namespace tidewave::edge {
 
 struct EdgeStatus {
-  Assessment assessment;
+  overload::Decision decision;
   std::size_t viewers = 0;
   std::int64_t max_viewers = 0;
   std::size_t waiting = 0;
@@ -25,8 +26,8 @@ struct EdgeStatus {
   Departure departure = Departure::kNone;
 };
 
-Result<> readiness(const EdgeStatus& standing);
-NodeStatus describe(const EdgeStatus& standing);
-void set_gauges(const EdgeStatus& standing, metrics::Registry& registry);
+Result<> readiness(const EdgeStatus& edge);
+NodeStatus describe(const EdgeStatus& edge);
+void set_gauges(const EdgeStatus& edge, metrics::Registry& registry);
 
 }  // namespace tidewave::edge

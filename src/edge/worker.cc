@@ -9,8 +9,6 @@
 namespace tidewave::edge {
 namespace {
 
-constexpr Duration kLongestDelayForVerdicts = 40ms;
-
 bool same_ceilings(const timeline::State& a, const timeline::State& b) {
   return std::ranges::equal(a.ceilings(), b.ceilings(), [](const auto& one, const auto& other) {
     return one.first == other.first && one.second.in_force() == other.second.in_force();
@@ -28,13 +26,11 @@ Worker::Worker(Scheduler& loop, metrics::Registry& registry,
       playlists_(context_),
       objects_(context_, std::move(links.fetch)),
       observe_(std::move(links.observe)),
-      tick_due_(loop.now() + kTick),
+      read_totals_(std::move(links.read_totals)),
       tick_timer_(loop.after(kTick, [this] { tick(); })) {}
 
 void Worker::handle(const http::Request& request, http::Responder responder) {
   const Route route = parse_route(request.path());
-  // Newcomers are kept waiting on purpose.
-  if (!request_wait_ && route.resource != Resource::kMaster) request_wait_ = responder.input_age();
   context_.meters.request(route.resource);
   PendingRequest pending{.responder = std::move(responder),
                          .arrived = context_.loop.now(),
@@ -61,10 +57,10 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
         if (auto moved = redirector_.move(request, pending.session, context_.sessions, pending.arrived))
           return context_.answer(pending, *std::move(moved));
       }
-      return dispatch(pending, pending.arrived);
+      return charge_and_dispatch(pending);
     }
     default:
-      return context_.answer(pending, fixed_reply(request, route, pending.options));
+      return send_fixed(pending, fixed_reply(request, route, pending.options));
   }
 }
 
@@ -87,7 +83,6 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) cons
   }
   pending.session = session->id;
   pending.subject = std::move(session->subject);
-  note_tenant(pending);
   pending.where.site = std::move(session->site);
   return {};
 }
@@ -104,6 +99,28 @@ http::Response Worker::fixed_reply(const http::Request& request, const Route& ro
     default:
       return error_reply(404, "there is nothing here: a stream starts at /live/<channel>/master.m3u8");
   }
+}
+
+// The watch page's script is large, and belongs to no session's share.
+void Worker::send_fixed(PendingRequest& pending, http::Response response) {
+  const auto bytes = static_cast<double>(response.body.size());
+  if (pending.resource != Resource::kAsset || context_.control.take_spare(bytes, pending.arrived))
+    return context_.answer(pending, std::move(response));
+  context_.await_spare(pending, bytes,
+                       [this, response](PendingRequest& later) { context_.answer(later, response); });
+}
+
+// An object is charged once its size is known.
+void Worker::charge_and_dispatch(PendingRequest& pending) {
+  overload::LoopControl& control = context_.control;
+  const Instant now = pending.arrived;
+  const bool is_within_share = pending.resource == Resource::kObject ||
+                               (pending.resource == Resource::kMaster
+                                    ? control.charge_master(pending.responder, now)
+                                    : control.charge_request(pending.responder, pending.session, now));
+  if (pending.resource == Resource::kMaster) pending.queued = pending.responder.socket_counters().input_age;
+  if (is_within_share || control.take_spare(0, now)) return dispatch(pending, now);
+  context_.await_spare(pending, 0, [this](PendingRequest& later) { dispatch(later, loop().now()); });
 }
 
 void Worker::dispatch(PendingRequest& pending, Instant now) {
@@ -163,22 +180,13 @@ void Worker::reconfigure(std::shared_ptr<const Configuration> configuration) {
 
 void Worker::tick() {
   const Instant now = context_.loop.now();
-  Observation observation{.timer_delay = now - tick_due_,
-                          .request_wait = std::exchange(request_wait_, {}).value_or(0s)};
-  tick_due_ = now + kTick;
   tick_timer_ = context_.loop.after(kTick, [this] { tick(); });
 
   retry_waiting();
-  observation.waiting = context_.held();
+  Observation observation{.waiting = context_.held() + context_.control.waiting()};
   playlists_.tick(now, observation);
   objects_.tick(now, observation);
-  if (std::max(observation.timer_delay, observation.request_wait) > kLongestDelayForVerdicts) {
-    Deliveries& deliveries = observation.deliveries;
-    deliveries.doubtful_late = std::exchange(deliveries.late, 0);
-    deliveries.doubtful_prompt = std::exchange(deliveries.prompt, 0);
-    deliveries.unhindered = 0;
-  }
-  context_.flush_activity(now);
+  observation.usage = context_.control.tick(read_totals_(), now);
   context_.meters.flush();
   observe_(std::move(observation));
 }

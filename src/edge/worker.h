@@ -22,20 +22,22 @@ class Worker final : public http::Handler {
  public:
   // The worker's ways to the control part.
   struct Links {
-    SessionTable& sessions;
+    overload::SessionTable& sessions;
     Balancer& balancer;
     Fetch fetch;
     std::function<void(Observation)> observe;
+    std::function<overload::LoopTotals()> read_totals;
   };
 
   Worker(Scheduler& loop, metrics::Registry& registry, std::shared_ptr<const Configuration> configuration,
          Links links);
 
   void handle(const http::Request& request, http::Responder responder) override;
-  void on_vacated(const http::Tenant& tenant) override { context_.vacate(tenant); }
+  void on_closed(http::ConnectionState& state) override { context_.control.on_closed(state, loop().now()); }
 
   void refresh(const cache::Refresh& refresh);
   void apply_actions(const OverloadActions& actions);
+  void apply_rates(const overload::Rates& rates) { context_.control.apply(rates); }
   void reconfigure(std::shared_ptr<const Configuration> configuration);
 
   Scheduler& loop() const { return context_.loop; }
@@ -44,6 +46,8 @@ class Worker final : public http::Handler {
   Result<> check_access(const http::Request& request, PendingRequest& pending) const;
   Result<> check_session(const Route& route, PendingRequest& pending) const;
   http::Response fixed_reply(const http::Request& request, const Route& route, const RequestOptions& options);
+  void charge_and_dispatch(PendingRequest& pending);
+  void send_fixed(PendingRequest& pending, http::Response response);
   void dispatch(PendingRequest& pending, Instant now);
   void retry_waiting();
   void watch_for_settling();
@@ -57,8 +61,7 @@ class Worker final : public http::Handler {
   ObjectHandler objects_;
   WatchPage watch_page_;
   std::function<void(Observation)> observe_;
-  std::optional<Duration> request_wait_;  // Of this tick's first request.
-  Instant tick_due_;
+  std::function<overload::LoopTotals()> read_totals_;
   Handle tick_timer_;
   Handle settling_timer_;
 };

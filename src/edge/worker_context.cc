@@ -2,15 +2,10 @@
 
 #include <algorithm>
 
-#include "edge/delivery.h"
 #include "edge/web_origins.h"
 
 namespace tidewave::edge {
 namespace {
-
-// Longer than a blocking reload, and short enough that a leaver's place is free within 10 s.
-constexpr std::uint32_t kLeastLingerSeconds = 7;
-constexpr std::uint32_t kMostLingerSeconds = 300;
 
 // "<session> <subject>". A newcomer that is sent away has no session.
 Bytes log_note(const PendingRequest& pending, const http::Response& response) {
@@ -22,24 +17,25 @@ Bytes log_note(const PendingRequest& pending, const http::Response& response) {
 
 }  // namespace
 
-void note_tenant(const PendingRequest& pending) {
-  http::Tenant& tenant = pending.responder.tenant();
-  if (tenant.id != 0) (tenant.id == pending.session ? tenant.came_again : tenant.shares) = true;
-  tenant.id = pending.session;
-}
-
 void WorkerContext::answer(PendingRequest& pending, http::Response response) {
   note_wait(pending, std::nullopt);
   if (response.status >= 400) meters.error(response.status);
   if (!pending.cors_headers.empty()) replace_cors_headers(response, pending.cors_headers);
   if (configuration->settings.access_log) response.log_note = log_note(pending, response);
-  Delivery::count(pending.responder, response);
   pending.responder.send(std::move(response));
 }
 
 void WorkerContext::hold(PendingRequest& pending, Wait reason) {
   note_wait(pending, reason);
   held_.push_back(std::move(pending));
+}
+
+void WorkerContext::await_spare(PendingRequest& pending, double bytes,
+                                std::function<void(PendingRequest&)> serve) {
+  note_wait(pending, Wait::kRationing);
+  control.await_spare(
+      pending.responder, bytes, [pending, serve = std::move(serve)]() mutable { serve(pending); },
+      loop.now());
 }
 
 void WorkerContext::note_wait(PendingRequest& pending, std::optional<Wait> reason) {
@@ -54,24 +50,13 @@ Duration WorkerContext::delta(std::string_view channel) const {
   return known == nullptr ? 0s : known->newest().policy.delta;
 }
 
-SessionActivity WorkerContext::activity(const PendingRequest& pending, const timeline::Event& event) const {
-  const std::uint32_t linger =
-      std::clamp(3 * event.policy.target_duration, kLeastLingerSeconds, kMostLingerSeconds);
-  return {pending.session, channel_mark(pending.where.channel), static_cast<std::uint16_t>(linger),
-          pending.resource == Resource::kObject};
-}
-
-void WorkerContext::flush_activity(Instant now) {
-  if (activities_.empty()) return;
-  sessions.note(activities_, now);
-  activities_.clear();
-}
-
-void WorkerContext::vacate(const http::Tenant& tenant) {
-  // Some players open a connection for each request.
-  if (!tenant.came_again || tenant.shares) return;
-  flush_activity(loop.now());
-  sessions.leave(tenant.id);
+void WorkerContext::note_activity(const PendingRequest& pending, const timeline::Event& event) {
+  const bool is_segment = pending.resource == Resource::kObject;
+  const timeline::Track& track = *event.tracks[is_segment ? pending.object.track : pending.where.track];
+  const Duration linger =
+      std::max<Duration>(overload::kLinger, 3 * std::chrono::seconds(event.policy.target_duration));
+  control.note({pending.session, overload::channel_mark(pending.where.channel),
+                static_cast<std::uint32_t>(track.next), linger, is_segment});
 }
 
 }  // namespace tidewave::edge

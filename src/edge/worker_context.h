@@ -11,9 +11,10 @@
 #include "edge/meters.h"
 #include "edge/read_barrier.h"
 #include "edge/request_options.h"
-#include "edge/session_table.h"
+#include "edge/session.h"
 #include "edge/settings.h"
 #include "edge/signals.h"
+#include "overload/loop_control.h"
 
 namespace tidewave::edge {
 
@@ -31,10 +32,11 @@ struct PendingRequest {
   std::string subject;       // The "sub" of the viewer's access token.
   std::string cors_headers;  // In place of the usual ones, on a channel with web_origins.
 
-  bool has_access = false;      // A newcomer that showed an access token.
-  bool keeps_its_init = false;  // A newcomer whose player cannot follow a change of init segment.
-  std::shared_ptr<Join> join;   // A newcomer's.
-  Duration queued{};            // A newcomer's, before it arrived.
+  bool has_access = false;               // A newcomer that showed an access token.
+  bool keeps_its_init = false;           // A newcomer whose player cannot follow a change of init segment.
+  std::shared_ptr<Join> join;            // A newcomer's.
+  Duration queued{};                     // A newcomer's, before it arrived.
+  std::optional<overload::Grant> grant;  // An object's, once it has been charged to its session.
   std::optional<Instant> put_off_until;
   std::optional<Wait> waiting_for;
 };
@@ -43,19 +45,22 @@ inline bool is_abandoned(const PendingRequest& pending) {
   return pending.responder.client_gone();
 }
 
-// Remembers on the request's connection whose session it carries.
-void note_tenant(const PendingRequest& pending);
-
 class WorkerContext {
  public:
-  WorkerContext(Scheduler& loop, SessionTable& sessions, metrics::Registry& registry,
+  WorkerContext(Scheduler& loop, overload::SessionTable& sessions, metrics::Registry& registry,
                 std::shared_ptr<const Configuration> configuration)
-      : loop(loop), sessions(sessions), meters(registry), configuration(std::move(configuration)) {}
+      : loop(loop),
+        sessions(sessions),
+        control(loop, sessions),
+        meters(registry),
+        configuration(std::move(configuration)) {}
 
   // May bring the connection's next request at once, so keep no reference into a container across it.
   void answer(PendingRequest& pending, http::Response response);
   // Takes the request, to be tried again when the timeline has moved or time has passed.
   void hold(PendingRequest& pending, Wait reason);
+  // Takes a request that is beyond its session's share, until there is capacity to spare for `bytes`.
+  void await_spare(PendingRequest& pending, double bytes, std::function<void(PendingRequest&)> serve);
   // For a handler that keeps the request itself.
   void note_wait(PendingRequest& pending, std::optional<Wait> reason);
   std::vector<PendingRequest> take_held() { return std::exchange(held_, {}); }
@@ -64,17 +69,12 @@ class WorkerContext {
   // The staleness bound. For an unknown channel it is zero, which is safe whatever the real one is.
   Duration delta(std::string_view channel) const;
 
-  SessionActivity activity(const PendingRequest& pending, const timeline::Event& event) const;
-  void sight(const PendingRequest& pending, const timeline::Event& event) {
-    activities_.push_back(activity(pending, event));
-  }
-  void flush_activity(Instant now);
-  // Frees the place of a player that has closed a connection of its own, or begins another session on it. If
-  // it plays on after all, its next segment takes the place again.
-  void vacate(const http::Tenant& tenant);
+  // For the count of viewers.
+  void note_activity(const PendingRequest& pending, const timeline::Event& event);
 
   Scheduler& loop;
-  SessionTable& sessions;
+  overload::SessionTable& sessions;
+  overload::LoopControl control;
   Meters meters;
   ReadBarrier barrier;
   OverloadActions actions;
@@ -82,7 +82,6 @@ class WorkerContext {
 
  private:
   std::vector<PendingRequest> held_;
-  std::vector<SessionActivity> activities_;
 };
 
 }  // namespace tidewave::edge

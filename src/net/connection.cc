@@ -189,10 +189,6 @@ std::size_t Connection::unsent() const {
   return (protocol_ ? protocol_->output().size() : 0) + (output_ended_ ? 0 : stream_->unsent());
 }
 
-std::size_t Connection::backlog() const {
-  return unsent() + socket_.undelivered();
-}
-
 Phase Connection::current_phase() const {
   if (handshaking()) return Phase::kHead;
   if (unsent() > 0) return Phase::kSend;
@@ -252,7 +248,7 @@ bool Connection::is_over_its_limit(const Footprint& footprint) const {
 }
 
 bool Connection::is_playing(const Footprint& footprint) const {
-  return protocol_ && (protocol_->favoured || protocol_->tenant.id != 0) &&
+  return protocol_ && protocol_->favoured &&
          (footprint.requests <= kPlayerRequestMemory || service_.options.trusted_proxies.contains(peer_)) &&
          lagging_for_ < kLagOfStall;
 }

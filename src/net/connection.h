@@ -39,8 +39,6 @@ class Connection final : private Protocol::Carrier {
   bool handshaking() const { return !protocol_; }
   bool handshake_begun() const { return handshake_begun_; }
   bool output_ended() const { return output_ended_; }
-  // Bytes of replies that the client has not acknowledged.
-  std::size_t backlog() const override;
 
   Footprint footprint() const;
   bool is_over_its_limit(const Footprint& footprint) const;
@@ -62,7 +60,6 @@ class Connection final : private Protocol::Carrier {
 
  private:
   void wake() override;
-  Duration input_age() const override { return socket_.input_age(); }
   http::SocketCounters socket_counters() const override;
   void limit_output(std::optional<std::size_t> bytes) override;
   const IpAddress& peer() const override { return peer_; }

@@ -28,7 +28,7 @@ class MemoryBudgetTest : public ServerFixture {
     RawClient& viewer = connect();
     viewer.send(get("/hold"));
     EXPECT_TRUE(eventually([&] { return !handler.held.empty(); }));
-    handler.held.back().tenant().id = 1;
+    handler.held.back().favour_connection();
     std::exchange(handler.held, {}).back().send({});
     EXPECT_EQ(viewer.reply().status, 200);
     return viewer;

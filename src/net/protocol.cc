@@ -19,7 +19,6 @@ Refusal Refusal::body_too_large(const ServerLimits& limits) {
 
 void Protocol::detach() {
   if (phase() == Phase::kBody) reply_to({400, "the request ended before its body did"});
-  if (tenant.id != 0) service_.handler.on_vacated(tenant);
   if (state) service_.handler.on_closed(*state);
   output_ = {};
   release();

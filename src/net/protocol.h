@@ -43,9 +43,7 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
     virtual ~Carrier() = default;
     // There is new output.
     virtual void wake() = 0;
-    virtual std::size_t backlog() const = 0;
     virtual const IpAddress& peer() const = 0;
-    virtual Duration input_age() const = 0;
     virtual http::SocketCounters socket_counters() const { return {}; }
     virtual void limit_output(std::optional<std::size_t> bytes) = 0;
   };
@@ -67,9 +65,6 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
   // Apart from output().
   virtual Footprint footprint() const = 0;
 
-  std::size_t undelivered() const override { return attached() ? carrier_->backlog() : 0; }
-
-  Duration input_age() const override { return attached() ? carrier_->input_age() : Duration(); }
   http::SocketCounters socket_counters() const override {
     return attached() ? carrier_->socket_counters() : http::SocketCounters{.is_closed = true};
   }

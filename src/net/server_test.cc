@@ -243,8 +243,8 @@ TEST_F(ServerTest, AHandlerCanRationAReplyAndSeeWhatIsLeft) {
   responder.send({.body = Bytes(random_bytes(100'000))});
   idle_for(50ms);
   EXPECT_EQ(server->stats().bytes_sent, 1000);
-  EXPECT_GT(responder.undelivered(), 99'000);
-  EXPECT_GE(responder.input_age(), 30ms);
+  EXPECT_GT(responder.socket_counters().backlog, 99'000);
+  EXPECT_GE(responder.socket_counters().input_age, 30ms);
   responder.limit_output(std::nullopt);
   EXPECT_TRUE(client.reply().body.view() == random_bytes(100'000));
   EXPECT_TRUE(eventually([&] { return responder.socket_counters().acknowledged > 100'000; }));

@@ -12,13 +12,21 @@
 namespace tidewave::net {
 namespace {
 
+int& requests_on(const http::Responder& responder) {
+  struct Count : http::ConnectionState {
+    int requests = 0;
+  };
+  if (!responder.connection_state()) responder.connection_state() = std::make_unique<Count>();
+  return static_cast<Count&>(*responder.connection_state()).requests;
+}
+
 // Answers with the caller's credentials and how many requests its connection has carried. Holds "/never".
 class Counting : public http::Handler {
  public:
   void handle(const http::Request& request, http::Responder responder) override {
     if (request.path() == "/never") return held.push_back(responder);
-    responder.send({.body = Bytes(fmt::format("{} #{}", request.header("Authorization"),
-                                              ++responder.connection_note()))});
+    responder.send(
+        {.body = Bytes(fmt::format("{} #{}", request.header("Authorization"), ++requests_on(responder)))});
   }
 
   std::vector<http::Responder> held;

@@ -55,6 +55,17 @@ class Listeners {
       port.server->close_port(can_answer ? net::Unanswered::kFinish : net::Unanswered::kDrop);
   }
 
+  overload::LoopTotals totals() const {
+    overload::LoopTotals totals{.awake = time_awake()};
+    for (const Port& port : servers_) {
+      const net::ServerStats& stats = port.server->stats();
+      totals.connecting += stats.connecting;
+      totals.accepted += static_cast<double>(stats.accepted);
+      totals.bytes_sent += static_cast<double>(stats.bytes_sent);
+    }
+    return totals;
+  }
+
   void publish_metrics() {
     for (Port& port : servers_) {
       const net::ServerStats& stats = port.server->stats();
@@ -102,7 +113,7 @@ class Listeners {
 class EdgeService final : public Service, public Node {
  public:
   EdgeService(Host& host, std::size_t loops)
-      : host_(host), other_loops_(loops - 1), neighbours_(host.loop(), ""), vitals_(host.loop(), loops) {}
+      : host_(host), other_loops_(loops - 1), neighbours_(host.loop(), ""), vitals_(host.loop()) {}
 
   ~EdgeService() override {
     for (net::Loop& loop : other_loops_) loop.stop();
@@ -116,6 +127,7 @@ class EdgeService final : public Service, public Node {
     edge::Ports ports{.shields = host_.transport(),
                       .neighbours = neighbours_,
                       .read_vitals = [this] { return vitals_.read(); },
+                      .read_totals = [this](std::size_t loop) { return listeners_[loop].totals(); },
                       .depart = [this](edge::Departure departure) { depart(departure); }};
     for (const Listeners& listeners : listeners_) ports.loops.push_back(&listeners.loop());
     edge_ =

@@ -13,6 +13,7 @@ namespace tidewave::node {
 namespace {
 
 constexpr std::size_t kLargestBody = 1024;  // No request of a viewer needs one.
+constexpr std::size_t kUnsentInKernel = 128 << 10;
 
 void log_access(const net::Access& access) {
   std::string_view subject = access.note;
@@ -77,7 +78,7 @@ net::ServerOptions viewer_port_options(const Setup& setup, std::uint16_t port, s
   net::ServerOptions options{.address = setup.listen_address(port),
                              .share_port = loops > 1,
                              .tls = std::move(tls),
-                             .limits = {.body_size = kLargestBody},
+                             .limits = {.body_size = kLargestBody, .unsent_in_kernel = kUnsentInKernel},
                              .trusted_proxies = parse_networks(settings.trusted_proxies).value(),
                              .proxy_protocol_from = parse_networks(settings.proxy_protocol_from).value(),
                              .error_headers = std::string(edge::kCorsHeaders)};

@@ -2,26 +2,24 @@
 
 #include <sched.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <ctime>
 #include <fstream>
-#include <limits>
 
 #include "base/text.h"
 #include "net/server.h"
+#include "overload/tuning.h"
 
 namespace tidewave::node {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kAllotmentLife = 2s;
 // On a large machine, only the use of the last gigabyte is a danger.
 constexpr double kMemoryThatMatters = 1 << 30;
-// Of a core for each loop. Most of a smaller quota goes on waking up, and its use says little.
-constexpr double kLeastTellingQuota = 0.5;
-constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+using overload::kUnlimited;
 
 // The number after the word `key`, or with no key the first word.
 std::optional<double> number_in(const fs::path& file, std::string_view key = {}) {
@@ -53,16 +51,29 @@ void limit_memory(Allotment& allotment, const fs::path& group) {
   allotment.memory_left = std::min(allotment.memory_left, most - used);
 }
 
-double cores_to_run_on() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+cpu_set_t cores_to_run_on() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return cores;
+}
+
+double count_of(const cpu_set_t& cores) {
+  return std::max(1, CPU_COUNT(&cores));
+}
+
+// Past its threshold of pressure, the kernel shrinks every socket's buffers.
+double socket_memory_use(const fs::path& root) {
+  double low = 0;
+  double pressure = 0;
+  std::ifstream(root / "proc/sys/net/ipv4/tcp_mem") >> low >> pressure;
+  return pressure > 0 ? number_in(root / "proc/net/sockstat", "mem").value_or(0) / pressure : 0;
 }
 
 }  // namespace
 
 Allotment Allotment::read(const fs::path& root) {
   Allotment allotment{
-      .cores = cores_to_run_on(),
+      .cores = count_of(cores_to_run_on()),
       .memory = 1024 * number_in(root / "proc/meminfo", "MemTotal:").value_or(kUnlimited),
       .memory_left = 1024 * number_in(root / "proc/meminfo", "MemAvailable:").value_or(kUnlimited)};
   if (rlimit data{}; getrlimit(RLIMIT_DATA, &data) == 0 && data.rlim_cur != RLIM_INFINITY) {
@@ -89,26 +100,57 @@ Allotment Allotment::read(const fs::path& root) {
   return allotment;
 }
 
-edge::Vitals VitalsReader::read() {
+Duration time_awake() {
+  thread_local std::ifstream file("/proc/thread-self/schedstat");
+  std::int64_t running = 0;
+  std::int64_t waiting = 0;
+  file.clear();
+  file.seekg(0) >> running >> waiting;
+  // The file's first figure lags by up to a scheduler tick.
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + Duration((used.tv_nsec + waiting) / 1000);
+}
+
+VitalsReader::Times VitalsReader::read_times(Instant now) const {
+  Times times{now, static_cast<double>(std::clock()) / CLOCKS_PER_SEC};
+  const cpu_set_t cores = cores_to_run_on();
+  const double unit = 1 / (static_cast<double>(sysconf(_SC_CLK_TCK)) * count_of(cores));
+  std::ifstream lines(root_ / "proc/stat");
+  for (std::string text; std::getline(lines, text) && text.starts_with("cpu");) {
+    std::string_view line = text;
+    const auto core = parse_number<unsigned>(take_until(line, ' ').substr(3));
+    if (!core || !CPU_ISSET(*core, &cores)) continue;
+    // User, nice, system, idle and waiting for a disk.
+    for (double* sum : {&times.in_tasks, &times.in_tasks, &times.in_tasks, &times.idle, &times.idle})
+      *sum += unit * parse_number<double>(take_until(line, ' ')).value_or(0);
+  }
+  return times;
+}
+
+overload::Vitals VitalsReader::read() {
   const Instant now = loop_.now();
-  if (!allotment_read_at_ || now - *allotment_read_at_ >= kAllotmentLife) {
+  vitals_.most_connections = net::connections_allowed();
+  vitals_.connections = net::descriptor_use() * vitals_.most_connections;
+  if (times_ && now - times_->at < overload::kLoadWindow) return vitals_;
+
+  if (!allotment_read_at_ || now - *allotment_read_at_ >= overload::kTrendWindow / 2) {
     allotment_ = Allotment::read(root_);
     allotment_read_at_ = now;
   }
-  edge::Vitals vitals{
-      .memory = std::max(0.0, 1 - allotment_.memory_left / std::min(allotment_.memory, kMemoryThatMatters)),
-      .descriptors = net::descriptor_use()};
-  const double processor_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
-  if (read_at_ && now > *read_at_) {
-    const double cores_used = (processor_seconds - processor_seconds_) / to_seconds(now - *read_at_);
-    const double cores = std::min(cores_to_run_on(), static_cast<double>(loops_));
-    const bool quota_tells = allotment_.cores >= kLeastTellingQuota * cores;
-    vitals.processor = cores_used / (quota_tells ? std::min(allotment_.cores, cores) : cores);
-    vitals.quota = cores_used / allotment_.cores;
+  vitals_.memory =
+      std::max(0.0, 1 - allotment_.memory_left / std::min(allotment_.memory, kMemoryThatMatters));
+  vitals_.socket_memory = socket_memory_use(root_);
+  const Times times = read_times(now);
+  if (const std::optional<Times> before = std::exchange(times_, times)) {
+    const double elapsed = to_seconds(now - before->at);
+    vitals_.quota = (times.own - before->own) / elapsed / allotment_.cores;
+    vitals_.cores_busy = 1 - (times.idle - before->idle) / elapsed;
+    // Idle time is exact, but interrupts that wake an idle core are seldom sampled. So they are what is left.
+    const double rest = vitals_.cores_busy - (times.in_tasks - before->in_tasks) / elapsed;
+    vitals_.interrupts = std::max(0.0, (vitals_.interrupts + rest) / 2);
   }
-  read_at_ = now;
-  processor_seconds_ = processor_seconds;
-  return vitals;
+  return vitals_;
 }
 
 }  // namespace tidewave::node

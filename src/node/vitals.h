@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "base/ports.h"
-#include "edge/pressure.h"
+#include "overload/signals.h"
 
 namespace tidewave::node {
 
@@ -23,22 +23,35 @@ struct Allotment {
   static Allotment read(const std::filesystem::path& root = "/");
 };
 
+// For how long the calling thread has run, or has waited for a core.
+Duration time_awake();
+
 // Belongs to one loop.
 class VitalsReader {
  public:
-  VitalsReader(const Scheduler& loop, std::size_t loops, std::filesystem::path root = "/")
-      : loop_(loop), loops_(loops), root_(std::move(root)) {}
+  explicit VitalsReader(const Scheduler& loop, std::filesystem::path root = "/")
+      : loop_(loop), root_(std::move(root)) {}
 
-  edge::Vitals read();
+  // Reads the system's files only now and then.
+  overload::Vitals read();
 
  private:
+  // In seconds, and but for `own` for the mean core of those that the process may run on.
+  struct Times {
+    Instant at;
+    double own = 0;
+    double idle = 0;
+    double in_tasks = 0;
+  };
+
+  Times read_times(Instant now) const;
+
   const Scheduler& loop_;
-  std::size_t loops_;
   std::filesystem::path root_;
   Allotment allotment_;
   std::optional<Instant> allotment_read_at_;
-  std::optional<Instant> read_at_;
-  double processor_seconds_ = 0;
+  std::optional<Times> times_;
+  overload::Vitals vitals_;
 };
 
 }  // namespace tidewave::node

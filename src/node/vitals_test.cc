@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "net/loop.h"
+#include "sim/world/world.h"
 
 namespace tidewave::node {
 namespace {
@@ -42,23 +43,36 @@ TEST_F(Allotments, FollowTheTightestGroupAbove) {
   EXPECT_EQ(Allotment::read(root).memory_left, 1500);
 }
 
-TEST_F(Allotments, OnlyASmallQuotaIsToldApartFromTheProcessor) {
-  write("proc/self/cgroup", "0::/\n");
-  const auto shares_under = [&](const char* quota) {
-    write("sys/fs/cgroup/cpu.max", quota);
-    const net::Loop loop;
-    VitalsReader vitals(loop, 1, root);
+TEST_F(Allotments, TimeThatIsNeitherIdleNorATasksIsInterrupts) {
+  sim::World world;
+  VitalsReader vitals(world.add_host("edge"), root);
+  write("proc/sys/net/ipv4/tcp_mem", "100\t200\t300\n");
+  write("proc/net/sockstat",
+        "sockets: used 9\nTCP: inuse 4 orphan 0 tw 0 alloc 5 mem 150\nUDP: inuse 0 mem 1\n");
+  for (long second = 0; second < 10; ++second) {
+    const long hundredth = second * sysconf(_SC_CLK_TCK) / 100;
+    std::string stat = "cpu  1 1 1 1 1\n";
+    for (int core = 0; core < CPU_SETSIZE; ++core)
+      stat += fmt::format("cpu{} {} 0 {} {} 0 0 0\n", core, 8 * hundredth, 20 * hundredth, 21 * hundredth);
+    write("proc/stat", stat);
+    world.run_for(1s);
     vitals.read();
-    for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 50; std::clock() < end;) {
-    }
-    return vitals.read();
-  };
-  const edge::Vitals small = shares_under("10000 100000\n");
-  EXPECT_GT(small.processor, 0);
-  EXPECT_LT(small.processor, 1.5);
-  EXPECT_NEAR(small.quota / small.processor, 10, 1e-6);
-  const edge::Vitals half = shares_under("50000 100000\n");
-  EXPECT_NEAR(half.quota / half.processor, 1, 1e-6);
+  }
+  EXPECT_NEAR(vitals.read().cores_busy, 0.79, 0.01);
+  EXPECT_NEAR(vitals.read().interrupts, 0.51, 0.01);
+  EXPECT_EQ(vitals.read().socket_memory, 0.75);
+}
+
+TEST(TimeAwake, CountsWorkAndNotSleep) {
+  const Duration before = time_awake();
+  for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 50; std::clock() < end;) {
+  }
+  const net::Loop clock;
+  const Instant began = clock.now();
+  const Duration worked = time_awake();
+  usleep(200'000);
+  EXPECT_GE(worked - before, 19ms);
+  EXPECT_LE(time_awake() - worked, clock.now() - began - 150ms);
 }
 
 TEST_F(Allotments, ReadVersionOneGroups) {

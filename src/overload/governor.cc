@@ -2,23 +2,10 @@
 
 #include <algorithm>
 
+#include "overload/tuning.h"
+
 namespace tidewave::overload {
 namespace {
-
-constexpr Duration kReportLife = 3s;
-constexpr Duration kStrainLife = 1s;
-// A ceiling touches new segments only, and viewers must first work off the old ones.
-constexpr Duration kSettling = 8s;
-constexpr Duration kFirstPatience = 20s;
-constexpr Duration kMostPatience = 320s;
-// Strain this soon after a raise is blamed on the raise.
-constexpr Duration kProbation = 20s;
-// A cut leaves at most this share of the load, so that a link that has halved can also clear its backlog.
-constexpr double kLoadAfterCut = 0.3;
-
-// In a large site some machine is always having a bad moment, so it takes a good part of the edges.
-constexpr std::uint32_t kSmallSite = 8;
-constexpr std::uint32_t kQuorumOneIn = 3;
 
 // Viewers by bandwidth.
 using Ladder = std::map<std::uint64_t, double>;
@@ -59,7 +46,7 @@ Ceilings Governor::changes(const Ceilings& in_force, Instant now) {
 
   Ceilings changes;
   for (auto& [name, site] : sites_) {
-    std::erase_if(site.edges, [&](const auto& edge) { return now - edge.second.at > kReportLife; });
+    std::erase_if(site.edges, [&](const auto& edge) { return now - edge.second.at > kReaction; });
     const auto current = in_force.find(name);
     if (is_strained(site, now)) site.strained_at = now;
     observe(site, current == in_force.end() ? 0 : current->second, now);
@@ -72,20 +59,20 @@ bool Governor::is_strained(const Site& site, Instant now) {
   std::uint32_t strained = 0;
   std::uint32_t edges = 0;
   for (const auto& [name, heard] : site.edges) {
-    strained += heard.report.strained && now - heard.at < kStrainLife ? 1 : 0;
+    strained += heard.report.strained && now - heard.at < 4 * kRecent ? 1 : 0;
     edges = std::max(edges, heard.report.site_edges);
   }
-  return strained >= (edges <= kSmallSite ? 1 : edges / kQuorumOneIn);
+  return strained >= (edges < kQuorumOneIn * kQuorumOneIn ? 1 : edges / kQuorumOneIn);
 }
 
 void Governor::observe(Site& site, std::uint64_t in_force, Instant now) {
   if (site.seen && in_force == site.ceiling) return;
   const bool raised = site.ceiling != 0 && (in_force == 0 || in_force > site.ceiling);
-  const bool raise_failed = !raised && site.before_raise != 0 && now - site.changed_at < kProbation;
+  const bool raise_failed = !raised && site.before_raise != 0 && now - site.changed_at < kPatience;
   if (raise_failed) {
-    site.patience = std::min(2 * site.patience, kMostPatience);
+    site.patience = std::min(2 * site.patience, 16 * kPatience);
   } else if (!raised) {
-    site.patience = kFirstPatience;
+    site.patience = kPatience;
   }
   site.before_raise = raised ? site.ceiling : 0;
   site.ceiling = in_force;
@@ -104,7 +91,7 @@ std::uint64_t Governor::wanted(const Site& site, Instant now) {
   const Duration in_force_for = now - site.changed_at;
   const bool was_raised = site.before_raise != 0;
   if (site.strained_at == now) {
-    if (was_raised && in_force_for < kProbation) return site.before_raise;
+    if (was_raised && in_force_for < kPatience) return site.before_raise;
     if (site.ceiling != 0 && in_force_for < kSettling) return site.ceiling;
     return cut(ladder, site.ceiling);
   }

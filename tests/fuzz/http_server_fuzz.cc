@@ -32,8 +32,6 @@ class Peer final : public http::Handler, public Protocol::Carrier {
   }
 
   void wake() override {}
-  std::size_t backlog() const override { return 0; }
-  Duration input_age() const override { return {}; }
   void limit_output(std::optional<std::size_t>) override {}
   const IpAddress& peer() const override { return address_; }
 

@@ -4,8 +4,10 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <csignal>
 #include <random>
+#include <thread>
 
 #include "config/files.h"
+#include "config/secrets.h"
 #include "rehearse/disk_faults.h"
 
 namespace tidewave::rehearse {
@@ -67,6 +69,10 @@ Result<> Performer::act() {
       return {};
     case Action::kStutter:
       return stutter();
+    case Action::kSpin:
+      return spin();
+    case Action::kRude:
+      return be_rude();
     case Action::kFillDisk:
       return set_control(&shim::Controls::disk_full, true);
     case Action::kSlowSyncs:
@@ -228,6 +234,47 @@ Result<> Performer::limit_cpu() {
   }
   signal_all(SIGCONT);
   return {};
+}
+
+// Each node stays on its core afterwards.
+Result<> Performer::spin() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  std::vector<std::jthread> spinners;
+  int core = 0;
+  for (StagedNode* node : nodes_) {
+    do {
+      core = (core + CPU_SETSIZE - 1) % CPU_SETSIZE;
+    } while (!CPU_ISSET(core, &allowed));
+    cpu_set_t one{};
+    CPU_SET(core, &one);
+    node->pin(one);
+    for (std::size_t index = 0; index < step_.count; ++index) {
+      spinners.emplace_back([one](const std::stop_token& stop) {
+        sched_setaffinity(0, sizeof one, &one);
+        while (!stop.stop_requested()) {
+        }
+      });
+    }
+  }
+  run_.sleep_until(step_.period.until);
+  return {};
+}
+
+Result<> Performer::be_rude() {
+  const Scenario& scenario = run_.scenario;
+  audience::RudePlan plan{.rudeness = step_.rudeness,
+                          .clients = step_.count,
+                          .bytes_per_second = static_cast<std::size_t>(
+                              std::ceil(step_.bits_per_second / 8 * scenario.byte_scale)),
+                          .master_path = fmt::format("/live/{}/master.m3u8", scenario.channels().front())};
+  if (scenario.tls) plan.tls_authority = config::secret_path(run_.cluster, config::secret::kAuthority);
+  for (const StagedNode* node : nodes_) {
+    const config::NodeConfig& edge = node->config();
+    plan.edges.push_back({edge.host, scenario.tls ? edge.tls_port : edge.port});
+  }
+  return audience::run_rude_clients(plan,
+                                    [this] { return run_.now() >= step_.period.until || run_abandoned(); });
 }
 
 template <class Value>

@@ -39,6 +39,8 @@ class Performer {
   Result<> flap();
   Result<> stutter();
   Result<> limit_cpu();
+  Result<> spin();
+  Result<> be_rude();
   template <class Value>
   Result<> set_control(std::atomic<Value> shim::Controls::*control, Value value);
   Result<> forget_shields();

@@ -62,7 +62,12 @@ Scenario resized(Scenario scenario, Size size) {
 
   for (audience::CurvePoint& point : scenario.curve)
     point.viewers = std::llround(point.viewers * audience_factor);
-  for (Step& step : scenario.steps) step.viewers = std::llround(step.viewers * audience_factor);
+  for (Step& step : scenario.steps) {
+    step.viewers = std::llround(step.viewers * audience_factor);
+    // These hold places, as viewers do.
+    if (step.rudeness == audience::Rudeness::kReadSlowly || step.rudeness == audience::Rudeness::kStopReading)
+      step.count = std::ceil(static_cast<double>(step.count) * audience_factor / fleet_factor);
+  }
 
   // What an edge needs beside its viewers does not shrink with them.
   const auto per_edge = [&](std::int64_t limit, int fixed) -> std::int64_t {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "audience/plan.h"
+#include "audience/rude_clients.h"
 #include "base/result.h"
 #include "config/cluster.h"
 #include "path/link.h"
@@ -33,6 +34,8 @@ enum class Action : std::uint8_t {
   kPause,
   kStutter,
   kLimitCpu,
+  kSpin,
+  kRude,
   kFillDisk,
   kSlowSyncs,
   kFlipBytes,
@@ -77,6 +80,8 @@ struct Step {
   bool share_of_use = false;  // Of the processor time that a node was using, and not of a core.
   double bits_per_second = 0;
   std::uint64_t viewers = 0;
+  audience::Rudeness rudeness = audience::Rudeness::kDownload;
+  std::size_t count = 0;  // For each node.
   std::vector<std::string> arguments;
   int exit_code = 0;
   std::string ends_channel;

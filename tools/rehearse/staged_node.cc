@@ -73,6 +73,11 @@ void StagedNode::signal(int number) {
   if (process_) process_->signal(number);
 }
 
+void StagedNode::pin(const cpu_set_t& cores) {
+  const std::lock_guard lock(mutex_);
+  if (process_) sched_setaffinity(process_->pid(), sizeof cores, &cores);
+}
+
 void StagedNode::follow(const config::Cluster& cluster) {
   const std::lock_guard lock(mutex_);
   if (const auto found = cluster.find(config_.name)) {

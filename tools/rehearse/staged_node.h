@@ -1,6 +1,8 @@
 // One node's process, and the handles by which faults are done to it. Safe on any thread.
 #pragma once
 
+#include <sched.h>
+
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -29,6 +31,8 @@ class StagedNode {
   void kill();
   void revive();
   void signal(int number);
+  // Keeps its first loop to these cores.
+  void pin(const cpu_set_t& cores);
   // Follows the configuration. A node that it no longer lists is stopped. One that an operator has stopped is
   // started again only if its entry changes.
   void follow(const config::Cluster& cluster);

@@ -13,12 +13,12 @@ namespace {
 using config::TableReader;
 
 // In the order of Action.
-const std::vector<std::string_view> kActions{
-    "kill",         "flap",       "pause",           "stutter",     "limit-cpu",
-    "fill-disk",    "slow-syncs", "flip-bytes",      "shift-clock", "forget-shields",
-    "cap",          "drop",       "delay",           "trickle",     "command",
-    "edit-config",  "crowd",      "restart-players", "storm",       "rewind",
-    "pause-stream", "note"};
+const std::vector<std::string_view> kActions{"kill",       "flap",        "pause",        "stutter",
+                                             "limit-cpu",  "spin",        "rude",         "fill-disk",
+                                             "slow-syncs", "flip-bytes",  "shift-clock",  "forget-shields",
+                                             "cap",        "drop",        "delay",        "trickle",
+                                             "command",    "edit-config", "crowd",        "restart-players",
+                                             "storm",      "rewind",      "pause-stream", "note"};
 
 std::optional<Target> parse_target(std::string_view text) {
   using Kind = Target::Kind;
@@ -96,6 +96,16 @@ void read_details(TableReader& table, Step& step) {
       step.share = table.real("share", {0.001, 64});
       step.share_of_use = read_choice<bool>(table, "of", {"core", "use"});
       break;
+    case Action::kSpin:
+      step.count = table.number("threads", {0, 16}, 1);
+      break;
+    case Action::kRude:
+      step.rudeness = read_choice<audience::Rudeness>(
+          table, "how", {"download", "read-slowly", "stop-reading", "repeat-master"});
+      step.count = table.number("clients", {1, 10'000}, 1);
+      if (step.rudeness == audience::Rudeness::kReadSlowly)
+        step.bits_per_second = read_rate(table, "160 kbit/s");
+      break;
     case Action::kSlowSyncs:
       step.amount = table.duration("by", {1ms, 1min}, 2s);
       break;
@@ -147,7 +157,8 @@ std::string describe(TableReader table, const Step& step) {
   if (!step.arguments.empty()) return fmt::format("tidewave {}", fmt::join(step.arguments, " "));
   std::string text = table.text("do");
   if (table.has("on")) text += " " + table.text("on");
-  for (const char* key : {"with", "direction", "disk", "by", "rate", "share", "viewers", "times_capacity"}) {
+  for (const char* key :
+       {"how", "clients", "with", "direction", "disk", "by", "rate", "share", "viewers", "times_capacity"}) {
     const toml::node* value = table.find(key);
     if (value == nullptr) continue;
     text += fmt::format(", {} {}", key, value->value_or(fmt::to_string(value->value_or(0.0))));

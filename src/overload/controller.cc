@@ -1,0 +1,202 @@
+#include "overload/controller.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidewave::overload {
+namespace {
+
+double fading(Duration elapsed, Duration window) {
+  return std::exp(-to_seconds(elapsed) / to_seconds(window));
+}
+
+bool is_within(Duration span, std::optional<Instant> since, Instant now) {
+  return since && now - *since < span;
+}
+
+double ratio(double part, double whole) {
+  return whole > 0 ? part / whole : 0;
+}
+
+double places_in(double capacity, double cost) {
+  return cost > 0 ? capacity / cost : kUnlimited;
+}
+
+}  // namespace
+
+Limit Decision::tightest() const {
+  return static_cast<Limit>(std::ranges::max_element(use) - use.begin());
+}
+
+double Decision::level() const {
+  return std::min(1.0, std::ranges::max(use));
+}
+
+// Interrupts count on top of the loop's own time, as far as its cores are really that busy.
+double Controller::Loop::use(const Vitals& vitals) const {
+  const double own = rate(busy);
+  return std::max({own, std::min(own + vitals.interrupts, vitals.cores_busy), vitals.quota});
+}
+
+double Controller::Loop::use_by_viewers(const Vitals& vitals) const {
+  return use(vitals) * (1 - std::min(kReliefShare, ratio(connecting, busy)));
+}
+
+void Controller::add(std::size_t index, const Usage& usage, Instant now) {
+  Loop& loop = loops_[index];
+  const LoopTotals before = std::exchange(loop.last, usage).totals;
+  bytes_ += usage.bytes;
+  requests_ += usage.requests;
+  media_seconds_ += usage.media_seconds;
+  if (usage.has_players) loop.players_at = now;
+  link_.add(usage, now);
+  // One pause says nothing about the load.
+  if (usage.elapsed > kRecent && !is_within(kTrendWindow, std::exchange(loop.paused_at, now), now)) return;
+  loop.waits.add(usage.in_loop, now);
+
+  // A loop whose timer was late had no time to spare, even if it was stopped and so used none.
+  const bool was_held_up = usage.elapsed - kTick >= kQueueDelay;
+  const Duration busy = was_held_up ? usage.elapsed : usage.totals.awake - before.awake;
+  const double newcomers =
+      1 - std::min(1.0, ratio(usage.reconnections, usage.totals.accepted - before.accepted));
+  const double connecting = to_seconds(usage.totals.connecting - before.connecting);
+  const double awake = std::max(connecting, to_seconds(usage.totals.awake - before.awake));
+
+  const double keep = fading(usage.elapsed, kLoadWindow);
+  const auto add = [keep](double& sum, double more) { sum = sum * keep + more; };
+  add(loop.seconds, to_seconds(usage.elapsed));
+  add(loop.busy, to_seconds(busy));
+  add(loop.connecting, to_seconds(busy) * newcomers * ratio(connecting, awake));
+  add(loop.work,
+      usage.totals.bytes_sent - before.bytes_sent + kRequestBytes * (usage.requests + usage.excess_requests));
+  add(loop.asked, usage.bytes + kRequestBytes * usage.requests);
+  add(loop.asked_bytes, usage.bytes);
+  add(loop.excess, usage.excess_bytes + kRequestBytes * usage.excess_requests);
+}
+
+// By the second of media, which neither a rush of joins nor a backlog changes. While the stream pauses there
+// is none, and players only reload.
+Controller::Cost Controller::cost_of_viewer(double viewers, Instant now) {
+  const Duration elapsed = now - std::exchange(decided_at_, now).value_or(now);
+  viewer_seconds_ += viewers * to_seconds(elapsed);
+  const Cost cost{ratio(bytes_, media_seconds_),
+                  ratio(requests_, std::max({media_seconds_, viewer_seconds_ / 2, 1.0}))};
+  const double keep = fading(elapsed, kTrendWindow);
+  for (double* sum : {&bytes_, &requests_, &media_seconds_, &viewer_seconds_}) *sum *= keep;
+  return cost;
+}
+
+// Connections are spread evenly, so the loop with the least capacity speaks for all.
+double Controller::processor_places(const Vitals& vitals, const Cost& cost) const {
+  double least = kUnlimited;
+  for (const Loop& loop : loops_) {
+    const double served = ratio(loop.rate(loop.work), cost.work());
+    const double use = loop.use_by_viewers(vitals);
+    least = std::min(least, places_in(std::max(served, kFewestViewers * (1 - use)), use));
+  }
+  return least * static_cast<double>(loops_.size());
+}
+
+// Connections beyond two for each viewer are somebody's excess, which the server closes when it must.
+double Controller::descriptor_places(const Situation& situation) const {
+  const double each = std::clamp(ratio(situation.vitals.connections, situation.viewers), 1.0, 2.0);
+  return situation.vitals.most_connections / each;
+}
+
+// As in CoDel, a loop has a queue only if even the luckiest request waited.
+std::optional<Limit> Controller::standing_queue(const Vitals& vitals, Instant now) const {
+  for (const Loop& loop : loops_) {
+    if (loop.waits.queued_share(now) == 1 && loop.use(vitals) >= kAdmissionShare) return Limit::kProcessor;
+    if (loop.last.paced_for > 2 * kRecent) return Limit::kLink;
+  }
+  return std::nullopt;
+}
+
+Decision Controller::decide(const Situation& situation, Instant now) {
+  const double viewers = situation.viewers;
+  const Cost cost = cost_of_viewer(viewers, now);
+  link_.update(viewers * cost.bytes, now);
+  // The room that lowering makes is owed to those who were lowered.
+  if (!situation.lowered) bytes_before_lowering_ = cost.bytes;
+  const Cost full_cost{std::max(cost.bytes, bytes_before_lowering_), cost.requests};
+
+  Decision decision;
+  Allowance& allowance = decision.allowance;
+  double least = kUnlimited;
+  const auto limit_to = [&](double places, Limit limit) {
+    decision.use[static_cast<std::size_t>(limit)] = viewers / std::max(1.0, places);
+    if (places >= least) return;
+    least = places;
+    allowance.limit = limit;
+  };
+  limit_to(processor_places(situation.vitals, full_cost), Limit::kProcessor);
+  limit_to(places_in(link_.capacity(), full_cost.bytes), Limit::kLink);
+  allowance.places_while_joining = least;
+  allowance.joining_limit = allowance.limit;
+  limit_to(situation.max_viewers, Limit::kViewers);
+  limit_to(descriptor_places(situation), Limit::kDescriptors);
+  if (situation.vitals.memory >= kAdmissionShare) limit_to(0, Limit::kMemory);
+  decision.use[static_cast<std::size_t>(Limit::kMemory)] = situation.vitals.memory;
+  if (situation.draining) {
+    least = 0;
+    allowance.limit = Limit::kDraining;
+  }
+  allowance.places = least == 0 ? 0 : std::max(1.0, std::floor(kAdmissionShare * least));
+  decision.spare = std::max(0.0, kReliefShare * least - viewers);
+
+  const std::optional<Limit> queue = standing_queue(situation.vitals, now);
+  const bool has_queue = queue || link_.is_full();
+  if (has_queue) queued_at_ = now;
+  if (queue) {
+    allowance.places_while_joining = 0;
+    allowance.joining_limit = *queue;
+  }
+  relieve(situation, cost, decision, now);
+  for (const Loop& loop : loops_) decision.rates.push_back(rates(loop, situation.vitals, has_queue, now));
+  return decision;
+}
+
+// Playing viewers are touched only when the count and a queue both say that they are too many.
+void Controller::relieve(const Situation& situation, const Cost& cost, Decision& decision, Instant now) {
+  const double viewers = situation.viewers;
+  decision.excess = std::max(0.0, viewers - situation.max_viewers);
+  const double on_link = places_in(link_.capacity(), cost.bytes);
+  const double places = std::min(on_link, processor_places(situation.vitals, cost));
+  const double limit = (short_since_ ? kAdmissionShare : kReliefShare) * places;
+  if (viewers <= limit || !is_within(kLoadWindow, queued_at_, now)) return short_since_.reset();
+
+  if (!short_since_) short_since_ = now;
+  decision.excess = std::max(decision.excess, viewers - kAdmissionShare * places);
+  // Some players cannot be moved.
+  const double room = is_within(kReaction, short_since_, now) ? situation.room_in_site : 0;
+  const bool fewer_bytes_help = 2 * cost.bytes > cost.work();
+  decision.strained = viewers - room > (fewer_bytes_help ? places : on_link);
+}
+
+Rates Controller::rates(const Loop& loop, const Vitals& vitals, bool has_queue, Instant now) const {
+  const auto need = [](const Loop& one) { return 1 + one.asked_bytes + one.last.paced_bytes; };
+  double all_needs = 0;
+  double all_bytes = 0;
+  bool has_players = false;
+  for (const Loop& other : loops_) {
+    all_needs += need(other);
+    all_bytes += other.rate(other.asked_bytes);
+    has_players |= is_within(kLinger, other.players_at, now);
+  }
+  Rates rates{.segments = link_.pace() * need(loop) / all_needs};
+  if (!has_players) return rates;
+
+  // Excess gets what the players leave. It grows by steps, because the link's capacity may be unknown.
+  const double asked = loop.rate(loop.asked);
+  const double on_processor =
+      places_in(kReliefShare * loop.rate(loop.work), loop.use_by_viewers(vitals)) - asked;
+  const double on_link =
+      (kAdmissionShare * link_.capacity() - all_bytes) / static_cast<double>(loops_.size());
+  const double step = kShare * loop.rate(loop.excess) + kLateShare * asked + kFewestViewers * kRequestBytes;
+  const bool is_short = has_queue || vitals.socket_memory >= 0.5;
+  const double trickle = kRequestBytes / to_seconds(kTick);
+  rates.excess = std::max(trickle, is_short ? 0 : std::min({on_processor, on_link, step}));
+  return rates;
+}
+
+}  // namespace tidewave::overload

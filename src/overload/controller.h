@@ -1,0 +1,97 @@
+// Decides from what an edge measures how many viewers it has places for, and what to do about the rest.
+//
+// Each resource gives a number of places, and the least counts. For the processor and the link that is their
+// capacity over what one viewer costs, so it does not depend on who uses them at the moment: a rush of joins
+// or a greedy client makes a resource busier, but no smaller. Does no I/O and reads no clock.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "overload/link_estimator.h"
+#include "overload/session_table.h"
+
+namespace tidewave::overload {
+
+struct Situation {
+  Vitals vitals;
+  double viewers = 0;
+  double max_viewers = kUnlimited;
+  double room_in_site = 0;  // Places at other edges to which playing viewers can be moved.
+  bool lowered = false;     // The site has an automatic ceiling.
+  bool draining = false;
+};
+
+struct Decision {
+  std::array<double, kLimitNames.size()> use{};  // By Limit: the viewers, as a share of its places.
+  Allowance allowance;
+  double spare = 0;          // Playing viewers that it could take over from other edges.
+  double excess = 0;         // Viewers that must move.
+  bool strained = false;     // Moving is not enough: viewers will stall unless the site is lowered.
+  std::vector<Rates> rates;  // By loop.
+
+  Limit tightest() const;
+  // The use of the tightest resource, at most 1.
+  double level() const;
+};
+
+class Controller {
+ public:
+  explicit Controller(std::size_t loops) : loops_(loops) {}
+
+  void add(std::size_t loop, const Usage& usage, Instant now);
+  // Call every tick.
+  Decision decide(const Situation& situation, Instant now);
+
+ private:
+  // Sums that fade. Work is in bytes, with kRequestBytes for each request.
+  struct Loop {
+    double seconds = 0;
+    double busy = 0;        // Seconds, as is the next.
+    double connecting = 0;  // For newcomers, who get only spare time.
+    double work = 0;        // Done.
+    double asked = 0;       // Work that sessions asked for within their shares.
+    double asked_bytes = 0;
+    double excess = 0;  // Work done beyond them.
+    Usage last;
+    VoteWindow waits;
+    std::optional<Instant> players_at;
+    std::optional<Instant> paused_at;
+
+    double rate(double sum) const { return seconds > 0 ? sum / seconds : 0; }
+    double use(const Vitals& vitals) const;
+    double use_by_viewers(const Vitals& vitals) const;
+  };
+
+  // What one viewer takes each second.
+  struct Cost {
+    double bytes = 0;
+    double requests = 0;
+
+    double work() const { return bytes + kRequestBytes * requests; }
+  };
+
+  Cost cost_of_viewer(double viewers, Instant now);
+  double processor_places(const Vitals& vitals, const Cost& cost) const;
+  double descriptor_places(const Situation& situation) const;
+  std::optional<Limit> standing_queue(const Vitals& vitals, Instant now) const;
+  void relieve(const Situation& situation, const Cost& cost, Decision& decision, Instant now);
+  Rates rates(const Loop& loop, const Vitals& vitals, bool has_queue, Instant now) const;
+
+  std::vector<Loop> loops_;
+  LinkEstimator link_;
+
+  // Sums that fade with kTrendWindow.
+  double bytes_ = 0;
+  double requests_ = 0;
+  double media_seconds_ = 0;
+  double viewer_seconds_ = 0;
+  std::optional<Instant> decided_at_;
+
+  double bytes_before_lowering_ = 0;
+  std::optional<Instant> queued_at_;
+  std::optional<Instant> short_since_;
+};
+
+}  // namespace tidewave::overload

@@ -1,0 +1,95 @@
+#include "overload/delivery_sampler.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "overload/tuning.h"
+
+namespace tidewave::overload {
+namespace {
+
+Duration time_on_link(const http::SocketCounters& counters) {
+  return counters.sending - counters.held_by_receiver;
+}
+
+// How long the connection usually takes for so many bytes. It is not expected to be quicker with fewer,
+// because round trips do not shrink. Nothing until it is past a newcomer's three segments.
+std::optional<Duration> usual_time(Connection& connection, const http::SocketCounters& counters,
+                                   double bytes) {
+  if (connection.segments < 3) return std::nullopt;
+  const double time = to_seconds(time_on_link(counters) - connection.sending_before);
+  const double carried = static_cast<double>(counters.acknowledged) - connection.acknowledged_before;
+  const double usual = time * std::max(1 / connection.segments, bytes / std::max(bytes, carried));
+
+  // Older segments fade, so that a path that has changed for good becomes the usual one.
+  const double kept = std::min(connection.segments, kUsualSegments);
+  const double forgotten = 1 - kept / std::exchange(connection.segments, kept);
+  connection.sending_before += from_seconds(forgotten * time);
+  connection.acknowledged_before += forgotten * carried;
+  return from_seconds(usual);
+}
+
+void vote(std::optional<Duration>& limit, Duration taken, bool has_arrived, Votes& votes) {
+  if (!limit || (taken <= *limit && !has_arrived)) return;
+  votes.cast(taken > *limit);
+  limit.reset();
+}
+
+}  // namespace
+
+void DeliverySampler::sending(const http::Responder& responder, double bytes, const Grant& grant,
+                              bool is_queued, Duration held, Instant now) {
+  Connection& connection = Connection::of(responder);
+  ++sent_;
+  if (++unsampled_ * kSamplesPerTick >= std::max(sent_, sent_per_tick_)) {
+    const http::SocketCounters counters = responder.socket_counters();
+    Sample sample{responder, counters, now};
+    sample.end = static_cast<double>(counters.acknowledged + counters.backlog) + (is_queued ? 0 : bytes);
+    sample.left = bytes;
+    sample.weight = std::exchange(unsampled_, 0);
+    released_ += sample.weight * bytes;
+    if (grant.votes) {
+      in_loop_.cast(counters.input_age - held >= kQueueDelay);
+      sample.played_after = grant.duration;
+      if (const auto usual = usual_time(connection, counters, bytes))
+        sample.late_after = from_seconds(kSlowdown * to_seconds(*usual + kQueueDelay));
+    }
+    samples_.push_back(std::move(sample));
+  }
+  ++connection.segments;
+}
+
+void DeliverySampler::tick(Usage& usage, Instant now) {
+  sent_per_tick_ =
+      std::lerp(sent_per_tick_, std::exchange(sent_, 0), to_seconds(kTick) / to_seconds(kRecent));
+  usage.released_bytes = std::exchange(released_, 0);
+  usage.in_loop = std::exchange(in_loop_, {});
+  std::erase_if(samples_, [&](Sample& sample) { return follow(sample, usage, now); });
+}
+
+bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
+  const http::SocketCounters counters = sample.responder.socket_counters();
+  if (counters.is_closed) {
+    // Some players close the connection as soon as they have the segment. Others have given up on it.
+    if (now - sample.began < kLongestSilence) {
+      usage.delivered_bytes += sample.weight * sample.left;
+      vote(sample.played_after, {}, true, usage.real_time);
+    } else if (sample.played_after && sample.is_held_by_link) {
+      usage.real_time.cast(true);
+    }
+    return true;
+  }
+  const double left = std::clamp(sample.end - static_cast<double>(counters.acknowledged), 0.0, sample.left);
+  usage.delivered_bytes += sample.weight * (std::exchange(sample.left, left) - left);
+
+  // Once the next reply is on its way, the socket's time is no longer this one's alone.
+  const Duration taken = time_on_link(counters) - time_on_link(sample.at_start) -
+                         (left == 0 && counters.backlog != 0 ? kTick : 0s);
+  sample.is_held_by_link = 2 * taken > now - sample.began;
+  vote(sample.late_after, taken, left == 0, usage.on_link);
+  vote(sample.played_after, taken, left == 0, usage.real_time);
+  return left == 0 || now - sample.began >= kLinger;
+}
+
+}  // namespace tidewave::overload

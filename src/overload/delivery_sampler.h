@@ -1,0 +1,49 @@
+// Follows some of the segments that a loop sends, through the kernel's counters for their sockets.
+//
+// Each is judged against its own connection's recent segments, so an audience on slow links is not a full
+// link. Only the time in which the socket had bytes under way counts, less the time in which the receiver
+// held them back. So neither a late loop nor a slow reader makes a delivery late. Belongs to one loop.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "overload/connection.h"
+#include "overload/fair_share.h"
+
+namespace tidewave::overload {
+
+class DeliverySampler {
+ public:
+  // Call as a segment begins to leave. `is_queued`: its connection already holds it. `held`: the time since
+  // its request was read.
+  void sending(const http::Responder& responder, double bytes, const Grant& grant, bool is_queued,
+               Duration held, Instant now);
+  // Adds what has been learnt since the last tick.
+  void tick(Usage& usage, Instant now);
+
+ private:
+  struct Sample {
+    http::Responder responder;
+    http::SocketCounters at_start;
+    Instant began;
+    double end = 0;  // The socket's count of acknowledged bytes when it has arrived.
+    double left = 0;
+    double weight = 1;                   // How many segments it stands for.
+    std::optional<Duration> late_after;  // Until it has voted, as for the next.
+    std::optional<Duration> played_after;
+    bool is_held_by_link = false;
+  };
+
+  // Says whether the sample is finished with.
+  static bool follow(Sample& sample, Usage& usage, Instant now);
+
+  std::vector<Sample> samples_;
+  Votes in_loop_;
+  double released_ = 0;
+  double sent_ = 0;           // In this tick.
+  double sent_per_tick_ = 0;  // Smoothed.
+  double unsampled_ = 0;
+};
+
+}  // namespace tidewave::overload

@@ -1,0 +1,49 @@
+// Tells what a player needs from what a session takes beyond that, by whatever connections or streams.
+//
+// A session's next live segment is always within its share. Everything else draws on an allowance of a little
+// more than the top rendition. Belongs to one loop, does no I/O and reads no clock.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "overload/session_table.h"
+#include "overload/tuning.h"
+
+namespace tidewave::overload {
+
+struct Segment {
+  std::uint64_t number = 0;
+  Duration duration{};
+  double share_of_top = 1;  // Its size, beside the largest rendition's.
+  bool is_live = false;
+};
+
+struct Grant {
+  bool is_excess = false;
+  bool advances = false;  // The session has not had a segment of this number, or a later one.
+  bool votes = false;     // It advances a session that behaves like a player.
+  Instant needed_by;      // When the player's buffer would run empty without it.
+  Duration duration{};
+};
+
+class FairShare {
+ public:
+  // `is_starting`: the session has only just been admitted, so its player cannot stall yet.
+  Grant charge(SessionId session, const Segment& segment, bool is_starting, Instant now);
+  // For a playlist or another small reply. Says whether it is within the share.
+  bool charge(SessionId session, Instant now);
+  void forget_idle(Instant now);
+
+ private:
+  struct Account {
+    Instant charged_until;  // The allowance is used up to this time.
+    Instant buffer_end;
+    Duration burst = kShareBurst;  // More with long segments.
+    std::uint64_t next = 0;
+  };
+
+  boost::unordered_flat_map<SessionId, Account> accounts_;
+  Instant swept_at_;
+};
+
+}  // namespace tidewave::overload

@@ -1,0 +1,121 @@
+#include "overload/session_table.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "overload/tuning.h"
+
+namespace tidewave::overload {
+
+std::uint32_t channel_mark(std::string_view channel) {
+  return static_cast<std::uint32_t>(std::hash<std::string_view>()(channel));
+}
+
+double SessionTable::places_taken() const {
+  return static_cast<double>(viewers_.size()) + likely_to_play_ * static_cast<double>(bookings_.size());
+}
+
+Verdict SessionTable::admit(SessionId newcomer, Duration waited, Instant now) {
+  const std::lock_guard lock(mutex_);
+  // Long enough for the bookings that are in its way to be used or to lapse.
+  const Verdict::Answer later = waited < kFirstRequest + kRecent ? Verdict::kWait : Verdict::kFull;
+  if (static_cast<double>(viewers_.size()) >= allowance_.places) {
+    const bool is_measured = allowance_.limit == Limit::kProcessor || allowance_.limit == Limit::kLink;
+    return {is_measured ? later : Verdict::kFull, allowance_.limit};
+  }
+  const double joining = joins_ * to_seconds(kJoinCost) / to_seconds(kFirstRequest);
+  const bool is_booked_out = places_taken() >= allowance_.places;
+  if (is_booked_out || places_taken() + joining >= allowance_.places_while_joining) {
+    held_up_at_ = now;
+    return {later, is_booked_out ? allowance_.limit : allowance_.joining_limit};
+  }
+  bookings_[newcomer] = {now};
+  joins_ += likely_to_play_;
+  return {};
+}
+
+Duration SessionTable::refuse(Instant now) {
+  const std::lock_guard lock(mutex_);
+  const double rate = kRetriesPerViewerSecond * static_cast<double>(std::max(kCrowd, viewers_.size()));
+  const Duration booked = std::max(retries_booked_until_, now) - now + from_seconds(1 / rate);
+  retries_booked_until_ = now + std::min(booked, kPatience / 2);
+  return std::clamp(from_seconds(to_seconds(kLongestRetry) * to_seconds(booked) / to_seconds(kPatience / 2)),
+                    kLongestRetry / 4, kLongestRetry);
+}
+
+void SessionTable::learn(bool played) {
+  likely_to_play_ = std::lerp(likely_to_play_, played ? 1.0 : 0.0, 1 / kFewestVotes);
+}
+
+void SessionTable::note(std::span<const SessionActivity> activities, Instant now) {
+  const std::lock_guard lock(mutex_);
+  for (const SessionActivity& activity : activities) {
+    const Instant leaves = now + activity.linger;
+    if (activity.is_segment) {
+      if (moved_at_.contains(activity.session)) continue;
+      const bool is_new =
+          viewers_.insert_or_assign(activity.session, Viewer{leaves, activity.channel, activity.live_end})
+              .second;
+      if (is_new && bookings_.erase(activity.session) != 0) learn(true);
+    } else if (const auto viewer = viewers_.find(activity.session); viewer != viewers_.end()) {
+      // Reloads keep a place only while there is nothing new to fetch, as when the stream pauses.
+      if (activity.live_end <= viewer->second.live_end + 1) viewer->second.leaves = leaves;
+    } else if (const auto booking = bookings_.find(activity.session); booking != bookings_.end()) {
+      booking->second.has_playlist = true;
+    }
+  }
+}
+
+void SessionTable::leave(SessionId session) {
+  const std::lock_guard lock(mutex_);
+  viewers_.erase(session);
+  bookings_.erase(session);
+}
+
+void SessionTable::release(SessionId session, Instant now) {
+  leave(session);
+  const std::lock_guard lock(mutex_);
+  moved_at_[session] = now;
+}
+
+bool SessionTable::counts(SessionId session) const {
+  const std::lock_guard lock(mutex_);
+  return viewers_.contains(session);
+}
+
+void SessionTable::allow(const Allowance& allowance, Instant now) {
+  const std::lock_guard lock(mutex_);
+  allowance_ = allowance;
+  joins_ *= std::exp(-to_seconds(now - std::exchange(allowed_at_, now)) / to_seconds(kFirstRequest));
+  // Unused bookings count against later ones only if they have been in somebody's way.
+  const bool were_in_the_way = held_up_at_ > now - kFirstRequest;
+  boost::unordered::erase_if(bookings_, [&](const auto& entry) {
+    const bool lapsed = now - entry.second.made >= (entry.second.has_playlist ? kReaction : kFirstRequest);
+    if (lapsed && were_in_the_way) learn(false);
+    return lapsed;
+  });
+  if (now - swept_at_ < kLoadWindow) return;
+  swept_at_ = now;
+  boost::unordered::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second > kTrendWindow; });
+  boost::unordered::erase_if(viewers_, [&](const auto& viewer) { return viewer.second.leaves <= now; });
+}
+
+std::size_t SessionTable::viewers() const {
+  const std::lock_guard lock(mutex_);
+  return viewers_.size();
+}
+
+double SessionTable::free_places() const {
+  const std::lock_guard lock(mutex_);
+  const double joining = (allowance_.places_while_joining - places_taken()) / to_seconds(kJoinCost);
+  return std::max(0.0, std::min(allowance_.places - places_taken(), joining));
+}
+
+std::map<std::uint32_t, std::size_t> SessionTable::viewers_by_channel() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::uint32_t, std::size_t> counts;
+  for (const auto& [session, viewer] : viewers_) ++counts[viewer.channel];
+  return counts;
+}
+
+}  // namespace tidewave::overload

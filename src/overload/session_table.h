@@ -1,0 +1,95 @@
+// Counts an edge's viewers and gives newcomers their places.
+//
+// A place is held by playing: from a session's first segment here, until it is seen to leave or has fetched
+// none for a few seconds. A newcomer has a place booked while it starts, but a booking counts only as much as
+// recent newcomers have gone on to play. So asking for masters takes no places away from anybody.
+//
+// Safe on any thread. Joins and leaves take its lock, and each loop takes it once a tick.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <mutex>
+#include <span>
+
+#include "overload/signals.h"
+
+namespace tidewave::overload {
+
+using SessionId = std::uint64_t;
+
+struct Allowance {
+  double places = kUnlimited;
+  Limit limit = Limit::kViewers;
+  // For the viewers together with the extra load of those who are filling their buffers.
+  double places_while_joining = kUnlimited;
+  Limit joining_limit = Limit::kProcessor;
+};
+
+struct Verdict {
+  enum Answer : std::uint8_t { kAdmit, kWait, kFull };  // With kWait, there may be room in a moment.
+
+  Answer answer = kAdmit;
+  Limit limit = Limit::kViewers;
+};
+
+struct SessionActivity {
+  SessionId session = 0;
+  std::uint32_t channel = 0;   // See channel_mark().
+  std::uint32_t live_end = 0;  // The channel's newest segment number.
+  Duration linger{};
+  bool is_segment = false;
+};
+
+std::uint32_t channel_mark(std::string_view channel);
+
+class SessionTable {
+ public:
+  // `waited` is the time since the newcomer's request reached this machine.
+  Verdict admit(SessionId newcomer, Duration waited, Instant now);
+  // Counts a refusal, and gives the longest that the newcomer should stay away. Each retry costs a
+  // connection, so this grows while they come faster than a few for each hundred viewers and second.
+  Duration refuse(Instant now);
+  void note(std::span<const SessionActivity> activities, Instant now);
+  // Both free the session's place at once. After the first, its next segment here takes one again. The second
+  // is for one that was sent to another edge, whose player may still fetch a last segment here.
+  void leave(SessionId session);
+  void release(SessionId session, Instant now);
+  bool counts(SessionId session) const;
+  // Also frees the places of those who have left. Call it every tick.
+  void allow(const Allowance& allowance, Instant now);
+
+  std::size_t viewers() const;
+  // How many newcomers would be admitted in the next second.
+  double free_places() const;
+  // By channel_mark().
+  std::map<std::uint32_t, std::size_t> viewers_by_channel() const;
+
+ private:
+  struct Viewer {
+    Instant leaves;
+    std::uint32_t channel = 0;
+    std::uint32_t live_end = 0;  // At its last segment.
+  };
+  struct Booking {
+    Instant made;
+    bool has_playlist = false;
+  };
+
+  double places_taken() const;
+  void learn(bool played);
+
+  mutable std::mutex mutex_;
+  boost::unordered_flat_map<SessionId, Viewer> viewers_;
+  boost::unordered_flat_map<SessionId, Booking> bookings_;
+  boost::unordered_flat_map<SessionId, Instant> moved_at_;
+  Allowance allowance_;
+  double likely_to_play_ = 1;
+  double joins_ = 0;  // Fades with kFirstRequest.
+  Instant held_up_at_ = Instant::min();
+  Instant allowed_at_;
+  Instant swept_at_;
+  Instant retries_booked_until_;
+};
+
+}  // namespace tidewave::overload

@@ -1,0 +1,88 @@
+// What passes between the controller and an edge's loops, which run on other threads. All are plain values.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <limits>
+#include <string_view>
+
+#include "base/time.h"
+
+namespace tidewave::overload {
+
+inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+
+// What keeps newcomers out.
+enum class Limit : std::uint8_t { kViewers, kProcessor, kLink, kMemory, kDescriptors, kDraining };
+inline constexpr std::array<std::string_view, 6> kLimitNames = {"viewers", "processor",   "link",
+                                                                "memory",  "descriptors", "draining"};
+
+constexpr std::string_view to_string(Limit limit) {
+  return kLimitNames.at(static_cast<std::size_t>(limit));
+}
+
+// What the operating system says of the whole process. The shares run from 0 to 1.
+struct Vitals {
+  double cores_busy = 0;  // Of the cores that it may run on, with anybody's work.
+  double interrupts = 0;  // Of those cores, with work that is charged to no process.
+  double quota = 0;       // Of the processor time that its cgroup allows.
+  double memory = 0;
+  double socket_memory = 0;  // Of what the kernel lets all TCP sockets hold.
+  double connections = 0;
+  double most_connections = kUnlimited;
+};
+
+// A loop's totals since it began.
+struct LoopTotals {
+  Duration awake{};       // Running, or waiting for a core.
+  Duration connecting{};  // The part of that which went on new connections.
+  double accepted = 0;
+  double bytes_sent = 0;
+};
+
+// Sampled deliveries that met a queue, and that did not. Each session has one vote for each segment.
+struct Votes {
+  double queued = 0;
+  double clear = 0;
+
+  void cast(bool met_queue) { ++(met_queue ? queued : clear); }
+  double count() const { return queued + clear; }
+  Votes& operator+=(const Votes& more) {
+    queued += more.queued;
+    clear += more.clear;
+    return *this;
+  }
+};
+
+// What one loop did in one tick.
+struct Usage {
+  Duration elapsed{};
+  LoopTotals totals;
+  double reconnections = 0;  // New connections of sessions that had begun earlier.
+
+  // Requests within their sessions' shares, and the segment bytes that those asked for.
+  double requests = 0;
+  double bytes = 0;
+  double media_seconds = 0;  // By which those moved their sessions on.
+  bool has_players = false;  // Some session took no more than a player does.
+  // Served beyond anybody's share.
+  double excess_requests = 0;
+  double excess_bytes = 0;
+
+  double released_bytes = 0;   // Of all segments, to the link.
+  double delivered_bytes = 0;  // Likewise, as acknowledged by the viewers.
+  double paced_bytes = 0;      // Waiting for the link.
+  Duration paced_for{};        // The longest that any of them has waited.
+
+  Votes in_loop;    // The request lay unread.
+  Votes on_link;    // The segment took longer than is usual for its connection.
+  Votes real_time;  // The segment took longer to deliver than to play.
+};
+
+// How fast one loop may send, in bytes a second.
+struct Rates {
+  double segments = kUnlimited;
+  double excess = kUnlimited;  // Each request counts as kRequestBytes more.
+};
+
+}  // namespace tidewave::overload

@@ -1,0 +1,74 @@
+// Every number that overload control is tuned by. journal/controller.md says how each was chosen.
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+
+namespace tidewave::overload {
+
+// How often each loop reports, and the controller decides.
+inline constexpr Duration kTick = 50ms;
+// A queue that lasts this long is load, not a burst.
+inline constexpr Duration kRecent = 250ms;
+// The time constants for smoothing the load, and what one viewer costs.
+inline constexpr Duration kLoadWindow = 500ms;
+inline constexpr Duration kTrendWindow = 4s;
+
+// Of the capacity. Newcomers get the first share. The rest is for viewers who fail over.
+inline constexpr double kAdmissionShare = 0.85;
+// Above this share, with a queue, playing viewers are moved.
+inline constexpr double kReliefShare = 0.95;
+
+// A request, timer or delivery that is held up for this long has met a queue.
+inline constexpr Duration kQueueDelay = 40ms;
+// A delivery is late if it takes this many times its connection's usual time and kQueueDelay.
+inline constexpr double kSlowdown = 1.3;
+inline constexpr double kUsualSegments = 15;  // That time is a mean of so many.
+// A link that drops packets lets some segments through at once. It is full when this share is late.
+inline constexpr double kLateShare = 0.25;
+// A queue is believed only on the word of this many deliveries.
+inline constexpr double kFewestVotes = 20;
+inline constexpr double kSamplesPerTick = 25;
+
+// A request takes the processor about as long as sending this many bytes.
+inline constexpr double kRequestBytes = 32e3;
+// Below this many viewers a loop's time is mostly overhead, and says little about what one more costs.
+inline constexpr double kFewestViewers = 200;
+
+// A full link is paced this much below its capacity to empty its queue, and then this much above.
+inline constexpr double kPaceSwing = 0.1;
+// A link's capacity is forgotten once it has limited nothing for this long.
+inline constexpr Duration kLinkMemory = 60s;
+// Players leave a silent connection after 2 s.
+inline constexpr Duration kLongestSilence = 1s;
+
+// A newcomer fills its buffer at once, which costs as much as playing for this long.
+inline constexpr Duration kJoinCost = 3s;
+// A player asks for a playlist within this time of its master. A newcomer waits a little longer for room.
+inline constexpr Duration kFirstRequest = 750ms;
+// Within this time a player has begun to play, or has reloaded and followed a redirect.
+inline constexpr Duration kReaction = 3s;
+// A silent viewer keeps its place this long, which is longer than a blocking reload.
+inline constexpr Duration kLinger = 7s;
+// So many waiting newcomers are a crowd, and the next are refused at once.
+inline constexpr std::size_t kCrowd = 700;
+
+// Retry-After is between 2 s and a quarter of this, and all of it while refusals exceed the rate below.
+inline constexpr Duration kLongestRetry = 60s;
+inline constexpr double kRetriesPerViewerSecond = 0.03;
+
+// A session's share is this many times the top rendition, and it may run this far ahead of it.
+inline constexpr double kShare = 1.5;
+inline constexpr Duration kShareBurst = 10s;
+
+// A ceiling touches new segments only, so a change needs this long to show its effect.
+inline constexpr Duration kSettling = 8s;
+// The calm before a ceiling is first raised. Strain within this time of a raise is blamed on it.
+inline constexpr Duration kPatience = 20s;
+// A cut leaves at most this share of the load, so that a link that has halved can also clear its backlog.
+inline constexpr double kLoadAfterCut = 0.3;
+// In a large site some machine is always having a bad moment, so lowering takes one edge in this many.
+inline constexpr unsigned kQuorumOneIn = 3;
+
+}  // namespace tidewave::overload

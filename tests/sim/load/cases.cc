@@ -1,0 +1,284 @@
+#include "sim/load/cases.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+
+namespace tidewave::sim::load {
+
+enum class Bottleneck : std::uint8_t { kLink, kProcessor, kQuota, kMaxViewers };
+
+// The seed chooses the edges' size, what their work costs, the link's queue and the viewers' paths.
+class Trial {
+ public:
+  Trial(std::uint64_t seed, bool verbose) : world(seed), verbose_(verbose) {}
+
+  void build(Bottleneck bottleneck, std::size_t edges = 1) {
+    const bool is_small =
+        bottleneck == Bottleneck::kQuota || (bottleneck != Bottleneck::kProcessor && world.chance(0.5));
+    site.emplace(world, edges, is_small ? 0.01 : 1);
+    capacity = between(300, 700) * (bottleneck == Bottleneck::kQuota ? 2 : 1);
+    has_real_paths_ = world.chance(0.6);
+    const double bytes = kMeanBytesPerSecond * site->byte_scale;
+    const double request_bytes = between(15e3, 60e3);
+    const double core = bottleneck == Bottleneck::kProcessor ? 1
+                        : bottleneck == Bottleneck::kQuota   ? 0.15
+                                                             : 0.2;
+    const Duration queue = world.between(20ms, 200ms);
+    if (verbose_)
+      fmt::print("bytes scaled by {}, a queue of {} ms, {} paths\n", site->byte_scale, queue / 1ms,
+                 has_real_paths_ ? "real" : "short");
+    for (const auto& edge : site->edges) {
+      edge->seconds_per_byte = core / capacity / (bytes + request_bytes);
+      edge->request_cost = from_seconds(request_bytes * edge->seconds_per_byte);
+      edge->processor.accept_cost = edge->request_cost;
+      edge->processor.handshake_cost = edge->request_cost * (is_small ? 1 : 20);
+      if (bottleneck == Bottleneck::kQuota) edge->processor.quota = core;
+      if (bottleneck == Bottleneck::kMaxViewers) edge->max_viewers = std::round(capacity);
+      if (bottleneck == Bottleneck::kLink) edge->link = {capacity * (bytes + kPlaylistSize / 2.0), queue};
+    }
+  }
+
+  // `share` of one edge's capacity comes to it.
+  void arrive(std::size_t edge, double share, Duration within,
+              const std::function<void(Viewer&)>& adjust = {}) {
+    const auto count = static_cast<int>(share * capacity);
+    for (int index = 0; index < count; ++index) {
+      Viewer& viewer = viewers.emplace_back(*site, edge, outcome.tally);
+      for (double lot = std::fmod(0.618 * index, 1.0); (lot -= kMix[viewer.rung]) > 0 && viewer.rung < 5;)
+        ++viewer.rung;
+      if (has_real_paths_) {
+        // Some have only three times what their rendition needs.
+        const double least = 3 * static_cast<double>(kLadder[viewer.rung]) / 8;
+        viewer.path = {world.between(5ms, 80ms), std::max(least, 1e6 * std::exp(between(0, 3))), 1e12,
+                       world.chance(0.1) ? 0.01 : 0, 0.5};
+      }
+      if (adjust) adjust(viewer);
+      world.schedule(world.between(0s, within), [&viewer] { viewer.start(); });
+    }
+  }
+
+  // Fills each edge to `share` without a rush.
+  void fill(double share) {
+    for (std::size_t edge = 0; edge < site->edges.size(); ++edge) arrive(edge, share, 14s);
+    run(20s + world.between(0s, kSegment));
+    outcome.tally.least_buffer = 1h;
+  }
+
+  void run(Duration span) {
+    for (const Duration end = world.elapsed() + span; world.elapsed() < end;) {
+      world.run_for(250ms);
+      const Edge& edge = *site->edges.front();
+      if (!verbose_) continue;
+      const overload::Decision& now = edge.decision;
+      fmt::print(
+          "{:6.2f} s  viewers {:4} of {:.0f}  places {:5.0f} ({})  joining {:5.0f}  pace {:4.2f}  excess "
+          "{:3.0f}{}  "
+          "ceiling {}  refused {}  stalls {}\n",
+          to_seconds(world.elapsed()), edge.sessions.viewers(), capacity, now.allowance.places,
+          to_string(now.allowance.limit), now.allowance.places_while_joining,
+          now.rates.front().segments / edge.link.bytes_per_second, now.excess, now.strained ? "!" : "",
+          site->ceiling(), outcome.tally.refused, outcome.tally.stalls);
+    }
+    for (Viewer& viewer : viewers) viewer.check_buffer();
+    outcome.use = outcome.tally.playing / (capacity * static_cast<double>(site->edges.size()));
+    outcome.lowered = site->was_lowered;
+    outcome.moved = site->moved;
+  }
+
+  void expect(bool holds, std::string_view otherwise) {
+    if (!holds && outcome.failure.empty()) outcome.failure = otherwise;
+  }
+  void expect_no_stall() { expect(outcome.tally.stalls == 0, "stalled"); }
+  void expect_no_harm() {
+    expect_no_stall();
+    expect(!outcome.lowered, "lowered");
+  }
+  void expect_no_trace() {
+    expect_no_harm();
+    expect(outcome.tally.refused == 0, "refused");
+  }
+
+  double between(double least, double most) {
+    return std::lerp(least, most, static_cast<double>(world.below(1001)) / 1000);
+  }
+
+  World world;
+  std::optional<Site> site;
+  std::deque<Viewer> viewers;
+  double capacity = 0;  // Of one edge.
+  Outcome outcome;
+
+ private:
+  bool verbose_;
+  bool has_real_paths_ = false;
+};
+
+namespace {
+
+using enum Bottleneck;
+
+void halve(Edge& edge, Bottleneck bottleneck) {
+  (bottleneck == kLink ? edge.link.bytes_per_second : edge.processor.speed) /= 2;
+}
+
+Bottleneck either(Trial& trial) {
+  return trial.world.chance(0.5) ? kLink : kProcessor;
+}
+
+void calm(Trial& trial) {
+  trial.build(either(trial));
+  trial.fill(0.7);
+  trial.run(30s);
+  trial.expect_no_trace();
+}
+
+template <Bottleneck kBottleneck, int kPercentBefore = 50>
+void crowd(Trial& trial) {
+  trial.build(kBottleneck);
+  trial.fill(kPercentBefore / 100.0);
+  trial.arrive(0, 2 - kPercentBefore / 100.0, trial.world.between(4s, 10s) * (kPercentBefore == 0 ? 2 : 1));
+  trial.run(30s);
+  trial.expect_no_harm();
+  trial.expect(trial.outcome.use >= 0.8, "under 80%");
+  trial.expect(kBottleneck != kMaxViewers || trial.outcome.use <= 0.87, "no reserve");
+}
+
+template <Bottleneck kBottleneck>
+void ramp(Trial& trial) {
+  trial.build(kBottleneck);
+  trial.fill(0.5);
+  trial.arrive(0, 1.5, 40s);
+  trial.run(45s);
+  trial.expect_no_stall();
+  trial.expect(trial.outcome.use >= 0.8, "under 80%");
+}
+
+template <Bottleneck kBottleneck>
+void halve_site(Trial& trial) {
+  trial.build(kBottleneck);
+  trial.fill(0.8);
+  halve(*trial.site->edges.front(), kBottleneck);
+  trial.run(45s);
+  trial.expect_no_stall();
+}
+
+template <Bottleneck kBottleneck>
+void halve_edge(Trial& trial) {
+  trial.build(kBottleneck, 3);
+  trial.arrive(0, 0.4, 14s);
+  trial.fill(0.4);
+  halve(*trial.site->edges.front(), kBottleneck);
+  trial.run(20s);
+  trial.expect_no_harm();
+}
+
+void link_widens(Trial& trial) {
+  crowd<kLink>(trial);
+  trial.site->edges.front()->link.bytes_per_second *= 3;
+  trial.run(10s);
+  const int refused = trial.outcome.tally.refused;
+  trial.arrive(0, 0.2, 10s);
+  trial.run(12s);
+  trial.expect(trial.outcome.tally.refused == refused, "refused");
+}
+
+// Beside clients that are no players, more players come.
+void share_with(Trial& trial, Bottleneck bottleneck, int clients,
+                const std::function<void(Viewer&)>& adjust) {
+  trial.build(bottleneck);
+  trial.fill(0.5);
+  trial.arrive(0, clients / trial.capacity, 100ms, adjust);
+  trial.arrive(0, 0.15, 15s);
+  trial.run(20s);
+  trial.expect_no_trace();
+}
+
+void greedy_token(Trial& trial) {
+  share_with(trial, either(trial), 300, [](Viewer& viewer) {
+    viewer.kind = Viewer::Kind::kDownloader;
+    viewer.session = 1;
+    viewer.rung = kLadder.size() - 1;
+    viewer.path = {};
+  });
+}
+
+void slow_readers(Trial& trial) {
+  share_with(trial, either(trial), 30, [&](Viewer& viewer) {
+    viewer.kind = Viewer::Kind::kDownloader;
+    viewer.path.reads_per_second = trial.site->byte_scale * trial.between(100, 40e3);
+  });
+}
+
+void repeated_masters(Trial& trial) {
+  const auto kind = trial.world.chance(0.5) ? Viewer::Kind::kJoiner : Viewer::Kind::kRejoiner;
+  share_with(trial, trial.world.chance(0.5) ? kMaxViewers : kProcessor, 2, [kind](Viewer& viewer) {
+    viewer.kind = kind;
+    viewer.path = {};
+  });
+}
+
+void behind_proxy(Trial& trial) {
+  trial.build(kMaxViewers);
+  const Viewer* last = nullptr;
+  trial.arrive(0, 3, 20s, [&](Viewer& viewer) { viewer.borrows_from = std::exchange(last, &viewer); });
+  trial.run(25s);
+  trial.expect(trial.outcome.use >= 0.8 && trial.outcome.use <= 1, "miscounted");
+}
+
+void pause(Trial& trial) {
+  trial.build(either(trial));
+  trial.fill(0.6);
+  Host& host = trial.site->edges.front()->host;
+  host.pause();
+  trial.run(trial.world.between(100ms, 1s));
+  host.resume();
+  trial.run(20s);
+  trial.expect_no_harm();
+}
+
+// Everybody's way grows longer, which holding segments back cannot cure.
+void longer_path(Trial& trial) {
+  trial.build(kLink);
+  trial.fill(0.5);
+  const Duration more = trial.world.between(30ms, trial.site->byte_scale < 1 ? 300ms : 80ms);
+  for (Viewer& viewer : trial.viewers) viewer.path.round_trip += more;
+  trial.run(30s);
+  trial.expect_no_stall();
+}
+
+constexpr std::array kCases{Case{"calm", calm},
+                            Case{"crowd-link", crowd<kLink>},
+                            Case{"crowd-processor", crowd<kProcessor>},
+                            Case{"crowd-quota", crowd<kQuota>},
+                            Case{"crowd-max-viewers", crowd<kMaxViewers>},
+                            Case{"cold-crowd-link", crowd<kLink, 0>},
+                            Case{"cold-crowd-processor", crowd<kProcessor, 0>},
+                            Case{"ramp-link", ramp<kLink>},
+                            Case{"ramp-processor", ramp<kProcessor>},
+                            Case{"ramp-quota", ramp<kQuota>},
+                            Case{"halve-site-link", halve_site<kLink>},
+                            Case{"halve-site-processor", halve_site<kProcessor>},
+                            Case{"halve-edge-link", halve_edge<kLink>},
+                            Case{"halve-edge-processor", halve_edge<kProcessor>},
+                            Case{"link-widens", link_widens},
+                            Case{"greedy-token", greedy_token},
+                            Case{"slow-readers", slow_readers},
+                            Case{"repeated-masters", repeated_masters},
+                            Case{"behind-proxy", behind_proxy},
+                            Case{"pause", pause},
+                            Case{"longer-path", longer_path}};
+
+}  // namespace
+
+std::span<const Case> cases() {
+  return kCases;
+}
+
+Outcome run(const Case& chosen, std::uint64_t seed, bool verbose) {
+  Trial trial(seed, verbose);
+  chosen.play(trial);
+  return trial.outcome;
+}
+
+}  // namespace tidewave::sim::load

@@ -1,0 +1,29 @@
+// The situations that overload control must master, each drawn anew from a seed.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "sim/load/viewer.h"
+
+namespace tidewave::sim::load {
+
+struct Outcome {
+  Tally tally;
+  double use = 0;  // Those who played at the end, as a share of the capacity.
+  bool lowered = false;
+  int moved = 0;
+  std::string failure;  // Empty if the case's demands were met.
+};
+
+class Trial;
+
+struct Case {
+  std::string_view name;
+  void (*play)(Trial&);
+};
+
+std::span<const Case> cases();
+Outcome run(const Case& chosen, std::uint64_t seed, bool verbose);
+
+}  // namespace tidewave::sim::load

@@ -1,0 +1,88 @@
+// Plays each case of overload with many seeds, and prints a table of what happened.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <thread>
+
+#include "sim/load/cases.h"
+
+namespace tidewave::sim::load {
+namespace {
+
+struct Options {
+  std::string only;
+  std::uint64_t first_seed = 1;
+  std::size_t seeds = 20;
+  unsigned threads = std::min(8U, std::thread::hardware_concurrency());
+  bool verbose = false;
+};
+
+std::vector<Outcome> run_seeds(const Case& chosen, const Options& options) {
+  std::vector<Outcome> outcomes(options.seeds);
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::jthread> threads(options.threads);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t index = next++; index < outcomes.size(); index = next++)
+        outcomes[index] = run(chosen, options.first_seed + index, options.verbose);
+    });
+  }
+  threads.clear();
+  return outcomes;
+}
+
+// Gives how many seeds failed.
+int print_row(const Case& chosen, const std::vector<Outcome>& outcomes, std::uint64_t first_seed) {
+  std::map<std::string, std::vector<std::uint64_t>> failures;
+  std::vector<double> uses;
+  std::vector<Duration> buffers;
+  int failed = 0;
+  int stalls = 0;
+  int lowered = 0;
+  for (const Outcome& outcome : outcomes) {
+    if (!outcome.failure.empty()) failures[outcome.failure].push_back(first_seed + uses.size());
+    failed += outcome.failure.empty() ? 0 : 1;
+    stalls += outcome.tally.stalls;
+    lowered += outcome.lowered ? 1 : 0;
+    uses.push_back(100 * outcome.use);
+    buffers.push_back(outcome.tally.least_buffer);
+  }
+  std::ranges::sort(uses);
+  std::ranges::sort(buffers);
+  fmt::print("{:21} {:6} {:6} {:7}  {:3.0f} {:3.0f} {:3.0f}  {:6.1f} ", chosen.name, failed, stalls, lowered,
+             uses.front(), uses[uses.size() / 2], uses.back(), to_seconds(buffers[buffers.size() / 2]));
+  for (const auto& [failure, seeds] : failures)
+    fmt::print(" {}: {}, first seed {};", failure, seeds.size(), seeds.front());
+  fmt::print("\n");
+  return failed;
+}
+
+int simulate(const Options& options) {
+  fmt::print("{:21} failed stalls lowered  use % range  buffer\n", "");
+  int failed = 0;
+  for (const Case& one : cases()) {
+    if (one.name.find(options.only) != std::string_view::npos)
+      failed += print_row(one, run_seeds(one, options), options.first_seed);
+  }
+  fmt::print("{} failed\n", failed);
+  return failed == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace tidewave::sim::load
+
+int main(int count, char** arguments) try {
+  tidewave::sim::load::Options options;
+  CLI::App app("Overload control on simulated processors, links and listen queues");
+  app.add_option("--only", options.only, "The cases whose names hold this text");
+  app.add_option("--seed", options.first_seed, "The first seed");
+  app.add_option("--seeds", options.seeds, "How many for each case")->check(CLI::PositiveNumber);
+  app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
+  app.add_flag("--verbose", options.verbose, "Prints the first edge's state four times a second");
+  CLI11_PARSE(app, count, arguments);
+  return tidewave::sim::load::simulate(options);
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 2;
+}

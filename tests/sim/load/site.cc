@@ -1,0 +1,157 @@
+#include "sim/load/site.h"
+
+#include <fmt/core.h>
+
+#include <numeric>
+
+#include "overload/tuning.h"
+
+namespace tidewave::sim::load {
+namespace {
+
+// From an edge to the origins, or to its neighbours.
+constexpr Duration kReportDelay = 150ms;
+
+http::Response reply_of(int status, std::size_t size) {
+  static const std::string bytes(4 << 20, 'x');
+  return {status, {}, Bytes(nullptr, std::string_view(bytes).substr(0, size))};
+}
+
+}  // namespace
+
+Edge::Edge(Site& site, std::size_t index)
+    : host(site.world.add_host(fmt::format("edge-{}", index))),
+      processor(host),
+      site_(site),
+      index_(index),
+      control_(host, sessions),
+      timer_(host.after(site.world.between(0s, overload::kTick), [this] { tick(); })) {}
+
+void Edge::handle(const Request& request, const std::shared_ptr<Socket>& socket) {
+  if (socket->closed) return;
+  const http::Responder responder(socket, 0);
+  if (request.kind == Request::Kind::kSegment) return serve_segment(request, responder);
+  const bool is_master = request.kind == Request::Kind::kMaster;
+  const Task serve = [=, this] { is_master ? admit(request, socket) : serve_playlist(request, responder); };
+  const bool is_within_share = is_master ? control_.charge_master(responder, host.now())
+                                         : control_.charge_request(responder, request.session, host.now());
+  is_within_share ? serve() : answer_when_spare(0, responder, serve);
+}
+
+void Edge::answer_when_spare(double bytes, const http::Responder& responder, Task answer) {
+  if (control_.take_spare(bytes, host.now())) return answer();
+  control_.await_spare(responder, bytes, std::move(answer), host.now());
+}
+
+void Edge::admit(const Request& request, const std::shared_ptr<Socket>& socket) {
+  const Duration waited = site_.world.elapsed() - socket->input_at;
+  const overload::Verdict verdict = sessions.admit(request.session, waited, host.now());
+  if (verdict.answer == overload::Verdict::kAdmit) return socket->reply(0, reply_of(200, kPlaylistSize));
+  if (verdict.answer == overload::Verdict::kWait && newcomers_.size() < overload::kCrowd) {
+    newcomers_.emplace_back(request, socket);
+  } else {
+    socket->reply(0, reply_of(503, 200));
+  }
+}
+
+void Edge::note(const Request& request) {
+  control_.note({request.session, 0, static_cast<std::uint32_t>(site_.newest()), overload::kLinger,
+                 request.kind == Request::Kind::kSegment});
+}
+
+void Edge::serve_playlist(const Request& request, const http::Responder& responder) {
+  if (to_move_ >= 1 && sessions.counts(request.session)) {
+    if (const auto to = site_.choose(index_, [&](const Edge& edge) { return site_.spare[edge.index_]; })) {
+      --to_move_;
+      ++site_.moved;
+      sessions.release(request.session, host.now());
+      return responder.send(reply_of(kRedirect + static_cast<int>(*to), 200));
+    }
+  }
+  note(request);
+  responder.send(reply_of(200, kPlaylistSize));
+}
+
+void Edge::serve_segment(const Request& request, const http::Responder& responder) {
+  const Instant arrived = host.now();
+  const std::size_t size = site_.size_of(request.rung, request.number);
+  const double top = site_.byte_scale * static_cast<double>(kLadder.back()) / 8 * to_seconds(kSegment);
+  const overload::Segment segment{request.number, kSegment, static_cast<double>(size) / top,
+                                  request.number + 4 > site_.newest()};
+  const overload::Grant grant = control_.charge_segment(responder, request.session, segment, arrived);
+  const Task send = [=, this] {
+    note(request);
+    const http::Response response = reply_of(200, size);
+    control_.sending(responder, response, grant, arrived, host.now());
+    responder.send(response);
+  };
+  grant.is_excess ? answer_when_spare(static_cast<double>(size), responder, send) : send();
+}
+
+void Edge::close(Socket& socket) {
+  socket.closed = true;
+  socket.on_reply = nullptr;
+  if (socket.state) control_.on_closed(*socket.state, host.now());
+}
+
+void Edge::tick() {
+  const Instant now = host.now();
+  timer_ = host.after(overload::kTick, [this] { tick(); });
+  controller_.add(0, control_.tick(processor.totals, now), now);
+  const double room = std::accumulate(site_.spare.begin(), site_.spare.end(), -site_.spare[index_]);
+  decision = controller_.decide({.viewers = static_cast<double>(sessions.viewers()),
+                                 .max_viewers = max_viewers,
+                                 .room_in_site = room,
+                                 .lowered = site_.ceiling() != 0},
+                                now);
+  sessions.allow(decision.allowance, now);
+  control_.apply(decision.rates.front());
+  to_move_ = decision.excess;
+  site_.world.schedule(kReportDelay, [this, spare = decision.spare, strained = decision.strained] {
+    site_.spare[index_] = std::min(spare, 1e6);
+    site_.report(index_, strained);
+  });
+  for (const auto& [request, socket] : std::exchange(newcomers_, {})) {
+    if (!socket->closed) admit(request, socket);
+  }
+}
+
+Site::Site(World& world, std::size_t count, double byte_scale)
+    : world(world), byte_scale(byte_scale), spare(count), phase_(world.between(0s, kSegment)) {
+  for (std::size_t index = 0; index < count; ++index) edges.push_back(std::make_unique<Edge>(*this, index));
+}
+
+std::size_t Site::size_of(std::size_t rung, std::uint64_t number) const {
+  const std::uint64_t ceiling = std::prev(ceilings_.upper_bound(number))->second;
+  const std::uint64_t bandwidth = ceiling == 0 ? kLadder[rung] : std::min(kLadder[rung], ceiling);
+  return static_cast<std::size_t>(byte_scale * static_cast<double>(bandwidth) / 8 * to_seconds(kSegment));
+}
+
+void Site::report(std::size_t edge, bool strained) {
+  if (!strained && ceiling() == 0) return;
+  const Instant now(world.elapsed() + 1h);
+  overload::Report report{
+      std::to_string(edge), "site", strained, {}, static_cast<std::uint32_t>(edges.size())};
+  for (std::size_t rung = 0; rung < kLadder.size(); ++rung)
+    report.ladder.push_back({kLadder[rung], static_cast<std::uint32_t>(100 * kMix[rung])});
+  governor_.hear(report, now);
+  // A segment that is committed but not yet listed is beyond a ceiling's reach.
+  const std::uint64_t from = 101 + (world.elapsed() + phase_ + 400ms) / kSegment;
+  for (const auto& [name, ceiling] : governor_.changes({{"site", ceiling()}}, now)) {
+    ceilings_[from] = ceiling;
+    was_lowered = true;
+  }
+}
+
+std::optional<std::size_t> Site::choose(std::size_t from, const std::function<double(const Edge&)>& weight) {
+  std::optional<std::size_t> chosen;
+  double sum = 0;
+  for (std::size_t index = 0; index < edges.size(); ++index) {
+    const double own = index == from ? 0 : weight(*edges[index]);
+    sum += own;
+    if (own >= 1 && world.chance(own / sum)) chosen = index;
+  }
+  return chosen;
+}
+
+}  // namespace tidewave::sim::load

@@ -1,0 +1,92 @@
+// A site of edges under load: the real overload control on simulated machines, with stand-ins for the
+// timeline and for redirects.
+#pragma once
+
+#include <array>
+
+#include "overload/controller.h"
+#include "overload/governor.h"
+#include "overload/loop_control.h"
+#include "sim/load/resources.h"
+
+namespace tidewave::sim::load {
+
+inline constexpr Duration kSegment = 2s;
+inline constexpr std::array<std::uint64_t, 6> kLadder = {400'000,   800'000,   1'600'000,
+                                                         3'000'000, 5'000'000, 8'000'000};
+inline constexpr std::array<double, 6> kMix = {0.05, 0.10, 0.15, 0.25, 0.30, 0.15};
+inline constexpr double kMeanBytesPerSecond = 3.79e6 / 8;
+inline constexpr std::size_t kPlaylistSize = 900;
+// A redirect's status is this plus the index of the edge that it names.
+inline constexpr int kRedirect = 1000;
+
+struct Request {
+  enum class Kind : std::uint8_t { kMaster, kPlaylist, kSegment };
+
+  Kind kind = Kind::kMaster;
+  overload::SessionId session = 0;
+  std::size_t rung = 0;
+  std::uint64_t number = 0;
+};
+
+class Site;
+
+class Edge {
+ public:
+  Edge(Site& site, std::size_t index);
+
+  void handle(const Request& request, const std::shared_ptr<Socket>& socket);
+  void close(Socket& socket);
+
+  Host& host;
+  Processor processor;
+  Uplink link;
+  Duration request_cost = 10us;
+  double seconds_per_byte = 1e-11;
+  double max_viewers = overload::kUnlimited;
+  overload::SessionTable sessions;
+  overload::Decision decision;
+
+ private:
+  void admit(const Request& request, const std::shared_ptr<Socket>& socket);
+  void serve_playlist(const Request& request, const http::Responder& responder);
+  void serve_segment(const Request& request, const http::Responder& responder);
+  void answer_when_spare(double bytes, const http::Responder& responder, Task answer);
+  void note(const Request& request);
+  void tick();
+
+  Site& site_;
+  std::size_t index_;
+  overload::LoopControl control_;
+  overload::Controller controller_{1};
+  std::vector<std::pair<Request, std::shared_ptr<Socket>>> newcomers_;
+  double to_move_ = 0;
+  Handle timer_;
+};
+
+class Site {
+ public:
+  Site(World& world, std::size_t edges, double byte_scale);
+
+  // The newest segment that is listed.
+  std::uint64_t newest() const { return 100 + (world.elapsed() + phase_) / kSegment; }
+  std::size_t size_of(std::size_t rung, std::uint64_t number) const;
+  std::uint64_t ceiling() const { return ceilings_.rbegin()->second; }
+  void report(std::size_t edge, bool strained);
+  // An edge other than `from`, drawn by its weight. None if all weigh nothing.
+  std::optional<std::size_t> choose(std::size_t from, const std::function<double(const Edge&)>& weight);
+
+  World& world;
+  double byte_scale;
+  std::vector<std::unique_ptr<Edge>> edges;
+  std::vector<double> spare;  // As last heard.
+  bool was_lowered = false;
+  int moved = 0;
+
+ private:
+  Duration phase_;
+  overload::Governor governor_;
+  std::map<std::uint64_t, std::uint64_t> ceilings_{{0, 0}};  // From each number on.
+};
+
+}  // namespace tidewave::sim::load

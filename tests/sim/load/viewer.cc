@@ -1,0 +1,99 @@
+#include "sim/load/viewer.h"
+
+#include <utility>
+
+namespace tidewave::sim::load {
+namespace {
+
+constexpr Duration kPatience = 2s;
+constexpr Duration kRepeatedSyn = 1s;
+
+}  // namespace
+
+Viewer::Viewer(Site& site, std::size_t edge, Tally& tally)
+    : session(site.world.random()), site_(site), world_(site.world), edge_(edge), tally_(tally) {}
+
+void Viewer::check_buffer() {
+  if (!buffer_end_) return;
+  tally_.least_buffer = std::min(tally_.least_buffer, *buffer_end_ - world_.elapsed());
+  if (world_.elapsed() > *buffer_end_ && !std::exchange(stalled_, true)) ++tally_.stalls;
+}
+
+void Viewer::step() {
+  const Duration now = world_.elapsed();
+  if (kind == Kind::kDownloader) return ask(Request::Kind::kSegment, site_.newest() - world_.below(3));
+  if (kind != Kind::kPlayer) session = world_.random();
+  if (kind == Kind::kRejoiner) move_to(edge_);
+  if (!admitted_) return ask(Request::Kind::kMaster);
+  const Duration segment_due = next_ == 0 || next_ > listed_ ? 1h : buffer_end_.value_or(0s) - 2 * kSegment;
+  if (now >= segment_due) return ask(Request::Kind::kSegment, next_);
+  if (now >= reload_at_) return ask(Request::Kind::kPlaylist);
+  world_.schedule(std::min(segment_due, reload_at_) - now, [this] { step(); });
+}
+
+void Viewer::ask(Request::Kind what, std::uint64_t number) {
+  Edge& edge = *site_.edges[edge_];
+  const bool is_new = !socket_;
+  if (is_new)
+    socket_ = std::make_shared<Socket>(world_, edge.processor, edge.link, path, edge.seconds_per_byte);
+  if (is_new && borrows_from != nullptr && borrows_from->socket_ && what == Request::Kind::kMaster)
+    socket_->state = std::move(borrows_from->socket_->state);
+  socket_->progress_at = asked_at_ = world_.elapsed();
+  socket_->on_reply = [this, what](int status) { on_reply(what, status); };
+  send({what, session, rung, number}, is_new);
+  if (kind == Kind::kPlayer) watch(requests_);
+}
+
+void Viewer::send(const Request& request, bool is_new) {
+  Edge& edge = *site_.edges[edge_];
+  socket_->input_at = world_.elapsed();
+  const Task handle = [&edge, request, socket = socket_] { edge.handle(request, socket); };
+  if (!is_new) return edge.processor.serve(edge.request_cost, handle);
+  const auto wanted = [socket = socket_] { return !socket->closed; };
+  if (edge.processor.connect(request.kind == Request::Kind::kMaster, wanted, handle)) return;
+  world_.schedule(kRepeatedSyn, [this, request, wanted] {
+    if (wanted()) send(request, true);
+  });
+}
+
+void Viewer::watch(std::uint64_t request) {
+  world_.schedule(socket_->progress_at + kPatience - world_.elapsed(), [this, request] {
+    if (request != requests_) return;
+    if (world_.elapsed() < socket_->progress_at + kPatience) return watch(request);
+    ++requests_;
+    move_to(site_.choose(edge_, [](const Edge&) { return 1; }).value_or(edge_));
+    step();
+  });
+}
+
+void Viewer::move_to(std::size_t edge) {
+  if (socket_) site_.edges[edge_]->close(*std::exchange(socket_, nullptr));
+  edge_ = edge;
+}
+
+void Viewer::on_reply(Request::Kind what, int status) {
+  ++requests_;
+  const Duration now = world_.elapsed();
+  if (kind != Kind::kPlayer) return step();
+  if (status == 503) {
+    ++tally_.refused;
+    return move_to(edge_);
+  }
+  if (status >= kRedirect) {
+    move_to(status - kRedirect);
+  } else if (what == Request::Kind::kMaster) {
+    admitted_ = true;
+  } else if (what == Request::Kind::kPlaylist) {
+    reload_at_ =
+        asked_at_ + (std::exchange(listed_, site_.newest()) < site_.newest() ? kSegment : kSegment / 2);
+    if (next_ == 0) next_ = listed_ - 2;
+  } else {
+    check_buffer();
+    if (!buffer_end_) ++tally_.playing;
+    buffer_end_ = std::max(buffer_end_.value_or(now), now) + kSegment;
+    ++next_;
+  }
+  step();
+}
+
+}  // namespace tidewave::sim::load

@@ -1,0 +1,58 @@
+// The reference player, which never asks again after a refusal, and clients that are no players.
+#pragma once
+
+#include "sim/load/site.h"
+
+namespace tidewave::sim::load {
+
+struct Tally {
+  int stalls = 0;  // Viewers who had any.
+  int refused = 0;
+  int playing = 0;
+  Duration least_buffer = 1h;
+};
+
+class Viewer {
+ public:
+  enum class Kind : std::uint8_t {
+    kPlayer,
+    kDownloader,  // Fetches segments of `session` without a pause.
+    kJoiner,      // Asks for the master again and again.
+    kRejoiner,    // Likewise, with a new connection each time.
+  };
+
+  Viewer(Site& site, std::size_t edge, Tally& tally);
+  void start() { step(); }
+  void check_buffer();
+
+  Kind kind = Kind::kPlayer;
+  overload::SessionId session;
+  std::size_t rung = 0;
+  Path path;
+  // As if a proxy carried its master on a connection that this other viewer has been using.
+  const Viewer* borrows_from = nullptr;
+
+ private:
+  void step();
+  void ask(Request::Kind what, std::uint64_t number = 0);
+  void send(const Request& request, bool is_new);
+  void watch(std::uint64_t request);
+  void on_reply(Request::Kind what, int status);
+  void move_to(std::size_t edge);
+
+  Site& site_;
+  World& world_;
+  std::size_t edge_;
+  Tally& tally_;
+  std::shared_ptr<Socket> socket_;
+  std::uint64_t requests_ = 0;  // Changes when a request ends.
+  Duration asked_at_{};
+  bool admitted_ = false;
+  bool stalled_ = false;
+  std::optional<Duration> buffer_end_;
+  Duration reload_at_{};
+  std::uint64_t listed_ = 0;
+  std::uint64_t next_ = 0;
+};
+
+}  // namespace tidewave::sim::load
