@@ -45,7 +45,7 @@ double Controller::Loop::use_by_viewers(const Vitals& vitals) const {
 void Controller::add(std::size_t index, const Usage& usage, Instant now) {
   Loop& loop = loops_[index];
   const LoopTotals before = std::exchange(loop.last, usage).totals;
-  bytes_ += usage.bytes;
+  bytes_ += usage.needed_bytes;
   requests_ += usage.requests;
   media_seconds_ += usage.media_seconds;
   if (usage.has_players) loop.players_at = now;
@@ -142,11 +142,15 @@ Decision Controller::decide(const Situation& situation, Instant now) {
     allowance.limit = Limit::kDraining;
   }
   allowance.places = least == 0 ? 0 : std::max(1.0, std::floor(kAdmissionShare * least));
-  decision.spare = std::max(0.0, kReliefShare * least - viewers);
+  // Just after a cut, the site as a whole is short, whether or not this edge has noticed.
+  if (!situation.lowered) unlowered_at_ = now;
+  const bool was_just_lowered = situation.lowered && is_within(kSettling, unlowered_at_, now);
+  decision.spare = was_just_lowered ? 0 : std::max(0.0, kReliefShare * least - viewers);
 
   const std::optional<Limit> queue = standing_queue(situation.vitals, now);
   const bool has_queue = queue || link_.is_full();
   if (has_queue) queued_at_ = now;
+  allowance.has_queue = has_queue;
   if (queue) {
     allowance.places_while_joining = 0;
     allowance.joining_limit = *queue;
@@ -166,11 +170,14 @@ void Controller::relieve(const Situation& situation, const Cost& cost, Decision&
   if (viewers <= limit || !is_within(kLoadWindow, queued_at_, now)) return short_since_.reset();
 
   if (!short_since_) short_since_ = now;
-  decision.excess = std::max(decision.excess, viewers - kAdmissionShare * places);
+  // The other edges are given a moment to say that they are short too.
+  if (now - *short_since_ >= kLoadWindow) decision.excess = std::max(decision.excess, viewers - kAdmissionShare * places);
   // Some players cannot be moved.
   const double room = is_within(kReaction, short_since_, now) ? situation.room_in_site : 0;
   const bool fewer_bytes_help = 2 * cost.bytes > cost.work();
-  decision.strained = viewers - room > (fewer_bytes_help ? places : on_link);
+  const double shortfall = viewers - (fewer_bytes_help ? places : on_link);
+  decision.is_short = shortfall > 0;
+  decision.strained = shortfall > room;
 }
 
 Rates Controller::rates(const Loop& loop, const Vitals& vitals, bool has_queue, Instant now) const {
@@ -189,7 +196,7 @@ Rates Controller::rates(const Loop& loop, const Vitals& vitals, bool has_queue, 
   // Excess gets what the players leave. It grows by steps, because the link's capacity may be unknown.
   const double asked = loop.rate(loop.asked);
   const double on_processor =
-      places_in(kReliefShare * loop.rate(loop.work), loop.use_by_viewers(vitals)) - asked;
+      places_in(kReliefShare * loop.rate(loop.work), loop.use(vitals)) - asked;
   const double on_link =
       (kAdmissionShare * link_.capacity() - all_bytes) / static_cast<double>(loops_.size());
   const double step = kShare * loop.rate(loop.excess) + kLateShare * asked + kFewestViewers * kRequestBytes;

@@ -65,7 +65,11 @@ void DeliverySampler::tick(Usage& usage, Instant now) {
       std::lerp(sent_per_tick_, std::exchange(sent_, 0), to_seconds(kTick) / to_seconds(kRecent));
   usage.released_bytes = std::exchange(released_, 0);
   usage.in_loop = std::exchange(in_loop_, {});
-  std::erase_if(samples_, [&](Sample& sample) { return follow(sample, usage, now); });
+  std::erase_if(samples_, [&](Sample& sample) {
+    if (!follow(sample, usage, now)) return false;
+    usage.released_bytes -= sample.weight * sample.left;
+    return true;
+  });
 }
 
 bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
@@ -73,7 +77,7 @@ bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
   if (counters.is_closed) {
     // Some players close the connection as soon as they have the segment. Others have given up on it.
     if (now - sample.began < kLongestSilence) {
-      usage.delivered_bytes += sample.weight * sample.left;
+      usage.delivered_bytes += sample.weight * std::exchange(sample.left, 0);
       vote(sample.played_after, {}, true, usage.real_time);
     } else if (sample.played_after && sample.is_held_by_link) {
       usage.real_time.cast(true);

@@ -21,8 +21,10 @@ Grant FairShare::charge(SessionId session, const Segment& segment, bool is_start
     // No player is taken to hold more than the three segments that it begins with.
     account.buffer_end = std::clamp(account.buffer_end, now, now + 2 * segment.duration) + segment.duration;
     account.next = segment.number + 1;
+    account.taken = 0;
   }
-  const bool is_next = segment.number + 1 == account.next && !is_starting;
+  grant.is_needed = segment.number + 1 == account.next && (account.taken += segment.share_of_top) <= kShare;
+  const bool is_next = grant.is_needed && !is_starting;
   grant.needed_by = is_next ? account.buffer_end - segment.duration : account.buffer_end + segment.duration;
   return grant;
 }

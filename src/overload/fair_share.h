@@ -21,6 +21,7 @@ struct Segment {
 struct Grant {
   bool is_excess = false;
   bool advances = false;  // The session has not had a segment of this number, or a later one.
+  bool is_needed = false;  // It is a part of what a player needs for that number.
   bool votes = false;     // It advances a session that behaves like a player.
   Instant needed_by;      // When the player's buffer would run empty without it.
   Duration duration{};
@@ -40,6 +41,7 @@ class FairShare {
     Instant buffer_end;
     Duration burst = kShareBurst;  // More with long segments.
     std::uint64_t next = 0;
+    double taken = 0;  // Of the last number, as a share of the top rendition.
   };
 
   boost::unordered_flat_map<SessionId, Account> accounts_;

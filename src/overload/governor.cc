@@ -38,7 +38,8 @@ std::uint64_t raise(const Ladder& ladder, std::uint64_t ceiling) {
 
 void Governor::hear(const Report& report, Instant now) {
   Site& site = sites_[report.site];
-  site.edges.insert_or_assign(report.edge, Heard{report, now});
+  Heard& heard = site.edges[report.edge];
+  heard = {report, now, report.is_short ? now : heard.short_at};
 }
 
 Ceilings Governor::changes(const Ceilings& in_force, Instant now) {
@@ -57,11 +58,15 @@ Ceilings Governor::changes(const Ceilings& in_force, Instant now) {
 
 bool Governor::is_strained(const Site& site, Instant now) {
   std::uint32_t strained = 0;
+  std::uint32_t lately_short = 0;
   std::uint32_t edges = 0;
   for (const auto& [name, heard] : site.edges) {
     strained += heard.report.strained && now - heard.at < 4 * kRecent ? 1 : 0;
+    lately_short += heard.short_at > now - kReaction / 2 ? 1 : 0;
     edges = std::max(edges, heard.report.site_edges);
   }
+  // When many fall short together, the others have most likely not noticed yet, and their room is not real.
+  if (lately_short >= std::max(2U, edges / kQuorumOneIn)) return true;
   return strained >= (edges < kQuorumOneIn * kQuorumOneIn ? 1 : edges / kQuorumOneIn);
 }
 

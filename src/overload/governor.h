@@ -32,6 +32,7 @@ class Governor {
   struct Heard {
     Report report;
     Instant at;
+    Instant short_at = Instant::min();
   };
   struct Site {
     std::map<std::string, Heard> edges;

@@ -1,68 +1,90 @@
 #include "overload/link_estimator.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace tidewave::overload {
 
 void LinkEstimator::add(const Usage& usage, Instant now) {
-  delivered_ += usage.delivered_bytes;
-  released_ += usage.released_bytes;
+  totals_.delivered += usage.delivered_bytes;
+  totals_.released += usage.released_bytes;
   late_.add(usage.on_link, now);
   slower_than_real_time_.add(usage.real_time, now);
 }
 
-double LinkEstimator::rate_since(const Mark& mark, Instant now) const {
-  return (delivered_ - mark.delivered) / to_seconds(std::max(kTick, now - mark.at));
+double LinkEstimator::rate_since(const Mark& mark) const {
+  return (totals_.delivered - mark.delivered) / to_seconds(std::max(kTick, totals_.at - mark.at));
+}
+
+const LinkEstimator::Mark& LinkEstimator::mark_before(Duration span) const {
+  const auto later = std::ranges::upper_bound(marks_, totals_.at - span, {}, &Mark::at);
+  return later == marks_.begin() ? *later : *std::prev(later);
 }
 
 void LinkEstimator::update(double demand, Instant now) {
   // What was delivered across a pause of this process says nothing about the link.
-  if (!marks_.empty() && now - marks_.back().at > kRecent) marks_.clear();
-  marks_.push_back({now, delivered_, released_});
-  while (marks_.size() > 1 && now - marks_[1].at >= kRecent) marks_.pop_front();
+  if (now - totals_.at > kRecent) marks_.clear();
+  totals_.at = now;
+  marks_.push_back(totals_);
+  while (now - marks_.front().at > 2 * kLongestSilence) marks_.pop_front();
   if (now - marks_.front().at < kRecent) return;
+  window_ = std::clamp(slower_than_real_time_.span(now), kRecent, kLongestSilence);
 
   // Pacing empties a link's queue within moments. Lateness that outlasts it has another cause.
   const bool is_late = late_.queued_share(now) >= kLateShare;
   if (!is_late) prompt_at_ = now;
-  if (is_late && full_ && now - prompt_at_ >= kReaction) {
+  if (is_late && is_full() && now - prompt_at_ >= kReaction) {
     doubted_until_ = now + kSettling;
-    probe_at_ = now - kRecent;
+    probe_at_ = now - window_;
   }
-  const bool is_full = (is_late && now >= doubted_until_) || slower_than_real_time_.queued_share(now) > 0.5;
-  if (is_full && !full_) filled_ = marks_.front();
-  full_ = is_full;
-  if (full_) {
-    // A link that delivers next to nothing is down, and will come back as wide as it was.
-    const double shown = std::max(rate_since(filled_, now), kLoadAfterCut * demand);
-    // One that delivers all that it is given has not shown its limit.
-    const double backlog = (released_ - filled_.released) - (delivered_ - filled_.delivered);
-    if (capacity_ == kUnlimited || shown > capacity_ || backlog > 0) capacity_ = shown;
-    // What it has dropped will be sent again, and must not be dropped again.
-    const bool is_clearing = now - filled_.at < kLongestSilence && backlog > 0;
-    pace_ = is_clearing ? 0 : (1 - kPaceSwing) * capacity_;
-    limiting_at_ = now;
-    probe_at_ = now + kSettling;
-  } else if (capacity_ != kUnlimited) {
-    test_capacity(demand, now);
+  if ((is_late && now >= doubted_until_) || slower_than_real_time_.queued_share(now) > 0.5) {
+    relieve(demand, now);
+    return;
   }
+  state_ = State::kClear;
+  if (capacity_ != kUnlimited) test_capacity(demand, now);
+}
+
+// First nothing more is sent, so that the queue empties and what was dropped gets through.
+void LinkEstimator::relieve(double demand, Instant now) {
+  if (state_ == State::kClear) {
+    state_ = State::kEmptying;
+    since_ = mark_before(std::max(kRecent, window_ / 2));
+    usual_backlog_ = mark_before(2 * window_).backlog();
+  }
+  // A link that delivers next to nothing is down, and will come back as wide as it was.
+  const double shown = std::max(rate_since(since_), kLoadAfterCut * demand);
+  const double released = totals_.released - since_.released;
+  const double shortfall = totals_.backlog() - since_.backlog();
+  if (state_ == State::kEmptying) {
+    const bool is_busy = rate_since(mark_before(window_ / 2)) >= kAdmissionShare * shown;
+    if (capacity_ == kUnlimited || shown > capacity_ || (is_busy && shortfall > 0)) capacity_ = shown;
+    if (totals_.backlog() <= usual_backlog_ || now - since_.at >= kLongestSilence + window_ ||
+        rate_since(mark_before(window_ / 2)) < shown / 2) {
+      state_ = State::kFull;
+      since_ = totals_;
+    }
+  } else if (now - since_.at >= 2 * window_ && (shown > capacity_ || shortfall > kLateShare * released)) {
+    capacity_ = shown;
+  }
+  pace_ = state_ == State::kEmptying ? 0 : (1 - kPaceSwing) * capacity_;
+  limiting_at_ = now;
+  probe_at_ = now + kSettling;
 }
 
 // A link may have widened, and admission keeps the load too low to show it. So while the link limits the
 // audience, segments are now and then held for a moment, and the burst that follows is timed.
 void LinkEstimator::test_capacity(double demand, Instant now) {
-  const double shown = (1 - kPaceSwing) * rate_since(marks_.front(), now);
+  const double shown = (1 - kPaceSwing) * rate_since(mark_before(window_));
   // A probe that succeeds goes on.
-  if (shown > capacity_) probe_at_ = now - kRecent;
+  if (shown > capacity_) probe_at_ = now - window_;
   capacity_ = std::max(capacity_, shown);
-  if (now - probe_at_ >= 3 * kRecent) probe_at_ = now + kSettling;
+  if (now - probe_at_ >= 3 * window_) probe_at_ = now + kSettling;
   if (demand >= (kAdmissionShare - kPaceSwing) * capacity_) {
     limiting_at_ = now;
   } else {
     probe_at_ = std::max(probe_at_, now + kTick);
   }
-  const double probing = now - probe_at_ < kRecent ? 0 : kSlowdown * (1 + kPaceSwing);
+  const double probing = now - probe_at_ < (window_ + kRecent) / 2 ? 0 : kSlowdown * (1 + kPaceSwing);
   pace_ = capacity_ * (now < probe_at_ ? 1 + kPaceSwing : probing);
   if (now - limiting_at_ >= kLinkMemory) capacity_ = pace_ = kUnlimited;
 }

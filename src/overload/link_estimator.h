@@ -18,28 +18,36 @@ class LinkEstimator {
   // Call every tick. `demand` is what the viewers need, in bytes a second.
   void update(double demand, Instant now);
 
-  bool is_full() const { return full_; }
+  bool is_full() const { return state_ != State::kClear; }
   // In bytes a second, and kUnlimited until the link has been seen to be full.
   double capacity() const { return capacity_; }
   double pace() const { return pace_; }
 
  private:
+  enum class State : std::uint8_t { kClear, kEmptying, kFull };
+
+  // The bytes up to a moment.
   struct Mark {
     Instant at;
-    double delivered = 0;
     double released = 0;
+    double delivered = 0;
+
+    double backlog() const { return released - delivered; }
   };
 
-  double rate_since(const Mark& mark, Instant now) const;
+  const Mark& mark_before(Duration span) const;
+  double rate_since(const Mark& mark) const;
+  void relieve(double demand, Instant now);
   void test_capacity(double demand, Instant now);
 
   VoteWindow late_;
   VoteWindow slower_than_real_time_;
-  double delivered_ = 0;  // Ever, as is the next.
-  double released_ = 0;
-  std::deque<Mark> marks_;  // Of the ticks back to kRecent ago.
-  Mark filled_;             // When the link last became full.
-  bool full_ = false;
+  Mark totals_;
+  std::deque<Mark> marks_;     // Of the last ticks.
+  Duration window_ = kRecent;  // For measuring a rate: longer where segments are few.
+  State state_ = State::kClear;
+  Mark since_;                // Where the present measurement began.
+  double usual_backlog_ = 0;  // Before the link became full.
   Instant prompt_at_;
   Instant doubted_until_;
   Instant limiting_at_;

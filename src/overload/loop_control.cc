@@ -76,6 +76,7 @@ bool LoopControl::sending(const http::Responder& responder, const http::Response
                           const Grant& grant, Instant arrived, Instant now) {
   const auto bytes = static_cast<double>(response.body.size());
   if (!grant.is_excess) usage_.bytes += bytes;
+  if (grant.is_needed) usage_.needed_bytes += bytes;
   if (grant.advances) usage_.media_seconds += to_seconds(grant.duration);
   if (grant.is_excess) pacer_.charge(bytes);
   if (grant.is_excess || pacer_.take(bytes, now)) {
@@ -94,7 +95,7 @@ bool LoopControl::sending(const http::Responder& responder, const http::Response
   const auto remind = [responder, size = response.headers.size() + kFraming]() mutable {
     responder.limit_output(std::exchange(size, kFraming / 4));
   };
-  pacer_.wait(grant.needed_by, {bytes, now, is_wanted, release, remind});
+  pacer_.wait(grant.needed_by, {bytes, now, is_wanted, release, remind, grant.is_needed});
   return true;
 }
 

@@ -52,7 +52,7 @@ Duration RateLimiter::tick(Duration longest, Instant now) {
   std::vector<Queue::iterator> overdue;
   for (auto place = queue_.begin(); place != queue_.end(); ++place) {
     Waiter& waiter = place->second;
-    waited = std::max(waited, now - waiter.since);
+    if (waiter.is_needed) waited = std::max(waited, now - waiter.since);
     if (now - waiter.since >= longest || !waiter.is_wanted()) {
       overdue.push_back(place);
     } else if (waiter.remind && now - waiter.reminded_at >= kLongestSilence) {

@@ -88,9 +88,9 @@ void SessionTable::allow(const Allowance& allowance, Instant now) {
   allowance_ = allowance;
   joins_ *= std::exp(-to_seconds(now - std::exchange(allowed_at_, now)) / to_seconds(kFirstRequest));
   // Unused bookings count against later ones only if they have been in somebody's way.
-  const bool were_in_the_way = held_up_at_ > now - kFirstRequest;
+  const bool were_in_the_way = held_up_at_ > now - kFirstRequest && !allowance.has_queue;
   boost::unordered::erase_if(bookings_, [&](const auto& entry) {
-    const bool lapsed = now - entry.second.made >= (entry.second.has_playlist ? kReaction : kFirstRequest);
+    const bool lapsed = now - entry.second.made >= (entry.second.has_playlist || allowance.has_queue ? kReaction : kFirstRequest);
     if (lapsed && were_in_the_way) learn(false);
     return lapsed;
   });

@@ -24,6 +24,7 @@ struct Allowance {
   // For the viewers together with the extra load of those who are filling their buffers.
   double places_while_joining = kUnlimited;
   Limit joining_limit = Limit::kProcessor;
+  bool has_queue = false;  // So newcomers are slow to start through no fault of theirs.
 };
 
 struct Verdict {

@@ -63,7 +63,8 @@ struct Usage {
   // Requests within their sessions' shares, and the segment bytes that those asked for.
   double requests = 0;
   double bytes = 0;
-  double media_seconds = 0;  // By which those moved their sessions on.
+  double needed_bytes = 0;  // The part that moved their sessions on, and by how much.
+  double media_seconds = 0;
   bool has_players = false;  // Some session took no more than a player does.
   // Served beyond anybody's share.
   double excess_requests = 0;

@@ -17,19 +17,27 @@ class VoteWindow {
 
   // The share that met a queue. Zero if there are too few votes to tell.
   double queued_share(Instant now) const {
-    Votes sum;
-    for (const auto& [at, votes] : ticks_) {
-      if (sum.count() >= kFewestVotes && now - at >= kRecent) break;
-      sum += votes;
-    }
-    return sum.count() >= kFewestVotes ? sum.queued / sum.count() : 0;
+    const Votes votes = latest(now).votes;
+    return votes.count() >= kFewestVotes ? votes.queued / votes.count() : 0;
   }
+  // How far back the votes go that count.
+  Duration span(Instant now) const { return now - latest(now).at; }
 
  private:
   struct Tick {
     Instant at;
     Votes votes;
   };
+
+  Tick latest(Instant now) const {
+    Tick sum{now};
+    for (const auto& [at, votes] : ticks_) {
+      if (sum.votes.count() >= kFewestVotes && now - at >= kRecent) break;
+      sum.at = at;
+      sum.votes += votes;
+    }
+    return sum;
+  }
 
   std::deque<Tick> ticks_;  // The newest first.
 };

@@ -119,12 +119,16 @@ describe("sessions", { concurrency: true }, () => {
   test("a full edge refuses newcomers who will not go elsewhere, and takes its neighbour's viewers", async (t) => {
     const cluster = await Cluster.start(t, { shields: 1, edges: 2, init: ["--edge-max-viewers", "20"] });
     const [full, neighbour] = cluster.edges;
-    const { segment, bytes } = await (
-      await RandomChannel.start(cluster)
-    ).join(cluster.masterUrl("match", neighbour));
-    const replies = await Promise.all(
-      Array.from({ length: 40 }, () => ask(`${cluster.masterUrl("match")}?stay`)),
-    );
+    const channel = await RandomChannel.start(cluster);
+    const { segment, bytes } = await channel.join(cluster.masterUrl("match", neighbour));
+    const play = async () => {
+      const url = `${cluster.masterUrl("match")}?stay`;
+      const reply = await ask(url);
+      const playlist = reply.status === 200 ? reply.text.match(/^[^#\n].*/m)?.[0] : undefined;
+      if (playlist) await ask((await listed(new URL(playlist, url).href))[0]);
+      return reply;
+    };
+    const replies = await Promise.all(Array.from({ length: 40 }, play));
     const refusals = replies.filter(
       (reply) => reply.status === 503 && Number(reply.headers["retry-after"]) > 0,
     );

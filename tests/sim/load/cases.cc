@@ -13,11 +13,11 @@ class Trial {
  public:
   Trial(std::uint64_t seed, bool verbose) : world(seed), verbose_(verbose) {}
 
-  void build(Bottleneck bottleneck, std::size_t edges = 1) {
+  void build(Bottleneck bottleneck, std::size_t edges = 1, double viewers_each = 0) {
     const bool is_small =
         bottleneck == Bottleneck::kQuota || (bottleneck != Bottleneck::kProcessor && world.chance(0.5));
     site.emplace(world, edges, is_small ? 0.01 : 1);
-    capacity = between(300, 700) * (bottleneck == Bottleneck::kQuota ? 2 : 1);
+    capacity = viewers_each > 0 ? viewers_each : between(300, 700) * (bottleneck == Bottleneck::kQuota ? 2 : 1);
     has_real_paths_ = world.chance(0.6);
     const double bytes = kMeanBytesPerSecond * site->byte_scale;
     const double request_bytes = between(15e3, 60e3);
@@ -163,6 +163,16 @@ void halve_site(Trial& trial) {
   trial.expect_no_stall();
 }
 
+// A dozen deliveries a second tell little, and such a link's queue holds seconds.
+void halve_small_site(Trial& trial) {
+  trial.build(kLink, 7, trial.between(20, 60));
+  for (const auto& edge : trial.site->edges) edge->link.queue = trial.world.between(200ms, 3s);
+  trial.fill(0.8);
+  for (const auto& edge : trial.site->edges) halve(*edge, kLink);
+  trial.run(45s);
+  trial.expect_no_stall();
+}
+
 template <Bottleneck kBottleneck>
 void halve_edge(Trial& trial) {
   trial.build(kBottleneck, 3);
@@ -259,7 +269,7 @@ constexpr std::array kCases{Case{"calm", calm},
                             Case{"ramp-quota", ramp<kQuota>},
                             Case{"halve-site-link", halve_site<kLink>},
                             Case{"halve-site-processor", halve_site<kProcessor>},
-                            Case{"halve-edge-link", halve_edge<kLink>},
+                            Case{"halve-small-site", halve_small_site}, Case{"halve-edge-link", halve_edge<kLink>},
                             Case{"halve-edge-processor", halve_edge<kProcessor>},
                             Case{"link-widens", link_widens},
                             Case{"greedy-token", greedy_token},

@@ -107,9 +107,9 @@ void Edge::tick() {
   sessions.allow(decision.allowance, now);
   control_.apply(decision.rates.front());
   to_move_ = decision.excess;
-  site_.world.schedule(kReportDelay, [this, spare = decision.spare, strained = decision.strained] {
+  site_.world.schedule(kReportDelay, [this, spare = decision.spare, strained = decision.strained, is_short = decision.is_short] {
     site_.spare[index_] = std::min(spare, 1e6);
-    site_.report(index_, strained);
+    site_.report(index_, strained, is_short);
   });
   for (const auto& [request, socket] : std::exchange(newcomers_, {})) {
     if (!socket->closed) admit(request, socket);
@@ -127,13 +127,14 @@ std::size_t Site::size_of(std::size_t rung, std::uint64_t number) const {
   return static_cast<std::size_t>(byte_scale * static_cast<double>(bandwidth) / 8 * to_seconds(kSegment));
 }
 
-void Site::report(std::size_t edge, bool strained) {
-  if (!strained && ceiling() == 0) return;
+void Site::report(std::size_t edge, bool strained, bool is_short) {
+  if (!is_short && ceiling() == 0) return;
   const Instant now(world.elapsed() + 1h);
   overload::Report report{
       std::to_string(edge), "site", strained, {}, static_cast<std::uint32_t>(edges.size())};
   for (std::size_t rung = 0; rung < kLadder.size(); ++rung)
     report.ladder.push_back({kLadder[rung], static_cast<std::uint32_t>(100 * kMix[rung])});
+  report.is_short = is_short;
   governor_.hear(report, now);
   // A segment that is committed but not yet listed is beyond a ceiling's reach.
   const std::uint64_t from = 101 + (world.elapsed() + phase_ + 400ms) / kSegment;
