@@ -59,7 +59,7 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::Event& event,
   // HEAD gets no token, so it takes no place.
   if (!pending.options.head_only) {
     const overload::Verdict verdict =
-        context_.sessions.admit(pending.session, pending.queued + (now - pending.arrived), now);
+        context_.sessions.admit(pending.session, pending.queued + (now - pending.arrived), !pending.join->grant.hops.empty(), now);
     if (verdict.answer != overload::Verdict::kAdmit) {
       const bool may_wait = verdict.answer == overload::Verdict::kWait && context_.held() < overload::kCrowd;
       return turn_away(pending, verdict.limit, may_wait, now);

@@ -107,7 +107,8 @@ double Controller::descriptor_places(const Situation& situation) const {
 std::optional<Limit> Controller::standing_queue(const Vitals& vitals, Instant now) const {
   for (const Loop& loop : loops_) {
     if (loop.waits.queued_share(now) == 1 && loop.use(vitals) >= kAdmissionShare) return Limit::kProcessor;
-    if (loop.last.paced_for > 2 * kRecent) return Limit::kLink;
+    const bool is_full_of_players = link_.is_full() && loop.excess < kPaceSwing * loop.asked;
+    if (is_full_of_players || loop.last.paced_for > 2 * kRecent) return Limit::kLink;
   }
   return std::nullopt;
 }
@@ -155,6 +156,14 @@ Decision Controller::decide(const Situation& situation, Instant now) {
     allowance.places_while_joining = 0;
     allowance.joining_limit = *queue;
   }
+  decision.is_delayed = link_.is_suspect(now);
+  // A rush can overfill a small link before there are enough votes to be sure of it.
+  if (decision.is_delayed) delayed_at_ = now;
+  const double cautious = (1 + kLateShare) * viewers + kFewestVotes / 2;
+  if (is_within(kReaction, delayed_at_, now) && cautious < allowance.places_while_joining) {
+    allowance.places_while_joining = cautious;
+    allowance.joining_limit = Limit::kLink;
+  }
   relieve(situation, cost, decision, now);
   for (const Loop& loop : loops_) decision.rates.push_back(rates(loop, situation.vitals, has_queue, now));
   return decision;
@@ -171,7 +180,8 @@ void Controller::relieve(const Situation& situation, const Cost& cost, Decision&
 
   if (!short_since_) short_since_ = now;
   // The other edges are given a moment to say that they are short too.
-  if (now - *short_since_ >= kLoadWindow) decision.excess = std::max(decision.excess, viewers - kAdmissionShare * places);
+  if (now - *short_since_ >= kLoadWindow)
+    decision.excess = std::max(decision.excess, viewers - kAdmissionShare * places);
   // Some players cannot be moved.
   const double room = is_within(kReaction, short_since_, now) ? situation.room_in_site : 0;
   const bool fewer_bytes_help = 2 * cost.bytes > cost.work();
@@ -195,8 +205,7 @@ Rates Controller::rates(const Loop& loop, const Vitals& vitals, bool has_queue, 
 
   // Excess gets what the players leave. It grows by steps, because the link's capacity may be unknown.
   const double asked = loop.rate(loop.asked);
-  const double on_processor =
-      places_in(kReliefShare * loop.rate(loop.work), loop.use(vitals)) - asked;
+  const double on_processor = places_in(kReliefShare * loop.rate(loop.work), loop.use(vitals)) - asked;
   const double on_link =
       (kAdmissionShare * link_.capacity() - all_bytes) / static_cast<double>(loops_.size());
   const double step = kShare * loop.rate(loop.excess) + kLateShare * asked + kFewestViewers * kRequestBytes;

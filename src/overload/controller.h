@@ -28,7 +28,8 @@ struct Decision {
   Allowance allowance;
   double spare = 0;          // Playing viewers that it could take over from other edges.
   double excess = 0;         // Viewers that must move.
-  bool is_short = false;  // It cannot serve all of them for long.
+  bool is_short = false;     // It cannot serve all of them for long.
+  bool is_delayed = false;  // Its last few deliveries were late.
   bool strained = false;     // Moving is not enough: viewers will stall unless the site is lowered.
   std::vector<Rates> rates;  // By loop.
 
@@ -92,6 +93,7 @@ class Controller {
 
   double bytes_before_lowering_ = 0;
   std::optional<Instant> unlowered_at_;
+  std::optional<Instant> delayed_at_;
   std::optional<Instant> queued_at_;
   std::optional<Instant> short_since_;
 };

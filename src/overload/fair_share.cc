@@ -25,7 +25,7 @@ Grant FairShare::charge(SessionId session, const Segment& segment, bool is_start
   }
   grant.is_needed = segment.number + 1 == account.next && (account.taken += segment.share_of_top) <= kShare;
   const bool is_next = grant.is_needed && !is_starting;
-  grant.needed_by = is_next ? account.buffer_end - segment.duration : account.buffer_end + segment.duration;
+  grant.needed_by = is_next ? account.buffer_end - segment.duration : account.buffer_end + kLinger;
   return grant;
 }
 

@@ -20,10 +20,10 @@ struct Segment {
 
 struct Grant {
   bool is_excess = false;
-  bool advances = false;  // The session has not had a segment of this number, or a later one.
+  bool advances = false;   // The session has not had a segment of this number, or a later one.
   bool is_needed = false;  // It is a part of what a player needs for that number.
-  bool votes = false;     // It advances a session that behaves like a player.
-  Instant needed_by;      // When the player's buffer would run empty without it.
+  bool votes = false;      // It advances a session that behaves like a player.
+  Instant needed_by;       // When the player's buffer would run empty without it.
   Duration duration{};
 };
 

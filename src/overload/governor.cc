@@ -58,15 +58,18 @@ Ceilings Governor::changes(const Ceilings& in_force, Instant now) {
 
 bool Governor::is_strained(const Site& site, Instant now) {
   std::uint32_t strained = 0;
-  std::uint32_t lately_short = 0;
+  bool any_short = false;
+  std::uint32_t short_or_delayed = 0;
   std::uint32_t edges = 0;
   for (const auto& [name, heard] : site.edges) {
     strained += heard.report.strained && now - heard.at < 4 * kRecent ? 1 : 0;
-    lately_short += heard.short_at > now - kReaction / 2 ? 1 : 0;
+    const bool is_short = heard.short_at > now - kReaction / 2;
+    any_short |= is_short;
+    short_or_delayed += is_short || (heard.report.is_delayed && now - heard.at < 2 * kRecent) ? 1 : 0;
     edges = std::max(edges, heard.report.site_edges);
   }
   // When many fall short together, the others have most likely not noticed yet, and their room is not real.
-  if (lately_short >= std::max(2U, edges / kQuorumOneIn)) return true;
+  if (any_short && short_or_delayed >= std::max(2U, edges / kQuorumOneIn)) return true;
   return strained >= (edges < kQuorumOneIn * kQuorumOneIn ? 1 : edges / kQuorumOneIn);
 }
 

@@ -1,6 +1,7 @@
 #include "overload/link_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidewave::overload {
 
@@ -34,7 +35,7 @@ void LinkEstimator::update(double demand, Instant now) {
   if (!is_late) prompt_at_ = now;
   if (is_late && is_full() && now - prompt_at_ >= kReaction) {
     doubted_until_ = now + kSettling;
-    probe_at_ = now - window_;
+    probe_at_ = now;
   }
   if ((is_late && now >= doubted_until_) || slower_than_real_time_.queued_share(now) > 0.5) {
     relieve(demand, now);
@@ -49,42 +50,46 @@ void LinkEstimator::relieve(double demand, Instant now) {
   if (state_ == State::kClear) {
     state_ = State::kEmptying;
     since_ = mark_before(std::max(kRecent, window_ / 2));
+    capacity_ *= 1 - kPaceSwing / 2;
     usual_backlog_ = mark_before(2 * window_).backlog();
   }
   // A link that delivers next to nothing is down, and will come back as wide as it was.
   const double shown = std::max(rate_since(since_), kLoadAfterCut * demand);
   const double released = totals_.released - since_.released;
-  const double shortfall = totals_.backlog() - since_.backlog();
+  // The link's limit shows only while it is given more than it delivers.
+  const bool is_limited = totals_.backlog() - since_.backlog() > kLateShare * released &&
+                          released > capacity_ / 2 * to_seconds(now - since_.at);
   if (state_ == State::kEmptying) {
-    const bool is_busy = rate_since(mark_before(window_ / 2)) >= kAdmissionShare * shown;
-    if (capacity_ == kUnlimited || shown > capacity_ || (is_busy && shortfall > 0)) capacity_ = shown;
+    if (capacity_ == kUnlimited || is_limited) capacity_ = shown;
     if (totals_.backlog() <= usual_backlog_ || now - since_.at >= kLongestSilence + window_ ||
         rate_since(mark_before(window_ / 2)) < shown / 2) {
       state_ = State::kFull;
+      capacity_ = std::max(capacity_, shown);
       since_ = totals_;
     }
-  } else if (now - since_.at >= 2 * window_ && (shown > capacity_ || shortfall > kLateShare * released)) {
+  } else if (now - since_.at >= 2 * window_ && (shown > capacity_ || is_limited)) {
     capacity_ = shown;
   }
   pace_ = state_ == State::kEmptying ? 0 : (1 - kPaceSwing) * capacity_;
   limiting_at_ = now;
   probe_at_ = now + kSettling;
+  has_grown_ = false;
 }
 
 // A link may have widened, and admission keeps the load too low to show it. So while the link limits the
 // audience, segments are now and then held for a moment, and the burst that follows is timed.
 void LinkEstimator::test_capacity(double demand, Instant now) {
-  const double shown = (1 - kPaceSwing) * rate_since(mark_before(window_));
-  // A probe that succeeds goes on.
-  if (shown > capacity_) probe_at_ = now - window_;
+  const double shown = (1 - kPaceSwing) * rate_since(mark_before(2 * window_));
+  has_grown_ |= shown > capacity_;
   capacity_ = std::max(capacity_, shown);
-  if (now - probe_at_ >= 3 * window_) probe_at_ = now + kSettling;
+  if (now - probe_at_ >= 3 * window_) probe_at_ = now + (std::exchange(has_grown_, false) ? 0s : kSettling);
   if (demand >= (kAdmissionShare - kPaceSwing) * capacity_) {
     limiting_at_ = now;
   } else {
     probe_at_ = std::max(probe_at_, now + kTick);
   }
-  const double probing = now - probe_at_ < (window_ + kRecent) / 2 ? 0 : kSlowdown * (1 + kPaceSwing);
+  const bool holds = now - probe_at_ < (window_ + kRecent) / 2 && now >= doubted_until_;
+  const double probing = holds ? 0 : kSlowdown * (1 + kPaceSwing);
   pace_ = capacity_ * (now < probe_at_ ? 1 + kPaceSwing : probing);
   if (now - limiting_at_ >= kLinkMemory) capacity_ = pace_ = kUnlimited;
 }

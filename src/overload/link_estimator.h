@@ -19,6 +19,8 @@ class LinkEstimator {
   void update(double demand, Instant now);
 
   bool is_full() const { return state_ != State::kClear; }
+  // The last few deliveries look like a full link, though they may be too few to tell.
+  bool is_suspect(Instant now) const { return late_.queued_share(now, kFewestVotes / 5) >= 0.5; }
   // In bytes a second, and kUnlimited until the link has been seen to be full.
   double capacity() const { return capacity_; }
   double pace() const { return pace_; }
@@ -52,6 +54,7 @@ class LinkEstimator {
   Instant doubted_until_;
   Instant limiting_at_;
   Instant probe_at_;
+  bool has_grown_ = false;  // Since the last probe.
   double capacity_ = kUnlimited;
   double pace_ = kUnlimited;
 };

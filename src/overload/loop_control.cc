@@ -125,7 +125,7 @@ Usage LoopControl::tick(const LoopTotals& totals, Instant now) {
   flush_activity(now);
   shares_.forget_idle(now);
   // By then the viewer is about to stall, and the fault may lie with the estimate of the link.
-  usage_.paced_for = pacer_.tick(kTrendWindow, now);
+  usage_.paced_for = pacer_.tick(kLinger, now);
   spare_.tick(Duration::max(), now);
   usage_.paced_bytes = pacer_.waiting_bytes();
   sampler_.tick(usage_, now);

@@ -17,7 +17,7 @@ class RateLimiter {
     std::function<bool()> is_wanted;
     std::function<void()> release;
     std::function<void()> remind;  // Optional. Called after each kLongestSilence of waiting.
-    bool is_needed = true;  // If not, its wait tells nothing.
+    bool is_needed = true;         // If not, its wait tells nothing.
     Instant reminded_at = since;
   };
 

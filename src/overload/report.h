@@ -1,7 +1,8 @@
 // What an edge tells the origins about its pressure. Reports ride up on refreshes.
 //
-// An edge reports only while it is short of capacity or its site is lowered, a few times a second. Each report stands
-// alone, so any may be lost or repeated: pass each on once, with the next refresh, and keep nothing.
+// An edge reports only while it is short of capacity or its site is lowered, a few times a second. Each
+// report stands alone, so any may be lost or repeated: pass each on once, with the next refresh, and keep
+// nothing.
 #pragma once
 
 #include <cstdint>
@@ -26,6 +27,7 @@ struct Report {
   std::uint32_t site_edges = 0;  // How many edges the site has.
   bool late_fills = false;       // The strain is on the links above the edge.
   bool is_short = false;  // It has more viewers than it can serve, though the rest of its site may have room.
+  bool is_delayed = false;  // Its last few deliveries were late.
 
   bool operator==(const Report&) const = default;
 };

@@ -15,7 +15,7 @@ double SessionTable::places_taken() const {
   return static_cast<double>(viewers_.size()) + likely_to_play_ * static_cast<double>(bookings_.size());
 }
 
-Verdict SessionTable::admit(SessionId newcomer, Duration waited, Instant now) {
+Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redirected, Instant now) {
   const std::lock_guard lock(mutex_);
   // Long enough for the bookings that are in its way to be used or to lapse.
   const Verdict::Answer later = waited < kFirstRequest + kRecent ? Verdict::kWait : Verdict::kFull;
@@ -29,6 +29,10 @@ Verdict SessionTable::admit(SessionId newcomer, Duration waited, Instant now) {
     held_up_at_ = now;
     return {later, is_booked_out ? allowance_.limit : allowance_.joining_limit};
   }
+  // Redirects come in bursts, sized by an estimate. Let in a few at a time, they show a narrow link in time.
+  const double at_once = kLateShare * std::max(kFewestVotes, static_cast<double>(viewers_.size()));
+  if (was_redirected && waited < kFirstRequest && likely_to_play_ * static_cast<double>(bookings_.size()) >= at_once)
+    return {Verdict::kWait, Limit::kLink};
   bookings_[newcomer] = {now};
   joins_ += likely_to_play_;
   return {};
@@ -90,7 +94,8 @@ void SessionTable::allow(const Allowance& allowance, Instant now) {
   // Unused bookings count against later ones only if they have been in somebody's way.
   const bool were_in_the_way = held_up_at_ > now - kFirstRequest && !allowance.has_queue;
   boost::unordered::erase_if(bookings_, [&](const auto& entry) {
-    const bool lapsed = now - entry.second.made >= (entry.second.has_playlist || allowance.has_queue ? kReaction : kFirstRequest);
+    const bool lapsed = now - entry.second.made >=
+                        (entry.second.has_playlist || allowance.has_queue ? kReaction : kFirstRequest);
     if (lapsed && were_in_the_way) learn(false);
     return lapsed;
   });

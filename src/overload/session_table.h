@@ -47,7 +47,7 @@ std::uint32_t channel_mark(std::string_view channel);
 class SessionTable {
  public:
   // `waited` is the time since the newcomer's request reached this machine.
-  Verdict admit(SessionId newcomer, Duration waited, Instant now);
+  Verdict admit(SessionId newcomer, Duration waited, bool was_redirected, Instant now);
   // Counts a refusal, and gives the longest that the newcomer should stay away. Each retry costs a
   // connection, so this grows while they come faster than a few for each hundred viewers and second.
   Duration refuse(Instant now);

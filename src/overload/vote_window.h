@@ -16,12 +16,12 @@ class VoteWindow {
   }
 
   // The share that met a queue. Zero if there are too few votes to tell.
-  double queued_share(Instant now) const {
-    const Votes votes = latest(now).votes;
-    return votes.count() >= kFewestVotes ? votes.queued / votes.count() : 0;
+  double queued_share(Instant now, double fewest = kFewestVotes) const {
+    const Votes votes = latest(now, fewest).votes;
+    return votes.count() >= fewest ? votes.queued / votes.count() : 0;
   }
   // How far back the votes go that count.
-  Duration span(Instant now) const { return now - latest(now).at; }
+  Duration span(Instant now) const { return now - latest(now, kFewestVotes).at; }
 
  private:
   struct Tick {
@@ -29,10 +29,10 @@ class VoteWindow {
     Votes votes;
   };
 
-  Tick latest(Instant now) const {
+  Tick latest(Instant now, double fewest) const {
     Tick sum{now};
     for (const auto& [at, votes] : ticks_) {
-      if (sum.votes.count() >= kFewestVotes && now - at >= kRecent) break;
+      if (sum.votes.count() >= fewest && now - at >= kRecent) break;
       sum.at = at;
       sum.votes += votes;
     }

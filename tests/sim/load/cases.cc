@@ -17,7 +17,8 @@ class Trial {
     const bool is_small =
         bottleneck == Bottleneck::kQuota || (bottleneck != Bottleneck::kProcessor && world.chance(0.5));
     site.emplace(world, edges, is_small ? 0.01 : 1);
-    capacity = viewers_each > 0 ? viewers_each : between(300, 700) * (bottleneck == Bottleneck::kQuota ? 2 : 1);
+    capacity =
+        viewers_each > 0 ? viewers_each : between(300, 700) * (bottleneck == Bottleneck::kQuota ? 2 : 1);
     has_real_paths_ = world.chance(0.6);
     const double bytes = kMeanBytesPerSecond * site->byte_scale;
     const double request_bytes = between(15e3, 60e3);
@@ -269,7 +270,8 @@ constexpr std::array kCases{Case{"calm", calm},
                             Case{"ramp-quota", ramp<kQuota>},
                             Case{"halve-site-link", halve_site<kLink>},
                             Case{"halve-site-processor", halve_site<kProcessor>},
-                            Case{"halve-small-site", halve_small_site}, Case{"halve-edge-link", halve_edge<kLink>},
+                            Case{"halve-small-site", halve_small_site},
+                            Case{"halve-edge-link", halve_edge<kLink>},
                             Case{"halve-edge-processor", halve_edge<kProcessor>},
                             Case{"link-widens", link_widens},
                             Case{"greedy-token", greedy_token},

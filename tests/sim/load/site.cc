@@ -45,7 +45,7 @@ void Edge::answer_when_spare(double bytes, const http::Responder& responder, Tas
 
 void Edge::admit(const Request& request, const std::shared_ptr<Socket>& socket) {
   const Duration waited = site_.world.elapsed() - socket->input_at;
-  const overload::Verdict verdict = sessions.admit(request.session, waited, host.now());
+  const overload::Verdict verdict = sessions.admit(request.session, waited, false, host.now());
   if (verdict.answer == overload::Verdict::kAdmit) return socket->reply(0, reply_of(200, kPlaylistSize));
   if (verdict.answer == overload::Verdict::kWait && newcomers_.size() < overload::kCrowd) {
     newcomers_.emplace_back(request, socket);
@@ -107,9 +107,9 @@ void Edge::tick() {
   sessions.allow(decision.allowance, now);
   control_.apply(decision.rates.front());
   to_move_ = decision.excess;
-  site_.world.schedule(kReportDelay, [this, spare = decision.spare, strained = decision.strained, is_short = decision.is_short] {
-    site_.spare[index_] = std::min(spare, 1e6);
-    site_.report(index_, strained, is_short);
+  site_.world.schedule(kReportDelay, [this, said = decision] {
+    site_.spare[index_] = std::min(said.spare, 1e6);
+    site_.report(index_, said);
   });
   for (const auto& [request, socket] : std::exchange(newcomers_, {})) {
     if (!socket->closed) admit(request, socket);
@@ -127,14 +127,15 @@ std::size_t Site::size_of(std::size_t rung, std::uint64_t number) const {
   return static_cast<std::size_t>(byte_scale * static_cast<double>(bandwidth) / 8 * to_seconds(kSegment));
 }
 
-void Site::report(std::size_t edge, bool strained, bool is_short) {
-  if (!is_short && ceiling() == 0) return;
+void Site::report(std::size_t edge, const overload::Decision& decision) {
+  if (!decision.is_short && !decision.is_delayed && ceiling() == 0) return;
   const Instant now(world.elapsed() + 1h);
   overload::Report report{
-      std::to_string(edge), "site", strained, {}, static_cast<std::uint32_t>(edges.size())};
+      std::to_string(edge), "site", decision.strained, {}, static_cast<std::uint32_t>(edges.size())};
   for (std::size_t rung = 0; rung < kLadder.size(); ++rung)
     report.ladder.push_back({kLadder[rung], static_cast<std::uint32_t>(100 * kMix[rung])});
-  report.is_short = is_short;
+  report.is_short = decision.is_short;
+  report.is_delayed = decision.is_delayed;
   governor_.hear(report, now);
   // A segment that is committed but not yet listed is beyond a ceiling's reach.
   const std::uint64_t from = 101 + (world.elapsed() + phase_ + 400ms) / kSegment;

@@ -72,7 +72,7 @@ class Site {
   std::uint64_t newest() const { return 100 + (world.elapsed() + phase_) / kSegment; }
   std::size_t size_of(std::size_t rung, std::uint64_t number) const;
   std::uint64_t ceiling() const { return ceilings_.rbegin()->second; }
-  void report(std::size_t edge, bool strained, bool is_short);
+  void report(std::size_t edge, const overload::Decision& decision);
   // An edge other than `from`, drawn by its weight. None if all weigh nothing.
   std::optional<std::size_t> choose(std::size_t from, const std::function<double(const Edge&)>& weight);
 
