@@ -160,14 +160,6 @@ class RunningEdge final : public Edge {
     const bool was_strained = decision_.strained;
     decision_ = controller_.decide(situation(), now);
     sessions_.allow(decision_.allowance, now);
-    if (static int n = 0; ++n % 4 == 0)
-      log::info(
-          fmt::format("DBG v {} pl {:.0f} {} join {:.0f} pace {:.0f} exc {:.0f} {} ceil {} wait {} cpu "
-                      "{:.2f} link {:.2f} xr {:.3g}",
-                      sessions_.viewers(), decision_.allowance.places, to_string(decision_.allowance.limit),
-                      decision_.allowance.places_while_joining, decision_.rates[0].segments / 1e3,
-                      decision_.excess, decision_.strained, ceiling().automatic, waiting_[0],
-                      decision_.use[1], decision_.use[2], decision_.rates[0].excess));  // DBG
     for (std::size_t index = 0; index < workers_.size(); ++index) {
       Worker& worker = *workers_[index];
       const auto apply = [&worker, rates = decision_.rates[index]] { worker.apply_rates(rates); };
@@ -223,7 +215,8 @@ class RunningEdge final : public Edge {
   void report(Instant now) {
     reported_at_ = now;
     follower_.report({configuration_->name, configuration_->site, decision_.strained || late_fills_,
-                      watched_.ladder(state_, now), site_.edges_in_site(), late_fills_, decision_.is_short, decision_.is_delayed});
+                      watched_.ladder(state_, now), site_.edges_in_site(), late_fills_, decision_.is_short,
+                      decision_.is_delayed});
   }
 
   void consider_leaving(Instant now) {

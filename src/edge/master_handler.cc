@@ -58,12 +58,12 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::Event& event,
   pending.session = context_.loop.random();
   // HEAD gets no token, so it takes no place.
   if (!pending.options.head_only) {
+    const bool may_wait = context_.held() < overload::kCrowd;
     const overload::Verdict verdict =
-        context_.sessions.admit(pending.session, pending.queued + (now - pending.arrived), !pending.join->grant.hops.empty(), now);
-    if (verdict.answer != overload::Verdict::kAdmit) {
-      const bool may_wait = verdict.answer == overload::Verdict::kWait && context_.held() < overload::kCrowd;
-      return turn_away(pending, verdict.limit, may_wait, now);
-    }
+        context_.sessions.admit(pending.session, pending.queued + (now - pending.arrived),
+                                may_wait && !pending.join->grant.hops.empty(), now);
+    if (verdict.answer != overload::Verdict::kAdmit)
+      return turn_away(pending, verdict.limit, may_wait && verdict.answer == overload::Verdict::kWait, now);
     context_.meters.admitted();
   }
   context_.answer(pending,

@@ -29,7 +29,7 @@ struct Decision {
   double spare = 0;          // Playing viewers that it could take over from other edges.
   double excess = 0;         // Viewers that must move.
   bool is_short = false;     // It cannot serve all of them for long.
-  bool is_delayed = false;  // Its last few deliveries were late.
+  bool is_delayed = false;   // Its last few deliveries were late.
   bool strained = false;     // Moving is not enough: viewers will stall unless the site is lowered.
   std::vector<Rates> rates;  // By loop.
 

@@ -58,11 +58,12 @@ Ceilings Governor::changes(const Ceilings& in_force, Instant now) {
 
 bool Governor::is_strained(const Site& site, Instant now) {
   std::uint32_t strained = 0;
+  std::uint32_t late = 0;
   bool any_short = false;
   std::uint32_t short_or_delayed = 0;
   std::uint32_t edges = 0;
   for (const auto& [name, heard] : site.edges) {
-    strained += heard.report.strained && now - heard.at < 4 * kRecent ? 1 : 0;
+    if (heard.report.strained && now - heard.at < 4 * kRecent) ++(heard.report.late_fills ? late : strained);
     const bool is_short = heard.short_at > now - kReaction / 2;
     any_short |= is_short;
     short_or_delayed += is_short || (heard.report.is_delayed && now - heard.at < 2 * kRecent) ? 1 : 0;
@@ -70,6 +71,8 @@ bool Governor::is_strained(const Site& site, Instant now) {
   }
   // When many fall short together, the others have most likely not noticed yet, and their room is not real.
   if (any_short && short_or_delayed >= std::max(2U, edges / kQuorumOneIn)) return true;
+  // An edge that is short of processor time also finds its own fills late. A full link above shows on two.
+  if (late >= std::min(2U, edges)) strained += late;
   return strained >= (edges < kQuorumOneIn * kQuorumOneIn ? 1 : edges / kQuorumOneIn);
 }
 

@@ -31,7 +31,8 @@ Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redire
   }
   // Redirects come in bursts, sized by an estimate. Let in a few at a time, they show a narrow link in time.
   const double at_once = kLateShare * std::max(kFewestVotes, static_cast<double>(viewers_.size()));
-  if (was_redirected && waited < kFirstRequest && likely_to_play_ * static_cast<double>(bookings_.size()) >= at_once)
+  if (was_redirected && waited < kFirstRequest &&
+      likely_to_play_ * static_cast<double>(bookings_.size()) >= at_once)
     return {Verdict::kWait, Limit::kLink};
   bookings_[newcomer] = {now};
   joins_ += likely_to_play_;
