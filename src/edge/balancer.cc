@@ -6,6 +6,7 @@ namespace tidewave::edge {
 namespace {
 
 constexpr Duration kRecently = 1s;
+constexpr double kRateSeconds = 0.4;
 // Longer than any player takes between reloads.
 constexpr Duration kMoveRemembered = 60s;
 
@@ -28,15 +29,18 @@ void Balancer::follow(const overload::PlacesTable& places, std::uint64_t random,
 }
 
 void Balancer::report(const Room& room, overload::PlacesTable& places, Instant now) {
+  const double elapsed = to_seconds(now - std::exchange(reported_at_, now));
+  arriving_ = arriving_ * std::exp(-elapsed / kRateSeconds) + arrived_.exchange(0) / kRateSeconds;
   // An edge that reports room and then has none for those who come counts for less.
-  broken_promises_ *= std::exp(-to_seconds(now - std::exchange(reported_at_, now)) / to_seconds(kRecently));
+  broken_promises_ *= std::exp(-elapsed / to_seconds(kRecently));
   broken_promises_ = std::min<double>(broken_promises_ + sent_here_in_vain_.exchange(0), room.free);
   if (turned_away_.exchange(0) > 0) turned_away_at_ = now;
   places.report({.id = id_,
                  .free = narrow(static_cast<double>(room.free) - broken_promises_),
                  .spare = narrow(static_cast<double>(room.spare)),
                  .redirecting = now < turned_away_at_ + kRecently,
-                 .late = room.late},
+                 .late = room.late,
+                 .arriving = narrow(std::round(arriving_))},
                 now);
 
   const std::lock_guard lock(mutex_);

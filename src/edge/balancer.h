@@ -34,6 +34,7 @@ class Balancer {
   // How many playing viewers the site's other edges could take over.
   std::size_t room_in_site() const { return dispatcher_.room_in_site(); }
 
+  void note_arrival() { ++arrived_; }
   // This edge had no place for a newcomer, who may have been sent here for one.
   void note_turned_away(bool was_sent_here);
 
@@ -58,6 +59,8 @@ class Balancer {
   overload::EdgeId id_ = 0;
   Instant followed_ = Instant::min();
 
+  std::atomic<std::uint32_t> arrived_ = 0;  // Newcomers with a grant.
+  double arriving_ = 0;                     // The same, a second.
   std::atomic<std::uint32_t> turned_away_ = 0;
   std::atomic<std::uint32_t> sent_here_in_vain_ = 0;
   double broken_promises_ = 0;  // The latter, over about the last second.

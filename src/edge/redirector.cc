@@ -103,6 +103,7 @@ Result<Join> Redirector::read_join(const http::Request& request, std::string_vie
             .approach = approach_of(request),
             .grant = grant ? grants_.read(channel, *grant, loop_.wall_time()) : Grant{},
             .stays = has_flag(request, "stay")};
+  if (join.grant.is_valid) balancer_.note_arrival();
   if (join.grant.has_access || !configuration_->channel(channel).require_entry) return join;
   Result<std::string> subject = access_tokens_.check(access_token_of(request), channel, loop_.wall_time());
   if (!subject) return fail("this channel needs an access token, and {}", subject.error().message);

@@ -133,11 +133,38 @@ void Dispatcher::update(const Places& places, std::uint64_t random, Instant now)
     // Edges share with the others that are redirecting. A router takes twice its share, as some may be down.
     double sharing = &site == own_site_ ? told.redirecting : senders;
     if (own_site_ == nullptr) sharing = static_cast<double>(routers_) / 2;
-    site.budget.resize(site.free / std::max(1.0, sharing), roll(), now);
+    if (own_site_ == nullptr || &site == own_site_) update_boost(site, told, now);
+    site.budget.resize(site.boost * site.free / std::max(1.0, sharing), roll(), now);
     live_sites_.push_back(&site);
     totals_ = {totals_.sites + 1, totals_.edges + told.edges.size(), totals_.free + told.free};
   }
   moves_.resize(for_viewers_.total(), 0, now);
+}
+
+// Newcomers are sent at the full rate, and yet hardly any arrive: then they are no players, and need no
+// places.
+void Dispatcher::update_boost(Site& site, const SitePlaces& places, Instant now) {
+  constexpr Duration kTimeToArrive = 400ms;
+  constexpr Duration kBoostLasts = 3s;
+  constexpr double kStep = 8;
+  constexpr double kMostBoost = 1e5;
+  double arriving = 0;
+  std::uint32_t age_ms = 0;
+  for (const EdgePlaces& edge : places.edges) {
+    arriving += edge.arriving;
+    age_ms = std::max(age_ms, edge.age_ms);
+  }
+  if (now > site.queued_at + kTimeToArrive) site.queued_since.reset();
+  if (4 * arriving >= site.free) {
+    site.boost = 1;
+  } else if (site.queued_since &&
+             now > *site.queued_since + kTimeToArrive + std::chrono::milliseconds(age_ms)) {
+    site.boost = std::min(kStep * site.boost, kMostBoost);
+    site.queued_since.reset();
+  } else if (site.boost > 1 && now > site.queued_at + kBoostLasts) {
+    site.boost = std::max(1.0, site.boost / 2);
+    site.queued_at = now - kTimeToArrive;
+  }
 }
 
 void Dispatcher::update_site(Site& site, const SitePlaces& places) {
@@ -160,6 +187,13 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
 
 Choice Dispatcher::place_newcomer(const Newcomer& newcomer, Instant now) {
   const std::lock_guard lock(mutex_);
+  // A site's last places are promised by all of its edges at once. Whoever has missed two tries elsewhere.
+  if (own_site_ != nullptr && newcomer.constraints.passed.size() >= 2) {
+    const double own_free = std::exchange(own_site_->free, 0);
+    Choice choice = try_sites(newcomer, kShortWait, false, now);
+    own_site_->free = own_free;
+    if (is_made(choice)) return choice;
+  }
   for (const bool late : {false, true}) {
     for (const Duration patience : {kShortWait, kLongWait}) {
       if (Choice choice = try_sites(newcomer, patience, late, now); is_made(choice)) return choice;
@@ -223,6 +257,8 @@ Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patie
   const std::optional<Duration> wait = newcomer.has_waited ? 0s : site.budget.take(patience, now);
   if (wait == 0s) return {destination(site, target)};
   site.for_newcomers.cursor = cursor;
+  site.queued_since = site.queued_since.value_or(now);
+  site.queued_at = now;
   return {.wait = wait.value_or(0s)};
 }
 

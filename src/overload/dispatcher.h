@@ -3,7 +3,8 @@
 // Three things keep old figures from causing a herd. Viewers are dealt to edges in proportion to their free
 // places. A node sends a site no more in a second than its share of that site's free places. And those who
 // come faster wait their turn for up to a second, so a client that asks over and over only queues behind
-// itself. The edge that a viewer reaches still has the last word.
+// itself; and redirects that nobody follows soon stop counting. The edge that a viewer reaches still has the
+// last word.
 //
 // Safe on any thread. Does no I/O and reads no clock.
 #pragma once
@@ -120,8 +121,12 @@ class Dispatcher {
     double free = 0;
     bool late = false;
     Budget budget;
+    double boost = 1;                     // Redirects for each one that is followed.
+    std::optional<Instant> queued_since;  // While newcomers have to wait for their turn.
+    Instant queued_at = Instant::min();
   };
 
+  static void update_boost(Site& site, const SitePlaces& places, Instant now);
   void update_site(Site& site, const SitePlaces& places);
   Choice try_sites(const Newcomer& newcomer, Duration patience, bool late, Instant now);
   Choice try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience, bool late,

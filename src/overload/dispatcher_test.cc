@@ -33,7 +33,7 @@ class Dispatching : public testing::Test {
       SitePlaces& site = sites[edge.substr(0, 1)];
       site.site = edge.substr(0, 1);
       const auto places = static_cast<std::uint32_t>(count);
-      site.edges.push_back({edge_id(edge), places, places + 10, false, site.site == late_site});
+      site.edges.push_back({edge_id(edge), places, places + 10, false, site.site == late_site, 0, arriving_});
       site.free += places;
       site.redirecting = redirecting;
     }
@@ -61,6 +61,7 @@ class Dispatching : public testing::Test {
     return {.address = IpAddress::parse(address).value_or(IpAddress{})};
   }
 
+  std::uint32_t arriving_ = 0;
   Directory directory_;
   Dispatcher dispatcher_;
   Instant now_{100s};
@@ -96,6 +97,22 @@ TEST_F(Dispatching, AClientThatAsksOverAndOverCostsOthersNoRefusal) {
     }
     now_ += dispatcher_.place_newcomer({}, now_).wait;
   }
+}
+
+TEST_F(Dispatching, OnlyRedirectsThatAreFollowedAreHeldToTheFreePlaces) {
+  start({"router"});
+  const auto flood = [&](Duration span) {
+    int sent = 0;
+    for (const Instant end = now_ + span; now_ < end; now_ += 100ms) {
+      tell({{"a0", 100}});
+      sent += send(1000)["a0"];
+    }
+    return sent;
+  };
+  flood(3s);
+  EXPECT_EQ(flood(1s), 10'000);
+  arriving_ = 100;
+  EXPECT_LE(flood(3s), 400);
 }
 
 TEST_F(Dispatching, FullEdgesShareThePlacesThatAreLeft) {

@@ -30,6 +30,7 @@ struct EdgePlaces {
   bool redirecting = false;  // It has newcomers of its own to send elsewhere.
   bool late = false;         // Its fills are late, so other sites are a better choice.
   std::uint32_t age_ms = 0;
+  std::uint32_t arriving = 0;  // Newcomers a second that redirects bring to it.
 };
 
 struct SitePlaces {

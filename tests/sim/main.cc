@@ -7,7 +7,7 @@
 #include <regex>
 #include <thread>
 
-#include "sim/match.h"
+#include "sim/pool.h"
 
 namespace {
 
@@ -16,6 +16,7 @@ struct Options {
   std::uint64_t seeds = 1;
   unsigned jobs = std::thread::hardware_concurrency();
   bool verbose = false;
+  bool pool = false;
   std::string expect;
 };
 
@@ -33,7 +34,8 @@ Totals play_all(const Options& options) {
   const auto work = [&] {
     for (std::uint64_t index = taken++; index < options.seeds; index = taken++) {
       const tidewave::sim::Outcome outcome =
-          tidewave::sim::play_match(options.first + index, options.verbose);
+          (options.pool ? tidewave::sim::play_pool : tidewave::sim::play_match)(options.first + index,
+                                                                                options.verbose);
       const std::lock_guard lock(mutex);
       totals.sum.faults += outcome.faults;
       totals.sum.segments += outcome.segments;
@@ -63,6 +65,7 @@ int main(int argc, char** argv) try {
   app.add_option("--seeds", options.seeds, "How many seeds to run");
   app.add_option("--jobs", options.jobs, "Threads")->check(CLI::PositiveNumber);
   app.add_flag("--verbose", options.verbose, "Tell what happens");
+  app.add_flag("--pool", options.pool, "Play kick-offs that need redirects, in place of matches with faults");
   app.add_option("--expect", options.expect,
                  "For planted bugs: succeed at the first violation of this kind (a|b)");
   CLI11_PARSE(app, argc, argv);

@@ -5,6 +5,7 @@
 #include "cache/corrupter.h"
 #include "edge/edge.h"
 #include "origin/origin.h"
+#include "router/router.h"
 #include "shield/shield.h"
 
 namespace tidewave::sim {
@@ -43,21 +44,25 @@ std::string disk_name(std::size_t index) {
   return fmt::format("disk-{}", index);
 }
 
-Tree::Tree(World& world, std::size_t shields, std::size_t edges, Duration delta, bool cells)
-    : world_(world), delta_(delta) {
+Tree::Tree(World& world, std::size_t shields, std::size_t edges, Duration delta, bool cells, Pool pool)
+    : world_(world), delta_(delta), pool_(pool) {
   fleet_.cluster_id = "simulated";
   const auto add = [&](std::string_view role, std::size_t count, std::uint16_t port,
                        std::vector<std::string>& names, std::vector<Member>& members, Role listed_as) {
     for (std::size_t index = 0; index < count; ++index) {
       const std::string& name = names.emplace_back(fmt::format("{}-{}", role, index));
-      members.push_back({name, {name, port}, std::string(kSite)});
-      world.add_host(name).identity = {name, listed_as, std::string(kSite)};
+      const std::size_t nth = listed_as == Role::kEdge ? index * pool.sites / count : 0;
+      const std::string site = nth == 0 ? std::string(kSite) : fmt::format("{}-{}", kSite, nth);
+      members.push_back({name, {name, port}, site});
+      world.add_host(name).identity = {name, listed_as, site};
       host(name).kill();
     }
   };
   add("origin", kOrigins, kPeerPort, origins_, fleet_.origins, Role::kOrigin);
   add("shield", shields, kPeerPort, shields_, fleet_.shields, Role::kShield);
   add("edge", edges, kViewerPort, edges_, fleet_.edges, Role::kEdge);
+  std::vector<Member> unlisted;
+  add("router", pool.routers, kViewerPort, routers_, unlisted, Role::kRouter);
   for (Member& edge : fleet_.edges) {
     if (cells) edge.peer = Address{edge.name, kPeerPort};
   }
@@ -65,7 +70,8 @@ Tree::Tree(World& world, std::size_t shields, std::size_t edges, Duration delta,
 
 std::vector<std::string> Tree::nodes() const {
   std::vector<std::string> all;
-  for (const auto* tier : {&origins_, &shields_, &edges_}) all.insert(all.end(), tier->begin(), tier->end());
+  for (const auto* tier : {&origins_, &shields_, &edges_, &routers_})
+    all.insert(all.end(), tier->begin(), tier->end());
   return all;
 }
 
@@ -78,6 +84,7 @@ void Tree::start(const std::string& node) {
   if (role == "origin") start_origin(machine, process);
   if (role == "shield") start_shield(machine, process);
   if (role == "edge") start_edge(machine, process);
+  if (role == "router") start_router(machine, process);
 }
 
 void Tree::kill(const std::string& node) {
@@ -123,6 +130,32 @@ void Tree::start_shield(Host& host, Process& process) {
   process.node = std::move(shield);
 }
 
+edge::Configuration Tree::configuration_of(const Host& host) const {
+  edge::Configuration configuration{
+      .name = host.name(), .keys = {.session = {"session key"}}, .routers = pool_.routers};
+  configuration.settings.max_viewers = static_cast<std::int64_t>(pool_.max_viewers);
+  overload::Directory directory;
+  for (const Member& edge : fleet_.edges) {
+    if (edge.name == host.name()) configuration.site = edge.site;
+    if (pool_.max_viewers != 0) directory[edge.site].edges.push_back({edge.name, "http://" + edge.name});
+  }
+  configuration.directory = std::make_shared<const overload::Directory>(std::move(directory));
+  return configuration;
+}
+
+void Tree::set_max_viewers(const std::string& edge, std::size_t max_viewers) {
+  edge::Configuration configuration = configuration_of(host(edge));
+  configuration.settings.max_viewers = static_cast<std::int64_t>(max_viewers);
+  static_cast<edge::Edge&>(*processes_.at(edge).node).reconfigure(fleet_, std::move(configuration));
+}
+
+void Tree::start_router(Host& host, Process& process) const {
+  auto router = std::make_unique<router::Router>(std::vector<Scheduler*>{&host}, host, fleet_,
+                                                 configuration_of(host), process.metrics);
+  host.serve(kViewerPort, router->worker(0));
+  process.node = std::move(router);
+}
+
 void Tree::start_edge(Host& host, Process& process) const {
   process.second_transport = std::make_unique<Anonymous>(host);
   edge::Ports ports{{&host}, host, *process.second_transport};
@@ -130,8 +163,7 @@ void Tree::start_edge(Host& host, Process& process) const {
     if (departure != edge::Departure::kNone) return host.close(kViewerPort);
     host.serve(kViewerPort, static_cast<edge::Edge&>(*process.node).worker(0));
   };
-  const edge::Configuration configuration{host.name(), std::string(kSite), {}, {.session = {"session key"}}};
-  auto edge = edge::Edge::start(std::move(ports), fleet_, configuration, process.metrics);
+  auto edge = edge::Edge::start(std::move(ports), fleet_, configuration_of(host), process.metrics);
   host.serve(kViewerPort, edge->worker(0));
   process.peer_port = std::make_unique<cache::Corrupter>(
       edge->peer_handler(), [this, &host] { return corrupting.contains(host.name()); });

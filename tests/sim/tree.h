@@ -9,6 +9,7 @@
 
 #include "base/metrics.h"
 #include "base/node.h"
+#include "edge/settings.h"
 #include "sim/world/world.h"
 
 namespace tidewave::sim {
@@ -24,20 +25,29 @@ std::string origin_name(std::size_t index);
 // In Health, the name of an origin's disk: disturbed while it may have lost what was synced.
 std::string disk_name(std::size_t index);
 
+// With a capacity, edges have public names and redirect to each other.
+struct Pool {
+  std::size_t sites = 1;
+  std::size_t routers = 0;
+  std::size_t max_viewers = 0;
+};
+
 class Tree {
  public:
-  Tree(World& world, std::size_t shields, std::size_t edges, Duration delta, bool cells);
+  Tree(World& world, std::size_t shields, std::size_t edges, Duration delta, bool cells, Pool pool = {});
 
   World& world() const { return world_; }
   Host& host(const std::string& node) const { return *world_.find_host(node); }
   const std::vector<std::string>& origins() const { return origins_; }
   const std::vector<std::string>& shields() const { return shields_; }
   const std::vector<std::string>& edges() const { return edges_; }
+  const std::vector<std::string>& routers() const { return routers_; }
   std::vector<std::string> nodes() const;
 
   void start(const std::string& node);
   void kill(const std::string& node);
   void cut_power(const std::string& node);
+  void set_max_viewers(const std::string& edge, std::size_t max_viewers);
   // The error says what the node is waiting for.
   Result<> ready(const std::string& node) const;
   // Whether any running origin knows of a ceiling.
@@ -58,13 +68,17 @@ class Tree {
   void start_origin(Host& host, Process& process) const;
   void start_shield(Host& host, Process& process);
   void start_edge(Host& host, Process& process) const;
+  void start_router(Host& host, Process& process) const;
+  edge::Configuration configuration_of(const Host& host) const;
 
   World& world_;
   Duration delta_;
+  Pool pool_;
   Fleet fleet_;
   std::vector<std::string> origins_;
   std::vector<std::string> shields_;
   std::vector<std::string> edges_;
+  std::vector<std::string> routers_;
   std::map<std::string, Process> processes_;
   std::size_t shield_starts_ = 0;
 };

@@ -15,6 +15,7 @@ namespace tidewave::audience {
 namespace {
 
 constexpr double kMostConnections = 15'000;
+constexpr double kMostFullSizeViewers = 2000;
 // The rest of the descriptors are for hoppers' spare connections and the copies of a storm.
 constexpr double kDescriptorsForViewers = 0.75;
 
@@ -181,8 +182,8 @@ std::size_t processes_needed(const Plan& plan) {
     const CurvePoint peak = std::ranges::max(crowd.curve, {}, &CurvePoint::viewers);
     connections += static_cast<double>(peak.viewers) * connections_per_viewer(plan, crowd);
   }
-  const double each =
-      std::min(kMostConnections, static_cast<double>(net::raise_descriptor_limit()) * kDescriptorsForViewers);
+  const double each = std::min({kMostConnections, kMostFullSizeViewers / plan.byte_scale,
+                                static_cast<double>(net::raise_descriptor_limit()) * kDescriptorsForViewers});
   return static_cast<std::size_t>(std::max(1.0, std::ceil(connections / each)));
 }
 

@@ -56,6 +56,8 @@ Run prepare(const Arguments& arguments) {
   Scenario scenario = or_no_verdict(load_scenario(named ? arguments.scenario : kKickOff));
   if (!named)
     scenario = resized(scenario, size_for_cores(static_cast<unsigned>(node::Allotment::read().cores)));
+  // The other servers have no routers.
+  if (arguments.software != kSoftwareNames[0]) scenario.routers = 0;
   const std::filesystem::path results =
       arguments.results.empty() ? "out" / std::filesystem::path(scenario.name) : arguments.results;
   return {.scenario = resized(scenario, arguments.size),

@@ -1,0 +1,81 @@
+# One pool of places: redirects and routers
+
+## The problem
+
+Until 919eca0 each edge decided alone. A full one answered the master playlist with 503 and `Retry-After`, and the
+rehearsal's audience dutifully asked another edge. No stock player does: hls.js and Shaka Player try twice, the rest
+once. So the audience hid the cost. With the busiest edge asked three times the mean, the first
+refusal came at 34% of the configured places. With everybody at one edge of fourteen it came at 9%. An edge that lost half
+its link lowered its whole site, however idle the others were.
+
+## What players follow
+
+Tried first, before any design, with a proxy that redirected between four loopback hosts: a 302 on the master, then after
+10 s a 307 on the media playlists, and after 14 s more a second 307 behind the first. MPEG-TS and fMP4 with an audio group.
+
+| Player | Next reload goes to | Segments go to | Longest freeze |
+|---|---|---|---|
+| hls.js | the first URL, each time | the new host, after one more at the old | 0.1 s |
+| Shaka Player | the new URL | the new host | 0.1 s |
+| Chromium, with or without `crossorigin` | the first URL | the new host | 0.1 s |
+| ffmpeg, playbin3, playbin | the first URL | the new host | as without redirects; 0.5 s once for playbin |
+
+We had expected Chromium to die, as it does on a redirected segment. Nobody needed leaving out by name. Three things followed:
+
+- Most players keep asking the old edge, so it must give the same answer each time. A hash of the session would do that only while
+  the weights stand still, and they never do. The edge keeps a table of the sessions that it has moved.
+- Chains grow and could close into a circle, above all when a machine takes over the address of the edge that it sent a
+  viewer to. So the URL lists the edges passed (`via`), and an edge that finds itself there serves.
+- hls.js's one late segment would count the viewer again, and twice too many would be moved. A moved session is ignored for 4 s.
+
+A viewer is left alone where following would fail: behind a proxy that hides the other ports, or if the scheme would change.
+A browser sends `Origin: null` after a redirect between hosts, so a channel with `web_origins` allows that origin on a valid grant.
+
+## How free places travel
+
+| Option | Why not, or why |
+|---|---|
+| In the timeline | They change ten times a second and need no agreement. |
+| Gossip within a site | Routers and other sites would need a second path. |
+| **On the refreshes, as soft state** | No new connection, and one class serves origin, shield, relay, edge and router. |
+
+Each edge has one record, and the youngest wins. An edge gets its own site in full, and sums and a sample of the rest: under 4 KB
+for 600 edges in 20 sites. The period grows with the fleet, from 90 ms to 1 s at 20,000 edges; that size is reasoned, not run. A node judges who is
+alive as of the last table that it heard, so a router that is cut off goes on with what it knew.
+
+## Choosing from old figures
+
+All but the last step were reasoned, and are held by unit tests.
+
+| Step | What it prevents |
+|---|---|
+| Weights by free places | All going to the emptiest edge. |
+| Steps of the golden ratio, not random draws | Reasoned: with 85 places an edge, independent draws leave a quarter of the edges full at 80% of capacity. |
+| A budget for each site: its free places a second, shared among those who are redirecting | A crowd of thousands being sent after ten places. |
+| An empty budget means a turn in a queue of up to 1 s, not a refusal | One connection that repeats the master would otherwise use up everybody's budget. Now it queues behind itself. |
+| The budget grows eightfold while edges report that hardly anybody arrives | Clients that never follow, such as a load test, would hold the router to the fleet's free places. |
+| After two misses, other sites come first | See below. |
+
+The simulator (`simulate --pool`) found the last one. In 2 of 200 kick-offs a viewer was refused at 28% and 43% of capacity, at the
+moment when its own site filled: each edge there still believed in the others' last place, and four hops were used up. With the rule, none of 1,000 failed.
+
+"The edge has the last word" is no substitute for a budget: that word costs it a TLS handshake, the very thing that a router is there to keep away.
+
+A known limit: an edge that lies about its room draws the newcomers who have no home site, and those who overflow. It cannot draw a site's own.
+
+## Surviving the edge
+
+A site's name gives every player failover, but a redirect names one edge. Between machines the target is therefore a floating address.
+keepalived alone leaves two holes, both reasoned from the players' known behaviour and closed by `prepare-floating-addresses`:
+
+- Between a process's death and the takeover, the machine refuses connections, and one refusal ends ffmpeg and hls.js. A rule drops
+  those resets, so the player's next SYN reaches the heir.
+- A machine that gives an address back can no longer send from it, so a held request would hang. The addresses stay on its loopback.
+
+In `failover.test.mjs` no picture stood for over 0.2 s through a kill, a return, a move and a silent machine (ffmpeg, which has no
+buffer, shows 2 s throughout). A request under way is another matter. With the edge frozen for 2 s before its machine went silent, so that every player
+had one: hls.js 3.4 s, Shaka Player 8.1 s, playbin3 9.2 s, playbin 10.9 s; Chromium gave up after 44 s, and ffmpeg never went on. Such a
+client sends nothing, so the heir has nothing to reset. It would need the dead machine's list of connections, as CTDB keeps; we did not build that.
+
+One heir gets all of a dead edge's viewers, and moves the excess on by 307 at their next reload. Several addresses for each edge would
+spread them at once, at several times the addresses and names.
