@@ -20,7 +20,6 @@ void Balancer::reconfigure(const Configuration& configuration) {
   id_ = overload::edge_id(configuration.name);
   dispatcher_.reconfigure(configuration.directory,
                           {configuration.name, configuration.site, configuration.routers});
-  followed_ = Instant::min();
 }
 
 void Balancer::follow(const overload::PlacesTable& places, std::uint64_t random, Instant now) {

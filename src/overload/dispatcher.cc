@@ -108,13 +108,20 @@ void Dispatcher::reconfigure(std::shared_ptr<const Directory> directory, const S
   own_site_ = own == sites_.end() ? nullptr : &own->second;
   routers_ = self.routers;
   live_sites_.clear();
-  for_viewers_ = {};
+  apply_places(1);
 }
 
-void Dispatcher::update(const Places& places, std::uint64_t random, Instant now) {
+void Dispatcher::update(Places places, std::uint64_t random, Instant now) {
+  const std::lock_guard lock(mutex_);
+  std::swap(places_, places);
+  updated_at_ = now;
+  apply_places(random);
+}
+
+void Dispatcher::apply_places(std::uint64_t random) {
+  const Instant now = updated_at_;
   std::minstd_rand dice(random);
   const auto roll = [&] { return std::uniform_real_distribution<>()(dice); };
-  const std::lock_guard lock(mutex_);
   for (Site* site : std::exchange(live_sites_, {})) {
     site->free = 0;
     site->alive.clear();
@@ -123,8 +130,8 @@ void Dispatcher::update(const Places& places, std::uint64_t random, Instant now)
   totals_ = {};
 
   double senders = 0;
-  for (const SitePlaces& told : places) senders += told.redirecting;
-  for (const SitePlaces& told : places) {
+  for (const SitePlaces& told : places_) senders += told.redirecting;
+  for (const SitePlaces& told : places_) {
     const auto found = sites_.find(told.site);
     if (found == sites_.end() || found->second.listing == nullptr) continue;
     Site& site = found->second;

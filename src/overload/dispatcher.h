@@ -61,7 +61,7 @@ class Dispatcher {
   };
 
   void reconfigure(std::shared_ptr<const Directory> directory, const Self& self);
-  void update(const Places& places, std::uint64_t random, Instant now);
+  void update(Places places, std::uint64_t random, Instant now);
 
   Choice place_newcomer(const Newcomer& newcomer, Instant now);
   // Another edge of this one's site.
@@ -126,6 +126,7 @@ class Dispatcher {
     Instant queued_at = Instant::min();
   };
 
+  void apply_places(std::uint64_t random);
   static void update_boost(Site& site, const SitePlaces& places, Instant now);
   void update_site(Site& site, const SitePlaces& places);
   Choice try_sites(const Newcomer& newcomer, Duration patience, bool late, Instant now);
@@ -141,6 +142,8 @@ class Dispatcher {
   Site* own_site_ = nullptr;
   std::size_t routers_ = 0;
 
+  Places places_;
+  Instant updated_at_;
   std::vector<Site*> live_sites_;
   Totals totals_;
   double cursor_ = 0;

@@ -115,6 +115,13 @@ TEST_F(Dispatching, OnlyRedirectsThatAreFollowedAreHeldToTheFreePlaces) {
   EXPECT_LE(flood(3s), 400);
 }
 
+TEST_F(Dispatching, AReloadForgetsNoPlaces) {
+  start({"router"});
+  tell({{"a0", 100}});
+  start({"router"});
+  EXPECT_EQ(send(10)["a0"], 10);
+}
+
 TEST_F(Dispatching, FullEdgesShareThePlacesThatAreLeft) {
   start({"a0", "a"});
   tell({{"a0", 0}, {"a1", 100}}, 4);

@@ -8,6 +8,19 @@ const metrics::GaugeDef kFreePlaces{"tidewave_router_free_places",
 
 constexpr Duration kCutOffAfter = 3s;
 
+// Until it has heard, a router takes every edge to have some room: a refusal would be final, and a guess is
+// not.
+overload::Places assumed_places(const overload::Directory& directory) {
+  constexpr std::uint32_t kFree = 100;
+  overload::Places places;
+  for (const auto& [name, site] : directory) {
+    places.push_back({.site = name, .free = kFree * site.edges.size()});
+    for (const overload::EdgeListing& edge : site.edges)
+      places.back().edges.push_back({overload::edge_id(edge.name), kFree});
+  }
+  return places;
+}
+
 }  // namespace
 
 Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, const Fleet& fleet,
@@ -17,6 +30,7 @@ Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, const F
       follower_(loop_, shields, registry, fleet, configuration.name,
                 [this](const cache::Refresh&) { follow_places(); }) {
   balancer_.reconfigure(configuration);
+  balancer_.dispatcher().update(assumed_places(*configuration.directory), loop_.random(), loop_.now());
   const auto shared = std::make_shared<const edge::Configuration>(std::move(configuration));
   for (Scheduler* loop : loops)
     workers_.push_back(std::make_unique<Worker>(*loop, balancer_, registry, shared));
@@ -29,7 +43,6 @@ void Router::follow_places() {
 void Router::reconfigure(const Fleet& fleet, edge::Configuration configuration) {
   follower_.reconfigure(fleet);
   balancer_.reconfigure(configuration);
-  follow_places();
   const auto shared = std::make_shared<const edge::Configuration>(std::move(configuration));
   for (const auto& worker : workers_)
     worker->loop().post([&worker = *worker, shared] { worker.reconfigure(shared); });

@@ -85,6 +85,9 @@ describe("redirects", { concurrency: true }, () => {
     await cluster.shields[0].kill();
     await until("the router to say that it is cut off", async () => !(await router.isReady()));
     assert.equal(await edgeFor("192.0.2.1"), west.url);
+    await router.kill();
+    router.start();
+    assert.equal(await edgeFor("192.0.2.1"), west.url);
   });
 
   test("a viewer is moved once and for all, but not behind a proxy, and never round in a circle", async (t) => {
