@@ -34,6 +34,7 @@ everything: needs-test configure
 unit-test: everything
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
 	$(BUILD)/simulate --seeds $(SEEDS)
+	$(BUILD)/simulate --pool --seeds 20
 
 end-to-end-test: needs-test all
 	TIDEWAVE=$(abspath $(BUILD))/tidewave node --test --test-reporter=spec \

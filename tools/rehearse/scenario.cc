@@ -30,7 +30,11 @@ void shrink(Scenario& scenario, Size& size) {
   scenario.side_channels = std::min(scenario.side_channels, 2);
   if (size.shields == 0) size.shields = std::min(scenario.shields, 4);
   if (size.edges == 0) size.edges = std::min(scenario.edges, kSmallSite * scenario.sites);
+  // A set capacity counts viewers, and a few dozen are too few to fill it evenly.
+  if (capacity_in(scenario.settings[config::Role::kEdge]))
+    scenario.byte_scale = std::min(scenario.byte_scale, 0.01);
   const double affordable = scenario.byte_scale > 0.1 ? 35 : 350;
+  if (size.viewers == 0) size.viewers = scenario.small_viewers;
   if (size.viewers == 0) size.viewers = std::min<std::uint64_t>(scenario.peak_viewers(), affordable);
 }
 

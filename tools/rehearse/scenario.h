@@ -117,7 +117,8 @@ struct Scenario {
 
   std::vector<audience::CurvePoint> curve;
   audience::Habits habits;
-  double busiest_edge = 1;  // Its viewers, as a multiple of the mean.
+  std::uint64_t small_viewers = 0;  // At the peak of its small form, if the usual few would show nothing.
+  double busiest_edge = 1;          // Its viewers, as a multiple of the mean.
   double across_machines = 0.05;
   double resumers = 0;
   double quitters = 0;

@@ -77,6 +77,7 @@ void read_audience(TableReader table, Scenario& scenario) {
   scenario.busiest_edge = table.real("busiest_edge", {1, 5}, scenario.busiest_edge);
   scenario.across_machines = table.real("across_machines", kShareRange, scenario.across_machines);
   scenario.resumers = table.real("resumers", kShareRange, scenario.resumers);
+  scenario.small_viewers = table.number("small_viewers", {0, 10'000}, scenario.small_viewers);
   scenario.quitters = table.real("quitters", kShareRange, scenario.quitters);
   scenario.arrive_at = table.text("arrive_at", scenario.arrive_at);
   read_habits(table, scenario.habits);

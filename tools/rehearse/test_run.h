@@ -22,6 +22,7 @@ inline Run test_run(const Scenario& scenario, int hosts = 1) {
   add(config::Role::kOrigin, 3);
   add(config::Role::kShield, scenario.shields);
   add(config::Role::kEdge, scenario.edges);
+  add(config::Role::kRouter, scenario.routers);
   return run;
 }
 
