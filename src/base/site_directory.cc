@@ -1,22 +1,38 @@
 #include "base/site_directory.h"
 
+#include <algorithm>
+
 namespace tidewave {
 
 SiteDirectory::SiteDirectory(const Fleet& fleet) {
-  for (const Member& edge : fleet.edges) {
-    sites_.emplace(edge.name, edge.site);
-    ++sizes_[edge.site];
+  for (const bool in_cell : {true, false}) {
+    for (const Member& edge : fleet.edges) {
+      if (edge.peer.has_value() != in_cell) continue;
+      std::vector<std::string>& names = sites_[edge.site].edges;
+      edges_.emplace(edge.name, Listing{edge.site, names.size()});
+      names.push_back(edge.name);
+    }
   }
 }
 
 bool SiteDirectory::may_report(const Caller& caller, std::string_view edge, std::string_view site) const {
-  const auto listed = sites_.find(edge);
-  return listed != sites_.end() && listed->second == site && caller.speaks_for(site);
+  const auto listed = edges_.find(edge);
+  if (listed == edges_.end() || listed->second.site != site || !caller.speaks_for(site)) return false;
+  return caller.role != Role::kEdge || caller.name.empty() ||
+         std::ranges::count(neighbours_of(caller.name), edge) > 0;
+}
+
+std::span<const std::string> SiteDirectory::neighbours_of(std::string_view edge) const {
+  const auto listed = edges_.find(edge);
+  if (listed == edges_.end()) return {};
+  const auto& [site, place] = listed->second;
+  const std::span<const std::string> all = sites_.at(site).edges;
+  return all.first(std::min(all.size(), place + kReach)).subspan(place - std::min(place, kReach - 1));
 }
 
 std::uint32_t SiteDirectory::edges_in(std::string_view site) const {
-  const auto size = sizes_.find(site);
-  return size == sizes_.end() ? 0 : size->second;
+  const auto found = sites_.find(site);
+  return found == sites_.end() ? 0 : found->second.edges.size();
 }
 
 }  // namespace tidewave

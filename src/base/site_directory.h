@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/caller.h"
 #include "base/fleet.h"
@@ -13,17 +15,31 @@ namespace tidewave {
 
 class SiteDirectory {
  public:
+  // An edge passes on what its cell's edges say. They stand less than this far from it in the site's list,
+  // however the site is split into cells, so nodes whose lists differ a little still agree.
+  static constexpr std::size_t kReach = 36;
+
   SiteDirectory() = default;
   explicit SiteDirectory(const Fleet& fleet);
 
-  // Whether the fleet lists `edge` in `site`, and `caller` speaks for that site.
+  // Whether the fleet lists `edge` in `site`, and `caller` may speak for it.
   bool may_report(const Caller& caller, std::string_view edge, std::string_view site) const;
+  // The edges that this one may speak for, itself included.
+  std::span<const std::string> neighbours_of(std::string_view edge) const;
   // 0 if the fleet has no such site.
   std::uint32_t edges_in(std::string_view site) const;
 
  private:
-  std::map<std::string, std::string, std::less<>> sites_;  // By edge.
-  std::map<std::string, std::uint32_t, std::less<>> sizes_;
+  struct Listing {
+    std::string site;
+    std::size_t place = 0;  // In Site::edges.
+  };
+  struct Site {
+    std::vector<std::string> edges;  // Those in cells first.
+  };
+
+  std::map<std::string, Listing, std::less<>> edges_;
+  std::map<std::string, Site, std::less<>> sites_;
 };
 
 }  // namespace tidewave

@@ -9,11 +9,12 @@
 #include <vector>
 
 #include "base/fleet.h"
+#include "base/site_directory.h"
 
 namespace tidewave::cache {
 
 struct Cell {
-  static constexpr std::size_t kMostEdges = 36;
+  static constexpr std::size_t kMostEdges = SiteDirectory::kReach;
   static constexpr std::size_t kRelays = 2;
   // Only this many are ever polled, which bounds a cell's connections. If they fail, the rest use the
   // shields.

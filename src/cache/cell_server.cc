@@ -45,12 +45,13 @@ http::Response CellServer::answer_refresh(const http::Request& request) {
   if (!query) return http::text_response(400, query.error().message);
   overload::check_reports(query->reports, *request.caller, own_site_);
   for (overload::Report& report : query->reports) follower_.report(std::move(report));
-  if (query->from_relay) follower_.note_relay(query->from);
+  if (query->from_relay)
+    follower_.note_relay(request.caller->name.empty() ? query->from : request.caller->name);
   const std::optional<Duration> age = follower_.age();
   if (!age) return cut_off_response();
   Reply reply{.update = follower_.feed().since(query->known), .age = *age};
   reply.uplink = follower_.uplink();
-  overload::check_places(query->places, *request.caller);
+  overload::check_places(query->places, *request.caller, own_site_);
   reply.places = follower_.answer_places(query->places);
   return to_response(reply);
 }

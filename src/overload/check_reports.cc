@@ -1,5 +1,7 @@
 #include "overload/check_reports.h"
 
+#include <algorithm>
+
 namespace tidewave::overload {
 namespace {
 
@@ -15,8 +17,14 @@ void check_reports(std::vector<Report>& reports, const Caller& caller, const Sit
   for (Report& report : reports) report.site_edges = sites.edges_in(report.site);
 }
 
-void check_places(PlacesQuery& query, const Caller& caller) {
+void check_places(PlacesQuery& query, const Caller& caller, const SiteDirectory& sites) {
   std::erase_if(query.heard, [&](const SitePlaces& places) { return !caller.speaks_for(places.site); });
+  if (query.heard.empty() || caller.role != Role::kEdge || caller.name.empty()) return;
+  std::vector<EdgeId> neighbours;
+  std::ranges::transform(sites.neighbours_of(caller.name), std::back_inserter(neighbours), edge_id);
+  for (SitePlaces& places : query.heard)
+    std::erase_if(places.edges,
+                  [&](const EdgePlaces& edge) { return std::ranges::count(neighbours, edge.id) == 0; });
 }
 
 }  // namespace tidewave::overload

@@ -13,7 +13,7 @@ namespace tidewave::overload {
 // the directory.
 void check_reports(std::vector<Report>& reports, const Caller& caller, const SiteDirectory& sites);
 
-// Drops the figures of the sites that `caller` does not speak for.
-void check_places(PlacesQuery& query, const Caller& caller);
+// Drops the figures of the edges that `caller` does not speak for.
+void check_places(PlacesQuery& query, const Caller& caller, const SiteDirectory& sites);
 
 }  // namespace tidewave::overload

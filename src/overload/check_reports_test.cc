@@ -1,5 +1,6 @@
 #include "overload/check_reports.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 namespace tidewave::overload {
@@ -34,6 +35,25 @@ TEST(CheckReports, AnEdgeReportsOnlyForListedEdgesOfItsSite) {
 
 TEST(CheckReports, AShieldPassesOnEveryListedEdgesReport) {
   EXPECT_THAT(believed({"shield-0", Role::kShield}), ElementsAre("n0 of 2", "n1 of 2", "s0 of 1"));
+}
+
+TEST(CheckReports, InALargeSiteAnEdgeSpeaksOnlyForThoseThatCouldBeInItsCell) {
+  Fleet fleet;
+  std::vector<Report> reports;
+  PlacesQuery query{{{"north"}, {"south", {{edge_id("n100"), 1}}}}};
+  for (int i = 0; i < 1000; ++i) {
+    const std::string name = fmt::format("n{}", i);
+    fleet.edges.push_back({name, {}, "north"});
+    reports.push_back({.edge = name, .site = "north"});
+    query.heard[0].edges.push_back({edge_id(name), 1});
+  }
+  const Caller caller{"n100", Role::kEdge, "north"};
+  check_reports(reports, caller, SiteDirectory(fleet));
+  ASSERT_EQ(reports.size(), 71);
+  EXPECT_EQ(reports.front().edge, "n65");
+  check_places(query, caller, SiteDirectory(fleet));
+  ASSERT_EQ(query.heard.size(), 1);
+  EXPECT_EQ(query.heard[0].edges.size(), 71);
 }
 
 TEST(CheckReports, ARouterReportsNothing) {

@@ -40,9 +40,17 @@ EdgeId edge_id(std::string_view name) {
 void PlacesTable::reconfigure(const Fleet& fleet, std::string site) {
   own_site_ = std::move(site);
   period_ = std::max<Duration>(kShortestPeriod, kPeriodPerEdge * fleet.edges.size());
-  for (auto& [name, known] : sites_) known.size = 0;
-  for (const Member& edge : fleet.edges) ++sites_[edge.site].size;
-  std::erase_if(sites_, [](const auto& known) { return known.second.size == 0; });
+  for (auto& [name, site] : sites_) site.listed.clear();
+  for (const Member& edge : fleet.edges) sites_[edge.site].listed.push_back(edge_id(edge.name));
+  std::erase_if(sites_, [](const auto& site) { return site.second.listed.empty(); });
+  for (auto& known : sites_) {
+    Site& site = known.second;
+    std::ranges::sort(site.listed);
+    const auto gone = std::remove_if(site.edges.begin(), site.edges.end(), [&](const auto& edge) {
+      return !std::ranges::binary_search(site.listed, edge.first);
+    });
+    site.edges.erase(gone, site.edges.end());
+  }
 }
 
 Duration PlacesTable::lifetime() const {
@@ -103,20 +111,20 @@ void PlacesTable::merge(const Places& places, bool from_below, Instant now) {
     if (found == sites_.end()) continue;
     Site& site = found->second;
     if (!from_below) {
-      site.free = told.free;
-      site.redirecting = told.redirecting;
-    }
-    // Edges that have left the fleet, or were only sampled once, make way for others.
-    if (!from_below || site.edges.size() > site.size) {
+      site.free = std::min<std::uint64_t>(told.free, site.listed.size() * kMostFree);
+      site.redirecting = std::min<std::size_t>(told.redirecting, site.listed.size());
+      // Edges that were only sampled once make way for others.
       const auto dead = std::remove_if(site.edges.begin(), site.edges.end(),
                                        [&](const auto& edge) { return edge.second.measured_at < oldest; });
       site.edges.erase(dead, site.edges.end());
     }
-    for (const EdgePlaces& figures : told.edges) {
+    for (EdgePlaces figures : told.edges) {
+      figures.free = std::min(figures.free, kMostFree);
       const Instant measured_at = now - std::chrono::milliseconds(figures.age_ms);
       const auto known = site.edges.find(figures.id);
       if (known == site.edges.end()) {
-        if (site.edges.size() < 2 * site.size) site.edges[figures.id] = {figures, measured_at, from_below};
+        if (std::ranges::binary_search(site.listed, figures.id))
+          site.edges[figures.id] = {figures, measured_at, from_below};
       } else if (from_below ? measured_at + period_ > known->second.measured_at
                             : !known->second.to_pass_on && measured_at > known->second.measured_at) {
         // Ages leave out the time in transit, so figures that have come the long way round seem too young.

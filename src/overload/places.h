@@ -22,6 +22,9 @@ namespace tidewave::overload {
 using EdgeId = std::uint32_t;
 EdgeId edge_id(std::string_view name);
 
+// No edge admits more newcomers in a second, so a larger figure counts as this.
+inline constexpr std::uint32_t kMostFree = 5000;
+
 // These travel between nodes (base/codec.h: add fields last).
 struct EdgePlaces {
   EdgeId id = 0;
@@ -79,7 +82,7 @@ class PlacesTable {
     bool to_pass_on = false;
   };
   struct Site {
-    std::size_t size = 0;
+    std::vector<EdgeId> listed;  // Sorted.
     boost::container::flat_map<EdgeId, Entry> edges;
     std::uint64_t free = 0;  // As last heard from above, like the next.
     std::uint32_t redirecting = 0;

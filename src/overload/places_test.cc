@@ -87,9 +87,28 @@ TEST_F(Tables, AReporterCannotMakeTheTableGrow) {
   build(1, 3);
   PlacesQuery query{{{"site-0"}, {"unknown", {{1, 5}}}}, true, "unknown"};
   for (EdgeId id = 0; id < 1000; ++id) query.heard[0].edges.push_back({id, 1});
+  query.heard[0].edges.push_back({edge_id("edge-1"), 7});
   EXPECT_EQ(origin_.answer(query, now_).size(), 0);
   poll(router_, origin_);
-  EXPECT_EQ(free_in(router_), 6);
+  EXPECT_EQ(free_in(router_), 7);
+}
+
+TEST_F(Tables, NoEdgeCountsForMoreThanAnEmptyOne) {
+  build(2, 1);
+  free_ = {4'000'000'000, kMostFree};
+  run(500ms);
+  EXPECT_EQ(free_in(router_), 2 * kMostFree);
+  EXPECT_EQ(free_in(edges_[1]), 2 * kMostFree);
+}
+
+TEST_F(Tables, ARemovedEdgeIsForgottenAtOnce) {
+  build(1, 3);
+  run(500ms);
+  fleet_.edges.pop_back();
+  router_.reconfigure(fleet_);
+  EXPECT_EQ(free_in(router_), 20);
+  run(500ms);
+  EXPECT_EQ(free_in(router_), 20);
 }
 
 }  // namespace
