@@ -28,5 +28,12 @@ routers and origins.
 In virtual time, two edges resumed each other's newest ticket at each of 3,600 checks over five hours, through hourly
 rotations and a restart of every shield. A revoked edge lacked the key in use after 62 minutes.
 
-The cost at 20,000 edges with HTTPS is, by arithmetic, 1,500 small calls a second over all shields, and 1,000 connections for
-each of 40. Cells would otherwise spare most edges those connections. If that matters, relays could pass the keys on.
+## Through the cell
+
+At first every edge asked the shields. At 20,000 edges that is, by arithmetic, 1,000 connections for each of 40, which
+undoes what cells save. Now an edge asks those ahead of it in its cell, every 10 s, and the shield only if fewer than two
+of them answer and none has keys. So a dead shield is not called by everybody either. In virtual time, 2 of 40 edges in two cells
+called the shields, before and after both relays of each cell were killed, and all resumed each other's tickets throughout.
+
+Putting the keys in refresh replies was not tried: they would travel 20 times a second, and a relay's shields are
+not its site's two. A neighbour can offer keys of its own invention, but it knows the real ones anyway. An edge keeps 256 at most.

@@ -133,17 +133,18 @@ class EdgeService final : public Service, public Node {
     edge_ =
         edge::Edge::start(std::move(ports), setup.cluster.fleet(), std::move(configuration), host_.metrics());
 
-    if (setup.self.peer_port != 0) {
-      if (Result<> serving = host_.serve_peers(edge_->peer_handler()); !serving) return serving;
-    }
     if (Result<> listening = listen(setup, setup.self.port); !listening) return listening;
     if (setup.self.tls_port != 0) {
       auto tls = net::TlsServer::load(tls_options(setup));
       if (!tls) return fail(tls.error());
       tls_ = std::move(*tls);
-      ticket_keys_.emplace(host_.loop(), host_.transport(), setup.cluster.fleet(), setup.self.site,
-                           tls_->ticket_keys());
+      ticket_keys_.emplace(host_.loop(), host_.transport(), edge_->peer_handler(), setup.cluster.fleet(),
+                           setup.self.name, setup.self.site, tls_->ticket_keys());
       if (Result<> listening = listen(setup, setup.self.tls_port); !listening) return listening;
+    }
+    if (setup.self.peer_port != 0) {
+      http::Handler& handler = ticket_keys_ ? *ticket_keys_ : edge_->peer_handler();
+      if (Result<> serving = host_.serve_peers(handler); !serving) return serving;
     }
     for (net::Loop& loop : other_loops_) threads_.emplace_back([&loop] { loop.run(); });
     return {};

@@ -5,6 +5,7 @@
 #include <deque>
 #include <set>
 
+#include "cache/cell.h"
 #include "sim/world/world.h"
 
 namespace tidewave::node {
@@ -13,14 +14,28 @@ namespace {
 class SiteTickets : public testing::Test, public http::Handler {
  protected:
   struct Edge {
-    Edge(sim::Host& host, const Fleet& fleet, const std::string& site)
-        : host(host), follower(host, host, fleet, site, keys) {}
+    Edge(sim::Host& host, http::Handler& rest, const Fleet& fleet, const std::string& site)
+        : host(host), follower(host, host, rest, fleet, host.name(), site, keys) {
+      host.serve(81, follower);
+    }
 
     bool resumes(const Digest& key) { return keys.find(key.view().substr(0, 16)) == key; }
 
     sim::Host& host;
     net::TicketKeys keys;
     TicketKeyFollower follower;
+  };
+
+  struct Counter : http::Handler {
+    Counter(http::Handler& shield, std::set<std::string>& callers) : shield(shield), callers(callers) {}
+
+    void handle(const http::Request& request, http::Responder responder) override {
+      if (request.caller != nullptr) callers.insert(request.caller->name);
+      shield.handle(request, std::move(responder));
+    }
+
+    http::Handler& shield;
+    std::set<std::string>& callers;
   };
 
   SiteTickets() {
@@ -33,15 +48,43 @@ class SiteTickets : public testing::Test, public http::Handler {
   void restart(sim::Host& shield) {
     shield.kill();
     shield.start();
-    shield.serve(80, sources.emplace_back(shield, *this));
+    shield.serve(80, counters.emplace_back(sources.emplace_back(shield, *this), callers));
   }
 
   Edge& add_edge(const std::string& listed_in, const std::string& asks_for) {
     sim::Host& host = world.add_host(fmt::format("edge-{}", edges.size()));
     host.identity = {host.name(), Role::kEdge, listed_in};
-    Edge& edge = edges.emplace_back(host, fleet, asks_for);
+    Edge& edge = edges.emplace_back(host, *this, fleet, asks_for);
     world.run_for(7s);
     return edge;
+  }
+
+  // Two cells, in which each edge starts before its neighbours ahead or after them.
+  void add_cells() {
+    for (int i = 0; i < 40; ++i) {
+      const std::string name = fmt::format("edge-{}", i);
+      fleet.edges.push_back({name, {name, 80}, "north", Address{name, 81}});
+    }
+    while (edges.size() < fleet.edges.size()) add_edge("north", "north");
+    world.run_for(2min);
+  }
+
+  std::size_t rank_of(const Edge& edge) const { return cache::Cell::of(fleet, edge.host.name()).rank; }
+
+  // Runs that long, while the edges from this rank on must resume each other's newest tickets.
+  void expect_agreement(Duration span, std::size_t from_rank) {
+    std::vector<Edge*> alive;
+    for (Edge& edge : edges) {
+      if (rank_of(edge) >= from_rank) alive.push_back(&edge);
+    }
+    for (; span > 0s; span -= 5s) {
+      world.run_for(5s);
+      std::set<Digest> in_use;
+      for (Edge* edge : alive) in_use.insert(edge->keys.for_encrypting());
+      for (Edge* edge : alive) {
+        for (const Digest& key : in_use) ASSERT_TRUE(edge->resumes(key)) << edge->host.name();
+      }
+    }
   }
 
   void handle(const http::Request& /*request*/, http::Responder responder) override {
@@ -51,6 +94,8 @@ class SiteTickets : public testing::Test, public http::Handler {
   sim::World world{1};
   Fleet fleet;
   std::deque<TicketKeySource> sources;
+  std::set<std::string> callers;  // Of the shields.
+  std::deque<Counter> counters;
   std::deque<Edge> edges;
 };
 
@@ -74,6 +119,35 @@ TEST_F(SiteTickets, ANewEdgeResumesTicketsFromBeforeItStarted) {
   const Digest early = add_edge("north", "north").keys.for_encrypting();
   world.run_for(5h);
   EXPECT_TRUE(add_edge("north", "north").resumes(early));
+}
+
+TEST_F(SiteTickets, OneEdgeOfEachCellCallsTheShields) {
+  add_cells();
+  callers.clear();
+  const Digest first = edges[0].keys.for_encrypting();
+  expect_agreement(65min, 0);
+  EXPECT_NE(edges[0].keys.for_encrypting(), first);
+  EXPECT_EQ(callers.size(), 2);
+
+  for (Edge& edge : edges) {
+    if (rank_of(edge) < 2) edge.host.kill();
+  }
+  callers.clear();
+  const Digest second = edges[0].keys.for_encrypting();
+  expect_agreement(65min, 2);
+  EXPECT_EQ(callers.size(), 2);
+  for (Edge& edge : edges) {
+    EXPECT_TRUE(rank_of(edge) < 2 || edge.keys.for_encrypting() != second);
+  }
+}
+
+TEST_F(SiteTickets, ANeighbourGivesNoKeysToARevokedEdgeOrAnotherSite) {
+  add_cells();
+  edges[3].host.identity.reset();
+  edges[4].host.identity = {"edge-4", Role::kEdge, "south"};
+  world.run_for(62min);
+  for (const int outsider : {3, 4}) EXPECT_FALSE(edges[outsider].resumes(edges[0].keys.for_encrypting()));
+  EXPECT_TRUE(edges[1].resumes(edges[39].keys.for_encrypting()));
 }
 
 TEST_F(SiteTickets, OnlyListedEdgesOfTheSiteGetItsKeys) {
