@@ -23,6 +23,11 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
       "To replace the key, list both for a while, with a space between them.");
 }
 
+Result<> ChannelSettings::check() const {
+  if (ingest_key_sha256.empty() || TokenCheck::from_hex(ingest_key_sha256)) return {};
+  return fail("`ingest_key_sha256` must be SHA-256 checksums of 64 hex digits, with spaces between them");
+}
+
 void Settings::describe(SettingVisitor& visitor) {
   visitor.size("max_upload", max_upload, {std::uint64_t{1} << 10, std::uint64_t{256} << 20},
                "The largest segment that a packager may upload.");

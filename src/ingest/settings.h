@@ -23,6 +23,7 @@ struct ChannelSettings {
   std::string ingest_key_sha256;
 
   void describe(SettingVisitor& visitor);
+  Result<> check() const;
 };
 
 struct Settings {
