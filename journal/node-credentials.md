@@ -29,7 +29,13 @@ The check is made on every request, before the tier's handler. So a reload revok
 any. Verified tokens survive a reload: otherwise each shield would verify all its callers again at the same moment.
 
 Reports are checked by each tier that takes them: the file must list that edge in that site, and the caller must be of
-that site or a shield. A relay speaks for its neighbours, so a stolen edge can make up a quorum in its own site.
+that site or a shield. A relay speaks for its neighbours, and at first for its whole site, so one edge could make up a quorum, or
+free places for a thousand others. Now it speaks for those within 35 places of it in the site's list. Its exact cell would be
+tighter, but nodes whose lists differ by one edge can split a site differently, and would drop honest reports. In a site of up to
+about 200 edges that is still a quorum.
+
+Free places count only for listed edges, and for no more than an empty edge reports. Before, one edge could claim four
+billion and draw nearly every newcomer, or fill its site's table with invented edges. It can still claim that it and its neighbours are empty.
 
 ## Certificates
 
@@ -43,6 +49,12 @@ finds them by itself: they are in the folders of hosts that have no node. Four t
 - A resumed session shows no certificate, so ports between nodes give no tickets.
 - A caller's pool may hold connections to the thief under an address that is still listed. They are retired when the
   key at that address changes.
+
+## The operator's folder
+
+The admin key and the authority are on no host, and whoever has them has every other secret too. A rotation in steps would
+leave the thief in command between the steps, and need two authorities at once in every TLS context. `rotate everything`
+replaces all secrets of a stopped cluster instead. A new cluster, the earlier advice, lost the settings and the stored segments.
 
 ## The upgrade
 

@@ -46,6 +46,10 @@ std::string edited_text(const TomlFile& file, const Cluster& cluster, const Clus
         to_toml(node);
   }
   for (const auto& [name, key] : changes.keys) set_key(lines, *tables.at(name), key);
+  if (changes.admin_key) {
+    lines.at(file.root.get("admin_public_key")->source().begin.line - 1) =
+        fmt::format("admin_public_key = \"{}\"\n", changes.admin_key->hex());
+  }
   const toml::table& tokens_table = *file.root["token_checksums"].as_table();
   if (changes.ingest_token || changes.withdraw_role_tokens) {
     Cluster tokens{.ingest_token = changes.ingest_token.value_or(cluster.ingest_token)};

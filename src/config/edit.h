@@ -14,6 +14,7 @@ struct ClusterChanges {
   std::map<std::string, PublicKey> keys;  // New ones, for nodes that are otherwise unchanged.
   Revoked revoke;
   std::optional<TokenCheck> ingest_token;
+  std::optional<PublicKey> admin_key;
   bool withdraw_role_tokens = false;
 };
 

@@ -52,6 +52,11 @@ std::optional<std::string> serial_in(const Cluster& cluster, const fs::path& cer
                         config::read_file(secret_path(cluster, secret::kAuthority)).value_or(""));
 }
 
+// The HTTPS certificate that `init` makes would pass between nodes too.
+std::vector<fs::path> certificate_files(const fs::path& folder) {
+  return {folder / "secrets" / secret::kMachineCertificate, folder / config::HttpsSettings().certificate};
+}
+
 bool is_revoked(const Cluster& cluster, const fs::path& certificate, const std::vector<std::string>& hosts) {
   const auto for_these = [&](const auto& revoked) { return std::ranges::count(hosts, revoked.second) > 0; };
   return std::ranges::any_of(cluster.revoked, for_these) &&
@@ -186,6 +191,27 @@ Result<> create_secrets(Cluster& cluster) {
   return keys.write(cluster).and_then([&] { return create_certificates(cluster); });
 }
 
+Result<config::ClusterChanges> replace_secrets(Cluster cluster) {
+  std::vector<fs::path> folders{cluster.file.parent_path()};
+  for (const auto& [host, machine] : machines_of(cluster)) folders.push_back(host_folders(cluster) / host);
+  if (fs::exists(secret_path(cluster, secret::kAuthority))) {
+    if (const auto authority = read_authority(cluster); !authority) return fail(authority.error());
+  }
+  for (const fs::path& folder : folders) {
+    for (const fs::path& file : certificate_files(folder)) {
+      if (serial_in(cluster, file)) fs::remove(file);
+    }
+  }
+  return create_secrets(cluster).map([&] {
+    config::ClusterChanges changes{
+        .ingest_token = cluster.ingest_token, .admin_key = cluster.admin_key, .withdraw_role_tokens = true};
+    for (const NodeConfig& node : cluster.nodes) {
+      if (node.public_key) changes.keys.emplace(node.name, *node.public_key);
+    }
+    return changes;
+  });
+}
+
 Result<> write_host_folders(const Cluster& cluster) {
   if (auto valid = check_shared_secrets(cluster); !valid) return valid;
   const auto keys = config::NodeKeys::read(cluster);
@@ -198,11 +224,8 @@ Result<> write_host_folders(const Cluster& cluster) {
 }
 
 config::Revoked certificates_of(const Cluster& cluster, const std::string& host) {
-  const fs::path folder = host_folders(cluster) / host;
   config::Revoked found;
-  // The HTTPS certificate that `init` makes would pass between nodes too.
-  for (const fs::path& file :
-       {folder / "secrets" / secret::kMachineCertificate, folder / config::HttpsSettings().certificate}) {
+  for (const fs::path& file : certificate_files(host_folders(cluster) / host)) {
     const auto serial = serial_in(cluster, file);
     if (serial && !cluster.revoked.contains(*serial)) found.emplace(*serial, host);
   }

@@ -124,6 +124,21 @@ Result<> replace_role_tokens(const Cluster& cluster) {
   return take_steps(cluster, cluster.has_node_keys(), give_keys, withdraw_tokens);
 }
 
+Result<> replace_all_secrets(const Cluster& cluster) {
+  if (folder_host(cluster))
+    return fail("this is a host's folder; run it in the operator's, which has hosts/");
+  // A folder whose credentials are damaged, as by a run that was cut short, can still be given new ones.
+  if (auto orders = Orders::open(cluster)) {
+    if (const NodeList running = orders->running(cluster.all()); !running.empty())
+      return fail("stop {} first: nodes with old and new secrets cannot work together", names_of(running));
+  }
+  return replace_secrets(cluster)
+      .and_then([&](const config::ClusterChanges& changes) { return change(cluster, changes); })
+      .map([] {
+        fmt::print("Every secret is new. Give packagers ingest.token, and your backend entry.keys.\n");
+      });
+}
+
 Result<> rekey(const Cluster& cluster, const NodeList& nodes) {
   if (!cluster.role_tokens.empty())
     return fail("these nodes still hold shared tokens; run `tidewave rotate role-tokens` first");

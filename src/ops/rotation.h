@@ -23,6 +23,9 @@ Result<> retire_old_keys(const config::Cluster& cluster, const std::string& secr
 // For a fleet made with a shared token for each role: gives every node a key, and then withdraws the tokens.
 Result<> replace_role_tokens(const config::Cluster& cluster);
 
+// For when the operator's folder has been stolen. No node may be running. Settings and stored data stay.
+Result<> replace_all_secrets(const config::Cluster& cluster);
+
 // Gives new keys to these nodes. On many machines that includes the other nodes of their hosts, and the
 // hosts' certificates. The old ones stop counting as soon as the others reload.
 Result<> rekey(const config::Cluster& cluster, const config::NodeList& nodes);

@@ -2,13 +2,13 @@
 import assert from "node:assert/strict";
 import { createHash, createPrivateKey, sign } from "node:crypto";
 import { once } from "node:events";
-import { readFile, writeFile } from "node:fs/promises";
+import { readFile, readdir, writeFile } from "node:fs/promises";
 import { Agent } from "node:https";
 import { test } from "node:test";
 import { connect } from "node:tls";
 
 import { Cluster } from "./support/cluster.mjs";
-import { RandomChannel, ask, editAndReload } from "./support/edge.mjs";
+import { RandomChannel, ask, editAndReload, listed } from "./support/edge.mjs";
 import { Fleet, Stream, nodesIn } from "./support/fleet.mjs";
 import { Operator } from "./support/operator.mjs";
 import { Workspace, until } from "./support/process.mjs";
@@ -144,6 +144,46 @@ test("a removed host is cut off, on open connections too, and the others play on
   assert.ok(last > 0 && (await position()) === last);
 });
 
+test("a cell's relay and a member, once removed, stop serving a paid channel", async (t) => {
+  const cluster = await Cluster.start(t, { edges: 5, toml: "[channels.match]\nrequire_entry = true\n" });
+  const channel = await RandomChannel.start(cluster);
+  const entry = (await cluster.command("entry", "match")).trim();
+  const join = (/** @type {import("./support/cluster.mjs").Node} */ edge) =>
+    channel.join(`${cluster.masterUrl("match", edge)}?stay&entry=${entry}`);
+  const removed = await until("two relays", async () => {
+    const relays = await Promise.all(cluster.edges.map((edge) => edge.metric("tidewave_edge_relay")));
+    return relays.filter(Boolean).length === 2 && [1, 0].map((is) => cluster.edges[relays.indexOf(is)]);
+  });
+  const sessions = await Promise.all(removed.map(join));
+
+  // By hand, so that they are neither drained nor stopped.
+  await editAndReload(cluster, "cluster.toml", (text) =>
+    text.replace(/\[\[node\]\]\n(?:.+\n)+/g, (table) =>
+      removed.some(({ name }) => table.includes(`"${name}"`)) ? "" : table,
+    ),
+  );
+  const reloaded = performance.now();
+  const serves = (/** @type {string} */ url) =>
+    ask(url).then(
+      ({ status }) => status === 200,
+      () => false,
+    );
+  await Promise.all(
+    sessions.map(({ playlist }) =>
+      until("the removed edge to stop", async () => !(await serves(playlist)), 10),
+    ),
+  );
+  t.diagnostic(`stopped ${Math.round(performance.now() - reloaded)} ms after the reload`);
+
+  await channel.publish();
+  for (const edge of cluster.edges.filter((edge) => !removed.includes(edge))) {
+    const { segment, bytes } = await join(edge);
+    assert.ok((await ask(segment)).body.equals(bytes));
+    for (const { url } of removed) assert.ok(!(await serves(segment.replace(edge.url, url))));
+  }
+  assert.match(await cluster.command("status").catch(String), new RegExp(`refuses .*${removed[1].name}`));
+});
+
 test("a rekeyed shield serves again only from its new folder", async (t) => {
   const fleet = await runningFleet(t);
   const stream = await Stream.start(t, fleet.config);
@@ -191,6 +231,54 @@ test("shared secrets rotate under a stream, one step at a time", async (t) => {
   await fleet.apply("rotate session --retire");
   assert.equal((await ask(earlier.url)).status, 403);
   assert.equal((await ask(later.url)).status, 200);
+});
+
+test("a channel takes both of its ingest keys while one replaces the other", async (t) => {
+  const checksums = (/** @type {string[]} */ keys) =>
+    `ingest_key_sha256 = "${keys.map((key) => createHash("sha256").update(key).digest("hex")).join(" ")}"`;
+  const cluster = await Cluster.start(t, { toml: `[channels.match]\n${checksums(["old"])}\n` });
+  for (const keys of [["old"], ["old", "new"], ["new"]]) {
+    await editAndReload(cluster, "cluster.toml", (text) =>
+      text.replace(/^ingest_key_sha256.*/m, checksums(keys)),
+    );
+    for (const key of ["old", "new", "old new", cluster.token]) {
+      const { status } = await cluster.put("match/0.ts", "x", cluster.origins[0], key);
+      assert.ok(keys.includes(key) ? status < 300 : status === 401, `${status} for ${key} among ${keys}`);
+    }
+  }
+  await assert.rejects(
+    editAndReload(cluster, "cluster.toml", (text) => text.replace(/^(ingest_key_sha256 = "\w+)/m, "$1,abc")),
+    /ingest_key_sha256/,
+  );
+});
+
+test("after `rotate everything` a copy of the operator's folder is worthless, and the data is whole", async (t) => {
+  const fleet = await runningFleet(t);
+  const stream = await Stream.start(t, fleet.config);
+  const edge = await fleet.node("edge-0");
+  const earlier = await stream.watch([edge]);
+  await stream.finish();
+  await fleet.operator.run("cp -r fleet copy");
+  assert.match(await fleet.run("rotate everything", 1), /stop .* first/);
+
+  await Promise.all([...fleet.running.values()].map((node) => node.stop()));
+  await fleet.run("rotate everything");
+  await fleet.start();
+  for (const file of await readdir(fleet.operator.path("copy"), { recursive: true })) {
+    if (!file.includes("secrets/")) continue;
+    const [before, after] = await Promise.all(
+      ["copy", "fleet"].map((at) => readFile(fleet.operator.path(`${at}/${file}`))),
+    );
+    assert.ok(!before.equals(after), file);
+  }
+  await fleet.run("reload");
+  await fleet.operator.run("tidewave reload --config copy/cluster.toml", 1);
+  const headers = { Authorization: `Bearer ${stream.token}` };
+  assert.equal((await ask(`${stream.origins[0]}/ingest/match/x.ts`, { method: "PUT", headers })).status, 401);
+  assert.equal((await ask(earlier.url)).status, 403);
+  const [playlist] = await listed(`http://${edge.host}:${edge.port}/live/match/master.m3u8`);
+  const [first] = await listed(playlist);
+  assert.ok((await ask(first)).body.equals(stream.segments[0].bytes));
 });
 
 test("a TLS session resumes on the edges of its own site only", async (t) => {
