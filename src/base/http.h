@@ -75,6 +75,8 @@ struct SocketCounters {
   Duration sending{};              // With bytes in the kernel that were not acknowledged.
   Duration held_by_receiver{};     // The part of that in which the client's window was full.
   Duration input_age{};            // Since the client's last bytes reached this machine.
+  Duration output_age{};           // Since bytes were last sent to it, or else since it connected.
+  bool peer_closed = false;
 };
 
 // Where replies go: a connection, or the simulator's stand-in for one.

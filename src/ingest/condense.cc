@@ -1,6 +1,7 @@
 #include "ingest/condense.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "ingest/limits.h"
 #include "ingest/paths.h"
@@ -11,26 +12,37 @@ namespace {
 // Enough overlap to tell a restart from a copy.
 constexpr Sequence kKeptSegments = 12;
 
-bool has_unspent_upload(const FileNote* file) {
-  return file != nullptr &&
-         std::ranges::any_of(file->uploads, [](const auto& upload) { return upload && !upload->spent; });
+// Whether the folder has a playlist of its own, whose segments may have the same names.
+bool has_track(const Notes& notes, std::string_view channel, std::string_view folder) {
+  const std::string prefix = fmt::format("{}/{}", channel, folder);
+  const auto& tracks = notes.tables().tracks;
+  for (auto at = tracks.lower_bound(prefix); at != tracks.end() && at->first.starts_with(prefix); ++at) {
+    if (folder_of(at->first) == prefix) return true;
+  }
+  return false;
 }
 
-// Whether the folder has a playlist of its own, whose segments may have the same names.
-bool has_track(const ChannelNote& channel, std::string_view folder) {
-  return std::ranges::any_of(channel.tracks,
-                             [&](const std::string& path) { return folder_of(path) == folder; });
+// Whether a run has listed the name since its last upload.
+bool is_settled(const NameNote& name, Sequence sequence) {
+  const auto is_its = [&](const Use& use) {
+    return use.sequence == sequence && (name.files.empty() || use.checksum == name.files.back().checksum());
+  };
+  return std::ranges::any_of(name.uses, is_its);
 }
 
 }  // namespace
 
-void drop_settled(Listing& listing, std::string_view channel, const Notes& notes) {
-  const TrackNote* track = find_note(notes.tracks, track_key(channel, listing.path));
+void drop_settled(Listing& listing, const Fact& fact, const Notes& notes) {
   const Sequence oldest = std::max(listing.first, listing.next() - static_cast<Sequence>(kMostAwaited));
   Sequence first = std::max(oldest, listing.next() - kKeptSegments);
   for (std::size_t missing = kKeptSegments; first > oldest; --first) {
-    if (has_unspent_upload(find_note(notes.files, file_key(channel, listing.at(first - 1).path)))) continue;
-    if ((track != nullptr && first <= track->head) || ++missing > kMostMissing) break;
+    const std::string key = name_key(fact.channel, fact.sender.label, listing.at(first - 1).path);
+    const NameNote* name = find_note(notes.tables().names, key);
+    if (name == nullptr ? ++missing > kMostMissing : is_settled(*name, first - 1)) break;
+  }
+  for (Sequence dropped = listing.first; dropped < first; ++dropped) {
+    const ListedSegment& segment = listing.at(dropped);
+    listing.earlier = (segment.discontinuity ? 0s : listing.earlier) + segment.duration;
   }
 
   // A packager may put a new date range anywhere in its playlist.
@@ -46,15 +58,15 @@ void drop_settled(Listing& listing, std::string_view channel, const Notes& notes
   listing.first = first;
 }
 
-void find_in_subfolders(Listing& listing, std::string_view channel, const Notes& notes) {
-  const ChannelNote* note = find_note(notes.channels, channel);
-  for (ListedSegment& segment : listing.segments) {
-    const std::string key = file_key(channel, segment.path);
-    const auto below = [&](auto file) { return file != notes.files.end() && file->first.starts_with(key); };
-    const auto file = notes.files.lower_bound(key);
-    if (note == nullptr || !below(file) || file->first == key || below(std::next(file))) continue;
+void find_in_subfolders(Listing& listing, const Fact& fact, const Notes& notes) {
+  const auto& names = notes.tables().names;
+  for (ListedSegment& segment : listing.segments | std::views::reverse | std::views::take(kMostAwaited)) {
+    const std::string key = name_key(fact.channel, fact.sender.label, segment.path);
+    const auto below = [&](auto file) { return file != names.end() && file->first.starts_with(key); };
+    const auto file = names.lower_bound(key);
+    if (!below(file) || file->first == key || below(std::next(file))) continue;
     const std::string folder = std::string(folder_of(segment.path)) + file->first.substr(key.size());
-    if (!has_track(*note, folder)) segment.path = folder + std::string(name_of(segment.path));
+    if (!has_track(notes, fact.channel, folder)) segment.path = folder + std::string(name_of(segment.path));
   }
 }
 

@@ -1,8 +1,6 @@
 // Fits a listing to what the ledger knows, before it becomes a fact.
 #pragma once
 
-#include <string_view>
-
 #include "ingest/fact.h"
 #include "ingest/notes.h"
 
@@ -10,10 +8,10 @@ namespace tidewave::ingest {
 
 // Drops the older segments that are already dealt with, so that a fact's size does not grow with the
 // packager's window. `notes` may be behind.
-void drop_settled(Listing& listing, std::string_view channel, const Notes& notes);
+void drop_settled(Listing& listing, const Fact& fact, const Notes& notes);
 
 // ffmpeg lists a segment by its bare name even when it uploads it to a folder below the playlist. Corrects
 // such a path where only one file can be meant.
-void find_in_subfolders(Listing& listing, std::string_view channel, const Notes& notes);
+void find_in_subfolders(Listing& listing, const Fact& fact, const Notes& notes);
 
 }  // namespace tidewave::ingest

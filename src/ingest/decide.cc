@@ -1,16 +1,19 @@
 #include "ingest/decide.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
-#include "base/codec.h"
-#include "ingest/copies.h"
+#include "ingest/derived.h"
 #include "ingest/draft.h"
 #include "ingest/ending.h"
-#include "ingest/files.h"
+#include "ingest/families.h"
 #include "ingest/limits.h"
 #include "ingest/master.h"
-#include "ingest/numbering.h"
-#include "ingest/verdict.h"
+#include "ingest/named.h"
+#include "ingest/rows.h"
+#include "ingest/sources.h"
+#include "ingest/tracks.h"
 #include "timeline/expiry.h"
 #include "timeline/names.h"
 
@@ -19,41 +22,63 @@ namespace {
 
 using Kind = Verdict::Kind;
 
+void bind_cells(ChannelDraft& channel) {
+  for (auto& [id, run] : channel.runs) {
+    for (auto& [path, feed] : run.feeds) {
+      for (auto& [position, cell] : feed.cells) {
+        if (!cell.is_whole() || (cell.bytes && !run.is_named() && id != channel.note.air))
+          (run.is_named() ? named::bind : derived::bind)(channel, {run, path, feed, position, cell});
+      }
+    }
+  }
+}
+
 // Does all that the channel's notes and the time allow, and notes when to come back.
 void settle(ChannelDraft& channel) {
   ChannelNote& note = channel.note;
   note.due.reset();
-  const auto come_back = [&](std::optional<StreamClock> at) {
-    if (at && (!note.due || *at < *note.due)) note.due = at;
-  };
   classify_tracks(channel);
-  std::uint64_t run = 0;
+  derived::adopt_joiners(channel);
   do {
-    run = note.run;  // One track's restart may explain what another is holding.
-    for (TrackNote& track : channel.tracks) come_back(reconsider_held(channel, track));
-  } while (run != note.run);
-  classify_tracks(channel);  // A held listing may have been a track's first.
-  come_back(publish(channel, end_due(channel).has_value()));
-  come_back(publish_master(channel, true));
+    bind_cells(channel);
+    bool moved = false;
+    while (regroup(channel) || publish(channel, false) || add_rows(channel, false)) moved = true;
+    if (moved) bind_cells(channel);
+  } while (splice(channel));
+  classify_tracks(channel);
+  publish_master(channel, true);
+  forget_rows(channel);
+  forget_stale(channel);
 
   if (channel.event() != nullptr) {
     const std::optional<StreamClock> end = end_due(channel);
-    const StreamClock at = end.value_or(note.active + kLongestPause);
-    // A proposer that restarts knows the clock only from the last record, so a hold is recorded in steps.
-    constexpr Duration kHoldStep = 250ms;
-    if (at > channel.now()) return come_back(end ? std::min(at, channel.now() + kHoldStep) : at);
+    if (!channel.reached(end.value_or(note.active + kLongestPause))) {
+      // A proposer that restarts knows the clock only from the last record, so a hold is recorded in steps.
+      constexpr Duration kHoldStep = 250ms;
+      if (end) channel.reached(channel.now() + kHoldStep);
+      return;
+    }
     end_event(channel, end ? "by the packager" : "after a day without uploads");
   }
-  if (note.taken_down) return;
-  if (note.active + kChannelMemory <= channel.now()) return channel.forget();
-  come_back(note.active + kChannelMemory);
+  if (!note.taken_down && channel.reached(note.active + kChannelMemory)) channel.forget();
+}
+
+// An origin's estimate of the stream clock may be a little ahead of the leader's.
+Arrival arrival_of(const Fact& fact, StreamClock now) {
+  Times times = fact.sender.times.value_or(Times{now, now, now, now});
+  for (StreamClock* time : {&times.opened, &times.sent, &times.latest, &times.done})
+    *time = std::clamp(*time, kLongAgo, now + kSlack);
+  return {fact.sender.label, route_of(fact.stamp.origin, fact.sender.address), times};
 }
 
 // Applies one fact to its channel, and settles the channel.
 class FactTaker {
  public:
-  FactTaker(ChannelDraft& channel, const Stamp& stamp)
-      : channel_(channel), note_(channel.note), stamp_(stamp) {}
+  FactTaker(ChannelDraft& channel, const Fact& fact)
+      : channel_(channel),
+        note_(channel.note),
+        stamp_(fact.stamp),
+        arrival_(arrival_of(fact, channel.now())) {}
 
   Verdict operator()(const Uploaded& uploaded) {
     if (channel_.now() >= note_.counting_since + kFileMemory) {
@@ -63,51 +88,66 @@ class FactTaker {
     if (note_.uploads_counted >= kMostUploads) {
       return {Kind::kOverLimit, fmt::format("a channel takes {} uploads in 10 minutes", kMostUploads)};
     }
-    make_way_for(channel_, uploaded);
-    if (note_upload(channel_, uploaded, stamp_)) {
-      ++note_.uploads_counted;
-      postpone_end(channel_, uploaded, stamp_.origin);
-    }
+    if (!has_room_for_run()) return too_many_runs();
+    const File file{uploaded.object, arrival_.route, arrival_.times, channel_.now(), stamp_};
+    const bool is_new = arrival_.label.start ? named::take_file(channel_, arrival_, uploaded.path, file)
+                                             : derived::take_file(channel_, arrival_, uploaded.path, file);
+    note_.uploads_counted += is_new ? 1 : 0;
     return settled();
   }
 
   Verdict operator()(const Listing& listing) {
     if (listing.segments.empty()) return settled();
-    TrackNote* track = find_or_add_track(listing.path);
-    if (track == nullptr) {
+    if (!has_room_for(listing.path)) {
       return {Kind::kOverLimit,
               fmt::format("a channel has at most {} media playlists", timeline::kMaxTracks)};
     }
+    if (!has_room_for_run()) return too_many_runs();
     note_.operator_ends = listing.operator_ends;
-    hear(channel_, *track, listing, stamp_);
+    if (channel_.event() == nullptr) note_.policy = listing.policy;
+    Run& run = (arrival_.label.start ? named::run_of : derived::run_of)(channel_, arrival_, listing);
+    const RunId id = run.id;
+    describe(channel_, run, listing, arrival_);
     settled();
-    return verdict_on(channel_, *track, listing, stamp_.origin);
+    return {.kind = Kind::kPlaced, .run = id, .clock = channel_.now()};
   }
 
   Verdict operator()(const Offering& offering) {
-    note_offering(channel_, offering, stamp_);
+    note_offering(channel_, offering, stamp_, arrival_);
     return settled();
   }
 
   Verdict operator()(Order order) {
-    Stamp& last = note_.last_orders[stamp_.origin];
-    if (!stamp_.follows(last)) return {};
-    last = stamp_;
-    if (order == Order::kEnd) {
-      if (channel_.event() == nullptr) {
-        settled();
-        return {Kind::kNoSuchEvent, "the channel has no live event"};
-      }
-      end_event(channel_, "by an operator");
-    } else {
-      note_.taken_down = order == Order::kTakeDown;
+    if (!is_new_order()) return {};
+    if (order == Order::kEnd && channel_.event() == nullptr) {
+      settled();
+      return {Kind::kNoSuchEvent, "the channel has no live event"};
     }
-    if (note_.taken_down) {
+    if (order == Order::kEnd) end_event(channel_, "by an operator");
+    if (order == Order::kTakeDown) {
       channel_.emit(timeline::TakeDown{});
-      unplace(channel_);
-      for (TrackNote& track : channel_.tracks) track.copies = {};
+      clear_event(channel_);
+    } else {
+      note_.operator_ended = order == Order::kEnd ? channel_.now() : kLongAgo;
+      for (auto& [id, run] : channel_.runs) run.barred = order == Order::kEnd;
     }
+    note_.taken_down = order == Order::kTakeDown;
     return settled();
+  }
+
+  Verdict operator()(const Switch& order) {
+    if (!is_new_order()) return {};
+    std::set<std::string> alive;
+    for (const auto& [id, run] : channel_.runs) {
+      if (alive_until(channel_, run) < channel_.now()) continue;
+      if (display_name(run.source) == order.source) note_.wanted = run.source;
+      alive.insert(display_name(run.source));
+    }
+    settled();
+    if (alive.contains(order.source)) return {};
+    return {Kind::kNoSuchEvent,
+            fmt::format("source \"{}\" is not sending to this channel. Those that are: {}", order.source,
+                        alive.empty() ? "none" : fmt::format("{}", fmt::join(alive, ", ")))};
   }
 
   Verdict operator()(const timeline::SetCeiling& /*ceiling*/) {
@@ -121,19 +161,31 @@ class FactTaker {
     return {};
   }
 
-  TrackNote* find_or_add_track(const std::string& path) {
-    if (TrackNote* track = channel_.track(path)) return track;
-    auto& tracks = channel_.tracks;
-    if (tracks.size() == timeline::kMaxTracks) {
-      std::erase_if(
-          tracks, [&](const TrackNote& old) { return !old.id && old.advanced + kMostLag < channel_.now(); });
-    }
-    return tracks.size() == timeline::kMaxTracks ? nullptr : &tracks.emplace_back(TrackNote{.path = path});
+  bool is_new_order() {
+    Stamp& last = note_.last_orders.at(stamp_.origin);
+    if (!stamp_.follows(last)) return false;
+    last = stamp_;
+    return true;
+  }
+
+  bool has_room_for_run() const {
+    const auto is_its = [&](const auto& each) { return each.second.label == arrival_.label; };
+    return channel_.runs.size() < kMostRuns || std::ranges::any_of(channel_.runs, is_its);
+  }
+  static Verdict too_many_runs() {
+    return {Kind::kOverLimit, fmt::format("a channel has at most {} runs at a time", kMostRuns)};
+  }
+
+  bool has_room_for(const std::string& path) {
+    if (channel_.tracks.size() >= timeline::kMaxTracks && !channel_.tracks.contains(path))
+      forget_idle_tracks(channel_);
+    return channel_.tracks.size() < timeline::kMaxTracks || channel_.tracks.contains(path);
   }
 
   ChannelDraft& channel_;
   ChannelNote& note_;
   const Stamp& stamp_;
+  const Arrival arrival_;
 };
 
 Verdict set_ceiling(Draft& draft, const timeline::SetCeiling& change) {
@@ -153,11 +205,11 @@ Verdict take_fact(Draft& draft, const Fact& fact) {
   ChannelDraft channel(draft, fact.channel);
   if (!std::holds_alternative<Order>(fact.what)) {
     if (channel.note.taken_down) return {Kind::kTakenDown, "an operator has taken this channel down"};
-    if (!channel.known() && draft.committed.channels.size() >= kMostChannels) {
+    if (!channel.known() && draft.committed.tables().channels.size() >= kMostChannels) {
       return {Kind::kOverLimit, fmt::format("a cluster has at most {} channels", kMostChannels)};
     }
   }
-  const Verdict verdict = std::visit(FactTaker(channel, fact.stamp), fact.what);
+  const Verdict verdict = std::visit(FactTaker(channel, fact), fact.what);
   const Result<> committed = channel.commit();
   return committed ? verdict : Verdict{Kind::kFailed, committed.error().message};
 }
@@ -178,9 +230,10 @@ void meet_deadline(Draft& draft, const std::string& name) {
 
 Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock clock, WallTime wall_time) {
   Draft draft{ledger.notes(), clock, ledger.state()};
+  draft.edits = ledger.upgraded_notes();
   Decision decision;
   for (const Fact& fact : facts) decision.verdicts.push_back(take_fact(draft, fact));
-  for (const auto& [due, name] : ledger.notes().channels_due) {
+  for (const auto& [due, name] : ledger.notes().channels_due()) {
     if (due > clock) break;
     meet_deadline(draft, name);
   }
@@ -189,9 +242,9 @@ Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock c
   }
 
   const auto deadline = ledger.next_deadline();
-  if (!draft.changes.empty() || !draft.edits.empty() || (deadline && *deadline <= clock)) {
+  if (!draft.changes.empty() || !is_empty(draft.edits) || (deadline && *deadline <= clock)) {
     decision.record = {ledger.state().next_entry(clock, wall_time, std::move(draft.changes)),
-                       codec::encode(draft.edits)};
+                       encode_notes(draft.edits)};
   }
   decision.notices = std::move(draft.notices);
   return decision;

@@ -13,7 +13,7 @@ namespace tidewave::ingest {
 
 // Something that an operator should know, and that no reply can carry.
 struct Notice {
-  enum class Kind : std::uint8_t { kBegan, kRestarted, kEnded, kStoodIn, kGap, kLeftOut, kFailed };
+  enum class Kind : std::uint8_t { kBegan, kRestarted, kEnded, kStoodIn, kGap, kLeftOut, kFailed, kSwitched };
 
   Kind kind = Kind::kBegan;
   std::string channel;

@@ -1,11 +1,21 @@
 #include "ingest/draft.h"
 
 #include <algorithm>
+#include <boost/pfr/core.hpp>
 
-#include "base/codec.h"
+#include "base/text.h"
 #include "ingest/limits.h"
 
 namespace tidewave::ingest {
+namespace {
+
+template <class Wanted, class AnyTables>
+auto& table_of(AnyTables& tables) {
+  using Reference = std::conditional_t<std::is_const_v<AnyTables>, const Wanted&, Wanted&>;
+  return std::get<Reference>(boost::pfr::structure_tie(tables));
+}
+
+}  // namespace
 
 Result<> Draft::add(timeline::Change change) {
   return state.preview(clock, change).map([&](timeline::State next) {
@@ -17,42 +27,73 @@ Result<> Draft::add(timeline::Change change) {
 void Draft::absorb(Draft later) {
   state = std::move(later.state);
   std::ranges::move(later.changes, std::back_inserter(changes));
-  edits.absorb(std::move(later.edits));
+  ingest::absorb(edits, std::move(later.edits));
   std::ranges::move(later.notices, std::back_inserter(notices));
 }
 
 template <class Note>
-const Note* ChannelDraft::find(Table<Note> Notes::*table, Edits<Note> NoteEdits::*edits,
-                               std::string_view key) const {
+const Note* ChannelDraft::find(std::string_view key) const {
   for (const NoteEdits* layer : {&own_.edits, &std::as_const(parent_).edits}) {
-    if (const auto* edit = find_note(layer->*edits, key)) return *edit ? &**edit : nullptr;
+    if (const auto* edit = find_note(table_of<Edits<Note>>(*layer), key)) return *edit ? &**edit : nullptr;
   }
-  return find_note(parent_.committed.*table, key);
+  return find_note(table_of<Table<Note>>(parent_.committed.tables()), key);
 }
 
-// Only notes that differ go into the record.
+template <class Note, class Visit>
+void ChannelDraft::for_each_stored(const Visit& visit) const {
+  const auto& edits = table_of<Edits<Note>>(parent_.edits);
+  const auto& table = table_of<Table<Note>>(parent_.committed.tables());
+  for (auto at = table.lower_bound(prefix_); at != table.end() && at->first.starts_with(prefix_); ++at) {
+    if (!edits.contains(at->first)) visit(std::string_view(at->first).substr(prefix_.size()), at->second);
+  }
+  for (auto at = edits.lower_bound(prefix_); at != edits.end() && at->first.starts_with(prefix_); ++at) {
+    const auto& [key, note] = *at;
+    if (note) visit(std::string_view(key).substr(prefix_.size()), *note);
+  }
+}
+
 template <class Note>
-void ChannelDraft::save(Table<Note> Notes::*table, Edits<Note> NoteEdits::*edits, std::string key,
-                        Note changed) {
-  const Note* before = find(table, edits, key);
-  if (before != nullptr && codec::encode(*before) == codec::encode(changed)) return;
-  (own_.edits.*edits).insert_or_assign(std::move(key), std::move(changed));
+void ChannelDraft::save(Table<Note> notes) {
+  auto& edits = table_of<Edits<Note>>(own_.edits);
+  for_each_stored<Note>([&](std::string_view key, const Note& before) {
+    const auto after = notes.find(key);
+    if (after == notes.end()) {
+      edits[prefix_ + std::string(key)].reset();
+    } else if (after->second == before) {
+      notes.erase(after);
+    }
+  });
+  for (auto& [key, changed] : notes) edits[prefix_ + key] = std::move(changed);
 }
 
 ChannelDraft::ChannelDraft(Draft& parent, std::string name)
-    : parent_(parent), own_{parent.committed, parent.clock, parent.state}, name_(std::move(name)) {
-  if (const ChannelNote* before = find(&Notes::channels, &NoteEdits::channels, name_)) {
+    : parent_(parent),
+      own_{parent.committed, parent.clock, parent.state},
+      name_(std::move(name)),
+      prefix_(name_ + '/') {
+  if (const auto* before = find<ChannelNote>(name_)) {
     known_ = true;
     note = *before;
+    load();
   }
-  for (const std::string& path : note.tracks) {
-    if (const auto* before = find(&Notes::tracks, &NoteEdits::tracks, track_key(name_, path))) {
-      TrackNote& track = tracks.emplace_back(*before);
-      // The first release did not note arrivals.
-      if (track.fed == 0s && !track.opening)
-        std::tie(track.arrived, track.fed) = std::pair(track.head, track.advanced);
-    }
-  }
+}
+
+void ChannelDraft::load() {
+  for_each_stored<Run>([&](std::string_view /*key*/, const Run& run) { runs[run.id] = run; });
+  for_each_stored<Feed>([&](std::string_view key, const Feed& feed) {
+    Run* run = find_note(runs, parse_number<RunId>(take_until(key, '/')).value_or(0));
+    if (run != nullptr) run->feeds.emplace(key, feed);
+  });
+  for_each_stored<Track>([&](std::string_view path, const Track& track) { tracks.emplace(path, track); });
+  for_each_stored<Family>([&](std::string_view /*key*/, const Family& each) { families[each.id] = each; });
+  for_each_stored<Route>([&](std::string_view /*key*/, const Route& route) { routes.push_back(route); });
+  for_each_stored<std::vector<Fence>>(
+      [&](std::string_view label, const std::vector<Fence>& all) { fences.emplace(label, all); });
+}
+
+bool ChannelDraft::reached(StreamClock time) {
+  if (time > now() && time < note.due.value_or(kNever)) note.due = time;
+  return time <= now();
 }
 
 const timeline::Event* ChannelDraft::last_event() const {
@@ -65,45 +106,26 @@ const timeline::Event* ChannelDraft::event() const {
   return last == nullptr || last->ended ? nullptr : last;
 }
 
-Number ChannelDraft::frontier() const {
-  const timeline::Event* live = event();
-  return live == nullptr ? 0 : live->frontier();
+const NameNote* ChannelDraft::name(const Label& label, std::string_view path) const {
+  return find<NameNote>(name_key(name_, label, path));
 }
 
-const timeline::Slot* ChannelDraft::first_slot(Number number) const {
-  const timeline::Event* live = event();
-  if (live == nullptr) return nullptr;
-  const timeline::Slot* first = nullptr;
-  for (const auto& track : live->tracks) {
-    if (track->has(number) && (first == nullptr || track->at(number).added < first->added)) {
-      first = &track->at(number);
-    }
-  }
-  return first;
+NameNote& ChannelDraft::edit_name(const Label& label, std::string_view path) {
+  const std::string key = name_key(name_, label, path);
+  const auto* before = find<NameNote>(key);
+  std::optional<NameNote>& edit = own_.edits.names[key];
+  NameNote& edited = edit ? *edit : edit.emplace(before == nullptr ? NameNote{} : *before);
+  edited.due = std::max(edited.due, now() + kFileMemory);
+  return edited;
 }
 
-const FileNote* ChannelDraft::file(std::string_view path) const {
-  return find(&Notes::files, &NoteEdits::files, file_key(name_, path));
-}
-
-FileNote& ChannelDraft::edit_file(std::string_view path) {
-  const FileNote* before = file(path);
-  FileNote edited = before == nullptr ? FileNote{} : *before;
-  edited.due = now() + kFileMemory;
-  return *(own_.edits.files[file_key(name_, path)] = edited);
-}
-
-const OfferNote* ChannelDraft::offer(OriginIndex origin) const {
-  return find(&Notes::offers, &NoteEdits::offers, offer_key(name_, origin));
+const OfferNote* ChannelDraft::offer(std::string_view source, OriginIndex origin) const {
+  return find<OfferNote>(fmt::format("{}{}/{}", prefix_, source, origin));
 }
 
 void ChannelDraft::set_offer(OriginIndex origin, OfferNote offer) {
-  own_.edits.offers[offer_key(name_, origin)] = std::move(offer);
-}
-
-TrackNote* ChannelDraft::track(std::string_view path) {
-  const auto found = std::ranges::find(tracks, path, &TrackNote::path);
-  return found == tracks.end() ? nullptr : &*found;
+  auto& edit = own_.edits.offers[fmt::format("{}{}/{}", prefix_, offer.label.source, origin)];
+  edit = std::move(offer);
 }
 
 void ChannelDraft::emit(decltype(timeline::Change::what) change) {
@@ -116,31 +138,45 @@ void ChannelDraft::notify(Notice::Kind kind, std::string detail) {
 
 Result<> ChannelDraft::commit() {
   if (!emitted_) return emitted_;
-  if (forgotten_) tracks.clear();
-  for (const std::string& path : std::exchange(note.tracks, {})) {
-    if (track(path) == nullptr) own_.edits.tracks[track_key(name_, path)].reset();
-  }
   if (forgotten_) {
-    remove_notes();
-  } else {
-    save_notes();
+    runs.clear();
+    tracks.clear();
+    families.clear();
+    routes.clear();
+    fences.clear();
+    own_.edits.channels[name_].reset();
+  } else if (const auto* before = find<ChannelNote>(name_); before == nullptr || *before != note) {
+    own_.edits.channels[name_] = note;
   }
+  for_each_stored<OfferNote>([&](std::string_view key, const OfferNote& offer) {
+    const auto is_its = [&](const auto& run) { return run.second.label.source == offer.label.source; };
+    if (forgotten_ || (offer.sent + kChannelMemory < now() && std::ranges::none_of(runs, is_its)))
+      own_.edits.offers.try_emplace(prefix_ + std::string(key));
+  });
+  save_notes();
   parent_.absorb(std::move(own_));
   return {};
 }
 
 void ChannelDraft::save_notes() {
-  for (TrackNote& each : tracks) {
-    note.tracks.push_back(each.path);
-    save(&Notes::tracks, &NoteEdits::tracks, track_key(name_, note.tracks.back()), std::move(each));
+  Table<Run> bare_runs;
+  Table<Feed> feeds;
+  for (auto& [id, run] : runs) {
+    for (auto& [path, feed] : std::exchange(run.feeds, {}))
+      feeds.emplace(fmt::format("{}/{}", id, path), std::move(feed));
+    bare_runs.emplace(std::to_string(id), std::move(run));
   }
-  save(&Notes::channels, &NoteEdits::channels, name_, std::move(note));
-}
-
-void ChannelDraft::remove_notes() {
-  own_.edits.channels[name_].reset();
-  for (OriginIndex origin = 0; origin < kOrigins; ++origin)
-    own_.edits.offers[offer_key(name_, origin)].reset();
+  Table<Family> keyed_families;
+  for (auto& [id, family] : families) keyed_families.emplace(std::to_string(id), std::move(family));
+  Table<Route> keyed_routes;
+  for (const Route& route : routes)
+    keyed_routes.emplace(fmt::format("{}/{}", route.label.source, route.id), route);
+  save(std::move(bare_runs));
+  save(std::move(feeds));
+  save(std::move(tracks));
+  save(std::move(keyed_families));
+  save(std::move(keyed_routes));
+  save(std::move(fences));
 }
 
 }  // namespace tidewave::ingest

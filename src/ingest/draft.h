@@ -22,12 +22,15 @@ struct Draft {
   void absorb(Draft later);
 };
 
-// Changes reach the draft only by commit(), so a fact has all of its effect or none.
+// Changes reach the draft only by commit(), so a fact has all of its effect or none. Only the notes that
+// differ go into the record.
 class ChannelDraft {
  public:
   ChannelDraft(Draft& parent, std::string name);
 
   StreamClock now() const { return own_.clock; }
+  // Whether that time has come. If not, the channel is looked at again when it does.
+  bool reached(StreamClock time);
   // Whether the ledger knew the channel before.
   bool known() const { return known_; }
 
@@ -35,15 +38,15 @@ class ChannelDraft {
   const timeline::Event* event() const;
   // The channel's newest event, live or not.
   const timeline::Event* last_event() const;
-  Number frontier() const;
-  // The first slot that any track got at `number`, or null.
-  const timeline::Slot* first_slot(Number number) const;
 
-  const FileNote* file(std::string_view path) const;
-  FileNote& edit_file(std::string_view path);
-  const OfferNote* offer(OriginIndex origin) const;
+  Run* air() { return find_note(runs, note.air); }
+  const Run* air() const { return find_note(runs, note.air); }
+
+  // Valid until the next edit of the same name.
+  const NameNote* name(const Label& label, std::string_view path) const;
+  NameNote& edit_name(const Label& label, std::string_view path);
+  const OfferNote* offer(std::string_view source, OriginIndex origin) const;
   void set_offer(OriginIndex origin, OfferNote offer);
-  TrackNote* track(std::string_view path);
 
   void emit(decltype(timeline::Change::what) change);
   void notify(Notice::Kind kind, std::string detail);
@@ -54,22 +57,27 @@ class ChannelDraft {
   Result<> commit();
 
   ChannelNote note;
-  std::vector<TrackNote> tracks;
+  std::map<RunId, Run> runs;
+  Table<Track> tracks;  // By path.
+  std::map<FamilyId, Family> families;
+  std::vector<Route> routes;
+  Table<std::vector<Fence>> fences;  // By label.
 
  private:
   template <class Note>
-  using Edits = Table<std::optional<Note>>;
-
+  const Note* find(std::string_view key) const;
+  // Visits the channel's notes of one kind, as they were before this draft, with their keys less the prefix.
+  template <class Note, class Visit>
+  void for_each_stored(const Visit& visit) const;
   template <class Note>
-  const Note* find(Table<Note> Notes::*table, Edits<Note> NoteEdits::*edits, std::string_view key) const;
-  template <class Note>
-  void save(Table<Note> Notes::*table, Edits<Note> NoteEdits::*edits, std::string key, Note changed);
+  void save(Table<Note> notes);
+  void load();
   void save_notes();
-  void remove_notes();
 
   Draft& parent_;
   Draft own_;
   std::string name_;
+  std::string prefix_;
   Result<> emitted_;
   bool known_ = false;
   bool forgotten_ = false;

@@ -2,80 +2,106 @@
 
 #include <algorithm>
 
+#include "ingest/evidence.h"
+#include "ingest/families.h"
 #include "ingest/limits.h"
 #include "ingest/master.h"
-#include "ingest/numbering.h"
-#include "ingest/rivals.h"
+#include "ingest/rows.h"
+#include "ingest/sources.h"
+#include "ingest/tracks.h"
 
 namespace tidewave::ingest {
 namespace {
 
-// Renditions that end together may still differ by this many segments.
-constexpr Number kEndSpread = 2;
-
-bool is_awaited(const TrackNote& track, const std::string& path) {
-  return std::ranges::any_of(track.awaited, [&](const auto& each) {
-    return !each.second.bytes && each.second.segment.path == path;
-  });
+// When an upload last came that may be from the process after this run's.
+StreamClock resumed_at(const ChannelDraft& channel, const Run& run, StreamClock ended) {
+  StreamClock resumed = kLongAgo;
+  for (const auto& [id, later] : channel.runs) {
+    if (run.is_named() && follows(later, run)) resumed = std::max(resumed, later.active);
+  }
+  for (const Route& route : channel.routes) {
+    if (route.label == run.label && route.source == run.source &&
+        route.sent > std::max(run.last, ended) + kSlack)
+      resumed = std::max(resumed, route.came);
+  }
+  return resumed;
 }
 
-// Whether known bytes come by way of a copy that is still on its way to the track's end: it is in another
-// take, or both other origins had them together before the end, and since it last did.
-bool has_yet_to_end(const TrackNote& track, const FileNote& file, const Upload& upload, OriginIndex origin) {
-  if (!track.ended || upload.is_new()) return false;
-  const Copy& copy = track.copies[origin];
-  if (copy.heard > *track.ended && copy.take != track.take) return true;
-  const Seen* seen = file.find_seen(upload.object.digest);
-  if (seen == nullptr) return false;
-  const auto [first, last] =
-      std::minmax(seen->came_to[(origin + 1) % kOrigins], seen->came_to[(origin + 2) % kOrigins]);
-  return first > upload.had_before + track.moment() && last < first + track.moment() && last <= *track.ended;
+std::optional<StreamClock> end_due(const ChannelDraft& channel, const Run& run) {
+  StreamClock came = kNever;
+  StreamClock sent = kLongAgo;
+  StreamClock due = channel.note.made + kEndHold;
+  for (const auto& [path, feed] : run.feeds) {
+    // A rendition that has not ended keeps the event alive, until it is plain that its marker was lost.
+    if (!feed.ended) due = std::max(due, feed.fed + feed.target + kSilence);
+    // A row that was made after a marker was sent overrules it.
+    if (!feed.ended || channel.note.made > feed.ended->sent + std::min<Duration>(feed.target / 2, 1s))
+      continue;
+    came = std::min(came, feed.ended->came);
+    sent = std::max(sent, feed.ended->sent);
+  }
+  if (came == kNever) return std::nullopt;
+  return std::max({due, came + kEndHold, resumed_at(channel, run, sent) + run.segment() + kEndHold});
 }
 
 }  // namespace
 
 std::optional<StreamClock> end_due(const ChannelDraft& channel) {
-  if (channel.note.operator_ends) return std::nullopt;
-  bool ended = false;
-  StreamClock due = channel.note.end_postponed;
-  for (const TrackNote& track : channel.tracks) {
-    if (!track.id) continue;
-    // Another track's restart has overruled an end from before it.
-    ended |= track.ended && track.run == channel.note.run && track.reached + kEndSpread >= channel.frontier();
-    // A track that has not ended keeps the event alive, until it is plain that its end was lost.
-    due = std::max(due, track.ended ? *track.ended + kEndHold : track.advanced + 2 * track.silence());
+  const Run* air = channel.air();
+  if (channel.note.operator_ends || air == nullptr) return std::nullopt;
+  std::optional<StreamClock> due;
+  const Run* ender = nullptr;
+  StreamClock backed_until = kLongAgo;
+  for (const auto& [id, run] : channel.runs) {
+    if (&run == air || follows(run, *air)) {
+      const auto its_due = end_due(channel, run);
+      if (its_due && (ender == nullptr || follows(run, *ender)))
+        std::tie(due, ender) = std::tuple(its_due, &run);
+    } else if (!is_same_source(run, *air) && run.parent == 0) {
+      backed_until = std::max(backed_until, alive_until(channel, run));
+    }
   }
-  return ended ? std::optional(due) : std::nullopt;
-}
-
-void postpone_end(ChannelDraft& channel, const Uploaded& uploaded, OriginIndex origin) {
-  if (!end_due(channel)) return;
-  const FileNote& file = *channel.file(uploaded.path);
-  const auto& upload = file.uploads[origin];
-  if (!upload || upload->novelty == Upload::Novelty::kEcho) return;
-  Duration segment_time{};
-  for (const TrackNote& track : channel.tracks) {
-    // Neither the last segment of a rendition nor a copy that lags or has diverged is a restart.
-    const Copy& copy = track.copies[origin];
-    const bool still_ending =
-        copy.take == track.take && !copy.ended && channel.now() < copy.heard + track.silence();
-    const bool is_behind = has_yet_to_end(track, file, *upload, origin);
-    if (still_ending || is_behind || is_awaited(track, uploaded.path) || is_astray(channel, track, origin))
-      return;
-    segment_time = std::max(segment_time, track.target_duration);
-  }
-  // A playlist follows its segment at once, but an init segment by a segment's time.
-  const bool may_be_retry = upload->novelty == Upload::Novelty::kRepeat && !file.shared;
-  const Duration wait = may_be_retry ? 500ms : kEndHold + segment_time;
-  channel.note.end_postponed = std::max(channel.note.end_postponed, channel.now() + wait);
+  return due ? std::optional(std::max(*due, backed_until)) : std::nullopt;
 }
 
 void end_event(ChannelDraft& channel, std::string reason) {
-  publish_rest(channel);
+  channel.note.wanted.reset();
+  const auto has_cells = [&](const auto& family) {
+    const Run& air = *channel.air();
+    return family.second.period != channel.note.periods.back().id ||
+           next_whole(channel, air, family.first, air.next_of(family.first));
+  };
+  while (regroup(channel) || publish(channel, true) ||
+         (!channel.note.periods.empty() && std::ranges::any_of(channel.families, has_cells) &&
+          add_rows(channel, true))) {
+  }
   publish_master(channel, false);
   channel.emit(timeline::EndEvent{});
   channel.notify(Notice::Kind::kEnded, std::move(reason));
-  unplace(channel);
+  clear_event(channel);
+}
+
+void clear_event(ChannelDraft& channel) {
+  channel.note.periods.clear();
+  channel.note.wanted.reset();
+  channel.note.reuses_names.reset();
+  for (auto& [id, run] : channel.runs) {
+    run.barred |= run.parent != 0 && id != channel.note.air;
+    for (auto& [path, feed] : run.feeds) {
+      pass_below(feed, feed.high + 1, false);
+      feed.carried.clear();
+      feed.date_ranges.clear();
+      feed.ended.reset();
+      Position& next = run.next.try_emplace(channel.tracks.at(path).family, kNoPosition).first->second;
+      next = std::max(next, feed.floor);
+    }
+  }
+  for (auto& [id, family] : channel.families) family = {.id = id, .usual = family.usual};
+  for (auto& [path, track] : channel.tracks) {
+    track.number = 0;
+    track.id.reset();
+    track.period = 0;
+  }
 }
 
 }  // namespace tidewave::ingest

@@ -1,5 +1,5 @@
 // Decides when an event is over. ffmpeg writes EXT-X-ENDLIST on a routine restart too, so an end is held for
-// a while, and dropped if the packager goes on.
+// a while, and dropped if the packager or a backup goes on.
 #pragma once
 
 #include <optional>
@@ -11,9 +11,10 @@ namespace tidewave::ingest {
 // When the packager's end takes effect. None: it has not ended the live event.
 std::optional<StreamClock> end_due(const ChannelDraft& channel);
 
-// Holds an end for longer if this upload, already noted, may be the first of a restart.
-void postpone_end(ChannelDraft& channel, const Uploaded& uploaded, OriginIndex origin);
-
+// Publishes what has come without waiting for more, and ends the event.
 void end_event(ChannelDraft& channel, std::string reason);
+
+// Takes every track's place away and passes every cell, once the event is over.
+void clear_event(ChannelDraft& channel);
 
 }  // namespace tidewave::ingest

@@ -22,6 +22,8 @@ inline constexpr std::array<OriginIndex, kOrigins> kEveryOrigin{0, 1, 2};
 
 // The packager's media sequence number. Viewers never see it.
 using Sequence = std::int64_t;
+// Unique within a channel. Zero: none.
+using RunId = std::uint32_t;
 
 // Which gateway made a fact, and in what order.
 struct Stamp {
@@ -31,6 +33,31 @@ struct Stamp {
 
   // False for a fact that comes again, or comes after a later one.
   bool follows(const Stamp& last) const { return boot != last.boot || serial > last.serial; }
+  bool operator==(const Stamp&) const = default;
+};
+
+// When a request was made, on the stream clock. A request that was held up keeps the times of its sending.
+struct Times {
+  timeline::StreamClock opened{};  // Its connection was established.
+  timeline::StreamClock sent{};    // Its sender was alive then, and had begun it or the one before.
+  timeline::StreamClock latest{};  // It was begun no later.
+  timeline::StreamClock done{};    // Its last byte came.
+
+  bool operator==(const Times&) const = default;
+};
+
+// The part of an ingest URL after the '@'.
+struct Label {
+  std::string source;                  // Empty: the URL names none.
+  std::optional<std::uint64_t> start;  // None: runs are derived.
+
+  bool operator==(const Label&) const = default;
+};
+
+struct Sender {
+  Label label;
+  std::uint32_t address = 0;   // A checksum of it.
+  std::optional<Times> times;  // None: from an earlier release.
 };
 
 // A segment, an init segment or a key is on two disks. Only a playlist can tell which it is.
@@ -57,6 +84,8 @@ struct ListedSegment {
   std::vector<ListedKey> keys;
   std::vector<timeline::Marker> markers;
   bool gap = false;  // Marked with EXT-X-GAP: a file under its name, if there is any, is not media.
+
+  bool operator==(const ListedSegment&) const = default;
 };
 
 // A media playlist, or its newer part. Never empty.
@@ -67,7 +96,8 @@ struct Listing {
   bool ended = false;
   timeline::Policy policy;  // For an event that this listing begins.
   bool operator_ends = false;
-  bool abandoned = false;  // Its packager is no longer waiting for the reply.
+  bool unused = false;  // Keeps the numbers of the fields below.
+  Duration earlier{};   // What the playlist lists before `first`, since its last discontinuity.
 
   Sequence next() const { return first + std::ssize(segments); }
   const ListedSegment& at(Sequence sequence) const { return segments[sequence - first]; }
@@ -81,6 +111,7 @@ struct OfferedRendition {
   std::string family;           // Variants only. As in timeline::Variant.
   std::string group;            // Alternatives only. As a variant names it, such as AUDIO="main".
   std::string ladder;           // Variants only. As in timeline::Variant.
+  std::string url_path;         // The decoded path of its URL, if that is on another host.
 
   bool operator==(const OfferedRendition&) const = default;
 };
@@ -95,15 +126,21 @@ struct Offering {
 };
 
 enum class Order : std::uint8_t {
-  kEnd,       // End the event now. Later uploads begin another.
+  kEnd,       // End the event now. Only a run that begins later can open another.
   kTakeDown,  // Forget the channel's events, and refuse its uploads.
   kAllow,     // Take its uploads again.
 };
 
+// Put this source on air.
+struct Switch {
+  std::string source;
+};
+
 struct Fact {
   std::string channel;  // Empty for a ceiling.
-  std::variant<Uploaded, Listing, Offering, Order, timeline::SetCeiling> what;
+  std::variant<Uploaded, Listing, Offering, Order, timeline::SetCeiling, Switch> what;
   Stamp stamp;  // A ceiling needs none.
+  Sender sender;
 };
 
 // What became of a fact. It holds once the decision's record, and every record before it, is committed.
@@ -119,10 +156,16 @@ struct Verdict {
     kOverLimit,
     kNoSuchEvent,
     kFailed,
+    kPlaced,  // A listing has its run. reply.h reads its reply from the ledger.
+    kStandby,
+    kUnnamedStandby,
+    kEnded,
   };
 
   Kind kind = Kind::kDone;
   std::string message;
+  RunId run = 0;  // For kPlaced, with the time of the decision.
+  timeline::StreamClock clock{};
 };
 
 }  // namespace tidewave::ingest

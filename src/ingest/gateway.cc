@@ -28,13 +28,13 @@ class Echoes {
   void keep(const Location& where, const Bytes& text) {
     if (bytes_ > kMostBytes) *this = {};
     // A copy, as the request's buffer may be far larger than its body.
-    Bytes& kept = texts_[track_key(where.channel, where.path)];
+    Bytes& kept = texts_[key_of(where)];
     bytes_ += text.size() + (kept.empty() ? kOverhead : 0) - kept.size();
     kept = Bytes(std::string(text.view()));
   }
 
   http::Response get(const Location& where) const {
-    const Bytes* text = find_note(texts_, track_key(where.channel, where.path));
+    const Bytes* text = find_note(texts_, key_of(where));
     if (text == nullptr) return http::text_response(404, "this origin has received no such playlist");
     return {200, Bytes("Content-Type: application/vnd.apple.mpegurl\r\nCache-Control: no-store\r\n"), *text};
   }
@@ -42,6 +42,10 @@ class Echoes {
  private:
   static constexpr std::size_t kMostBytes = std::size_t{64} << 20;
   static constexpr std::size_t kOverhead = 1024;
+
+  static std::string key_of(const Location& where) {
+    return fmt::format("{}{}/{}", where.channel, text_of(where.label), where.path);
+  }
 
   Table<Bytes> texts_;
   std::size_t bytes_ = 0;
@@ -62,9 +66,11 @@ Result<Fact> fact_for(const Command& command) {
   static const std::map<std::string, Order> orders = {
       {"end", Order::kEnd}, {"take-down", Order::kTakeDown}, {"allow", Order::kAllow}};
   const auto order = orders.find(command.name);
-  if (order == orders.end()) return fail("an origin has no command \"{}\"", command.name);
+  if (order == orders.end() && command.name != "switch")
+    return fail("an origin has no command \"{}\"", command.name);
   if (!timeline::is_channel_name(argument("channel")))
     return fail("\"{}\" is no channel's name", argument("channel"));
+  if (order == orders.end()) return Fact{argument("channel"), Switch{argument("source")}};
   return Fact{argument("channel"), order->second};
 }
 
@@ -115,6 +121,7 @@ class Gateway::Parts {
   }
 
   void handle(const http::Request& request, const http::Responder& responder) {
+    const LocalTimes times = times_of(request, responder, scheduler.now());
     const auto where = admit(request);
     if (!where) return responder.send(where.error());
     if (is_webdav(request.method)) return responder.send(webdav_reply(request));
@@ -127,6 +134,8 @@ class Gateway::Parts {
     if (!parcel) return responder.send(monitor.refuse(*where, parcel.error()));
     const auto* listing = std::get_if<Listing>(&parcel->fact.what);
     if (listing != nullptr && listing->segments.empty()) return responder.send({});
+    parcel->times = times;
+    parcel->fact.sender = {where->label, short_checksum(request.client.text())};
     outbox_.send(std::move(*parcel), responder);
   }
 
@@ -219,7 +228,7 @@ void Gateway::add_problems(NodeStatus& status) const {
   parts_->left_out_report.add_problems(status, parts_->scheduler.now());
   const Ledger& ledger = parts_->publisher.ledger();
   for (const auto& [name, channel] : ledger.state().channels()) {
-    const ChannelNote* note = find_note(ledger.notes().channels, name);
+    const ChannelNote* note = find_note(ledger.notes().tables().channels, name);
     if (channel->newest().master || channel->newest().ended || note == nullptr || note->master_stale)
       continue;
     status.problems.push_back(

@@ -28,8 +28,8 @@ class Gateway : public http::Handler {
   std::optional<http::Response> screen(const http::Request& head) override;
   void handle(const http::Request& request, http::Responder responder) override;
 
-  // "end", "take-down" and "allow" take `channel`. "ceiling" takes `site`, and `bandwidth` in bit/s, where 0
-  // lifts it. Any other name fails.
+  // "end", "take-down" and "allow" take `channel`, and "switch" `source` too. "ceiling" takes `site`, and
+  // `bandwidth` in bit/s, where 0 lifts it. Any other name fails.
   void command(const Command& command, Node::CommandDone done);
   // Adds what is wrong with the packagers' streams.
   void add_problems(NodeStatus& status) const;

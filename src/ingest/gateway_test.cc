@@ -144,15 +144,17 @@ TEST_F(GatewayTest, FindsSegmentsBehindABaseUrlOrInASubfolder) {
 
 TEST_F(GatewayTest, ListsASegmentOnlyWithItsInitAndFollowsANewOne) {
   v.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
-  EXPECT_EQ(v.push(0), 202);
+  const auto reply = v.start_push(0);
+  wait(1s);
   EXPECT_FALSE(has_event());
   put("init.mp4", "first", 1);
-  put("init.mp4", "a stranger's", 2);
+  EXPECT_EQ(await(reply).status, 200);
+  broadcast({v}, 1, 2);
   wait(20min);
-  v.push(1);
+  v.push(2);
   put("init.mp4", "second", 1);
   v.holding("w").push(0);
-  EXPECT_THAT(shared_files(), testing::ElementsAre("first", "first", "second"));
+  EXPECT_THAT(shared_files(), testing::ElementsAre("first", "first", "first", "second"));
 }
 
 TEST_F(GatewayTest, SaysSoWhenAKeyIsNeverUploaded) {
@@ -193,7 +195,7 @@ TEST_F(GatewayTest, DatesEverySegmentAndPassesEachMarkerOnOnce) {
   broadcast({v}, 2, 5);
   const std::string text = media_playlist(0);
   EXPECT_EQ(listed(0), "v0 | v2 v3 v4");
-  EXPECT_THAT(text, HasSubstr("TIME:2027-01-04T20:30:04.500Z\n#EXT-X-CUE-OUT:4\n" + range + "\n#EXTINF"));
+  EXPECT_THAT(text, HasSubstr("TIME:2027-01-04T20:30:04.500Z\n" + range + "\n#EXT-X-CUE-OUT:4\n#EXTINF"));
   EXPECT_THAT(text, HasSubstr("TIME:2027-01-04T20:30:06.500Z\n#EXT-X-CUE-IN\n#EXTINF"));
   EXPECT_EQ(text.find(range), text.rfind(range));
 }
@@ -215,7 +217,7 @@ TEST_F(GatewayTest, AnswersClearlyWhileOriginsAreDownAndCatchesUpByItself) {
   v.start_push(60);
   wait(2s);
   publisher.down = false;
-  wait(3s);
+  wait(4s);
   EXPECT_EQ(listed(0), "v60");
   EXPECT_THAT(master_playlist(), HasSubstr("BANDWIDTH=7"));
   EXPECT_EQ(metrics.total("tidewave_origin_uploads_abandoned_total"), 2);

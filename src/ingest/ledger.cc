@@ -1,65 +1,98 @@
 #include "ingest/ledger.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "ingest/limits.h"
-#include "ingest/notes.h"
 
 namespace tidewave::ingest {
 namespace {
 
 struct Snapshot {
   std::string state;
-  NoteEdits notes;
+  std::string notes;
 };
+
+struct VersionedNotes {
+  std::uint32_t version = 2;
+  std::string edits;
+};
+
+// The first version's notes begin with a table, and later ones with a number.
+bool is_versioned(std::string_view encoded) {
+  return encoded.starts_with('\x08');
+}
+
+Result<NoteEdits> decode_notes(std::string_view encoded) {
+  return codec::decode<VersionedNotes>(encoded).and_then(
+      [](const VersionedNotes& notes) -> Result<NoteEdits> {
+        if (notes.version != VersionedNotes().version)
+          return fail("its ingest notes have version {}", notes.version);
+        return codec::decode<NoteEdits>(notes.edits);
+      });
+}
+
+void visit_objects(const Notes& notes, const std::function<void(const timeline::Object&)>& visit) {
+  for (const auto& [key, name] : notes.tables().names) {
+    for (const File& file : name.files) {
+      const bool is_given = std::ranges::count(name.uses, file.checksum(), &Use::checksum) > 0;
+      if (!is_given || name.shared || name.reusable) visit(file.object);
+    }
+  }
+  for (const auto& [key, feed] : notes.tables().feeds) {
+    for (const auto& [path, file] : feed.shared) visit(file.object);
+    for (const auto& [position, cell] : feed.cells) {
+      if (cell.bytes) visit(*cell.bytes);
+      for (const auto& [path, object] : cell.shared) visit(object);
+    }
+  }
+}
 
 }  // namespace
 
-Ledger::Ledger() : notes_(std::make_unique<Notes>()) {}
-Ledger::Ledger(Ledger&&) noexcept = default;
-Ledger& Ledger::operator=(Ledger&&) noexcept = default;
-Ledger::~Ledger() = default;
+std::string encode_notes(const NoteEdits& edits) {
+  return codec::encode(VersionedNotes{.edits = codec::encode(edits)});
+}
+
+NoteEdits Ledger::upgraded_notes() const {
+  return old_notes_.empty() ? NoteEdits{} : old_notes_.upgraded(state_);
+}
 
 Result<> Ledger::apply(const Record& record) {
-  auto edits = codec::decode<NoteEdits>(record.notes);
-  if (!edits) return fail(edits.error());
   auto next = state_.apply(record.entry);
   if (!next) return fail(next.error());
-  state_ = std::move(*next);
-  notes_->apply(std::move(*edits), state_.clock());
-  return {};
+  return apply_notes(record.notes, next->clock()).map([&] { state_ = std::move(*next); });
+}
+
+Result<> Ledger::apply_notes(std::string_view encoded, StreamClock clock) {
+  if (!is_versioned(encoded)) return old_notes_.apply(encoded).map([&] { notes_.apply({}, clock); });
+  return decode_notes(encoded).map([&](NoteEdits edits) {
+    old_notes_ = {};
+    notes_.apply(std::move(edits), clock);
+  });
 }
 
 std::optional<StreamClock> Ledger::next_deadline() const {
-  if (notes_->channels_due.empty() && state_.channels().empty()) return std::nullopt;
+  if (!old_notes_.empty()) return state_.clock();
+  const Notes::Schedule& due = notes_.channels_due();
+  if (due.empty() && state_.channels().empty()) return std::nullopt;
   const StreamClock sweep = next_sweep(state_.clock());
-  return notes_->channels_due.empty() ? sweep : std::min(sweep, notes_->channels_due.begin()->first);
+  return due.empty() ? sweep : std::min(sweep, due.begin()->first);
 }
 
 void Ledger::for_each_object(const std::function<void(const timeline::Object&)>& visit) const {
   state_.for_each_object(visit);
-  for (const auto& [key, file] : notes_->files) {
-    if (file.shared && !file.versions.empty()) visit(file.versions.back().object);
-    for (const auto& upload : file.uploads) {
-      if (upload && !upload->spent) visit(upload->object);
-    }
-    // A segment that is listed late takes the init segment and keys that had come before it.
-    if (file.take != 0) continue;
-    for (const auto& [origin, upload] : file.displaced) visit(upload.object);
-    for (const Seen& seen : file.seen) {
-      if (seen.object) visit(*seen.object);
-    }
-  }
-  for (const auto& [key, track] : notes_->tracks) {
-    for (const auto& [path, object] : track.shared_files) visit(object);
-    for (const auto& [sequence, awaited] : track.awaited) {
-      if (awaited.bytes) visit(*awaited.bytes);
-      for (const auto& [path, object] : awaited.pinned) visit(object);
-    }
-  }
+  visit_objects(notes_, visit);
+  Notes upgraded;
+  upgraded.apply(upgraded_notes(), state_.clock());
+  visit_objects(upgraded, visit);
 }
 
+// Until this release has made notes of its own, the one before can read the snapshot.
 std::string Ledger::snapshot() const {
-  return seal(codec::encode(Snapshot{state_.snapshot(), notes_->all()}));
+  const NoteEdits notes = notes_.all();
+  return seal(codec::encode(
+      Snapshot{state_.snapshot(), is_empty(notes) ? old_notes_.encoded() : encode_notes(notes)}));
 }
 
 Result<Ledger> Ledger::from_snapshot(std::string_view snapshot) {
@@ -67,11 +100,10 @@ Result<Ledger> Ledger::from_snapshot(std::string_view snapshot) {
   if (!body) return fail("the ledger fails its checksum");
   auto decoded = codec::decode<Snapshot>(*body);
   if (!decoded) return fail(decoded.error());
-  return timeline::State::from_snapshot(decoded->state).map([&](timeline::State state) {
+  return timeline::State::from_snapshot(decoded->state).and_then([&](timeline::State state) {
     Ledger ledger;
     ledger.state_ = std::move(state);
-    ledger.notes_->apply(std::move(decoded->notes), ledger.state_.clock());
-    return ledger;
+    return ledger.apply_notes(decoded->notes, ledger.state_.clock()).map([&] { return std::move(ledger); });
   });
 }
 

@@ -5,17 +5,16 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/result.h"
+#include "ingest/notes.h"
+#include "ingest/upgrade.h"
 #include "timeline/state.h"
 
 namespace tidewave::ingest {
-
-struct Notes;
 
 // One step of the origins' log.
 struct Record {
@@ -25,15 +24,15 @@ struct Record {
   bool operator==(const Record&) const = default;
 };
 
+// For Record::notes. Earlier releases refuse these, so no origin goes on with notes that it has only part of.
+std::string encode_notes(const NoteEdits& edits);
+
 class Ledger {
  public:
-  Ledger();
-  Ledger(Ledger&&) noexcept;
-  Ledger& operator=(Ledger&&) noexcept;
-  ~Ledger();
-
   const timeline::State& state() const { return state_; }
-  const Notes& notes() const { return *notes_; }
+  const Notes& notes() const { return notes_; }
+  // While the notes are an earlier release's: the edits that replace them. Else none.
+  NoteEdits upgraded_notes() const;
 
   // Changes nothing if it fails.
   Result<> apply(const Record& record);
@@ -49,8 +48,11 @@ class Ledger {
   static Result<Ledger> from_snapshot(std::string_view snapshot);
 
  private:
+  Result<> apply_notes(std::string_view encoded, timeline::StreamClock clock);
+
   timeline::State state_;
-  std::unique_ptr<Notes> notes_;
+  Notes notes_;
+  OldNotes old_notes_;
 };
 
 }  // namespace tidewave::ingest

@@ -9,17 +9,18 @@ namespace tidewave::ingest {
 
 // For bytes that hold up a playlist. Players start three segments behind, so they ride this out.
 inline constexpr Duration kPatience = 2500ms;
-// For the request that would show where some bytes belong: their own playlist, or another rendition's
-// restart.
+// For an upload that would be a better match for a name.
 inline constexpr Duration kDoubt = 500ms;
-// Uploads that are sent together may be stored this far out of order.
-inline constexpr Duration kMostOvertaking = 1s;
+// How far the origins may disagree about an upload's times. A restart takes longer.
+inline constexpr Duration kSlack = 50ms;
+// A source counts as silent this long after its next segment was due.
+inline constexpr Duration kSilence = 800ms;
+// How long a playlist's reply waits for its segments to be published.
+inline constexpr Duration kReplyBy = 3500ms;
 // For renditions that hold up the master.
 inline constexpr Duration kMasterPatience = 7s;
 // How far a rendition that keeps coming may fall behind the others.
 inline constexpr Duration kMostLag = 30s;
-// How long a request that its packager has given up may still take to arrive.
-inline constexpr Duration kMostDelay = 2 * kMostLag;
 inline constexpr Duration kEndHold = 3s;
 // How long a name's history is kept, and so how far a copy may lag and still be recognised.
 inline constexpr Duration kFileMemory = 10min;
@@ -31,6 +32,8 @@ inline constexpr std::size_t kMostChannels = 1000;
 inline constexpr std::size_t kMostUploads = 100'000;  // For one channel, in kFileMemory.
 inline constexpr std::size_t kMostAwaited = 4096;     // Segments of one playlist that are not yet published.
 inline constexpr std::size_t kMostMissing = 64;       // Of those, the ones that have not been uploaded.
+inline constexpr std::size_t kMostRuns = 64;          // That one channel remembers.
+inline constexpr std::size_t kMostRoutes = 24;  // Pairs of a sender's address and an origin, in one channel.
 inline constexpr std::size_t kLongestPath = 512;
 inline constexpr std::size_t kLargestPlaylist = std::size_t{8} << 20;
 // In memory, where each segment has its own copy of the keys in force.

@@ -6,25 +6,35 @@
 
 #include "hls/attributes.h"
 #include "ingest/limits.h"
-#include "ingest/rivals.h"
 
 namespace tidewave::ingest {
 namespace {
 
-// The newest, but not from an origin whose stream is being refused, while there is another.
+// The newest from the source on air, by the origins that its run uses if they have one.
 const OfferNote* chosen_offer(const ChannelDraft& channel) {
+  const Run* air = channel.air();
+  if (air == nullptr) return nullptr;
   const OfferNote* best = nullptr;
-  std::pair<bool, StreamClock> best_rank;
-  for (OriginIndex origin = 0; origin < kOrigins; ++origin) {
-    const OfferNote* offer = channel.offer(origin);
+  std::tuple<bool, bool, StreamClock> best_rank;
+  for (const OriginIndex origin : kEveryOrigin) {
+    const OfferNote* offer = channel.offer(air->label.source, origin);
     if (offer == nullptr) continue;
-    const auto astray = [&](const TrackNote& track) { return is_astray(channel, track, origin); };
-    const std::pair rank(std::ranges::none_of(channel.tracks, astray), offer->clock);
+    const std::tuple rank(offer->label == air->label, std::ranges::count(air->routes, origin, origin_of) > 0,
+                          offer->sent);
     if (best != nullptr && rank <= best_rank) continue;
     best = offer;
     best_rank = rank;
   }
   return best;
+}
+
+// A URL on another host may lead into the packager's folders: the longest path that it ends with is meant.
+Track* track_of(ChannelDraft& channel, const OfferedRendition& rendition) {
+  const std::string_view url = rendition.url_path;
+  for (std::size_t slash = url.find('/'); slash != std::string_view::npos; slash = url.find('/', slash + 1)) {
+    if (Track* track = find_note(channel.tracks, url.substr(slash + 1))) return track;
+  }
+  return find_note(channel.tracks, rendition.path);
 }
 
 // A variant must not name a group that has no member.
@@ -46,7 +56,7 @@ struct Available {
 Available available_part(ChannelDraft& channel, const Offering& offering) {
   Available part{{.lines = offering.lines}};
   const auto id_of = [&](const OfferedRendition& rendition) {
-    const TrackNote* track = channel.track(rendition.path);
+    const Track* track = track_of(channel, rendition);
     return track == nullptr ? std::nullopt : track->id;
   };
   std::set<std::string> empty_groups;
@@ -59,8 +69,9 @@ Available available_part(ChannelDraft& channel, const Offering& offering) {
   }
   for (const OfferedRendition& variant : offering.variants) {
     if (const auto id = id_of(variant)) {
-      part.master.variants.push_back(
-          {*id, variant.bandwidth, without_groups(variant.attributes, empty_groups), variant.family});
+      part.master.variants.push_back({*id, variant.bandwidth,
+                                      without_groups(variant.attributes, empty_groups), variant.family,
+                                      variant.ladder});
     }
   }
   part.complete = part.master.alternatives.size() == offering.alternatives.size() &&
@@ -81,43 +92,48 @@ timeline::Master sole_variant(const timeline::Track& track) {
 
 }  // namespace
 
-void note_offering(ChannelDraft& channel, const Offering& offering, const Stamp& stamp) {
-  const OfferNote* before = channel.offer(stamp.origin);
-  if (before != nullptr) {
-    if (!stamp.follows(before->stamp)) return;
-    if (before->offering == offering && chosen_offer(channel)->offering == offering) return;
+void note_offering(ChannelDraft& channel, const Offering& offering, const Stamp& stamp,
+                   const Arrival& arrival) {
+  if (const OfferNote* before = channel.offer(arrival.label.source, stamp.origin)) {
+    if (!stamp.follows(before->stamp) || arrival.times.latest < before->sent) return;
+    const OfferNote* chosen = chosen_offer(channel);
+    if (before->label == arrival.label && before->offering == offering &&
+        (chosen == nullptr || chosen->offering == offering))
+      return;
   }
-  channel.set_offer(stamp.origin, {offering, stamp, channel.now()});
+  channel.set_offer(stamp.origin, {offering, stamp, arrival.times.sent, arrival.label});
   channel.note.master_stale = true;
 }
 
 void classify_tracks(ChannelDraft& channel) {
   const OfferNote* offer = channel.note.master_stale ? chosen_offer(channel) : nullptr;
   if (offer == nullptr) return;
+  for (const OfferedRendition& alternative : offer->offering.alternatives) {
+    if (Track* track = track_of(channel, alternative)) track->is_alternative = true;
+  }
   for (const OfferedRendition& variant : offer->offering.variants) {
-    if (TrackNote* track = channel.track(variant.path)) {
-      track->family = variant.family;
+    if (Track* track = track_of(channel, variant)) {
+      track->is_alternative = false;
+      track->ladder = variant.ladder.empty() ? variant.family : variant.ladder;
       track->bandwidth = variant.bandwidth;
     }
   }
 }
 
-std::optional<StreamClock> publish_master(ChannelDraft& channel, bool may_wait) {
+void publish_master(ChannelDraft& channel, bool may_wait) {
   const timeline::Event* event = channel.event();
-  if (event == nullptr || !channel.note.master_stale) return std::nullopt;
+  if (event == nullptr || !channel.note.master_stale) return;
   const OfferNote* offer = chosen_offer(channel);
   Available part = offer == nullptr ? Available{.complete = false} : available_part(channel, offer->offering);
-  const StreamClock deadline = channel.note.opened + kMasterPatience;
-  if (!part.complete && may_wait && channel.now() < deadline) return deadline;
+  if (!part.complete && may_wait && !channel.reached(channel.note.opened + kMasterPatience)) return;
 
   channel.note.master_stale = false;
   if (part.master.variants.empty()) {
-    if (event->master || event->tracks.size() != 1) return std::nullopt;
+    if (event->master || event->tracks.size() != 1) return;
     part.master = sole_variant(*event->tracks.front());
   }
   if (!event->master || *event->master != part.master)
     channel.emit(timeline::SetMaster{std::move(part.master)});
-  return std::nullopt;
 }
 
 }  // namespace tidewave::ingest

@@ -1,18 +1,17 @@
 // Decides what new sessions are offered: the packager's master, less the renditions that have not come.
 #pragma once
 
-#include <optional>
-
-#include "ingest/draft.h"
+#include "ingest/feeds.h"
 
 namespace tidewave::ingest {
 
-void note_offering(ChannelDraft& channel, const Offering& offering, const Stamp& stamp);
+void note_offering(ChannelDraft& channel, const Offering& offering, const Stamp& stamp,
+                   const Arrival& arrival);
 
-// Gives each track the family and bandwidth that the packager's master has for it.
+// Gives each track the ladder and bandwidth that the packager's master has for it.
 void classify_tracks(ChannelDraft& channel);
 
-// Sets the event's master if that is due. Gives the time until which it waits for renditions, if it does.
-std::optional<StreamClock> publish_master(ChannelDraft& channel, bool may_wait);
+// Sets the event's master if that is due.
+void publish_master(ChannelDraft& channel, bool may_wait);
 
 }  // namespace tidewave::ingest

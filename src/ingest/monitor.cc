@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "ingest/limits.h"
+#include "ingest/notes.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 const metrics::CounterDef kRefused{"tidewave_origin_uploads_refused_total",
                                    "Uploads refused, by `reason`: unauthorized, bad_request, bad_playlist, "
                                    "bad_digest, too_large, over_limit, "
-                                   "taken_down, diverged, late, incomplete or unavailable."};
+                                   "taken_down, diverged, late, incomplete, unavailable or ended."};
 const metrics::CounterDef kStored{"tidewave_origin_uploads_total",
                                   "Segments, init segments and keys that this origin took and stored twice."};
 const metrics::CounterDef kStoredBytes{"tidewave_origin_upload_bytes_total", "The bytes of those uploads."};
@@ -24,7 +25,7 @@ const metrics::HistogramDef kReplyTime{"tidewave_origin_upload_seconds",
                                        "Time from the last byte of an upload to its reply."};
 const metrics::CounterDef kStreamChanges{"tidewave_origin_stream_changes_total",
                                          "What this origin decided about packagers' streams, by `kind`: "
-                                         "began, restarted, ended; stood_in, gap and "
+                                         "began, restarted, switched, ended; stood_in, gap and "
                                          "left_out for segments that never came; failed."};
 
 constexpr Duration kTroubleMemory = 30s;
@@ -36,7 +37,7 @@ struct Reply {
 };
 
 // In the order of Refusal::Reason.
-constexpr std::array<Reply, 11> kReplies = {{
+constexpr std::array<Reply, 12> kReplies = {{
     {"unauthorized", 401, "WWW-Authenticate: Basic realm=\"tidewave\"\r\n"},
     {"bad_request", 400},
     {"bad_playlist", 400},
@@ -48,6 +49,7 @@ constexpr std::array<Reply, 11> kReplies = {{
     {"late", 409},
     {"incomplete", 412},
     {"unavailable", 503, "Retry-After: 1\r\n"},
+    {"ended", 409},
 }};
 
 struct Wording {
@@ -57,7 +59,7 @@ struct Wording {
 };
 
 // In the order of Notice::Kind.
-constexpr std::array<Wording, 7> kWordings = {{
+constexpr std::array<Wording, 8> kWordings = {{
     {"began", "an event began", false},
     {"restarted", "the packager restarted", false},
     {"ended", "the event ended", false},
@@ -65,6 +67,7 @@ constexpr std::array<Wording, 7> kWordings = {{
     {"gap", "a segment never came, and is listed as a gap", true},
     {"left_out", "a segment never came in any rendition, and is left out", true},
     {"failed", "the timeline refused a change", true},
+    {"switched", "another source went on air", false},
 }};
 
 const Reply& reply_to(const Refusal& refusal) {
@@ -92,6 +95,13 @@ Monitor::Monitor(Scheduler& scheduler, metrics::Registry& metrics)
 
 http::Response Monitor::refuse(const Location& where, const Refusal& refusal) {
   const std::string_view reason = reply_to(refusal).label;
+  // Every playlist that lists a late file is refused for it.
+  const Trouble* last = find_note(troubles_, std::pair(where.channel + '/' + where.path, reason));
+  if (refusal.reason == Refusal::Reason::kLate) {
+    if (last != nullptr && last->text == refusal.message && scheduler_.now() < last->last + kTroubleMemory)
+      return response_for(refusal);
+    troubles_[{where.channel + '/' + where.path, reason}] = {scheduler_.now(), {}, refusal.message, false};
+  }
   metrics_.counter(kRefused, {{"reason", std::string(reason)}}).Increment();
   // Anybody can make up channels' names, so strangers share one allowance of memory and log lines.
   const bool trusted = refusal.reason != Refusal::Reason::kUnauthorized;
@@ -138,7 +148,7 @@ void Monitor::report(const Notice& notice) {
 
 void Monitor::add_problems(NodeStatus& status) const {
   for (const auto& [key, trouble] : troubles_) {
-    if (scheduler_.now() > trouble.last + kTroubleMemory) continue;
+    if (!trouble.is_shown || scheduler_.now() > trouble.last + kTroubleMemory) continue;
     status.problems.push_back({Problem::Severity::kWarning, trouble.text});
   }
 }

@@ -27,6 +27,7 @@ struct Refusal {
     kLate,
     kIncomplete,
     kUnavailable,
+    kEnded,
   };
 
   Reason reason = Reason::kBadRequest;
@@ -54,6 +55,7 @@ class Monitor {
     Instant last;
     Instant logged;
     std::string text;
+    bool is_shown = true;
   };
 
   // True if the log should have it too: each kind of trouble is logged once a second at most.

@@ -2,28 +2,21 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <boost/crc.hpp>
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
+
 #include "ingest/paths.h"
 
 namespace tidewave::ingest {
 namespace {
 
-template <class Note>
-using Edits = Table<std::optional<Note>>;
-
-template <class Note>
-void overwrite(Edits<Note>& edits, Edits<Note> later) {
-  for (auto& [key, note] : later) edits.insert_or_assign(key, std::move(note));
-}
-
-template <class Note>
-void write(Table<Note>& table, Edits<Note> edits) {
-  for (auto& [key, note] : edits) {
-    if (note) {
-      table.insert_or_assign(key, std::move(*note));
-    } else {
-      table.erase(key);
-    }
-  }
+// Calls `visit` with each table of `one`, and the same table of `other`.
+template <class One, class Other, class Visit>
+void for_each_table(One& one, Other& other, const Visit& visit) {
+  boost::mp11::mp_for_each<boost::mp11::mp_iota_c<boost::pfr::tuple_size_v<NoteEdits>>>(
+      [&](auto at) { visit(boost::pfr::get<at>(one), boost::pfr::get<at>(other)); });
 }
 
 template <class Note>
@@ -39,42 +32,69 @@ void reschedule(Notes::Schedule& schedule, const Table<Note>& table, const Edits
 
 }  // namespace
 
-void NoteEdits::absorb(NoteEdits later) {
-  overwrite(channels, std::move(later.channels));
-  overwrite(tracks, std::move(later.tracks));
-  overwrite(offers, std::move(later.offers));
-  overwrite(files, std::move(later.files));
+bool NameNote::was_published(std::uint64_t checksum) const {
+  return std::ranges::any_of(uses, [&](const Use& use) { return use.published && use.checksum == checksum; });
+}
+
+bool NameNote::was_given_to(RunId run, std::uint64_t checksum) const {
+  return std::ranges::any_of(uses,
+                             [&](const Use& use) { return use.run == run && use.checksum == checksum; });
+}
+
+Position Run::next_of(FamilyId family) const {
+  const Position* known = find_note(next, family);
+  return known == nullptr ? kNoPosition : *known;
+}
+
+Duration Run::segment() const {
+  Duration longest{};
+  for (const auto& [path, feed] : feeds) longest = std::max(longest, feed.segment);
+  return longest;
+}
+
+bool is_empty(const NoteEdits& edits) {
+  bool empty = true;
+  boost::pfr::for_each_field(edits, [&](const auto& table) { empty &= table.empty(); });
+  return empty;
+}
+
+void absorb(NoteEdits& edits, NoteEdits later) {
+  for_each_table(edits, later, [](auto& table, auto& newer) {
+    for (auto& [key, note] : newer) table.insert_or_assign(key, std::move(note));
+  });
 }
 
 void Notes::apply(NoteEdits edits, StreamClock clock) {
-  reschedule(channels_due, channels, edits.channels);
-  reschedule(files_due, files, edits.files);
-  write(channels, std::move(edits.channels));
-  write(tracks, std::move(edits.tracks));
-  write(offers, std::move(edits.offers));
-  write(files, std::move(edits.files));
-  while (!files_due.empty() && files_due.begin()->first <= clock) {
-    files.erase(files_due.extract(files_due.begin()).value().second);
+  reschedule(channels_due_, tables_.channels, edits.channels);
+  reschedule(names_due_, tables_.names, edits.names);
+  for_each_table(tables_, edits, [](auto& table, auto& changes) {
+    for (auto& [key, note] : changes) {
+      if (note) {
+        table.insert_or_assign(key, std::move(*note));
+      } else {
+        table.erase(key);
+      }
+    }
+  });
+  while (!names_due_.empty() && names_due_.begin()->first <= clock) {
+    tables_.names.erase(names_due_.extract(names_due_.begin()).value().second);
   }
 }
 
 NoteEdits Notes::all() const {
-  return {{channels.begin(), channels.end()},
-          {tracks.begin(), tracks.end()},
-          {offers.begin(), offers.end()},
-          {files.begin(), files.end()}};
+  NoteEdits edits;
+  for_each_table(edits, tables_, [](auto& copy, const auto& table) { copy = {table.begin(), table.end()}; });
+  return edits;
 }
 
-std::string track_key(std::string_view channel, std::string_view path) {
-  return fmt::format("{}/{}", channel, path);
+std::string name_key(std::string_view channel, const Label& label, std::string_view path) {
+  return fmt::format("{}/{}/{}/{}", channel, text_of(label), name_of(path), folder_of(path));
 }
 
-std::string offer_key(std::string_view channel, OriginIndex origin) {
-  return fmt::format("{}/{}", channel, origin);
-}
-
-std::string file_key(std::string_view channel, std::string_view path) {
-  return fmt::format("{}/{}/{}", channel, name_of(path), folder_of(path));
+std::uint32_t short_checksum(std::string_view text) {
+  boost::crc_32_type crc;
+  crc.process_bytes(text.data(), text.size());
+  return crc.checksum();
 }
 
 }  // namespace tidewave::ingest

@@ -1,12 +1,13 @@
-// What ingest must remember beside the public timeline. Replicated and stored, so fields are only ever added
-// at the end.
+// What ingest remembers beside the public timeline. Replicated and stored, so fields are only ever added at
+// the end.
 //
-// Three words recur. A *track* is one media playlist of the packager. A *copy* is that track as one origin
-// receives it. A track's *take* is an unbroken stretch of it: a restart begins the next take.
+// A *source* is one encoder, through its restarts, and a *run* is what one of its processes sends. A *feed*
+// is one media playlist of a run, and a *cell* one segment of that. A *track* is a rendition as viewers get
+// it. A *family* is the tracks that are cut at the same times. Each of its *rows* gives one viewers' number
+// to one position of one run, in all of its tracks. A *period* is the time between two discontinuities.
 #pragma once
 
-#include <algorithm>
-#include <array>
+#include <limits>
 #include <map>
 #include <optional>
 #include <set>
@@ -21,267 +22,338 @@ namespace tidewave::ingest {
 using timeline::Number;
 using timeline::StreamClock;
 
-// Unique within a channel. Zero: none.
-using TakeId = std::uint64_t;
+template <class Note>
+using Table = std::map<std::string, Note, std::less<>>;
 
-// The last bytes that one origin received under a name.
-struct Upload {
-  enum class Novelty : std::uint8_t {
-    kNew,
-    kEcho,    // They were published from another origin, or have come too late before.
-    kRepeat,  // They were published, and this origin has had them before.
-  };
+// A segment's place in its run: its sequence, less its feed's shift.
+using Position = std::int64_t;
+inline constexpr Position kNoPosition = std::numeric_limits<Position>::min() / 4;
+inline constexpr StreamClock kLongAgo = StreamClock::min() / 4;
+inline constexpr StreamClock kNever = StreamClock::max() / 4;
 
+using FamilyId = std::uint32_t;
+// Counted from 0 in each event, so it is also the discontinuity sequence number.
+using PeriodId = std::uint64_t;
+
+// The way from one sender's address to one origin.
+using RouteId = std::uint32_t;
+constexpr RouteId route_of(OriginIndex origin, std::uint32_t address) {
+  return address << 2 | origin;
+}
+constexpr OriginIndex origin_of(RouteId route) {
+  return route & 3;
+}
+
+// One upload of a segment, an init segment or a key.
+struct File {
   timeline::Object object;
+  RouteId route = 0;
+  Times times;
+  StreamClock came{};  // When its fact was decided on.
   Stamp stamp;
-  StreamClock clock{};  // When they came. For new bytes, when they first did, to any origin.
-  Novelty novelty = Novelty::kNew;
-  bool spent = false;        // Published, or known never to be.
-  StreamClock repeated{};    // When new bytes came once more.
-  StreamClock had_before{};  // When this origin last had them before. Zero: not lately.
+  RunId run = 0;  // Named runs only.
 
-  bool is_new() const { return novelty == Novelty::kNew; }
-  StreamClock last_came() const { return std::max(clock, repeated); }
+  std::uint64_t checksum() const { return object.digest.prefix(); }
+  bool operator==(const File&) const = default;
 };
 
-// Bytes that a take has accepted under a name.
-struct Version {
-  timeline::Object object;
-  std::uint8_t received_by = 0;  // Bit i: origin i has had them from the packager.
-  StreamClock accepted{};
-
-  bool was_received_by(OriginIndex origin) const { return (received_by >> origin & 1) != 0; }
-};
-
-// Bytes that have come under a name, whatever became of them.
-struct Seen {
-  std::uint64_t checksum = 0;
-  StreamClock first_came{};
-  std::uint8_t came_at_once = 0;  // Bit i: they came to origin i at about that time.
-  Sequence refused_at = 0;        // One past the end of the first listing that was refused for them.
-  std::array<StreamClock, kOrigins> came_to{};  // When they last came to each origin. Zero: never.
-  std::optional<timeline::Object> object;       // None only in the first release's notes.
-  StreamClock refused{};                        // When that listing was refused.
-};
-
-// One of the packager's names.
-struct FileNote {
-  std::array<std::optional<Upload>, kOrigins> uploads;
-  std::vector<Version> versions;  // The newest is last.
-  bool shared = false;            // An init segment or a key.
-  // Where a playlist last listed it.
-  TakeId take = 0;
+// A place at which a run has listed a name.
+struct Use {
+  RunId run = 0;
+  std::uint32_t track = 0;  // A checksum of its path.
   Sequence sequence = 0;
   std::optional<WallTime> date;
-  bool missed = false;              // It did not come in time for that place.
-  std::optional<Digest> came_late;  // The bytes that came after all.
-  StreamClock due{};                // When this note is forgotten.
-  std::vector<Seen> seen;           // The oldest is first.
-  // By origin, the last upload that other bytes replaced before it was spent.
-  std::map<OriginIndex, Upload> displaced;
-  bool rotates = false;  // A shared file whose bytes have changed with no break.
+  std::uint64_t checksum = 0;  // Of the bytes that it was given. Zero: none.
+  bool published = false;
 
-  bool is_at(TakeId in_take, Sequence place) const { return take == in_take && sequence == place; }
-  const Seen* find_seen(const Digest& digest) const {
-    const auto known = std::ranges::find(seen, digest.prefix(), &Seen::checksum);
-    return known == seen.end() ? nullptr : &*known;
-  }
-  StreamClock first_came(const Upload& upload) const {
-    const Seen* known = find_seen(upload.object.digest);
-    return known == nullptr ? upload.clock : known->first_came;
-  }
-  bool has_version(std::uint64_t checksum) const {
-    return std::ranges::any_of(versions,
-                               [&](const Version& each) { return each.object.digest.prefix() == checksum; });
-  }
-  bool has_version(const Digest& digest) const { return has_version(digest.prefix()); }
-  bool is_newest(const Digest& digest) const {
-    return !versions.empty() && versions.back().object.digest == digest;
-  }
+  bool operator==(const Use&) const = default;
 };
 
-// A segment that is listed, and is neither published nor given up.
-struct Awaited {
+// One of the packager's file names, under one label.
+struct NameNote {
+  std::vector<File> files;  // As they came.
+  std::vector<Use> uses;
+  bool shared = false;    // An init segment or a key.
+  bool reusable = false;  // It may be listed again with no new upload, as a slate is.
+  StreamClock due{};      // When this note is forgotten.
+
+  bool was_published(std::uint64_t checksum) const;
+  bool was_given_to(RunId run, std::uint64_t checksum) const;
+  bool operator==(const NameNote&) const = default;
+};
+
+struct Cell {
   ListedSegment segment;
-  OriginIndex origin = 0;
-  StreamClock listed{};
-  // Once it has these, it is given up only for want of an init or a key.
+  Duration start{};  // In its run's media time.
+  // When the packager finished it: its playlist's `sent`, or `latest`, less the media listed after it.
+  StreamClock made{};
+  StreamClock made_by{};
+  StreamClock listed{};         // When its first playlist was decided on.
+  StreamClock sent{};           // That playlist's.
+  RouteId route = 0;            // That playlist's.
+  std::optional<Sequence> tag;  // The last segment up to this one that was listed after a discontinuity.
+  bool last = false;            // Before an end marker.
+
   std::optional<timeline::Object> bytes;
-  // The init segment and keys that it had when other bytes came under their names, by path.
-  std::map<std::string, timeline::Object> pinned;
-  StreamClock came{};       // When `bytes` did. Zero: unknown.
-  OriginIndex came_to = 0;  // Where they did.
+  Table<timeline::Object> shared;    // Its init segment and keys, by path.
+  std::optional<StreamClock> whole;  // When it first had all of those.
+
+  Duration end() const { return start + segment.duration; }
+  Duration middle() const { return start + segment.duration / 2; }
+  bool is_whole() const { return segment.gap || bytes; }
+  bool operator==(const Cell&) const = default;
 };
 
-struct Copy {
-  enum class Standing : std::uint8_t {
-    kTaken,
-    kRefused,  // It has diverged.
-    kTooLate,  // Only in the first release's notes.
-  };
+// Enough of a media playlist to tell whether another went back from it.
+struct Glimpse {
+  Times times;
+  Sequence next = 0;
 
-  struct Replay {
-    StreamClock since{};
-    Sequence next = 0;
-  };
-
-  TakeId take = 0;
-  Sequence next = 0;  // Of its last listing that was not held.
-  bool ended = false;
-  bool whole = false;  // It gets every upload, not only those that a roaming packager happens to send it.
-  Stamp stamp;         // Of its last listing.
-  StreamClock heard{};
-  std::optional<StreamClock> astray;  // Since when it has contradicted the take.
-  StreamClock retired{};              // Unused. It keeps the numbers of the fields below.
-  Standing standing = Standing::kTaken;
-  std::optional<Listing> held;   // Its last listing, while bytes may yet come for it or are in doubt.
-  std::optional<Replay> replay;  // It has gone back, and is sending the same bytes again.
-  // Sorted checksums. Its last listing gets no 2xx unless a take has accepted all of these bytes.
-  std::vector<std::uint64_t> meant;
-  bool moved_here = false;  // It has had none of the segments of its last listing in the take.
+  bool operator==(const Glimpse&) const = default;
 };
 
-struct TrackNote {
-  std::string path;
-  TakeId take = 0;
-  StreamClock began{};   // Bytes that came earlier belong to another take.
-  bool replays = false;  // The take has bytes that an earlier one had published.
-  bool opening = true;   // The take has published nothing yet.
-  std::array<Copy, kOrigins> copies{};
+struct EndMarker {
+  StreamClock sent{};
+  StreamClock came{};
 
-  // What the packager has said.
-  Sequence unlisted = 0;  // The first that no listing has reached.
-  Sequence slid_out = 0;  // Those below will not be listed again.
-  StreamClock advanced{};
-  Duration target_duration{};
-  std::optional<StreamClock> ended;
-  std::map<Sequence, Awaited> awaited;
+  bool operator==(const EndMarker&) const = default;
+};
 
-  // Its place in the channel's event: `head` is to be published as `number`.
-  Sequence head = 0;
-  std::optional<Number> number;         // None: it has no place yet.
+struct Feed {
+  Sequence shift = 0;
+  std::map<Position, Cell> cells;  // Listed, and neither published nor passed.
+  Position floor = kNoPosition;    // Those below are published or passed.
+  Position high = kNoPosition;     // The newest that was listed.
+  Duration end{};                  // Of `high`, in the run's media time.
+  StreamClock made{};              // Of `high`.
+  StreamClock fed{};               // When `high` last rose.
+  Duration segment{};              // The longest that it lists.
+  Duration target{};
+  Duration lag{};            // Behind the run's other feeds, when `high` last rose.
+  bool estimated = true;     // Its media time is only a guess, until a row corrects it.
+  bool own_numbers = false;  // Its positions have nothing to do with the other feeds'.
+  std::optional<EndMarker> ended;
+  std::vector<timeline::Marker> carried;  // For its next segment.
+  std::set<std::uint64_t> date_ranges;    // Checksums of those already passed on.
+  Table<File> shared;                     // The init segments and keys last given to a cell, by path.
+
+  // Derived runs only.
+  Sequence low = 0;                   // The lowest whose name may still be known.
+  Sequence unbroken_from = 0;         // Every one from here to `high` has been listed.
+  std::optional<Sequence> tag;        // The newest that followed a discontinuity.
+  std::map<RouteId, Glimpse> newest;  // The playlist that was sent last.
+  StreamClock first_file = kLongAgo;  // When the first file that was given to a cell was sent.
+  StreamClock fenced = kLongAgo;      // An init segment or key that was sent by then is another run's.
+
+  bool operator==(const Feed&) const = default;
+};
+
+struct Run {
+  RunId id = 0;
+  Label label;
+  std::string source;  // The label's, unless this run came beside another under the same label.
+  RunId parent = 0;    // The run from which its copy diverged.
+
+  // Its life is from `born` to `last`. `first` and `last` are the `sent` of playlists.
+  StreamClock born{};
+  StreamClock first{};
+  StreamClock last{};
+  StreamClock first_file = kNever;
+  // When the origins decided on its first playlist, on its last upload, and that a cell was whole.
+  std::optional<StreamClock> heard;
+  StreamClock active{};
+  StreamClock supplied = kLongAgo;
+
+  std::set<RouteId> routes;  // Of its playlists.
+  Sequence first_sequence = 0;
+  bool tagged = false;                // It began at a discontinuity in its playlists, as with append_list.
+  bool hasty = false;                 // It is younger than the media that it lists.
+  bool repeats = false;               // It is known to make an earlier run's bytes again.
+  bool barred = false;                // It was alive when its event was ended.
+  std::map<FamilyId, Position> next;  // No row is made below this.
+  Position resumed_at = kNoPosition;  // An earlier run had the positions below this.
+  std::uint64_t turn = 0;             // Rises each time that a run goes on air. Zero: never.
+  std::map<RouteId, RunId> forks;     // Named runs only: where a route's uploads go since they diverged.
+
+  Table<Feed> feeds;  // By path. Stored as notes of their own.
+
+  bool is_named() const { return label.start.has_value(); }
+  Position next_of(FamilyId family) const;
+  Duration segment() const;
+  bool operator==(const Run&) const = default;
+};
+
+struct Row {
+  RunId run = 0;
+  std::optional<Position> position;  // None: it only fills time that the family has no media for.
+  PeriodId period = 0;
+  Duration start{};
+  Duration duration{};
+  StreamClock at{};
+  bool estimated = false;
+  bool last = false;
+
+  Duration end() const { return start + duration; }
+  bool operator==(const Row&) const = default;
+};
+
+struct Family {
+  FamilyId id = 0;
+  Number first = 0;  // The number of rows[0].
+  std::vector<Row> rows;
+  PeriodId period = 0;
+  Duration reach{};  // The end of its last row in that period, or else the period's start.
+  Duration usual{};  // How long its segments are.
+  std::optional<StreamClock> owing_since;  // Other families have gone on without it.
+
+  Number next() const { return first + rows.size(); }
+  bool operator==(const Family&) const = default;
+};
+
+struct Track {
+  FamilyId family = 0;
+  Number number = 0;                    // Its next row.
   std::optional<timeline::TrackId> id;  // None: it has published nothing in this event.
-  Number reached = 0;                   // One past its last own segment.
-  std::uint64_t run = 0;
+  PeriodId period = 0;                  // Of its last slot.
 
-  std::string family;  // As the master last gave them, for finding stand-ins.
+  // As the master last gave them.
+  bool is_alternative = false;
+  std::string ladder;
   std::uint64_t bandwidth = 0;
-  std::map<std::string, timeline::Object> shared_files;  // Those of its last segment, by path.
-  std::vector<timeline::Marker> carried;                 // From segments that were given up.
-  std::set<std::uint64_t> date_ranges;                   // Checksums of those already passed on.
 
-  Sequence arrived = 0;          // One past the take's last segment whose bytes have come, in time or not.
-  StreamClock fed{};             // When they came.
-  StreamClock doubting_until{};  // Bytes are waiting for their place, so nothing is given up before this.
-  Sequence cut_at = 0;           // The first that the take before had yet to get. Zero: it had no place here.
-
-  // How long a healthy track may go without listing anything new.
-  Duration silence() const { return target_duration + 1s; }
-  // Requests that are no further apart than this came together.
-  Duration moment() const { return target_duration / 2; }
-  // Until when a restart at another origin waits for the take to go on: under a second past its due time.
-  StreamClock contested_until() const { return advanced + target_duration + 800ms; }
-  // Whether some copy's bytes are waiting for the others to fall silent.
-  bool is_contested() const {
-    return std::ranges::any_of(copies, [](const Copy& copy) {
-      return copy.held && copy.astray && copy.standing != Copy::Standing::kRefused;
-    });
-  }
+  bool operator==(const Track&) const = default;
 };
 
-// The last master that one origin received.
+struct Period {
+  PeriodId id = 0;
+  RunId run = 0;
+  Duration from{};  // In the run's media time.
+  Duration reach{};
+  StreamClock opened{};
+  // The row that began it.
+  FamilyId family = 0;
+  Position position = 0;
+
+  bool operator==(const Period&) const = default;
+};
+
+// What has come by one route under one label. Derived runs only.
+struct Route {
+  Label label;
+  RouteId id = 0;
+  std::string source;
+  RunId parent = 0;  // As in Run.
+  StreamClock forked = kLongAgo;
+  StreamClock differed = kLongAgo;  // When it last showed that it is not the label's own source.
+  RunId run = 0;                    // Of the playlist that was sent last.
+  StreamClock listed = kLongAgo;    // When that was.
+  // Of its last upload of any kind.
+  StreamClock sent = kLongAgo;
+  StreamClock came{};
+
+  bool operator==(const Route&) const = default;
+};
+
+// Two uploads that no one process sent: other bytes under one name, or a playlist that went back.
+struct Fence {
+  struct Post {
+    RouteId route = 0;
+    StreamClock sent{};
+    std::uint64_t checksum = 0;
+
+    bool operator==(const Post&) const = default;
+  };
+
+  std::string path;  // Empty for playlists.
+  Post earlier;
+  Post later;
+
+  bool operator==(const Fence&) const = default;
+};
+
+// The last master that one origin received from one source.
 struct OfferNote {
   Offering offering;
   Stamp stamp;
-  StreamClock clock{};
-};
+  StreamClock sent{};
+  Label label;
 
-// The takes that the tracks begin together. In it, number = sequence + offset.
-struct Run {
-  std::uint64_t id = 0;
-  Number base = 0;  // The number from which `offset` holds.
-  Number end = 0;   // One past its last.
-  Sequence offset = 0;
-  // Its first segment, when the bytes for that came, and its date.
-  Sequence first = 0;
-  StreamClock began{};
-  std::optional<WallTime> date;
-};
-
-// How far an origin's copy was behind both others, when that was last seen. One such upload may be a retry,
-// so it takes two from different times.
-struct Lag {
-  Duration behind{};
-  StreamClock seen{};
-  StreamClock since{};  // When the first of those uploads came to the others.
-  bool is_sure = false;
+  bool operator==(const OfferNote&) const = default;
 };
 
 struct ChannelNote {
-  std::vector<std::string> tracks;  // Their paths.
-  TakeId last_take = 0;
-  timeline::Policy policy;
+  timeline::Policy policy;  // For the next event.
   bool operator_ends = false;
   bool taken_down = false;
   std::array<Stamp, kOrigins> last_orders;
 
-  // The newest run, as in Run.
-  std::uint64_t run = 0;
-  std::optional<Sequence> offset;  // None: no track has a place.
-  Number base = 0;
+  RunId last_run = 0;
+  FamilyId last_family = 0;
+  RunId air = 0;                // It stays when its event has ended.
+  std::vector<Period> periods;  // The live event's, from the oldest that a family is still in.
+  StreamClock made = kLongAgo;  // Of the newest row's cell.
+  StreamClock made_by = kLongAgo;
+  StreamClock silent_at = kLongAgo;   // When the run on air counts as silent, unless it goes on.
+  std::optional<std::string> wanted;  // The source that an operator has asked for.
+  StreamClock operator_ended = kLongAgo;
+  std::optional<std::string> reuses_names;  // The source that was last seen to, after a restart.
 
   StreamClock opened{};
   bool master_stale = false;
-  StreamClock end_postponed{};
   StreamClock active{};  // When a packager last sent anything.
   StreamClock counting_since{};
   std::uint32_t uploads_counted = 0;
   std::optional<StreamClock> due;  // When time alone will change something.
 
-  Sequence run_first = 0;
-  StreamClock run_began{};
-  std::optional<WallTime> run_date;
-  std::vector<Run> earlier_runs;  // For tracks that lag. The oldest is first.
-  std::array<Lag, kOrigins> lags{};
+  bool operator==(const ChannelNote&) const = default;
 };
 
-template <class Note>
-using Table = std::map<std::string, Note, std::less<>>;
+// Every key but a channel's own begins with the channel's name and a slash.
+template <template <class> class Of>
+struct Tables {
+  Of<ChannelNote> channels;
+  Of<Run> runs;
+  Of<Feed> feeds;
+  Of<Track> tracks;
+  Of<Family> families;
+  Of<Route> routes;
+  Of<std::vector<Fence>> fences;
+  Of<OfferNote> offers;
+  Of<NameNote> names;
+};
 
 // Whole notes to replace, or to remove where they have no value.
-struct NoteEdits {
-  Table<std::optional<ChannelNote>> channels;
-  Table<std::optional<TrackNote>> tracks;
-  Table<std::optional<OfferNote>> offers;
-  Table<std::optional<FileNote>> files;
+template <class Note>
+using Edits = Table<std::optional<Note>>;
+using NoteEdits = Tables<Edits>;
 
-  bool empty() const { return channels.empty() && tracks.empty() && offers.empty() && files.empty(); }
-  void absorb(NoteEdits later);
-};
+bool is_empty(const NoteEdits& edits);
+void absorb(NoteEdits& edits, NoteEdits later);
 
-struct Notes {
+class Notes {
+ public:
   using Schedule = std::set<std::pair<StreamClock, std::string>>;
 
-  // Also forgets the files that are due at `clock`.
+  // Also forgets the names that are due at `clock`.
   void apply(NoteEdits edits, StreamClock clock);
   // The edits that make these notes from none.
   NoteEdits all() const;
 
-  Table<ChannelNote> channels;  // By name.
-  Table<TrackNote> tracks;      // By track_key().
-  Table<OfferNote> offers;      // By offer_key().
-  Table<FileNote> files;        // By file_key().
-  Schedule channels_due;
-  Schedule files_due;
+  const Tables<Table>& tables() const { return tables_; }
+  const Schedule& channels_due() const { return channels_due_; }
+
+ private:
+  Tables<Table> tables_;
+  Schedule channels_due_;
+  Schedule names_due_;
 };
 
-std::string track_key(std::string_view channel, std::string_view path);
-std::string offer_key(std::string_view channel, OriginIndex origin);
-// A file's key begins with the key that it would have in any folder above.
-std::string file_key(std::string_view channel, std::string_view path);
+// A name's key begins with the key that it would have in any folder above.
+std::string name_key(std::string_view channel, const Label& label, std::string_view path);
+std::uint32_t short_checksum(std::string_view text);
 
-template <class Note>
-const Note* find_note(const Table<Note>& table, std::string_view key) {
+template <class Map, class Key>
+auto* find_note(Map& table, const Key& key) {
   const auto found = table.find(key);
   return found == table.end() ? nullptr : &found->second;
 }

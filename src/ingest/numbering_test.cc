@@ -51,23 +51,27 @@ TEST_F(Numbering, AnotherVariantStandsInForASegmentThatNeverComes) {
   broadcast(all, 0, 1);
   broadcast({lo, en}, 1, 2);
   EXPECT_EQ(hi.list(1), 202);
-  broadcast(all, 2, 3);
+  broadcast({lo, en}, 2, 3);
+  const auto reply = hi.start_push(2);
+  wait(400ms);
   EXPECT_EQ(listed(1), "hi0");
-  wait(1s);
+  EXPECT_EQ(await(reply).status, 202);
   EXPECT_EQ(listed(1), "hi0 lo1 hi2");
   hi.upload(1);
+  EXPECT_EQ(hi.list(2), 409);
   EXPECT_TRUE(broadcast({lo, en}, 3, 4));
   EXPECT_EQ(hi.push(3), 409);
   EXPECT_TRUE(broadcast(all, 4, 5));
   EXPECT_EQ(listed(1), "hi0 lo1 hi2 hi3 hi4");
+  EXPECT_EQ(metrics.total("tidewave_origin_uploads_refused_total"), 1);
 }
 
 TEST_F(Numbering, ARenditionThatJoinsAheadCostsTheOthersNothing) {
   wait(1min);
   lo.push(0);
   Encoder ahead = hi;
-  ahead.first = 3;
-  ahead.push(3);
+  ahead.first = 1;
+  ahead.push(1);
   EXPECT_TRUE(broadcast({lo}, 1, 4));
   EXPECT_EQ(listed(0), "lo0 lo1 lo2 lo3");
 }
@@ -79,6 +83,7 @@ TEST_F(Numbering, APlaylistFromBeforeARestartDoesNotSpoilItsFirstSegment) {
   old.window = 6;
   const Encoder anew = lo.holding("new");
   anew.upload(0);
+  next_age = 2s;
   old.list(4);
   EXPECT_EQ(anew.list(0), 200);
   EXPECT_EQ(listed(0), "lo0 lo1 lo2 lo3 lo4 | new0");
@@ -102,7 +107,10 @@ TEST_F(Numbering, OneStaleRequestDoesNotShutAnOriginToARoamingPackager) {
   for (int number = 0; number < 6; ++number) roam(lo, number, number % 2, 1 - number % 2);
   const Encoder anew = lo.holding("new");
   roam(anew, 0, 0, 1);
-  lo.at(2).push(5);
+  next_age = 2s;
+  lo.at(2).upload(5);
+  next_age = 2s;
+  lo.at(2).list(5);
   roam(anew, 1, 1, 0);
   EXPECT_EQ(roam(anew, 2, 2, 0), 200);
   EXPECT_EQ(roam(anew, 3, 1, 2), 200);
@@ -179,7 +187,7 @@ TEST_F(Numbering, ARenditionThatFallsBehindIsRefusedOnlyForWhatWasReplaced) {
   EXPECT_EQ(hi.push(1), 409);
   for (int number = 4; number < 7; ++number) {
     broadcast({lo, en}, number, number + 1);
-    EXPECT_EQ(hi.push(number - 2), 200);
+    EXPECT_EQ(hi.push(number - 2), number < 6 ? 409 : 200);
   }
   EXPECT_EQ(listed(1), "hi0 lo1 hi2 hi3 hi4");
 }
@@ -244,8 +252,8 @@ TEST_F(Numbering, ThePackagersDiscontinuityIsAlignedWhenAudioHasOneSegmentMore) 
   audio.push(2);
   broadcast(video, 2, 3);
   audio.push(3);
-  EXPECT_EQ(listed(0), "lo0 lo1 gap | lo2");
-  EXPECT_EQ(listed(1), "hi0 hi1 gap | hi2");
+  EXPECT_EQ(listed(0), "lo0 lo1 | lo2");
+  EXPECT_EQ(listed(1), "hi0 hi1 | hi2");
   EXPECT_EQ(listed(2), "en0 en1 en2 | en3");
 }
 
@@ -285,7 +293,7 @@ TEST_F(Numbering, RecordsAndNotesStaySmallThroughALongEventWithAGrowingPlaylist)
   EXPECT_LT(codec::encode(publisher.facts.back()).size(), 1000);
   growing[0].push(700);
   EXPECT_LT(publisher.last_record_size, 1000);
-  EXPECT_LE(publisher.ledger().notes().files.size(), 3 * 301);
+  EXPECT_LE(publisher.ledger().notes().tables().names.size(), 3 * 301);
   EXPECT_GT(event().tracks[0]->first, 0);
 }
 
@@ -295,7 +303,7 @@ TEST_F(Numbering, AnAbandonedChannelIsForgottenAltogether) {
   EXPECT_FALSE(event().ended);
   wait(3h);
   EXPECT_FALSE(has_event());
-  EXPECT_TRUE(publisher.ledger().notes().all().empty());
+  EXPECT_TRUE(is_empty(publisher.ledger().notes().all()));
   EXPECT_FALSE(publisher.ledger().next_deadline());
 }
 

@@ -4,6 +4,7 @@
 
 #include "ingest/condense.h"
 #include "ingest/limits.h"
+#include "ingest/reply.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -12,6 +13,7 @@ using Reason = Refusal::Reason;
 
 constexpr Duration kReplyDeadline = 5s;
 constexpr Duration kRetryPause = 100ms;
+constexpr Duration kReplyPoll = 20ms;
 // After this long a segment is of no use to live viewers.
 constexpr Duration kRetryFor = 30s;
 // Origins may delete stored bytes that no fact has named for a minute.
@@ -58,6 +60,8 @@ std::optional<Reason> reason_for(Verdict::Kind kind) {
       return Reason::kTakenDown;
     case Verdict::Kind::kOverLimit:
       return Reason::kOverLimit;
+    case Verdict::Kind::kEnded:
+      return Reason::kEnded;
     default:
       return std::nullopt;
   }
@@ -95,6 +99,7 @@ void Outbox::wait_for_earlier(Id id, Job& job) {
     for (const Id earlier : lane->second) {
       Job& other = jobs_.at(earlier);
       const std::string& path = other.parcel.where.path;
+      if (other.is_released || other.parcel.where.label != where.label) continue;
       if (path != where.path && !(listing != nullptr && may_name(*listing, path))) continue;
       job.blockers.insert(earlier);
       other.blocked.push_back(id);
@@ -105,8 +110,8 @@ void Outbox::wait_for_earlier(Id id, Job& job) {
 void Outbox::begin(Id id) {
   Fact& fact = jobs_.at(id).parcel.fact;
   if (auto* listing = std::get_if<Listing>(&fact.what)) {
-    find_in_subfolders(*listing, fact.channel, publisher_.ledger().notes());
-    drop_settled(*listing, fact.channel, publisher_.ledger().notes());
+    find_in_subfolders(*listing, fact, publisher_.ledger().notes());
+    drop_settled(*listing, fact, publisher_.ledger().notes());
   }
   attempt(id);
 }
@@ -119,12 +124,32 @@ void Outbox::attempt(Id id) {
   }
   const bool is_stored = job.stored && scheduler_.now() < *job.stored + kStoredFor;
   if (job.parcel.body && !is_stored) return store(id, *job.parcel.body);
-  if (auto* listing = std::get_if<Listing>(&job.parcel.fact.what))
-    listing->abandoned = !job.responder || job.responder->client_gone();
+  if (!date(job.parcel)) return retry(id, "this origin has no contact with another");
   publisher_.submit(job.parcel.fact, [this, id](Result<Verdict> verdict) {
     if (!verdict) return retry(id, verdict.error().message);
-    conclude(id, *verdict);
+    if (verdict->kind != Verdict::Kind::kPlaced) return conclude(id, *verdict);
+    release(id);
+    jobs_.at(id).reply_deadline = nullptr;
+    await_reply(id, *verdict, scheduler_.now());
   });
+}
+
+// Once only, so that a fact is the same each time that it is submitted.
+bool Outbox::date(Parcel& parcel) const {
+  std::optional<Times>& times = parcel.fact.sender.times;
+  if (times) return true;
+  const auto done = publisher_.stream_time(parcel.times.done);
+  if (!done) return false;
+  const auto at = [&](Instant instant) { return publisher_.stream_time(instant).value_or(*done); };
+  times = {at(parcel.times.opened), at(parcel.times.sent), at(parcel.times.latest), *done};
+  return true;
+}
+
+void Outbox::await_reply(Id id, const Verdict& placed, Instant since) {
+  Job& job = jobs_.at(id);
+  const Verdict reply = reply_to(publisher_.ledger(), job.parcel.fact, placed, scheduler_.now() - since);
+  if (reply.kind != Verdict::Kind::kUndecided) return conclude(id, reply);
+  job.retry = scheduler_.after(kReplyPoll, [this, id, placed, since] { await_reply(id, placed, since); });
 }
 
 void Outbox::store(Id id, VerifiedBody body) {
@@ -145,7 +170,11 @@ void Outbox::conclude(Id id, const Verdict& verdict) {
   }
   if (const auto reason = reason_for(verdict.kind)) {
     answer(job, monitor_.refuse(job.parcel.where, {*reason, verdict.message}));
-  } else if (verdict.kind == Verdict::Kind::kAwaitingBytes) {
+  } else if (verdict.kind == Verdict::Kind::kUnnamedStandby) {
+    // Not counted: a backup is no fault. But a 2xx would tell an encoder that names no source that it is on
+    // air.
+    answer(job, http::text_response(409, verdict.message));
+  } else if (verdict.kind == Verdict::Kind::kAwaitingBytes || verdict.kind == Verdict::Kind::kStandby) {
     answer(job, http::text_response(202, verdict.message));
   } else {
     if (job.parcel.body) monitor_.note_stored(job.parcel.body->bytes().size());
@@ -183,12 +212,23 @@ bool Outbox::worth_keeping(Id id, const Job& job) const {
   const auto& namesakes =
       channels_.at(job.parcel.where.channel).jobs.find(name_of(job.parcel.where.path))->second;
   const bool replaced = std::any_of(namesakes.upper_bound(id), namesakes.end(), [&](Id later) {
-    return jobs_.at(later).parcel.where.path == job.parcel.where.path;
+    return jobs_.at(later).parcel.where == job.parcel.where;
   });
   return age < kFileMemory && !replaced && is_sent_once(job.parcel);
 }
 
+void Outbox::release(Id id) {
+  Job& released = jobs_.at(id);
+  released.is_released = true;
+  for (const Id waiting : std::exchange(released.blocked, {})) {
+    Job& job = jobs_.at(waiting);
+    job.blockers.erase(id);
+    if (job.blockers.empty()) job.retry = scheduler_.after({}, [this, waiting] { begin(waiting); });
+  }
+}
+
 void Outbox::finish(Id id) {
+  release(id);
   const auto finished = jobs_.extract(id);
   const Parcel& parcel = finished.mapped().parcel;
   Lanes& lanes = channels_.at(parcel.where.channel);
@@ -198,12 +238,6 @@ void Outbox::finish(Id id) {
   lanes.bytes -= parcel.size;
   if (lanes.jobs.empty()) channels_.erase(parcel.where.channel);
   monitor_.note_buffered(bytes_ -= parcel.size);
-
-  for (const Id waiting : finished.mapped().blocked) {
-    Job& job = jobs_.at(waiting);
-    job.blockers.erase(id);
-    if (job.blockers.empty()) job.retry = scheduler_.after({}, [this, waiting] { begin(waiting); });
-  }
 }
 
 }  // namespace tidewave::ingest

@@ -11,6 +11,7 @@
 
 #include "ingest/monitor.h"
 #include "ingest/publisher.h"
+#include "ingest/request_times.h"
 
 namespace tidewave::ingest {
 
@@ -19,6 +20,7 @@ struct Parcel {
   Fact fact;
   std::optional<VerifiedBody> body;  // To store before the fact is submitted.
   std::size_t size = 0;
+  LocalTimes times;
 };
 
 class Outbox {
@@ -41,6 +43,7 @@ class Outbox {
     std::optional<Instant> stored;  // When the call that last stored its body was made.
     std::set<Id> blockers;
     std::vector<Id> blocked;
+    bool is_released = false;  // It has had its effect, and holds up nothing.
     std::string obstacle = "an earlier upload is still being stored";
     Handle retry;
     Handle reply_deadline;
@@ -56,7 +59,10 @@ class Outbox {
   void begin(Id id);
   void attempt(Id id);
   void store(Id id, VerifiedBody body);
+  bool date(Parcel& parcel) const;
+  void await_reply(Id id, const Verdict& placed, Instant since);
   void conclude(Id id, const Verdict& verdict);
+  void release(Id id);
   void retry(Id id, std::string obstacle);
   void answer_by(Id id, Duration wait);
   void answer(Job& job, http::Response response);

@@ -32,6 +32,17 @@ struct Uri {
   std::string path;  // Percent-decoded.
 };
 
+Result<Label> read_label(std::string_view text) {
+  const bool has_start = text.find('.') != std::string_view::npos;
+  Label label{std::string(take_until(text, '.'))};
+  if (has_start) label.start = parse_number<std::uint64_t>(text);
+  if (timeline::is_channel_name(label.source) && has_start == label.start.has_value()) return label;
+  return fail(
+      "after '@' comes a source's name, of 1 to 64 letters, digits, '-' and '_', and then perhaps '.' and a "
+      "number "
+      "that grows with each start, as in match@main.1798761600000");
+}
+
 Result<Location> locate(const std::string& decoded_path) {
   if (decoded_path.size() > kLongestPath) return fail("a path is longer than {} bytes", kLongestPath);
   if (std::ranges::any_of(decoded_path, [](unsigned char c) { return c < ' '; })) {
@@ -40,12 +51,16 @@ Result<Location> locate(const std::string& decoded_path) {
   const std::string normal = std::filesystem::path(decoded_path).lexically_normal();
   std::string_view rest = normal;
   if (!take_prefix(rest, kPathPrefix)) return fail("a path leads out of {}", kPathPrefix);
-  const std::string_view channel = take_until(rest, '/');
+  std::string_view folder = take_until(rest, '/');
+  const bool has_label = folder.find('@') != std::string_view::npos;
+  const std::string_view channel = take_until(folder, '@');
   if (!timeline::is_channel_name(channel)) {
     return fail("a channel's name is 1 to 64 letters, digits, '-', '_' and '.', and does not begin with '.'");
   }
   if (name_of(rest).empty()) return fail("a path names no file: use {}<channel>/<file>", kPathPrefix);
-  return Location{std::string(channel), std::string(rest)};
+  return (has_label ? read_label(folder) : Label{}).map([&](Label label) {
+    return Location{std::string(channel), std::string(rest), std::move(label)};
+  });
 }
 
 // Whether any URL in the text has a user's name or password.
@@ -63,6 +78,11 @@ std::string extension_of(std::string_view path) {
   return boost::algorithm::to_lower_copy(std::filesystem::path(path).extension().string());
 }
 
+std::string text_of(const Label& label) {
+  if (label.source.empty()) return "";
+  return label.start ? fmt::format("@{}.{}", label.source, *label.start) : '@' + label.source;
+}
+
 Result<Location> Location::of_target(std::string_view target) {
   return locate(Uri(target).path);
 }
@@ -71,11 +91,11 @@ Result<std::optional<std::string>> Source::find(std::string_view uri) const {
   const Uri url(uri);
   std::string path = url.path;
   if (hls::has_variable(path)) return fail("a URI uses a variable that this playlist gives no VALUE");
-  const std::string root = fmt::format("{}{}/", kPathPrefix, location.channel);
+  const std::string root = fmt::format("{}{}", kPathPrefix, location.channel);
   if (url.has_host || path.starts_with('/')) {
-    if (!path.starts_with(root)) return std::nullopt;
+    if (!path.starts_with(root + '/') && !path.starts_with(root + '@')) return std::nullopt;
   } else {
-    path = fmt::format("{}{}{}", root, folder_of(location.path), path);
+    path = fmt::format("{}/{}{}", root, folder_of(location.path), path);
   }
   auto found = locate(path);
   if (!found) return fail(found.error());
@@ -102,7 +122,8 @@ Result<> Source::check_public(std::string_view text) const {
     return fail("it would show viewers a password");
   }
   if ((!host.empty() && has(fmt::format("//{}/", host))) ||
-      has(fmt::format("{}{}/", kPathPrefix, location.channel))) {
+      has(fmt::format("{}{}/", kPathPrefix, location.channel)) ||
+      has(fmt::format("{}{}@", kPathPrefix, location.channel))) {
     return fail("it would show viewers the ingest address");
   }
   return {};

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "ingest/fact.h"
 
 namespace tidewave::ingest {
 
@@ -23,12 +24,18 @@ constexpr std::string_view name_of(std::string_view path) {
 // In lower case, with its dot.
 std::string extension_of(std::string_view path);
 
+// As it stands in a URL, with its '@'. Empty if the URL has none.
+std::string text_of(const Label& label);
+
 struct Location {
-  // Takes "/ingest/<channel>/<path>", with or without a query.
+  // Takes "/ingest/<channel>[@<source>[.<START>]]/<path>", with or without a query.
   static Result<Location> of_target(std::string_view target);
 
   std::string channel;
   std::string path;  // Percent-decoded, with no dot segments.
+  Label label;
+
+  bool operator==(const Location&) const = default;
 };
 
 // An uploaded playlist, as the context for what it refers to.

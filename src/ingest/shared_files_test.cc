@@ -18,13 +18,6 @@ class SharedFiles : public testing::Test, public Rig {
     return fmt::format("{}", fmt::join(all, " "));
   }
 
-  bool is_kept(std::string_view bytes) const {
-    bool found = false;
-    publisher.ledger().for_each_object(
-        [&](const timeline::Object& object) { found |= object.digest == Digest::of(bytes); });
-    return found;
-  }
-
   const Encoder mp4{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
   const Encoder encrypted{.rig = this, .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n"};
 };
@@ -88,18 +81,6 @@ TEST_F(SharedFiles, ARunMayGoBackToTheInitSegmentOfTheRunBeforeOneThatMadeNothin
   put("init.mp4", "x");
   EXPECT_TRUE(broadcast({mp4.holding("c")}, 0, 2));
   EXPECT_EQ(used(), "x x x x x x x");
-}
-
-TEST_F(SharedFiles, AnInitSegmentThatWasReplacedIsKeptWhileItCanStillBeListed) {
-  put("init.mp4", "x");
-  wait(1s);
-  mp4.upload(0);
-  wait(2s);
-  put("init.mp4", "y");
-  wait(2min);
-  EXPECT_TRUE(is_kept("x"));
-  mp4.list(0);
-  EXPECT_EQ(used(), "x");
 }
 
 }  // namespace

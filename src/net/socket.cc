@@ -142,12 +142,15 @@ Duration Socket::input_age() const {
 
 http::SocketCounters Socket::counters() const {
   const tcp_info info = tcp_info_of(descriptor_);
+  constexpr int kEstablished = 1;  // <linux/tcp.h> has no names for the states.
   const bool is_idle = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
   return {.acknowledged = info.tcpi_bytes_acked,
           .backlog = is_idle ? 0 : undelivered(),
           .sending = Duration(info.tcpi_busy_time),
           .held_by_receiver = Duration(info.tcpi_rwnd_limited),
-          .input_age = std::chrono::milliseconds(info.tcpi_last_data_recv)};
+          .input_age = std::chrono::milliseconds(info.tcpi_last_data_recv),
+          .output_age = std::chrono::milliseconds(info.tcpi_last_data_sent),
+          .peer_closed = info.tcpi_state != kEstablished};
 }
 
 void Socket::limit_unsent(std::size_t bytes) const {

@@ -72,7 +72,7 @@ bool lowers(const timeline::Event& event, std::uint64_t ceiling) {
 
 void add_channels(const ingest::Ledger& ledger, WallTime now, NodeStatus& status) {
   // The timeline has forgotten these.
-  for (const auto& [name, note] : ledger.notes().channels) {
+  for (const auto& [name, note] : ledger.notes().tables().channels) {
     if (note.taken_down) status.channels[name]["taken_down"] = 1;
   }
   const timeline::State& state = ledger.state();

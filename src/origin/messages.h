@@ -72,6 +72,8 @@ struct Message {
 
   Duration
       clock_gain{};  // How far the sender's stream clock has run since the entry at `peer_state.committed`.
+
+  bool has_runs = false;  // The sender's release can read today's ingest notes (ingest/upgrade.h).
 };
 
 }  // namespace tidewave::origin

@@ -45,6 +45,7 @@ class Proposer {
   // How far the stream clock has run since the last entry. An origin that learned of that entry late takes
   // over a peer's count, or the clock would lose the difference when it leads.
   Duration clock_gain(Instant now) const;
+  timeline::StreamClock clock(Instant now) const { return ledger_.state().clock() + clock_gain(now); }
   void hear_clock_gain(Duration gain, Instant now) {
     clock_set_at_ -= std::max(gain - clock_gain(now), Duration::zero());
   }
@@ -64,7 +65,6 @@ class Proposer {
     clock_set_at_ = at;
     in_touch_at_ = now;
   }
-  timeline::StreamClock clock(Instant now) const { return ledger_.state().clock() + clock_gain(now); }
 
   const ingest::Ledger& ledger_;
   Instant clock_set_at_;

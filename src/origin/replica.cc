@@ -99,7 +99,8 @@ Message Replica::compose(std::size_t peer) {
   Message message{.peer_state = agreement_.mine(),
                   .chain = log_.state().chain(),
                   .leaderless = election_.leaderless(),
-                  .clock_gain = proposer_.clock_gain(scheduler_.now())};
+                  .clock_gain = proposer_.clock_gain(scheduler_.now()),
+                  .has_runs = true};
   if (peers_.contact(peer)) add_missing_entries(peer, message);
   if (election_.leader() == peer) message.submissions = submissions_.batch();
   return message;
@@ -126,13 +127,18 @@ void Replica::deliver(std::size_t peer, Message message) {
     message.peer_state = {.committed = std::min(message.peer_state.committed, log_.position())};
     message.submissions.clear();
   }
-  if (peers_.contact(peer) && agreement_.voting() && message.peer_state.phase == Phase::kVoting)
-    proposer_.in_touch(scheduler_.now());
+  const Instant now = scheduler_.now();
+  const bool is_partner =
+      peers_.contact(peer) && agreement_.voting() && message.peer_state.phase == Phase::kVoting;
+  if (is_partner) proposer_.in_touch(now);
   if (!heard.forked && message.peer_state.committed == log_.position())
-    proposer_.hear_clock_gain(message.clock_gain, scheduler_.now());
+    proposer_.hear_clock_gain(message.clock_gain, now);
+  if (is_partner && !heard.forked && message.peer_state.committed <= log_.position())
+    clock_history_.note(now, proposer_.clock(now));
   const bool first_word = !agreement_.peer_states()[peer];
   agreement_.hear(peer, std::move(message.peer_state));
-  election_.hear(peer, message.leaderless);
+  // An older release could not follow this one's lead, so it is left to take the lead itself.
+  election_.hear(peer, message.leaderless && message.has_runs);
   heard.submissions = std::move(message.submissions);
   if (first_word) peers_.tell(peer);
   const auto ahead = [&](const std::optional<PeerState>& peer_state) {

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/node.h"
+#include "origin/clock_history.h"
 #include "origin/committed_log.h"
 #include "origin/election.h"
 #include "origin/journal.h"
@@ -52,6 +53,7 @@ class Replica : private Peers::Listener {
   bool leads() const { return agreement_.owns_ballot(); }
   Position accepted_position() const { return agreement_.accepted_position(); }
   const Peers& peers() const { return peers_; }
+  const ClockHistory& clock_history() const { return clock_history_; }
   void add_status(NodeStatus& status) const;
 
  private:
@@ -92,6 +94,7 @@ class Replica : private Peers::Listener {
   Election election_{agreement_, peers_};
   Submissions submissions_;
   Proposer proposer_;
+  ClockHistory clock_history_;
   SnapshotFetch snapshot_fetch_;
   std::array<Heard, kOrigins> heard_;
 

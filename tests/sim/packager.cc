@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kSegmentLength = 2s;
 constexpr std::size_t kListed = 6;
 constexpr Duration kPatience = 1200ms;
+constexpr Duration kStartUp = 200ms;
 constexpr Duration kLongestPause = 1s;
 constexpr Duration kOriginsWait = 2500ms;  // For a segment that holds up a playlist.
 
@@ -24,7 +25,11 @@ std::string master_playlist() {
 }  // namespace
 
 Packager::Packager(Tree& tree, Judge& judge, Mode mode)
-    : tree_(tree), judge_(judge), host_(tree.world().add_host("packager")), mode_(mode) {
+    : tree_(tree),
+      judge_(judge),
+      host_(tree.world().add_host("packager")),
+      mode_(mode),
+      names_runs_(tree.world().chance(0.5) || mode == Mode::kAnyOrigin) {
   host_.token = kIngestToken;
   const std::size_t first = tree.world().below(kOrigins);
   for (std::size_t copy = 0; copy < (mode == Mode::kEveryOrigin ? kOrigins : 1); ++copy) {
@@ -40,12 +45,18 @@ bool Packager::idle() const {
 }
 
 void Packager::make_segments() {
-  // A real restart drops what was queued. This one waits until nothing is, so that every segment can be
-  // checked.
+  // A real process takes its queue with it. This one dies once nothing is queued, so that every segment can
+  // be checked. The next needs a moment to start, and a segment's time to make one.
   if (restart_due_ && idle()) {
     judge_.note("the packager restarts");
     restart_due_ = false;
     count_ = 0;
+    ++starts_;
+    late_.clear();
+    timer_ =
+        host_.after(std::max(Duration(), busy_until_ + kStartUp + kSegmentLength - tree_.world().elapsed()),
+                    [this] { make_segments(); });
+    return;
   }
   finished_ = finish_due_;
   if (!finished_) timer_ = host_.after(kSegmentLength, [this] { make_segments(); });
@@ -80,7 +91,9 @@ void Packager::send_next(Lane& lane) {
   if (lane.queue.empty()) return;
   if (mode_ == Mode::kAnyOrigin) lane.origin = tree_.world().below(kOrigins);
   const Put& put = lane.queue.front();
-  Call call{http::Method::kPut, fmt::format("/ingest/{}/{}", kChannel, put.path), "", put.body, kPatience};
+  const std::string label = names_runs_ ? fmt::format("@main.{}", starts_) : "";
+  Call call{http::Method::kPut, fmt::format("/ingest/{}{}/{}", kChannel, label, put.path), "", put.body,
+            kPatience};
   lane.pending = host_.send(
       {origin_name(lane.origin), kIngestPort}, std::move(call),
       [this, &lane, sent = tree_.world().elapsed()](const auto& reply) { on_reply(lane, sent, reply); });
@@ -94,7 +107,7 @@ void Packager::on_reply(Lane& lane, Duration sent, const Result<http::Response>&
     lane.troubled = now;
     lane.behind = true;
   }
-  if (!reply || reply->status / 100 != 2) {
+  if (!reply || (reply->status / 100 != 2 && !is_for_earlier_segment(put, *reply))) {
     judge_.note(fmt::format("{} did not take {}: {}", origin, put.path,
                             reply ? reply->body.view() : reply.error().message));
     if (reply && reply->status / 100 == 4) return give_up(lane, *reply);
@@ -111,9 +124,19 @@ void Packager::on_reply(Lane& lane, Duration sent, const Result<http::Response>&
   advance(lane);
 }
 
+// Every playlist that lists a late segment is refused for it. Its own newest segment is published all the
+// same.
+bool Packager::is_for_earlier_segment(const Put& put, const http::Response& reply) const {
+  return reply.status == 409 && std::ranges::any_of(late_, [&](const auto& late) {
+           return late.second != put.publishes &&
+                  reply.body.view().starts_with(late.first + " came too late");
+         });
+}
+
 void Packager::advance(Lane& lane) {
   if (lane.queue.front().publishes != nullptr) lane.advanced = tree_.world().elapsed();
   lane.queue.pop_front();
+  busy_until_ = tree_.world().elapsed();
   if (lane.queue.empty()) lane.behind = false;
   send_next(lane);
 }
@@ -137,6 +160,7 @@ void Packager::give_up(Lane& lane, const http::Response& refusal) {
     return judge_.violation("upload refused", std::string(refusal.body.view()));
   }
   upload->refused = true;
+  late_[std::string(refusal.body.view().substr(0, refusal.body.view().find(' ')))] = upload;
   advance(lane);
 }
 

@@ -54,6 +54,7 @@ class Packager {
   void on_reply(Lane& lane, Duration sent, const Result<http::Response>& reply);
   Duration origins_wait() const;
   void give_up(Lane& lane, const http::Response& refusal);
+  bool is_for_earlier_segment(const Put& put, const http::Response& reply) const;
   void advance(Lane& lane);
   bool healthy_since(const Lane& lane, const Upload& upload, Duration time) const;
   bool had_a_healthy_way(const Upload& upload) const;
@@ -64,7 +65,11 @@ class Packager {
   Judge& judge_;
   Host& host_;
   Mode mode_;
+  bool names_runs_;
+  std::size_t starts_ = 1;
+  Duration busy_until_{};  // When an upload was last acknowledged.
   std::list<Lane> lanes_;
+  std::map<std::string, const Upload*> late_;  // By path.
   std::size_t serial_ = 0;
   std::size_t count_ = 0;  // Segments since the last start.
   bool restart_due_ = false;

@@ -17,7 +17,7 @@ namespace tidewave::ingest {
 // Decides on every fact twice, as a proposer may, and passes each through its encoding.
 class LocalPublisher : public Publisher {
  public:
-  explicit LocalPublisher(sim::World& world) : world_(world) {}
+  LocalPublisher(sim::World& world, sim::Host& host) : world_(world), host_(host) {}
 
   void store(VerifiedBody body, std::function<void(Result<std::uint8_t>)> done) override {
     world_.schedule(store_time, [this, body = std::move(body), done = std::move(done)] {
@@ -32,9 +32,14 @@ class LocalPublisher : public Publisher {
       if (down) return done(fail("only one origin answers"));
       facts.push_back(codec::decode<Fact>(encoded).value());
       const Verdict first = commit({&facts.back(), 1}).front();
-      const Verdict second = commit({&facts.back(), 1}).front();
-      done(std::holds_alternative<Order>(facts.back().what) ? first : second);
+      const Verdict second = decides_twice ? commit({&facts.back(), 1}).front() : first;
+      const auto& what = facts.back().what;
+      done(std::holds_alternative<Order>(what) || std::holds_alternative<Switch>(what) ? first : second);
     });
+  }
+
+  std::optional<StreamClock> stream_time(Instant instant) const override {
+    return world_.elapsed() - (host_.now() - instant);
   }
 
   const Ledger& ledger() const override { return ledger_; }
@@ -60,15 +65,8 @@ class LocalPublisher : public Publisher {
   // What an origin does when it starts.
   void reload() { ledger_ = Ledger::from_snapshot(ledger_.snapshot()).value(); }
 
-  void rewrite_notes(const std::function<void(NoteEdits&)>& change) {
-    NoteEdits edits = ledger_.notes().all();
-    change(edits);
-    const auto applied =
-        ledger_.apply({empty_record(ledger_, world_.elapsed(), {}).entry, codec::encode(edits)});
-    if (!applied) throw std::logic_error(applied.error().message);
-  }
-
   bool down = false;
+  bool decides_twice = true;
   Duration store_time = 1ms;
   std::map<Digest, std::string> contents;
   std::vector<Fact> facts;
@@ -87,6 +85,7 @@ class LocalPublisher : public Publisher {
   }
 
   sim::World& world_;
+  sim::Host& host_;
   Ledger ledger_;
   std::uint64_t turn_ = 0;
 };
@@ -99,9 +98,10 @@ class Rig {
       response = std::move(given);
       if (on_reply) on_reply(response);
     }
-    bool wants(std::uint64_t /*ticket*/) const override { return !gone; }
+    bool wants(std::uint64_t /*ticket*/) const override { return true; }
+    http::SocketCounters socket_counters() const override { return {.input_age = age, .output_age = age}; }
 
-    bool gone = false;  // The client has closed its connection.
+    Duration age{};
     http::Response response{.status = 0};
     std::function<void(const http::Response&)> on_reply;
   };
@@ -113,7 +113,7 @@ class Rig {
 
   // Only while it has nothing in flight.
   void restart_origin(OriginIndex origin) {
-    gateways[origin] = std::make_unique<Gateway>(origin, settings, host_, publisher, metrics);
+    gateways[origin] = std::make_unique<Gateway>(origin, settings, host, publisher, metrics);
   }
 
   void reconfigure() {
@@ -126,13 +126,15 @@ class Rig {
     const std::string bearer = fmt::format("Bearer {}", kToken);
     headers.insert(headers.end(), {{"Authorization", bearer}, {"Host", "origin.test:8000"}});
     auto reply = std::make_shared<Reply>();
-    reply->gone = std::exchange(next_is_abandoned, false);
+    reply->age = std::exchange(next_age, {});
     gateways[origin]->handle({method, target, headers, Bytes(std::move(body))}, {reply, 0});
     return reply;
   }
 
-  std::shared_ptr<Reply> start_put(std::string_view path, std::string body, OriginIndex origin = 0) {
-    return send(http::Method::kPut, fmt::format("/ingest/{}/{}", channel, path), std::move(body), origin);
+  std::shared_ptr<Reply> start_put(std::string_view path, std::string body, OriginIndex origin = 0,
+                                   std::string_view label = "") {
+    return send(http::Method::kPut, fmt::format("/ingest/{}{}/{}", channel, label, path), std::move(body),
+                origin);
   }
 
   http::Response await(const std::shared_ptr<Reply>& reply) {
@@ -140,8 +142,8 @@ class Rig {
     return reply->response;
   }
 
-  int put(std::string_view path, std::string body, OriginIndex origin = 0) {
-    return await(start_put(path, std::move(body), origin)).status;
+  int put(std::string_view path, std::string body, OriginIndex origin = 0, std::string_view label = "") {
+    return await(start_put(path, std::move(body), origin, label)).status;
   }
 
   Result<std::string> command(const Command& command) {
@@ -166,7 +168,7 @@ class Rig {
     std::vector<std::string> words;
     const timeline::Track& slots = *from.tracks.at(track);
     for (Number number = slots.first; number < slots.next; ++number) {
-      if (std::ranges::count(from.discontinuities, number) > 0) words.emplace_back("|");
+      if (from.breaks_before(track, number)) words.emplace_back("|");
       const timeline::Slot& slot = slots.at(number);
       words.push_back(slot.kind == timeline::Slot::Kind::kGap ? "gap"
                                                               : publisher.contents.at(slot.object.digest));
@@ -182,15 +184,13 @@ class Rig {
   }
 
   sim::World world;
-  LocalPublisher publisher{world};
+  sim::Host& host = world.add_host("origins");
+  LocalPublisher publisher{world, host};
   metrics::Registry metrics;
   Settings settings{.token = {Digest::of(kToken)}};
   std::array<std::unique_ptr<Gateway>, kOrigins> gateways;
   std::string channel = "match";
-  bool next_is_abandoned = false;
-
- private:
-  sim::Host& host_ = world.add_host("origins");
+  Duration next_age{};  // How long the next request has been held up.
 };
 
 // One media playlist of a packager. Its segment 7 is "<name>7.ts", and holds "<content>7".
@@ -210,10 +210,10 @@ struct Encoder {
   }
 
   int upload(int number) const {
-    return rig->put(segment_path(number), content + std::to_string(number), origin);
+    return rig->put(segment_path(number), content + std::to_string(number), origin, label);
   }
-  int list(int last) const { return rig->put(path(), playlist(last), origin); }
-  int end(int last) const { return rig->put(path(), playlist(last, "#EXT-X-ENDLIST\n"), origin); }
+  int list(int last) const { return rig->put(path(), playlist(last), origin, label); }
+  int end(int last) const { return rig->put(path(), playlist(last, "#EXT-X-ENDLIST\n"), origin, label); }
 
   // Gives the playlist's status.
   int push(int number) const {
@@ -223,13 +223,19 @@ struct Encoder {
 
   // The same, but gives the reply to come.
   std::shared_ptr<Rig::Reply> start_push(int number) const {
-    rig->start_put(segment_path(number), content + std::to_string(number), origin);
-    return rig->start_put(path(), playlist(number), origin);
+    rig->start_put(segment_path(number), content + std::to_string(number), origin, label);
+    return rig->start_put(path(), playlist(number), origin, label);
   }
 
   Encoder at(OriginIndex other) const {
     Encoder copy = *this;
     copy.origin = other;
+    return copy;
+  }
+
+  Encoder as(std::string other) const {
+    Encoder copy = *this;
+    copy.label = std::move(other);
     return copy;
   }
 
@@ -248,6 +254,7 @@ struct Encoder {
   int seconds = 2;
   std::string head;                 // Whole lines.
   std::map<int, std::string> tags;  // Before the segments of these numbers.
+  std::string label;                // Such as "@main.1".
 };
 
 // Pushes segments [from, to) of each, at the pace of a broadcast. False if any playlist got other than 200.

@@ -1,341 +1,373 @@
-// A packager with random habits and random trouble, which keeps a record of what it made and was told.
+// A packager that crashes and restarts, on a network that loses and holds up requests. It makes the whole
+// list of requests beforehand, and knows the truth behind each.
 //
-// It sends to one origin, to any for each request, or to all three. It restarts, with or without an end
-// marker and perhaps at every segment. Requests are lost, overtaken, frozen with their origin, and retried.
+// It dies as a process does: it sends nothing more, though what it has sent may still arrive.
 #pragma once
 
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
 #include <deque>
-#include <set>
+#include <map>
+#include <optional>
+#include <random>
+#include <string>
+#include <vector>
 
-#include "ingest/limits.h"
-#include "support/ingest_rig.h"
+#include "base/time.h"
 
-namespace tidewave::ingest {
+namespace tidewave::rough {
 
-class RoughPackager {
+inline constexpr Duration kSegment = 2s;
+inline constexpr int kTracks = 3;
+inline constexpr Duration kNever = Duration::max() / 4;
+
+struct Setting {
+  enum class Fault : std::uint8_t { kNone, kFreeze, kLink, kStall };
+
+  Fault fault = Fault::kNone;  // Of one origin, but a stall is of all.
+  double loss = 0;
+  double hold = 0;        // The share of requests that are held up for seconds.
+  bool lags = false;      // One copy may be sent seconds late.
+  bool diverges = false;  // One copy may go on with other bytes.
+  bool has_backup = false;
+  bool names_sources = true;
+  bool has_proxy = false;  // Origins see only when a request arrives.
+};
+
+inline const std::map<std::string, Setting, std::less<>> kSettings = {
+    {"ordinary", {}},
+    {"frozen", {.fault = Setting::Fault::kFreeze, .loss = 0.05, .lags = true}},
+    {"badlink", {.fault = Setting::Fault::kLink, .loss = 0.05, .hold = 0.04, .lags = true}},
+    {"stall", {.fault = Setting::Fault::kStall, .loss = 0.02, .hold = 0.02}},
+    {"diverged", {.fault = Setting::Fault::kFreeze, .loss = 0.02, .hold = 0.02, .diverges = true}},
+    {"backup", {.fault = Setting::Fault::kFreeze, .loss = 0.02, .hold = 0.02, .has_backup = true}},
+    {"rivals",
+     {.fault = Setting::Fault::kFreeze,
+      .loss = 0.02,
+      .hold = 0.02,
+      .has_backup = true,
+      .names_sources = false}},
+    {"proxy", {.fault = Setting::Fault::kLink, .loss = 0.05, .hold = 0.04, .lags = true, .has_proxy = true}},
+};
+
+struct Process {
+  std::string source;
+  Duration start{};
+  Duration death{};
+  int count = 0;  // Of its segments.
+  bool is_last = false;
+  const Process* parent = nullptr;  // For the copy that diverges from it.
+
+  const Process* root() const { return parent == nullptr ? this : parent; }
+};
+
+// A segment or an init segment.
+struct Media {
+  const Process* process = nullptr;
+  int track = 0;
+  int index = -1;  // Of an init segment: -1.
+  Duration cut{};
+  const Media* init = nullptr;
+  std::string bytes;
+};
+
+struct Request {
+  const Process* process = nullptr;
+  int track = 0;
+  std::string path;
+  const Media* file = nullptr;      // Null for a playlist.
+  std::vector<const Media*> means;  // What a playlist lists.
+  int first = 0;
+  std::optional<int> tag;  // The segment after its discontinuity.
+  bool ended = false;
+
+  int origin = 0;
+  int connection = 0;
+  bool is_connected = true;  // When the origin reads it.
+  Duration opened{};
+  Duration sent{};
+  Duration latest{};
+  Duration done{};
+  Duration came{};
+
+  int next() const { return first + static_cast<int>(means.size()); }
+};
+
+class Packager {
  public:
-  static constexpr int kRenditions = 3;
-  static constexpr int kSteps = 65;
-  static constexpr Duration kSegmentTime = 2s;
+  enum class Route : std::uint8_t { kOne, kRoam, kTee };
+  enum class Muxer : std::uint8_t { kTs, kFmp4, kDash };
+  enum class Numbers : std::uint8_t { kFromZero, kEpoch, kAppend };
 
-  struct Segment {
-    static constexpr Duration kNever = Duration::max();
-
-    std::string content() const { return fmt::format("{}:{}", rendition, step); }
-    int sequence() const { return step - run; }
-    std::string path() const { return fmt::format("{}-{}.ts", rendition + 1, sequence()); }
-    std::string init() const { return fmt::format("init {}:{}", rendition, run); }
-    Duration came() const { return std::max(stored, announced); }
-
-    int rendition = 0;
-    int step = 0;  // Counts on through restarts.
-    int run = 0;   // The step at which its run began.
-    Duration made{};
-    Duration stored = kNever;     // When its upload was first acknowledged.
-    Duration announced = kNever;  // When its own playlist first reached an origin.
-    // The step at which its bytes first came, if that was in a later run that had about reached its name.
-    std::optional<int> strayed_at;
-    std::set<OriginIndex> received_by;
-    bool listed = false;    // Some playlist that lists it has reached an origin.
-    bool promised = false;  // A reply has said that it is published.
-    bool refused = false;   // Its own playlist was refused, for its name.
-    bool reported = false;  // Some playlist that lists its name was refused after it came.
-  };
-
-  // With the last two the packager always retries, and has another init segment for each run.
-  enum class Outage : std::uint8_t {
-    kFreeze,   // The weak origin takes its requests when it wakes.
-    kBadLink,  // Its link loses requests and replies, or delivers them long after it has healed.
-    kStall,    // No origin can be reached, and the packager keeps its backlog through restarts.
-  };
-
-  RoughPackager(Rig& rig, Outage outage) : rig_(rig), dice_(rig.world), outage_(outage) {}
-
-  void run() {
-    std::string master = "#EXTM3U\n";
-    for (int at = 0; at < kRenditions; ++at)
-      master += fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={0}00\n{0}-.m3u8\n", at + 1);
-    rig_.put("master.m3u8", master);
-    for (; step_ < kSteps; ++step_) {
-      rig_.wait(kSegmentTime);
-      if (is_troubled()) stir();
-      if (step_ == runs.back()) run_began_ = now();
-      for (int rendition = 0; rendition < kRenditions; ++rendition) cut(rendition);
+  Packager(std::uint64_t seed, const Setting& setting, bool is_named) : random_(seed), setting_(setting) {
+    for (Duration& skew : skews_) skew = between(-20ms, 20ms);
+    for (Duration at = between(0s, 12s); setting.fault != Setting::Fault::kNone && at < kTrouble;
+         at += between(2s, 20s)) {
+      const Duration from = at;
+      at = std::min(kTrouble, at + between(500ms, 15s));
+      faults_.emplace_back(from, at);
     }
-    rig_.wait(30s);
+    if (setting.diverges) std::tie(route, numbers) = std::tuple(Route::kTee, Numbers::kFromZero);
+    if (is_named && numbers == Numbers::kAppend) numbers = Numbers::kFromZero;  // It reads back nothing.
+    is_persistent_ &= route != Route::kRoam;
+
+    const int first = setting.diverges ? 0 : pick({0, 1, 2});
+    const std::vector<int> all{first, (first + 1) % 3, (first + 2) % 3};
+    const bool main_dies = setting.has_backup && chance(0.5);
+    const std::vector<int> apart(all.begin(), all.begin() + (route == Route::kTee ? 2 : 1));
+    run_source("main", setting.names_sources ? all : apart, 0s, main_dies ? between(1ms, kTrouble) : kNever);
+    if (setting.has_backup) {
+      const Duration birth = between(0s, 8s);
+      run_source("backup", setting.names_sources ? all : std::vector{all[2]}, birth,
+                 main_dies ? kNever : between(8001ms, kTrouble));
+    }
+    std::ranges::stable_sort(requests, {}, &Request::came);
   }
 
-  bool has_inits() const { return outage_ != Outage::kFreeze; }
-  bool is_reliable() const { return !lossy_ && !tee_ && !retries_; }
-
-  // Whether its requests can fit two histories. If not, nothing is excused.
-  bool may_confuse() const { return retries_ || (crash_loops_ && (lossy_ || (roams_ && overtakes_))); }
-
-  std::string habits() const {
-    return fmt::format(
-        "tee {}, roams {}, crash loops {}, lossy {}, overtakes {}, retries {}, dated {}, window {}, runs {}",
-        tee_, roams_, crash_loops_, lossy_, overtakes_, retries_, dated_, window_, fmt::join(runs, " "));
+  static std::string segment_path(int track, int sequence) {
+    return fmt::format("v{}_{}.ts", track, sequence);
   }
 
-  std::map<std::string, Segment> segments;  // By content.
-  std::vector<int> runs{0};
-  std::size_t ends = 0;
-  std::string trace;
+  std::string playlist(const Request& request) const {
+    std::string text =
+        fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n", request.first);
+    if (muxer != Muxer::kTs) text += fmt::format("#EXT-X-MAP:URI=\"init{}.mp4\"\n", request.track);
+    for (int sequence = request.first; sequence < request.next(); ++sequence) {
+      if (request.tag == sequence) text += "#EXT-X-DISCONTINUITY\n";
+      text += fmt::format("#EXTINF:2,\n{}\n", segment_path(request.track, sequence));
+    }
+    return request.ended ? text + "#EXT-X-ENDLIST\n" : text;
+  }
 
  private:
-  static constexpr int kTroubledSteps = 40;
-  static constexpr int kShortestRun = 6;  // Unless it is in a crash loop.
+  std::mt19937_64 random_;
+
+ public:
+  Route route = pick({Route::kOne, Route::kRoam, Route::kTee});
+  Muxer muxer = pick({Muxer::kTs, Muxer::kTs, Muxer::kFmp4, Muxer::kDash});
+  Numbers numbers =
+      pick({Numbers::kFromZero, Numbers::kFromZero, Numbers::kFromZero, Numbers::kEpoch, Numbers::kAppend});
+  std::deque<Process> processes;
+  std::deque<Media> media;
+  std::vector<Request> requests;  // As origins read them.
+
+ private:
+  static constexpr Duration kTrouble = 15 * kSegment;  // Faults and restarts stop then.
+  static constexpr Duration kFinish = 20 * kSegment;
   static constexpr Duration kTimeout = 1500ms;
 
-  struct Request {
-    std::string path;
-    std::string body;
-    std::string name;  // For the trace.
-    Segment* uploads = nullptr;
-    Segment* announces = nullptr;
-    std::vector<Segment*> lists;
-    Duration not_before{};
+  struct Trip {
+    Duration done{};  // It has reached the origin's kernel.
+    Duration came{};  // The origin reads it.
   };
-
-  struct Vouched {
-    Segment* segment = nullptr;
-    bool is_new = false;  // It is the playlist's newest, or it came in time and no other has listed it.
-  };
-
-  // One rendition's requests to one origin, or to any. They keep their order.
+  // One copy of one rendition's requests, in order.
   struct Lane {
-    OriginIndex origin = 0;
-    std::deque<Request> queue;
-    bool busy = false;
-    int life = 0;
+    std::vector<int> origins;
+    Duration lag{};
+    Duration free{};
+    std::size_t turn = 0;
+    std::map<int, Request> links;  // The last request on each open connection.
   };
 
-  Duration now() const { return rig_.world.elapsed(); }
-  bool is_troubled() const { return step_ < kTroubledSteps; }
-
-  void stir() {
-    if (step_ >= runs.back() + (crash_loops_ ? 1 : kShortestRun) && dice_.chance(crash_loops_ ? 0.3 : 0.1))
-      restart();
-    if (dice_.chance(0.1)) sole_origin_ = dice_.below(kOrigins);
-    if (dice_.chance(0.1)) rig_.publisher.reload();
-    if (!rig_.publisher.facts.empty() && dice_.chance(0.3)) {
-      const Fact again = rig_.publisher.facts[dice_.below(rig_.publisher.facts.size())];
-      rig_.publisher.commit({&again, 1});
-    }
-    // One origin at a time is down, frozen or behind.
-    if (!dice_.chance(0.15)) return;
-    switch (dice_.below(3)) {
-      case 0:
-        down_until_ = step_ + 1 + static_cast<int>(dice_.below(6));
-        break;
-      case 1:
-        if (tee_ || retries_) frozen_until_ = std::max(frozen_until_, now() + dice_.between(0s, 15s));
-        break;
-      default:
-        if (tee_) lag_ = dice_.between(0s, 15s);
-    }
+  double fraction() { return static_cast<double>(random_() >> 11) / static_cast<double>(1ULL << 53); }
+  bool chance(double share) { return fraction() < share; }
+  Duration between(Duration low, Duration high) {
+    return low + from_seconds(fraction() * to_seconds(high - low));
+  }
+  template <class T>
+  T pick(std::initializer_list<T> all) {
+    return all.begin()[random_() % all.size()];
   }
 
-  void restart() {
-    const bool marks_end = dice_.chance(0.3);
-    if (step_ < runs.back() + kShortestRun && outage_ != Outage::kStall) drop_backlog();
-    for (int rendition = 0; marks_end && rendition < kRenditions; ++rendition) {
-      Request end = listing(rendition, step_ - 1, "#EXT-X-ENDLIST\n");
-      end.name = fmt::format("end of {} #-1", end.path);
-      enqueue(rendition, {end});
-    }
-    ends += marks_end ? 1 : 0;
-    runs.push_back(step_);
-    if (dice_.chance(0.5)) rig_.wait(dice_.between(0s, marks_end ? 8s : 4s));
+  std::optional<Trip> travel(int origin, Duration at) {
+    using Fault = Setting::Fault;
+    const auto fault =
+        std::ranges::find_if(faults_, [&](const auto& each) { return each.first <= at && at < each.second; });
+    Duration done = at + between(1ms, 30ms);
+    if (at < kTrouble && chance(setting_.loss)) return std::nullopt;
+    if (at < kTrouble && chance(setting_.hold)) done += between(200ms, 8s);
+    if (fault == faults_.end() || (origin != weak_ && setting_.fault != Fault::kStall))
+      return Trip{done, done};
+    if (setting_.fault == Fault::kFreeze)
+      return Trip{done, std::max(done, fault->second + between(0s, 50ms))};
+    if (chance(0.55)) return std::nullopt;
+    if (setting_.fault == Fault::kStall || chance(0.5))
+      done = fault->second + between(0s, setting_.fault == Fault::kLink ? 6000ms : 50ms);
+    return Trip{done, done};
   }
 
-  // What a packager had not yet sent is lost in its crash. What it had sent may still arrive.
-  void drop_backlog() {
-    for (const OriginIndex origin : kEveryOrigin) {
-      for (Lane& lane : lanes_[origin]) {
-        if (lane.busy && !(tee_ && origin == weak_origin_)) lane = {.life = lane.life + 1};
+  void send(Lane& lane, Request request, Duration ready, std::optional<Duration> opened_early = {}) {
+    const Duration death = request.process->death;
+    for (Duration at = std::max(lane.free, ready + (ready < kTrouble ? lane.lag : 0s)); at < death;
+         at += kTimeout) {
+      if (route == Route::kRoam) lane.turn = pick({0, 1, 2});
+      request.origin = lane.origins[lane.turn % lane.origins.size()];
+      const std::optional<Trip> trip = travel(request.origin, at);
+      request.opened = request.sent = opened_early && at <= ready + 200ms ? *opened_early : at;
+      request.latest = at;
+      // ffmpeg keeps one connection for files, and one for playlists.
+      const int wire = request.origin + (request.file == nullptr ? 3 : 0);
+      const bool gives_up = retries_ && (!trip || trip->came >= at + kTimeout);
+      lane.free = at + between(1ms, 20ms);
+      if (trip) {
+        const auto link = is_persistent_ ? lane.links.find(wire) : lane.links.end();
+        lane.links[wire] =
+            arrive(request, *trip, link == lane.links.end() ? nullptr : &link->second, gives_up);
+        if (retries_ && !gives_up) lane.free = requests.back().came + between(1ms, 20ms);
       }
+      if (!trip || gives_up) lane.links.erase(wire);
+      if (!gives_up) return;
+      ++lane.turn;
+      opened_early.reset();
     }
+    lane.free = std::max(lane.free, death);
   }
 
-  Request listing(int rendition, int last, std::string_view tail = "") {
-    Encoder encoder{.name = fmt::format("{}-", rendition + 1), .window = window_};
-    if (has_inits()) encoder.head = fmt::format("#EXT-X-MAP:URI=\"{}.mp4\"\n", rendition);
-    Request request{.path = encoder.path()};
-    for (int step = std::max(runs.back(), last + 1 - window_); step <= last; ++step) {
-      const Segment* segment = request.lists.emplace_back(&segments.at(Segment{rendition, step}.content()));
-      const auto seconds = (run_began_ + segment->sequence() * kSegmentTime) / 1s;
-      if (!dated_) continue;
-      encoder.tags[segment->sequence()] =
-          fmt::format("#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:{:02}:{:02}Z", seconds / 60, seconds % 60);
+  Request arrive(Request request, Trip trip, const Request* before, bool gives_up) {
+    request.connection = before == nullptr ? ++connections_ : before->connection;
+    if (before != nullptr) {
+      trip = {std::max(trip.done, before->done), std::max(trip.came, before->came + 10us)};
+      request.is_connected = trip.came + 20ms < request.process->death && !gives_up;
+      request.opened = before->opened;
+      request.sent = request.is_connected ? trip.done : before->sent;
+      request.latest = trip.done;
+    } else if (request.file != nullptr && chance(0.3) && trip.done == trip.came) {
+      trip.came = trip.done += between(0s, 250ms);  // A long body.
     }
-    request.body = encoder.playlist(last - runs.back(), tail);
+    request.done = trip.done;
+    request.came = trip.came;
+    Request& seen = requests.emplace_back(request);
+    if (setting_.has_proxy) {
+      seen.opened = seen.sent = seen.latest = seen.done;
+      seen.connection = ++connections_;
+    }
+    for (Duration* time : {&seen.opened, &seen.sent, &seen.latest, &seen.done})
+      *time += skews_.at(seen.origin);
     return request;
   }
 
-  void cut(int rendition) {
-    const Segment made{rendition, step_, runs.back(), now()};
-    Segment& segment = segments[made.content()] = made;
-    const std::string name = fmt::format("{} #{}", segment.content(), segment.sequence());
-    if (has_inits() && segment.sequence() == 0)
-      enqueue(rendition, {{fmt::format("{}.mp4", rendition), segment.init(), segment.init()}}, false);
-    Request playlist = listing(rendition, step_);
-    playlist.name = "list of " + name;
-    playlist.announces = &segment;
-    enqueue(rendition, {{segment.path(), segment.content(), name, &segment}, playlist});
+  // The playlist that append_list reads back.
+  std::optional<Request> read_back(const Process& process, int track) const {
+    std::optional<Request> last;
+    for (const Request& each : requests) {
+      const bool is_its =
+          each.process->source == process.source && each.file == nullptr && each.track == track;
+      if (is_its && each.came < process.start && (!last || each.came >= last->came)) last = each;
+    }
+    return last;
   }
 
-  void enqueue(int rendition, const std::vector<Request>& requests, bool may_be_lost = true) {
-    for (const OriginIndex origin : kEveryOrigin) {
-      if (!tee_ && origin > 0) break;
-      const bool is_weak = tee_ && origin == weak_origin_;
-      if (is_weak && step_ < down_until_) continue;
-      std::vector<Request> sent = requests;
-      std::erase_if(
-          sent, [&](const Request&) { return may_be_lost && is_troubled() && lossy_ && dice_.chance(0.05); });
-      if (overtakes_ && dice_.chance(0.5)) std::ranges::reverse(sent);
-      Lane& lane = lanes_[origin][rendition];
-      lane.origin = origin;
-      for (Request& request : sent) {
-        request.not_before = now() + (is_weak ? lag_ : 0s);
-        lane.queue.push_back(std::move(request));
+  const Media* make(Media made) {
+    const Process& process = *made.process;
+    const std::string maker =
+        fmt::format("{}@{}{}", process.source, process.start / 1ms, process.parent ? "'" : "");
+    made.bytes =
+        fmt::format("{}:{}/{}", made.index < 0 && has_same_init_ ? "any" : maker, made.index, made.track);
+    return &media.emplace_back(std::move(made));
+  }
+
+  struct Life {
+    const Process& process;
+    const Process& copy;
+    Duration warm;  // When its first segment begins.
+    bool ends;
+    int diverges_at;
+    int drops;  // The segments that the diverged copy goes back by.
+  };
+
+  void run_track(const Life& life, int track, std::vector<Lane> lanes) {
+    const Process& process = life.process;
+    const Media* init = muxer == Muxer::kTs ? nullptr : make({&process, track});
+    const auto old = numbers == Numbers::kAppend ? read_back(process, track) : std::nullopt;
+    const int base = old                          ? old->next()
+                     : numbers == Numbers::kEpoch ? static_cast<int>(process.start / 1s)
+                                                  : 0;
+    std::vector<const Media*> good = old ? old->means : std::vector<const Media*>();
+    std::vector<const Media*> bad;
+    const Duration init_at = muxer == Muxer::kDash
+                                 ? process.start + 20ms
+                                 : std::min(life.warm + kSegment - 30ms, process.death + 1ms);
+    for (Lane& lane : lanes) {
+      if (init != nullptr)
+        send(lane, {&process, track, fmt::format("init{}.mp4", track), init}, init_at + track * 1ms,
+             process.start + 10ms);
+    }
+    for (int index = 0; index < process.count; ++index) {
+      const Duration cut = life.warm + (index + 1) * kSegment + between(0s, 20ms);
+      const bool overtakes = overtakes_ && chance(0.4);
+      good.push_back(make({&process, track, index, cut, init}));
+      if (index == life.diverges_at) bad.resize(bad.size() - std::min(life.drops, index));
+      bad.push_back(index < life.diverges_at ? good.back() : make({&life.copy, track, index, cut, init}));
+      for (Lane& lane : lanes) {
+        const bool is_bad = lane.origins.front() == weak_ && index >= life.diverges_at;
+        const auto& all = is_bad ? bad : good;
+        const int last = is_bad ? static_cast<int>(bad.size()) - 1 : base + index;
+        Request listing{&process, track, fmt::format("v{}.m3u8", track)};
+        listing.means.assign(all.end() - std::min<std::ptrdiff_t>(window_, std::ssize(all)), all.end());
+        listing.first = last + 1 - static_cast<int>(listing.means.size());
+        if (numbers == Numbers::kAppend && base >= listing.first) listing.tag = base;
+        // The dash muxer opens an upload when its segment begins.
+        const auto opened = muxer == Muxer::kDash
+                                ? std::optional(std::max(process.start + 30ms, cut - kSegment))
+                                : std::nullopt;
+        if (overtakes) send(lane, listing, cut);
+        send(lane, {&process, track, segment_path(track, last), all.back()}, cut, opened);
+        if (!overtakes) send(lane, listing, cut);
+        listing.ended = true;
+        if (life.ends && index + 1 == process.count) send(lane, listing, cut);
       }
-      if (!lane.busy) send_next(lane);
     }
   }
 
-  void send_next(Lane& lane) {
-    lane.busy = !lane.queue.empty();
-    if (!lane.busy) return;
-    const Duration wait =
-        std::max(Duration(), lane.queue.front().not_before - now()) + dice_.between(5ms, 60ms);
-    rig_.world.schedule(wait, [this, &lane, life = lane.life] {
-      if (life == lane.life) send(lane);
-    });
-  }
-
-  // None: the request is lost.
-  std::optional<Duration> delay_in_outage() {
-    if (outage_ == Outage::kStall && dice_.chance(0.7)) return std::nullopt;
-    if (outage_ != Outage::kBadLink) return frozen_until_ - now() + dice_.between(0ms, 50ms);
-    if (dice_.chance(0.4)) return 0s;
-    if (dice_.chance(0.7)) return std::nullopt;
-    return frozen_until_ - now() + dice_.between(0s, 6s);
-  }
-
-  // A packager that retries waits for each reply. A request that has timed out still arrives, much later.
-  void send(Lane& lane) {
-    const OriginIndex any = roams_ ? dice_.below(kOrigins) : sole_origin_;
-    const OriginIndex origin = tee_ ? lane.origin : any;
-    const bool is_frozen = (origin == weak_origin_ || outage_ == Outage::kStall) && frozen_until_ > now();
-    const auto is_over = std::make_shared<bool>(false);
-    const auto ends_now = [&lane, is_over, life = lane.life] {
-      return !std::exchange(*is_over, true) && life == lane.life;
-    };
-    const auto go_on = [=, this, &lane] {
-      if (!ends_now()) return;
-      lane.queue.pop_front();
-      send_next(lane);
-    };
-    const bool is_unheard = is_frozen && outage_ == Outage::kBadLink;
-    if (const auto delay = is_frozen ? delay_in_outage() : 0s) {
-      rig_.world.schedule(*delay, [=, this, request = lane.queue.front()] {
-        rig_.next_is_abandoned = *is_over;
-        deliver(request, origin, *is_over || is_unheard, [=] {
-          if (!is_unheard) go_on();
-        });
-        if (!retries_) go_on();
-      });
+  // Gives when it dies.
+  Duration run_process(const std::string& source, const std::vector<int>& origins, Duration birth,
+                       bool is_last) {
+    const Duration warm = birth + between(50ms, chance(0.2) ? 3000ms : 300ms);
+    const int wanted = loops_ ? pick({0, 1, 1, 1, 2, 3, 5}) : pick({4, 6, 8, 12});
+    const auto count = static_cast<int>(is_last ? std::max<long>(5, (kFinish - warm) / kSegment + 1)
+                                                : std::min<long>(wanted, (kTrouble - warm) / kSegment));
+    const bool ends = count > 0 && (is_last || chance(0.3));
+    Duration death = warm + count * kSegment;
+    if (is_last || ends) {
+      death += is_last ? 20s : between(100ms, 400ms);
+    } else {
+      death += count > 0 && chance(0.3) ? between(0s, 60ms) : between(60ms, kSegment);
     }
-    if (!retries_) return;
-    rig_.world.schedule(kTimeout, [=, this, &lane] {
-      if (!ends_now()) return;
-      if (origin == sole_origin_) sole_origin_ = (origin + 1) % kOrigins;
-      send_next(lane);
-    });
+    const Process& process = processes.emplace_back(Process{source, birth, death, count, is_last});
+    const Process& copy = copies_.emplace_back(Process{"copy", birth, death, count, is_last, &process});
+    const Duration lag = setting_.lags && chance(0.4) ? between(0s, 12s) : 0s;
+    const int diverges_at = setting_.diverges && chance(0.7) ? pick({1, 2, 3, 5}) : 1000;
+    const Life life{process, copy, warm, ends, diverges_at, pick({1, 2, diverges_at})};
+    std::vector<Lane> lanes;
+    for (const int origin : origins) lanes.push_back({{origin}, origin == weak_ ? lag : 0s});
+    if (route != Route::kTee) lanes = {{origins}};
+    for (int track = 0; track < kTracks; ++track) run_track(life, track, lanes);
+    return death;
   }
 
-  void note_upload(Segment& segment, OriginIndex origin) {
-    const bool is_first = segment.received_by.empty();
-    segment.received_by.insert(origin);
-    if (!is_first) return;
-    last_under_[segment.path()] = &segment;
-    if (segment.run != runs.back() && segment.sequence() <= step_ - runs.back() + 2)
-      segment.strayed_at = step_;
-  }
-
-  // The segments that a 2xx for this playlist says are published: all that have come, or with copies, come to
-  // that origin. A refusal need not be repeated for an older one, and a name that has new bytes soon means
-  // only those.
-  std::vector<Vouched> vouched_for(const Request& request, OriginIndex origin) {
-    std::vector<Vouched> vouched;
-    for (Segment* segment : request.lists) {
-      const Segment* namesake = std::exchange(last_listed_[segment->path()], segment);
-      const bool is_new_name = namesake == nullptr || !namesake->received_by.empty();
-      const bool is_first = !std::exchange(segment->listed, true) && is_new_name &&
-                            segment->stored < segment->made + kSegmentTime;
-      const bool has_just_come = segment->stored <= now() && now() < segment->stored + kSegmentTime;
-      const bool is_meant = tee_ ? segment->received_by.contains(origin)
-                                 : last_under_[segment->path()] == segment || has_just_come;
-      if (is_meant) vouched.push_back({segment, is_first || segment == request.announces});
+  void run_source(const std::string& source, const std::vector<int>& origins, Duration birth,
+                  Duration stops) {
+    while (birth < std::min(stops, kTrouble - 3 * kSegment)) {
+      birth = run_process(source, origins, birth, false);
+      birth += chance(0.5) ? between(100ms, 500ms) : between(500ms, 6s);
     }
-    return vouched;
+    if (stops == kNever) run_process(source, origins, birth, true);
   }
 
-  void note_refusal(const Request& request, std::string_view cause, bool is_stale) {
-    for (auto& [content, segment] : segments) {
-      segment.reported |= !segment.received_by.empty() &&
-                          std::ranges::count(request.lists, segment.path(), &Segment::path) > 0;
-    }
-    const auto is_cause = [&](const Segment* segment) { return cause.starts_with(segment->path()); };
-    const auto named = std::ranges::find_if(request.lists, is_cause);
-    if (request.announces != nullptr && !is_stale && !tee_ &&
-        (named == request.lists.end() || *named == request.announces))
-      request.announces->refused = true;
-  }
-
-  void deliver(const Request& request, OriginIndex origin, bool is_stale,
-               const std::function<void()>& answered) {
-    trace += fmt::format("\n{:7.3f} at {}: {}{}", to_seconds(now()), origin, request.name,
-                         is_stale ? " (stale)" : "");
-    if (request.announces != nullptr)
-      request.announces->announced = std::min(request.announces->announced, now());
-    if (request.uploads != nullptr) note_upload(*request.uploads, origin);
-    rig_.start_put(request.path, request.body, origin)->on_reply =
-        [=, this, vouched = vouched_for(request, origin)](const http::Response& reply) {
-          if (request.uploads != nullptr) {
-            request.uploads->stored = std::min(request.uploads->stored, now());
-          } else {
-            trace += fmt::format(" [{} {} at {:.3f}]", request.name, reply.status, to_seconds(now()));
-          }
-          for (const auto& [segment, is_new] : vouched)
-            segment->promised |= !is_stale && reply.status / 100 == 2 && (is_new || !segment->reported);
-          if (reply.status / 100 == 4) note_refusal(request, reply.body.view(), is_stale);
-          answered();
-        };
-  }
-
-  Rig& rig_;
-  sim::World& dice_;
-  const Outage outage_;
-  const bool tee_ = dice_.chance(0.4);
-  const bool roams_ = !tee_ && dice_.chance(0.5);  // Each request goes to any origin.
-  const bool crash_loops_ = dice_.chance(0.5);
-  const bool lossy_ = dice_.chance(0.5);
-  const bool overtakes_ = dice_.chance(0.5);
-  const bool retries_ = dice_.chance(0.5) || outage_ != Outage::kFreeze;
-  const bool dated_ = dice_.chance(0.5);
-  const int window_ = 3 + static_cast<int>(dice_.below(4));
-  const OriginIndex weak_origin_ = dice_.below(kOrigins);
-  int down_until_ = 0;
-  Duration frozen_until_{};
-  Duration lag_{};
-  OriginIndex sole_origin_ = 0;
-  std::array<std::array<Lane, kRenditions>, kOrigins> lanes_;
-  int step_ = 0;
-  Duration run_began_{};
-  std::map<std::string, const Segment*> last_under_;
-  std::map<std::string, const Segment*> last_listed_;
+  const Setting setting_;
+  const int weak_ = pick({0, 1, 2});
+  const int window_ = pick({3, 4, 5, 6});
+  const bool loops_ = chance(0.5);
+  const bool retries_ = chance(0.4);
+  const bool overtakes_ = chance(0.5);
+  const bool has_same_init_ = chance(0.3);
+  bool is_persistent_ = chance(0.4);
+  std::array<Duration, 3> skews_{};  // The errors of the origins' clocks.
+  std::vector<std::pair<Duration, Duration>> faults_;
+  std::deque<Process> copies_;
+  int connections_ = 0;
 };
 
-}  // namespace tidewave::ingest
+}  // namespace tidewave::rough

@@ -41,6 +41,7 @@ Exchange::Exchange(Host& caller, const Address& to, Call call, Transport::Done d
       port_(to.port),
       call_(std::move(call)),
       done_(std::move(done)),
+      begun_at_(caller.world().elapsed()),
       gives_up_at_(caller.world().elapsed() + call_.timeout + kLinger) {}
 
 void Exchange::cross(Host& from, Host& to, std::function<void()> arrived, Duration retry) {
@@ -57,6 +58,7 @@ void Exchange::cross(Host& from, Host& to, std::function<void()> arrived, Durati
 
 void Exchange::arrive() {
   if (!server_->handlers_.contains(port_)) return fail_from_server("connection refused");
+  arrived_at_ = caller_.world().elapsed();
   arrival_ = ++server_->arrivals_;
   server_->serving_[arrival_] = weak_from_this();
   if (arrival_ % 1024 == 0)
@@ -81,6 +83,16 @@ void Exchange::deliver() {
   request.body = call_.body;
   if (const auto& watcher = caller_.world().on_request) watcher(caller_, *server_, request);
   handler->second->handle(request, http::Responder(shared_from_this(), 0));
+}
+
+// Each call has a connection of its own. One that arrives after its caller gave up had connected at once.
+http::SocketCounters Exchange::socket_counters() const {
+  const auto age = [&](Duration since) {
+    return from_seconds(to_seconds(caller_.world().elapsed() - since) * server_->clock_rate);
+  };
+  return {.input_age = age(arrived_at_),
+          .output_age = age(done_ ? arrived_at_ : begun_at_),
+          .peer_closed = !done_};
 }
 
 void Exchange::reply(std::uint64_t /*ticket*/, http::Response response) {

@@ -15,6 +15,7 @@ class Exchange : public http::ReplySink, public std::enable_shared_from_this<Exc
 
   void reply(std::uint64_t ticket, http::Response response) override;
   bool wants(std::uint64_t /*ticket*/) const override { return done_ != nullptr; }
+  http::SocketCounters socket_counters() const override;
 
   // The server's process has died.
   void reset();
@@ -39,6 +40,8 @@ class Exchange : public http::ReplySink, public std::enable_shared_from_this<Exc
   Call call_;
   Transport::Done done_;  // Null once the call has ended or was cancelled.
   Handle timeout_;
+  Duration begun_at_;
+  Duration arrived_at_{};
   Duration gives_up_at_;
   http::Response response_;
   std::uint64_t arrival_ = 0;

@@ -1,0 +1,328 @@
+#include "ingest/derived.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "ingest/evidence.h"
+#include "ingest/limits.h"
+#include "ingest/sources.h"
+
+namespace tidewave::ingest::derived {
+namespace {
+
+enum class Match : std::uint8_t { kContradicts, kUnknown, kSameBytes };
+
+// The requests of one connection come in order.
+bool went_back(const Glimpse& from, const Glimpse& to) {
+  const bool share_a_connection =
+      std::chrono::abs(from.times.opened - to.times.opened) < 100us && to.times.latest > to.times.opened;
+  return from.next > to.next && from.times.latest < (share_a_connection ? to.times.latest : to.times.opened);
+}
+
+// Finds the run of one playlist.
+class Sorter {
+ public:
+  Sorter(ChannelDraft& channel, const Arrival& arrival, const Listing& listing)
+      : channel_(channel),
+        arrival_(arrival),
+        listing_(listing),
+        route_(hear(channel, arrival)),
+        glimpse_{arrival.times, listing.next()},
+        tag_(last_tag(listing)),
+        from_(tag_.value_or(listing.first)),
+        segment_(longest_segment(listing)),
+        sent_(arrival.times.sent),
+        began_(arrival.times.latest - duration_from(listing, from_) - (tag_ ? 0s : listing.earlier)),
+        born_(std::min(sent_, began_ + segment_ / 2)) {}
+
+  Run& sort() {
+    Run& run = find_or_add_run();
+    const auto is_in_the_way = [&](const auto& each) {
+      return follows(run, each.second) && each.second.last >= born_;
+    };
+    if (born_ < run.born && std::ranges::none_of(channel_.runs, is_in_the_way)) run.born = born_;
+    if (is_copy_) separate_sources(channel_, run, arrival_);
+    note_playlist(run, feed_in(run));
+    return run;
+  }
+
+ private:
+  auto runs() const {
+    return channel_.runs | std::views::values |
+           std::views::filter([this](const Run& run) { return run.label == arrival_.label; });
+  }
+
+  // A discontinuity may be a restart with append_list, unless the segment after it came right on time.
+  bool overlaps(const Run& run) const {
+    const Feed* feed = find_note(run.feeds, listing_.path);
+    const bool goes_on = feed != nullptr && tag_ == feed->high + feed->shift + 1;
+    const bool slides_on = feed != nullptr && !tag_ && listing_.first == feed->high + feed->shift + 1;
+    const Duration leeway = goes_on ? kSlack : segment_ / 4;
+    return run.born <= sent_ &&
+           (born_ <= run.last || ((goes_on || slides_on) && began_ <= run.last + leeway));
+  }
+
+  // After a pause: another process with the same names could not have got so far since the run was last
+  // heard.
+  bool outlasts_pause(const Run& run) const {
+    const Feed* feed = find_note(run.feeds, listing_.path);
+    if (feed == nullptr || tag_ != std::nullopt || run.tagged || run.id != channel_.note.last_run)
+      return false;
+    const Sequence unlisted = feed->high + feed->shift + 1;
+    if (listing_.first >= unlisted || listing_.next() < unlisted || run.born > sent_) return false;
+    const Duration age =
+        std::min(feed->end, (unlisted - run.first_sequence) * segment_) + duration_from(listing_, unlisted);
+    return arrival_.times.latest - age + segment_ / 2 <= run.last;
+  }
+
+  Run& find_or_add_run() {
+    Run* found = nullptr;
+    StreamClock born = born_;
+    for (Run& run : runs()) {
+      if (!overlaps(run)) continue;
+      const Match match = compare(run);
+      if (run.source != route_.source && !rejoins(run, match)) continue;
+      if (found != nullptr && found->source != run.source) found = nullptr;
+      // A packager that is faster than real time reaches back into the run that it contradicts.
+      if (match == Match::kContradicts && run.id == route_.run && route_.listed < sent_)
+        born = std::max(born, route_.listed + 1us);
+      if (match == Match::kContradicts && run.last < first_file_sent()) born = std::max(born, run.last + 1us);
+      if (match == Match::kSameBytes && run.routes.contains(arrival_.route)) continued_ = &run;
+      if (match != Match::kContradicts && (found == nullptr || run.id == channel_.note.air)) {
+        found = &run;
+        is_copy_ = match == Match::kSameBytes;
+      }
+    }
+    if (found != nullptr) return *found;
+    for (Run& run : runs()) {
+      if (run.source != route_.source || run.born > sent_) continue;
+      const Match match = compare(run);
+      if (match == Match::kSameBytes || (match == Match::kUnknown && outlasts_pause(run))) found = &run;
+    }
+    if (found != nullptr) return *found;
+    Run& run = add_run(channel_, arrival_, route_.source);
+    run.born = born;
+    run.hasty = born > born_;
+    run.parent = route_.parent;
+    return run;
+  }
+
+  StreamClock first_file_sent() const {
+    const NameNote* name = channel_.name(arrival_.label, listing_.at(from_).path);
+    return name == nullptr || name->files.empty() ? kLongAgo : name->files.back().times.sent;
+  }
+
+  // A route that had diverged is the run's source again once it brings the bytes of a later run.
+  bool rejoins(const Run& run, Match match) {
+    if (match == Match::kContradicts) route_.differed = channel_.now();
+    if (match != Match::kSameBytes || run.born <= route_.forked || route_.source == arrival_.label.source)
+      return false;
+    route_.source = run.source;
+    route_.parent = run.parent;
+    return true;
+  }
+
+  Match compare(const Run& run) const {
+    const bool is_stranger = !run.routes.contains(arrival_.route);
+    if (is_stranger && has_other_bytes(run)) return Match::kContradicts;
+    const Feed* feed = find_note(run.feeds, listing_.path);
+    if (feed == nullptr) return Match::kUnknown;
+    const Glimpse* newest = find_note(feed->newest, arrival_.route);
+    if (newest != nullptr && went_back(*newest, glimpse_)) return Match::kContradicts;
+    if (is_stranger && shares_no_position(run, *feed)) return Match::kContradicts;
+    Match match = Match::kUnknown;
+    const Sequence end = std::min(listing_.next(), feed->high + feed->shift + 1);
+    for (Sequence sequence = from_; sequence < end; ++sequence) {
+      const Match one = compare(run, *feed, sequence);
+      if (one == Match::kContradicts) return one;
+      match = std::max(match, one);
+    }
+    return match;
+  }
+
+  Match compare(const Run& run, const Feed& feed, Sequence sequence) const {
+    const ListedSegment& segment = listing_.at(sequence);
+    const NameNote* name = segment.gap ? nullptr : channel_.name(arrival_.label, segment.path);
+    if (name == nullptr) return Match::kUnknown;
+    const File* own = nullptr;
+    for (const File& file : name->files) {
+      if (file.route == arrival_.route && is_within(file, since(run), sent_, segment_)) own = &file;
+    }
+    // A packager that roams may have sent it anywhere.
+    const bool is_behind = listing_.next() <= feed.high + feed.shift && !run.routes.contains(arrival_.route);
+    if (own == nullptr && is_behind && !name->files.empty() && name->files.back().times.sent > run.last &&
+        name->files.back().times.sent <= sent_) {
+      own = &name->files.back();
+    }
+    const auto use = std::ranges::find_if(
+        name->uses, [&](const Use& each) { return each.run == run.id && each.sequence == sequence; });
+    if (use == name->uses.end()) {
+      const bool has_another_name = sequence >= std::max(feed.unbroken_from, feed.low) && !name->reusable;
+      return own != nullptr && has_another_name ? Match::kContradicts : Match::kUnknown;
+    }
+    // Two encoders, or two runs, may make the same bytes of the same input.
+    if (use->date && segment.date && std::chrono::abs(*use->date - *segment.date) > segment_ / 2 &&
+        (!run.routes.contains(arrival_.route) || (own != nullptr && own->came > feed.fed))) {
+      return Match::kContradicts;
+    }
+    if (own == nullptr || use->checksum == 0) return Match::kUnknown;
+    if (own->checksum() == use->checksum) return Match::kSameBytes;
+    return name->was_given_to(run.id, own->checksum()) ? Match::kUnknown : Match::kContradicts;
+  }
+
+  // The span reaches too far back if the stream clock has stood still, or the packager is faster than real
+  // time.
+  StreamClock since(const Run& run) const { return std::max(born_, run.born - segment_ / 2); }
+
+  bool has_other_bytes(const Run& run) const {
+    return std::ranges::any_of(fences_of(channel_, run), [&](const Fence& fence) {
+      const auto differs = [&](const Fence::Post& own, const Fence::Post& other) {
+        return own.route == arrival_.route && own.sent >= since(run) && own.sent <= sent_ &&
+               has_bytes(channel_, run, fence, other);
+      };
+      return differs(fence.earlier, fence.later) || differs(fence.later, fence.earlier);
+    });
+  }
+
+  bool shares_no_position(const Run& run, const Feed& feed) const {
+    const auto is_behind = [&](const auto& each) { return each.second.high < listing_.first - feed.shift; };
+    return std::ranges::all_of(run.feeds, is_behind) || listing_.next() <= feed.low;
+  }
+
+  bool has_restarted_alone(const Run& run) const {
+    return run.routes.contains(arrival_.route) && run.born > continued_->first &&
+           is_fenced(channel_, run, continued_->born, run.born - segment_, [&](const Fence& fence) {
+             return fence.earlier.route == arrival_.route && fence.later.route == arrival_.route;
+           });
+  }
+
+  // This rendition has a process of its own, which went on when another's restarted.
+  static Feed carried_over(const Feed& old, const Run& run) {
+    Feed feed{
+        .shift = old.shift, .floor = old.high + 1, .own_numbers = true, .shared = old.shared, .low = old.low};
+    feed.unbroken_from = feed.floor + feed.shift;
+    for (auto& [path, file] : feed.shared) file.times.sent = run.born;
+    return feed;
+  }
+
+  // With append_list, each rendition's part of a run begins at its own discontinuity.
+  Feed& feed_in(Run& run) {
+    if (Feed* known = find_note(run.feeds, listing_.path)) return *known;
+    if (continued_ != nullptr && continued_ != &run && has_restarted_alone(run))
+      return run.feeds[listing_.path] = carried_over(continued_->feeds.at(listing_.path), run);
+    const Run* before = run_before(channel_, run);
+    const Feed* old = before == nullptr ? nullptr : find_note(before->feeds, listing_.path);
+    Feed feed{.low = listing_.first, .unbroken_from = listing_.first};
+    const auto counts_from_tag = [](const auto& each) { return each.second.tag == each.second.shift; };
+    const bool is_new_tag = before != nullptr && (old == nullptr || tag_ != old->tag);
+    if (tag_ && (run.feeds.empty() ? is_new_tag : std::ranges::any_of(run.feeds, counts_from_tag))) {
+      feed.shift = *tag_;
+      run.tagged |= is_new_tag;
+    } else if (!run.feeds.empty() && (run.tagged || old == nullptr || (tag_ && is_new_tag))) {
+      feed.shift = run.feeds.begin()->second.shift;
+    } else if (old != nullptr && listing_.next() > old->shift) {
+      feed.shift = old->shift;
+    }
+    return run.feeds[listing_.path] = std::move(feed);
+  }
+
+  void note_playlist(const Run& run, Feed& feed) {
+    const Glimpse* known = find_note(feed.newest, arrival_.route);
+    for (const Run& each : runs()) {
+      const Feed* theirs = each.id == run.id ? nullptr : find_note(each.feeds, listing_.path);
+      const Glimpse* other = theirs == nullptr ? nullptr : find_note(theirs->newest, arrival_.route);
+      if (other == nullptr || (known != nullptr && other->times.sent < sent_)) continue;
+      const auto [earlier, later] =
+          other->times.sent < sent_ ? std::pair(*other, glimpse_) : std::pair(glimpse_, *other);
+      if (!went_back(earlier, later)) continue;
+      add_fence(channel_, arrival_.label,
+                {"", {arrival_.route, earlier.times.sent}, {arrival_.route, later.times.sent}});
+    }
+    if (known == nullptr ? feed.newest.size() < kMostRoutes : known->times.sent <= sent_)
+      feed.newest[arrival_.route] = glimpse_;
+    if (feed.high != kNoPosition && listing_.first > feed.high + feed.shift + 1)
+      feed.unbroken_from = listing_.first;
+    feed.low = std::max(std::min(feed.low, listing_.first), feed.high + feed.shift - kFileMemory / segment_);
+    if (tag_) feed.tag = std::max(feed.tag, tag_);
+    if (route_.listed <= sent_) std::tie(route_.run, route_.listed) = std::tuple(run.id, sent_);
+  }
+
+  ChannelDraft& channel_;
+  const Arrival& arrival_;
+  const Listing& listing_;
+  Route& route_;
+  const Glimpse glimpse_;
+  const std::optional<Sequence> tag_;
+  const Sequence from_;  // What comes before may be an earlier process's.
+  const Duration segment_;
+  const StreamClock sent_;
+  const StreamClock began_;  // When the media from `from_` on began, if it is live.
+  const StreamClock born_;   // The span is from here to `sent_`.
+  bool is_copy_ = false;
+  const Run* continued_ = nullptr;  // One whose very bytes this route has brought.
+};
+
+}  // namespace
+
+bool is_within(const File& file, StreamClock from, StreamClock to, Duration segment) {
+  return file.times.sent >= from && (file.times.opened <= to + kSlack || file.times.done <= to + segment / 2);
+}
+
+bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string& path, const File& file) {
+  if (!note_file(channel, arrival.label, path, file)) return false;
+  hear(channel, arrival);
+  const NameNote name = *channel.name(arrival.label, path);
+  const Fence::Post post{file.route, file.times.sent, file.checksum()};
+  // Other bytes that were sent further from these, by the same route, show nothing more.
+  const auto is_nearest = [&](const File& other) {
+    const auto [from, to] = std::minmax(other.times.sent, file.times.sent);
+    return std::ranges::none_of(name.files, [&, from = from, to = to](const File& each) {
+      return each.route == other.route && each.checksum() != file.checksum() && from < each.times.sent &&
+             each.times.sent < to;
+    });
+  };
+  for (const File& other : name.files) {
+    if (other.checksum() == file.checksum() || !is_nearest(other)) continue;
+    const Fence::Post theirs{other.route, other.times.sent, other.checksum()};
+    add_fence(channel, arrival.label,
+              theirs.sent < post.sent ? Fence{path, theirs, post} : Fence{path, post, theirs});
+    if (other.route == file.route && !name.shared) channel.note.reuses_names = arrival.label.source;
+  }
+  return true;
+}
+
+bool may_be_joining(const ChannelDraft& channel, const Run& run) {
+  const Run* before = run.is_named() || run.turn > 0 ? nullptr : run_before(channel, run);
+  if (before == nullptr || before->source != run.source || before->barred) return false;
+  const auto is_new = [&](const auto& feed) {
+    return std::ranges::none_of(channel.runs, [&](const auto& other) {
+      return other.first != run.id && is_same_source(other.second, run) &&
+             other.second.feeds.contains(feed.first);
+    });
+  };
+  const auto is_not_its = [&](const auto& feed) { return !before->feeds.contains(feed.first); };
+  // The run before has gone on, without these renditions.
+  if (before->last > run.first && std::ranges::all_of(run.feeds, is_not_its))
+    return !is_fenced(channel, run, before->born, kLongAgo, [](const Fence& /*fence*/) { return true; });
+  return run.first <= before->last + before->segment() + kSilence && std::ranges::all_of(run.feeds, is_new) &&
+         !is_fenced(channel, run, before->born, before->last, [](const Fence& /*fence*/) { return true; });
+}
+
+void adopt_joiners(ChannelDraft& channel) {
+  for (auto at = channel.runs.begin(); at != channel.runs.end();) {
+    Run& run = (at++)->second;
+    if (!may_be_joining(channel, run) || !channel.reached(run.heard.value_or(kLongAgo) + kDoubt)) continue;
+    Run& before = channel.runs.at(run_before(channel, run)->id);
+    before.last = std::max(before.last, run.last);
+    before.routes.merge(run.routes);
+    for (auto& [path, feed] : run.feeds) move_feed(channel, run, path, before);
+    channel.runs.erase(run.id);
+  }
+}
+
+Run& run_of(ChannelDraft& channel, const Arrival& arrival, const Listing& listing) {
+  merge_sources(channel, arrival.label);
+  return Sorter(channel, arrival, listing).sort();
+}
+
+}  // namespace tidewave::ingest::derived

@@ -1,0 +1,213 @@
+// Which upload a name means in a derived run.
+#include <algorithm>
+
+#include "ingest/derived.h"
+#include "ingest/evidence.h"
+#include "ingest/limits.h"
+
+namespace tidewave::ingest::derived {
+namespace {
+
+class Binder {
+ public:
+  Binder(ChannelDraft& channel, const Place& place)
+      : channel_(channel), place_(place), run_(place.run), before_(run_before(channel, run_)) {}
+
+  // Another run may have published its bytes meanwhile.
+  void check(const NameNote& name) {
+    const auto file = std::ranges::find(name.files, place_.cell.bytes, &File::object);
+    if (run_.turn == 0 && file != name.files.end() && is_repeat(name, *file) && !run_.repeats)
+      fill(channel_, place_, std::nullopt, {});
+  }
+
+  void bind(const NameNote& name) {
+    Table<File> shared;
+    StreamClock from = std::min(run_.first_file, run_.born);
+    StreamClock own_since = kNever;
+    bool is_proved = true;
+    for (const std::string_view path : shared_paths(place_.cell.segment)) {
+      const File* file = shared_file(path);
+      if (file == nullptr) return;
+      shared.emplace(path, *file);
+      if (file->times.sent >= run_.born) continue;
+      is_proved = false;
+      // The dash muxer opens its first upload before there is any media, so a life begins with its own init.
+      if (!is_earlier_runs(*file)) own_since = std::min(own_since, file->times.sent);
+    }
+    from = std::min(from, own_since - kSlack);
+    const File* file = file_in_life(name, from);
+    if (file == nullptr) file = reused_file(channel_, place_, name);
+    const bool is_in_life = file != nullptr && file->times.sent >= from;
+    if (file == nullptr && !run_.hasty) file = file_beside_life(name);
+    // A later init segment may be on its way.
+    if (file == nullptr || (!is_proved && !channel_.reached(run_.heard.value_or(kLongAgo) + kDoubt))) return;
+    if (is_repeat(name, *file) && !repeats(name, *file)) return;
+    if (place_.feed.first_file == kLongAgo) place_.feed.first_file = file->times.sent;
+    run_.first_file = std::min({run_.first_file, is_in_life ? file->times.sent : kNever, own_since});
+    fill(channel_, place_, *file, shared);
+  }
+
+ private:
+  bool is_earlier_runs(const File& file) const {
+    return before_ != nullptr && file.times.sent <= before_->last;
+  }
+
+  const File* last_used(const Run* run, std::string_view path) const {
+    const Feed* feed = run == nullptr ? nullptr : find_note(run->feeds, place_.path);
+    return feed == nullptr ? nullptr : find_note(feed->shared, path);
+  }
+
+  bool is_repeat(const NameNote& name, const File& file) const {
+    return std::ranges::any_of(name.uses, [&](const Use& use) {
+      return use.published && use.run != run_.id && use.sequence == place_.sequence() &&
+             use.checksum == file.checksum();
+    });
+  }
+
+  // Bytes that are published may only be sent once more. A restart on the same input shows in its other
+  // renditions, in its dates, after an end marker, or by going on at the pace of a broadcast.
+  bool repeats(const NameNote& name, const File& file) {
+    const Cell& cell = place_.cell;
+    const auto is_its_upload = [&](const Use& use) {
+      const Run* other = find_note(channel_.runs, use.run);
+      return use.published && use.checksum == file.checksum() && other != nullptr &&
+             file.times.sent <= other->last;
+    };
+    if (std::ranges::any_of(name.uses, is_its_upload)) return false;
+    const auto is_redated = [&](const Use& use) {
+      return use.checksum == file.checksum() && use.date &&
+             cell.segment.date > *use.date + place_.feed.segment / 2;
+    };
+    const auto has_fresh_bytes = [&](const auto& each) {
+      const Cell* other = find_note(each.second.cells, place_.position);
+      return (other != nullptr && other->bytes) || (run_.turn > 0 && place_.position >= run_.resumed_at);
+    };
+    const Feed* old = before_ == nullptr ? nullptr : find_note(before_->feeds, place_.path);
+    const Cell* next = find_note(place_.feed.cells, place_.position + 1);
+    const bool keeps_pace = next != nullptr && place_.position == place_.feed.cells.begin()->first &&
+                            next->sent >= cell.sent + place_.feed.segment / 2;
+    return run_.repeats |= keeps_pace || (old != nullptr && old->ended) ||
+                           std::ranges::any_of(name.uses, is_redated) ||
+                           std::ranges::any_of(run_.feeds, has_fresh_bytes);
+  }
+
+  // By the playlist's own route before any other: the last that was sent before it, or else the first after.
+  const File* file_in_life(const NameNote& name, StreamClock from) const {
+    const auto rank = [&](const File& file) {
+      const Duration ahead = place_.cell.sent - file.times.sent;
+      return std::tuple(file.route != place_.cell.route, ahead < 0s, std::chrono::abs(ahead));
+    };
+    if (run_.hasty) from = std::max(from, place_.feed.first_file);
+    const File* best = nullptr;
+    for (const File& file : name.files) {
+      const bool fits = is_within(file, from, run_.last, place_.feed.segment) && file.times.done >= run_.born;
+      if (fits && feeds(channel_, file.route, run_) && !is_spent(place_, name, file) &&
+          (best == nullptr || rank(file) < rank(*best))) {
+        best = &file;
+      }
+    }
+    return best;
+  }
+
+  // A packager that waits for a slow reply, or pauses, sends a file well before or after its playlist. That
+  // file counts if no better one comes soon, and nothing shows another process between the two.
+  const File* file_beside_life(const NameNote& name) {
+    const File* best = nullptr;
+    for (const File& file : name.files) {
+      const auto has_it = [&](const Use& use) { return use.checksum == file.checksum(); };
+      if (feeds(channel_, file.route, run_) && std::ranges::none_of(name.uses, has_it) && may_be_ours(file))
+        best = &file;
+    }
+    return best != nullptr && channel_.reached(std::max(best->came, place_.cell.listed) + kDoubt) ? best
+                                                                                                  : nullptr;
+  }
+
+  bool may_be_ours(const File& file) const {
+    const StreamClock sent = file.times.sent;
+    const Duration segment = place_.feed.segment;
+    const auto [from, to] = std::pair(std::min(sent, run_.born), std::max(sent, run_.last));
+    const auto is_between = [&](const Fence& fence) {
+      return fence.later.sent >= from && fence.later.sent <= to + segment / 2;
+    };
+    if (std::ranges::any_of(fences_of(channel_, run_), is_between)) return false;
+    if (sent > run_.last) {
+      return std::ranges::none_of(channel_.runs, [&](const auto& each) {
+        return each.second.label == run_.label && each.second.last > run_.last;
+      });
+    }
+    if (before_ == nullptr) return true;
+    // A slate is uploaded ahead of its time.
+    if (place_.cell.tag && sent + segment < before_->last) return true;
+    const bool lists_earlier_ones = place_.sequence() > place_.feed.low && !run_.tagged;
+    return sent > before_->last && (file.came >= run_.born || lists_earlier_ones) &&
+           !is_fenced(channel_, run_, before_->born, before_->last,
+                      [](const Fence& /*fence*/) { return true; });
+  }
+
+  // The last that was sent before the playlist, unless a restart is proved between it and the run.
+  const File* shared_file(std::string_view path) {
+    const File* used = last_used(&run_, path);
+    const File* parents = last_used(find_note(channel_.runs, run_.parent), path);
+    const bool has_own = used != nullptr && !is_earlier_runs(*used);
+    const StreamClock limit = (used == nullptr ? run_.last : place_.cell.sent) + kSlack;
+    const File* best = nullptr;
+    const auto consider = [&](const File* file) {
+      if (file != nullptr && file->times.sent <= limit &&
+          (best == nullptr || file->times.sent >= best->times.sent))
+        best = file;
+    };
+    for (const File* known : {last_used(before_, path), parents, used}) consider(known);
+    const NameNote* name = channel_.name(run_.label, path);
+    if (name == nullptr) return best == nullptr || is_other_runs(*best, path) ? nullptr : best;
+    for (const File& file : name->files) {
+      if (feeds(channel_, file.route, run_) && (!has_own || run_.routes.contains(file.route)))
+        consider(&file);
+    }
+    if (best != nullptr) return is_other_runs(*best, path) ? nullptr : best;
+    // It was sent after its playlist.
+    const File* only = name->files.size() == 1 && channel_.note.air == 0 ? &name->files.front() : nullptr;
+    return only != nullptr && feeds(channel_, only->route, run_) && may_be_ours(*only) ? only : nullptr;
+  }
+
+  bool is_other_runs(const File& file, std::string_view path) {
+    const StreamClock sent = file.times.sent;
+    if (sent >= run_.born) return false;
+    if (sent <= place_.feed.fenced) return true;
+    StreamClock since = sent;
+    for (const auto& [id, run] : channel_.runs) {
+      if (run.label == run_.label && run.born <= sent && sent <= run.last)
+        since = std::min(since, run.first_file);
+    }
+    const File* inherited = last_used(before_, path);
+    const bool was_in_use = inherited != nullptr && inherited->checksum() == file.checksum();
+    const auto counts = [&](const Fence& fence) {
+      const NameNote* name = fence.path.empty() ? nullptr : channel_.name(run_.label, fence.path);
+      // One origin's own order needs no slack.
+      const bool is_after_fence = fence.earlier.route == file.route && before_ != nullptr &&
+                                  fence.earlier.sent <= before_->last && before_->last < sent;
+      return !is_after_fence && fence.earlier.sent < run_.born &&
+             !has_bytes(channel_, run_, fence, fence.earlier) &&
+             (name == nullptr || !name->shared || fence.later.sent <= run_.first + kSlack);
+    };
+    if (!is_fenced(channel_, run_, since, was_in_use ? before_->last : kLongAgo, counts)) return false;
+    // Fences are forgotten, and the answer must outlast them.
+    if (run_.born + kMostLag < channel_.now()) place_.feed.fenced = sent;
+    return true;
+  }
+
+  ChannelDraft& channel_;
+  const Place& place_;
+  Run& run_;
+  const Run* const before_;
+};
+
+}  // namespace
+
+void bind(ChannelDraft& channel, const Place& place) {
+  const NameNote* name = channel.name(place.run.label, place.cell.segment.path);
+  if (name == nullptr || name->files.empty()) return;
+  Binder binder(channel, place);
+  place.cell.bytes ? binder.check(*name) : binder.bind(*name);
+}
+
+}  // namespace tidewave::ingest::derived

@@ -1,0 +1,193 @@
+#include "ingest/evidence.h"
+
+#include <algorithm>
+
+#include "ingest/limits.h"
+#include "ingest/sources.h"
+
+namespace tidewave::ingest::derived {
+namespace {
+
+constexpr std::size_t kMostFences = 96;
+
+template <class Channel>
+auto* find_route(Channel& channel, const Label& label, RouteId id) {
+  const auto found = std::ranges::find_if(
+      channel.routes, [&](const Route& route) { return route.id == id && route.label == label; });
+  return found == channel.routes.end() ? nullptr : &*found;
+}
+
+void reopen(ChannelDraft& channel, const Label& label) {
+  for (auto& [id, run] : channel.runs) {
+    if (run.label != label) continue;
+    for (auto& [path, feed] : run.feeds) {
+      const Track* track = find_note(channel.tracks, path);
+      const Position next = track == nullptr ? kNoPosition : run.next_of(track->family);
+      for (auto& [position, cell] : feed.cells) {
+        if (position >= next && cell.bytes)
+          fill(channel, {run, path, feed, position, cell}, std::nullopt, {});
+      }
+    }
+  }
+}
+
+// The run in whose life an upload was sent. A segment comes before its playlist, so the life is taken longer.
+const Run* run_at(const ChannelDraft& channel, const Label& label, const Fence::Post& post) {
+  for (const auto& [id, run] : channel.runs) {
+    if (run.label == label && run.born <= post.sent && post.sent <= run.last + run.segment() * 3 / 2 &&
+        feeds(channel, post.route, run)) {
+      return &run;
+    }
+  }
+  return nullptr;
+}
+
+// After a restart every name is used again. Once the new run is established, that says nothing more.
+bool is_old_news(const ChannelDraft& channel, const Label& label, const Fence& fence) {
+  const Run* run = run_at(channel, label, fence.later);
+  return run != nullptr && fence.earlier.sent < run->born && run->born + kMostLag < fence.later.sent &&
+         fence.later.sent < run->last + run->segment() + kSlack;
+}
+
+bool share_a_route(const Run& one, const Run& other) {
+  return std::ranges::any_of(one.routes, [&](RouteId route) { return other.routes.contains(route); });
+}
+
+// Gives the route to another source, with the runs that came by it beside `run`.
+void fork(ChannelDraft& channel, const Run& run, RouteId route, const std::string& source,
+          const Arrival& arrival) {
+  Route* note = find_route(channel, run.label, route);
+  if (note == nullptr) return;
+  note->source = source;
+  note->parent = run.routes.contains(route) ? run.id : 0;
+  note->forked = arrival.times.sent;
+  note->differed = channel.now();
+  for (auto& [id, other] : channel.runs) {
+    const bool is_its = other.routes.contains(route) && !other.routes.contains(arrival.route);
+    if (id == run.id || other.label != run.label || other.source != run.source || other.last < run.born ||
+        !is_its)
+      continue;
+    other.source = source;
+    other.parent = note->parent;
+  }
+  reopen(channel, run.label);
+}
+
+}  // namespace
+
+Route& hear(ChannelDraft& channel, const Arrival& arrival) {
+  Route* route = find_route(channel, arrival.label, arrival.route);
+  if (route == nullptr) {
+    auto& all = channel.routes;
+    if (all.size() >= kMostRoutes) all.erase(std::ranges::min_element(all, {}, &Route::came));
+    route = &all.emplace_back(Route{arrival.label, arrival.route, arrival.label.source});
+  }
+  if (arrival.times.sent > route->sent) {
+    route->sent = arrival.times.sent;
+    route->came = channel.now();
+  }
+  return *route;
+}
+
+bool feeds(const ChannelDraft& channel, RouteId route, const Run& run) {
+  const Route* note = find_route(channel, run.label, route);
+  return (note == nullptr ? run.label.source : note->source) == run.source;
+}
+
+void add_fence(ChannelDraft& channel, const Label& label, Fence fence) {
+  Route* one = find_route(channel, label, fence.earlier.route);
+  Route* other = find_route(channel, label, fence.later.route);
+  if (one != nullptr && other != nullptr && one->source != other->source) {
+    one->differed = other->differed = channel.now();
+    return;
+  }
+  if (is_old_news(channel, label, fence)) return;
+  std::vector<Fence>& all = channel.fences[label.source];
+  if (std::ranges::count(all, fence) > 0) return;
+  if (all.size() >= kMostFences) all.erase(all.begin());
+  all.push_back(std::move(fence));
+  reopen(channel, label);
+}
+
+const std::vector<Fence>& fences_of(const ChannelDraft& channel, const Run& run) {
+  static const std::vector<Fence> none;
+  const auto* all = find_note(channel.fences, run.label.source);
+  return all == nullptr ? none : *all;
+}
+
+bool is_fenced(const ChannelDraft& channel, const Run& run, StreamClock since, StreamClock after,
+               const std::function<bool(const Fence&)>& counts) {
+  return std::ranges::any_of(fences_of(channel, run), [&](const Fence& fence) {
+    return fence.earlier.sent >= since - kSlack && fence.later.sent > after &&
+           fence.later.sent <= run.last + kSlack && feeds(channel, fence.earlier.route, run) &&
+           feeds(channel, fence.later.route, run) && counts(fence);
+  });
+}
+
+bool has_bytes(const ChannelDraft& channel, const Run& run, const Fence& fence, const Fence::Post& post) {
+  const NameNote* name = fence.path.empty() ? nullptr : channel.name(run.label, fence.path);
+  return name != nullptr && name->was_given_to(run.id, post.checksum);
+}
+
+const Run* run_before(const ChannelDraft& channel, const Run& run) {
+  const Run* best = nullptr;
+  for (const auto& [id, each] : channel.runs) {
+    const bool is_earlier = each.label == run.label && each.source == run.source && each.first < run.first;
+    if (is_earlier && (best == nullptr || each.last >= best->last)) best = &each;
+  }
+  return best == nullptr ? find_note(channel.runs, run.parent) : best;
+}
+
+bool has_restarted(const ChannelDraft& channel, const Run& run, const Run& before) {
+  if (!is_same_source(run, before) || run.first <= before.last) return false;
+  const auto has_other_numbers = [&](const auto& named) {
+    const Feed& feed = named.second;
+    const Feed* old = find_note(before.feeds, named.first);
+    return old != nullptr && (feed.shift != old->shift || feed.high + feed.shift < old->low);
+  };
+  return std::ranges::any_of(run.feeds, has_other_numbers) ||
+         is_fenced(channel, run, std::min(before.first_file, before.born), before.last,
+                   [](const Fence& /*fence*/) { return true; });
+}
+
+void separate_sources(ChannelDraft& channel, const Run& run, const Arrival& arrival) {
+  std::set<RouteId> others;
+  for (const Fence& fence : fences_of(channel, run)) {
+    if (fence.earlier.sent < run.born || fence.later.sent > arrival.times.sent + kSlack) continue;
+    const bool has_earlier = has_bytes(channel, run, fence, fence.earlier);
+    if (!has_earlier && !has_bytes(channel, run, fence, fence.later)) continue;
+    const Fence::Post& other = has_earlier ? fence.later : fence.earlier;
+    const Route* route = find_route(channel, run.label, other.route);
+    // A run that came by both routes keeps its source, if it goes on.
+    const auto is_senior = [&](const auto& each) {
+      const Run& senior = each.second;
+      return is_same_source(senior, run) && senior.first < run.first &&
+             senior.routes.contains(arrival.route) && has_bytes(channel, senior, fence, other);
+    };
+    if (route != nullptr && other.sent > route->forked && std::ranges::none_of(channel.runs, is_senior))
+      others.insert(other.route);
+  }
+  for (const auto& [id, other] : channel.runs) {
+    if (other.label != run.label || other.source != run.source || share_a_route(run, other)) continue;
+    const Duration together = std::min(other.last, arrival.times.sent) - std::max(other.first, run.first);
+    if (together > std::max(run.segment(), other.segment()) / 2 && other.last + kMostLag > arrival.times.sent)
+      others.insert(other.routes.begin(), other.routes.end());
+  }
+  std::erase_if(others, [&](RouteId route) { return route == arrival.route || !feeds(channel, route, run); });
+  for (const RouteId route : others) fork(channel, run, route, forked_source(run, *others.begin()), arrival);
+}
+
+void merge_sources(ChannelDraft& channel, const Label& label) {
+  const auto is_recent = [&](const Route& route) {
+    return route.label == label && route.differed + kMostLag > channel.now();
+  };
+  if (std::ranges::any_of(channel.routes, is_recent)) return;
+  for (Route& route : channel.routes) {
+    if (route.label == label) std::tie(route.source, route.parent) = std::tuple(label.source, 0);
+  }
+  for (auto& [id, run] : channel.runs) {
+    if (run.label == label) std::tie(run.source, run.parent) = std::tuple(label.source, 0);
+  }
+}
+
+}  // namespace tidewave::ingest::derived

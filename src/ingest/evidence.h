@@ -1,0 +1,36 @@
+// What shows that two uploads under one label came from different processes, and which routes are one source.
+// For derived runs only.
+#pragma once
+
+#include <functional>
+
+#include "ingest/feeds.h"
+
+namespace tidewave::ingest::derived {
+
+// The note of the arrival's route, which now counts the arrival. Valid until the next call.
+Route& hear(ChannelDraft& channel, const Arrival& arrival);
+// Whether what comes by this route belongs to the run's source.
+bool feeds(const ChannelDraft& channel, RouteId route, const Run& run);
+
+// New evidence counts for every cell that has no row yet.
+void add_fence(ChannelDraft& channel, const Label& label, Fence fence);
+const std::vector<Fence>& fences_of(const ChannelDraft& channel, const Run& run);
+// Whether a restart is proved between `since` and the run's end, by something that was sent after `after`.
+bool is_fenced(const ChannelDraft& channel, const Run& run, StreamClock since, StreamClock after,
+               const std::function<bool(const Fence&)>& counts);
+bool has_bytes(const ChannelDraft& channel, const Run& run, const Fence& fence, const Fence::Post& post);
+
+// The run of the same source that was alive last before this one, or else the one that it diverged from.
+const Run* run_before(const ChannelDraft& channel, const Run& run);
+
+// Whether `run` is surely another process than `before`. If not, the packager may only have paused.
+bool has_restarted(const ChannelDraft& channel, const Run& run, const Run& before);
+
+// The run goes on by `route`. Other routes that have brought other bytes during its life, or another run all
+// the while, become a source of their own.
+void separate_sources(ChannelDraft& channel, const Run& run, const Arrival& arrival);
+// Makes one source again of those that have long shown no difference.
+void merge_sources(ChannelDraft& channel, const Label& label);
+
+}  // namespace tidewave::ingest::derived

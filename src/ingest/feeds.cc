@@ -1,0 +1,291 @@
+#include "ingest/feeds.h"
+
+#include <algorithm>
+
+#include "ingest/families.h"
+#include "ingest/limits.h"
+
+namespace tidewave::ingest {
+namespace {
+
+// Of one name. Three copies through a few restarts fit.
+constexpr std::size_t kMostFiles = 24;
+constexpr std::size_t kMostUses = 16;
+
+Use& use_of(ChannelDraft& channel, const Place& place) {
+  std::vector<Use>& uses = channel.edit_name(place.run.label, place.cell.segment.path).uses;
+  const Use fresh{place.run.id, short_checksum(place.path), place.sequence(), place.cell.segment.date};
+  const auto known = std::ranges::find_if(uses, [&](const Use& use) {
+    return use.run == fresh.run && use.track == fresh.track && use.sequence == fresh.sequence;
+  });
+  if (known != uses.end()) return *known;
+  if (uses.size() >= kMostUses) uses.erase(uses.begin());
+  return uses.emplace_back(fresh);
+}
+
+// Where the first listing of a feed ends in its run's media time. Feeds that begin together begin at zero.
+Duration first_end(const ChannelDraft& channel, const Run& run, Sequence first, Duration listed,
+                   StreamClock sent) {
+  const Feed* newest = nullptr;
+  for (const auto& [path, feed] : run.feeds) {
+    if (feed.high != kNoPosition && (newest == nullptr || feed.made > newest->made)) newest = &feed;
+  }
+  const bool is_young = channel.now() < run.heard.value_or(kNever) + kMostLag;
+  if (newest == nullptr || (is_young && first == run.first_sequence)) return listed;
+  return newest->end + (sent - newest->made);
+}
+
+// Where the listing ends in its run's media time.
+Duration end_of(const ChannelDraft& channel, const Run& run, Feed& feed, const Listing& listing,
+                StreamClock sent) {
+  if (feed.high == kNoPosition)
+    return first_end(channel, run, listing.first, duration_from(listing, listing.first), sent);
+  const Sequence unlisted = feed.high + feed.shift + 1;
+  if (listing.next() < unlisted) {
+    return feed.end - std::min<Sequence>(unlisted - listing.next(), kMostAwaited) * feed.segment;
+  }
+  if (listing.first <= unlisted) return feed.end + duration_from(listing, unlisted);
+  feed.estimated = true;
+  return feed.end + std::max(sent - feed.made, duration_from(listing, listing.first) + feed.segment);
+}
+
+void carry(Feed& feed, timeline::Marker marker) {
+  if (feed.carried.size() >= kMostMarkers) feed.carried.erase(feed.carried.begin());
+  feed.carried.push_back(std::move(marker));
+}
+
+// Every playlist repeats its date ranges, and may put a new one anywhere. Each is passed on once.
+class DateRanges {
+ public:
+  explicit DateRanges(Feed& feed) : feed_(feed) {}
+
+  void keep_new(std::vector<timeline::Marker>& markers) {
+    std::erase_if(markers, [&](const timeline::Marker& marker) { return marker.until && !is_new(marker); });
+  }
+  void carry_new(const std::vector<timeline::Marker>& markers) {
+    for (const timeline::Marker& marker : markers) {
+      if (marker.until && is_new(marker)) carry(feed_, marker);
+    }
+  }
+  std::set<std::uint64_t> listed;
+
+ private:
+  bool is_new(const timeline::Marker& marker) {
+    return listed.insert(marker.checksum()).second && !feed_.date_ranges.contains(marker.checksum());
+  }
+
+  Feed& feed_;
+};
+
+void note_shared(ChannelDraft& channel, const Run& run, const Feed& feed, const ListedSegment& segment) {
+  for (const std::string_view path : shared_paths(segment)) {
+    const NameNote* name = channel.name(run.label, path);
+    if (name == nullptr ? !feed.shared.contains(path) : !name->shared)
+      channel.edit_name(run.label, path).shared = true;
+  }
+}
+
+void add_cells(ChannelDraft& channel, Run& run, const Listing& listing, const Arrival& arrival,
+               Duration end) {
+  Feed& feed = run.feeds.at(listing.path);
+  const bool is_current = listing.next() > feed.high + feed.shift;
+  DateRanges ranges(feed);
+  std::optional<Sequence> tag;
+  Duration after = duration_from(listing, listing.first);
+  for (Sequence sequence = listing.first; sequence < listing.next(); ++sequence) {
+    const ListedSegment& segment = listing.at(sequence);
+    const Position position = sequence - feed.shift;
+    const Duration start = end - after;
+    after -= segment.duration;
+    if (segment.discontinuity) tag = sequence;
+    Cell* cell = find_note(feed.cells, position);
+    if (cell == nullptr && (position >= feed.floor || (position > feed.high && feed.high != kNoPosition)) &&
+        (position >= 0 || !run.tagged)) {
+      cell = &(feed.cells[position] = {.segment = segment,
+                                       .start = start,
+                                       .made = kNever,
+                                       .made_by = kNever,
+                                       .listed = channel.now(),
+                                       .sent = arrival.times.sent,
+                                       .route = arrival.route,
+                                       .tag = tag});
+      ranges.keep_new(cell->segment.markers);
+      if (segment.gap) cell->whole = channel.now();
+      if (!segment.gap) use_of(channel, {run, listing.path, feed, position, *cell});
+      note_shared(channel, run, feed, segment);
+    } else if (is_current) {
+      ranges.carry_new(segment.markers);
+    }
+    if (cell == nullptr) continue;
+    cell->made = std::min(cell->made, arrival.times.sent - after);
+    cell->made_by = std::min(cell->made_by, arrival.times.latest - after);
+    cell->last |= listing.ended && sequence + 1 == listing.next();
+  }
+  if (is_current) feed.date_ranges = std::move(ranges.listed);
+}
+
+}  // namespace
+
+Run& add_run(ChannelDraft& channel, const Arrival& arrival, std::string source) {
+  const RunId id = ++channel.note.last_run;
+  const StreamClock sent = arrival.times.sent;
+  return channel.runs[id] = {.id = id,
+                             .label = arrival.label,
+                             .source = std::move(source),
+                             .born = sent,
+                             .first = sent,
+                             .last = sent,
+                             .active = channel.now()};
+}
+
+bool note_file(ChannelDraft& channel, const Label& label, const std::string& path, const File& file) {
+  const NameNote* known = channel.name(label, path);
+  if (known != nullptr && std::ranges::count(known->files, file.stamp, &File::stamp) > 0) return false;
+  std::vector<File>& files = channel.edit_name(label, path).files;
+  std::erase_if(files, [&](const File& old) { return old.came + kFileMemory < channel.now(); });
+  if (files.size() >= kMostFiles) files.erase(files.begin());
+  files.push_back(file);
+  return true;
+}
+
+void describe(ChannelDraft& channel, Run& run, const Listing& listing, const Arrival& arrival) {
+  Feed& feed = run.feeds.at(listing.path);
+  const StreamClock sent = arrival.times.sent;
+  const bool is_first = feed.high == kNoPosition;
+  const Duration end = end_of(channel, run, feed, listing, sent);
+  add_cells(channel, run, listing, arrival, end);
+  if (!run.heard) {
+    run.heard = channel.now();
+    run.first_sequence = listing.first;
+    const StreamClock alive_since = sent - duration_from(listing, last_tag(listing).value_or(listing.first));
+    run.barred |= alive_since + longest_segment(listing) * 3 / 2 < channel.note.operator_ended;
+  }
+  run.last = std::max(run.last, sent);
+  run.active = channel.now();
+  if (run.routes.size() < kMostRoutes) run.routes.insert(arrival.route);
+
+  const Position newest = listing.next() - 1 - feed.shift;
+  if (newest > feed.high) {
+    const Duration pause = channel.now() - feed.fed;
+    feed.high = newest;
+    feed.end = end;
+    feed.made = sent;
+    feed.fed = channel.now();
+    feed.segment = longest_segment(listing);
+    feed.target = std::max<Duration>(feed.segment, std::chrono::seconds(listing.policy.target_duration));
+    feed.ended.reset();
+    if (!is_first) watch_lag(channel, run, listing.path, pause);
+  }
+  if (listing.ended && !feed.ended && newest == feed.high) feed.ended = {arrival.times.latest, channel.now()};
+  if (is_first || !channel.tracks.contains(listing.path)) choose_family(channel, run, listing.path);
+}
+
+void move_feed(ChannelDraft& channel, Run& from, const std::string& path, Run& to) {
+  Feed feed = from.feeds.at(path);
+  move_in_time(feed, first_end(channel, to, from.first_sequence, feed.end, feed.made) - feed.end);
+  if (!to.feeds.empty() && !(to.tagged && feed.tag == feed.shift)) {
+    const Sequence by = feed.shift - to.feeds.begin()->second.shift;
+    feed.shift -= by;
+    feed.high += by;
+    for (auto& [position, cell] : std::exchange(feed.cells, {})) feed.cells[position + by] = std::move(cell);
+  }
+  for (const auto& [position, cell] : feed.cells) {
+    for (Use& use : channel.edit_name(from.label, cell.segment.path).uses)
+      use.run = use.run == from.id ? to.id : use.run;
+  }
+  to.feeds[path] = std::move(feed);
+  const auto is_its = [&](const auto& run) {
+    return run.first != from.id && run.first != to.id && run.second.feeds.contains(path);
+  };
+  if (!channel.tracks.at(path).id && std::ranges::none_of(channel.runs, is_its)) channel.tracks.erase(path);
+  choose_family(channel, to, path);
+}
+
+void move_in_time(Feed& feed, Duration by) {
+  feed.end += by;
+  for (auto& [position, cell] : feed.cells) cell.start += by;
+}
+
+std::optional<Sequence> last_tag(const Listing& listing) {
+  for (Sequence sequence = listing.next() - 1; sequence >= listing.first; --sequence) {
+    if (listing.at(sequence).discontinuity) return sequence;
+  }
+  return std::nullopt;
+}
+
+Duration duration_from(const Listing& listing, Sequence from) {
+  Duration sum{};
+  for (; from < listing.next(); ++from) sum += listing.at(from).duration;
+  return sum;
+}
+
+Duration longest_segment(const Listing& listing) {
+  Duration longest = 10ms;
+  for (const ListedSegment& segment : listing.segments) longest = std::max(longest, segment.duration);
+  return longest;
+}
+
+std::vector<std::string_view> shared_paths(const ListedSegment& segment) {
+  std::vector<std::string_view> paths;
+  if (segment.gap) return paths;
+  if (!segment.init_path.empty()) paths.emplace_back(segment.init_path);
+  for (const auto* keys : {&segment.init_keys, &segment.keys}) {
+    for (const ListedKey& key : *keys) {
+      if (!key.path.empty()) paths.emplace_back(key.path);
+    }
+  }
+  return paths;
+}
+
+bool is_spent(const Place& place, const NameNote& name, const File& file) {
+  return std::ranges::any_of(name.uses, [&](const Use& use) {
+    return use.run == place.run.id && use.checksum == file.checksum() && use.sequence != place.sequence() &&
+           use.track == short_checksum(place.path);
+  });
+}
+
+const File* reused_file(const ChannelDraft& channel, const Place& place, const NameNote& name) {
+  if (name.files.empty()) return nullptr;
+  const File& file = name.files.back();
+  const bool is_kept = name.reusable || channel.now() < file.came + channel.note.policy.retention;
+  const auto is_repeated = [&](const Use& use) {
+    if (use.checksum != file.checksum() || use.sequence == place.sequence()) return false;
+    if (place.cell.segment.format == timeline::Format::kVtt && use.run == place.run.id) return true;
+    return place.cell.tag && (use.run != place.run.id || use.sequence < place.cell.tag);
+  };
+  return is_kept && std::ranges::any_of(name.uses, is_repeated) ? &file : nullptr;
+}
+
+void fill(ChannelDraft& channel, const Place& place, std::optional<File> file, const Table<File>& shared) {
+  Cell& cell = place.cell;
+  cell.bytes.reset();
+  cell.shared.clear();
+  use_of(channel, place).checksum = file ? file->checksum() : 0;
+  if (!file) return;
+  NameNote& name = channel.edit_name(place.run.label, cell.segment.path);
+  if (is_spent(place, name, *file)) {
+    name.reusable = true;
+    name.due = channel.now() + kChannelMemory;
+  }
+  cell.bytes = file->object;
+  cell.whole = cell.whole.value_or(channel.now());
+  for (const auto& [path, each] : shared) cell.shared[path] = each.object;
+  if (!shared.empty()) place.feed.shared = shared;
+  place.run.supplied = channel.now();
+}
+
+void note_published(ChannelDraft& channel, const Place& place) {
+  use_of(channel, place).published = true;
+}
+
+void pass_below(Feed& feed, Position floor, bool wanted) {
+  feed.floor = std::max(feed.floor, floor);
+  while (!feed.cells.empty() && feed.cells.begin()->first < feed.floor) {
+    auto passed = feed.cells.extract(feed.cells.begin());
+    for (timeline::Marker& marker : passed.mapped().segment.markers) {
+      if (wanted || marker.until) carry(feed, std::move(marker));
+    }
+  }
+}
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,61 @@
+// Enters what a run's playlists list and what its uploads hold. Which run they belong to is for named.h and
+// derived.h to say.
+#pragma once
+
+#include "ingest/draft.h"
+
+namespace tidewave::ingest {
+
+// How and when a fact's request came.
+struct Arrival {
+  Label label;
+  RouteId route = 0;
+  Times times;
+};
+
+Run& add_run(ChannelDraft& channel, const Arrival& arrival, std::string source);
+
+// Adds the file to its name's note. False if it is there already.
+bool note_file(ChannelDraft& channel, const Label& label, const std::string& path, const File& file);
+
+// Makes cells for what is new in the listing. The run must have a feed for it, with its shift.
+void describe(ChannelDraft& channel, Run& run, const Listing& listing, const Arrival& arrival);
+
+// Gives a feed that has published nothing to another run.
+void move_feed(ChannelDraft& channel, Run& from, const std::string& path, Run& to);
+void move_in_time(Feed& feed, Duration by);
+
+// The newest segment that follows a discontinuity.
+std::optional<Sequence> last_tag(const Listing& listing);
+// The length of its segments from that one on.
+Duration duration_from(const Listing& listing, Sequence from);
+Duration longest_segment(const Listing& listing);
+
+// Its init segment and its stored keys.
+std::vector<std::string_view> shared_paths(const ListedSegment& segment);
+
+// One cell, and where it is.
+struct Place {
+  Run& run;
+  const std::string& path;
+  Feed& feed;
+  Position position;
+  Cell& cell;
+
+  Sequence sequence() const { return position + feed.shift; }
+};
+
+// Whether the feed has these bytes at another place, so that they cannot be this cell's own upload.
+bool is_spent(const Place& place, const NameNote& name, const File& file);
+// The upload that a name means when it is listed again with no new one: a slate, or empty subtitles.
+const File* reused_file(const ChannelDraft& channel, const Place& place, const NameNote& name);
+
+// Makes the cell whole, or with no file takes its bytes away again.
+void fill(ChannelDraft& channel, const Place& place, std::optional<File> file, const Table<File>& shared);
+void note_published(ChannelDraft& channel, const Place& place);
+
+// Gives up the feed's cells below `floor`. Date ranges go on to the next segment, and so do other markers if
+// they are `wanted`.
+void pass_below(Feed& feed, Position floor, bool wanted);
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,160 @@
+#include "ingest/reply.h"
+
+#include <algorithm>
+
+#include "ingest/feeds.h"
+#include "ingest/limits.h"
+#include "ingest/sources.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using Kind = Verdict::Kind;
+
+// One playlist, as the ledger has it.
+class Reading {
+ public:
+  Reading(const ChannelDraft& channel, const Fact& fact, const Run& run, const Feed& feed, StreamClock came,
+          StreamClock now)
+      : channel_(channel),
+        listing_(std::get<Listing>(fact.what)),
+        route_(route_of(fact.stamp.origin, fact.sender.address)),
+        run_(run),
+        feed_(feed),
+        came_(came),
+        now_(now) {}
+
+  Verdict read() const {
+    Verdict verdict;
+    for (Sequence sequence = listing_.first; sequence < listing_.next(); ++sequence) {
+      Verdict one = read(sequence);
+      // The newest of the weightiest.
+      if (weight(one) > 0 && weight(one) >= weight(verdict)) verdict = std::move(one);
+    }
+    return verdict;
+  }
+
+ private:
+  static int weight(const Verdict& verdict) {
+    if (verdict.kind == Kind::kDone) return 0;
+    if (verdict.kind == Kind::kAwaitingBytes) return 1;
+    return verdict.kind == Kind::kUndecided ? 3 : 2;
+  }
+
+  Verdict read(Sequence sequence) const {
+    const ListedSegment& segment = listing_.at(sequence);
+    const Position position = sequence - feed_.shift;
+    const Cell* cell = find_note(feed_.cells, position);
+    const NameNote* name = channel_.name(run_.label, segment.path);
+    // Names are forgotten, and what append_list has read back is an earlier process's.
+    if (segment.gap || name == nullptr ||
+        (run_.tagged && position < 0 && last_tag(listing_) > sequence && !name->uses.empty()))
+      return {};
+    const auto is_in = [&](const Use& use) { return use.published && use.sequence == sequence; };
+    const bool is_published =
+        std::ranges::any_of(name->uses, [&](const Use& use) { return is_in(use) && use.run == run_.id; });
+    if (!has_unpublished_file(*name, is_published) && (is_published || !is_listed_twice(*name, sequence))) {
+      // An earlier run has it if the packager only paused, or has sent it once more.
+      const bool is_earlier = position < run_.resumed_at ||
+                              std::ranges::count(name->uses, run_.id, &Use::run) == 0 ||
+                              (!name->files.empty() && name->files.back().times.sent >= run_.born);
+      return is_published || (is_earlier && std::ranges::any_of(name->uses, is_in))
+                 ? Verdict{}
+                 : missing(segment.path, cell);
+    }
+    if (const auto refusal = refusal_of_run()) return *refusal;
+    const bool is_overdue = now_ >= (cell == nullptr ? came_ : cell->listed) + kReplyBy;
+    if (cell != nullptr && !is_overdue)
+      return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
+    if (cell != nullptr && !cell->bytes && !shared_paths(segment).empty()) return lacking_shared(segment);
+    if (is_listed_twice(*name, sequence))
+      return {Kind::kLate, fmt::format("{} is listed twice, with no discontinuity between", segment.path)};
+    return {Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", segment.path)};
+  }
+
+  // Once its place is published, only other bytes that came by the same route are left in doubt.
+  bool has_unpublished_file(const NameNote& name, bool is_published) const {
+    return std::ranges::any_of(name.files, [&](const File& file) {
+      const bool is_own =
+          run_.is_named() ? file.run == run_.id : file.route == route_ && file.times.done >= run_.born;
+      return file.came <= came_ && (is_own || !is_published) && !name.was_published(file.checksum());
+    });
+  }
+
+  bool is_listed_twice(const NameNote& name, Sequence sequence) const {
+    return std::ranges::any_of(name.uses, [&](const Use& use) {
+      return use.run == run_.id && use.track == short_checksum(listing_.path) && use.sequence < sequence &&
+             use.published;
+    });
+  }
+
+  Verdict missing(const std::string& path, const Cell* cell) const {
+    const StreamClock limit =
+        cell == nullptr ? kNever : std::max(cell->listed, run_.supplied) + 3 * (feed_.target + 1s);
+    if (now_ < limit) return {Kind::kAwaitingBytes, fmt::format("waiting for {}", path)};
+    return incomplete(path);
+  }
+
+  Verdict lacking_shared(const ListedSegment& segment) const {
+    const auto paths = shared_paths(segment);
+    const auto absent = std::ranges::find_if(paths, [&](std::string_view path) {
+      const NameNote* name = channel_.name(run_.label, path);
+      return !feed_.shared.contains(path) && (name == nullptr || name->files.empty());
+    });
+    return incomplete(absent == paths.end() ? paths.front() : *absent);
+  }
+
+  static Verdict incomplete(std::string_view path) {
+    return {Kind::kIncomplete,
+            fmt::format(
+                "{} is listed but was never uploaded by this run: upload it to this channel under that path",
+                path)};
+  }
+
+  bool ran_beside(const Run& air) const {
+    // No restart gets as far as the run on air at once.
+    const Feed* theirs = find_note(air.feeds, listing_.path);
+    const bool is_level = theirs != nullptr && feed_.high + feed_.shift >= theirs->high + theirs->shift &&
+                          run_.first < air.last + feed_.segment / 2;
+    if (!run_.is_named() && is_level && !std::ranges::includes(run_.routes, air.routes)) return true;
+    return !follows(run_, air) && (air.last > run_.first + feed_.segment / 2 || run_.turn > 0);
+  }
+
+  std::optional<Verdict> refusal_of_run() const {
+    const Run* air = channel_.air();
+    if (air == nullptr || air == &run_ || is_superseded(channel_, run_) || !ran_beside(*air))
+      return std::nullopt;
+    if (run_.parent != 0 || air->parent == run_.id || is_same_source(run_, *air))
+      return Verdict{Kind::kDiverged, "these segments differ from those already published for this playlist"};
+    return Verdict{Kind::kUnnamedStandby, "another encoder is on air, and this one stands by"};
+  }
+
+  const ChannelDraft& channel_;
+  const Listing& listing_;
+  const RouteId route_;
+  const Run& run_;
+  const Feed& feed_;
+  const StreamClock came_;
+  const StreamClock now_;
+};
+
+}  // namespace
+
+Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, Duration waited) {
+  Draft draft{ledger.notes(), ledger.state().clock(), ledger.state()};
+  const ChannelDraft channel(draft, fact.channel);
+  const Run* run = find_note(channel.runs, placed.run);
+  if (run == nullptr && !fact.sender.label.start) run = channel.air();  // It has joined that one.
+  const Feed* feed = run == nullptr ? nullptr : find_note(run->feeds, std::get<Listing>(fact.what).path);
+  if (feed == nullptr) return {Kind::kLate, "this run has been forgotten"};
+  const Verdict verdict = Reading(channel, fact, *run, *feed, placed.clock, placed.clock + waited).read();
+  if (verdict.kind == Kind::kDone) return verdict;
+  if (is_barred(channel, *run) && run->parent == 0)
+    return {Kind::kEnded, "an operator has ended this event: restart the encoder to begin another"};
+  const Run* air = channel.air();
+  if (air != nullptr && !run->label.source.empty() && run->label.source != air->label.source)
+    return {Kind::kStandby, fmt::format("standby: {} is on air", display_name(air->source))};
+  return verdict;
+}
+
+}  // namespace tidewave::ingest

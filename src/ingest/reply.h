@@ -1,0 +1,14 @@
+// What to answer a media playlist. A 2xx is a statement about the committed timeline, and promises nothing
+// about the future.
+#pragma once
+
+#include "ingest/fact.h"
+#include "ingest/ledger.h"
+
+namespace tidewave::ingest {
+
+// `placed` is the verdict on the fact, which holds a Listing, and `waited` the time since then. Gives
+// kUndecided while a file that came before the playlist may yet be published.
+Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, Duration waited);
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,268 @@
+#include "ingest/sources.h"
+
+#include <algorithm>
+
+#include "ingest/derived.h"
+#include "ingest/evidence.h"
+#include "ingest/families.h"
+#include "ingest/limits.h"
+#include "ingest/rows.h"
+
+namespace tidewave::ingest {
+namespace {
+
+// Clocks step back, so after this long a silence a lower START is taken for a restart.
+constexpr Duration kClockStep = 60s;
+
+const Run* last_on_air(const ChannelDraft& channel, const Run& like) {
+  const Run* last = nullptr;
+  for (const auto& [id, run] : channel.runs) {
+    if (is_same_source(run, like) && run.turn > (last == nullptr ? 0 : last->turn)) last = &run;
+  }
+  return last;
+}
+
+// Whether one process could have got from the earlier run's numbers to the later one's in the time between.
+bool may_go_on(const Run& run, const Run& before) {
+  return std::ranges::all_of(run.feeds, [&](const auto& named) {
+    const Feed& feed = named.second;
+    const Feed* old = find_note(before.feeds, named.first);
+    return old == nullptr || feed.high - old->high <= (feed.made - old->made) * 5 / 4 / feed.segment + 1;
+  });
+}
+
+// With no proof of a restart the packager may only have paused, so what the timeline has passed stays passed.
+Position resumes_at(const ChannelDraft& channel, const Run& run, FamilyId family) {
+  const Run* before = last_on_air(channel, run);
+  if (run.is_named() || before == nullptr || before == &run || derived::has_restarted(channel, run, *before))
+    return run.next_of(family);
+  Position slip = 0;
+  for (const auto& [path, feed] : run.feeds) {
+    const Feed* old = find_note(before->feeds, path);
+    if (old == nullptr && !before->feeds.empty()) old = &before->feeds.begin()->second;
+    if (old != nullptr) slip = std::max(slip, old->shift - feed.shift);
+  }
+  return std::max(run.next_of(family), before->next_of(family) + slip);
+}
+
+// Whether the run has come by every route of the one on air, which therefore has nothing more on its way.
+bool replaces(const Run& run, const Run& air) {
+  return run.is_named() || std::ranges::includes(run.routes, air.routes);
+}
+
+// A source that ran beside the last one goes on from its first cell that is clearly newer than the last row.
+// Long segments may not have one yet, and then some media are repeated.
+Position first_fresh(const ChannelDraft& channel, const Run& run, FamilyId family, Position from) {
+  const auto first_after = [&](Duration margin) {
+    Position start = from;
+    for (const auto& [path, feed] : run.feeds) {
+      if (channel.tracks.at(path).family != family) continue;
+      for (const auto& [position, cell] : feed.cells) {
+        const NameNote* name = cell.bytes ? channel.name(run.label, cell.segment.path) : nullptr;
+        const bool was_published =
+            name != nullptr && !name->reusable && name->was_published(cell.bytes->digest.prefix());
+        if (cell.is_whole() && (cell.made <= channel.note.made_by + margin || was_published))
+          start = std::max(start, position + 1);
+      }
+    }
+    return next_whole(channel, run, family, start);
+  };
+  const Duration half = run.segment() / 2;
+  auto fresh = first_after(half);
+  if (!fresh && half > 1s && channel.now() >= channel.note.silent_at) fresh = first_after(kSilence - kSlack);
+  return fresh ? fresh->position : std::numeric_limits<Position>::max();
+}
+
+struct Choice {
+  Run* run = nullptr;
+  FamilyId family = 0;
+  Position from = 0;
+  Ready ready;
+  bool follows = false;
+};
+
+// Where the run would begin, if it may go on air now.
+std::optional<Choice> offer_of(ChannelDraft& channel, Run& run) {
+  const Run* air = channel.air();
+  const bool is_successor = air == nullptr || follows(run, *air);
+  const bool is_wanted = channel.note.wanted == run.source;
+  const bool is_beside = !is_successor && (run.is_named() || !is_same_source(run, *air));
+  std::optional<Choice> best;
+  for (const auto& [id, family] : channel.families) {
+    if (!next_whole(channel, run, id, run.next_of(id))) continue;
+    if (is_barred(channel, run) || is_superseded(channel, run) || derived::may_be_joining(channel, run))
+      return std::nullopt;
+    const bool is_due = air == nullptr || is_wanted || (is_successor && replaces(run, *air));
+    if (!is_due && !channel.reached(channel.note.silent_at)) return std::nullopt;
+    if (is_beside && !shows_health(channel, id)) continue;
+    Position from = resumes_at(channel, run, id);
+    if (is_beside) from = first_fresh(channel, run, id, from);
+    const auto ready = next_whole(channel, run, id, from);
+    if (ready && (!best || ready->cell->start < best->ready.cell->start))
+      best = {&run, id, from, *ready, is_successor || is_wanted};
+  }
+  return best;
+}
+
+bool has_ended(const Run& run) {
+  return !run.feeds.empty() &&
+         std::ranges::all_of(run.feeds, [](const auto& each) { return each.second.ended.has_value(); });
+}
+
+bool is_in_use(const ChannelDraft& channel, const Run& run) {
+  const auto has_rows = [&](const auto& each) {
+    return std::ranges::count(each.second.rows, run.id, &Row::run) > 0;
+  };
+  return run.id == channel.note.air || std::ranges::count(channel.note.periods, run.id, &Period::run) > 0 ||
+         std::ranges::any_of(channel.families, has_rows);
+}
+
+void forget_cells(ChannelDraft& channel, Run& run) {
+  const Run* air = channel.air();
+  const bool stands_by = air != nullptr && !is_same_source(run, *air) && !is_in_use(channel, run);
+  for (auto& [path, feed] : run.feeds) {
+    const Track& track = channel.tracks.at(path);
+    const Family& family = channel.families.at(track.family);
+    const auto is_ahead = [&](const Row& row) { return row.run == run.id; };
+    const bool has_rows =
+        std::any_of(family.rows.begin() + (track.number - family.first), family.rows.end(), is_ahead);
+    const bool is_open = std::ranges::any_of(channel.note.periods, [&](const Period& period) {
+      return period.run == run.id && period.id >= family.period;
+    });
+    if (!has_rows && track.id) pass_below(feed, run.next_of(family.id), is_open);
+    pass_below(feed, feed.floor, is_open);
+    std::size_t missing =
+        std::ranges::count_if(feed.cells, [](const auto& each) { return !each.second.is_whole(); });
+    while (!feed.cells.empty()) {
+      const auto& [position, cell] = *feed.cells.begin();
+      const bool is_old = cell.listed + 2 * kMostLag < channel.now();
+      const bool is_spare = stands_by && cell.made + 2 * feed.target < channel.note.made_by;
+      const bool is_useless = !has_rows && !is_open && (is_old || is_spare);
+      if (!is_useless && feed.cells.size() <= kMostAwaited && (cell.is_whole() || missing <= kMostMissing))
+        break;
+      missing -= cell.is_whole() ? 0 : 1;
+      pass_below(feed, position + 1, is_open);
+    }
+  }
+}
+
+}  // namespace
+
+bool is_same_source(const Run& one, const Run& other) {
+  if (one.is_named() != other.is_named() || one.label.source != other.label.source) return false;
+  return one.is_named() || one.source == other.source;
+}
+
+bool follows(const Run& run, const Run& other) {
+  if (!is_same_source(run, other)) return false;
+  return run.is_named() ? run.label.start > other.label.start : run.born > other.last;
+}
+
+std::string display_name(std::string_view source) {
+  return source.empty() || source.starts_with('+') ? fmt::format("unnamed{}", source) : std::string(source);
+}
+
+std::string forked_source(const Run& run, RouteId route) {
+  const std::string name = fmt::format("{}+origin{}", run.label.source, origin_of(route));
+  return name == run.source ? fmt::format("{}+{}", name, run.id) : name;
+}
+
+bool is_superseded(const ChannelDraft& channel, const Run& run) {
+  const Run* last = last_on_air(channel, run);
+  if (last == nullptr && !run.is_named()) last = channel.air();
+  if (last == nullptr) return false;
+  if (!run.is_named()) return run.last < last->born;
+  return follows(*last, run) && run.last < last->last + kClockStep;
+}
+
+bool is_barred(const ChannelDraft& channel, const Run& run) {
+  if (run.barred || run.is_named() || run.turn > 0) return run.barred;
+  return std::ranges::any_of(channel.runs, [&](const auto& each) {
+    const Run& before = each.second;
+    if (!before.barred || !is_same_source(run, before) || derived::has_restarted(channel, run, before))
+      return false;
+    return may_go_on(run, before) && std::ranges::none_of(channel.runs, [&](const auto& later) {
+             return follows(later.second, before) && (later.second.barred || later.second.turn > 0);
+           });
+  });
+}
+
+StreamClock alive_until(const ChannelDraft& channel, const Run& run) {
+  if (has_ended(run) || is_barred(channel, run) || is_superseded(channel, run)) return kLongAgo;
+  Duration target{};
+  for (const auto& [path, feed] : run.feeds) {
+    if (shows_health(channel, channel.tracks.at(path).family)) target = std::max(target, feed.target);
+  }
+  return run.supplied + target + kSilence;
+}
+
+bool is_giving_way(ChannelDraft& channel) {
+  std::optional<std::string>& wanted = channel.note.wanted;
+  if (!wanted) return false;
+  const auto is_alive = [&](const auto& each) {
+    return each.second.source == wanted && !channel.reached(alive_until(channel, each.second));
+  };
+  const Run* air = channel.air();
+  // A source that cannot take over after all must not keep the channel off the air.
+  const bool is_overdue = channel.reached(channel.note.silent_at + kPatience);
+  if (air == nullptr || air->source == wanted || is_overdue || std::ranges::none_of(channel.runs, is_alive))
+    wanted.reset();
+  return wanted.has_value();
+}
+
+bool splice(ChannelDraft& channel) {
+  const Run* air = channel.air();
+  const auto has_more = [&](const auto& each) {
+    return next_whole(channel, *air, each.first, air->next_of(each.first)) &&
+           shows_health(channel, each.first);
+  };
+  if (air != nullptr && !air->barred && !is_giving_way(channel) &&
+      std::ranges::any_of(channel.families, has_more))
+    return false;
+  std::optional<Choice> best;
+  for (auto& [id, run] : channel.runs) {
+    // A copy that has diverged is no backup for the process that it comes from.
+    if (&run == air || (air != nullptr && run.parent != 0 && has_ended(*air) && air->parent == 0)) continue;
+    const auto choice = offer_of(channel, run);
+    if (choice && (!best || (choice->follows == best->follows ? follows(*best->run, run) : choice->follows)))
+      best = choice;
+  }
+  if (!best || !may_begin(channel, *best->run, best->family, best->from, best->ready)) return false;
+
+  Run& run = *best->run;
+  for (const auto& [id, family] : channel.families) run.next[id] = resumes_at(channel, run, id);
+  if (run.turn == 0) run.resumed_at = run.tagged ? 0 : run.next_of(best->family);
+  run.turn = air == nullptr ? 1 : air->turn + 1;
+  if (air != nullptr && channel.event() != nullptr) {
+    channel.notify(air->source == run.source ? Notice::Kind::kRestarted : Notice::Kind::kSwitched,
+                   fmt::format("source {}", display_name(run.source)));
+  }
+  channel.note.air = run.id;
+  channel.note.master_stale = true;
+  channel.note.silent_at = best->ready.cell->made + best->ready.feed->target + kSilence;
+  begin_period(channel, run, best->family, best->ready);
+  return true;
+}
+
+void forget_stale(ChannelDraft& channel) {
+  const StreamClock now = channel.now();
+  for (auto& [id, run] : channel.runs) forget_cells(channel, run);
+  std::set<RunId> spare;
+  for (const auto& [id, run] : channel.runs) {
+    const bool is_remembered = run.barred || last_on_air(channel, run) == &run || !run.forks.empty();
+    if (is_in_use(channel, run)) continue;
+    // A crash loop leaves many, of which the oldest matter least.
+    const bool is_crowded =
+        channel.runs.size() - spare.size() > (is_remembered ? kMostRuns * 3 / 4 : kMostRuns / 4);
+    if (run.active + (is_remembered ? kChannelMemory : kFileMemory) < now ||
+        (is_crowded && run.active + 2 * kReplyBy < now))
+      spare.insert(id);
+  }
+  for (const RunId id : spare) channel.runs.erase(id);
+  std::erase_if(channel.routes, [&](const Route& route) { return route.came + kFileMemory < now; });
+  for (auto& [label, all] : channel.fences)
+    std::erase_if(all, [&](const Fence& fence) { return fence.later.sent + kFileMemory < now; });
+  std::erase_if(channel.fences, [](const auto& each) { return each.second.empty(); });
+}
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,239 @@
+#include "ingest/tracks.h"
+
+#include <algorithm>
+
+#include "ingest/families.h"
+#include "ingest/feeds.h"
+#include "ingest/limits.h"
+#include "ingest/rows.h"
+#include "timeline/splicing.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using timeline::Format;
+
+timeline::Object as(Format format, timeline::Object object) {
+  object.format = format;
+  return object;
+}
+
+timeline::Decoding decoding_of(const Cell& cell) {
+  const ListedSegment& segment = cell.segment;
+  const auto keys_of = [&](const std::vector<ListedKey>& listed) {
+    std::vector<timeline::Key> keys;
+    for (const ListedKey& key : listed) {
+      keys.push_back({key.attributes});
+      if (!key.path.empty()) keys.back().stored = as(Format::kKey, cell.shared.at(key.path));
+    }
+    return keys;
+  };
+  timeline::Decoding decoding{.init_keys = keys_of(segment.init_keys), .keys = keys_of(segment.keys)};
+  if (!segment.init_path.empty()) {
+    decoding.init = as(segment.format == Format::kMp4 ? Format::kInit : segment.format,
+                       cell.shared.at(segment.init_path));
+  }
+  return decoding;
+}
+
+// One track at its next row.
+class Step {
+ public:
+  Step(ChannelDraft& channel, const std::string& path, Track& track)
+      : channel_(channel),
+        path_(path),
+        track_(track),
+        family_(channel.families.at(track.family)),
+        row_(family_.rows.at(track.number - family_.first)),
+        run_(find_note(channel.runs, row_.run)),
+        feed_(run_ == nullptr ? nullptr : find_note(run_->feeds, path)),
+        cell_(feed_ == nullptr || is_out_of_place(channel, path, *feed_)
+                  ? nullptr
+                  : find_note(feed_->cells, row_.position.value_or(kNoPosition))) {}
+
+  // The packager's discontinuity goes before this row, or before the next for tracks that have passed it.
+  void honour_discontinuity() {
+    if (cell_ != nullptr && cell_->segment.discontinuity && track_.id && track_.period == row_.period)
+      break_before(channel_, family_, track_.number);
+  }
+
+  bool publish_own() {
+    if (cell_ == nullptr || !cell_->bytes) return false;
+    const ListedSegment& segment = cell_->segment;
+    enter_event();
+    channel_.emit(timeline::AddSegment{.track = track_.id.value_or(0),
+                                       .number = track_.number,
+                                       .object = as(segment.format, *cell_->bytes),
+                                       .duration = segment.duration,
+                                       .date = segment.date,
+                                       .decoding = decoding_of(*cell_),
+                                       .markers = take_markers(),
+                                       .placement = place()});
+    note_published(channel_, {*run_, path_, *feed_, row_.position.value_or(0), *cell_});
+    return go_on(true);
+  }
+
+  bool replace(bool at_once) {
+    const bool is_declared = cell_ != nullptr && cell_->segment.gap;
+    if ((cell_ != nullptr && cell_->bytes) || (!at_once && !channel_.reached(overdue_at()))) return false;
+    if (at_once && !is_declared && !substitute() && !has_more()) return false;
+    if (is_declared) enter_event();
+    if (!track_.id) return go_on(true);
+    const std::optional<timeline::TrackId> source = substitute();
+    timeline::AddStandIn change{*track_.id, track_.number, source, row_.duration};
+    change.placement = place();
+    if (is_declared) {
+      change.declared = true;
+      change.duration = cell_->segment.duration;
+      change.date = cell_->segment.date;
+      change.format = cell_->segment.format;
+      change.markers = take_markers();
+    } else {
+      channel_.notify(source ? Notice::Kind::kStoodIn : Notice::Kind::kGap,
+                      fmt::format("{} at number {}", path_, track_.number));
+    }
+    channel_.emit(std::move(change));
+    return go_on(!source);  // A stand-in brings its source's markers.
+  }
+
+ private:
+  bool is_sibling(const Track& other) const {
+    return &other != &track_ && other.id && other.family == track_.family && !track_.ladder.empty() &&
+           other.ladder == track_.ladder;
+  }
+
+  // The variant that best replaces this one: the nearest below it, else above.
+  std::optional<timeline::TrackId> substitute() const {
+    const timeline::Event* event = channel_.event();
+    const auto distance = [&](const Track& other) {
+      const auto [low, high] = std::minmax(other.bandwidth, track_.bandwidth);
+      return std::pair(other.bandwidth > track_.bandwidth, high - low);
+    };
+    const Track* best = nullptr;
+    for (const auto& [path, other] : channel_.tracks) {
+      if (event == nullptr || !is_sibling(other) || !track_.id || !other.id) continue;
+      if (!timeline::can_stand_in(*event, *track_.id, *other.id, track_.number)) continue;
+      if (best == nullptr || distance(other) < distance(*best)) best = &other;
+    }
+    return best == nullptr ? std::nullopt : best->id;
+  }
+
+  // No playlist ends with a gap.
+  bool has_more() const {
+    return std::any_of(&row_ + 1, std::to_address(family_.rows.cend()), [&](const Row& later) {
+      const Run* run = find_note(channel_.runs, later.run);
+      const Feed* feed = run == nullptr ? nullptr : find_note(run->feeds, path_);
+      const Cell* cell =
+          feed == nullptr ? nullptr : find_note(feed->cells, later.position.value_or(kNoPosition));
+      return cell != nullptr && cell->bytes;
+    });
+  }
+
+  // Whether the run that has taken over has something for this track.
+  bool has_moved_on() const {
+    const Run* air = channel_.air();
+    const Feed* feed = air == nullptr || air == run_ ? nullptr : find_note(air->feeds, path_);
+    return feed != nullptr && family_.rows.back().run == air->id &&
+           std::ranges::any_of(feed->cells, [](const auto& each) { return each.second.is_whole(); });
+  }
+
+  StreamClock overdue_at() const {
+    if (!row_.position || has_moved_on()) return kLongAgo;
+    if (cell_ != nullptr && cell_->segment.gap) {
+      const auto may_lend = [&](const auto& each) {
+        const Feed* feed = find_note(run_->feeds, each.first);
+        const Cell* cell = feed == nullptr ? nullptr : find_note(feed->cells, *row_.position);
+        return is_sibling(each.second) && each.second.number <= track_.number &&
+               (cell == nullptr || !cell->segment.gap);
+      };
+      return !substitute() && std::ranges::any_of(channel_.tracks, may_lend) ? row_.at + kPatience : kLongAgo;
+    }
+    if (!track_.id && cell_ == nullptr && feed_ != nullptr && feed_->high > *row_.position) return kLongAgo;
+    StreamClock expected = cell_ == nullptr ? row_.at : cell_->listed;
+    if (cell_ == nullptr && feed_ != nullptr && feed_->high < *row_.position) {
+      expected = feed_->fed + feed_->target;
+      // With no stand-in a variant has nothing to gain, and its segment may only be longer than the row.
+      const bool is_live = row_.run == channel_.note.air && !feed_->ended;
+      if (is_live && track_.id && !track_.is_alternative && !substitute()) expected = kNever;
+      // The event may be ending.
+      if (feed_->ended && !substitute()) expected = feed_->ended->came + kEndHold;
+    }
+    return std::min(std::max(row_.at, expected) + kPatience, row_.at + kMostLag);
+  }
+
+  void enter_event() {
+    if (track_.id) return;
+    if (channel_.event() == nullptr) {
+      timeline::Policy policy = channel_.note.policy;
+      if (const timeline::Event* last = channel_.last_event()) policy.delta = last->policy.delta;
+      channel_.emit(timeline::OpenEvent{policy});
+      channel_.note.opened = channel_.now();
+      channel_.notify(Notice::Kind::kBegan, path_);
+    }
+    const timeline::TrackId id =
+        std::ranges::count_if(channel_.tracks, [](const auto& each) { return each.second.id.has_value(); });
+    channel_.emit(timeline::AddTrack{id, track_.number});
+    channel_.note.master_stale = true;
+    track_.id = id;
+    track_.period = row_.period;
+  }
+
+  timeline::Placement place() {
+    const timeline::Event* event = channel_.event();
+    if (track_.period < row_.period) {
+      ++track_.period;
+      if (event != nullptr && event->policy.format < 3 && track_.number >= event->frontier())
+        channel_.emit(timeline::AddDiscontinuity{track_.number});
+    }
+    const bool is_closing =
+        cell_ != nullptr && cell_->last && cell_->segment.duration < 1s && !channel_.note.operator_ends;
+    return {family_.id, track_.period, is_closing};
+  }
+
+  std::vector<timeline::Marker> take_markers() {
+    pass_below(*feed_, row_.position.value_or(0), true);
+    std::vector<timeline::Marker> markers = std::exchange(feed_->carried, {});
+    std::ranges::move(std::exchange(cell_->segment.markers, {}), std::back_inserter(markers));
+    return markers;
+  }
+
+  bool go_on(bool keeps_markers) {
+    if (feed_ != nullptr && row_.position && !is_out_of_place(channel_, path_, *feed_)) {
+      pass_below(*feed_, *row_.position, true);
+      pass_below(*feed_, *row_.position + 1, keeps_markers);
+    }
+    ++track_.number;
+    return true;
+  }
+
+  ChannelDraft& channel_;
+  const std::string& path_;
+  Track& track_;
+  Family& family_;
+  const Row& row_;
+  Run* const run_;
+  Feed* const feed_;
+  Cell* const cell_;
+};
+
+template <class Act>
+bool step_each(ChannelDraft& channel, const Act& act) {
+  bool moved = false;
+  for (auto& [path, track] : channel.tracks) {
+    if (track.number < channel.families.at(track.family).next()) moved |= act(Step(channel, path, track));
+  }
+  return moved;
+}
+
+}  // namespace
+
+bool publish(ChannelDraft& channel, bool at_once) {
+  step_each(channel, [](Step step) {
+    step.honour_discontinuity();
+    return false;
+  });
+  return step_each(channel, [](Step step) { return step.publish_own(); }) ||
+         step_each(channel, [&](Step step) { return step.replace(at_once); });
+}
+
+}  // namespace tidewave::ingest
