@@ -9,7 +9,8 @@
 namespace tidewave::http {
 
 std::string_view to_string(Method method) {
-  static constexpr std::array kNames = {"GET", "HEAD", "PUT", "POST", "DELETE", "OPTIONS", "OTHER"};
+  static constexpr std::array kNames = {"GET",     "HEAD",  "PUT",      "POST", "DELETE",
+                                        "OPTIONS", "MKCOL", "PROPFIND", "OTHER"};
   return kNames.at(static_cast<std::size_t>(method));
 }
 
