@@ -22,8 +22,8 @@ namespace tidewave::overload {
 using EdgeId = std::uint32_t;
 EdgeId edge_id(std::string_view name);
 
-// No edge admits more newcomers in a second, so a larger figure counts as this.
-inline constexpr std::uint32_t kMostFree = 5000;
+// What an edge reports while it has met no limit. A larger figure counts as this.
+inline constexpr std::uint32_t kMostFree = 100'000;
 
 // These travel between nodes (base/codec.h: add fields last).
 struct EdgePlaces {
