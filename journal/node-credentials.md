@@ -35,7 +35,8 @@ tighter, but nodes whose lists differ by one edge can split a site differently, 
 about 200 edges that is still a quorum.
 
 Free places count only for listed edges, and for no more than an empty edge reports. Before, one edge could claim four
-billion and draw nearly every newcomer, or fill its site's table with invented edges. It can still claim that it and its neighbours are empty.
+billion and draw nearly every newcomer, or fill its site's table with invented edges. It can still claim 100,000 for itself and each
+neighbour, which draws most newcomers who have no home site when the other edges have limits. A bound by the listed `max_viewers` is not built.
 
 ## Certificates
 
