@@ -10,6 +10,7 @@ namespace {
 struct Arguments {
   std::filesystem::path config;
   std::string channel;
+  std::string source;
   std::string site;
   double bandwidth = 0;
 };
@@ -26,7 +27,7 @@ void order_for_channel(const std::string& name, const Arguments& arguments) {
   const auto cluster = check(config::load(arguments.config));
   ops::Orders orders = check(ops::Orders::open(cluster));
   warn_if_unknown(orders, cluster, arguments.channel);
-  fmt::print("{}\n", check(orders.order_an_origin({name, {{"channel", arguments.channel}}})));
+  fmt::print("{}\n", check(orders.order_an_origin({name, {{"channel", arguments.channel}, {"source", arguments.source}}})));
 }
 
 void add_channel_command(CLI::App& app, const std::string& name, const std::string& help) {
@@ -34,6 +35,9 @@ void add_channel_command(CLI::App& app, const std::string& name, const std::stri
   CLI::App& command = *app.add_subcommand(name, help);
   add_config_option(command, arguments->config);
   command.add_option("channel", arguments->channel, "The channel")->required()->type_name("NAME");
+  if (name == "switch") {
+    command.add_option("source", arguments->source, "The source, as `tidewave status` names it")->required()->type_name("NAME");
+  }
   command.callback([arguments, name] { order_for_channel(name, *arguments); });
 }
 
@@ -67,9 +71,10 @@ void add_ceiling(CLI::App& app) {
 }
 
 void add_channel_commands(CLI::App& app) {
-  add_channel_command(app, "end", "End a channel's event; viewers play to its end");
+  add_channel_command(app, "end", "End a channel's event, also against encoders that are still running");
+  add_channel_command(app, "switch", "Put another of a channel's encoders on air");
   add_channel_command(app, "take-down", "Stop serving a channel everywhere, and refuse its uploads");
-  add_channel_command(app, "allow", "Take uploads again for a channel that was taken down");
+  add_channel_command(app, "allow", "Take uploads again after take-down or end");
   add_ceiling(app);
 }
 

@@ -39,12 +39,13 @@ void reunite(ChannelDraft& channel) {
   for (auto& [path, track] : channel.tracks) track.family = channel.families.begin()->first;
 }
 
-bool shares_numbers(const ChannelDraft& channel, const Run& run, const Feed& feed, const Feed& other) {
+// A rendition may lag. But one that joins long after the others must be level with them.
+bool shares_numbers(const ChannelDraft& channel, const Run& run, const Feed& feed, const Feed& other, bool is_new) {
   const Duration segment = std::max(feed.segment, other.segment);
   const Position expected = other.high + (feed.made - other.made) / segment;
-  if (std::abs(feed.high - expected) <= kMostLag / segment + 1) return true;
-  // Renditions that are sent one after the other, faster than real time.
   const bool is_young = channel.now() < run.heard.value_or(kNever) + kMostLag;
+  if (std::abs(feed.high - expected) <= (is_new && !is_young ? 0 : kMostLag / segment) + 1) return true;
+  // Renditions that are sent one after the other, faster than real time.
   return is_young && !feed.cells.empty() && feed.cells.begin()->first + feed.shift == run.first_sequence;
 }
 
@@ -143,7 +144,7 @@ void choose_family(ChannelDraft& channel, Run& run, const std::string& path) {
     const Track* track = find_note(channel.tracks, other_path);
     if (&other == &feed || track == nullptr || (known != nullptr && track->family != known->family)) continue;
     is_alone = false;
-    if (!shares_numbers(channel, run, feed, other) || (known == nullptr && !is_cut_alike(feed, other)))
+    if (!shares_numbers(channel, run, feed, other, known == nullptr) || (known == nullptr && !is_cut_alike(feed, other)))
       continue;
     if (known != nullptr && other.own_numbers) continue;
     const auto distance = [&](const Feed& each) { return std::chrono::abs(each.segment - feed.segment); };

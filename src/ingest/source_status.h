@@ -10,6 +10,7 @@
 namespace tidewave::ingest {
 
 struct SourceStatus {
+  // Status and metrics show these as 0, 1 and 2.
   enum class State : std::uint8_t { kSilent, kStandingBy, kOnAir };
 
   std::map<std::string, State> sources;  // By the name that `tidewave switch` takes.

@@ -60,7 +60,7 @@ Position first_fresh(const ChannelDraft& channel, const Run& run, FamilyId famil
       for (const auto& [position, cell] : feed.cells) {
         const NameNote* name = cell.bytes ? channel.name(run.label, cell.segment.path) : nullptr;
         const bool was_published =
-            name != nullptr && !name->reusable && name->was_published(cell.bytes->digest.prefix());
+            name != nullptr && !name->reusable && name->was_given_to(channel.note.air, cell.bytes->digest.prefix());
         if (cell.is_whole() && (cell.made <= channel.note.made_by + margin || was_published))
           start = std::max(start, position + 1);
       }
@@ -69,7 +69,7 @@ Position first_fresh(const ChannelDraft& channel, const Run& run, FamilyId famil
   };
   const Duration half = run.segment() / 2;
   auto fresh = first_after(half);
-  if (!fresh && half > 1s && channel.now() >= channel.note.silent_at) fresh = first_after(kSilence - kSlack);
+  if (!fresh && half > kSilence && channel.now() >= channel.note.silent_at) fresh = first_after(kSilence - kSlack);
   return fresh ? fresh->position : std::numeric_limits<Position>::max();
 }
 

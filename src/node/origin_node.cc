@@ -1,6 +1,7 @@
 // Wires an Origin to its process: a data folder, and the ports for packagers.
 #include <algorithm>
 
+#include "base/text.h"
 #include "net/disk.h"
 #include "net/memory_budget.h"
 #include "net/server.h"
@@ -17,6 +18,10 @@ const metrics::GaugeDef kStalled{
     "tidewave_origin_channels_stalled",
     "Channels that have not ended, yet have had no segment for over three target durations."};
 
+const metrics::GaugeDef kSource{"tidewave_origin_source_state",
+                                "An encoder of a live event, by `channel` and `source`: 2 on air, 1 standing by, 0 silent."};
+
+constexpr std::size_t kMostSources = 4000;  // A series cannot be removed, and packagers choose the names.
 constexpr std::size_t kLargestUpload = std::size_t{256} << 20;  // The gateway has its own, lower limit.
 
 origin::Settings read_settings(const Setup& setup) {
@@ -69,7 +74,17 @@ class OriginService final : public Service {
 
   void collect_metrics() override {
     double stalled = 0;
-    for (const auto& [name, figures] : origin_->status().channels) stalled += figure(figures, "stalled");
+    for (auto& [labels, state] : sources_) state = 0;
+    for (const auto& [channel, figures] : origin_->status().channels) {
+      stalled += figure(figures, "stalled");
+      for (const auto& [name, state] : figures) {
+        std::string_view source = name;
+        if (!take_prefix(source, "source:")) continue;
+        const metrics::Labels labels{{"channel", channel}, {"source", std::string(source)}};
+        if (sources_.size() < kMostSources || sources_.contains(labels)) sources_[labels] = state;
+      }
+    }
+    for (const auto& [labels, state] : sources_) host_.metrics().gauge(kSource, labels).Set(state);
     host_.metrics().gauge(kStalled).Set(stalled);
   }
 
@@ -110,6 +125,7 @@ class OriginService final : public Service {
   Host& host_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<origin::Origin> origin_;
+  std::map<metrics::Labels, double> sources_;
   std::shared_ptr<net::TlsServer> tls_;
   std::vector<std::unique_ptr<net::Server>> servers_;
 };

@@ -40,7 +40,8 @@ Result<Process::Options> demo_encoder(const config::Cluster& cluster, const conf
                "-http_persistent 1 -ignore_io_errors 1");
   command.insert(command.end(),
                  {"-var_stream_map", std::string(trim(streams)), "-headers", bearer_header(*token),
-                  fmt::format("{}/ingest/{}/v%v.m3u8", url_of(origin, origin.port), kDemoChannel)});
+                  fmt::format("{}/ingest/{}@main.{}/v%v.m3u8", url_of(origin, origin.port), kDemoChannel,
+ std::chrono::system_clock::now().time_since_epoch() / 1ms)});
   return Process::Options{.command = command, .log = cluster.resolve("logs/ffmpeg.log")};
 }
 

@@ -120,14 +120,27 @@ std::string channel_state(const Figures& channel) {
   return lowered.empty() ? "live" : "live, lowered at " + list_briefly(lowered);
 }
 
+// The source on air, and then the others.
+std::string sources_text(const Figures& channel) {
+  std::string on_air = "-";
+  std::string others;
+  for (const auto& [name, state] : channel) {
+    std::string_view source = name;
+    if (!take_prefix(source, "source:")) continue;
+    if (state == 2) on_air = source;
+    if (state != 2) others += fmt::format(", {} {}", source, state == 1 ? "stands by" : "is silent");
+  }
+  return on_air + others;
+}
+
 std::string channels_text(const FleetStatus& status) {
   if (status.channels.empty()) return "\nNo channel is known.\n";
-  std::vector<Row> rows{{"CHANNEL", "VIEWERS", "RENDITIONS", "LAST SEGMENT", "AGE IN S", "STATE"}};
+  std::vector<Row> rows{{"CHANNEL", "VIEWERS", "RENDITIONS", "LAST SEGMENT", "AGE IN S", "ON AIR", "STATE"}};
   const auto viewers = [](const Figures& channel) { return figure(channel, "viewers"); };
   for (const auto& [name, channel] : highest_first(status.channels, viewers)) {
     rows.push_back({name, count(channel, "viewers"), count(channel, "renditions"),
                     count(channel, "last_segment"), count(channel, "segment_age_seconds"),
-                    channel_state(channel)});
+                    sources_text(channel), channel_state(channel)});
   }
   return table(rows);
 }

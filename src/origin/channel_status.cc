@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ingest/notes.h"
+#include "ingest/source_status.h"
 #include "timeline/playlist.h"
 #include "timeline/splicing.h"
 #include "timeline/target_duration.h"
@@ -68,6 +68,20 @@ bool lowers(const timeline::Event& event, std::uint64_t ceiling) {
          });
 }
 
+void add_sources(const std::string& name, const ingest::Ledger& ledger, NodeStatus& status) {
+  using State = ingest::SourceStatus::State;
+  const ingest::SourceStatus sources = ingest::source_status(ledger, name);
+  NodeStatus::Figures& figures = status.channels[name];
+  double& backups = figures["backups"] = 0;
+  for (const auto& [source, state] : sources.sources) {
+    figures["source:" + source] = static_cast<double>(state);
+    backups += state == State::kStandingBy ? 1 : 0;
+  }
+  if (!sources.better_url) return;
+  status.problems.push_back({Problem::Severity::kNotice,
+                             fmt::format("{}: its packager uses file names again, so its restarts have to be guessed: send to {}", name, *sources.better_url)});
+}
+
 }  // namespace
 
 void add_channels(const ingest::Ledger& ledger, WallTime now, NodeStatus& status) {
@@ -90,6 +104,7 @@ void add_channels(const ingest::Ledger& ledger, WallTime now, NodeStatus& status
       if (lowers(event, ceiling.in_force()))
         figures["ceiling:" + site] = static_cast<double>(ceiling.in_force());
     }
+    if (!event.ended) add_sources(name, ledger, status);
     if (event.ended || !event.master) continue;
     add_duration_problems(name, event, status);
     add_lowering_problem(name, event, status);

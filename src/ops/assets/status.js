@@ -185,6 +185,15 @@ function channelState(channel) {
   return ceilings.length === 0 ? "live" : `live, lowered: ${listBriefly(ceilings)}`;
 }
 
+/** @param {Figures} channel */
+function channelSources(channel) {
+  return Object.entries(channel)
+    .filter(([name]) => name.startsWith("source:"))
+    .sort(([, a], [, b]) => b - a)
+    .map(([name, state]) => name.slice("source:".length) + [" is silent", " stands by", ""][state])
+    .join(", ");
+}
+
 /** @param {Record<string, Figures>} channels */
 function showChannels(channels) {
   const row = (/** @type {string} */ tag, /** @type {string[]} */ cells) =>
@@ -198,10 +207,11 @@ function showChannels(channels) {
         whole(channel.renditions),
         whole(channel.last_segment),
         "segment_age_seconds" in channel ? `${whole(channel.segment_age_seconds)} s` : "–",
+        channelSources(channel) || "–",
         channelState(channel),
       ]),
     );
-  const heading = row("th", ["Channel", "Viewers", "Renditions", "Last segment", "Its age", "State"]);
+  const heading = row("th", ["Channel", "Viewers", "Renditions", "Last segment", "Its age", "On air", "State"]);
   show("channels", rows.length === 0 ? "No channel is known." : html("table", {}, heading, ...rows));
 }
 

@@ -1,0 +1,71 @@
+// Two ffmpegs send one channel, while hls.js plays it.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { HlsJs, openBrowser } from "./support/browser.mjs";
+import { Cluster } from "./support/cluster.mjs";
+import { FFMPEG, makeClip, words } from "./support/media.mjs";
+import { until } from "./support/process.mjs";
+import { Session } from "./support/viewer.mjs";
+
+const CASES = [
+  { channel: "named-ts", type: "mpegts", named: true },
+  { channel: "named-fmp4", type: "fmp4", named: true },
+  { channel: "unnamed-ts", type: "mpegts", named: false },
+  { channel: "unnamed-fmp4", type: "fmp4", named: false },
+];
+
+test("a main and a backup encoder", { concurrency: true }, async (t) => {
+  const [cluster, newPage] = await Promise.all([Cluster.start(t, { shields: 1 }), openBrowser(t)]);
+  const { workspace } = cluster;
+  const [mainClip, backupClip] = await Promise.all([makeClip(workspace, 200), makeClip(workspace, 200, "testsrc")]);
+
+  const cases = CASES.map(({ channel, type, named }) =>
+    t.test(channel, async () => {
+      const start = (/** @type {"main" | "backup"} */ source) => {
+        const folder = named ? `${channel}@${source}.${Date.now()}` : channel;
+        const url = cluster.ingestUrl(folder, cluster.origins[source === "main" ? 0 : 1]);
+        const options = words(`-map 0:v:0 -map 0:a:0 -c copy -f hls -hls_time 2 -hls_segment_type ${type}
+          -hls_flags program_date_time -master_pl_name master.m3u8 -method PUT -http_persistent 1`);
+        return workspace.start([...FFMPEG, "-re", "-i", source === "main" ? mainClip : backupClip, ...options, `${url}/v.m3u8`]);
+      };
+      /** Waits until one source is on air and another stands by, and gives their names. */
+      const sources = () =>
+        until("a backup to stand by", async () => {
+          const text = await (await fetch(`${cluster.origins[2].admin_url}/metrics`)).text();
+          const [onAir, standby] = [2, 1].map(
+            (state) => text.match(new RegExp(`_source_state{channel="${channel}",source="(.*)"} ${state}`))?.[1],
+          );
+          return onAir !== undefined && standby !== undefined && { onAir, standby };
+        });
+
+      const main = start("main");
+      const session = await Session.join(cluster.masterUrl(channel));
+      const backup = start("backup");
+      await session.watchMore(3);
+      const player = await HlsJs.play(await newPage(), cluster.masterUrl(channel));
+      const before = await sources();
+      if (named) assert.deepEqual(before, { onAir: "main", standby: "backup" });
+
+      // ffmpeg writes an end marker on SIGTERM.
+      await main.stop("SIGTERM");
+      await session.watchUntil("the backup", ({ discontinuities }) => discontinuities.length > 0);
+      const restarted = start("main");
+      const { standby } = await sources();
+      await session.watchMore(2);
+      assert.equal(session.variants[0].discontinuities.length, 1);
+
+      await cluster.command("switch", channel, standby);
+      await session.watchUntil("the switch", ({ discontinuities }) => discontinuities.length > 1);
+      await sources();
+      await restarted.stop("SIGKILL");
+      await session.watchUntil("the backup again", ({ discontinuities }) => discontinuities.length > 2);
+      await session.watchMore(1);
+      await backup.stop("SIGTERM");
+      await session.watchToEnd();
+      assert.equal(session.variants[0].discontinuities.length, 3);
+      await player.until("hls.js to play to the end", ({ ended }) => ended);
+    }),
+  );
+  await Promise.all(cases);
+});
