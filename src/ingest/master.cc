@@ -79,6 +79,20 @@ Available available_part(ChannelDraft& channel, const Offering& offering) {
   return part;
 }
 
+std::size_t rendition_count(const auto& master) {
+  return master.variants.size() + master.alternatives.size();
+}
+
+// Shaka Packager begins each run with masters that name only the streams that it has seen so far. It has seen
+// them all when one has gone on by two segments.
+bool may_still_grow(const timeline::Event& event, const timeline::Master& master, const OfferNote& offer) {
+  if (!event.master || rendition_count(master) >= rendition_count(*event.master)) return false;
+  return std::ranges::none_of(master.variants, [&](const timeline::Variant& variant) {
+    const timeline::Track& track = *event.tracks[variant.track];
+    return track.has(track.next - 2) && track.at(track.next - 2).added > offer.resized;
+  });
+}
+
 // For a packager that sends one media playlist and no master.
 timeline::Master sole_variant(const timeline::Track& track) {
   double peak = 1;
@@ -94,14 +108,16 @@ timeline::Master sole_variant(const timeline::Track& track) {
 
 void note_offering(ChannelDraft& channel, const Offering& offering, const Stamp& stamp,
                    const Arrival& arrival) {
+  StreamClock resized = channel.now();
   if (const OfferNote* before = channel.offer(arrival.label.source, stamp.origin)) {
+    if (rendition_count(before->offering) == rendition_count(offering)) resized = before->resized;
     if (!stamp.follows(before->stamp) || arrival.times.latest < before->sent) return;
     const OfferNote* chosen = chosen_offer(channel);
     if (before->label == arrival.label && before->offering == offering &&
         (chosen == nullptr || chosen->offering == offering))
       return;
   }
-  channel.set_offer(stamp.origin, {offering, stamp, arrival.times.sent, arrival.label});
+  channel.set_offer(stamp.origin, {offering, stamp, arrival.times.sent, arrival.label, resized});
   channel.note.master_stale = true;
 }
 
@@ -126,6 +142,9 @@ void publish_master(ChannelDraft& channel, bool may_wait) {
   const OfferNote* offer = chosen_offer(channel);
   Available part = offer == nullptr ? Available{.complete = false} : available_part(channel, offer->offering);
   if (!part.complete && may_wait && !channel.reached(channel.note.opened + kMasterPatience)) return;
+  if (may_wait && offer != nullptr && !part.master.variants.empty() &&
+      may_still_grow(*event, part.master, *offer))
+    return;
 
   channel.note.master_stale = false;
   if (part.master.variants.empty()) {

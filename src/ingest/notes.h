@@ -277,6 +277,7 @@ struct OfferNote {
   Stamp stamp;
   StreamClock sent{};
   Label label;
+  StreamClock resized{};  // Since when this origin's masters have had so many renditions.
 
   bool operator==(const OfferNote&) const = default;
 };

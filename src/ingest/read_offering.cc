@@ -168,7 +168,8 @@ class OfferingReader {
     });
     version_ = std::max(version_, version_for(attributes));
     return public_attributes(attributes, source_, needed, {"URI", "PATHWAY-ID"}).map([&](std::string text) {
-      return OfferedRendition{.path = std::move(*path), .attributes = std::move(text)};
+      return OfferedRendition{
+          .path = std::move(*path), .attributes = std::move(text), .url_path = source_.foreign_path(uri)};
     });
   }
 
