@@ -18,8 +18,12 @@ constexpr std::string_view kBackupPathway = "backup";
 
 // The event that newcomers join, if any. While a new one is not ready, they are not sent to the old one's
 // end.
-const timeline::Event* open_event(const timeline::State& state, std::string_view name) {
-  const timeline::Channel* channel = state.channel(name);
+const timeline::Event* open_event(const timeline::State& state, const PlaylistId& where) {
+  const timeline::Channel* channel = state.channel(where.channel);
+  if (channel != nullptr && where.event == kLastEndedEvent) {
+    const auto ended = std::find_if(channel->events.rbegin(), channel->events.rend(), [](const auto& event) { return event->ended && event->master; });
+    return ended == channel->events.rend() ? nullptr : ended->get();
+  }
   return channel != nullptr && channel->newest().master ? &channel->newest() : nullptr;
 }
 
@@ -40,14 +44,14 @@ bool keeps_its_init(std::string_view user_agent) {
 void MasterHandler::serve(PendingRequest& pending, Instant now) {
   const std::string& channel = pending.where.channel;
   const auto version_of = [&](const timeline::State& state) {
-    const timeline::Event* event = open_event(state, channel);
+    const timeline::Event* event = open_event(state, pending.where);
     return event == nullptr ? std::nullopt : std::optional(event->id);
   };
   const timeline::State* state =
       context_.barrier.pass(context_.delta(channel), pending.arrived, now, version_of);
-  if (const timeline::Event* event = state == nullptr ? nullptr : open_event(*state, channel)) {
+  if (const timeline::Event* event = state == nullptr ? nullptr : open_event(*state, pending.where)) {
     admit(pending, *event, now);
-  } else if (state == nullptr || open_event(context_.barrier.newest(), channel) != nullptr) {
+  } else if (state == nullptr || open_event(context_.barrier.newest(), pending.where) != nullptr) {
     context_.hold(pending, Wait::kBarrier);
   } else {
     context_.answer(pending, error_reply(404, "this channel is not on the air"));

@@ -29,7 +29,8 @@ Resource parse_event_file(std::string_view file, Route& route) {
 Resource parse_live(std::string_view path, Route& route) {
   route.channel = take_until(path, '/');
   if (!take_prefix(path, "s/")) {
-    route.rewind = path == "rewind.m3u8";
+    if (path == "previous.m3u8") route.event = kLastEndedEvent;
+    route.rewind = path == "rewind.m3u8" || route.event == kLastEndedEvent;
     const bool is_master = route.rewind || path == "master.m3u8";
     return is_master && timeline::is_channel_name(route.channel) ? Resource::kMaster : Resource::kUnknown;
   }

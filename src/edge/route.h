@@ -2,6 +2,7 @@
 //
 //   /live/<channel>/master.m3u8                            starts a session
 //   /live/<channel>/rewind.m3u8                            the same, with the long playlists
+//   /live/<channel>/previous.m3u8                          the same, for the last event that has ended
 //   /live/<channel>/s/<token>/steering.json
 //   /live/<channel>/s/<token>/<event>/<track>.m3u8
 //   /live/<channel>/s/<token>/<event>/<track>-rewind.m3u8
@@ -31,6 +32,9 @@ enum class Resource : std::uint8_t {
   kAsset,
   kStanding
 };
+
+// What a master asks for in place of the newest event.
+inline constexpr timeline::EventId kLastEndedEvent = ~timeline::EventId{0};
 
 struct Route {
   Resource resource = Resource::kUnknown;

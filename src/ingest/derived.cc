@@ -304,7 +304,8 @@ bool may_be_joining(const ChannelDraft& channel, const Run& run) {
   // The run before has gone on, without these renditions.
   if (before->last > run.first && std::ranges::all_of(run.feeds, is_not_its))
     return !is_fenced(channel, run, before->born, kLongAgo, [](const Fence& /*fence*/) { return true; });
-  return run.first <= before->last + before->segment() + kSilence && std::ranges::all_of(run.feeds, is_new) &&
+  // No restart is done within a segment's time.
+  return run.first <= before->last + before->segment() + kSlack && std::ranges::all_of(run.feeds, is_new) &&
          !is_fenced(channel, run, before->born, before->last, [](const Fence& /*fence*/) { return true; });
 }
 

@@ -54,11 +54,14 @@ bool is_cut_alike(const Feed& feed, const Feed& other) {
          std::chrono::abs(feed.segment - other.segment) <= std::max(feed.segment, other.segment) / 4;
 }
 
+// A track that drifts does so little by little. A jump comes from playlists that were lost.
+bool is_guess(const Feed& feed, const Cell& cell, const Row& row) {
+  return feed.estimated || row.estimated || std::chrono::abs(cell.start - row.start) > 2 * kTolerance;
+}
+
 bool fits(const Feed& feed, const Cell& cell, const Row& row) {
-  if (cell.last || row.last) return true;
-  const bool by_length = feed.estimated || row.estimated;
-  return std::chrono::abs(by_length ? cell.segment.duration - row.duration : cell.end() - row.end()) <=
-         kTolerance;
+  const Duration error = is_guess(feed, cell, row) ? cell.segment.duration - row.duration : cell.end() - row.end();
+  return cell.last || row.last || std::chrono::abs(error) <= kTolerance;
 }
 
 // The track's first cell that has a row and does not fit it.
@@ -80,7 +83,7 @@ std::optional<Misfit> find_misfit(ChannelDraft& channel, const std::string& path
     const Cell* cell = feed->own_numbers ? nullptr : find_note(feed->cells, *row.position);
     if (cell == nullptr) continue;
     if (!fits(*feed, *cell, row)) return Misfit{run, *row.position, &row};
-    if (feed->estimated || row.estimated) move_in_time(*feed, row.start - cell->start);
+    if (is_guess(*feed, *cell, row)) move_in_time(*feed, row.start - cell->start);
     feed->estimated = false;
   }
   return std::nullopt;

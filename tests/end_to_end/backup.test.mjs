@@ -32,7 +32,7 @@ test("a main and a backup encoder", { concurrency: true }, async (t) => {
       /** Waits until one source is on air and another stands by, and gives their names. */
       const sources = () =>
         until("a backup to stand by", async () => {
-          const text = await (await fetch(`${cluster.origins[2].admin_url}/metrics`)).text();
+          const text = await (await fetch(`${cluster.origins[2].adminUrl}/metrics`)).text();
           const [onAir, standby] = [2, 1].map(
             (state) => text.match(new RegExp(`_source_state{channel="${channel}",source="(.*)"} ${state}`))?.[1],
           );
@@ -67,5 +67,30 @@ test("a main and a backup encoder", { concurrency: true }, async (t) => {
       await player.until("hls.js to play to the end", ({ ended }) => ended);
     }),
   );
-  await Promise.all(cases);
+  const end = t.test("an operator's end holds, and the event stays reachable beside the next", async () => {
+    const options = words("-map 0:v:0 -c copy -f hls -hls_time 2 -master_pl_name master.m3u8 -method PUT");
+    const start = (/** @type {string} */ clip) =>
+      workspace.start([...FFMPEG, "-re", "-i", clip, ...options, `${cluster.ingestUrl("final")}/v.m3u8`]);
+    const first = start(mainClip);
+    const session = await Session.join(cluster.masterUrl("final"));
+    await session.watchMore(2);
+    await cluster.command("end", "final");
+    await session.watchToEnd();
+    const refused = () => cluster.metric("tidewave_origin_uploads_refused_total", "ended");
+    await until("the encoder to be refused", async () => (await refused()) >= 2);
+    await (await Session.join(cluster.masterUrl("final"))).watchToEnd();
+
+    await first.stop("SIGKILL");
+    start(backupClip);
+    await until("a new event", async () => {
+      const [variant] = (await Session.join(cluster.masterUrl("final"))).variants;
+      await variant.reload();
+      return !variant.ended;
+    });
+    const previous = await Session.join(cluster.masterUrl("final").replace("master", "previous"));
+    await previous.watchToEnd();
+    const bytes = (/** @type {Session} */ { variants }) => variants[0].entries.map((entry) => entry.bytes);
+    assert.deepEqual(bytes(previous), bytes(session));
+  });
+  await Promise.all([...cases, end]);
 });
