@@ -21,7 +21,8 @@ constexpr std::string_view kBackupPathway = "backup";
 const timeline::Event* open_event(const timeline::State& state, const PlaylistId& where) {
   const timeline::Channel* channel = state.channel(where.channel);
   if (channel != nullptr && where.event == kLastEndedEvent) {
-    const auto ended = std::find_if(channel->events.rbegin(), channel->events.rend(), [](const auto& event) { return event->ended && event->master; });
+    const auto ended = std::find_if(channel->events.rbegin(), channel->events.rend(),
+                                    [](const auto& event) { return event->ended && event->master; });
     return ended == channel->events.rend() ? nullptr : ended->get();
   }
   return channel != nullptr && channel->newest().master ? &channel->newest() : nullptr;

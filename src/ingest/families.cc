@@ -40,7 +40,8 @@ void reunite(ChannelDraft& channel) {
 }
 
 // A rendition may lag. But one that joins long after the others must be level with them.
-bool shares_numbers(const ChannelDraft& channel, const Run& run, const Feed& feed, const Feed& other, bool is_new) {
+bool shares_numbers(const ChannelDraft& channel, const Run& run, const Feed& feed, const Feed& other,
+                    bool is_new) {
   const Duration segment = std::max(feed.segment, other.segment);
   const Position expected = other.high + (feed.made - other.made) / segment;
   const bool is_young = channel.now() < run.heard.value_or(kNever) + kMostLag;
@@ -60,7 +61,8 @@ bool is_guess(const Feed& feed, const Cell& cell, const Row& row) {
 }
 
 bool fits(const Feed& feed, const Cell& cell, const Row& row) {
-  const Duration error = is_guess(feed, cell, row) ? cell.segment.duration - row.duration : cell.end() - row.end();
+  const Duration error =
+      is_guess(feed, cell, row) ? cell.segment.duration - row.duration : cell.end() - row.end();
   return cell.last || row.last || std::chrono::abs(error) <= kTolerance;
 }
 
@@ -147,7 +149,8 @@ void choose_family(ChannelDraft& channel, Run& run, const std::string& path) {
     const Track* track = find_note(channel.tracks, other_path);
     if (&other == &feed || track == nullptr || (known != nullptr && track->family != known->family)) continue;
     is_alone = false;
-    if (!shares_numbers(channel, run, feed, other, known == nullptr) || (known == nullptr && !is_cut_alike(feed, other)))
+    if (!shares_numbers(channel, run, feed, other, known == nullptr) ||
+        (known == nullptr && !is_cut_alike(feed, other)))
       continue;
     if (known != nullptr && other.own_numbers) continue;
     const auto distance = [&](const Feed& each) { return std::chrono::abs(each.segment - feed.segment); };

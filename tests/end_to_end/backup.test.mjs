@@ -18,7 +18,10 @@ const CASES = [
 test("a main and a backup encoder", { concurrency: true }, async (t) => {
   const [cluster, newPage] = await Promise.all([Cluster.start(t, { shields: 1 }), openBrowser(t)]);
   const { workspace } = cluster;
-  const [mainClip, backupClip] = await Promise.all([makeClip(workspace, 200), makeClip(workspace, 200, "testsrc")]);
+  const [mainClip, backupClip] = await Promise.all([
+    makeClip(workspace, 200),
+    makeClip(workspace, 200, "testsrc"),
+  ]);
 
   const cases = CASES.map(({ channel, type, named }) =>
     t.test(channel, async () => {
@@ -27,14 +30,22 @@ test("a main and a backup encoder", { concurrency: true }, async (t) => {
         const url = cluster.ingestUrl(folder, cluster.origins[source === "main" ? 0 : 1]);
         const options = words(`-map 0:v:0 -map 0:a:0 -c copy -f hls -hls_time 2 -hls_segment_type ${type}
           -hls_flags program_date_time -master_pl_name master.m3u8 -method PUT -http_persistent 1`);
-        return workspace.start([...FFMPEG, "-re", "-i", source === "main" ? mainClip : backupClip, ...options, `${url}/v.m3u8`]);
+        return workspace.start([
+          ...FFMPEG,
+          "-re",
+          "-i",
+          source === "main" ? mainClip : backupClip,
+          ...options,
+          `${url}/v.m3u8`,
+        ]);
       };
       /** Waits until one source is on air and another stands by, and gives their names. */
       const sources = () =>
         until("a backup to stand by", async () => {
           const text = await (await fetch(`${cluster.origins[2].adminUrl}/metrics`)).text();
           const [onAir, standby] = [2, 1].map(
-            (state) => text.match(new RegExp(`_source_state{channel="${channel}",source="(.*)"} ${state}`))?.[1],
+            (state) =>
+              text.match(new RegExp(`_source_state{channel="${channel}",source="(.*)"} ${state}`))?.[1],
           );
           return onAir !== undefined && standby !== undefined && { onAir, standby };
         });
