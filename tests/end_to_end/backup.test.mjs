@@ -42,7 +42,7 @@ test("a main and a backup encoder", { concurrency: true }, async (t) => {
       /** Waits until one source is on air and another stands by, and gives their names. */
       const sources = () =>
         until("a backup to stand by", async () => {
-          const text = await (await fetch(`${cluster.origins[2].adminUrl}/metrics`)).text();
+          const text = await (await fetch(`${cluster.origins[2].entry.admin_url}/metrics`)).text();
           const [onAir, standby] = [2, 1].map(
             (state) =>
               text.match(new RegExp(`_source_state{channel="${channel}",source="(.*)"} ${state}`))?.[1],
