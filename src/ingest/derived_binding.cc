@@ -135,7 +135,7 @@ class Binder {
         return each.second.label == run_.label && each.second.last > run_.last;
       });
     }
-    if (before_ == nullptr) return true;
+    if (before_ == nullptr) return channel_.runs.size() == 1;
     // A slate is uploaded ahead of its time.
     if (place_.cell.tag && sent + segment < before_->last) return true;
     const bool lists_earlier_ones = place_.sequence() > place_.feed.low && !run_.tagged;
@@ -166,6 +166,8 @@ class Binder {
     if (best != nullptr) return is_other_runs(*best, path) ? nullptr : best;
     // It was sent after its playlist.
     const File* only = name->files.size() == 1 && channel_.note.air == 0 ? &name->files.front() : nullptr;
+    const bool is_init = path == place_.cell.segment.init_path;
+    if (only != nullptr && is_init && only->times.sent > run_.last + place_.feed.segment) return nullptr;
     return only != nullptr && feeds(channel_, only->route, run_) && may_be_ours(*only) ? only : nullptr;
   }
 
