@@ -109,8 +109,9 @@ class Sorter {
 
   StreamClock first_file_sent() const {
     const NameNote* name = channel_.name(arrival_.label, listing_.at(from_).path);
-    const StreamClock sent = name == nullptr || name->files.empty() ? kLongAgo : name->files.back().times.sent;
- return sent <= sent_ ? sent : kLongAgo;
+    const StreamClock sent =
+        name == nullptr || name->files.empty() ? kLongAgo : name->files.back().times.sent;
+    return sent <= sent_ ? sent : kLongAgo;
   }
 
   // A route that had diverged is the run's source again once it brings the bytes of a later run.

@@ -84,7 +84,8 @@ class Binder {
     };
     const Feed* old = before_ == nullptr ? nullptr : find_note(before_->feeds, place_.path);
     const Cell* next = find_note(place_.feed.cells, place_.position + 1);
-    const bool is_first = next != nullptr && place_.position == place_.feed.cells.begin()->first && next->listed > cell.listed;
+    const bool is_first =
+        next != nullptr && place_.position == place_.feed.cells.begin()->first && next->listed > cell.listed;
     const bool keeps_pace = (is_first ? next->sent : cell.sent) >= run_.first + place_.feed.segment / 2;
     return run_.repeats |= keeps_pace || (old != nullptr && old->ended) ||
                            std::ranges::any_of(name.uses, is_redated) ||
