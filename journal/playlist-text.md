@@ -70,5 +70,5 @@ viewer keeps the master that it joined with. A viewer that polled during 40 rest
 the short ladder of a busy edge, never showed in those runs.
 
 Now a master with no variants is acknowledged and ignored, and one with fewer renditions than viewers have waits until two more segments have come. Waiting until its run was 7 s old
-left 3 of 40, as the master can come before its run is on the air. An event's first master
+left 3 of 40, and so did counting the gaps that level the old run as segments. Now it is none of 80. An event's first master
 can still be one of the growing ones, for as long as the streams' first segments are apart.

@@ -89,7 +89,11 @@ bool may_still_grow(const timeline::Event& event, const timeline::Master& master
   if (!event.master || rendition_count(master) >= rendition_count(*event.master)) return false;
   return std::ranges::none_of(master.variants, [&](const timeline::Variant& variant) {
     const timeline::Track& track = *event.tracks[variant.track];
-    return track.has(track.next - 2) && track.at(track.next - 2).added > offer.resized;
+    const auto is_new_segment = [&](Number number) {
+      return track.has(number) && track.at(number).kind == timeline::Slot::Kind::kSegment &&
+             track.at(number).added > offer.resized;
+    };
+    return is_new_segment(track.next - 1) && is_new_segment(track.next - 2);
   });
 }
 
