@@ -71,12 +71,13 @@ void FetchContext::share_window_now() {
   for (HedgedFetch* fetch : fetches) {
     if (fetch->count_in(use, now)) waiting.push_back(fetch);
   }
-  if (use.open == 0 && busy_at_ < now - kBurstGap && !links.congested(now)) window.restart(links.farthest());
+  if (use.open == 0 && busy_at_ < now - kBurstGap && !links.congested(now))
+    window.restart(links.usual_round_trip());
   busy_at_ = now;
   use.size = window.size(use.demand);
   use.share = use.size / (links.has_one_shield() ? 1 : links.congested(now) ? 4 : 2);
 
-  std::ranges::stable_sort(waiting, {}, &HedgedFetch::priority);
+  std::ranges::stable_sort(waiting, {}, [&](const HedgedFetch* fetch) { return fetch->priority(now); });
   bool left_waiting = false;
   for (HedgedFetch* fetch : waiting) left_waiting |= fetch->ask_for_pieces(use, now);
   if (left_waiting) share_timer_ = scheduler.after(kLookAgain, [this] { share_window_now(); });

@@ -59,6 +59,7 @@ struct FetchContext {
   HedgeBudget budget;
   ParentLinks links;
   Instant told_congested_until = Instant::min();  // By a neighbour that fetches for this cache.
+  Instant silence_excused_until = Instant::min();
   std::map<std::pair<bool, int>, UsualTime> usual_times;
   FillWindow window;
   Instant last_answered = Instant::min();  // When the newest piece that has been answered was asked for.

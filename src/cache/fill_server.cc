@@ -24,6 +24,7 @@ FillServer::FillServer(Scheduler& scheduler, metrics::Registry& metrics, Filler&
 void FillServer::serve(ShieldFill fill, http::Responder responder) {
   requests_.Increment();
   const FillOptions& options = fill.options;
+  if (options.congested) filler_.excuse_silence();
   const bool later_piece = options.range && options.range->offset > 0;
   if (options.peek || later_piece) {
     const auto wanted = find(fill);

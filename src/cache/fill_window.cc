@@ -15,7 +15,10 @@ void FillWindow::restart(std::optional<Duration> round_trip) {
 
 void FillWindow::transferred(std::size_t length, Duration queued) {
   if (queued <= ParentLinks::kQueueTarget / 2) size_ += length;
-  if (queued > ParentLinks::kQueueTarget) size_ = std::max(kLeast, size_ - size_ / 4);
+  // Pieces are a good part of any window that matters, so a far larger one has never been tried.
+  constexpr std::size_t kMostPieces = 16;
+  if (queued > ParentLinks::kQueueTarget)
+    size_ = std::max(kLeast, std::min(size_ - size_ / 4, kMostPieces * length));
 }
 
 // A queue that others keep full must not starve the live end, which thus takes so many round trips at most.

@@ -11,6 +11,7 @@ constexpr Duration kLongestPause = 800ms;
 constexpr Duration kSweepInterval = 10s;
 // Soon enough for the site to be lowered before the next segment is published.
 constexpr Duration kLateAfter = 800ms;
+constexpr Duration kSilenceExcusedFor = 5s;
 constexpr Duration kLateCountsFor = 500ms;
 // Rewinds under way share the link with the live end, so they may add up to no more than this, plus one.
 constexpr std::uint64_t kRewindBytes = 8 << 20;
@@ -79,6 +80,10 @@ bool Filler::late() const {
 
 bool Filler::is_late(const Fetch& fetch, Instant now) const {
   return context_.links.congested(now) && fetch.wanted.live() && now - fetch.began > kLateAfter;
+}
+
+void Filler::excuse_silence() {
+  context_.silence_excused_until = context_.scheduler.now() + kSilenceExcusedFor;
 }
 
 void Filler::hear_of_congestion() {

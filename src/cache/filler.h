@@ -62,6 +62,8 @@ class Filler {
   bool late() const;
   // A neighbour that fetches for this cache has said that it is congested().
   void hear_of_congestion();
+  // A cache below has said so. For a while, a parent that is silent is then not taken for gone.
+  void excuse_silence();
 
   // Cumulative.
   double lookups(Lookup kind) const { return lookups_[static_cast<std::size_t>(kind)]->Value(); }

@@ -14,6 +14,7 @@ constexpr Duration kLongestSilence = 3s;
 constexpr Duration kLongestCacheSilence = kLongestHold + 1s;
 constexpr Duration kLongestTransfer = 30s;
 constexpr Duration kBudgetRetry = 20ms;
+constexpr Duration kPlayersBuffer = 4500ms;
 constexpr Duration kLeastOriginPatience = 30ms;
 // On congested links a piece is repeated only when none of it has come for this long, which is more than
 // a shield holds a request.
@@ -41,12 +42,20 @@ HedgedFetch::HedgedFetch(FetchContext& context, const ObjectRef& wanted, Route r
       done_(std::move(done)),
       assembly_(wanted.located.object.size) {
   const Instant now = context_.scheduler.now();
+  if (!context_.congested(now)) first_in_line_until_ = now + kPlayersBuffer;
   if (!route_.empty()) ask_next_source(now);
   set_timer(now);
 }
 
 void HedgedFetch::set_urgency(Urgency urgency) {
   if (std::exchange(urgency_, urgency) != urgency) set_timer(context_.scheduler.now());
+}
+
+// The live end goes before rewinds, what a player waits for before prefetches, and low renditions before
+// high. But the segments that the congestion caught come too late to be lowered, and their players run dry
+// first.
+std::tuple<bool, bool, bool, std::uint32_t> HedgedFetch::priority(Instant now) const {
+  return {!wanted_.live(), !urgency_.awaited, now >= first_in_line_until_, wanted_.located.object.size};
 }
 
 bool HedgedFetch::count_in(WindowUse& use, Instant now) const {
@@ -106,6 +115,7 @@ void HedgedFetch::send(Attempt& attempt) {
   FillOptions options{.peek = attempt.source.peek, .prefetch = !urgency_.awaited};
   if (request.range && request.range->length < size) options.range = request.range;
   request.sent = context_.scheduler.now();
+  options.congested = context_.links.congested(request.sent);
   request.head_at.reset();
   request.progress.share_received = 0;
   request.call = context_.transport.send(
@@ -216,10 +226,10 @@ void HedgedFetch::advance() {
         now - attempt.request->progress.last_heard > kCongestedPatience)
       context_.links.note_silence(attempt.source.address);
     if (now < gone_at(attempt, now)) continue;
-    // A cache that is heard on other requests is behind a full link. Taken for gone, it would be replaced at
-    // the origins.
-    attempt.unreachable = attempt.source.tier == Tier::kOrigin ||
-                          context_.links.last_heard(attempt.source.address) <= now - kLongestCacheSilence;
+    // Taken for gone, a shield behind a full link would be replaced at the origins, by one after another.
+    const bool excused = now < context_.silence_excused_until || context_.links.congested(now) ||
+                         context_.links.last_heard(attempt.source.address) > now - kLongestCacheSilence;
+    attempt.unreachable = attempt.source.tier == Tier::kOrigin || !excused;
     give_up(attempt, {"no answer in time"});
   }
   const auto wants_piece = [&](const Attempt& attempt) { return next_piece_due(attempt, now) <= now; };
@@ -266,6 +276,9 @@ Duration HedgedFetch::patience_with(const Attempt& attempt) const {
   const UsualTime& usual = context_.usual_time(wanted_);
   if (attempt.source.tier == Tier::kOrigin) {
     // A shield's patience is the time until edges list the segment, so an origin gets what is left of it.
+    // On full links that time is lost anyway, and three shields may be asking.
+    if (context_.congested(attempt.progress.began) || attempt.progress.began < context_.silence_excused_until)
+      return usual.patience(2 * urgency_.patience);
     const Duration left = urgency_.patience - (attempt.progress.began - attempts_.front().progress.began);
     return usual.patience(std::max(left, kLeastOriginPatience));
   }
@@ -312,7 +325,7 @@ std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
   const Source& next = route_[attempts_.size()];
   if (leaves_it_to_a_neighbour(next, now)) return std::nullopt;
   if (next.tier == Tier::kShield && has_enough_shields(now)) return std::nullopt;
-  const bool congested = context_.congested(now);
+  const bool congested = context_.congested(now) || now < context_.silence_excused_until;
   const bool needs_unreachable = next.when == Source::When::kUnreachable ||
                                  (next.when == Source::When::kUnreachableOrCongested && !congested);
   Instant due = Instant::min();

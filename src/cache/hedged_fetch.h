@@ -40,11 +40,8 @@ class HedgedFetch {
   // For FetchContext::share_window(). The first two say whether a piece is (still) waiting for room.
   bool count_in(WindowUse& use, Instant now) const;
   bool ask_for_pieces(WindowUse& use, Instant now);
-  // The least goes first: the live end before rewinds, what a player waits for before prefetches, and low
-  // renditions before high.
-  std::tuple<bool, bool, std::uint32_t> priority() const {
-    return {!wanted_.live(), !urgency_.awaited, wanted_.located.object.size};
-  }
+  // The least goes first.
+  std::tuple<bool, bool, bool, std::uint32_t> priority(Instant now) const;
 
  private:
   struct Request {
@@ -97,6 +94,7 @@ class HedgedFetch {
   Urgency urgency_;
   Done done_;
   Assembly assembly_;
+  Instant first_in_line_until_ = Instant::min();
   std::deque<Attempt> attempts_;  // One for each source asked so far.
   int spent_ = 0;
   Instant budget_retry_at_ = Instant::min();

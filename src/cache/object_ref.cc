@@ -25,6 +25,7 @@ std::string ShieldFill::target(const ObjectRef& wanted, const FillOptions& optio
     target += fmt::format("&offset={}&length={}", options.range->offset, options.range->length);
   if (options.peek) target += "&peek=1";
   if (options.prefetch) target += "&prefetch=1";
+  if (options.congested) target += "&congested=1";
   return target;
 }
 
@@ -37,7 +38,8 @@ std::optional<ShieldFill> ShieldFill::parse(const http::Request& request) {
   const auto position = parse_number<timeline::Position>(request.query("at").value_or(""));
   if (!event || !name || !position) return std::nullopt;
   FillOptions options{.peek = request.query("peek").has_value(),
-                      .prefetch = request.query("prefetch").has_value()};
+                      .prefetch = request.query("prefetch").has_value(),
+                      .congested = request.query("congested").has_value()};
   const auto offset = parse_number<std::uint32_t>(request.query("offset").value_or(""));
   const auto length = parse_number<std::uint32_t>(request.query("length").value_or(""));
   if (offset && length) options.range = ByteRange{*offset, *length};

@@ -41,6 +41,7 @@ struct FillOptions {
   std::optional<ByteRange> range;  // 206 carries these bytes. The parent may send all, with 200, instead.
   bool peek = false;               // Answer at once, from memory or with 404.
   bool prefetch = false;           // No player is waiting yet.
+  bool congested = false;          // The asker finds the shields' links full.
 };
 
 // A GET to a shield, or to an edge that stands in for one, names the object's place in the timeline. The

@@ -1,6 +1,7 @@
 #include "cache/parent_links.h"
 
 #include <algorithm>
+#include <vector>
 
 namespace tidewave::cache {
 namespace {
@@ -31,10 +32,15 @@ std::optional<Duration> ParentLinks::round_trip(const Address& parent) const {
   return std::ranges::min(link->second.quickest);
 }
 
-std::optional<Duration> ParentLinks::farthest() const {
-  std::optional<Duration> longest;
-  for (const auto& [parent, link] : links_) longest = std::max(longest, round_trip(parent));
-  return longest;
+std::optional<Duration> ParentLinks::usual_round_trip() const {
+  std::vector<Duration> known;
+  for (const auto& [parent, link] : links_) {
+    if (const auto time = round_trip(parent)) known.push_back(*time);
+  }
+  if (known.empty()) return std::nullopt;
+  const auto median = known.begin() + (std::ssize(known) - 1) / 2;
+  std::ranges::nth_element(known, median);
+  return *median;
 }
 
 void ParentLinks::note_delay(const Address& shield, Duration time, Instant now) {

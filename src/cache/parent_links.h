@@ -26,8 +26,8 @@ class ParentLinks {
   void transferred(const Address& parent, Duration time, Instant now);
   // The quickest recent transfer. None before the first.
   std::optional<Duration> round_trip(const Address& parent) const;
-  // The longest of those.
-  std::optional<Duration> farthest() const;
+  // The median of those. A shield that was first met behind a queue seems farther than it is.
+  std::optional<Duration> usual_round_trip() const;
 
   // A transfer from this shield has taken `time`, and may still be under way.
   void note_delay(const Address& shield, Duration time, Instant now);
