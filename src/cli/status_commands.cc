@@ -12,7 +12,7 @@ namespace {
 
 struct Arguments {
   std::filesystem::path config;
-  double timeout_seconds = to_seconds(ops::kSurveyTimeout);
+  double timeout_seconds = 0;  // By the size of the fleet.
   bool json = false;
   bool fail_if_critical = false;
   Address listen{"127.0.0.1", 8800};
@@ -21,7 +21,9 @@ struct Arguments {
 void print_status(const Arguments& arguments) {
   const auto cluster = check(config::load(arguments.config));
   const auto client = check(ops::AdminClient::open(cluster));
-  const ops::FleetStatus status = ops::survey(*client, cluster, from_seconds(arguments.timeout_seconds));
+  const Duration timeout =
+      arguments.timeout_seconds > 0 ? from_seconds(arguments.timeout_seconds) : ops::survey_timeout(cluster);
+  const ops::FleetStatus status = ops::survey(*client, cluster, timeout);
   fmt::print("{}", arguments.json ? status_json(status) + "\n" : status_text(status));
   if (arguments.fail_if_critical && status.critical()) throw CLI::RuntimeError(1);
 }
@@ -56,10 +58,11 @@ void add_status(CLI::App& app) {
   add_config_option(status, arguments->config);
   status.add_flag("--json", arguments->json, "Print it as JSON, with every node");
   status.add_flag("--check", arguments->fail_if_critical, "Exit with 1 if a problem is critical");
-  status.add_option("--timeout", arguments->timeout_seconds, "How long to wait for the nodes")
+  status
+      .add_option("--timeout", arguments->timeout_seconds,
+                  "How long to wait for the nodes (default: 1.6, and more above 9,000 nodes)")
       ->check(CLI::Range(0.1, 600.0).description(""))
-      ->type_name("SECONDS")
-      ->capture_default_str();
+      ->type_name("SECONDS");
   status.callback([arguments] { print_status(*arguments); });
 
   CLI::App& page = *app.add_subcommand("dashboard", "Serve the status as a live web page with plots");

@@ -16,6 +16,7 @@ using Socket = ClientSocket::Socket;
 // A connection does this many reads or writes, and then lets the others have a turn.
 constexpr int kTransfersPerTurn = 32;
 constexpr std::size_t kPacedReadsPerSecond = 4;
+constexpr std::size_t kSmallBody = 8 << 10;
 // A head is not paced, as nobody can tell its progress. It is read in small steps, to take little of the
 // body.
 constexpr std::size_t kPacedHeadRead = 256;
@@ -78,6 +79,8 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
     pace_ = request.read_bytes_per_second;
     unsent_head_ = write_head(request, host_line_);
     unsent_body_ = request.body;
+    // Under TLS each would be a record and a packet of its own, and wake the server twice.
+    if (unsent_body_.size() <= kSmallBody) unsent_head_ += std::exchange(unsent_body_, {}).view();
     if (connected_) write();
   }
 

@@ -202,8 +202,9 @@ FleetStatus summarize(const Cluster& cluster, const std::vector<Result<NodeRepor
   return status;
 }
 
-FleetStatus survey(AdminClient& client, const Cluster& cluster, Duration timeout) {
-  return summarize(cluster, ask_reports(client, cluster, cluster.all(), timeout));
+FleetStatus survey(AdminClient& client, const Cluster& cluster, std::optional<Duration> timeout) {
+  return summarize(cluster,
+                   ask_reports(client, cluster, cluster.all(), timeout.value_or(survey_timeout(cluster))));
 }
 
 }  // namespace tidewave::ops

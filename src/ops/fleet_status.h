@@ -45,6 +45,6 @@ struct FleetStatus {
 // `reports` has one for each node of the cluster, in order.
 FleetStatus summarize(const config::Cluster& cluster, const std::vector<Result<NodeReport>>& reports);
 
-FleetStatus survey(AdminClient& client, const config::Cluster& cluster, Duration timeout = kSurveyTimeout);
+FleetStatus survey(AdminClient& client, const config::Cluster& cluster, std::optional<Duration> timeout = {});
 
 }  // namespace tidewave::ops

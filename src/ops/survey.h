@@ -10,6 +10,10 @@ namespace tidewave::ops {
 
 // Leaves time to start and to print within two seconds.
 inline constexpr Duration kSurveyTimeout = 1600ms;
+// Reading the reports of the largest fleets takes longer than that by itself.
+inline Duration survey_timeout(const config::Cluster& cluster) {
+  return std::max<Duration>(kSurveyTimeout, 175us * cluster.nodes.size());
+}
 
 // For each of `nodes` in order. A node that gives another name or cluster than the file's has not answered.
 //

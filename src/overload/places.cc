@@ -21,14 +21,19 @@ struct Table {
   Places places;
 };
 
-// Keeps `size` of the edges that have room, beginning with the nth, so that all get their turn.
-void cut_to_sample(std::vector<EdgePlaces>& edges, std::size_t size, std::size_t nth) {
-  if (edges.size() <= size) return;
-  std::rotate(edges.begin(), edges.begin() + static_cast<std::ptrdiff_t>(nth * size % edges.size()),
-              edges.end());
-  std::stable_partition(edges.begin(), edges.end(), [](const EdgePlaces& edge) { return edge.free > 0; });
-  edges.resize(size);
-  std::ranges::sort(edges, {}, &EdgePlaces::id);
+// `size` of the edges, beginning with the nth such group, so that all get their turn. Those with room come
+// first.
+std::vector<EdgePlaces> sample_of(const std::vector<EdgePlaces>& edges, std::size_t size, std::size_t nth) {
+  if (edges.size() <= size) return edges;
+  std::vector<EdgePlaces> sample;
+  for (const bool with_room : {true, false}) {
+    for (std::size_t i = 0; i < edges.size() && sample.size() < size; ++i) {
+      const EdgePlaces& edge = edges[(nth * size + i) % edges.size()];
+      if ((edge.free > 0) == with_room) sample.push_back(edge);
+    }
+  }
+  std::ranges::sort(sample, {}, &EdgePlaces::id);
+  return sample;
 }
 
 }  // namespace
@@ -90,16 +95,20 @@ Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
   if (!query.wants_table || !(query.site.empty() || sites_.contains(query.site))) return {};
   if (now >= answers_made_at_ + period_ / 4) {
     answers_.clear();
+    selected_ = select(now);
     answers_made_at_ = now;
   }
   const auto [answer, is_new] = answers_.try_emplace(query.site);
   if (!is_new) return answer->second;
 
-  Table table{select(now)};
+  Table table;
   ++samples_drawn_;
-  for (SitePlaces& site : table.places) {
-    if (!query.site.empty() && site.site != query.site)
-      cut_to_sample(site.edges, std::max<std::size_t>(1, kSampleSize / table.places.size()), samples_drawn_);
+  for (const SitePlaces& site : selected_) {
+    const bool in_full = query.site.empty() || site.site == query.site;
+    const std::size_t size =
+        in_full ? site.edges.size() : std::max<std::size_t>(1, kSampleSize / selected_.size());
+    table.places.push_back(
+        {site.site, sample_of(site.edges, size, samples_drawn_), site.free, site.redirecting});
   }
   return answer->second = Bytes(codec::encode(table));
 }

@@ -98,6 +98,7 @@ class PlacesTable {
   Instant asked_at_ = Instant::min();
   Instant heard_at_ = Instant::min();
   std::map<std::string, Bytes, std::less<>> answers_;  // By PlacesQuery::site.
+  Places selected_;                                    // What they are made from.
   Instant answers_made_at_ = Instant::min();
   std::size_t samples_drawn_ = 0;
 };
