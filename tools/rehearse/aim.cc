@@ -5,6 +5,7 @@
 #include <numbers>
 #include <numeric>
 
+#include "cache/cell.h"
 #include "cache/ranking.h"
 
 namespace tidewave::rehearse {
@@ -59,6 +60,14 @@ NodeSet busiest(const Run& run, const Target& target, std::size_t step) {
   return nodes;
 }
 
+// Of the first edge's cell.
+NodeSet first_relay(const Run& run) {
+  const Fleet fleet = run.cluster.fleet();
+  const std::vector<Member> candidates = cache::Cell::of(fleet, fleet.edges.front().name).candidates;
+  const std::string& name = (candidates.empty() ? fleet.edges : candidates).front().name;
+  return nodes_where(run, [&](const NodeConfig& node) { return node.name == name; });
+}
+
 NodeSet site(const Run& run, std::string name) {
   const NodeSet edges = nodes_of(run, Role::kEdge);
   if (name.empty() && !edges.empty()) name = run.cluster.nodes[edges.back()].site;
@@ -77,6 +86,8 @@ NodeSet find(const Run& run, const Target& target, const std::vector<Aim>& earli
       return nodes_of(run, Role::kOrigin);
     case Kind::kSite:
       return site(run, target.name);
+    case Kind::kRelay:
+      return first_relay(run);
     case Kind::kSame:
       return earlier.empty() ? NodeSet{} : earlier.back().on;
     case Kind::kNone:

@@ -19,7 +19,7 @@ using audience::Period;
 
 // Which nodes a step hits. aim.h finds them.
 struct Target {
-  enum class Kind : std::uint8_t { kNone, kNamed, kBusiest, kLeader, kFollower, kSite, kSame };
+  enum class Kind : std::uint8_t { kNone, kNamed, kBusiest, kLeader, kFollower, kSite, kSame, kRelay };
 
   Kind kind = Kind::kNone;
   config::Role role = config::Role::kEdge;  // For kBusiest.

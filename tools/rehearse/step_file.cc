@@ -29,6 +29,7 @@ std::optional<Target> parse_target(std::string_view text) {
     return Target{.kind = Kind::kBusiest, .role = *named, .share = share};
   };
   if (text == "same") return Target{Kind::kSame};
+  if (text == "first relay") return Target{Kind::kRelay};
   if (text == "leading origin") return Target{Kind::kLeader};
   if (text == "following origin") return Target{Kind::kFollower};
   if (text == "last site") return Target{Kind::kSite};
