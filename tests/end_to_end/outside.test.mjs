@@ -4,7 +4,6 @@ import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
-import * as deadlines from "../outside/deadlines.mjs";
 import { CHECKS, judge, report } from "../outside/judge.mjs";
 import { readRecord } from "../outside/record.mjs";
 import { recordLocal } from "../outside/recorder.mjs";
@@ -12,18 +11,23 @@ import { shaOf, specimen, uriOf } from "../outside/specimen.mjs";
 
 /** @import { Get, Run } from "../outside/types.js" */
 
-test("a cluster under seeded faults gives no wrong answer and loses nothing", async () => {
+test("a cluster under seeded faults keeps every promise", async (context) => {
   const out = fs.mkdtempSync(join(tmpdir(), "outside-"));
   const program = resolve(process.env.TIDEWAVE ?? "build/tidewave");
-  const load = { seed: "1", duration: 36_000, viewers: 4, retention: 600_000, soak: false };
-  await recordLocal({ out, program, ...load, cuts: false, beyond: 15 });
+  const load = { seed: "1", duration: 40_000, viewers: 4, retention: 600_000, soak: false };
+  await recordLocal({ out, program, ...load, cuts: false, beyond: 0 });
   const run = await readRecord(out);
   const verdict = judge(run);
   const told = `${report(run, verdict)}The record and logs are in ${out}`;
   assert.ok(run.fault.length > 0, told);
-  for (const { name, findings, judged } of verdict.results) {
-    if (!(name in deadlines)) assert.deepEqual(findings, [], told);
-    if (["bytes", "storedTwice", "nothingLost", "neverBackwards"].includes(name))
+  assert.notEqual(verdict.exitCode, 1, told);
+  if (verdict.exitCode === 2) {
+    assert.ok(run.lag.length > 0, told);
+    context.skip("void: no answer was wrong, but the machine stalled and deadlines were missed");
+  }
+  const always = ["bytes", "storedTwice", "nothingLost", "neverBackwards"];
+  for (const { name, judged } of verdict.results) {
+    if (always.includes(name) || (!run.lag.length && /fourSeconds|noStalls|fleetIsUsed/.test(name)))
       assert.ok(judged > 20, told);
   }
   fs.rmSync(out, { recursive: true });
@@ -69,14 +73,41 @@ function refuseForRewinder(run) {
   for (const get of gets(run, "rewinder", "segment")) get.session = 2;
 }
 
-/** The last segment but one is never listed, and its playlist is refused. @param {Run} run */
+/** The last segment but one is never listed, and the next playlist is refused. @param {Run} run */
 function leaveOut(run) {
   for (const slot of [18, 19]) edit(run, slot, `#EXTINF:2,\n${uriOf(0, 18)}\n`, "");
-  run.put[37].status = 409;
+  run.put[39].status = 409;
+  run.put[39].shas.unshift(shaOf(0, 18));
 }
 
 /** @param {Run} run */
-const refuseNext = (run) => Object.assign(run.put[39], { status: 409, shas: [shaOf(0, 18), shaOf(0, 19)] });
+const redirect = (run) => /** @type {Get} */ (run.get.find(({ to }) => to));
+
+/** @param {Run} run @param {string} edge @param {string} [path] */
+const redirectTo = (run, edge, path = redirect(run).path) => (redirect(run).to = { edge, path });
+
+/** @param {Run} run @param {number} length @param {number} [session] */
+const stall = (run, length, session = 1) =>
+  run.stall.push({ t: 9000, end: 9000 + length, channel: "match", session, why: "" });
+
+/** @param {Run} run @param {string} node @param {number} t @param {number} end */
+const fail = (run, node, t, end, kind = "kill") => run.fault.push({ t, end, kind, nodes: [node] });
+
+/** @param {Run} run */
+const failSlowly = (run) => repeat(run, run.get[1], { status: 503, t: 1000, end: 17_000 });
+
+/** The channel has two encoders, and the backup is on air from this slot on. @param {Run} run */
+function pair(run, slot = Infinity) {
+  for (const made of [...run.made]) {
+    made.source = made.slot < slot ? "main" : "backup";
+    const source = made.slot < slot ? "backup" : "main";
+    run.made.push({ ...made, source, sha: shaOf(made.rendition + 3, made.slot) });
+  }
+}
+
+/** @param {Run} run */
+const order = (run) =>
+  run.switch.push({ t: 17_000, end: 17_050, channel: "match", source: "backup", done: true });
 
 /** A slot's playlist comes before its segment. @param {Run} run @param {number} slot */
 function overtake(run, slot) {
@@ -114,16 +145,19 @@ const SPOILS = [
   ],
   ["neverRefused", "a refusal of what is listed", (run) => (run.put[9].status = 409)],
   ["neverRefused", "a refused segment", (run) => (run.put[8].status = 400)],
-  ["neverRefused", "a second refusal for one segment", (run) => [leaveOut(run), refuseNext(run)]],
-  [
-    "neverRefused",
-    "a refusal of what came on time, in the words of an earlier playlist",
-    (run) => [leaveOut(run), Object.assign(run.put[37], { status: 200, echo: true }), refuseNext(run)],
-  ],
+  ["neverRefused", "a refusal of what came on time", leaveOut],
   ["repliesAreTrue", "a 200 before the segment", (run) => (run.put[8].t += 100)],
   ["reloadsBlock", "an early answer", (run) => (gets(run, "blocker", "playlist")[0].awaited = 2)],
   ["noErrors", "a 404 for a listed segment", (run) => repeat(run, run.get[1], { status: 404 })],
   ["noErrors", "a refused playlist", (run) => repeat(run, run.get[0], { status: 503 })],
+  ["noErrors", "a slow 503 when nothing has failed", failSlowly],
+  ["redirectsAreSound", "a stranger", (run) => redirectTo(run, "http://elsewhere")],
+  ["redirectsAreSound", "another channel", (run) => redirectTo(run, "edge-0", "/live/other/master.m3u8")],
+  ["redirectsAreSound", "a redirected segment", (run) => (redirect(run).what = "segment")],
+  ["redirectsAreSound", "a redirect in spite of ?stay", (run) => (redirect(run).follows = false)],
+  ["redirectsAreSound", "a loop", (run) => (redirect(run).hop = 8)],
+  ["redirectsAreSound", "a router that serves", (run) => (run.get[1].edge = "router-0")],
+  ["upgradeWorks", "a step that failed", (run) => run.upgrade[0].failed.push("restart")],
   ["neverBackwards", "an older playlist", (run) => repeat(run, run.get[0], {})],
   [
     "neverBackwards",
@@ -187,9 +221,29 @@ const SPOILS = [
   ["answered", "silence", (run) => (gets(run, "rewinder", "segment")[2].status = 0)],
   ["answered", "a broken connection", (run) => (gets(run, "viewer", "master")[2].status = 0)],
   [
-    "noStalls",
-    "a stall",
-    (run) => run.stall.push({ t: 9000, end: 9100, channel: "match", session: 1, why: "" }),
+    "answered",
+    "a held playlist",
+    (run) => repeat(run, run.get[0], { who: "viewer", status: 0, body: "no progress" }),
+  ],
+  ["noStalls", "a stall", (run) => stall(run, 100)],
+  ["noStalls", "a stall when its edge dies", (run) => [stall(run, 100), fail(run, "edge-0", 7000, 9000)]],
+  [
+    "fleetIsUsed",
+    "a router's refusal with room at an edge",
+    (run) => [repeat(run, redirect(run), { status: 503, to: undefined }), (run.setup[0].maxViewers = 100)],
+  ],
+  ["redirectsLeadToLife", "a redirect to a dead edge", (run) => fail(run, "edge-0", -5000, 200)],
+  ["bitrateIsKept", "a ceiling with no cause", (run) => [(run.get[0].lowered = 500_000), run.ceiling.pop()]],
+  ["backupTakesOver", "a switch with no cause", (run) => pair(run, 10)],
+  ["backupTakesOver", "an order that is ignored", (run) => [pair(run), order(run)]],
+  [
+    "backupTakesOver",
+    "a slow switch",
+    (run) => {
+      pair(run, 10);
+      order(run);
+      for (const get of gets(run, "probe", "playlist")) if (get.t > 20_000) get.end += 3500;
+    },
   ],
   ["roomIsUsed", "a needless refusal", (run) => [refuse(run, 2), (run.setup[0].maxViewers = 100)]],
   ["roomIsUsed", "a refusal that only rewinds could explain", refuseForRewinder],
@@ -200,8 +254,12 @@ const SPOILS = [
 
 test("the faultless record passes every check, and every check has a record that fails it", () => {
   const { results, exitCode } = judge(specimen());
+  const paired = specimen();
+  pair(paired, 10);
+  order(paired);
+  assert.equal(findings(paired, "backupTakesOver"), 0);
   assert.equal(exitCode, 0);
-  for (const { name, judged } of results) assert.ok(judged > 0, name);
+  for (const { name, judged } of results) assert.ok(judged > 0 || name === "backupTakesOver", name);
   assert.deepEqual(new Set(SPOILS.map(([check]) => check)), new Set(Object.keys(CHECKS)));
 });
 
@@ -215,7 +273,7 @@ for (const [check, what, spoil] of SPOILS) {
   });
 }
 
-test("a lag of the machine excuses only the deadlines near it, and no wrong answer", () => {
+test("a lag of the machine voids a run that then misses a deadline, and none with a wrong answer", () => {
   const run = specimen();
   delay(run);
   run.lag.push({ t: 30_000, end: 30_500, what: "clients" });
@@ -247,37 +305,50 @@ test("a ceiling excuses an unlisted segment only if it is above it, and came at 
   }
 });
 
-test("a restart's playlist may be refused for old bytes only until its own have come", () => {
-  for (const { delay = 600, said = "v0_0.ts", listed = false, wrong = 1 } of [
-    { wrong: 0 },
-    { delay: 0 },
-    { said: "v0_1.ts" },
-    { listed: true },
+test("a playlist may be refused for a file that came too late, or with no name for its run, for an earlier run's", () => {
+  for (const { named, take, wrong } of [
+    { named: true, take: 1, wrong: 0 },
+    { named: false, take: 0, wrong: 0 },
+    { named: true, take: 0, wrong: 1 },
   ]) {
     const run = specimen();
-    for (const made of run.made.filter(({ slot }) => slot >= 10)) made.take = 2;
-    run.put[1].status = 0;
-    if (!listed) run.text.forEach((_, i) => edit(run, i, uriOf(0, 0), uriOf(1, 0)));
-    run.put[20].end += delay;
-    Object.assign(run.put[21], { status: 409, said });
+    const late = { ...run.made[4], t: 0, take, sha: shaOf(0, 99) };
+    run.made.push(late);
+    run.made[4].named = named;
+    run.put.push({ ...run.put[8], shas: [late.sha] });
+    Object.assign(run.put[9], { status: 409, shas: [take ? late.sha : shaOf(0, 4)] });
     assert.equal(findings(run, "neverRefused"), wrong);
   }
 });
 
-test("a hung edge excuses a short stall of a player with one segment, and no other", () => {
-  for (const { segments = 1, kind = "pause", end = 9050, exitCode = 1 } of [
+test("a packager's downtime excuses a stall no longer than itself, and none if it has a backup", () => {
+  for (const { length = 900, source = undefined, stalls = 1 } of [
+    { stalls: 0 },
+    { length: 1100 },
+    { source: "main" },
+  ]) {
+    const run = specimen();
+    run.get = run.get.filter(({ what, t }) => what !== "master" || t < 2000);
+    run.downtime.push({ t: 4000, end: 5000, channel: "match", kind: "restart", source });
+    stall(run, length);
+    assert.equal(findings(run, "noStalls"), stalls);
+  }
+});
+
+test("a silent edge excuses a stall of a player with one segment, and of no other", () => {
+  for (const { segments = 1, kind = "pause", length = 50, exitCode = 1 } of [
     { exitCode: 0 },
     { segments: 2 },
     { kind: "cut-one-link" },
-    { end: 9600 },
+    { length: 2100 },
   ]) {
     const run = specimen();
     const viewer = { who: /** @type {const} */ ("viewer"), session: 2 };
     const fetches = gets(run, "probe", "segment").map((get) => ({ ...get, ...viewer }));
     Object.assign(fetches[segments], { status: 0, body: "no progress", t: 7000, end: 9000 });
     run.get.push({ ...gets(run, "viewer", "master")[0], ...viewer }, ...fetches.slice(0, segments + 1));
-    run.fault.push({ t: 7000, end: 9000, kind, nodes: ["edge-0"] });
-    run.stall.push({ t: 9000, end, channel: "match", session: 2, why: "" });
+    fail(run, "edge-0", 7000, 9000, kind);
+    stall(run, length, 2);
     assert.equal(judge(run).exitCode, exitCode);
   }
 });
@@ -285,8 +356,9 @@ test("a hung edge excuses a short stall of a player with one segment, and no oth
 test("one faulty origin excuses no delay, and two do", () => {
   const run = specimen();
   delay(run);
-  run.fault.push({ t: 9000, end: 12_000, kind: "kill", nodes: ["origin-1"] });
+  failSlowly(run);
+  fail(run, "origin-1", 9000, 12_000);
   assert.equal(judge(run).exitCode, 1);
-  run.fault.push({ t: 9000, end: 12_000, kind: "kill", nodes: ["origin-2"] });
+  fail(run, "origin-2", 9000, 12_000);
   assert.equal(judge(run).exitCode, 0);
 });

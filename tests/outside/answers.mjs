@@ -1,4 +1,5 @@
 // Checks for wrong answers and losses. No fault and no slow machine excuses these.
+import { MOST_HOPS } from "./client.mjs";
 import { eventOf, groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
 import { justAdmitted, leastTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
@@ -20,7 +21,11 @@ export function bytes({ run, made, inits }, expect) {
 /** @type {Check} */
 export function wholeBodies(history, expect) {
   for (const get of history.run.get.filter(({ status, cut }) => status === 200 || cut)) {
-    expect(!get.cut || !history.sound(get.edge, get.t, get.end), get.t, () => `A cut body: ${replyOf(get)}`);
+    expect(
+      !get.cut || get.who === "greedy" || !history.live(get.edge, get.t, get.end),
+      get.t,
+      () => `A cut body: ${replyOf(get)}`,
+    );
   }
 }
 
@@ -48,7 +53,12 @@ export function nothingLost(history, expect) {
   );
   const last = run.sweep[0]?.end ?? -Infinity;
   expect(run.sweep.length > 0, run.made[0]?.t, () => "The run has no sweep");
-  for (const checksum of firstListed.keys()) {
+  // The sweep knows the URLs of the probes' sessions, whose site may have been lowered when another was not.
+  const probed = history.playlists.filter(({ get }) => get.who === "probe" || get.who === "sweep");
+  const lists = new Set(probed.map(({ list }) => list));
+  for (const checksum of new Set(
+    [...lists].flatMap(({ entries }) => entries.map((entry) => entry.checksum)),
+  )) {
     const segment = made.get(checksum);
     if (!segment || last - segment.t > setup.retention) continue;
     expect(swept.has(segment.sha), last, () => `The sweep could not fetch ${nameOf(segment)}`);
@@ -56,57 +66,35 @@ export function nothingLost(history, expect) {
 }
 
 /**
- * Whether a refusal may be meant for an earlier take's bytes, which came under this segment's name and were never
- * published. It may not once those are 3.5 s old, if this segment came within 0.5 s after the playlist.
- * @param {import("./history.mjs").History} history @param {import("./types.js").Put} put @param {string} sha
- */
-function meantForOldBytes(history, put, sha) {
-  const { run, firstListed, published, owed } = history;
-  const segment = history.segment(sha);
-  if (!segment || !put.said.startsWith(`${history.fileOf(segment)}.`)) return false;
-  const uploads = run.put.filter((one) => one.what === "segment" && one.channel === put.channel);
-  const came = uploads.some((one) => one.shas[0] === sha && one.status === 200 && one.end < put.t + 500);
-  return uploads.some(({ t, end, shas }) => {
-    const old = history.segment(shas[0]);
-    if (!old || old.take >= segment.take || history.fileOf(old) !== history.fileOf(segment)) return false;
-    const unpublished = !firstListed.has(old.sha.slice(0, 16)) && !published.has(old) && !owed.has(old);
-    return unpublished && t < put.end && (!came || put.t - end < 3500);
-  });
-}
-
-/**
- * Each channel has one packager, which sends nothing wrong. So the one refusal that it can earn is for a playlist
- * with a segment that came too late to be listed, or with the name of such a segment. An origin that has said so
- * takes the playlists that go further. `publishing` judges a 503.
+ * No packager here sends anything wrong. So the one refusal that it can earn is a 409 for a playlist that lists a file
+ * which came too late to be published. In a run with no name, that may be an earlier run's file of the same name.
+ * `publishing` judges a 503.
  * @type {Check}
  */
 export function neverRefused(history, expect) {
   const answered = history.run.put.filter((put) => put.status);
-  const refused = answered.filter((put) => put.status === 409);
-  /** @param {import("./types.js").Put} put @param {string} sha */
-  const toldBefore = ({ t, origin, said, shas }, sha) =>
-    refused.some((one) => {
-      const shorter = one.shas.includes(sha) && !one.shas.includes(shas[shas.length - 1]);
-      return (
-        shorter &&
-        one.origin === origin &&
-        one.said === said &&
-        one.end < t &&
-        history.sound(origin, one.t, t)
-      );
-    });
+  const unlisted = history.run.made.filter(
+    (made) => !history.firstListed.has(made.sha.slice(0, 16)) && !history.owed.has(made),
+  );
   /** @param {import("./types.js").Put} put */
   const missed = (put) =>
     put.shas.some((sha) => {
-      const segment = history.segment(sha);
-      const late = segment && Number(history.firstSent.get(sha)) < put.end && !history.prompt.has(segment);
-      return late && !history.firstListed.has(sha.slice(0, 16)) && !toldBefore(put, sha);
+      const listed = history.segment(sha);
+      const namesake = (/** @type {import("./types.js").Made} */ { channel, name, take, t }) =>
+        listed &&
+        !listed.named &&
+        channel === listed.channel &&
+        name === listed.name &&
+        take < listed.take &&
+        t > listed.t - 10_000;
+      return unlisted.some(
+        (made) => (made === listed || namesake(made)) && Number(history.firstSent.get(made.sha)) < put.end,
+      );
     });
   for (const put of answered) {
     const { t, origin, what, status, said, shas } = put;
     const newest = history.segment(shas.at(-1));
-    const mistaken = () => shas.some((sha) => meantForOldBytes(history, put, sha) && !toldBefore(put, sha));
-    const tooLate = status === 409 && !/differ/.test(said) && (missed(put) || mistaken());
+    const tooLate = status === 409 && missed(put);
     expect(
       tooLate || [200, 202, 503].includes(status),
       t,
@@ -115,16 +103,13 @@ export function neverRefused(history, expect) {
   }
 }
 
-/** A playlist gets 200 only once its newest segment has come, or was listed before and given up. @type {Check} */
+/** A playlist gets 200 only once its newest segment has come. @type {Check} */
 export function repliesAreTrue(history, expect) {
-  for (const { t, end, origin, what, status, shas, echo } of history.run.put) {
+  for (const { t, end, origin, what, status, shas } of history.run.put) {
     const newest = history.segment(shas.at(-1));
-    if (what !== "playlist" || status !== 200 || echo || !newest) continue;
+    if (what !== "playlist" || status !== 200 || !newest) continue;
     const sent = Number(history.firstSent.get(newest.sha)) < end;
-    const givenUp = () =>
-      !history.firstListed.has(newest.sha.slice(0, 16)) &&
-      history.run.put.some((one) => one.what === "playlist" && one.t < t && one.shas.includes(newest.sha));
-    expect(sent || givenUp(), t, () => `${origin} said 200 before the upload of ${nameOf(newest)}`);
+    expect(sent, t, () => `${origin} said 200 before the upload of ${nameOf(newest)}`);
   }
 }
 
@@ -136,15 +121,40 @@ export function reloadsBlock({ playlists }, expect) {
   }
 }
 
-/** An admitted viewer gets no error, but for a 503 on a segment when too much has failed. @type {Check} */
+/** An admitted viewer gets no error, but for a 503 on a segment after 15 s in which no shield could give it. @type {Check} */
 export function noErrors(history, expect) {
-  for (const get of history.run.get.filter(({ what, status }) => what !== "master" && status)) {
+  for (const get of history.run.get.filter(({ what, status, to }) => what !== "master" && status && !to)) {
     const cut =
       (history.made.get(checksumIn(get.path)) ?? history.inits.get(checksumIn(get.path)))?.t ?? Infinity;
     if (get.end - cut > history.setup.retention) continue;
-    const excused = () => get.status === 503 && get.what === "segment" && get.end - get.t > 15_000;
+    const failed = () => !history.covered(get.t, get.end) || !history.live(get.edge, get.t, get.end);
+    const excused = () =>
+      get.status === 503 && get.what === "segment" && get.end - get.t > 15_000 && failed();
     expect(get.status === 200 || excused(), get.t, () => replyOf(get));
   }
+}
+
+/**
+ * A master gets a 302 and a media playlist a 307, to the same path and protocol on an edge, and the chain ends.
+ * Nothing else is redirected, and a router serves nothing itself.
+ * @type {Check}
+ */
+export function redirectsAreSound(history, expect) {
+  const [edges, routers] = [history.names("edge"), history.names("router")];
+  for (const get of history.run.get.filter(({ to, edge }) => to || routers.includes(edge))) {
+    const { to, what, status, follows, path, hop = 0 } = get;
+    const allowed = follows && status === { master: 302, playlist: 307, segment: NaN }[what];
+    const sound = to
+      ? allowed && edges.includes(to.edge) && to.path === path && hop < MOST_HOPS
+      : status !== 200;
+    expect(Boolean(sound), get.t, () => `${replyOf(get)}, hop ${hop} to ${to?.edge}${to?.path}`);
+  }
+}
+
+/** Each step of an upgrade succeeds, and every node comes back on the new program. @type {Check} */
+export function upgradeWorks({ run }, expect) {
+  for (const { t, failed } of run.upgrade)
+    expect(!failed.length, t, () => `These failed: ${failed.join(", ")}`);
 }
 
 /** @type {Check} */
@@ -168,9 +178,9 @@ export function neverBackwards({ playlists }, expect) {
 }
 
 /** Sessions of different sites may differ once one is lowered. @type {Check} */
-export function entriesStay({ playlists, versions, lowered, setup }, expect) {
+export function entriesStay({ playlists, versions, lowered, oneSite }, expect) {
   const known = new Map();
-  const apart = lowered.length > 0 && !setup.oneSite;
+  const apart = lowered.length > 0 && !oneSite;
   for (const { get, list } of apart ? playlists : versions) {
     const scope = `${apart ? get.session : ""} ${get.path.replace("-rewind", "")}`;
     for (const [name, value] of [
@@ -296,7 +306,7 @@ export function endsAreReal({ versions, made, run, lastTakes }, expect) {
  * @param {import("./history.mjs").History} history
  */
 function longestRetries(history) {
-  const taken = leastTaken(history.run.get);
+  const taken = leastTaken(history.direct);
   const limits = new Map();
   // A request that its client gave up may have been refused too, and much later if the edge was faulty.
   const refused = history.run.get.filter(
@@ -334,11 +344,11 @@ export function admission(history, expect) {
     const early =
       get.status === 404 &&
       (get.t < first ||
-        history.run.mishap.some(
+        history.run.downtime.some(
           (one) => one.kind === "end" && one.channel === get.channel && overlaps(one, get.t - 20_000, get.t),
         ));
     expect(
-      get.status === 200 || told || early,
+      get.status === 200 || Boolean(get.to) || told || early,
       get.t,
       () => `${replyOf(get)}, Retry-After ${get.retryAfter}`,
     );
@@ -348,7 +358,7 @@ export function admission(history, expect) {
 /** Nobody is admitted to an edge with 85% of its places taken. @type {Check} */
 export function reserveIsKept(history, expect) {
   const room = Math.ceil(history.setup.maxViewers * 0.85) || Infinity;
-  const [taken, admitted] = [leastTaken(history.run.get), justAdmitted(history.run.get)];
+  const [taken, admitted] = [leastTaken(history.direct), justAdmitted(history.direct)];
   for (const get of history.masters.filter(({ status }) => status === 200)) {
     const from = get.t - 6000;
     if (!history.sound(get.edge, from, get.end)) continue;

@@ -10,14 +10,14 @@ import { request } from "./request.mjs";
 
 /** @typedef {import("./types.js").Node & { command: string[], data_dir: string, group?: number, env?: NodeJS.ProcessEnv, small?: boolean }} LocalNode */
 
-const PORTS = 48;
+const PORTS = 64;
 /** All faked clocks run ahead by this, because libfaketime delays timers when a clock is set behind the real one. */
 const CLOCKS_AHEAD_S = 4000 * 86_400;
 
 /** The first of a range of free ports, below those that the kernel gives to clients. */
 async function freePorts() {
   for (;;) {
-    const base = 10_000 + PORTS * Math.floor(Math.random() * 400);
+    const base = 10_000 + PORTS * Math.floor(Math.random() * 300);
     const servers = Array.from({ length: PORTS }, (_, i) => net.createServer().listen(base + i, "127.0.0.1"));
     const results = await Promise.allSettled(servers.map((server) => once(server, "listening")));
     await Promise.all(servers.map((server) => new Promise((closed) => server.close(closed))));
@@ -28,7 +28,7 @@ async function freePorts() {
 /**
  * Reads the `cluster.toml` that `tidewave init` wrote, or a file in the form of `nodes.json`.
  * @param {string} path
- * @returns {{ nodes: import("./types.js").Node[], ingest_token: string, edge_max_viewers?: number }}
+ * @returns {{ nodes: import("./types.js").Node[], ingest_token: string, edge_max_viewers?: number, authority?: string, pooled?: boolean }}
  */
 export function describe(path) {
   const text = fs.readFileSync(path, "utf8");
@@ -40,11 +40,23 @@ export function describe(path) {
     name: value(table, "name"),
     role: /** @type {LocalNode["role"]} */ (value(table, "role")),
     url: `http://${value(table, "host")}:${value(table, "port")}`,
+    tls_url: value(table, "tls_port") && `https://${value(table, "host")}:${value(table, "tls_port")}`,
+    site: value(table, "site"),
     admin_url: `http://${value(table, "host")}:${value(table, "admin_port")}`,
   }));
   const token = fs.readFileSync(join(dirname(path), "secrets/ingest.token"), "utf8").trim();
-  return { nodes, ingest_token: token, edge_max_viewers: Number(value(head, "max_viewers")) };
+  const edges = nodes.filter(({ role }) => role === "edge");
+  return {
+    nodes,
+    ingest_token: token,
+    edge_max_viewers: Number(value(head, "max_viewers")),
+    authority: edges.every((edge) => edge.tls_url) ? authorityIn(dirname(path)) : undefined,
+    pooled: /^(floating_address|public_url) =/m.test(text),
+  };
 }
+
+/** @param {string} dir */
+export const authorityIn = (dir) => fs.readFileSync(join(dir, "secrets/authority.pem"), "utf8");
 
 export class LocalCluster {
   /** @type {Map<string, import("node:child_process").ChildProcess>} */
@@ -64,13 +76,14 @@ export class LocalCluster {
 
   /**
    * @param {string} program @param {string} dir @param {import("./record.mjs").RecordWriter} record
-   * @param {{ shields: number, edges: number, maxViewers: number, retention: number }} shape
+   * @param {{ shields: number, edges: number, routers?: number, sites: number, maxViewers: number, retention: number }} shape
    */
-  static async create(program, dir, record, { shields, edges, maxViewers, retention }) {
+  static async create(program, dir, record, { maxViewers, retention, ...counts }) {
     const base = await freePorts();
-    const options = { dir, origins: 3, shields, edges, "base-port": base, "edge-max-viewers": maxViewers };
+    const options = { dir, origins: 3, ...counts, "base-port": base, "edge-max-viewers": maxViewers };
     execFileSync(program, [
       "init",
+      "--tls",
       ...Object.entries(options).flatMap(([name, value]) => [`--${name}`, `${value}`]),
     ]);
     const config = join(dir, "cluster.toml");
@@ -122,7 +135,10 @@ export class LocalCluster {
   order(...words) {
     const config = ["--config", join(this.dir, "cluster.toml")];
     return new Promise((resolve) =>
-      execFile(this.nodes[0].command[0], [...words, ...config], (error) => resolve(!error)),
+      execFile(this.nodes[0].command[0], [...words, ...config], (error, said, complaint) => {
+        fs.appendFileSync(join(this.dir, "orders.log"), `${now()} ${words.join(" ")}\n${said}${complaint}`);
+        resolve(!error);
+      }),
     );
   }
 

@@ -1,8 +1,10 @@
 // Checks that depend on time. They count only within the promises, and if the clients and machine kept up.
 import { eventOf, groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
+import { DIED } from "./packager.mjs";
 import { mostTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
 import { PROBE_MS } from "./probes.mjs";
+import { SEGMENT_MS } from "./stage.mjs";
 
 /** @import { Check } from "./answers.mjs" */
 /** @import { History } from "./history.mjs" */
@@ -13,8 +15,10 @@ const VISIBLE_MS = 4000 + PROBE_MS;
 const HOLD_MS = 2800;
 /** A missing segment is waited for this long. */
 const GIVE_UP_MS = 2500;
-/** A player's move to the next edge, and the guard on its wait for a segment there. */
-const MOVE_MS = 50 + 500;
+/** The guard on the time from publishing to listing. */
+const LISTING_MS = 1000;
+/** Lowering lasts this long at most after its cause: 20 s, and 8 s for each rung, twice over. */
+const LOWERED_MS = 90_000;
 
 /**
  * When an edge must have shown what was published at `t`: the first 4 s in which it was live and probed.
@@ -24,13 +28,7 @@ const MOVE_MS = 50 + 500;
 function dueAt(history, edge, path, t) {
   const watch = history.run.watch.find((one) => one.path === path);
   let from = Math.max(t, watch?.t ?? NaN);
-  // An edge that has lost one shield, or whose wall clock is wrong, is still live.
-  const faults = history.faulty.filter(({ node, kind }) => node === edge && !/one-link|clock/.test(kind));
-  const oneLink = history.faulty.filter(({ node, kind }) => node === edge && kind === "cut-one-link");
-  const bothWays = oneLink.filter((cut) =>
-    history.faulty.some((one) => one.role === "shield" && overlaps(one, cut.t, cut.end)),
-  );
-  for (const span of [...faults, ...bothWays, ...history.beyond].sort((a, b) => a.t - b.t)) {
+  for (const span of [...history.outages(edge), ...history.beyond].sort((a, b) => a.t - b.t)) {
     if (overlaps(span, from, from + VISIBLE_MS)) from = span.end;
   }
   return from - t < 20_000 && from + VISIBLE_MS < Number(watch?.end) ? from + VISIBLE_MS : NaN;
@@ -43,7 +41,7 @@ function dueAt(history, edge, path, t) {
  */
 function publications(history) {
   const { run, owed, published } = history;
-  const upsets = [...run.mishap, ...run.made.filter((made) => !owed.has(made))];
+  const upsets = [...run.downtime, ...run.made.filter((made) => !owed.has(made))];
   const times = new Map(published);
   for (const [segment, t] of owed) {
     const upset = upsets.some((one) => one.channel === segment.channel && one.t < t && one.t > t - 8000);
@@ -102,8 +100,8 @@ export function endsShow(history, expect) {
       ).values(),
     ];
     const t = Math.max(...renditions.map((copies) => Math.min(...copies.map(({ end }) => end))));
-    const lossy = run.mishap.some(
-      (one) => one.kind === "loss" && one.channel === channel && overlaps(one, t - 4000, t),
+    const lossy = run.made.some(
+      (one) => one.channel === channel && one.take === take && one.t > t - 4000 && !history.owed.has(one),
     );
     if (renditions.length < 3 || lossy || next.some((put) => put.t < t + VISIBLE_MS)) continue;
     const path = history.firstListed.get(puts[0].shas[0].slice(0, 16))?.path.replace("-rewind", "") ?? "";
@@ -117,13 +115,13 @@ export function endsShow(history, expect) {
 }
 
 /**
- * Until when a playlist may be held: if it is of a restart that is not yet published, and goes to an origin that the
+ * Until when a playlist may be held: if it is of an unnamed restart that is not yet published, and goes to an origin that the
  * old copy did not reach, until that copy has been silent for long enough.
  * @param {History} history @param {import("./types.js").Put} put
  */
 function heldUntil(history, put) {
   const segment = history.segment(put.shas[0]);
-  if (!segment) return -Infinity;
+  if (!segment || segment.named) return -Infinity;
   const earlier = history.run.put.flatMap((one) => {
     const newest = history.segment(one.shas.at(-1));
     const counts =
@@ -131,12 +129,8 @@ function heldUntil(history, put) {
     return counts && newest ? [{ ...one, newest }] : [];
   });
   const published = earlier.some(
-    ({ newest, status, end, echo }) =>
-      newest.take === segment.take &&
-      newest.rendition === segment.rendition &&
-      status === 200 &&
-      !echo &&
-      end < put.t,
+    ({ newest, status, end }) =>
+      newest.take === segment.take && newest.rendition === segment.rendition && status === 200 && end < put.t,
   );
   const old = earlier.filter(
     ({ newest, ends }) => newest.take === segment.take - 1 && !ends && segment.t - newest.t < HOLD_MS,
@@ -145,13 +139,31 @@ function heldUntil(history, put) {
   return Math.max(...old.map(({ end }) => end)) + HOLD_MS;
 }
 
+/**
+ * Until when a playlist may be held because its segments stand behind one that has not come.
+ * @param {History} history @param {import("./types.js").Put} put
+ */
+function behindMissing(history, put) {
+  const newest = history.segment(put.shas.at(-1));
+  const missing = history.run.made.some(
+    (made) =>
+      made.channel === put.channel &&
+      made.slot < Number(newest?.slot) &&
+      made.rendition === newest?.rendition &&
+      made.t > put.t - SEGMENT_MS - GIVE_UP_MS - LISTING_MS &&
+      !(Number(history.handedIn.get(made)) < put.t),
+  );
+  return missing ? put.t + GIVE_UP_MS : -Infinity;
+}
+
 /** A sound origin answers each upload in under a second. `neverRefused` judges a 4xx. @type {Check} */
 export function publishing(history, expect) {
   for (const put of history.run.put) {
     const { t, end, origin, channel, what, status, said } = put;
-    if (!history.covered(t, end) || !history.sound(origin, t - 1000, end)) continue;
+    if (said === DIED || !history.covered(t, end) || !history.sound(origin, t - 1000, end)) continue;
     const answered = status > 0 && status < 500;
-    const held = () => what === "playlist" && end < heldUntil(history, put) + 1000;
+    const held = () =>
+      what === "playlist" && end < Math.max(heldUntil(history, put), behindMissing(history, put)) + 1000;
     const fine = (answered && end - t < 1000) || ((answered || said === "no progress") && held());
     expect(
       fine,
@@ -161,56 +173,65 @@ export function publishing(history, expect) {
   }
 }
 
-/** A sound edge breaks no player's connection, and gives an old segment before a rewinder gives up. @type {Check} */
+/**
+ * A live edge or router breaks no player's connection, and leaves none without progress until it gives up.
+ * Behind a thin link only the 4 s and the stalls are promised.
+ * @type {Check}
+ */
 export function answered(history, expect) {
-  for (const get of history.run.get.filter(({ who }) => who !== "probe" && who !== "sweep")) {
+  for (const get of history.run.get.filter(({ who }) => !/probe|sweep|greedy|stopper/.test(who))) {
+    const thin = () =>
+      get.body === "no progress" && history.run.thin.some((one) => overlaps(one, get.t, get.end));
     const excused = () =>
-      (get.who !== "rewinder" && get.body === "no progress") ||
-      !history.covered(get.t, get.end) ||
-      !history.sound(get.edge, get.t - 4000, get.end);
+      thin() || !history.covered(get.t, get.end) || !history.live(get.edge, get.t - 4000, get.end);
     expect(get.status > 0 || excused(), get.t, () => replyOf(get));
   }
 }
 
 /**
- * Whether a player's edge hung when it had only its first segment, which lasts no longer than its patience, and
- * the next edge ended the stall at once.
- * @param {History} history @param {import("./types.js").Get[]} fetches The session's @param {number} end The stall's
+ * How far behind real time a channel's packager was for a session: its downtime since the session began, unless it
+ * has a backup, and the longest that it took to hand in a recent segment. One that never came is given up.
+ * @param {History} history @param {import("./types.js").Events["stall"]} stall @param {number} joined
  */
-function hungAtStart({ faulty }, [first, second], end) {
-  if (first?.status !== 200 || second?.body !== "no progress" || end > second.end + MOVE_MS) return false;
-  const hangs = faulty.filter(({ node, kind }) => node === second.edge && !/one-link|clock|drain/.test(kind));
-  return hangs.some((hang) => overlaps(hang, second.t, second.end));
+function packagerDelay({ run, handedIn }, { channel, t, end }, joined) {
+  const down = run.downtime.filter(
+    (one) => one.channel === channel && !one.source && overlaps(one, joined - 6000, end),
+  );
+  const recent = run.made.filter((made) => made.channel === channel && made.t > t - 8000 && made.t < end);
+  const delays = recent.map((made) => (handedIn.get(made) ?? made.t + SEGMENT_MS + GIVE_UP_MS) - made.t);
+  return down.reduce((sum, one) => sum + one.end - one.t, 0) + Math.max(0, ...delays);
 }
 
-/** A viewer may stall only when its packager was late or broke off, or its edge hung at once. @type {Check} */
+/**
+ * How long a player waited on edges that were not live, if no buffer could outlast that: it had only its first
+ * segment, or met two such edges in a row.
+ * @param {History} history @param {import("./types.js").Get[]} gets The session's @param {import("./types.js").Span} stall
+ */
+function hopelessWait(history, gets, { t, end }) {
+  const waits = gets.filter(
+    (get) =>
+      get.body === "no progress" && overlaps(get, t - 6000, end) && !history.live(get.edge, get.t, get.end),
+  );
+  const had = gets.filter((get) => get.what === "segment" && get.status === 200 && get.end < t).length;
+  const hopeless = had === 1 || new Set(waits.map(({ edge }) => edge)).size > 1;
+  return hopeless ? waits.reduce((sum, get) => sum + get.end - get.t, 0) : 0;
+}
+
+/** A viewer stalls for no longer than its packager was late, or than it waited beyond its buffer on silent edges. @type {Check} */
 export function noStalls(history, expect) {
   const { run } = history;
-  const slow = run.put.filter((put) => put.status === 0 && !history.sound(put.origin, put.t, put.end));
-  const copied = new Set(
-    run.made.map(({ channel }) => channel).filter((channel) => channel.startsWith("match")),
-  );
-  // A restart excuses nothing if the next segments were published at once.
-  const tardy = run.made.filter((made) => !(Number(history.owed.get(made)) < made.t + 1000));
-  const mishaps = run.mishap.filter(
-    (one) =>
-      one.kind !== "restart" ||
-      tardy.some(({ channel, t }) => channel === one.channel && Math.abs(t - one.t) < HOLD_MS),
-  );
-  const excuses = [...mishaps, ...slow.filter(({ channel }) => !copied.has(channel))];
   const stalls = groupBy(run.stall, ({ session }) => session);
-  const stalled = run.get.filter(({ what, session }) => what === "segment" && stalls.has(session));
-  const fetches = groupBy(stalled, ({ session }) => session);
+  const sessions = groupBy(
+    run.get.filter(({ session }) => stalls.has(session)),
+    ({ session }) => session,
+  );
   for (const { session, who, what, status, t } of run.get) {
-    if (what !== "master" || status !== 200 || who === "probe" || who === "blocker") continue;
-    const stall = stalls
-      .get(session)
-      ?.find(
-        ({ t, end, channel }) =>
-          history.covered(t - 6000, t) &&
-          !hungAtStart(history, fetches.get(session) ?? [], end) &&
-          !excuses.some((one) => one.channel === channel && overlaps(one, t - 15_000, t)),
-      );
+    if (what !== "master" || status !== 200 || !/viewer|hopper|newcomer/.test(who)) continue;
+    // A player never makes up the delay that it had when it joined.
+    const stall = stalls.get(session)?.find((one) => {
+      const owed = packagerDelay(history, one, t) + hopelessWait(history, sessions.get(session) ?? [], one);
+      return history.covered(one.t - 6000, one.t) && one.end - one.t > (owed > PROBE_MS ? owed : 0);
+    });
     const length = Math.round(Number(stall?.end) - Number(stall?.t));
     expect(
       !stall,
@@ -220,18 +241,107 @@ export function noStalls(history, expect) {
   }
 }
 
-/** Nobody is refused by an edge with less than 85% of its places taken. @type {Check} */
+/** No edge that must answer by itself refuses with less than 85% of its places taken. @type {Check} */
 export function roomIsUsed(history, expect) {
   const room = Math.floor(history.setup.maxViewers * 0.85) || Infinity;
-  const taken = mostTaken(history.run.get);
-  for (const get of history.masters) {
-    if (!history.covered(get.t, get.end) || !history.sound(get.edge, get.t - 4000, get.end)) continue;
+  const taken = mostTaken(history.direct);
+  for (const get of history.masters.filter(({ follows }) => !follows || !history.setup.pooled)) {
+    if (!history.covered(get.t, get.end) || !history.live(get.edge, get.t - 4000, get.end)) continue;
     const full = () => taken(get) >= room;
     expect(
       get.status !== 503 || full(),
       get.t,
       () => `With ${taken(get)} of ${room} places taken, ${replyOf(get)}`,
     );
+  }
+}
+
+/** A player is refused only once 80% of the live edges' places are in use, wherever it asks. @type {Check} */
+export function fleetIsUsed(history, expect) {
+  const room = Math.floor(history.setup.maxViewers * 0.85) || Infinity;
+  const taken = mostTaken(history.direct);
+  const oldRelease = (/** @type {number} */ t) => history.run.upgrade.some(({ end }) => t < end);
+  for (const get of history.masters.filter(({ follows }) => follows && history.setup.pooled)) {
+    const live = (/** @type {string} */ edge) => history.live(edge, get.t - 4000, get.end);
+    if (!history.covered(get.t, get.end) || !live(get.edge) || oldRelease(get.t)) continue;
+    const edges = get.status === 503 ? history.names("edge").filter(live) : [];
+    const used = edges.reduce((sum, edge) => sum + Math.min(room, taken({ ...get, edge })), 0);
+    const places = edges.length && edges.length * room;
+    expect(used >= 0.8 * places, get.t, () => `With ${used} of ${places} places taken, ${replyOf(get)}`);
+  }
+}
+
+/** A redirect leads to an edge with room, so not to one that has been dead or silent for 4 s. @type {Check} */
+export function redirectsLeadToLife(history, expect) {
+  const dead = history.faulty.filter(({ kind }) => /kill|terminate|pause|isolate|silent/.test(kind));
+  for (const get of history.run.get.filter(({ to }) => to)) {
+    if (!history.covered(get.t, get.end) || !history.live(get.edge, get.t, get.end)) continue;
+    const gone = dead.find(({ node, t, end }) => node === get.to?.edge && t < get.t - 4000 && end > get.end);
+    expect(
+      !gone,
+      get.t,
+      () => `${replyOf(get)}, to ${gone?.node} ${Math.round(get.t - Number(gone?.t))} ms after its fault`,
+    );
+  }
+}
+
+/** Only an operator, a thin link or too many faults lower a site. Rude clients and a failed node do not. @type {Check} */
+export function bitrateIsKept(history, expect) {
+  const { run, beyond } = history;
+  const causes = [...run.ceiling.filter(({ bandwidth }) => bandwidth), ...run.thin, ...beyond];
+  const replies = history.playlists.map(({ get }) => get);
+  for (const gets of groupBy(replies, ({ t }) => Math.floor(t / 1000)).values()) {
+    const get = gets.find(({ lowered }) => lowered);
+    const fine = !get || causes.some((cause) => overlaps(cause, get.t - LOWERED_MS, get.end));
+    expect(fine, gets[0].t, () => `A ceiling of ${get?.lowered} for no cause: ${get && replyOf(get)}`);
+  }
+}
+
+/**
+ * With two encoders the stream goes on when one dies, changes source only then or on an order, and obeys the order.
+ * @type {Check}
+ */
+export function backupTakesOver(history, expect) {
+  const { run, versions, handedIn } = history;
+  const paired = run.made.filter(({ source }) => source);
+  const aired = new Map();
+  for (const { get, list } of versions) {
+    for (const { checksum, number } of list.entries) {
+      const made = history.segment(checksum);
+      if (made?.source && !aired.has(number)) aired.set(number, { ...made, listed: get.end });
+    }
+  }
+  const rows = [...aired].sort(([a], [b]) => a - b).map(([, row]) => row);
+  rows.forEach((row, i) => {
+    const next = rows[i + 1];
+    const due = row.t + SEGMENT_MS + HOLD_MS + LISTING_MS;
+    const sent = paired.some(
+      (made) => made.t > row.t + SEGMENT_MS / 2 && Number(handedIn.get(made)) < due - 2 * LISTING_MS,
+    );
+    if (!history.covered(row.t - 4000, due) || !sent) return;
+    expect(
+      next?.listed <= due,
+      row.t,
+      () => `The segment after ${nameOf(row)} came ${Math.round(next?.listed - due)} ms late`,
+    );
+    if (!next || next.source === row.source) return;
+    const died = run.downtime.some((one) => one.source === row.source && overlaps(one, row.t, next.listed));
+    const ordered = run.switch.some(
+      (one) => one.source === next.source && overlaps(one, row.t - 6000, next.listed),
+    );
+    const stopped = !paired.some((made) => made.source === row.source && made.t > row.t);
+    expect(
+      died || stopped || ordered,
+      row.t,
+      () => `${next.source} took over for no cause, after ${nameOf(row)}`,
+    );
+  });
+  for (const { t, end, source, done } of run.switch) {
+    const up = !run.downtime.some((one) => one.source === source && overlaps(one, t - 4000, end + 6000));
+    const began = paired.some((made) => made.source === source && made.t < t - 2000);
+    if (!up || !began || !history.covered(t, end + 6000)) continue;
+    const obeyed = rows.some((row) => row.source === source && row.listed > t && row.listed < end + 6000);
+    expect(done && obeyed, t, () => `The order to switch to ${source} ${done ? "was not obeyed" : "failed"}`);
   }
 }
 
@@ -255,7 +365,7 @@ export function originFetches(history, expect) {
   const { run } = history;
   const origins = history.names("origin");
   const samples = run.sample.filter(({ node }) => origins.includes(node));
-  const firstFault = Math.min(...run.fault.map(({ t }) => t));
+  const firstFault = Math.min(...[...run.fault, ...run.thin].map(({ t }) => t));
   const calm = [
     ...groupBy(
       samples.filter(({ t }) => t < firstFault),

@@ -3,6 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import * as disks from "./disks.mjs";
 import { metricsOf } from "./observe.mjs";
 import { now } from "./record.mjs";
+import { BANDWIDTHS } from "./stage.mjs";
 
 /** @import { LocalCluster, LocalNode } from "./cluster.mjs" */
 /** @import { Random } from "./random.mjs" */
@@ -14,8 +15,10 @@ const REPAIR_LIMIT_MS = 60_000;
 /** Which packets each kind of cut loses. */
 const CUTS = {
   isolate: { clients: true },
+  "silent-death": { clients: true },
   "cut-from-nodes": {},
   "cut-one-link": {},
+  "cut-from-site": {},
   "cut-sent": { received: false },
   "cut-received": { sent: false },
   lossy: { percent: 25 },
@@ -23,6 +26,8 @@ const CUTS = {
 const CLOCK_ERRORS_S = [30, 3600, 2 * 86_400, 3650 * 86_400];
 /** Edges' clocks must agree to within a session's lifetime. */
 const EDGE_CLOCK_ERRORS_S = [30, 3600, 11 * 3600];
+/** Shares of the stream's bitrate. The manual promises no stall down to 60%. */
+const THIN_LINKS = [0.65, 1.5];
 const STOPS = ["kill", "kill", "terminate"];
 const DISKS = ["empty-disk", "old-disk", "corrupt-disk"];
 
@@ -54,6 +59,10 @@ export class Faults {
     await Promise.all([stage.rest(CALM_START_MS), sleep(CALM_START_MS / 2).then(() => this.#backUp())]);
     for (let round = 0; stage.open && stage.left > CALM_END_MS; round++) {
       const random = seed.fork(round);
+      if (this.network && stage.setup.fullSize && random.fork("thin").chance(25)) {
+        await this.#narrow(this.network, random);
+        continue;
+      }
       const victims = random.chance(beyondPercent) ? this.#beyond(random) : this.#covered(random);
       const together = random.chance(40);
       const struck = victims.map(async (node, i) => {
@@ -68,12 +77,28 @@ export class Faults {
     }
   }
 
-  /** @param {Random} random */
+  /** @param {import("./network.mjs").Network} network @param {Random} random */
+  async #narrow(network, random) {
+    const [t, share] = [now(), random.pick(THIN_LINKS)];
+    const edges = this.cluster.all("edge").filter(({ site }) => site === "site-0");
+    const lift = await network.narrow(edges, share * BANDWIDTHS.reduce((a, b) => a + b));
+    await this.stage.rest(Math.min(random.between(10_000, 20_000), this.stage.left - 4000));
+    await lift();
+    this.stage.record.add("thin", { t, end: now(), share });
+    await this.stage.rest(3000);
+  }
+
+  /** Two edges may be both relays of a cell. @param {Random} random */
   #covered(random) {
-    const [origin, shield, edge] = /** @type {const} */ (["origin", "shield", "edge"]).map((role) =>
-      random.pick(this.cluster.all(role)),
-    );
-    return [origin, ...(random.chance(70) ? [shield] : []), ...(random.chance(60) ? [edge] : [])];
+    const odds = /** @type {const} */ ([
+      ["origin", 100],
+      ["shield", 70],
+      ["edge", 60],
+      ["edge", 25],
+      ["router", 40],
+    ]);
+    const victims = odds.filter(([role, percent]) => random.chance(percent) && this.cluster.all(role).length);
+    return [...new Set(victims.map(([role]) => random.pick(this.cluster.all(role))))];
   }
 
   /** @param {Random} random */
@@ -87,13 +112,15 @@ export class Faults {
   #kinds(node, disk) {
     const spared = this.stage.setup.soak && node === this.cluster.all(node.role)[0];
     const hasDisk = disk && node.role === "origin";
+    const applies = (/** @type {string} */ cut) =>
+      cut === "cut-from-site" ? node.role === "edge" : cut !== "silent-death" || !spared;
     return [
       ...["pause", "pause", "slow"],
-      ...(this.network ? Object.keys(CUTS) : []),
+      ...(this.network ? Object.keys(CUTS).filter(applies) : []),
       ...(spared ? [] : STOPS),
       ...(hasDisk ? ["rot"] : []),
       ...(hasDisk && node.small ? Array(5).fill("full-disk") : []),
-      ...(this.drains && node.role !== "origin" ? Array(4).fill("drain") : []),
+      ...(this.drains && /shield|edge/.test(node.role) ? Array(4).fill("drain") : []),
       ...(node.env ? Array(5).fill("wrong-clock") : []),
       ...(hasDisk && !spared ? [...DISKS, ...DISKS] : []),
     ];
@@ -133,18 +160,24 @@ export class Faults {
     } else if (kind === "wrong-clock") {
       cluster.shiftClock(
         node,
-        random.pick([-1, 1]) * random.pick(node.role === "edge" ? EDGE_CLOCK_ERRORS_S : CLOCK_ERRORS_S),
+        random.pick([-1, 1]) *
+          random.pick(/edge|router/.test(node.role) ? EDGE_CLOCK_ERRORS_S : CLOCK_ERRORS_S),
       );
       await sleep(length);
       cluster.shiftClock(node, 0);
       await sleep(2000);
     } else if (network && kind in CUTS) {
       const others = cluster.nodes.filter((other) => other !== node);
-      const peers = others.filter((other) => other.role === (node.role === "edge" ? "shield" : "origin"));
-      const lost = CUTS[/** @type {keyof CUTS} */ (kind)];
-      const heal = await network.cut(node, kind === "cut-one-link" ? [random.pick(peers)] : others, lost);
+      const parents = cluster
+        .all(/edge|router/.test(node.role) ? "shield" : "origin")
+        .filter((one) => one !== node);
+      const neighbours = others.filter(({ role, site }) => role === "edge" && site === node.site);
+      const far = { "cut-one-link": [random.pick(parents)], "cut-from-site": neighbours }[kind] ?? others;
+      const heal = await network.cut(node, far, CUTS[/** @type {keyof CUTS} */ (kind)]);
+      if (kind === "silent-death") await cluster.stop(node);
       await sleep(length);
       await heal();
+      if (kind === "silent-death") cluster.start(node);
     } else {
       await cluster.stop(node, kind === "terminate" ? "SIGTERM" : "SIGKILL");
       if (kind === "empty-disk") await disks.empty(node.data_dir);

@@ -5,7 +5,7 @@ import { BANDWIDTHS } from "./stage.mjs";
 /** @import { Get, Made, Run, Span } from "./types.js" */
 
 /** A fault's victim may need this long to be of use again, where the record has no repair to say so. */
-const SETTLE_MS = { origin: 5000, shield: 1000, edge: 0 };
+const SETTLE_MS = { origin: 5000, shield: 1000, edge: 0, router: 0 };
 /** Time to resume after more faults than the promises cover. */
 const RESUME_MS = 12_000;
 /** Uploads that take longer may find a stand-in listed in their place. */
@@ -32,13 +32,16 @@ export const eventOf = ({ path }) => path.replace(/[^/]*$/, "");
 /** @param {Get} get */
 export const replyOf = (get) => `${get.edge} gave a ${get.who} ${get.status} ${get.body} for ${get.path}`;
 
+/** An edge with only these faults is live: it runs and can reach a shield. */
+const LEAVES_LIVE = /one-link|from-site|clock/;
+
 export class History {
   /** When each segment was acknowledged as published. @type {Map<Made, number>} */
   published = new Map();
   /** When each segment that came on time had been both stored and announced. @type {Map<Made, number>} */
   owed = new Map();
-  /** Those segments, and the ones on time whose playlist had the words of an earlier one. @type {Set<Made>} */
-  prompt = new Set();
+  /** When the packager began the last upload that a segment needed, of those that got a 2xx. @type {Map<Made, number>} */
+  handedIn = new Map();
   /** When the first upload of each segment began. @type {Map<string, number>} */
   firstSent = new Map();
   /** Where and when each checksum was first listed, in its own rendition. @type {Map<string, Get>} */
@@ -68,6 +71,9 @@ export class History {
     this.versions = [...groupBy(this.playlists, ({ get }) => get.path + get.body).values()].map(
       ([first]) => first,
     );
+    this.oneSite = new Set(this.setup.nodes.map(({ site }) => site).filter(Boolean)).size <= 1;
+    /** Requests that may take a place. */
+    this.direct = run.get.filter(({ to }) => !to);
     this.masters = run.get.filter(({ what, status }) => what === "master" && status);
     const lowered = run.get.filter((get) => get.lowered);
     /** For each second, a reply with each ceiling that an edge reported. */
@@ -97,12 +103,6 @@ export class History {
     return this.made.get(sha.slice(0, 16));
   }
 
-  /** The name that a segment was uploaded under, without its ending. @param {Made} segment */
-  fileOf({ channel, rendition, slot, take }) {
-    const first = this.run.made.find((one) => one.channel === channel && one.take === take);
-    return `v${rendition}_${slot - Number(first?.slot)}`;
-  }
-
   /** Whether the promises covered all of this time. @param {number} t @param {number} end */
   covered(t, end) {
     return !this.beyond.some((span) => overlaps(span, t, end));
@@ -111,6 +111,24 @@ export class History {
   /** @param {string} node @param {number} t @param {number} end */
   sound(node, t, end) {
     return !this.faulty.some((span) => span.node === node && overlaps(span, t, end));
+  }
+
+  /** The times when an edge was not live. One that has lost a shield may have no other. @param {string} edge */
+  outages(edge) {
+    const shields = this.faulty.filter(({ role }) => role === "shield");
+    return this.faulty.filter(
+      ({ node, kind, t, end }) =>
+        node === edge &&
+        (!LEAVES_LIVE.test(kind) ||
+          (kind === "cut-one-link" &&
+            this.names("shield").length < 3 &&
+            shields.some((one) => overlaps(one, t, end)))),
+    );
+  }
+
+  /** @param {string} edge @param {number} t @param {number} end */
+  live(edge, t, end) {
+    return !this.outages(edge).some((span) => overlaps(span, t, end));
   }
 
   /** Whether a ceiling may have hidden a segment that was published then. @param {Made} segment @param {number} t */
@@ -132,7 +150,7 @@ export class History {
 
   /** Times with two origins or two shields faulty. */
   #findBeyond() {
-    const inner = this.faulty.filter(({ role }) => role !== "edge");
+    const inner = this.faulty.filter(({ role }) => role === "origin" || role === "shield");
     return inner.flatMap((a) =>
       inner
         .filter((b) => a.role === b.role && a.node < b.node && overlaps(a, b.t, b.end))
@@ -141,32 +159,36 @@ export class History {
   }
 
   /**
-   * A playlist's 200, or its 2xx when all that it lists had been acknowledged, publishes its newest segment.
-   * It also publishes older ones, unless they came so late that something may stand in for them.
+   * A playlist's 200 publishes its newest segment, and older ones that came in time. So does a 202, for those that had
+   * come before it. A source that may be standing by is promised only the first.
    */
   #findPublished() {
-    const [stored, announced, told] = [new Map(), new Map(), new Map()];
+    const [stored, announced] = [new Map(), new Map()];
+    const begun = new Map();
     for (const { t, shas } of this.run.put.filter(({ what }) => what === "segment"))
       this.firstSent.set(shas[0], Math.min(t, this.firstSent.get(shas[0]) ?? Infinity));
-    const isPrompt = (/** @type {Made} */ { sha, t }) =>
-      Math.max(stored.get(sha), announced.get(sha)) < t + PROMPT_MS;
+    /** An init segment must have come too. @param {Made} made */
+    const cameAt = ({ sha, init }) => Math.max(stored.get(sha), init ? stored.get(init) : 0);
+    const isPrompt = (/** @type {Made} */ made) =>
+      Math.max(cameAt(made), announced.get(made.sha)) < made.t + PROMPT_MS;
     for (const put of [...this.run.put].sort((a, b) => a.end - b.end)) {
       if (put.status < 200 || put.status > 299) continue;
-      const first = put.what === "segment" ? stored : announced;
-      for (const sha of put.shas) if (!first.has(sha)) first.set(sha, put.end);
-      if (put.what !== "playlist" || put.echo) continue;
-      for (const sha of put.shas) if (!told.has(sha)) told.set(sha, put.end);
-      if (put.status !== 200 && !put.shas.every((sha) => stored.get(sha) < put.t)) continue;
-      for (const sha of put.shas) {
-        const made = this.made.get(sha.slice(0, 16));
-        if (!made || this.published.has(made) || !(Number(this.firstSent.get(sha)) < put.end)) continue;
-        if (isPrompt(made) || sha === put.shas.at(-1)) this.published.set(made, put.end);
+      const first = put.what === "playlist" ? announced : stored;
+      for (const sha of put.shas.filter((sha) => !first.has(sha))) {
+        first.set(sha, put.end);
+        begun.set(sha, Math.max(put.t, begun.get(sha) ?? 0));
+      }
+      for (const made of put.what === "playlist" ? put.shas.map((sha) => this.segment(sha)) : []) {
+        if (!made || this.published.has(made) || !(Number(this.firstSent.get(made.sha)) < put.end)) continue;
+        const newest = put.status === 200 && made.sha === put.shas.at(-1);
+        const older = !made.source && isPrompt(made) && (put.status === 200 || cameAt(made) < put.t);
+        if (newest || older) this.published.set(made, put.end);
       }
     }
     for (const made of this.run.made) {
-      const t = Math.max(stored.get(made.sha), told.get(made.sha));
-      if (t < made.t + PROMPT_MS) this.owed.set(made, t);
-      if (isPrompt(made)) this.prompt.add(made);
+      const t = Math.max(cameAt(made), announced.get(made.sha));
+      if (t) this.handedIn.set(made, begun.get(made.sha));
+      if (isPrompt(made) && !made.source) this.owed.set(made, t);
     }
   }
 }

@@ -10,7 +10,7 @@ import { History, overlaps } from "./history.mjs";
 export const CHECKS = { ...answers, ...deadlines };
 const SHOWN = 5;
 /** A lag of the clients or the machine may cause a miss of a deadline that began this much before it, or after it. */
-const SHADOW_MS = { before: 5000, after: 12_000 };
+const SHADOW_MS = { before: 5000, after: 60_000 };
 
 /** Exit code 0: all held. 1: something broke. 2: deadlines were missed, but only where the machine fell behind. @param {Run} run */
 export function judge(run) {
@@ -41,18 +41,23 @@ export function report(run, { history, results, exitCode }) {
   const lines = [`Began at ${began} ms, Unix time. ${run.put.length} uploads, ${run.get.length} requests.`];
   lines.push(`${run.fault.length} faults. The clients or the machine fell behind ${run.lag.length} times.`);
   for (const { name, judged, findings, doubts } of results) {
-    const state = findings.length ? "BROKEN" : doubts.length ? "no verdict" : judged ? "held" : "not met";
+    const state = findings.length ? "BROKEN" : doubts.length ? "void" : judged ? "held" : "not met";
     const lagged = doubts.length ? `, and ${doubts.length} near a lag` : "";
-    lines.push(`${name.padEnd(16)}${state.padEnd(12)}${findings.length} of ${judged}${lagged}`);
+    lines.push(`${name.padEnd(21)}${state.padEnd(12)}${findings.length} of ${judged}${lagged}`);
     for (const { t, text } of (findings.length ? findings : doubts).slice(0, SHOWN)) {
-      const near = run.fault.filter((fault) => overlaps(fault, t - 6000, t + 2000));
+      const near = [
+        ...run.fault,
+        ...run.thin.map((one) => ({ ...one, kind: "thin", nodes: [one.share] })),
+      ].filter((fault) => overlaps(fault, t - 6000, t + 2000));
       const faults = near.map((fault) => `${fault.kind} ${fault.nodes} ${at(fault.t)} to ${at(fault.end)}`);
       lines.push(`  ${at(t)}: ${text}`, `      near: ${faults.join("; ") || "no fault"}`);
     }
   }
   lines.push(...figures(history));
   lines.push(
-    ["All held.", "A promise broke.", "No wrong answer or loss. No verdict on some deadlines."][exitCode],
+    ["All held.", "A promise broke.", "No wrong answer or loss. The run is void: the machine fell behind."][
+      exitCode
+    ],
   );
   return lines.join("\n") + "\n";
 }

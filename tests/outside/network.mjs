@@ -1,4 +1,4 @@
-// Cuts links with nftables. Only for a network namespace that the run has made for itself.
+// Cuts links with nftables, and narrows them with tc. Only for a network namespace that the run has made for itself.
 // Each node runs in a group of its own, by which the connections that it opens are marked.
 import { execFile } from "node:child_process";
 import { readFileSync } from "node:fs";
@@ -9,6 +9,9 @@ import { promisify } from "node:util";
 
 /** @param {string[]} commands */
 const nft = (commands) => promisify(execFile)("nft", [commands.join("; ")]);
+
+/** @param {string} command */
+const run = (command) => promisify(execFile)(command.split(" ")[0], command.split(" ").slice(1));
 
 export class Network {
   #cuts = 0;
@@ -26,6 +29,7 @@ export class Network {
     });
     const chain = "add chain inet outside mark_calls { type filter hook output priority 0; }";
     await nft(["add table inet outside", chain, ...rules]);
+    await run("ip link set lo mtu 1500");
   }
 
   /**
@@ -49,10 +53,30 @@ export class Network {
     return () => nft([`flush chain ${chain}`, `delete chain ${chain}`]);
   }
 
+  /**
+   * Sends all that the shields give these edges through one link with a queue of 100 ms, and gives the function that lifts that.
+   * @param {LocalNode[]} edges @param {number} rate In bit/s.
+   */
+  async narrow(edges, rate) {
+    await run("tc qdisc add dev lo root handle 1: htb");
+    await run(`tc class add dev lo parent 1: classid 1:2 htb rate ${Math.round(rate)}`);
+    await run(`tc qdisc add dev lo parent 1:2 bfifo limit ${Math.round(rate / 80)}`);
+    const fills = `ct mark { ${edges.map(({ group }) => group)} } tcp sport ${this.#ports(this.cluster.all("shield"))}`;
+    const chain = "inet outside thin";
+    await nft([
+      `add chain ${chain} { type filter hook output priority 10; }`,
+      `add rule ${chain} ${fills} meta priority set 1:2`,
+    ]);
+    return async () => {
+      await nft([`flush chain ${chain}`, `delete chain ${chain}`]);
+      await run("tc qdisc del dev lo root");
+    };
+  }
+
   /** @param {LocalNode[]} nodes */
   #ports(nodes) {
     const tables = readFileSync(join(this.cluster.dir, "cluster.toml"), "utf8").split("\n[[node]]");
     const theirs = tables.filter((table) => nodes.some((node) => table.includes(`name = "${node.name}"`)));
-    return `{ ${[...theirs.join("\n").matchAll(/^(?:peer_)?port = (\d+)/gm)].map(([, port]) => port).join(", ")} }`;
+    return `{ ${[...theirs.join("\n").matchAll(/^(?:peer_|tls_)?port = (\d+)/gm)].map(([, port]) => port).join(", ")} }`;
   }
 }

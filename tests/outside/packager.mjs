@@ -4,7 +4,7 @@ import { connections, request } from "./request.mjs";
 import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
 
 /** @import { Node, Put } from "./types.js" */
-/** @typedef {Pick<Put, "what" | "shas" | "ends" | "echo"> & { name: string, body: Buffer | string }} File */
+/** @typedef {Pick<Put, "what" | "shas" | "ends"> & { name: string, body: Buffer | string }} File */
 /**
  * @typedef {object} Habits
  * @property {string} channel
@@ -13,28 +13,52 @@ import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
  * @property {boolean} rough Whether it restarts, loses segments and ends.
  * @property {boolean} fmp4 Whether segments have init segments, and rendition 0 is an audio group.
  * @property {boolean} loops Whether it crashes every few segments, from its first one on.
+ * @property {boolean} named Whether its URL names each run.
+ * @property {number} phase When it cuts its first segment.
+ * @property {"main" | "backup"} [source] If the channel has two encoders. They die in turn.
+ * @property {boolean} [fullSize]
  */
 
+/** What stands for the reply to an upload whose own process died. */
+export const DIED = "the packager died";
 const PATIENCE = 1500;
 const LONGEST_BACKLOG = 24;
 const LISTED = 5;
 const SLOTS_BETWEEN_ENDS = 200;
+/** Of every 24 segments of a channel with two encoders, each encoder may die after one. It is back within 10 s. */
+const DEATHS = { every: 24, main: 7, backup: 19 };
+
+/**
+ * The operator puts a source on air, at times when both are up.
+ * @param {import("./stage.mjs").Stage} stage @param {import("./cluster.mjs").LocalCluster} cluster
+ * @param {import("./random.mjs").Random} random @param {string} channel
+ */
+export async function keepSwitching(stage, cluster, random, channel) {
+  for (let slot = 15; await stage.rest(stage.began + slot * SEGMENT_MS - now()); slot += DEATHS.every / 2) {
+    if (stage.left < 8000 || random.chance(30)) continue;
+    const [t, source] = [now(), random.pick(["main", "main", "backup"])];
+    const done = await cluster.order("switch", channel, source);
+    stage.record.add("switch", { t, end: now(), channel, source, done });
+  }
+}
 
 export class Packager {
-  #agent = connections();
-  /** Each lane uploads one file at a time. @type {Map<string, { tail: Promise<void>, length: number }>} */
-  #lanes = new Map();
+  /** What dies with the packager's process. Each lane uploads one file at a time. */
+  #process = {
+    agent: connections(),
+    /** @type {Map<string, { tail: Promise<void>, length: number }>} */
+    lanes: new Map(),
+    folder: "",
+  };
   /** When each origin last failed. @type {Map<Node, number>} */
   #failed = new Map();
-  /** What each rendition has cut since the last restart. @type {{ sha: string, t: number, lost: boolean, echo?: boolean }[][]} */
+  /** What each rendition has cut since the last restart. @type {{ sha: string, t: number, }[][]} */
   #cuts = [];
   #take = 0;
   /** Each rendition's init segment. @type {Buffer[]} */
   #inits = [];
   /** The segments whose upload has begun. */
   #sent = new Set();
-  /** The text of each playlist so far. */
-  #texts = new Set();
 
   /**
    * @param {import("./stage.mjs").Stage} stage
@@ -51,50 +75,62 @@ export class Packager {
 
   async run() {
     const { stage, random } = this;
+    const { rough, loops, source, phase } = this.habits;
     const slots = Math.floor(stage.duration / SEGMENT_MS);
     const endAt = Math.round((Math.min(slots, SLOTS_BETWEEN_ENDS) * random.between(35, 55)) / 100);
-    const phase = random.between(0, SEGMENT_MS);
+    let zero = stage.began + phase;
+    const after = (/** @type {number} */ t) => Math.max(0, Math.ceil((t - zero) / SEGMENT_MS));
     this.#start();
-    for (let slot = 0; slot < slots; slot++) {
-      if (!(await stage.rest(stage.began + phase + slot * SEGMENT_MS - now()))) break;
-      const { rough, loops } = this.habits;
-      const mayStumble = rough && this.#cuts[0].length > (loops ? 0 : LISTED);
-      if (mayStumble && random.chance(loops ? 30 : 8)) {
-        this.#mishap("restart");
-        if (random.chance(50)) await this.#sendEnds();
-        this.#start();
-      }
-      const lost = mayStumble && random.chance(4) ? random.between(0, BANDWIDTHS.length - 1) : -1;
-      if (lost >= 0) this.#mishap("loss");
+    for (let slot = after(now()); zero + slot * SEGMENT_MS < stage.began + stage.duration; slot++) {
+      if (!(await stage.rest(zero + slot * SEGMENT_MS - now()))) break;
+      const mayStumble = rough && this.#cuts[0].length >= (loops ? 0 : LISTED);
+      const lost = mayStumble && this.#cuts[0].length && random.chance(4) ? random.between(0, 2) : -1;
       if (this.#cuts[0].length % 5 === 0) this.#send(0, [this.#master()]);
-      BANDWIDTHS.forEach((_, rendition) => this.#cut(slot, rendition, rendition === lost));
-      if (rough && slot % SLOTS_BETWEEN_ENDS === endAt) {
-        this.#mishap("end");
-        await this.#sendEnds();
-        this.#start();
-        slot += 4;
+      const place = source === "backup" ? slot + 0.5 : slot;
+      BANDWIDTHS.forEach((_, rendition) => this.#cut(place, rendition, rendition === lost));
+      if (source && slot % DEATHS.every === DEATHS[source] && stage.left > 8000 && random.chance(80)) {
+        await this.#die("restart", false, random.pick([100, random.between(100, 6000)]));
+        slot = after(now() + SEGMENT_MS) - 1;
+      } else if (rough && slot % SLOTS_BETWEEN_ENDS === endAt) {
+        await this.#die("end", true, 8000);
+        zero = now() - slot * SEGMENT_MS;
+      } else if (mayStumble && stage.left > 8000 && random.chance(loops ? 30 : 8)) {
+        await this.#die("restart", random.chance(50), random.between(100, 300));
+        zero = now() - slot * SEGMENT_MS;
       }
     }
-    await Promise.all([...this.#lanes.values()].map((lane) => lane.tail));
-    this.#agent.destroy();
+    await Promise.all([...this.#process.lanes.values()].map((lane) => lane.tail));
+    this.#process.agent.destroy();
   }
 
-  /** File names and numbers begin again, as ffmpeg's do. The init segments may change. */
+  /** A new process has no connections and no backlog. Names and numbers begin again, as ffmpeg's do. */
   #start() {
-    this.#take++;
+    const { channel, named, source = "main", fmp4 } = this.habits;
+    const folder = named ? `${channel}@${source}.${Math.round(now())}` : channel;
+    this.#process.agent.destroy();
+    this.#process = { agent: connections(), lanes: new Map(), folder };
+    this.#take += this.#take || source === "main" ? 1 : 1_000_000;
     this.#cuts = BANDWIDTHS.map(() => []);
-    if (this.habits.fmp4 && (this.#take === 1 || this.random.chance(50)))
+    if (fmp4 && (!this.#inits.length || this.random.chance(50)))
       this.#inits = BANDWIDTHS.map(() => this.random.bytes(800));
+  }
+
+  /** It may die in the middle of its uploads. @param {"restart" | "end"} kind @param {boolean} ends @param {number} downFor */
+  async #die(kind, ends, downFor) {
+    const { stage, random, habits } = this;
+    const t = now();
+    await stage.rest(random.pick([5, 20, 300, 300]));
+    if (ends) await this.#sendEnds();
+    this.#process.agent.destroy();
+    this.#process = { ...this.#process };
+    await stage.rest(downFor);
+    this.#start();
+    stage.record.add("downtime", { t, end: now(), channel: habits.channel, source: habits.source, kind });
   }
 
   /** @param {number} rendition @param {number} number */
   #name(rendition, number) {
     return `v${rendition}_${number}.${this.habits.fmp4 ? "m4s" : "ts"}`;
-  }
-
-  /** @param {"restart" | "end" | "loss"} kind */
-  #mishap(kind) {
-    this.stage.record.add("mishap", { t: now(), end: now(), channel: this.habits.channel, kind });
   }
 
   #sendEnds() {
@@ -105,13 +141,20 @@ export class Packager {
   /** @param {number} slot @param {number} rendition @param {boolean} lost */
   #cut(slot, rendition, lost) {
     const { random, habits } = this;
-    const usual = BANDWIDTHS[rendition] / 200;
-    const body = random.bytes(random.between(usual / 2, usual * (random.chance(3) ? 40 : 2)));
+    const size = (BANDWIDTHS[rendition] * SEGMENT_MS) / 8000;
+    const [least, most] = habits.fullSize ? [0.9, 1.1] : [0.01, random.chance(3) ? 0.8 : 0.04];
+    const body = random.bytes(random.between(Math.round(size * least), Math.round(size * most)));
     const cut = { sha: sha256(body), t: now() };
-    const number = this.#cuts[rendition].push({ ...cut, lost }) - 1;
+    const number = this.#cuts[rendition].push(cut) - 1;
     const [name, init] = [this.#name(rendition, number), this.#inits[rendition]];
-    const place = { channel: habits.channel, rendition, slot, take: this.#take };
-    this.stage.record.add("made", { ...cut, ...place, init: init && sha256(init) });
+    const place = { channel: habits.channel, rendition, slot, take: this.#take, name };
+    this.stage.record.add("made", {
+      ...cut,
+      ...place,
+      named: habits.named,
+      source: habits.source,
+      init: init && sha256(init),
+    });
     if (init && number === 0) {
       this.#send(rendition, [
         { what: "init", name: `init_${rendition}.mp4`, body: init, shas: [sha256(init)], ends: false },
@@ -120,7 +163,7 @@ export class Packager {
     /** @type {File} */
     const segment = { what: "segment", name, body, shas: [cut.sha], ends: false };
     const overtakes = random.chance(15);
-    const playlist = this.#playlist(rendition, false, overtakes);
+    const playlist = this.#playlist(rendition);
     this.#send(rendition, lost ? [playlist] : overtakes ? [playlist, segment] : [segment, playlist]);
   }
 
@@ -142,7 +185,7 @@ export class Packager {
   }
 
   /** @param {number} rendition @returns {File} */
-  #playlist(rendition, ends = false, overtakes = false) {
+  #playlist(rendition, ends = false) {
     const listed = this.#cuts[rendition].slice(-LISTED);
     const first = this.#cuts[rendition].length - listed.length;
     const lines = [
@@ -160,25 +203,22 @@ export class Packager {
     if (ends) lines.push("#EXT-X-ENDLIST");
     const shas = listed.map((cut) => cut.sha);
     const body = lines.join("\n") + "\n";
-    const newest = listed[listed.length - 1];
-    const again = this.#texts.has(body) || (ends && newest.echo);
-    const echo = ((overtakes || newest.lost) && again) || undefined;
-    newest.echo = echo;
-    this.#texts.add(body);
-    return { what: "playlist", name: `v${rendition}.m3u8`, body, shas, ends, echo };
+    return { what: "playlist", name: `v${rendition}.m3u8`, body, shas, ends };
   }
 
   /** Queues files behind the rendition's earlier ones. @param {number} rendition @param {File[]} files */
   #send(rendition, files) {
     const copies = this.habits.sendsTo === "all" ? this.stage.all("origin") : [undefined];
+    const process = this.#process;
+    const alive = () => this.stage.open && process === this.#process;
     const sent = copies.map((origin) => {
       const name = `${origin?.name}/${rendition}`;
-      const lane = this.#lanes.get(name) ?? { tail: Promise.resolve(), length: 0 };
-      this.#lanes.set(name, lane);
+      const lane = process.lanes.get(name) ?? { tail: Promise.resolve(), length: 0 };
+      process.lanes.set(name, lane);
       for (const file of files) {
         lane.length++;
         lane.tail = lane.tail.then(async () => {
-          while (this.stage.open && (lane.length <= LONGEST_BACKLOG || file.what === "init")) {
+          while (alive() && (lane.length <= LONGEST_BACKLOG || file.what === "init")) {
             if (await this.#put(origin ?? this.#choose(), file)) break;
             await this.stage.rest(origin ? 500 : 50);
           }
@@ -203,24 +243,27 @@ export class Packager {
   async #put(origin, { name, body, ...file }) {
     const { stage } = this;
     const { channel } = this.habits;
+    const process = this.#process;
     if (file.what === "segment") this.#sent.add(file.shas[0]);
-    const reply = await request(`${origin.url}/ingest/${channel}/${name}`, {
+    const reply = await request(`${origin.url}/ingest/${process.folder}/${name}`, {
       method: "PUT",
       headers: { authorization: `Bearer ${stage.token}` },
-      agent: this.#agent,
+      agent: process.agent,
       patience: PATIENCE,
       body,
     });
     const { t, end, status } = reply;
-    stage.record.add("put", { t, end, channel, origin: origin.name, ...file, status, said: `${reply.body}` });
+    const died = !status && process !== this.#process;
+    const said = died ? DIED : `${reply.body}`;
+    stage.record.add("put", { t, end, channel, origin: origin.name, ...file, status, said });
     const newest = file.shas.at(-1) ?? "";
-    const published = status === 200 && file.what === "playlist" && !file.echo && this.#sent.has(newest);
+    const published = status === 200 && file.what === "playlist" && this.#sent.has(newest);
     if (published && !stage.published.has(newest)) {
       stage.published.set(newest, t);
       stage.onPublished(newest);
     }
     const answered = status > 0 && status < 500;
-    if (!answered) this.#failed.set(origin, end);
+    if (!answered && !died) this.#failed.set(origin, end);
     return answered;
   }
 }

@@ -42,7 +42,7 @@ export async function probeChannel(stage, channel) {
   for (let attempt = 0; await stage.rest(PROBE_MS); attempt++) {
     const client = new Client(stage, "probe", channel);
     client.patience = 1000;
-    const variants = await client.join(edges[attempt % edges.length]);
+    const { variants } = await client.join(edges[attempt % edges.length]);
     if (variants.length < BANDWIDTHS.length || known.has(withoutToken(variants[0].path))) {
       client.close();
       await stage.rest(variants.length ? 750 : 0);

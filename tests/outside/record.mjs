@@ -45,9 +45,9 @@ export class RecordWriter {
 
 /** @returns {Run} */
 export function emptyRun() {
-  const clients = { made: [], put: [], get: [], text: [], mishap: [], watch: [], crowd: [], stall: [] };
+  const clients = { made: [], put: [], get: [], text: [], downtime: [], watch: [], crowd: [], stall: [] };
   const cluster = { setup: [], copies: [], fault: [], repair: [], exit: [], sample: [], lag: [], sweep: [] };
-  return { ...clients, ...cluster, ceiling: [] };
+  return { ...clients, ...cluster, ceiling: [], switch: [], thin: [], upgrade: [] };
 }
 
 /** Each process of a run writes a file of its own. @param {string} folder */

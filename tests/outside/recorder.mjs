@@ -2,23 +2,24 @@
 import fs from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { describe, LocalCluster } from "./cluster.mjs";
+import { authorityIn, describe, LocalCluster } from "./cluster.mjs";
 import { hasFile, mountSmall } from "./disks.mjs";
-import { Faults, keepLowering } from "./faults.mjs";
+import { CALM_START_MS, Faults, keepLowering } from "./faults.mjs";
 import { Network } from "./network.mjs";
 import { keepSampling, watchForLag } from "./observe.mjs";
-import { Packager } from "./packager.mjs";
+import { keepSwitching, Packager } from "./packager.mjs";
 import { probeChannel } from "./probes.mjs";
 import { Random } from "./random.mjs";
 import { now, RecordWriter } from "./record.mjs";
 import { Stage } from "./stage.mjs";
 import { playAudience } from "./stand.mjs";
 import { sweep } from "./sweep.mjs";
+import { install, upgrade } from "./upgrade.mjs";
 import { keepBlocking, keepRewinding } from "./viewers.mjs";
 
 /**
  * Times are in milliseconds.
- * @typedef {{ out: string, seed: string, duration: number, viewers: number, rough?: number, retention: number, soak: boolean }} Options
+ * @typedef {{ out: string, seed: string, duration: number, viewers: number, rough?: number, retention: number, soak: boolean, fullSize?: boolean }} Options
  */
 
 /** Long enough for the last segment's deadline to pass. */
@@ -26,28 +27,43 @@ const LAST_LOOK_MS = 5000;
 
 /**
  * @param {Stage} stage @param {Random} random @param {Options} options
- * @param {{ cluster?: LocalCluster, faults?: Promise<unknown>, suffix?: string }} place
+ * @param {{ cluster?: LocalCluster, faults?: Promise<unknown>, upgraded?: Promise<unknown>, suffix?: string }} place
  */
-async function perform(stage, random, { out, viewers, rough: more = 0 }, { cluster, faults, suffix = "" }) {
+async function perform(stage, random, { out, viewers, rough: more = 0 }, place) {
+  const { cluster, faults, upgraded, suffix = "" } = place;
   stage.record.add("setup", stage.setup);
-  const [match, rough, quiet] = ["match", "rough", "quiet"].map((name) => name + suffix);
-  const channels = [match, rough, quiet, ...Array.from({ length: more }, (_, i) => `${rough}-${i}`)];
-  const ways = /** @type {const} */ (["one", "any", "all"]);
-  const packagers = channels.map((channel, i) => {
-    const own = random.fork(channel);
-    const sendsTo = channel === match ? "all" : own.pick(ways);
-    return new Packager(stage, own, {
+  const [match, rough, quiet, pair] = ["match", "rough", "quiet", "pair"].map((name) => name + suffix);
+  const others = Array.from({ length: more }, (_, i) => `${rough}-${i}`);
+  const channels = [match, rough, quiet, pair, ...others];
+  /** The last release knows no named runs. @param {import("./packager.mjs").Habits} habits */
+  const send = async (habits) => {
+    if (habits.named) await upgraded;
+    await new Packager(stage, random.fork(`${habits.channel} ${habits.source}`), habits).run();
+  };
+  const packagers = channels.flatMap((channel) => {
+    const [own, i] = [random.fork(channel), others.indexOf(channel)];
+    /** @type {import("./packager.mjs").Habits} */
+    const habits = {
       channel,
-      sendsTo,
+      sendsTo: channel === match || channel === pair ? "all" : own.pick(["one", "any", "all"]),
       dates: own.chance(50),
       rough: channel.startsWith(rough),
-      loops: i > 2 && i % 2 === 1,
-      fmp4: i > 2 && i % 3 !== 0,
-    }).run();
+      loops: i % 2 === 0,
+      fmp4: i >= 0 ? i % 3 !== 0 : channel === pair && own.chance(50),
+      named: channel === match ? !upgraded && own.chance(50) : channel !== quiet && (i < 0 || i % 4 < 2),
+      fullSize: channel === match && stage.setup.fullSize,
+      phase: own.between(0, 1000),
+    };
+    if (channel !== pair) return [send(habits)];
+    return [
+      send({ ...habits, source: "main" }),
+      send({ ...habits, source: "backup", phase: habits.phase + own.between(50, 1950) }),
+      cluster && keepSwitching(stage, cluster, own, channel),
+    ];
   });
   const audience = [
     ...channels.map((channel) => probeChannel(stage, channel)),
-    playAudience(stage, random, out, viewers, [match, match, rough]),
+    playAudience(stage, random, out, viewers, [match, match, rough, pair]),
     keepBlocking(stage, random.fork("blocker"), channels),
     keepRewinding(stage, random.fork("rewinder")),
     ...stage.setup.nodes.map((node) => keepSampling(stage, node, cluster)),
@@ -59,6 +75,16 @@ async function perform(stage, random, { out, viewers, rough: more = 0 }, { clust
   await Promise.all([...packagers, ...audience]);
 }
 
+/** @param {import("./types.js").Node} node */
+const outline = ({ name, role, url, tls_url, site, admin_url }) => ({
+  name,
+  role,
+  url,
+  tls_url,
+  site,
+  admin_url,
+});
+
 /** @param {string} out */
 function openRecord(out) {
   fs.mkdirSync(out, { recursive: true });
@@ -68,15 +94,20 @@ function openRecord(out) {
 
 /**
  * Starts a cluster and causes the faults. `cuts` and `fullDisks` need namespaces of the run's own.
- * @param {Options & { program: string, cuts?: boolean, clocks?: boolean, orders?: boolean, fullDisks?: boolean, beyond: number }} options
+ * @param {Options & { program: string, cuts?: boolean, clocks?: boolean, orders?: boolean, fullDisks?: boolean, beyond: number, upgradeFrom?: string }} options
  */
 export async function recordLocal(options) {
   const { out, seed, duration, viewers, retention, soak, program, cuts, clocks, fullDisks, beyond } = options;
+  const { upgradeFrom, fullSize } = options;
   const random = new Random(seed);
   const record = openRecord(out);
   const maxViewers = 40 + Math.ceil(viewers / 2);
-  const shape = { shields: random.between(2, 5), edges: 4, maxViewers, retention };
-  const cluster = await LocalCluster.create(program, join(out, "cluster"), record, shape);
+  const shape = { shields: random.between(2, 5), edges: 6, maxViewers, retention };
+  const sites = options.orders || random.chance(50) ? 1 : 2;
+  const installed = upgradeFrom ? join(out, "tidewave") : program;
+  if (upgradeFrom) install(upgradeFrom, installed);
+  const counts = { ...shape, sites, ...(upgradeFrom ? {} : { routers: 2 }) };
+  const cluster = await LocalCluster.create(installed, join(out, "cluster"), record, counts);
   const network = cuts ? new Network(cluster) : undefined;
   try {
     await network?.prepare();
@@ -88,13 +119,9 @@ export async function recordLocal(options) {
     cluster.nodes.forEach((node) => cluster.start(node));
     if (!(await cluster.ready(cluster.nodes)))
       throw new Error(`The cluster did not start: see ${cluster.dir}`);
-    const nodes = cluster.nodes.map(({ name, role, url, admin_url }) => ({ name, role, url, admin_url }));
-    const stage = new Stage(
-      record,
-      { nodes, retention, maxViewers: shape.maxViewers, soak, oneSite: true },
-      cluster.token,
-      duration,
-    );
+    const [nodes, authority] = [cluster.nodes.map(outline), authorityIn(cluster.dir)];
+    const setup = { nodes, retention, maxViewers, soak, pooled: true, fullSize, authority };
+    const stage = new Stage(record, setup, cluster.token, duration);
     const origins = cluster.all("origin");
     stage.onPublished = (sha) =>
       record.add("copies", {
@@ -102,11 +129,16 @@ export async function recordLocal(options) {
         sha,
         count: origins.filter((one) => hasFile(one.data_dir, sha)).length,
       });
-    const faults = Promise.all([
-      new Faults(stage, cluster, network, options.orders).run(random.fork("faults"), beyond),
-      options.orders && keepLowering(stage, cluster, random.fork("ceilings")),
-    ]);
-    await perform(stage, random, options, { cluster, faults });
+    const upgraded = upgradeFrom
+      ? sleep(CALM_START_MS).then(() => upgrade(stage, cluster, program))
+      : undefined;
+    const faults = Promise.resolve(upgraded).then(() =>
+      Promise.all([
+        new Faults(stage, cluster, network, options.orders).run(random.fork("faults"), beyond),
+        options.orders && keepLowering(stage, cluster, random.fork("ceilings")),
+      ]),
+    );
+    await perform(stage, random, options, { cluster, faults, upgraded });
 
     // All nodes die at once, and one origin stays away: any two must hold everything.
     await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));
@@ -129,8 +161,9 @@ export async function recordRemote(options) {
   const { out, seed, duration, retention, soak, description, sweepAfter } = options;
   const described = describe(description);
   const record = openRecord(out);
-  const nodes = described.nodes.map(({ name, role, url, admin_url }) => ({ name, role, url, admin_url }));
-  const setup = { nodes, retention, maxViewers: described.edge_max_viewers ?? 0, soak };
+  const { edge_max_viewers: maxViewers = 0, authority, pooled = false } = described;
+  const [nodes, fullSize] = [described.nodes.map(outline), options.fullSize];
+  const setup = { nodes, retention, maxViewers, soak, pooled, fullSize, authority };
   const stage = new Stage(record, setup, described.ingest_token, duration);
   await perform(stage, new Random(seed), options, { suffix: `-${Date.now().toString(36)}` });
   await sleep(sweepAfter);

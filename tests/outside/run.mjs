@@ -22,6 +22,8 @@ const { values, positionals } = parseArgs({
     orders: { type: "boolean", default: false },
     clocks: { type: "boolean", default: false },
     "full-disks": { type: "boolean", default: false },
+    "full-size": { type: "boolean", default: false },
+    "upgrade-from": { type: "string" },
     cluster: { type: "string" },
     "sweep-after": { type: "string", default: "0" },
     faults: { type: "string" },
@@ -40,6 +42,7 @@ const options = {
   rough: Number(values.rough),
   retention: Number(values.retention) * 1000,
   soak: Boolean(values.soak),
+  fullSize: values["full-size"],
 };
 for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(2));
 process.on("uncaughtException", (error) => {
@@ -66,6 +69,7 @@ if (verb === "local") {
     clocks: values.clocks,
     orders: values.orders,
     fullDisks: values["full-disks"],
+    upgradeFrom: values["upgrade-from"],
     beyond: Number(values.beyond),
   });
 }

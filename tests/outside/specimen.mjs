@@ -29,8 +29,8 @@ export function specimen() {
   const run = emptyRun();
   /** @type {Node[]} */
   const nodes = [0, 1, 2].map((i) => ({ name: `origin-${i}`, role: "origin", url: "" }));
-  nodes.push({ name: edge, role: "edge", url: "" });
-  run.setup.push({ nodes, retention: 600_000, maxViewers: 2, soak: true });
+  nodes.push({ name: edge, role: "edge", url: "" }, { name: "router-0", role: "router", url: "" });
+  run.setup.push({ nodes, retention: 600_000, maxViewers: 2, soak: true, pooled: true });
   /** @param {number} t @param {Get["who"]} who @param {Get["what"]} what @param {string} name */
   const get = (t, who, what, name, body = "", rendition = -1) => {
     const path = `/live/match/1/${name}`;
@@ -41,7 +41,7 @@ export function specimen() {
     for (let slot = 0; slot < SLOTS; slot++) {
       const [t, sha, ends] = [slot * 2000, shaOf(rendition, slot), slot === SLOTS - 1];
       const put = { channel, origin, shas: [sha], status: 200, said: "" };
-      run.made.push({ t, channel, rendition, slot, take: 1, sha });
+      run.made.push({ t, channel, rendition, slot, take: 1, sha, name: `v${rendition}_${slot}.ts` });
       run.put.push({ ...put, t, end: t + 10, what: "segment", ends: false });
       run.put.push({ ...put, t: t + 20, end: t + 30, what: "playlist", ends });
       run.copies.push({ t: t + 30, sha, count: 2 });
@@ -55,6 +55,9 @@ export function specimen() {
   }
   for (let t = 1000; t < 40_000; t += 4000) get(t, "viewer", "master", "master.m3u8");
   run.get.push({ ...run.get[4], who: "blocker", t: 600, awaited: 1 });
+  const master = { ...run.get[run.get.length - 2], t: 100, end: 105, follows: true };
+  run.get.push({ ...master, edge: "router-0", status: 302, to: { edge, path: master.path } });
+  run.upgrade.push({ t: -9000, end: -8000, failed: [] });
   const use = {
     node: origin,
     life: 1,

@@ -1,4 +1,5 @@
 // What the actors of one run share: the nodes, the record and the running time.
+import { createSecureContext } from "node:tls";
 import { now } from "./record.mjs";
 
 /** @import { Node } from "./types.js" */
@@ -32,6 +33,9 @@ export class Stage {
     this.token = token;
     this.duration = duration;
     this.began = now();
+    this.trust = setup.authority ? createSecureContext({ ca: setup.authority }) : undefined;
+    /** @type {import("./types.js").Protocol[]} */
+    this.protocols = setup.authority ? ["plain", "tls", "http2"] : ["plain"];
   }
 
   /** How much of the duration is left. */

@@ -11,13 +11,16 @@ import { playShare } from "./viewers.mjs";
 
 /** With their share of a crowd, this many viewers keep a core about half busy. */
 const VIEWERS_EACH = 1000;
+const FULL_SIZE_VIEWERS_EACH = 8;
 const SESSIONS_EACH = 100_000_000;
 const self = fileURLToPath(import.meta.url);
 
 /** @param {Stage} stage @param {Random} random @param {string} out @param {number} viewers @param {string[]} channels */
 export async function playAudience(stage, random, out, viewers, channels) {
-  const parts = Math.ceil(viewers / VIEWERS_EACH);
-  if (viewers <= VIEWERS_EACH / 10) return playShare(stage, random, { viewers, channels, part: 0, parts: 1 });
+  const { fullSize } = stage.setup;
+  const parts = Math.ceil(viewers / (fullSize ? FULL_SIZE_VIEWERS_EACH : VIEWERS_EACH));
+  if (!fullSize && viewers <= VIEWERS_EACH / 10)
+    return playShare(stage, random, { viewers, channels, part: 0, parts: 1 });
   const { setup, duration, began } = stage;
   const stands = Array.from({ length: parts }, async (_, part) => {
     const share = { viewers, channels, part, parts };

@@ -2,10 +2,14 @@
 
 export interface Node {
   name: string;
-  role: "origin" | "shield" | "edge";
+  role: "origin" | "shield" | "edge" | "router";
   url: string;
+  tls_url?: string;
+  site?: string;
   admin_url?: string;
 }
+
+export type Protocol = "plain" | "tls" | "http2";
 
 export interface Span {
   t: number;
@@ -18,17 +22,27 @@ export interface Setup {
   retention: number;
   maxViewers: number;
   soak: boolean;
-  /** Whether all edges are known to be of one site. */
-  oneSite?: boolean;
+  /** Whether an edge may send viewers to any other. */
+  pooled: boolean;
+  /** Whether the main channel's segments have the size of their bandwidth. */
+  fullSize?: boolean;
+  /** The certificate that signed the edges', if they serve HTTPS. */
+  authority?: string;
 }
 
-/** A segment that a packager cut. Slots count a channel's cuts, and takes its packager's restarts. */
+/** A segment that a packager cut. Slots count a channel's cuts, and a backup's lie between its main's. Each process is a take. */
 export interface Made {
   t: number;
   channel: string;
   rendition: number;
   slot: number;
   take: number;
+  /** The name that it is uploaded under. */
+  name: string;
+  /** Whether its URL names its run. */
+  named?: boolean;
+  /** On a channel with two encoders, which one made it. */
+  source?: string;
   sha: string;
   /** With fMP4, the SHA-256 of its init segment. Rendition 0 is then the audio. */
   init?: string;
@@ -41,15 +55,13 @@ export interface Put extends Span {
   what: "master" | "playlist" | "segment" | "init";
   shas: string[];
   ends: boolean;
-  /** A playlist that comes without its newest segment, in the very words of an earlier take: it reads as a lagging copy. */
-  echo?: boolean;
   status: number;
   said: string;
 }
 
 /** `path` has no session token, so that it names the same thing in every session. */
 export interface Get extends Span {
-  who: "probe" | "viewer" | "newcomer" | "hopper" | "blocker" | "rewinder" | "sweep";
+  who: "probe" | "viewer" | "newcomer" | "hopper" | "blocker" | "rewinder" | "greedy" | "stopper" | "sweep";
   session: number;
   edge: string;
   channel: string;
@@ -61,6 +73,13 @@ export interface Get extends Span {
   body: string;
   /** The number that a blocking reload asked for. */
   awaited?: number;
+  protocol?: Protocol;
+  /** Whether it was sent without `?stay`. */
+  follows?: boolean;
+  /** How many redirects led to this request. */
+  hop?: number;
+  /** Where a redirect leads: an edge's name, or else what the reply said. */
+  to?: { edge: string; path: string };
   cut?: boolean;
   badDigest?: boolean;
   retryAfter?: number;
@@ -91,8 +110,14 @@ export interface Events {
   put: Put;
   get: Get;
   text: { id: string; text: string };
-  /** The packager restarted, ended or lost a segment on purpose, so its viewers may have to wait. */
-  mishap: Span & { channel: string; kind: "restart" | "end" | "loss" };
+  /** A packager was down, between two takes. */
+  downtime: Span & { channel: string; source?: string; kind: "restart" | "end" };
+  /** The operator put a source on air. */
+  switch: Span & { channel: string; source: string; done: boolean };
+  /** The link from the shields to a site carried only this share of the stream's bitrate. */
+  thin: Span & { share: number };
+  /** `failed` names the steps that gave an error, and the nodes that did not come back on the new program. */
+  upgrade: Span & { failed: string[] };
   /** Probes followed a playlist on every edge. */
   watch: Span & { path: string };
   /** More newcomers came than the edges have room for. */

@@ -1,7 +1,8 @@
-// The audience: plain viewers, hoppers, rewinders, and crowds that the edges have no room for.
+// The audience: plain viewers, hoppers, rewinders, and crowds that the edges have no room for. All give up at a refusal.
 import { Client } from "./client.mjs";
 import { follow } from "./playlist.mjs";
 import { now } from "./record.mjs";
+import { keepBeingRude } from "./rude.mjs";
 import { SEGMENT_MS } from "./stage.mjs";
 
 /** @import { Stage } from "./stage.mjs" */
@@ -12,20 +13,43 @@ const ARRIVAL_MS = 15_000;
 const CROWD_MS = 14_000;
 const BETWEEN_CROWDS_MS = 300_000;
 
-/** The last edge stays idle. @param {Stage} stage */
-const busyEdges = (stage) => stage.all("edge").slice(0, -1);
+const [GREEDY, STOPPERS] = [2, 6];
+
+/** A first request goes to the routers' name or to an edge, and on to the next address if nothing answers. @param {Stage} stage @param {Random} random */
+function entrances(stage, random) {
+  const nodes = stage.all(stage.all("router").length && random.chance(50) ? "router" : "edge");
+  const first = random.between(0, nodes.length - 1);
+  return [...nodes.slice(first), ...nodes.slice(0, first)];
+}
+
+/** @param {Stage} stage @param {Random} random @param {"viewer" | "hopper" | "newcomer"} who @param {string} channel */
+function player(stage, random, who, channel) {
+  return Object.assign(new Client(stage, who, channel, random.pick(stage.protocols)), { stays: false });
+}
+
+/** @param {Client} client @param {import("./types.js").Node[]} addresses */
+async function enter(client, addresses) {
+  for (const node of addresses) {
+    const joined = await client.join(node);
+    if (joined.status) return joined;
+  }
+}
 
 /**
  * One session of the reference player. It starts three segments behind live, buffers 6 s, and moves to the
- * next edge when a request fails. A hopper reloads on another edge every 250 ms.
+ * next edge when a request fails. Segments come from where the playlist came from. After a redirect, some players
+ * reload there and some ask the old URL again. A hopper reloads on another edge every 250 ms.
  * @param {Stage} stage @param {Random} random @param {Client} client @param {number} until
+ * @param {import("./types.js").Node[]} addresses
  */
-async function play(stage, random, client, until) {
-  const edges = busyEdges(stage);
-  let at = random.between(0, edges.length - 1);
-  const variants = await client.join(edges[at]);
-  if (!variants.length) return;
-  const variant = random.pick(variants);
+async function play(stage, random, client, until, addresses) {
+  const joined = await enter(client, addresses);
+  if (!joined?.variants.length) return;
+  const edges = stage.all("edge");
+  let at = edges.indexOf(joined.edge);
+  let reloadAt = at;
+  let variant = random.pick(joined.variants);
+  const remembers = random.chance(50);
   const playing = () => stage.open && now() < until && stage.left > 0;
   /** @type {Awaited<ReturnType<Client["playlist"]>>} */
   let list;
@@ -33,6 +57,7 @@ async function play(stage, random, client, until) {
   /** @param {number} failed */
   const move = (failed) => {
     if (at === failed) at = (at + 1) % edges.length;
+    if (reloadAt === failed) reloadAt = at;
     return stage.rest(50);
   };
   /** @param {number} t @param {string} why */
@@ -41,9 +66,11 @@ async function play(stage, random, client, until) {
 
   async function reload() {
     while (playing() && !list?.ended) {
-      const [began, asked, before] = [now(), at, list?.last];
+      const [began, asked, before] = [now(), reloadAt, list?.last];
       const got = await client.playlist(edges[asked], variant);
       list = got ?? list;
+      if (got && reloadAt === asked) at = edges.indexOf(got.edge);
+      if (got && remembers) [reloadAt, variant] = [at, { ...variant, path: got.path }];
       onNews();
       await (got ? stage.rest(began + (got.last === before ? 1000 : 2000) - now()) : move(asked));
     }
@@ -71,11 +98,12 @@ async function play(stage, random, client, until) {
       if (list?.ended && (next < 0 || next > list.last)) return void (until = 0);
       if (list && next >= 0 && next < list.first) return stall(dryAt, `segment ${next} left the playlist`);
       const entry = list?.entries[next - list.first];
+      const path = entry && list ? follow(list.path, entry.uri) : "";
       const roomIn = dryAt < Infinity ? dryAt - (BUFFER_MS - SEGMENT_MS) - now() : 0;
       const asked = at;
       if (!entry) await new Promise((resolve) => (onNews = () => resolve(undefined)));
       else if (roomIn > 0) await stage.rest(roomIn);
-      else if (!(await client.segment(edges[asked], follow(variant.path, entry.uri)))) await move(asked);
+      else if (!(await client.segment(edges[asked], path))) await move(asked);
       else {
         if (now() > dryAt) stall(dryAt, `segment ${next} came late`);
         dryAt = (dryAt < Infinity ? Math.max(dryAt, now()) : now()) + entry.duration;
@@ -95,8 +123,8 @@ async function play(stage, random, client, until) {
  */
 async function keepWatching(stage, random, who, channels) {
   while ((await stage.rest(random.between(1000, 4000))) && stage.left > 0) {
-    const client = new Client(stage, who, random.pick(channels));
-    await play(stage, random, client, now() + random.between(20_000, 60_000));
+    const client = player(stage, random, who, random.pick(channels));
+    await play(stage, random, client, now() + random.between(20_000, 60_000), entrances(stage, random));
     client.close();
   }
 }
@@ -108,9 +136,9 @@ async function keepWatching(stage, random, who, channels) {
 export async function keepBlocking(stage, random, channels) {
   const edges = stage.all("edge");
   while (await stage.rest(1000)) {
-    const client = new Client(stage, "blocker", random.pick(channels));
+    const client = new Client(stage, "blocker", random.pick(channels), random.pick(stage.protocols));
     client.patience = 8000;
-    const variants = await client.join(random.pick(edges), random.pick(["master", "master", "rewind"]));
+    const { variants } = await client.join(random.pick(edges), random.pick(["master", "master", "rewind"]));
     const variant = random.pick(variants);
     const looks = [];
     let list = variant && (await client.playlist(random.pick(edges), variant));
@@ -132,7 +160,7 @@ export async function keepRewinding(stage, random) {
     if (!kept.length) continue;
     const { channel, path } = random.pick(random.chance(25) ? kept.slice(0, 50) : kept);
     client.channel = channel;
-    await client.segment(random.pick(busyEdges(stage)), path);
+    await client.segment(random.pick(stage.all("edge")), path);
   }
   client.close();
 }
@@ -155,19 +183,23 @@ export async function playShare(stage, random, share) {
     await stage.rest(i < 64 ? 0 : (i * ARRIVAL_MS) / share.viewers);
     await keepWatching(stage, random.fork(i), i % (i < 64 ? 4 : 19) ? "viewer" : "hopper", share.channels);
   });
-  await Promise.all([...viewers, sendCrowds(stage, random.fork("crowds"), share)]);
+  const rude = indices(GREEDY + STOPPERS, share).map((i) =>
+    keepBeingRude(stage, random.fork(`rude ${i}`), i < GREEDY ? "greedy" : "stopper", share.channels[0]),
+  );
+  await Promise.all([...viewers, ...rude, sendCrowds(stage, random.fork("crowds"), share)]);
 }
 
-/** Each crowd brings the audience to a fifth more than the edges hold. @param {Stage} stage @param {Random} random @param {Share} share */
+/** Each crowd comes to one address, and brings the audience to the whole of the edges' capacity. @param {Stage} stage @param {Random} random @param {Share} share */
 async function sendCrowds(stage, random, share) {
-  const size = Math.max(0, Math.ceil(busyEdges(stage).length * stage.setup.maxViewers * 1.2) - share.viewers);
+  const size = Math.max(0, stage.all("edge").length * stage.setup.maxViewers - share.viewers);
   let pause = Math.min(stage.duration - CROWD_MS, BETWEEN_CROWDS_MS) * (random.between(70, 95) / 100);
   for (; size && pause < stage.left && (await stage.rest(pause)); pause = BETWEEN_CROWDS_MS) {
-    const t = now();
+    const [t, addresses] = [now(), entrances(stage, random)];
     const crowd = indices(size, share).map(async (i) => {
       await stage.rest((i * 4000) / size);
-      const client = new Client(stage, "newcomer", share.channels[0]);
-      await play(stage, random.fork(i), client, t + CROWD_MS);
+      const own = random.fork(i);
+      const client = player(stage, own, "newcomer", share.channels[0]);
+      await play(stage, own, client, t + CROWD_MS, addresses);
       client.close();
     });
     await Promise.all(crowd);
