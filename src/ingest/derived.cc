@@ -83,10 +83,7 @@ class Sorter {
       const Match match = compare(run);
       if (run.source != route_.source && !rejoins(run, match)) continue;
       if (found != nullptr && found->source != run.source) found = nullptr;
-      // A packager that is faster than real time reaches back into the run that it contradicts.
-      if (match == Match::kContradicts && run.id == route_.run && route_.listed < sent_)
-        born = std::max(born, route_.listed + 1us);
-      if (match == Match::kContradicts && run.last < first_file_sent()) born = std::max(born, run.last + 1us);
+      if (match == Match::kContradicts) born = std::max(born, after(run));
       if (match == Match::kSameBytes && run.routes.contains(arrival_.route)) continued_ = &run;
       if (match != Match::kContradicts && (found == nullptr || run.id == channel_.note.air)) {
         found = &run;
@@ -105,6 +102,20 @@ class Sorter {
     run.hasty = born > born_;
     run.parent = route_.parent;
     return run;
+  }
+
+  // A packager that is faster than real time reaches back into the run that it contradicts. Its life begins
+  // after that run's last playlist, or its last that listed anything new: later ones may be its own.
+  StreamClock after(Run& run) const {
+    const bool is_routes = run.id == route_.run && route_.listed < sent_;
+    if (is_routes && run.routes.size() == 1) {
+      run.last = run.first;
+      for (const auto& [path, feed] : run.feeds) run.last = std::max(run.last, feed.made);
+      return run.last + 1us;
+    }
+    return std::max(is_routes ? route_.listed : kLongAgo,
+                    run.last < first_file_sent() ? run.last : kLongAgo) +
+           1us;
   }
 
   StreamClock first_file_sent() const {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ingest/feeds.h"
+#include "ingest/evidence.h"
 #include "ingest/limits.h"
 #include "ingest/sources.h"
 
@@ -19,6 +19,7 @@ class Reading {
       : channel_(channel),
         listing_(std::get<Listing>(fact.what)),
         route_(route_of(fact.stamp.origin, fact.sender.address)),
+        sent_(fact.sender.times.value_or(Times{}).sent),
         run_(run),
         feed_(feed),
         came_(came),
@@ -72,13 +73,29 @@ class Reading {
     return {Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", segment.path)};
   }
 
-  // Once its place is published, only other bytes that came by the same route are left in doubt.
+  // Once this route has brought the published bytes, only its own others are left in doubt.
   bool has_unpublished_file(const NameNote& name, bool is_published) const {
-    return std::ranges::any_of(name.files, [&](const File& file) {
-      const bool is_own =
-          run_.is_named() ? file.run == run_.id : file.route == route_ && file.times.done >= run_.born;
-      return file.came <= came_ && (is_own || !is_published) && !name.was_published(file.checksum());
+    const bool has_brought_them = std::ranges::any_of(name.files, [&](const File& file) {
+      return file.route == route_ && name.was_given_to(run_.id, file.checksum());
     });
+    return std::ranges::any_of(name.files, [&](const File& file) {
+      if (file.came > came_ || name.was_published(file.checksum())) return false;
+      if (!is_published) return !is_earlier_process(file);
+      const bool is_own = run_.is_named() ? file.run == run_.id : file.route == route_;
+      return (is_own || !has_brought_them) && (run_.is_named() || file.times.done >= run_.born);
+    });
+  }
+
+  // Whether one route has shown a restart between the file and this run.
+  bool is_earlier_process(const File& file) const {
+    if (run_.is_named() || run_.parent != 0 || run_.hasty) return false;
+    const Run* before = derived::run_before(channel_, run_);
+    return before != nullptr && follows(run_, *before) &&
+           derived::is_fenced(channel_, run_, file.times.done + 2 * kSlack, before->last,
+                              [&](const Fence& fence) {
+                                return fence.earlier.route == fence.later.route &&
+                                       fence.earlier.sent <= before->last && fence.later.sent <= sent_;
+                              });
   }
 
   bool is_listed_twice(const NameNote& name, Sequence sequence) const {
@@ -132,6 +149,7 @@ class Reading {
   const ChannelDraft& channel_;
   const Listing& listing_;
   const RouteId route_;
+  const StreamClock sent_;
   const Run& run_;
   const Feed& feed_;
   const StreamClock came_;

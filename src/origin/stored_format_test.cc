@@ -48,6 +48,41 @@ TEST(StoredFormat, AVersion1FolderOpensAndItsStreamGoesOn) {
   EXPECT_EQ(state.ceilings().at("pier").by_operator, 3'000'000U);
 }
 
+// Release 919eca0 wrote it while "match" was live in fMP4, after a restart of its packager. Segment 6 of the
+// second run had been uploaded, and not yet listed.
+TEST(StoredFormat, AFolderWithTheOldIngestNotesOpensAndItsStreamGoesOn) {
+  Trio trio;
+  trio.host(0).disk().restore(read_folder(TIDEWAVE_TEST_DATA "/origin-919eca0"));
+  ASSERT_TRUE(trio.form());
+  EXPECT_EQ(trio.metric(0, "tidewave_origin_journal_damage_total"), 0);
+  const auto list = [&](int first, int last) {
+    std::string text = fmt::format(
+        "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-MAP:URI=\"init.mp4\"\n", first);
+    for (int number = first; number <= last; ++number) text += fmt::format("#EXTINF:2,\n{}.m4s\n", number);
+    return trio.upload(1, "video.m3u8", text).status;
+  };
+  EXPECT_EQ(list(3, 6), 200);
+  trio.world.run_for(2s);
+  trio.upload(2, "init.mp4", "third init");
+  trio.upload(2, "0.m4s", "third 0");
+  EXPECT_EQ(list(0, 0), 200);
+
+  const timeline::State state = trio.origin(1).state();
+  const timeline::Event& match = state.channel("match")->newest();
+  const timeline::Track& track = *match.tracks.at(0);
+  ASSERT_EQ(track.next, 11U);
+  EXPECT_THAT(match.discontinuities, testing::ElementsAre(3, 10));
+  for (const auto& [number, bytes, init] : {std::tuple{2, "first 2", "first init"},
+                                            {8, "second 5", "second init"},
+                                            {9, "second 6", "second init"},
+                                            {10, "third 0", "third init"}}) {
+    EXPECT_EQ(track.at(number).object.digest, Digest::of(bytes));
+    EXPECT_EQ(track.at(number).decoding->init.value_or(timeline::Object{}).digest, Digest::of(init));
+    for (const char* stored : {bytes, init})
+      EXPECT_EQ(trio.host(0).disk().image()["objects/" + Digest::of(stored).hex()], stored);
+  }
+}
+
 TEST(StoredFormat, AFolderOfALaterVersionIsRefusedUntouched) {
   sim::MemoryDisk::Image folder = read_folder(TIDEWAVE_TEST_DATA "/origin-v1");
   folder["journal"] = encode_journal({.version = JournalHeader().version + 1}, {Bytes("a later ledger")});
