@@ -126,6 +126,7 @@ class Binder {
   bool may_be_ours(const File& file) const {
     const StreamClock sent = file.times.sent;
     const Duration segment = place_.feed.segment;
+    if (file.came > file.times.latest + segment + kDoubt) return false;  // It was held up.
     const auto [from, to] = std::pair(std::min(sent, run_.born), std::max(sent, run_.last));
     const auto is_between = [&](const Fence& fence) {
       return fence.later.sent >= from && fence.later.sent <= to + segment / 2;
