@@ -57,8 +57,10 @@ void Filler::get(const ObjectRef& wanted, std::function<void(Result<VerifiedBody
       awaited);
 }
 
-void Filler::prefetch(const ObjectRef& wanted) {
-  if (!stored(wanted)) join(wanted, nullptr, false);
+void Filler::prefetch(const ObjectRef& wanted, Done done) {
+  auto held = stored(wanted);
+  if (!held) return join(wanted, std::move(done), false);
+  if (done) done(*std::move(held));
 }
 
 std::optional<VerifiedBody> Filler::stored(const ObjectRef& wanted) {

@@ -48,7 +48,8 @@ class Filler {
   // player is waiting, here or further down.
   void get(const ObjectRef& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done,
            bool awaited = true);
-  void prefetch(const ObjectRef& wanted);
+  // Calls `done`, if given, as get() does. It does not count as a lookup.
+  void prefetch(const ObjectRef& wanted, Done done = nullptr);
   std::optional<VerifiedBody> stored(const ObjectRef& wanted);
 
   // Call with each new state. Now and then it frees what the timeline no longer lists.

@@ -29,7 +29,9 @@ class SegmentCache {
 
   // Calls `done` before it returns on a hit, and on a refusal. ObjectRef::live() decides the priority.
   void get(const ObjectRef& wanted, Done done) { filler_.get(wanted, std::move(done)); }
-  void prefetch(const ObjectRef& wanted) { filler_.prefetch(wanted); }
+  void prefetch(const ObjectRef& wanted, Filler::Done done = nullptr) {
+    filler_.prefetch(wanted, std::move(done));
+  }
   // Whether a full link above this edge makes the live end late, so that its site must be lowered.
   bool late() const { return filler_.late() || follower_.relays_uplinks().first == Uplink::kLate; }
   Filler& filler() { return filler_; }

@@ -7,6 +7,7 @@
 #include "cache/cell_server.h"
 #include "cache/follower.h"
 #include "cache/segment_cache.h"
+#include "edge/prefetcher.h"
 #include "edge/status.h"
 #include "edge/watch_list.h"
 #include "edge/worker.h"
@@ -16,7 +17,7 @@ namespace {
 
 const metrics::HistogramDef kPublishDelay{"tidewave_edge_publish_delay_seconds",
                                           "From the commit of a channel's newest segment until this edge "
-                                          "lists it. Compares two machines' wall clocks."};
+                                          "lists it for every session. Compares two machines' wall clocks."};
 
 constexpr Duration kSteadyAfter = 2s;
 constexpr Duration kCutOffAfter = 500ms;
@@ -96,10 +97,10 @@ class RunningEdge final : public Edge {
       run_on_first_loop(
           home, [this, index, observation = std::move(observation)] { on_observation(index, observation); });
     };
-    workers_.push_back(std::make_unique<Worker>(
-        home, registry_, configuration_, Worker::Links{sessions_, balancer_, fetch, observe, [this, index] {
-                                                         return ports_.read_totals(index);
-                                                       }}));
+    workers_.push_back(
+        std::make_unique<Worker>(home, registry_, configuration_,
+                                 Worker::Links{sessions_, home_, balancer_, fetch, observe,
+                                               [this, index] { return ports_.read_totals(index); }}));
   }
 
   template <class Task>
@@ -117,19 +118,18 @@ class RunningEdge final : public Edge {
 
   void on_refresh(const cache::Refresh& refresh) {
     freshness_.add(refresh.began);
-    if (refresh.state.position() > state_.position()) {
+    const bool is_new = refresh.state.position() > state_.position();
+    if (is_new) {
       time_publishing(refresh.state);
       state_ = refresh.state;
-      prefetch();
     }
     segments_.follow(state_);
     cell_.on_refresh();
     tell_workers([refresh](Worker& worker) { worker.refresh(refresh); });
+    if (is_new) prefetch();
   }
 
-  void prefetch() {
-    for (const cache::ObjectRef& wanted : watched_.news(state_, loop_.now())) segments_.prefetch(wanted);
-  }
+  void prefetch() { prefetcher_.fetch_and_list(state_, watched_.news(state_, loop_.now())); }
 
   void time_publishing(const timeline::State& next) {
     for (const auto& [name, channel] : next.channels()) {
@@ -193,7 +193,9 @@ class RunningEdge final : public Edge {
 
   Room room() const {
     // An edge that has met no limit yet is not trusted with more than this.
-    const auto count = [](double places) { return static_cast<std::size_t>(std::min(places, 1e5)); };
+    const auto count = [](double places) {
+      return static_cast<std::size_t>(std::min<double>(places, overload::kMostFree));
+    };
     return {count(sessions_.free_places()), count(decision_.spare), count(decision_.excess), late_fills_};
   }
 
@@ -264,6 +266,9 @@ class RunningEdge final : public Edge {
   timeline::State state_;  // The newest.
   Freshness freshness_;
   WatchList watched_;
+  HomeTimeline home_{loop_.now()};
+  Prefetcher prefetcher_{segments_, home_,
+                         [this] { tell_workers([](Worker& worker) { worker.retry_waiting(); }); }};
   std::optional<Duration> last_publish_delay_;
 
   overload::SessionTable sessions_;

@@ -43,9 +43,10 @@ void ObjectHandler::serve(PendingRequest& pending, Instant now) {
   send(pending, ready->second.replies.reply(pending.options), *located, now);
 }
 
-// Another edge may have listed it already, unless a fresh enough refresh says otherwise.
+// A session's home may have listed it just now, unless a refresh that began after this request says
+// otherwise.
 void ObjectHandler::serve_unknown(PendingRequest& pending) {
-  if (context_.barrier.floor(context_.delta(pending.where.channel), pending.arrived) == nullptr) {
+  if (context_.barrier.floor(0s, pending.arrived) == nullptr) {
     return context_.hold(pending, Wait::kBarrier);
   }
   context_.answer(pending,

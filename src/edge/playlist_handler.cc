@@ -27,7 +27,7 @@ void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
   const PlaylistId& id = pending.where;
   const auto version_of = [&](const timeline::State& state) { return version_in(state, id); };
   const timeline::State* state =
-      context_.barrier.pass(context_.delta(id.channel), pending.arrived, now, version_of);
+      context_.barrier.pass(context_.delta(id.channel), pending.arrived, now, version_of, pending.locality);
   if (state == nullptr) return context_.hold(pending, Wait::kBarrier);
 
   const timeline::Event* event = settled_event(*state, id);
@@ -38,8 +38,9 @@ void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
 
 void PlaylistHandler::serve_from(const timeline::Event& event, PendingRequest& pending, Instant now) {
   const timeline::PlaylistVersion version = *timeline::playlist_version(event, pending.where.view());
-  Playlist& playlist = playlists_[pending.where];
-  playlist.asked_at = now;
+  Versions& versions = playlists_[pending.where];
+  versions.asked_at = now;
+  Playlist& playlist = versions.playlists[pending.locality == Locality::kAtHome ? 1 : 0];
   if (playlist.version != version) {
     playlist.version = version;
     playlist.replies = {};
@@ -56,7 +57,7 @@ void PlaylistHandler::serve_from(const timeline::Event& event, PendingRequest& p
     if (now < deadline) return block(playlist, pending, Wait::kNextSegment, deadline);
   }
 
-  ++playlist.requests;
+  ++versions.requests;
   context_.note_activity(pending, event);
   context_.answer(pending, replies(playlist, event, pending).reply(pending.options));
 }
@@ -96,28 +97,36 @@ std::string PlaylistHandler::server_data_header(std::string_view site) const {
 }
 
 void PlaylistHandler::release(Instant now) {
-  for (auto& [id, playlist] : playlists_) {
-    if (playlist.blocked.empty()) continue;
-    const timeline::State* settled = context_.barrier.settled(context_.delta(id.channel), now);
-    const bool changed = settled != nullptr && version_in(*settled, id) != playlist.version;
-    if (!changed && now < playlist.unblock_at) continue;
-    for (PendingRequest& pending : std::exchange(playlist.blocked, {}))
-      context_.hold(pending, pending.waiting_for.value_or(Wait::kNextSegment));
+  for (auto& [id, versions] : playlists_) {
+    for (const bool at_home : {false, true}) {
+      Playlist& playlist = versions.playlists[at_home ? 1 : 0];
+      if (playlist.blocked.empty()) continue;
+      // A slow prefetch holds a blocked reload at home no longer than one elsewhere.
+      const timeline::State* servable = context_.barrier.settled(context_.delta(id.channel), now);
+      if (at_home) servable = &context_.barrier.at_home(servable);
+      const bool changed = servable != nullptr && version_in(*servable, id) != playlist.version;
+      if (!changed && now < playlist.unblock_at) continue;
+      for (PendingRequest& pending : std::exchange(playlist.blocked, {}))
+        context_.hold(pending, pending.waiting_for.value_or(Wait::kNextSegment));
+    }
   }
 }
 
 void PlaylistHandler::tick(Instant now, Observation& observation) {
-  for (auto& [id, playlist] : playlists_) {
-    observation.waiting += playlist.blocked.size();
-    if (playlist.requests != 0) observation.demand.push_back({id, std::exchange(playlist.requests, 0)});
+  for (auto entry = playlists_.begin(); entry != playlists_.end();) {
+    auto& [id, versions] = *entry;
+    const std::size_t blocked = versions.playlists[0].blocked.size() + versions.playlists[1].blocked.size();
+    observation.waiting += blocked;
+    if (versions.requests != 0) observation.demand.push_back({id, std::exchange(versions.requests, 0)});
+    entry =
+        blocked == 0 && now - versions.asked_at > kUnwantedAfter ? playlists_.erase(entry) : std::next(entry);
   }
-  std::erase_if(playlists_, [&](const auto& entry) {
-    return entry.second.blocked.empty() && now - entry.second.asked_at > kUnwantedAfter;
-  });
 }
 
 void PlaylistHandler::forget_replies() {
-  for (auto& [id, playlist] : playlists_) playlist.replies = {};
+  for (auto& [id, versions] : playlists_) {
+    for (Playlist& playlist : versions.playlists) playlist.replies = {};
+  }
 }
 
 }  // namespace tidewave::edge

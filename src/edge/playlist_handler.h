@@ -30,6 +30,9 @@ class PlaylistHandler {
     std::array<std::optional<TextReplies>, 2> replies;  // Whole, and as a delta update.
     std::vector<PendingRequest> blocked;
     Instant unblock_at;
+  };
+  struct Versions {
+    std::array<Playlist, 2> playlists;  // Elsewhere, and at home.
     Instant asked_at;
     std::uint32_t requests = 0;
   };
@@ -40,7 +43,8 @@ class PlaylistHandler {
   std::string server_data_header(std::string_view site) const;
 
   WorkerContext& context_;
-  std::map<PlaylistId, Playlist> playlists_;
+  // Sessions at home get a version sooner than the others, so each playlist is kept for both.
+  std::map<PlaylistId, Versions> playlists_;
 };
 
 }  // namespace tidewave::edge

@@ -46,6 +46,24 @@ const timeline::State* ReadBarrier::floor(Duration delta, Instant arrived) const
   return lowest == floors_.end() ? nullptr : &lowest->state;
 }
 
+const timeline::State* ReadBarrier::floor_for(Locality locality, Duration delta, Instant arrived) const {
+  if (locality == Locality::kAway) return floor(0s, arrived);
+  if (locality == Locality::kAtHome)
+    return floor(std::min(delta, arrived - home_.process_started()), arrived);
+  return floor(delta, arrived);
+}
+
+const timeline::State* ReadBarrier::pass_at_home(Duration delta, Instant arrived) {
+  const timeline::State* least = floor_for(Locality::kAtHome, delta, arrived);
+  return least == nullptr ? nullptr : &at_home(least);
+}
+
+const timeline::State& ReadBarrier::at_home(const timeline::State* least) {
+  if (least != nullptr) home_.raise_to(*least);
+  home_.update(at_home_);
+  return at_home_;
+}
+
 const timeline::State* ReadBarrier::settled(Duration delta, Instant now) const {
   const timeline::State* highest = nullptr;
   for (const Stamped& receipt : receipts_) {

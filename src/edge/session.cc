@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/digest.h"
 #include "base/text.h"
 
 namespace tidewave::edge {
@@ -13,13 +14,22 @@ constexpr std::size_t kIdSize = 16;
 constexpr std::size_t kExpirySize = 9;
 constexpr std::size_t kFieldsSize = kIdSize + kExpirySize + 1;
 constexpr std::int64_t kLatestExpiry = (std::int64_t{1} << (4 * kExpirySize)) - 1;
+constexpr std::size_t kHomeSize = 16;
+constexpr int kHasAccess = 1;
+constexpr int kHasHome = 2;
 
 }  // namespace
 
+HomeId home_id(std::string_view edge_name) {
+  return Digest::of(edge_name).prefix();
+}
+
 std::string SessionTokens::write(std::string_view channel, const Session& session) const {
   const auto expiry = std::clamp<std::int64_t>(session.expires.time_since_epoch().count(), 0, kLatestExpiry);
+  const std::string home = session.home ? fmt::format(FMT_COMPILE("{:016x}"), *session.home) : "";
+  const int flags = (session.has_access ? kHasAccess : 0) | (session.home ? kHasHome : 0);
   std::string claims =
-      fmt::format(FMT_COMPILE("{}.{:016x}{:09x}{:d}"), session.site, session.id, expiry, session.has_access);
+      fmt::format(FMT_COMPILE("{}.{}{:016x}{:09x}{:d}"), session.site, home, session.id, expiry, flags);
   if (!session.subject.empty())
     claims = sealer_.seal(claims.substr(claims.size() - kFieldsSize), session.subject) + '~' + claims;
   return claims + signer_.sign(channel, claims);
@@ -34,7 +44,11 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
   const auto id = parse_number<SessionId>(fields.substr(0, kIdSize), 16);
   const auto expiry = parse_number<std::int64_t>(fields.substr(kIdSize, kExpirySize), 16);
   if (!id || !expiry) return std::nullopt;
-  std::string_view site = claims.substr(0, claims.size() - kFieldsSize - 1);
+  const int flags = fields.back() - '0';
+  const std::size_t home_size = (flags & kHasHome) != 0 ? kHomeSize : 0;
+  if (claims.size() <= kFieldsSize + home_size) return std::nullopt;
+  std::string_view site = claims.substr(0, claims.size() - kFieldsSize - home_size - 1);
+  const auto home = parse_number<HomeId>(claims.substr(site.size() + 1, home_size), 16);
   std::string subject;
   if (const std::size_t end = site.rfind('~'); end != std::string_view::npos) {
     subject = sealer_.open(fields, site.substr(0, end)).value_or("");
@@ -43,8 +57,9 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
   return Session{.id = *id,
                  .site = std::string(site),
                  .expires = std::chrono::sys_seconds(std::chrono::seconds(*expiry)),
-                 .has_access = fields.back() == '1',
-                 .subject = std::move(subject)};
+                 .has_access = (flags & kHasAccess) != 0,
+                 .subject = std::move(subject),
+                 .home = home};
 }
 
 std::string without_secrets(std::string_view target) {

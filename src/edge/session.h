@@ -1,7 +1,8 @@
 // A viewer's session, which lives wholly in a token in its URLs, so that any edge can check it alone.
 //
-// A token is "<site>.<id><expiry><flags><signature>", all in hex after the site. The signature also covers
-// the channel, which stands elsewhere in the URL. A subject comes first, encrypted and followed by "~".
+// A token is "<site>.[<home>]<id><expiry><flags><signature>", all in hex after the site. The signature also
+// covers the channel, which stands elsewhere in the URL. A subject comes first, encrypted and followed by
+// "~".
 #pragma once
 
 #include <chrono>
@@ -17,13 +18,18 @@
 namespace tidewave::edge {
 
 using SessionId = std::uint64_t;
+// Stands for an edge's name. It is long enough that no two edges share one.
+using HomeId = std::uint64_t;
+
+HomeId home_id(std::string_view edge_name);
 
 struct Session {
   SessionId id = 0;
   std::string site;  // Whose ceilings lower it. Empty: it is never lowered.
   std::chrono::sys_seconds expires;
-  bool has_access = false;  // It began with an access token.
-  std::string subject;      // That token's "sub", where access logs need it.
+  bool has_access = false;     // It began with an access token.
+  std::string subject;         // That token's "sub", where access logs need it.
+  std::optional<HomeId> home;  // See read_barrier.h.
 
   bool operator==(const Session&) const = default;
 };

@@ -17,7 +17,8 @@ Session any_session() {
           .site = *rc::gen::container<std::string>(rc::gen::elementOf(std::string("ab09.-_"))),
           .expires = std::chrono::sys_seconds(std::chrono::seconds(*rc::gen::arbitrary<std::uint32_t>())),
           .has_access = *rc::gen::arbitrary<bool>(),
-          .subject = *rc::gen::arbitrary<std::string>()};
+          .subject = *rc::gen::arbitrary<std::string>(),
+          .home = *rc::gen::arbitrary<bool>() ? std::optional(*rc::gen::arbitrary<HomeId>()) : std::nullopt};
 }
 
 RC_GTEST_PROP(SessionTokens, ASessionSurvivesItsUrlOnAnyEdgeThatHasTheKey,

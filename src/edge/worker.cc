@@ -19,8 +19,9 @@ bool same_ceilings(const timeline::State& a, const timeline::State& b) {
 
 Worker::Worker(Scheduler& loop, metrics::Registry& registry,
                std::shared_ptr<const Configuration> configuration, Links links)
-    : context_(loop, links.sessions, registry, std::move(configuration)),
+    : context_(loop, links.sessions, links.home, registry, std::move(configuration)),
       tokens_(context_.configuration->keys.session),
+      home_id_(home_id(context_.configuration->name)),
       redirector_(loop, links.balancer, registry, context_.configuration),
       masters_(context_, tokens_, redirector_),
       playlists_(context_),
@@ -82,6 +83,7 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) cons
     return fail("this channel needs an access token, and the session began without one");
   }
   pending.session = session->id;
+  if (session->home) pending.locality = session->home == home_id_ ? Locality::kAtHome : Locality::kAway;
   pending.subject = std::move(session->subject);
   pending.where.site = std::move(session->site);
   return {};

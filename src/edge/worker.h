@@ -23,6 +23,7 @@ class Worker final : public http::Handler {
   // The worker's ways to the control part.
   struct Links {
     overload::SessionTable& sessions;
+    HomeTimeline& home;
     Balancer& balancer;
     Fetch fetch;
     std::function<void(Observation)> observe;
@@ -36,6 +37,8 @@ class Worker final : public http::Handler {
   void on_closed(http::ConnectionState& state) override { context_.control.on_closed(state, loop().now()); }
 
   void refresh(const cache::Refresh& refresh);
+  // Call when the home timeline has been raised.
+  void retry_waiting();
   void apply_actions(const OverloadActions& actions);
   void apply_rates(const overload::Rates& rates) { context_.control.apply(rates); }
   void reconfigure(std::shared_ptr<const Configuration> configuration);
@@ -49,12 +52,12 @@ class Worker final : public http::Handler {
   void charge_and_dispatch(PendingRequest& pending);
   void send_fixed(PendingRequest& pending, http::Response response);
   void dispatch(PendingRequest& pending, Instant now);
-  void retry_waiting();
   void watch_for_settling();
   void tick();
 
   WorkerContext context_;
   SessionTokens tokens_;
+  const HomeId home_id_;
   Redirector redirector_;
   MasterHandler masters_;
   PlaylistHandler playlists_;

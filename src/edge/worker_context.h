@@ -28,6 +28,7 @@ struct PendingRequest {
   PlaylistId where;  // For an object, the channel and event. For a master, the channel and kind.
   timeline::ObjectName object;
   SessionId session = 0;
+  Locality locality = Locality::kNoHome;
   RequestOptions options;
   std::string subject;       // The "sub" of the viewer's access token.
   std::string cors_headers;  // In place of the usual ones, on a channel with web_origins.
@@ -47,12 +48,13 @@ inline bool is_abandoned(const PendingRequest& pending) {
 
 class WorkerContext {
  public:
-  WorkerContext(Scheduler& loop, overload::SessionTable& sessions, metrics::Registry& registry,
-                std::shared_ptr<const Configuration> configuration)
+  WorkerContext(Scheduler& loop, overload::SessionTable& sessions, HomeTimeline& home,
+                metrics::Registry& registry, std::shared_ptr<const Configuration> configuration)
       : loop(loop),
         sessions(sessions),
         control(loop, sessions),
         meters(registry),
+        barrier(home),
         configuration(std::move(configuration)) {}
 
   // May bring the connection's next request at once, so keep no reference into a container across it.

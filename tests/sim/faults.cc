@@ -273,6 +273,40 @@ Undo freeze_a_branch(Stage& stage, const std::string& victim) {
   return all_of(std::move(undos));
 }
 
+// Just after a segment was first listed, so that the new process can be offered less than the last one
+// served.
+void restart_on_news(Stage& stage, const std::string& victim, const std::shared_ptr<bool>& active,
+                     std::uint64_t listed) {
+  if (!*active || !stage.tree.host(victim).running()) return;
+  const std::uint64_t next = stage.judge.progress(0).next;
+  if (next > listed) {
+    stage.tree.kill(victim);
+    stage.tree.start(victim);
+  }
+  stage.world.schedule(1ms, [=, &stage] { restart_on_news(stage, victim, active, next); });
+}
+
+// The first edge is the watchers' home, if they have one. The shields that hear late answer it first.
+Undo restart_home_over_late_shields(Stage& stage, const std::string& /*victim*/) {
+  const std::string& home = stage.tree.edges().front();
+  const auto active = std::make_shared<bool>(true);
+  std::vector<Undo> undos{[active] { *active = false; }};
+  const auto delay = [&](const std::string& from, const std::string& to, Duration extra) {
+    Link& link = stage.world.link(stage.tree.host(from), stage.tree.host(to));
+    link.delay += extra;
+    undos.emplace_back([&link, extra] { link.delay -= extra; });
+  };
+  for (const std::string& shield : stage.tree.shields()) {
+    if (stage.world.chance(0.5)) {
+      delay(shield, home, 10ms);
+    } else {
+      for (const std::string& origin : stage.tree.origins()) delay(origin, shield, 150ms);
+    }
+  }
+  restart_on_news(stage, home, active, stage.judge.progress(0).next);
+  return all_of(std::move(undos));
+}
+
 constexpr std::array kOriginFaults{
     Fault{"killed", Harm::kNode, kill},
     Fault{"loses power", Harm::kNode, cut_power},
@@ -329,6 +363,8 @@ constexpr std::array kDisasters{
     Fault{"is cut off with a shield and an edge", Harm::kTree, cut_off_a_branch},
     Fault{"misses commits that a shield cannot see", Harm::kTree, hide_commits},
     Fault{"and half of all nodes freeze", Harm::kTree, freeze_a_branch},
+    Fault{"and its peers reach shields late, while an edge keeps restarting", Harm::kTree,
+          restart_home_over_late_shields},
 };
 
 }  // namespace

@@ -131,8 +131,11 @@ void Tree::start_shield(Host& host, Process& process) {
 }
 
 edge::Configuration Tree::configuration_of(const Host& host) const {
-  edge::Configuration configuration{
-      .name = host.name(), .keys = {.session = {"session key"}}, .routers = pool_.routers};
+  edge::Configuration configuration{.name = host.name(),
+                                    .keys = {.session = {"session key"}},
+                                    .host = host.name(),
+                                    .port = kViewerPort,
+                                    .routers = pool_.routers};
   configuration.settings.max_viewers = static_cast<std::int64_t>(pool_.max_viewers);
   overload::Directory directory;
   for (const Member& edge : fleet_.edges) {

@@ -8,7 +8,10 @@
 namespace tidewave::sim {
 
 Watchers::Watchers(Tree& tree, Judge& judge)
-    : tree_(tree), judge_(judge), host_(tree.world().add_host("players")) {
+    : tree_(tree),
+      judge_(judge),
+      host_(tree.world().add_host("players")),
+      has_home_(tree.world().chance(0.5)) {
   join();
 }
 
@@ -58,7 +61,10 @@ void Watchers::on_playlist(Watcher& watcher, const Judge::Progress& floor, std::
     judge_.note(fmt::format("{} is first to list up to {} of rendition {}", watcher.edge,
                             playlist->next_number() - 1, watcher.rendition));
     for (Watcher& other : watchers_) {
-      if (other.rendition == watcher.rendition) reload(other);
+      if (other.rendition != watcher.rendition) continue;
+      reload(other);
+      // And again very soon, for an edge that restarts just now.
+      other.timer = host_.after(tree_.world().between(1ms, 3ms), [this, &other] { tick(other); });
     }
   }
   for (const auto& [number, name] : judge_.listed(watcher.rendition)) {
@@ -97,7 +103,9 @@ void Watchers::get(const std::string& edge, const std::string& target, OnBody on
     }
     calls_.erase(call);
   };
-  *call = host_.send({edge, kViewerPort}, {.target = target, .timeout = 2s}, done);
+  *call = host_.send(
+      {edge, kViewerPort},
+      {.target = target, .headers = has_home_ ? fmt::format("Host: {}\r\n", edge) : "", .timeout = 2s}, done);
 }
 
 }  // namespace tidewave::sim

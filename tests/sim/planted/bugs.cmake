@@ -10,7 +10,7 @@ function(plant name file find put expected)
   add_executable(simulate_${name} EXCLUDE_FROM_ALL ${edited} $<TARGET_OBJECTS:simulate>)
   target_compile_options(simulate_${name} PRIVATE -w)
   target_link_libraries(simulate_${name} PRIVATE simulator)
-  add_custom_target(catch_${name} VERBATIM COMMAND simulate_${name} --seeds 4000 --expect ${expected})
+  add_custom_target(catch_${name} VERBATIM COMMAND simulate_${name} --seeds 12000 --expect ${expected})
   add_dependencies(planted catch_${name})
 endfunction()
 
@@ -29,4 +29,10 @@ plant(age_counted_from_receipt cache/follower.cc "began = sent -" "began = recei
 plant(relay_hides_its_age cache/cell_server.cc ".age = *age" ".age = 0us" backwards)
 plant(stale_playlist_served edge/read_barrier.cc "refresh.at >= arrived - delta" "true" backwards)
 plant(version_served_unsettled edge/read_barrier.cc "receipt.at + settling_time(delta) > now" "false" backwards)
+plant(home_has_no_floor edge/read_barrier.cc "least == nullptr ? nullptr : &at_home(least)" "&at_home(nullptr)" backwards)
+plant(home_trusts_refreshes_before_its_start edge/read_barrier.cc
+  "std::min(delta, arrived - home_.process_started())" delta backwards)
+plant(away_floor_is_stale edge/read_barrier.cc "return floor(0s, arrived)" "return floor(delta, arrived)" backwards)
+plant(away_is_not_settled edge/playlist_handler.cc "pass(context_.delta(id.channel),"
+  "pass(pending.locality == Locality::kAway ? 0s : context_.delta(id.channel)," backwards)
 plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published" "false" "wrong bytes")
