@@ -208,7 +208,7 @@ Rates Controller::rates(const Loop& loop, const Vitals& vitals, bool has_queue, 
   const double on_processor = places_in(kReliefShare * loop.rate(loop.work), loop.use(vitals)) - asked;
   const double on_link =
       (kAdmissionShare * link_.capacity() - all_bytes) / static_cast<double>(loops_.size());
-  const double step = kShare * loop.rate(loop.excess) + kLateShare * asked + kFewestViewers * kRequestBytes;
+  const double step = kSlowdown * loop.rate(loop.excess) + kLateShare * asked + kFewestViewers * kRequestBytes;
   const bool is_short = has_queue || vitals.socket_memory >= 0.5;
   const double trickle = kRequestBytes / to_seconds(kTick);
   rates.excess = std::max(trickle, is_short ? 0 : std::min({on_processor, on_link, step}));

@@ -24,8 +24,8 @@ Grant FairShare::charge(SessionId session, const Segment& segment, bool is_start
     account.taken = 0;
   }
   grant.is_needed = segment.number + 1 == account.next && (account.taken += segment.share_of_top) <= kShare;
-  const bool is_next = grant.is_needed && !is_starting;
-  grant.needed_by = is_next ? account.buffer_end - segment.duration : account.buffer_end + kLinger;
+  // Whatever a playing session waits for also holds up its next segment.
+  grant.needed_by = account.buffer_end + (is_starting ? kLinger : -segment.duration);
   return grant;
 }
 

@@ -1,7 +1,7 @@
 // Tells what a player needs from what a session takes beyond that, by whatever connections or streams.
 //
-// A session's next live segment is always within its share. Everything else draws on an allowance of a little
-// more than the top rendition. Belongs to one loop, does no I/O and reads no clock.
+// A session's next live segment is always within its share. Everything else draws on an allowance of about
+// twice the top rendition. Belongs to one loop, does no I/O and reads no clock.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

@@ -60,11 +60,10 @@ void LinkEstimator::relieve(double demand, Instant now) {
   const bool is_limited = totals_.backlog() - since_.backlog() > kLateShare * released &&
                           released > capacity_ / 2 * to_seconds(now - since_.at);
   if (state_ == State::kEmptying) {
-    if (capacity_ == kUnlimited || is_limited) capacity_ = shown;
+    if (capacity_ == kUnlimited || is_limited || shown > capacity_) capacity_ = shown;
     if (totals_.backlog() <= usual_backlog_ || now - since_.at >= kLongestSilence + window_ ||
         rate_since(mark_before(window_ / 2)) < shown / 2) {
       state_ = State::kFull;
-      capacity_ = std::max(capacity_, shown);
       since_ = totals_;
     }
   } else if (now - since_.at >= 2 * window_ && (shown > capacity_ || is_limited)) {

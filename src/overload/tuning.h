@@ -58,9 +58,10 @@ inline constexpr std::size_t kCrowd = 700;
 inline constexpr Duration kLongestRetry = 60s;
 inline constexpr double kRetriesPerViewerSecond = 0.03;
 
-// A session's share is this many times the top rendition, and it may run this far ahead of it.
-inline constexpr double kShare = 1.5;
-inline constexpr Duration kShareBurst = 10s;
+// A session's share is this many times the top rendition, enough to watch and replay at once. It may run
+// this far ahead of that.
+inline constexpr double kShare = 2.25;
+inline constexpr Duration kShareBurst = 8s;
 
 // A ceiling touches new segments only, so a change needs this long to show its effect.
 inline constexpr Duration kSettling = 8s;

@@ -176,6 +176,7 @@ Result<Tally> play(const Plan& plan, Part part, Cast cast, const Progress& progr
 }  // namespace
 
 std::size_t processes_needed(const Plan& plan) {
+  constexpr double kMostFullSizeViewers = 800;
   double connections = 0;
   for (const Crowd& crowd : plan.crowds) {
     if (crowd.curve.empty()) continue;
@@ -184,7 +185,7 @@ std::size_t processes_needed(const Plan& plan) {
   }
   const double each = std::min({kMostConnections, kMostFullSizeViewers / plan.byte_scale,
                                 static_cast<double>(net::raise_descriptor_limit()) * kDescriptorsForViewers});
-  return static_cast<std::size_t>(std::max(1.0, std::ceil(connections / each)));
+  return static_cast<std::size_t>(std::max(1.0, std::ceil(connections / std::min(each, kMostFullSizeViewers / plan.byte_scale))));
 }
 
 Result<Tally> run(const Plan& plan, Part part, const Progress& progress) {
