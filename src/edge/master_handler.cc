@@ -43,6 +43,7 @@ bool keeps_its_init(std::string_view user_agent) {
 }
 
 void MasterHandler::serve(PendingRequest& pending, Instant now) {
+  if (!pending.waiting_for) context_.sessions.note_arrival(pending.queued, now);
   const std::string& channel = pending.where.channel;
   const auto version_of = [&](const timeline::State& state) {
     const timeline::Event* event = open_event(state, pending.where);

@@ -32,10 +32,12 @@ double Decision::level() const {
   return std::min(1.0, std::ranges::max(use));
 }
 
+// A quota that cannot be read shows only as stops, which begin well before the loop is always stopped.
 // Interrupts count on top of the loop's own time, as far as its cores are really that busy.
 double Controller::Loop::use(const Vitals& vitals) const {
   const double own = rate(busy);
-  return std::max({own, std::min(own + vitals.interrupts, vitals.cores_busy), vitals.quota});
+  return std::max(
+      {own, std::min(own + vitals.interrupts, vitals.cores_busy), vitals.quota, std::min(1.0, 2 * stopped)});
 }
 
 double Controller::Loop::use_by_viewers(const Vitals& vitals) const {
@@ -60,13 +62,15 @@ void Controller::add(std::size_t index, const Usage& usage, Instant now) {
   const double newcomers =
       1 - std::min(1.0, ratio(usage.reconnections, usage.totals.accepted - before.accepted));
   const double connecting = to_seconds(usage.totals.connecting - before.connecting);
-  const double awake = std::max(connecting, to_seconds(usage.totals.awake - before.awake));
 
   const double keep = fading(usage.elapsed, kLoadWindow);
   const auto add = [keep](double& sum, double more) { sum = sum * keep + more; };
   add(loop.seconds, to_seconds(usage.elapsed));
   add(loop.busy, to_seconds(busy));
-  add(loop.connecting, to_seconds(busy) * newcomers * ratio(connecting, awake));
+  add(loop.connecting, was_held_up ? 0 : newcomers * std::min(connecting, to_seconds(busy)));
+  const double awake = to_seconds(usage.totals.awake - before.awake);
+  loop.connecting_share = std::lerp(std::min(1.0, ratio(connecting, awake)), loop.connecting_share, keep);
+  loop.stopped = std::lerp(was_held_up ? 1.0 : 0.0, loop.stopped, fading(usage.elapsed, kTrendWindow));
   add(loop.work,
       usage.totals.bytes_sent - before.bytes_sent + kRequestBytes * (usage.requests + usage.excess_requests));
   add(loop.asked, usage.bytes + kRequestBytes * usage.requests);
@@ -95,6 +99,23 @@ double Controller::processor_places(const Vitals& vitals, const Cost& cost) cons
     least = std::min(least, places_in(std::max(served, kFewestViewers * (1 - use)), use));
   }
   return least * static_cast<double>(loops_.size());
+}
+
+// Newcomers would get in at each peak of the estimate, so on a busy processor it rises only slowly. While a
+// crowd outruns the processor, sending it away is all that there is time for.
+double Controller::places_for_admission(const Situation& situation, const Cost& cost, Instant now) {
+  const auto is_busy = [&](const Loop& loop) { return loop.use(situation.vitals) >= kAdmissionShare; };
+  const double places = processor_places(situation.vitals, cost);
+  if (std::ranges::none_of(loops_, is_busy) || places <= low_places_ || places == kUnlimited) {
+    low_places_ = places;
+  } else {
+    low_places_ = std::lerp(places, low_places_, fading(kTick, kTrendWindow / 2));
+  }
+  const auto is_mobbed = [&](const Loop& loop) {
+    return is_busy(loop) && loop.connecting_share > kLateShare;
+  };
+  if (situation.newcomers_queue && std::ranges::any_of(loops_, is_mobbed)) mobbed_at_ = now;
+  return is_within(kReaction, mobbed_at_, now) ? 0 : low_places_;
 }
 
 // Connections beyond two for each viewer are somebody's excess, which the server closes when it must.
@@ -130,7 +151,7 @@ Decision Controller::decide(const Situation& situation, Instant now) {
     least = places;
     allowance.limit = limit;
   };
-  limit_to(processor_places(situation.vitals, full_cost), Limit::kProcessor);
+  limit_to(places_for_admission(situation, full_cost, now), Limit::kProcessor);
   limit_to(places_in(link_.capacity(), full_cost.bytes), Limit::kLink);
   allowance.places_while_joining = least;
   allowance.joining_limit = allowance.limit;
@@ -146,7 +167,9 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   // Just after a cut, the site as a whole is short, whether or not this edge has noticed.
   if (!situation.lowered) unlowered_at_ = now;
   const bool was_just_lowered = situation.lowered && is_within(kSettling, unlowered_at_, now);
-  decision.spare = was_just_lowered ? 0 : std::max(0.0, kReliefShare * least - viewers);
+  decision.spare = was_just_lowered || is_within(kSettling, mobbed_at_, now)
+                       ? 0
+                       : std::max(0.0, kReliefShare * least - viewers);
 
   const std::optional<Limit> queue = standing_queue(situation.vitals, now);
   const bool has_queue = queue || link_.is_full();
@@ -180,14 +203,16 @@ void Controller::relieve(const Situation& situation, const Cost& cost, Decision&
 
   if (!short_since_) short_since_ = now;
   // The other edges are given a moment to say that they are short too.
-  if (now - *short_since_ >= kLoadWindow)
+  // A viewer who is moved must connect anew, which a crowd may not let it.
+  if (now - *short_since_ >= kLoadWindow && !is_within(kSettling, mobbed_at_, now))
     decision.excess = std::max(decision.excess, viewers - kAdmissionShare * places);
   // Some players cannot be moved.
   const double room = is_within(kReaction, short_since_, now) ? situation.room_in_site : 0;
   const bool fewer_bytes_help = 2 * cost.bytes > cost.work();
   const double shortfall = viewers - (fewer_bytes_help ? places : on_link);
-  decision.is_short = shortfall > 0;
-  decision.strained = shortfall > room;
+  // A small shortfall may be an error of measurement, and uses up the players' buffers slowly.
+  decision.is_short = shortfall > (is_within(kLongestSilence, short_since_, now) ? kLateShare * viewers : 0);
+  decision.strained = decision.is_short && shortfall > room;
 }
 
 Rates Controller::rates(const Loop& loop, const Vitals& vitals, bool has_queue, Instant now) const {
@@ -201,6 +226,11 @@ Rates Controller::rates(const Loop& loop, const Vitals& vitals, bool has_queue, 
     has_players |= is_within(kLinger, other.players_at, now);
   }
   Rates rates{.segments = link_.pace() * need(loop) / all_needs};
+  // On a processor that is short, segments wait here too, so that playlists do not wait behind them.
+  const double capacity = places_in(loop.rate(loop.work), loop.use_by_viewers(vitals));
+  const double for_requests = loop.rate(loop.asked - loop.asked_bytes);
+  if (short_since_ && for_requests < capacity / 2)
+    rates.segments = std::min(rates.segments, kReliefShare * capacity - for_requests);
   if (!has_players) return rates;
 
   // Excess gets what the players leave. It grows by steps, because the link's capacity may be unknown.
@@ -208,7 +238,8 @@ Rates Controller::rates(const Loop& loop, const Vitals& vitals, bool has_queue, 
   const double on_processor = places_in(kReliefShare * loop.rate(loop.work), loop.use(vitals)) - asked;
   const double on_link =
       (kAdmissionShare * link_.capacity() - all_bytes) / static_cast<double>(loops_.size());
-  const double step = kSlowdown * loop.rate(loop.excess) + kLateShare * asked + kFewestViewers * kRequestBytes;
+  const double step =
+      kSlowdown * loop.rate(loop.excess) + kLateShare * asked + kFewestViewers * kRequestBytes;
   const bool is_short = has_queue || vitals.socket_memory >= 0.5;
   const double trickle = kRequestBytes / to_seconds(kTick);
   rates.excess = std::max(trickle, is_short ? 0 : std::min({on_processor, on_link, step}));

@@ -18,8 +18,9 @@ struct Situation {
   Vitals vitals;
   double viewers = 0;
   double max_viewers = kUnlimited;
-  double room_in_site = 0;  // Places at other edges to which playing viewers can be moved.
-  bool lowered = false;     // The site has an automatic ceiling.
+  double room_in_site = 0;       // Places at other edges to which playing viewers can be moved.
+  bool newcomers_queue = false;  // See SessionTable.
+  bool lowered = false;          // The site has an automatic ceiling.
   bool draining = false;
 };
 
@@ -55,7 +56,9 @@ class Controller {
     double work = 0;        // Done.
     double asked = 0;       // Work that sessions asked for within their shares.
     double asked_bytes = 0;
-    double excess = 0;  // Work done beyond them.
+    double excess = 0;            // Work done beyond them.
+    double stopped = 0;           // The share of the time in late ticks, over kTrendWindow.
+    double connecting_share = 0;  // Of the time awake, for anybody.
     Usage last;
     VoteWindow waits;
     std::optional<Instant> players_at;
@@ -76,6 +79,7 @@ class Controller {
 
   Cost cost_of_viewer(double viewers, Instant now);
   double processor_places(const Vitals& vitals, const Cost& cost) const;
+  double places_for_admission(const Situation& situation, const Cost& cost, Instant now);
   double descriptor_places(const Situation& situation) const;
   std::optional<Limit> standing_queue(const Vitals& vitals, Instant now) const;
   void relieve(const Situation& situation, const Cost& cost, Decision& decision, Instant now);
@@ -92,6 +96,8 @@ class Controller {
   std::optional<Instant> decided_at_;
 
   double bytes_before_lowering_ = 0;
+  double low_places_ = kUnlimited;
+  std::optional<Instant> mobbed_at_;
   std::optional<Instant> unlowered_at_;
   std::optional<Instant> delayed_at_;
   std::optional<Instant> queued_at_;

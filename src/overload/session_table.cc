@@ -21,7 +21,8 @@ Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redire
   const Verdict::Answer later = waited < kFirstRequest + kRecent ? Verdict::kWait : Verdict::kFull;
   if (static_cast<double>(viewers_.size()) >= allowance_.places) {
     const bool is_measured = allowance_.limit == Limit::kProcessor || allowance_.limit == Limit::kLink;
-    return {is_measured ? later : Verdict::kFull, allowance_.limit};
+    const bool is_refusing_many = retries_booked_until_ > now + kRecent;
+    return {is_measured && !is_refusing_many ? later : Verdict::kFull, allowance_.limit};
   }
   const double joining = joins_ * to_seconds(kJoinCost) / to_seconds(kFirstRequest);
   const bool is_booked_out = places_taken() >= allowance_.places;
@@ -37,6 +38,17 @@ Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redire
   bookings_[newcomer] = {now};
   joins_ += likely_to_play_;
   return {};
+}
+
+void SessionTable::note_arrival(Duration queued, Instant now) {
+  const std::lock_guard lock(mutex_);
+  queued_in_a_row_ = queued >= kRecent ? queued_in_a_row_ + 1 : 0;
+  arrived_at_ = now;
+}
+
+bool SessionTable::newcomers_queue(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return queued_in_a_row_ >= kFewestViewers && now - arrived_at_ < kRecent;
 }
 
 Duration SessionTable::refuse(Instant now) {

@@ -48,6 +48,10 @@ class SessionTable {
  public:
   // `waited` is the time since the newcomer's request reached this machine.
   Verdict admit(SessionId newcomer, Duration waited, bool was_redirected, Instant now);
+  // Call once for each newcomer, with the time for which its request lay unread.
+  void note_arrival(Duration queued, Instant now);
+  // Whether all of the latest newcomers had to queue for long.
+  bool newcomers_queue(Instant now) const;
   // Counts a refusal, and gives the longest that the newcomer should stay away. Each retry costs a
   // connection, so this grows while they come faster than a few for each hundred viewers and second.
   Duration refuse(Instant now);
@@ -85,6 +89,8 @@ class SessionTable {
   boost::unordered_flat_map<SessionId, Booking> bookings_;
   boost::unordered_flat_map<SessionId, Instant> moved_at_;
   Allowance allowance_;
+  double queued_in_a_row_ = 0;
+  Instant arrived_at_;
   double likely_to_play_ = 1;
   double joins_ = 0;  // Fades with kFirstRequest.
   Instant held_up_at_ = Instant::min();

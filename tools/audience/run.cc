@@ -185,7 +185,8 @@ std::size_t processes_needed(const Plan& plan) {
   }
   const double each = std::min({kMostConnections, kMostFullSizeViewers / plan.byte_scale,
                                 static_cast<double>(net::raise_descriptor_limit()) * kDescriptorsForViewers});
-  return static_cast<std::size_t>(std::max(1.0, std::ceil(connections / std::min(each, kMostFullSizeViewers / plan.byte_scale))));
+  return static_cast<std::size_t>(
+      std::max(1.0, std::ceil(connections / std::min(each, kMostFullSizeViewers / plan.byte_scale))));
 }
 
 Result<Tally> run(const Plan& plan, Part part, const Progress& progress) {

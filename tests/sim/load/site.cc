@@ -32,6 +32,7 @@ void Edge::handle(const Request& request, const std::shared_ptr<Socket>& socket)
   const http::Responder responder(socket, 0);
   if (request.kind == Request::Kind::kSegment) return serve_segment(request, responder);
   const bool is_master = request.kind == Request::Kind::kMaster;
+  if (is_master) sessions.note_arrival(site_.world.elapsed() - socket->input_at, host.now());
   const Task serve = [=, this] { is_master ? admit(request, socket) : serve_playlist(request, responder); };
   const bool is_within_share = is_master ? control_.charge_master(responder, host.now())
                                          : control_.charge_request(responder, request.session, host.now());
@@ -50,6 +51,7 @@ void Edge::admit(const Request& request, const std::shared_ptr<Socket>& socket) 
   if (verdict.answer == overload::Verdict::kWait && newcomers_.size() < overload::kCrowd) {
     newcomers_.emplace_back(request, socket);
   } else {
+    sessions.refuse(host.now());
     socket->reply(0, reply_of(503, 200));
   }
 }
@@ -102,6 +104,7 @@ void Edge::tick() {
   decision = controller_.decide({.viewers = static_cast<double>(sessions.viewers()),
                                  .max_viewers = max_viewers,
                                  .room_in_site = room,
+                                 .newcomers_queue = sessions.newcomers_queue(now),
                                  .lowered = site_.ceiling() != 0},
                                 now);
   sessions.allow(decision.allowance, now);

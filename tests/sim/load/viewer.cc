@@ -50,7 +50,12 @@ void Viewer::send(const Request& request, bool is_new) {
   const Task handle = [&edge, request, socket = socket_] { edge.handle(request, socket); };
   if (!is_new) return edge.processor.serve(edge.request_cost, handle);
   const auto wanted = [socket = socket_] { return !socket->closed; };
-  if (edge.processor.connect(request.kind == Request::Kind::kMaster, wanted, handle)) return;
+  // With TLS, a request is sent only after the handshake.
+  const Task connected = [this, handle, socket = socket_] {
+    if (site_.byte_scale == 1) socket->input_at = world_.elapsed();
+    handle();
+  };
+  if (edge.processor.connect(request.kind == Request::Kind::kMaster, wanted, connected)) return;
   world_.schedule(kRepeatedSyn, [this, request, wanted] {
     if (wanted()) send(request, true);
   });
