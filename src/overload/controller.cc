@@ -226,11 +226,6 @@ Rates Controller::rates(const Loop& loop, const Vitals& vitals, bool has_queue, 
     has_players |= is_within(kLinger, other.players_at, now);
   }
   Rates rates{.segments = link_.pace() * need(loop) / all_needs};
-  // On a processor that is short, segments wait here too, so that playlists do not wait behind them.
-  const double capacity = places_in(loop.rate(loop.work), loop.use_by_viewers(vitals));
-  const double for_requests = loop.rate(loop.asked - loop.asked_bytes);
-  if (short_since_ && for_requests < capacity / 2)
-    rates.segments = std::min(rates.segments, kReliefShare * capacity - for_requests);
   if (!has_players) return rates;
 
   // Excess gets what the players leave. It grows by steps, because the link's capacity may be unknown.
