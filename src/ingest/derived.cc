@@ -1,7 +1,6 @@
 #include "ingest/derived.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "ingest/evidence.h"
 #include "ingest/limits.h"
@@ -47,9 +46,12 @@ class Sorter {
   }
 
  private:
-  auto runs() const {
-    return channel_.runs | std::views::values |
-           std::views::filter([this](const Run& run) { return run.label == arrival_.label; });
+  std::vector<std::reference_wrapper<Run>> runs() const {
+    std::vector<std::reference_wrapper<Run>> all;
+    for (auto& [id, run] : channel_.runs) {
+      if (run.label == arrival_.label) all.emplace_back(run);
+    }
+    return all;
   }
 
   // A discontinuity may be a restart with append_list, unless the segment after it came right on time.

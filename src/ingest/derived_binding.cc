@@ -127,7 +127,8 @@ class Binder {
     const StreamClock sent = file.times.sent;
     const Duration segment = place_.feed.segment;
     if (file.came > file.times.latest + segment + kDoubt) return false;  // It was held up.
-    const auto [from, to] = std::pair(std::min(sent, run_.born), std::max(sent, run_.last));
+    const StreamClock from = std::min(sent, run_.born);
+    const StreamClock to = std::max(sent, run_.last);
     const auto is_between = [&](const Fence& fence) {
       return fence.later.sent >= from && fence.later.sent <= to + segment / 2;
     };

@@ -165,7 +165,7 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, 
   if (run == nullptr && !fact.sender.label.start) run = channel.air();  // It has joined that one.
   const Feed* feed = run == nullptr ? nullptr : find_note(run->feeds, std::get<Listing>(fact.what).path);
   if (feed == nullptr) return {Kind::kLate, "this run has been forgotten"};
-  const Verdict verdict = Reading(channel, fact, *run, *feed, placed.clock, placed.clock + waited).read();
+  Verdict verdict = Reading(channel, fact, *run, *feed, placed.clock, placed.clock + waited).read();
   if (verdict.kind == Kind::kDone) return verdict;
   if (is_barred(channel, *run) && run->parent == 0)
     return {Kind::kEnded, "an operator has ended this event: restart the encoder to begin another"};

@@ -9,7 +9,7 @@ namespace {
 using namespace tidewave;
 using namespace tidewave::ingest;
 
-// Three bytes: what happens, to which copy of which rendition, and with which number.
+// Four bytes: what happens, to which copy of which rendition, with which number, and in which run.
 void act(Rig& rig, const std::uint8_t* step) {
   const int what = step[0] % 16;
   const int number = step[2] % 8 + (step[2] >= 240 ? 1000 : 0);
@@ -18,12 +18,18 @@ void act(Rig& rig, const std::uint8_t* step) {
   encoder.content += encoder.name;
   encoder.window = 1 + step[0] / 64;
   if (step[1] >= 192) encoder.tags[number] = "#EXT-X-DISCONTINUITY";
-  if (what < 9 && what % 3 != 0)
-    rig.start_put(encoder.segment_path(number), encoder.content + std::to_string(number), encoder.origin);
-  if (what < 9 && what % 3 != 1) rig.start_put(encoder.path(), encoder.playlist(number), encoder.origin);
-  if (what == 9) rig.start_put(encoder.path(), encoder.playlist(number, "#EXT-X-ENDLIST\n"), encoder.origin);
+  encoder.label = std::array{"", "", "@main", "@main.1", "@main.2", "@backup.1"}.at(step[3] % 6);
+  encoder.seconds = std::array{2, 2, 2, 2, 6, 0}.at(step[3] / 6 % 6);
+  if (step[3] >= 216) encoder.tags[number] = step[3] % 2 == 0 ? "#EXT-X-GAP" : "#EXT-X-MAP:URI=\"0-0.ts\"";
+  const auto put = [&](const std::string& path, const std::string& body) {
+    rig.start_put(path, body, encoder.origin, encoder.label);
+  };
+  if (what < 9 && what % 3 != 0) put(encoder.segment_path(number), encoder.content + std::to_string(number));
+  if (what < 9 && what % 3 != 1) put(encoder.path(), encoder.playlist(number));
+  if (what == 9) put(encoder.path(), encoder.playlist(number, "#EXT-X-ENDLIST\n"));
   if (what == 10)
-    rig.command({std::array{"end", "take-down", "allow"}.at(step[2] % 3), {{"channel", "match"}}});
+    rig.command({std::array{"end", "take-down", "allow", "switch"}.at(step[2] % 4),
+                 {{"channel", "match"}, {"source", "backup"}}});
   if (what == 11) rig.publisher.reload();
   rig.wait(what > 11 ? step[2] * 40ms : 5ms);
 }
@@ -31,12 +37,12 @@ void act(Rig& rig, const std::uint8_t* step) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  constexpr std::size_t kMostBytes = 300;
+  constexpr std::size_t kMostBytes = 400;
   Rig rig;
   rig.put("master.m3u8",
           "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n0-.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\n1-.m3u8\n");
   std::map<timeline::EventId, std::string> listed;
-  for (std::size_t at = 0; at + 3 <= std::min(size, kMostBytes); at += 3) {
+  for (std::size_t at = 0; at + 4 <= std::min(size, kMostBytes); at += 4) {
     act(rig, data + at);
     if (!rig.publisher.failures.empty()) __builtin_trap();
     if (!rig.has_event() || rig.event().tracks[0]->first_of_blocks != rig.event().tracks[0]->first) continue;

@@ -341,6 +341,7 @@ class Packager {
     const int diverges_at = setting_.diverges && chance(0.7) ? pick({1, 2, 3, 5}) : 1000;
     const Life life{process, copy, warm, ends, diverges_at, pick({1, 2, diverges_at})};
     std::vector<Lane> lanes;
+    lanes.reserve(origins.size());
     for (const int origin : origins) lanes.push_back({{origin}, origin == weak_ ? lag : 0s});
     if (route != Route::kTee) lanes = {{origins}};
     for (int track = 0; track < kTracks; ++track) run_track(life, track, lanes);
