@@ -26,6 +26,7 @@ class Assembly {
   void add(ByteRange range, Bytes bytes);
 
   bool has(ByteRange range) const { return pieces_.contains(range.offset); }
+  std::uint32_t missing() const { return size_ - received_; }
   bool complete() const { return !pieces_.empty() && received_ == size_; }
   // Requires complete(). The bytes have not been checked.
   Bytes joined() const;

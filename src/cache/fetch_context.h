@@ -62,6 +62,7 @@ struct FetchContext {
   Instant silence_excused_until = Instant::min();
   std::map<std::pair<bool, int>, UsualTime> usual_times;
   FillWindow window;
+  std::uint64_t bytes_from_shields = 0;
   Instant last_answered = Instant::min();  // When the newest piece that has been answered was asked for.
   std::list<HedgedFetch*> fetches;         // Those under way, the oldest first.
   std::array<metrics::Counter*, 3> requests;

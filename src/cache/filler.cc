@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kLongestPause = 800ms;
 constexpr Duration kSweepInterval = 10s;
 // Soon enough for the site to be lowered before the next segment is published.
-constexpr Duration kLateAfter = 800ms;
+constexpr Duration kJudgedAfter = 800ms;
+constexpr Duration kLongestRound = 2s;
 constexpr Duration kSilenceExcusedFor = 5s;
 constexpr Duration kLateCountsFor = 500ms;
 // Rewinds under way share the link with the live end, so they may add up to no more than this, plus one.
@@ -80,8 +81,18 @@ bool Filler::late() const {
          std::ranges::any_of(fetches_, [&](const auto& one) { return is_late(one.second, now); });
 }
 
+// A link that is narrow but keeps up with the stream lowers nobody. So this asks when the live end will be
+// complete, at the rate seen since the fetch began.
 bool Filler::is_late(const Fetch& fetch, Instant now) const {
-  return context_.links.congested(now) && fetch.wanted.live() && now - fetch.began > kLateAfter;
+  const Duration age = now - fetch.began;
+  if (!context_.links.congested(now) || !fetch.wanted.live() || age <= kJudgedAfter) return false;
+  double outstanding = 0;
+  for (const auto& [digest, other] : fetches_) {
+    if (other.running && other.wanted.live())
+      outstanding += static_cast<double>(other.running->outstanding(now));
+  }
+  const auto received = static_cast<double>(context_.bytes_from_shields - fetch.bytes_before);
+  return to_seconds(age) * (received + outstanding) > to_seconds(kLongestRound) * received;
 }
 
 void Filler::excuse_silence() {
@@ -109,6 +120,7 @@ void Filler::join(const ObjectRef& wanted, Done waiter, bool awaited) {
   if (is_new) {
     fetch.wanted = wanted;
     fetch.began = context_.scheduler.now();
+    fetch.bytes_before = context_.bytes_from_shields;
     fetch.pause = policy_.pause;
     fetch.queued = true;
     fills_.Increment();

@@ -75,6 +75,7 @@ class Filler {
   struct Fetch {
     ObjectRef wanted;
     Instant began;
+    std::uint64_t bytes_before = 0;  // FetchContext::bytes_from_shields at that time.
     Duration pause{};
     std::vector<Done> waiters;
     bool awaited = false;

@@ -58,13 +58,21 @@ std::tuple<bool, bool, bool, std::uint32_t> HedgedFetch::priority(Instant now) c
   return {!wanted_.live(), !urgency_.awaited, now >= first_in_line_until_, wanted_.located.object.size};
 }
 
+bool HedgedFetch::is_from_shields(Instant now) const {
+  return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+    return attempt.source.tier == Tier::kShield && !leaves_it_to_a_neighbour(attempt.source, now);
+  });
+}
+
+std::size_t HedgedFetch::outstanding(Instant now) const {
+  return is_from_shields(now) ? assembly_.missing() : 0;
+}
+
 bool HedgedFetch::count_in(WindowUse& use, Instant now) const {
   const Instant overdue =
       now - (context_.links.congested(now) ? 2 * kCongestedPatience : ParentLinks::kQueueTarget);
-  bool from_shields = false;
   bool waiting = false;
   for (const Attempt& attempt : attempts_) {
-    from_shields |= attempt.source.tier == Tier::kShield && !leaves_it_to_a_neighbour(attempt.source, now);
     waiting |= next_piece_due(attempt, now) <= now;
     const std::optional<Request>& request = attempt.request;
     if (!request || !request->range || request->held) continue;
@@ -73,7 +81,7 @@ bool HedgedFetch::count_in(WindowUse& use, Instant now) const {
     if (recent) use.open_at[attempt.source.address] += request->range->length;
     if (recent || request->sent > context_.last_answered) use.open += request->range->length;
   }
-  if (from_shields && wanted_.live()) use.demand += wanted_.located.object.size;
+  if (wanted_.live() && is_from_shields(now)) use.demand += wanted_.located.object.size;
   return waiting;
 }
 
@@ -164,6 +172,7 @@ void HedgedFetch::time_transfer(const Attempt& attempt, const http::Response& re
   const Duration elapsed = now - attempt.request->sent;
   const Duration held(parse_number<std::uint32_t>(response.header(kHeldHeader)).value_or(0));
   const Duration time = elapsed - std::min(held, elapsed);
+  context_.bytes_from_shields += response.body.size();
   context_.last_answered = std::max(context_.last_answered, attempt.request->sent);
   context_.links.transferred(parent, time, now);
   context_.links.note_delay(parent, time, now);

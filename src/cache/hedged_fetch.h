@@ -36,6 +36,8 @@ class HedgedFetch {
   HedgedFetch& operator=(const HedgedFetch&) = delete;
 
   void set_urgency(Urgency urgency);
+  // The bytes that it has yet to get from the shields.
+  std::size_t outstanding(Instant now) const;
 
   // For FetchContext::share_window(). The first two say whether a piece is (still) waiting for room.
   bool count_in(WindowUse& use, Instant now) const;
@@ -79,6 +81,7 @@ class HedgedFetch {
   void set_timer(Instant now);
 
   bool running() const;
+  bool is_from_shields(Instant now) const;
   Duration patience_with(const Attempt& attempt) const;
   Instant gone_at(const Attempt& attempt, Instant now) const;
   std::optional<std::pair<Instant, ByteRange>> first_stuck(Instant now) const;

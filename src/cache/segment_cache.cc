@@ -56,6 +56,12 @@ void SegmentCache::follow(const timeline::State& state) {
   if (follower_.relays_uplinks().second >= Uplink::kCongested) filler_.hear_of_congestion();
 }
 
+bool SegmentCache::late() const {
+  // One relay with a narrow link of its own is worked around.
+  const auto [best, worst] = follower_.relays_uplinks();
+  return filler_.late() || (worst == Uplink::kLate && best >= Uplink::kCongested);
+}
+
 // The checksum says which relay fetches an object for the cell. A relay waits only on one that scores higher,
 // so two never wait on each other, and never for a rewind, which may be queued behind one that it waits for.
 Route SegmentCache::route(const ObjectRef& wanted) const {

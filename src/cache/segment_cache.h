@@ -33,7 +33,7 @@ class SegmentCache {
     filler_.prefetch(wanted, std::move(done));
   }
   // Whether a full link above this edge makes the live end late, so that its site must be lowered.
-  bool late() const { return filler_.late() || follower_.relays_uplinks().first == Uplink::kLate; }
+  bool late() const;
   Filler& filler() { return filler_; }
 
  private:

@@ -221,7 +221,8 @@ TEST(FullLinks, EveryEdgeSaysSoBeforeTheNextSegmentAndFewBytesAreWasted) {
     const std::vector<ObjectRef> round = publish_round(tree);
     tree.world.run_for(1200ms);
     for (const Tree::EdgeNode& edge : tree.edges) {
-      EXPECT_TRUE(edge.cache.late());
+      // A relay whose own share is small may not be.
+      EXPECT_TRUE(edge.cache.late() || (cells && edge.follower.is_relay()));
       EXPECT_THAT(edge.follower.age(), Optional(Lt(1s)));
     }
     EXPECT_THAT(tree.serve_everywhere(round), Optional(Lt(4s)));
@@ -233,6 +234,20 @@ TEST(FullLinks, EveryEdgeSaysSoBeforeTheNextSegmentAndFewBytesAreWasted) {
     EXPECT_THAT(tree.serve_everywhere(publish_round(tree), kListedAfter), Optional(0us));
     tree.world.run_for(1s);
     for (const Tree::EdgeNode& edge : tree.edges) EXPECT_FALSE(edge.cache.late());
+  }
+}
+
+TEST(FullLinks, LinksThatAreNarrowButKeepUpLowerNobody) {
+  Tree tree(1, 1, 1, 6);
+  tree.serve_everywhere(publish_round(tree), 1s);
+  for (Tree::ShieldNode& shield : tree.shields) shield.host.egress_bytes_per_second = 3e6;
+  const auto late = [&] {
+    return std::ranges::any_of(tree.edges, [](const auto& edge) { return edge.cache.late(); });
+  };
+  for (int i = 0; i < 10; ++i) {
+    const std::vector<ObjectRef> round = publish_round(tree);
+    EXPECT_FALSE(tree.world.run_until(late, 2s));
+    EXPECT_THAT(tree.serve_everywhere(round), Optional(0us));
   }
 }
 
