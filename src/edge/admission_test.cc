@@ -57,6 +57,17 @@ TEST_F(Admission, KeepsAReserveForViewersWhoFailOver) {
   EXPECT_EQ(viewers(), 86);
 }
 
+TEST_F(Admission, TheStatusShowsRoomAndRecentRefusals) {
+  EXPECT_GT(here().edge->status().figures.at("spare"), 0);
+  set_capacity(10);
+  EXPECT_LT(admitted_of(20), 20);
+  set_capacity(1000);
+  ASSERT_EQ(here().edge->status().problems.size(), 1);
+  EXPECT_THAT(here().edge->status().problems[0].text, testing::StartsWith("refuses newcomers"));
+  world.run_for(20s);
+  EXPECT_TRUE(here().edge->status().problems.empty());
+}
+
 TEST_F(Admission, RefusalsSpreadTheRetries) {
   set_capacity(1);
   play();

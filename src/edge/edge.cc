@@ -247,6 +247,7 @@ class RunningEdge final : public Edge {
                         .refresh_error = follower_.last_error(),
                         .publish_delay = last_publish_delay_,
                         .ceiling = ceiling().in_force(),
+                        .refusing = sessions_.refuses(loop_.now()),
                         .draining = draining_since_.has_value(),
                         .departure = departure_};
     if (const auto began = freshness_.newest_began()) standing.refresh_age = loop_.now() - *began;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "overload/places.h"
+
 namespace tidewave::edge {
 namespace {
 
@@ -40,6 +42,8 @@ std::vector<Problem> problems(const EdgeStatus& edge) {
   if (edge.decision.strained) {
     found.push_back(
         {kCritical, fmt::format("is overloaded ({}), and asks for its site to be lowered", limit)});
+  } else if (edge.refusing && !edge.draining) {
+    found.push_back({kWarning, fmt::format("refuses newcomers, with no room here ({}) or elsewhere", limit)});
   } else if (edge.decision.level() >= overload::kAdmissionShare) {
     found.push_back({kWarning, fmt::format("is full ({}), and takes no newcomers", limit)});
   }
@@ -66,10 +70,8 @@ NodeStatus describe(const EdgeStatus& edge) {
                                 {"ceiling", edge.ceiling},
                                 {"position", edge.position}},
                     .problems = problems(edge)};
-  if (edge.max_viewers != 0) {
-    status.figures["spare"] =
-        std::max(0.0, edge.decision.allowance.places - static_cast<double>(edge.viewers));
-  }
+  const double spare = edge.decision.allowance.places - static_cast<double>(edge.viewers);
+  status.figures["spare"] = std::clamp<double>(spare, 0, overload::kMostFree);
   if (edge.refresh_age) status.figures["refresh_age_seconds"] = to_seconds(*edge.refresh_age);
   if (edge.publish_delay) status.figures["publish_delay_seconds"] = to_seconds(*edge.publish_delay);
   return status;

@@ -177,14 +177,6 @@ std::map<std::string, Figures> channels_of(const Cluster& cluster,
   return channels;
 }
 
-// A sum of spare places means nothing if some edge has no set capacity.
-void drop_unknown_spare(FleetStatus& status) {
-  for (const NodeState& node : status.nodes) {
-    if (node.role != "edge" || node.state != "ready" || node.figures.contains("spare")) continue;
-    for (Figures* group : {&status.sites[node.site], &status.tiers["edge"]}) group->erase("spare");
-  }
-}
-
 }  // namespace
 
 FleetStatus summarize(const Cluster& cluster, const std::vector<Result<NodeReport>>& reports) {
@@ -196,7 +188,6 @@ FleetStatus summarize(const Cluster& cluster, const std::vector<Result<NodeRepor
     if (node.role == "edge") add_to(status.sites[node.site], node);
   }
   for (std::size_t i = 0; i < reports.size(); ++i) note_problems(problems, cluster, status, i, reports[i]);
-  drop_unknown_spare(status);
   note_fleet_problems(problems, status);
   status.problems = problems.worst_first();
   return status;

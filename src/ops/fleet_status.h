@@ -29,8 +29,7 @@ struct FleetProblem {
 };
 
 // A group's figures are its nodes' summed, or the highest where a sum means nothing. Groups of nodes also
-// have "nodes" and "ready". Groups of edges have "spare", the newcomers they can admit, if each has a set
-// capacity.
+// have "nodes" and "ready". Groups of edges have "spare", the newcomers they can admit.
 struct FleetStatus {
   std::string cluster_id;
   std::map<std::string, Figures> tiers;  // By role.

@@ -83,11 +83,11 @@ TEST_F(Status, NamesAChannelWhoseSegmentsHaveStopped) {
   EXPECT_TRUE(status().critical());
 }
 
-TEST_F(Status, GivesSparePlacesOnlyWhereEveryEdgeKnowsItsOwn) {
+TEST_F(Status, GivesTheSparePlacesOfEdgesThatAreReady) {
   for (int i = 0; i < 11; ++i) report(fmt::format("edge-{}", i))->status.figures["spare"] = 5;
-  EXPECT_EQ(status().sites["site-0"].at("spare"), 50);
-  EXPECT_FALSE(status().sites["site-1"].contains("spare"));
-  EXPECT_FALSE(status().tiers["edge"].contains("spare"));
+  report("edge-0")->waiting_for = "a shield";
+  EXPECT_EQ(status().sites["site-0"].at("spare"), 45);
+  EXPECT_EQ(status().tiers["edge"].at("spare"), 50);
 }
 
 TEST_F(Status, TextStaysShortAndHarmlessToATerminal) {

@@ -53,11 +53,17 @@ bool SessionTable::newcomers_queue(Instant now) const {
 
 Duration SessionTable::refuse(Instant now) {
   const std::lock_guard lock(mutex_);
+  refused_at_ = now;
   const double rate = kRetriesPerViewerSecond * static_cast<double>(std::max(kCrowd, viewers_.size()));
   const Duration booked = std::max(retries_booked_until_, now) - now + from_seconds(1 / rate);
   retries_booked_until_ = now + std::min(booked, kPatience / 2);
   return std::clamp(from_seconds(to_seconds(kLongestRetry) * to_seconds(booked) / to_seconds(kPatience / 2)),
                     kLongestRetry / 4, kLongestRetry);
+}
+
+bool SessionTable::refuses(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return now - kLongestRetry / 4 < refused_at_;
 }
 
 void SessionTable::learn(bool played) {

@@ -55,6 +55,8 @@ class SessionTable {
   // Counts a refusal, and gives the longest that the newcomer should stay away. Each retry costs a
   // connection, so this grows while they come faster than a few for each hundred viewers and second.
   Duration refuse(Instant now);
+  // Whether a newcomer who was refused may still be staying away.
+  bool refuses(Instant now) const;
   void note(std::span<const SessionActivity> activities, Instant now);
   // Both free the session's place at once. After the first, its next segment here takes one again. The second
   // is for one that was sent to another edge, whose player may still fetch a last segment here.
@@ -97,6 +99,7 @@ class SessionTable {
   Instant allowed_at_;
   Instant swept_at_;
   Instant retries_booked_until_;
+  Instant refused_at_ = Instant::min();
 };
 
 }  // namespace tidewave::overload
