@@ -198,6 +198,7 @@ export function entriesStay({ playlists, versions, lowered, oneSite }, expect) {
 export function faithful({ versions, made, firstSent, setup }, expect) {
   const places = new Map();
   const numbers = new Map();
+  const starts = new Map();
   for (const { get, list } of versions) {
     const event = eventOf(get);
     list.entries.forEach((entry, i) => {
@@ -236,7 +237,10 @@ export function faithful({ versions, made, firstSent, setup }, expect) {
       demand(marked !== unbroken, marked ? "has a discontinuity for nothing" : "follows an unmarked break");
     });
     const window = get.path.includes("-rewind") ? setup.retention : 30_000;
-    const enough = list.first === 0 || list.entries.length * SEGMENT_MS >= window;
+    // A rendition may join an event after its first number.
+    const track = get.path.replace("-rewind", "");
+    starts.set(track, Math.min(list.first, starts.get(track) ?? Infinity));
+    const enough = list.first === starts.get(track) || list.entries.length * SEGMENT_MS >= window;
     expect(enough, get.t, () => `Less than ${window / 1000} s are listed: ${replyOf(get)}`);
   }
 }

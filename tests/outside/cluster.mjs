@@ -147,12 +147,18 @@ export class LocalCluster {
     const file = join(this.dir, `${node.name}.clock`);
     fs.writeFileSync(`${file}.new`, `+${CLOCKS_AHEAD_S + seconds}\n`);
     fs.renameSync(`${file}.new`, file);
+    const first = !node.env;
     node.env = {
       LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",
       FAKETIME_TIMESTAMP_FILE: file,
       FAKETIME_CACHE_DURATION: "1",
       FAKETIME_DONT_FAKE_MONOTONIC: "1",
     };
+    if (
+      first &&
+      Number(execFileSync("/bin/date", ["+%s"], { env: node.env })) < now() / 1000 + CLOCKS_AHEAD_S / 2
+    )
+      throw new Error("Wrong clocks need libfaketime");
   }
 
   /** @param {LocalNode} node */

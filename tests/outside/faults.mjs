@@ -3,7 +3,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import * as disks from "./disks.mjs";
 import { metricsOf } from "./observe.mjs";
 import { now } from "./record.mjs";
-import { BANDWIDTHS } from "./stage.mjs";
 
 /** @import { LocalCluster, LocalNode } from "./cluster.mjs" */
 /** @import { Random } from "./random.mjs" */
@@ -26,7 +25,7 @@ const CUTS = {
 const CLOCK_ERRORS_S = [30, 3600, 2 * 86_400, 3650 * 86_400];
 /** Edges' clocks must agree to within a session's lifetime. */
 const EDGE_CLOCK_ERRORS_S = [30, 3600, 11 * 3600];
-/** Shares of the stream's bitrate. The manual promises no stall down to 60%. */
+/** Shares of all channels' bitrate. The manual promises no stall down to 60%. */
 const THIN_LINKS = [0.65, 1.5];
 const STOPS = ["kill", "kill", "terminate"];
 const DISKS = ["empty-disk", "old-disk", "corrupt-disk"];
@@ -81,7 +80,8 @@ export class Faults {
   async #narrow(network, random) {
     const [t, share] = [now(), random.pick(THIN_LINKS)];
     const edges = this.cluster.all("edge").filter(({ site }) => site === "site-0");
-    const lift = await network.narrow(edges, share * BANDWIDTHS.reduce((a, b) => a + b));
+    const bitrate = (this.stage.bytes * 8000) / (t - this.stage.began);
+    const lift = await network.narrow(edges, share * bitrate);
     await this.stage.rest(Math.min(random.between(10_000, 20_000), this.stage.left - 4000));
     await lift();
     this.stage.record.add("thin", { t, end: now(), share });

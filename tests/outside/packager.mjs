@@ -144,6 +144,7 @@ export class Packager {
     const size = (BANDWIDTHS[rendition] * SEGMENT_MS) / 8000;
     const [least, most] = habits.fullSize ? [0.9, 1.1] : [0.01, random.chance(3) ? 0.8 : 0.04];
     const body = random.bytes(random.between(Math.round(size * least), Math.round(size * most)));
+    if (habits.source !== "backup") this.stage.bytes += body.length;
     const cut = { sha: sha256(body), t: now() };
     const number = this.#cuts[rendition].push(cut) - 1;
     const [name, init] = [this.#name(rendition, number), this.#inits[rendition]];

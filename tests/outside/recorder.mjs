@@ -101,7 +101,7 @@ export async function recordLocal(options) {
   const { upgradeFrom, fullSize } = options;
   const random = new Random(seed);
   const record = openRecord(out);
-  const maxViewers = 40 + Math.ceil(viewers / 2);
+  const maxViewers = 40 + Math.ceil(viewers / 3);
   const shape = { shields: random.between(2, 5), edges: 6, maxViewers, retention };
   const sites = options.orders || random.chance(50) ? 1 : 2;
   const installed = upgradeFrom ? join(out, "tidewave") : program;

@@ -12,6 +12,8 @@ export class Stage {
   /** @type {Set<() => void>} */
   #sleepers = new Set();
   sessions = 0;
+  /** Of the segments that were cut, without a backup's. */
+  bytes = 0;
   /** Acknowledged segments, and when they were cut. @type {Map<string, number>} */
   published = new Map();
   /** Each segment that probes saw listed. @type {Map<string, { t: number, channel: string, path: string }>} */

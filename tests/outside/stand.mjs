@@ -9,8 +9,8 @@ import { RecordWriter } from "./record.mjs";
 import { Stage } from "./stage.mjs";
 import { playShare } from "./viewers.mjs";
 
-/** With their share of a crowd, this many viewers keep a core about half busy. */
-const VIEWERS_EACH = 1000;
+/** With their share of a crowd and its handshakes, this many viewers keep a core about half busy. */
+const VIEWERS_EACH = 100;
 const FULL_SIZE_VIEWERS_EACH = 8;
 const SESSIONS_EACH = 100_000_000;
 const self = fileURLToPath(import.meta.url);
@@ -19,7 +19,7 @@ const self = fileURLToPath(import.meta.url);
 export async function playAudience(stage, random, out, viewers, channels) {
   const { fullSize } = stage.setup;
   const parts = Math.ceil(viewers / (fullSize ? FULL_SIZE_VIEWERS_EACH : VIEWERS_EACH));
-  if (!fullSize && viewers <= VIEWERS_EACH / 10)
+  if (!fullSize && viewers <= VIEWERS_EACH / 2)
     return playShare(stage, random, { viewers, channels, part: 0, parts: 1 });
   const { setup, duration, began } = stage;
   const stands = Array.from({ length: parts }, async (_, part) => {
