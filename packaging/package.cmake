@@ -7,6 +7,7 @@ install(PROGRAMS packaging/prepare-floating-addresses DESTINATION ${CMAKE_INSTAL
 install(DIRECTORY docs journal DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES tests/outside/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/tests/outside)
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+install(FILES src/net/assets/60-tidewave.conf DESTINATION lib/sysctl.d)
 
 # The units name the program by its path, which is known only at installation.
 foreach(role origin shield edge router)
@@ -14,10 +15,16 @@ foreach(role origin shield edge router)
   if(role STREQUAL origin)
     set(storage "ReadWritePaths=/var/lib/tidewave")
   endif()
+  set(capabilities CAP_NET_BIND_SERVICE)
+  if(role STREQUAL edge)
+    # For loading the acknowledgement filter. The edge gives them up before it opens a port.
+    string(APPEND capabilities " CAP_BPF CAP_PERFMON")
+  endif()
   set(unit ${PROJECT_BINARY_DIR}/tidewave-${role}@.service)
   install(CODE "
     set(role ${role})
     set(storage \"${storage}\")
+    set(capabilities \"${capabilities}\")
     set(prefix \"\${CMAKE_INSTALL_PREFIX}\")
     configure_file(\"${CMAKE_CURRENT_LIST_DIR}/tidewave-role@.service.in\" \"${unit}\" @ONLY)")
   install(FILES ${unit} DESTINATION lib/systemd/system)

@@ -26,6 +26,9 @@ struct NodeStatus {
   std::vector<Problem> problems;
 };
 
+// Begins the name of a figure that says what a host lacks to be as fast as it could. That is no problem.
+inline constexpr const char* kLacks = "lacks ";
+
 // The figure, or 0 if there is none.
 inline double figure(const NodeStatus::Figures& figures, const std::string& name) {
   const auto found = figures.find(name);

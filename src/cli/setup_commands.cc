@@ -1,6 +1,7 @@
 // The commands that write and check a cluster's folder.
 #include "cli/commands.h"
 #include "config/check.h"
+#include "net/host_tuning.h"
 #include "ops/init.h"
 #include "ops/membership.h"
 #include "ops/placement.h"
@@ -74,6 +75,8 @@ void check_folder(const std::filesystem::path& file) {
   check(config::check_listen_addresses(cluster));
   fmt::print("{} is valid: 3 origins, {} shields, {} edges.\n", file.string(),
              cluster.with_role(config::Role::kShield).size(), cluster.with_role(config::Role::kEdge).size());
+  for (const std::string& what : net::missing_tuning())
+    fmt::print("An edge on this host would carry more viewers with {}\n", what);
 }
 
 void refresh_hosts(const std::filesystem::path& file) {

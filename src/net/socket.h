@@ -12,6 +12,7 @@
 #include "base/http.h"
 #include "base/ip.h"
 #include "base/result.h"
+#include "net/write_pacer.h"
 
 namespace tidewave::net {
 
@@ -64,6 +65,9 @@ class Socket {
   // Makes the kernel take no more while it holds so many bytes that it cannot send yet. Zero lifts the limit.
   // Connections inherit it from their listener.
   void limit_unsent(std::size_t bytes) const;
+  SendState send_state() const;
+  // Has the kernel run a BPF program on each packet that arrives. Connections inherit it from their listener.
+  void attach_filter(int program) const;
   // About how many bytes the kernel would take now.
   std::size_t room() const;
 

@@ -5,6 +5,8 @@
 #include "base/log.h"
 #include "edge/edge.h"
 #include "edge/route.h"
+#include "net/ack_filter.h"
+#include "net/host_tuning.h"
 #include "net/transport.h"
 #include "node/site_tickets.h"
 #include "node/viewer_ports.h"
@@ -160,6 +162,7 @@ class EdgeService final : public Service, public Node {
     NodeStatus status = edge_->status();
     status.figures["bytes_sent"] = host_.metrics().counter(kBytesSent).Value();
     status.figures["connections"] = connections();
+    for (const std::string& what : missing_tuning_) status.figures[kLacks + what] = 1;
     return status;
   }
 
@@ -189,6 +192,8 @@ class EdgeService final : public Service, public Node {
     if (port == 0) return {};
     net::ServerOptions options = viewer_port_options(setup, port, listeners_.size(), tls_);
     options.is_newcomer = asks_for_master;
+    if (net::ack_filter()) options.filter = *net::ack_filter();
+    options.paces_writes = net::missing_sysctls().empty();
     for (std::size_t index = 0; index < listeners_.size(); ++index) {
       if (Result<> listening = listeners_[index].listen(edge_->worker(index), options); !listening)
         return listening;
@@ -220,6 +225,7 @@ class EdgeService final : public Service, public Node {
   std::unique_ptr<edge::Edge> edge_;
   std::deque<Listeners> listeners_;
   std::vector<std::jthread> threads_;
+  const std::vector<std::string> missing_tuning_ = net::missing_tuning();
   bool stopping_ = false;
   Handle farewell_timer_;
 };

@@ -10,6 +10,7 @@
 #include "config/folder.h"
 #include "config/schema.h"
 #include "config/secrets.h"
+#include "net/ack_filter.h"
 #include "net/descriptor_limit.h"
 #include "net/memory_budget.h"
 #include "net/signals.h"
@@ -212,6 +213,7 @@ class NodeProcess final : public Host, public Administered {
 }  // namespace
 
 Result<> run(Role role, const std::filesystem::path& file, std::string_view name) {
+  if (role == Role::kEdge) std::ignore = net::ack_filter();  // Before the first thread.
   log::start(name);
   auto process = std::make_unique<NodeProcess>(role, file, name);
   Result<> outcome = process->run();

@@ -75,6 +75,19 @@ std::string problems_text(const std::vector<FleetProblem>& problems) {
   return table(rows).substr(1);
 }
 
+std::string tuning_text(const FleetStatus& status) {
+  std::map<std::string_view, std::vector<std::string>> lacking;
+  for (const NodeState& node : status.nodes) {
+    for (const auto& named : node.figures) {
+      if (std::string_view what = named.first; take_prefix(what, kLacks)) lacking[what].push_back(node.name);
+    }
+  }
+  std::string text;
+  for (const auto& [what, nodes] : lacking)
+    text += fmt::format("{} would carry more viewers with {}\n", list_briefly(nodes), what);
+  return text;
+}
+
 std::string tiers_text(const FleetStatus& status) {
   const Figures& origins = status.tiers.at("origin");
   const Figures& shields = status.tiers.at("shield");
@@ -155,7 +168,8 @@ std::string list_briefly(const std::vector<std::string>& names) {
 }
 
 std::string status_text(const FleetStatus& status) {
-  return problems_text(status.problems) + tiers_text(status) + sites_text(status) + channels_text(status);
+  return problems_text(status.problems) + tuning_text(status) + tiers_text(status) + sites_text(status) +
+         channels_text(status);
 }
 
 std::string status_json(const FleetStatus& status) {

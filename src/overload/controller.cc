@@ -33,11 +33,12 @@ double Decision::level() const {
 }
 
 // A quota that cannot be read shows only as stops, which begin well before the loop is always stopped.
-// Interrupts count on top of the loop's own time, as far as its cores are really that busy.
+// Interrupts count while the loop sleeps, as far as its cores are really that busy. Its own time holds the
+// rest.
 double Controller::Loop::use(const Vitals& vitals) const {
   const double own = rate(busy);
-  return std::max(
-      {own, std::min(own + vitals.interrupts, vitals.cores_busy), vitals.quota, std::min(1.0, 2 * stopped)});
+  return std::max({own, std::min(own + (1 - own) * vitals.interrupts, vitals.cores_busy), vitals.quota,
+                   std::min(1.0, 2 * stopped)});
 }
 
 double Controller::Loop::use_by_viewers(const Vitals& vitals) const {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <sstream>
 
 #include "bench/outside_load.h"
+#include "bench/series.h"
 
 namespace tidewave::bench {
 namespace {
@@ -13,7 +13,7 @@ using Figures = std::vector<Figure>;
 
 constexpr Duration kTick = from_seconds(kSecondsPerTick);
 constexpr double kFirstViewersPerCore = 300;
-constexpr double kMostJoinsPerCore = 1000;        // In one tick's time.
+constexpr double kMostJoinsPerCore = 600;         // In one tick's time.
 constexpr std::size_t kMostConnections = 19'000;  // Fits a limit of 20,000 descriptors.
 
 double milliseconds(Duration span) {
@@ -33,14 +33,15 @@ class Audience {
   double viewers() const { return viewers_; }
   Load& load() { return *load_; }
 
-  // Returns when the newcomers have had their first tick.
+  // Returns when the newcomers have had their first tick. Those who were refused get a few more tries.
   Result<> grow_to(double wanted) {
-    do {
+    for (int tries_left = 3; tries_left > 0;) {
       viewers_ = std::min(wanted, viewers_ + kMostJoinsPerCore * cores());
       load_->pace(viewers_ / kSecondsPerTick, std::min(connections_, static_cast<std::size_t>(viewers_)));
-      if (const Result<Window> joined = rig_.watch(*load_, kTick + kTick / 8); !joined)
-        return fail(joined.error());
-    } while (viewers_ < wanted);
+      const Result<Window> joined = play(kTick + kTick / 8);
+      if (!joined) return fail(joined.error());
+      if (viewers_ == wanted) tries_left = joined->sample.failures == 0 ? 0 : tries_left - 1;
+    }
     return {};
   }
 
@@ -143,7 +144,10 @@ Result<Figures> measure_viewers_on_path(Rig& rig) {
   const Result<Window> window =
       audience->grow_as_asked().and_then([&] { return audience->play(rig.method().length); });
   if (!window) return fail(window.error());
-  return check_unless_links_are_bad(rig, *window).map([&] { return figures_of(*window); });
+  const Figures figures = figures_of(*window);
+  if (const Result<> held = check_unless_links_are_bad(rig, *window); !held)
+    return fail("{} ({})", held.error().message, one_line(figures));
+  return figures;
 }
 
 Result<Figures> measure_capacity(Rig& rig) {

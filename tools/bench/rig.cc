@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bench/path_measures.h"
+#include "net/host_tuning.h"
 
 namespace tidewave::bench {
 namespace {
@@ -53,7 +54,7 @@ Result<> Rig::make_path() {
   if (!made) return fail(made.error());
   path_ = std::move(*made);
   const std::string& congestion = setup_.contender.congestion_control;
-  return path_->set_sysctls(method_.sysctls +
+  return path_->set_sysctls(std::string(net::wanted_sysctls()) + method_.sysctls +
                             (congestion.empty() ? "" : "net.ipv4.tcp_congestion_control = " + congestion));
 }
 

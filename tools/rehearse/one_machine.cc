@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "net/host_tuning.h"
 #include "ops/init.h"
 #include "ops/temporary_folder.h"
 #include "path/path.h"
@@ -92,6 +93,8 @@ Result<Outcome> rehearse_on_this_machine(Run run) {
   }
   const Result<std::unique_ptr<path::Path>> path = make_path(scenario);
   if (!path) return fail(path.error());
+  if (const Result<> tuned = *path ? (*path)->set_sysctls(net::wanted_sysctls()) : Result<>(); !tuned)
+    return fail(tuned.error());
   std::optional<path::Namespace::Entered> among_servers;
   if (*path) among_servers.emplace((*path)->servers());
 

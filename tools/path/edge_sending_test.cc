@@ -1,0 +1,93 @@
+// The edge's way of sending, with its acknowledgement filter and paced writes, over the path.
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "net/ack_filter.h"
+#include "net/host_tuning.h"
+#include "net/server.h"
+#include "net/transport.h"
+#include "path/path.h"
+
+namespace tidewave::path {
+namespace {
+
+class Segment final : public http::Handler {
+ public:
+  Segment() { std::ranges::generate(text, std::minstd_rand(1)); }
+  void handle(const http::Request&, http::Responder responder) override {
+    responder.send({.status = 200, .body = Bytes(text)});
+  }
+
+  std::string text = std::string(1'000'000, 0);
+};
+
+// Of the calling thread's namespace.
+double tcp_counter(std::string_view wanted) {
+  std::ifstream file("/proc/thread-self/net/netstat");
+  std::string names;
+  std::string values;
+  std::getline(std::getline(file, names), values);
+  std::istringstream name_words(names);
+  std::istringstream value_words(values);
+  for (std::string name, value; name_words >> name && value_words >> value;) {
+    if (name == wanted) return std::stod(value);
+  }
+  return -1;
+}
+
+struct Case {
+  const char* name;
+  LinkMix links;
+  const char* viewers_sysctl;  // Turned off.
+  bool is_filtered;
+};
+
+class EdgeSending : public testing::TestWithParam<Case> {};
+
+TEST_P(EdgeSending, DeliversEveryByte) {
+  if (!net::ack_filter()) GTEST_SKIP() << net::ack_filter().error().message;
+  const auto path = Path::make({.mix = GetParam().links});
+  if (!path) GTEST_SKIP() << path.error().message;
+  if (!(*path)->set_sysctls(net::wanted_sysctls())) GTEST_SKIP() << "this kernel lacks the package's sysctls";
+  ASSERT_TRUE((*path)->viewers().set_sysctl(GetParam().viewers_sysctl, "0"));
+
+  net::Loop loop;
+  Segment segment;
+  const Namespace::Entered among_servers((*path)->servers());
+  const auto server = net::Server::listen(
+      loop, segment, {.address = {"127.0.0.1", 80}, .filter = *net::ack_filter(), .paces_writes = true});
+  ASSERT_TRUE(server);
+  {
+    const Namespace::Entered among_viewers((*path)->viewers());
+    net::PooledTransport viewer(loop, "");
+    for (int i = 0; i < 4; ++i) {
+      std::optional<Result<http::Response>> reply;
+      const Handle call = viewer.send({"127.0.0.1", 80}, {.target = "/", .timeout = 60s},
+                                      [&](Result<http::Response> got) { reply = std::move(got); });
+      ASSERT_TRUE(loop.run_until([&] { return reply.has_value(); }, 90s));
+      ASSERT_TRUE(reply && *reply && (*reply)->body.view() == segment.text);
+    }
+  }
+  const double processed = tcp_counter("TCPPureAcks") + tcp_counter("TCPHPAcks");
+  const auto sent = static_cast<double>((*path)->take_counts().returned);
+  if (GetParam().links.loss == 0) {
+    EXPECT_EQ(processed < 0.7 * sent, GetParam().is_filtered) << processed << " of " << sent;
+  }
+}
+
+const LinkMix kClean{.mbit = {100}, .round_trip_ms = {20}, .queue_ms = 200};
+
+INSTANTIATE_TEST_SUITE_P(
+    , EdgeSending,
+    testing::Values(Case{"Clean", kClean, "net.ipv4.tcp_ecn", true},
+                    Case{"NoTimestamps", kClean, "net.ipv4.tcp_timestamps", true},
+                    Case{"NoSack", kClean, "net.ipv4.tcp_sack", false},
+                    Case{"Lossy", {.mbit = {100}, .loss = 0.03}, "net.ipv4.tcp_timestamps"}),
+    [](const auto& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace tidewave::path
