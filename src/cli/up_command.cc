@@ -73,11 +73,9 @@ class Up {
 
   void run_demo() {
     const auto page = check(ops::StatusPage::open(loop_, cluster_.file, {"127.0.0.1", 0}));
-    const auto options = check(ops::demo_encoder(cluster_, *cluster_.with_role(Role::kOrigin).front()));
-    auto encoder = ops::Process::start(options);
-    if (!encoder) give_up({encoder.error().message + "; the demo needs Debian's package ffmpeg"});
+    ops::DemoEncoder encoder(cluster_);
     for (bool announced = false; supervise();) {
-      if (encoder->exit_status()) give_up({"ffmpeg has ended: " + ops::last_line(options.log)});
+      check(encoder.keep_running(loop_.now(), announced));
       if (announced || !demo_is_playable()) continue;
       announce_demo(page->port());
       announced = true;

@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "config/secrets.h"
 #include "ops/init.h"
+#include "ops/supervisor.h"
 
 namespace tidewave::ops {
 namespace {
@@ -18,9 +19,8 @@ void append_words(std::vector<std::string>& command, std::string_view words) {
   while (!words.empty()) command.emplace_back(take_until(words, ' '));
 }
 
-}  // namespace
-
-Result<Process::Options> demo_encoder(const config::Cluster& cluster, const config::NodeConfig& origin) {
+// Each call names a new run.
+Result<Process::Options> encoder_options(const config::Cluster& cluster, const config::NodeConfig& origin) {
   const auto token = read_secret(cluster, config::secret::kIngestToken);
   if (!token) return fail(token.error());
 
@@ -41,8 +41,26 @@ Result<Process::Options> demo_encoder(const config::Cluster& cluster, const conf
   command.insert(command.end(),
                  {"-var_stream_map", std::string(trim(streams)), "-headers", bearer_header(*token),
                   fmt::format("{}/ingest/{}@main.{}/v%v.m3u8", url_of(origin, origin.port), kDemoChannel,
- std::chrono::system_clock::now().time_since_epoch() / 1ms)});
+                              std::chrono::system_clock::now().time_since_epoch() / 1ms)});
   return Process::Options{.command = command, .log = cluster.resolve("logs/ffmpeg.log")};
+}
+
+}  // namespace
+
+Result<> DemoEncoder::keep_running(Instant now, bool has_played) {
+  constexpr Duration kLeastBetweenStarts = 1s;
+  if (process_ && (!process_->exit_status() || now - started_at_ < kLeastBetweenStarts)) return {};
+  const config::NodeList origins = cluster_.with_role(config::Role::kOrigin);
+  const auto options = encoder_options(cluster_, *origins[starts_ % origins.size()]);
+  if (!options) return fail(options.error());
+  if (starts_ >= origins.size() && !has_played) return fail("ffmpeg has ended: {}", last_line(options->log));
+  if (process_) fmt::print(stderr, "ffmpeg has ended: {}\nStarting it again.\n", last_line(options->log));
+  auto started = Process::start(*options);
+  if (!started) return fail("{}; the demo needs Debian's package ffmpeg", started.error().message);
+  process_ = std::move(*started);
+  started_at_ = now;
+  ++starts_;
+  return {};
 }
 
 }  // namespace tidewave::ops

@@ -8,7 +8,21 @@ namespace tidewave::ops {
 
 inline constexpr std::string_view kDemoChannel = "demo";
 
-// How to run ffmpeg so that it pushes six live renditions to `origin`.
-Result<Process::Options> demo_encoder(const config::Cluster& cluster, const config::NodeConfig& origin);
+// Pushes six live renditions. An ffmpeg that ends is started again, as a new run and at the next origin.
+class DemoEncoder {
+ public:
+  // `cluster` must outlive this.
+  explicit DemoEncoder(const config::Cluster& cluster) : cluster_(cluster) {}
+
+  // Call it often. Fails if ffmpeg cannot be started, or has ended at every origin before the demo has
+  // played.
+  Result<> keep_running(Instant now, bool has_played);
+
+ private:
+  const config::Cluster& cluster_;
+  std::optional<Process> process_;
+  Instant started_at_;
+  std::size_t starts_ = 0;
+};
 
 }  // namespace tidewave::ops
