@@ -1,12 +1,13 @@
 // Times ingest, start-up and repair on three real origins, whose disks are under $TMPDIR, and an edge's playlist
 // of the whole window. That needs h2load, from nghttp2-client.
 //
-//   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20] [--unnamed]
+//   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20] [--unnamed] [--isolation]
 //
 // The first channel has segments of `scale` times the full size, and the others of a hundredth. Every channel
 // first gets `window` segments of each rendition as fast as they are taken. Then all publish at the same
 // instant every 2 s, which is the worst case. A further channel, which publishes ten times a second, shows what it
-// suffers from the others: while a shield restarts, and while four of them list 24 hours in each playlist.
+// suffers from the others: while a shield restarts, while they are spread over the 2 s as independent encoders are,
+// and while four of them list 24 hours in each playlist. --isolation stops after that.
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -24,7 +25,8 @@ const CHANNELS_FILLED_AT_ONCE = 51;
 
 const text = /** @type {const} */ ({ type: "string" });
 const options = { channels: text, window: text, scale: text, seconds: text };
-const { values } = parseArgs({ options: { ...options, unnamed: { type: "boolean" } } });
+const flag = /** @type {const} */ ({ type: "boolean" });
+const { values } = parseArgs({ options: { ...options, unnamed: flag, isolation: flag } });
 const channels = [...Array(Number(values.channels ?? 51)).keys()];
 const window = Number(values.window ?? 300);
 const scale = Number(values.scale ?? 1);
@@ -51,6 +53,14 @@ const publishRound = (some, number) =>
   Promise.all(
     some.flatMap((channel) =>
       LADDER.map((_, rung) => publisher.publish(`c${channel}`, rung, number, channel === 0 ? { scale } : {})),
+    ),
+  );
+
+/** @param {number} number */
+const publishSpread = (number) =>
+  Promise.all(
+    channels.map((channel) =>
+      sleep((2000 * channel) / channels.length).then(() => publishRound([channel], number)),
     ),
   );
 
@@ -118,15 +128,17 @@ async function timeBeside(name, disturb) {
   /** @type {number[]} */
   const delays = (await once(worker, "message"))[0].sort((a, b) => a - b);
   show(`beside_${name}_ms_p50`, delays[delays.length >> 1]);
+  show(`beside_${name}_ms_p99`, delays[Math.floor(delays.length * 0.99)]);
   show(`beside_${name}_ms_max`, delays[delays.length - 1]);
 }
 
 async function timeIsolation() {
-  await timeBeside("channels", () => publishRound(channels, next++));
-
   const restartShield = () => cluster.shields[0].restart().then(() => cluster.shields[0].kill());
   await timeBeside("shield_restarts", (round) =>
     Promise.all([publishRound(channels, next++), round % 2 === 1 && restartShield()]),
+  );
+  await timeBeside("spread_shield_restarts", (round) =>
+    Promise.all([publishSpread(next++), round % 2 === 1 && restartShield()]),
   );
 
   const long = [0, 1, 2, 3].map((index) => `day${index}`);
@@ -191,9 +203,11 @@ try {
   await fillWindow();
   await timeIngest();
   await timeIsolation();
-  await timePlaylist();
-  await timeReturn(false);
-  await timeReturn(true);
+  if (!values.isolation) {
+    await timePlaylist();
+    await timeReturn(false);
+    await timeReturn(true);
+  }
 } finally {
   publisher.agent.destroy();
   await Promise.all(cluster.nodes.map((node) => node.kill()));

@@ -1,7 +1,6 @@
 #include "ingest/condense.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "ingest/limits.h"
 #include "ingest/paths.h"
@@ -30,16 +29,7 @@ bool is_settled(const NameNote& name, Sequence sequence) {
   return std::ranges::any_of(name.uses, is_its);
 }
 
-}  // namespace
-
-void drop_settled(Listing& listing, const Fact& fact, const Notes& notes) {
-  const Sequence oldest = std::max(listing.first, listing.next() - static_cast<Sequence>(kMostAwaited));
-  Sequence first = std::max(oldest, listing.next() - kKeptSegments);
-  for (std::size_t missing = kKeptSegments; first > oldest; --first) {
-    const std::string key = name_key(fact.channel, fact.sender.label, listing.at(first - 1).path);
-    const NameNote* name = find_note(notes.tables().names, key);
-    if (name == nullptr ? ++missing > kMostMissing : is_settled(*name, first - 1)) break;
-  }
+void drop_before(Listing& listing, Sequence first) {
   for (Sequence dropped = listing.first; dropped < first; ++dropped) {
     const ListedSegment& segment = listing.at(dropped);
     listing.earlier = (segment.discontinuity ? 0s : listing.earlier) + segment.duration;
@@ -58,9 +48,28 @@ void drop_settled(Listing& listing, const Fact& fact, const Notes& notes) {
   listing.first = first;
 }
 
+}  // namespace
+
+void drop_oldest(Listing& listing) {
+  if (listing.segments.size() <= kMostAwaited) return;
+  drop_before(listing, listing.next() - static_cast<Sequence>(kMostAwaited));
+  listing.segments.shrink_to_fit();
+}
+
+void drop_settled(Listing& listing, const Fact& fact, const Notes& notes) {
+  const Sequence oldest = listing.first;
+  Sequence first = std::max(oldest, listing.next() - kKeptSegments);
+  for (std::size_t missing = kKeptSegments; first > oldest; --first) {
+    const std::string key = name_key(fact.channel, fact.sender.label, listing.at(first - 1).path);
+    const NameNote* name = find_note(notes.tables().names, key);
+    if (name == nullptr ? ++missing > kMostMissing : is_settled(*name, first - 1)) break;
+  }
+  drop_before(listing, first);
+}
+
 void find_in_subfolders(Listing& listing, const Fact& fact, const Notes& notes) {
   const auto& names = notes.tables().names;
-  for (ListedSegment& segment : listing.segments | std::views::reverse | std::views::take(kMostAwaited)) {
+  for (ListedSegment& segment : listing.segments) {
     const std::string key = name_key(fact.channel, fact.sender.label, segment.path);
     const auto below = [&](auto file) { return file != names.end() && file->first.starts_with(key); };
     const auto file = names.lower_bound(key);

@@ -6,6 +6,9 @@
 
 namespace tidewave::ingest {
 
+// Drops the segments that are too old to be awaited, which needs no notes. Call it first.
+void drop_oldest(Listing& listing);
+
 // Drops the older segments that are already dealt with, so that a fact's size does not grow with the
 // packager's window. `notes` may be behind.
 void drop_settled(Listing& listing, const Fact& fact, const Notes& notes);

@@ -4,10 +4,12 @@
 #include "hls/parse.h"
 #include "hls/signature.h"
 #include "ingest/checks.h"
+#include "ingest/condense.h"
 #include "ingest/limits.h"
 #include "ingest/notes.h"
 #include "ingest/outbox.h"
 #include "ingest/read_playlist.h"
+#include "ingest/read_queue.h"
 #include "ingest/webdav.h"
 #include "timeline/names.h"
 
@@ -51,6 +53,24 @@ class Echoes {
   std::size_t bytes_ = 0;
 };
 
+// All that reading a playlist needs, as that may happen on another thread.
+struct PlaylistUpload {
+  Location where;
+  Bytes text;
+  std::string host;
+  std::string credential;
+  ChannelSettings settings;
+};
+
+Result<decltype(Fact::what)> read_playlist(const PlaylistUpload& upload, LeftOut& left_out) {
+  const Source source{upload.where, upload.host, upload.credential};
+  const std::string_view text = upload.text.view();
+  if (hls::is_master(text)) return read_offering(text, source, upload.settings, left_out);
+  auto listing = read_listing(text, source, upload.settings, left_out);
+  if (listing) drop_oldest(*listing);
+  return listing;
+}
+
 Result<Fact> fact_for(const Command& command) {
   const auto argument = [&](const std::string& name) {
     const auto found = command.arguments.find(name);
@@ -86,6 +106,7 @@ class Gateway::Parts {
         monitor(scheduler, metrics),
         left_out_report(metrics),
         outbox_(scheduler, publisher, monitor),
+        reads_(scheduler),
         stamp_{origin, scheduler.random()} {}
 
   // All that can be judged from a request's head.
@@ -130,13 +151,22 @@ class Gateway::Parts {
     // Origins keep their own window, and viewers get no DASH.
     if (request.method == Method::kDelete || extension_of(where->path) == ".mpd") return responder.send({});
 
-    auto parcel = pack(request, *where);
-    if (!parcel) return responder.send(monitor.refuse(*where, parcel.error()));
-    const auto* listing = std::get_if<Listing>(&parcel->fact.what);
-    if (listing != nullptr && listing->segments.empty()) return responder.send({});
-    parcel->times = times;
-    parcel->fact.sender = {where->label, short_checksum(request.client.text())};
-    outbox_.send(std::move(*parcel), responder);
+    const auto body = check_body(request, *where);
+    if (!body) return responder.send(monitor.refuse(*where, body.error()));
+    const std::size_t size = request.body.size();
+    const Sender sender{where->label, short_checksum(request.client.text())};
+    Parcel parcel{
+        *where, {.channel = where->channel, .stamp = next_stamp(), .sender = sender}, {}, size, times};
+    if (!is_playlist(where->path)) parcel.body = *body;
+    const Outbox::Id id = outbox_.reserve(std::move(parcel), responder);
+    if (is_playlist(where->path)) {
+      return read(id, {*where, request.body, std::string(request.header("Host")),
+                       credential_of(request).value_or(""), settings.of(where->channel)});
+    }
+    const timeline::Object object{.digest = body->digest(),
+                                  .size = static_cast<std::uint32_t>(size),
+                                  .signature = hls::media_signature(request.body.view())};
+    outbox_.send(id, Uploaded{where->path, object}, size);
   }
 
   Stamp next_stamp() {
@@ -151,7 +181,7 @@ class Gateway::Parts {
   LeftOutReport left_out_report;
 
  private:
-  tl::expected<Parcel, Refusal> pack(const http::Request& request, const Location& where) {
+  tl::expected<VerifiedBody, Refusal> check_body(const http::Request& request, const Location& where) {
     const auto refuse = [](Reason reason, std::string message) {
       return tl::unexpected(Refusal{reason, std::move(message)});
     };
@@ -163,36 +193,27 @@ class Gateway::Parts {
     if (const auto checked = check_digests(request, body.digest()); !checked) {
       return refuse(Reason::kBadDigest, checked.error().message);
     }
-    Parcel parcel{where, {.channel = where.channel, .stamp = next_stamp()}, {}, request.body.size()};
-    if (!is_playlist(where.path)) {
-      parcel.fact.what = Uploaded{where.path,
-                                  {.digest = body.digest(),
-                                   .size = static_cast<std::uint32_t>(parcel.size),
-                                   .signature = hls::media_signature(request.body.view())}};
-      parcel.body = body;
-    } else if (const auto read = read_playlist(request, where, parcel.fact); !read) {
-      return refuse(Reason::kBadPlaylist, read.error().message);
-    }
-    if (const auto* listing = std::get_if<Listing>(&parcel.fact.what)) parcel.size = weight_of(*listing);
-    return parcel;
+    return body;
   }
 
-  Result<> read_playlist(const http::Request& request, const Location& where, Fact& fact) {
-    const std::string credential = credential_of(request).value_or("");
-    const Source source{where, request.header("Host"), credential};
-    const std::string_view text = request.body.view();
-    const ChannelSettings& channel = settings.of(where.channel);
-    LeftOut left_out;
-    const auto keep = [&](auto playlist) {
-      left_out_report.note(where.channel, left_out, scheduler.now());
-      fact.what = std::move(playlist);
-      echoes_.keep(where, request.body);
-    };
-    if (hls::is_master(text)) return read_offering(text, source, channel, left_out).map(keep);
-    return read_listing(text, source, channel, left_out).map(keep);
+  void read(Outbox::Id id, const PlaylistUpload& upload) {
+    reads_.add(upload.where.channel, upload.text.size(), [this, id, upload] {
+      LeftOut left_out;
+      auto what = read_playlist(upload, left_out);
+      return [this, id, upload, left_out, what = std::move(what)]() mutable {
+        if (!what) return outbox_.dismiss(id, Refusal{Reason::kBadPlaylist, what.error().message});
+        left_out_report.note(upload.where.channel, left_out, scheduler.now());
+        echoes_.keep(upload.where, upload.text);
+        const auto* listing = std::get_if<Listing>(&*what);
+        if (listing != nullptr && listing->segments.empty()) return outbox_.dismiss(id, std::nullopt);
+        const std::size_t size = listing == nullptr ? upload.text.size() : weight_of(*listing);
+        outbox_.send(id, std::move(*what), size);
+      };
+    });
   }
 
   Outbox outbox_;
+  ReadQueue reads_;
   Echoes echoes_;
   Stamp stamp_;
 };

@@ -1,6 +1,7 @@
 #include "ingest/ledger.h"
 
 #include <algorithm>
+#include <boost/range/iterator_range_core.hpp>
 
 #include "base/codec.h"
 #include "ingest/limits.h"
@@ -32,14 +33,23 @@ Result<NoteEdits> decode_notes(std::string_view encoded) {
       });
 }
 
-void visit_objects(const Notes& notes, const std::function<void(const timeline::Object&)>& visit) {
-  for (const auto& [key, name] : notes.tables().names) {
+// An empty name means every channel.
+template <class Note>
+auto of_channel(const Table<Note>& table, const std::string& channel) {
+  if (channel.empty()) return boost::make_iterator_range(table.begin(), table.end());
+  return boost::make_iterator_range(table.lower_bound(channel + '/'),
+                                    table.lower_bound(channel + char{'/' + 1}));
+}
+
+void visit_objects(const Notes& notes, const std::string& channel,
+                   const std::function<void(const timeline::Object&)>& visit) {
+  for (const auto& [key, name] : of_channel(notes.tables().names, channel)) {
     for (const File& file : name.files) {
       const bool is_given = std::ranges::count(name.uses, file.checksum(), &Use::checksum) > 0;
       if (!is_given || name.shared || name.reusable) visit(file.object);
     }
   }
-  for (const auto& [key, feed] : notes.tables().feeds) {
+  for (const auto& [key, feed] : of_channel(notes.tables().feeds, channel)) {
     for (const auto& [path, file] : feed.shared) visit(file.object);
     for (const auto& [position, cell] : feed.cells) {
       if (cell.bytes) visit(*cell.bytes);
@@ -80,12 +90,24 @@ std::optional<StreamClock> Ledger::next_deadline() const {
   return due.empty() ? sweep : std::min(sweep, due.begin()->first);
 }
 
-void Ledger::for_each_object(const std::function<void(const timeline::Object&)>& visit) const {
+std::set<std::string> Ledger::channel_names() const {
+  std::set<std::string> names;
+  for (const auto& [name, channel] : state_.channels()) names.insert(name);
+  for (const auto& [name, note] : notes_.tables().channels) names.insert(name);
+  return names;
+}
+
+void Ledger::for_each_object(const std::string& channel, const ObjectVisitor& visit) const {
+  state_.for_each_object(channel, visit);
+  visit_objects(notes_, channel, visit);
+}
+
+void Ledger::for_each_object(const ObjectVisitor& visit) const {
   state_.for_each_object(visit);
-  visit_objects(notes_, visit);
+  visit_objects(notes_, "", visit);
   Notes upgraded;
   upgraded.apply(upgraded_notes(), state_.clock());
-  visit_objects(upgraded, visit);
+  visit_objects(upgraded, "", visit);
 }
 
 // Until this release has made notes of its own, the one before can read the snapshot.

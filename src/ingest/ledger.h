@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -29,6 +30,8 @@ std::string encode_notes(const NoteEdits& edits);
 
 class Ledger {
  public:
+  using ObjectVisitor = std::function<void(const timeline::Object&)>;
+
   const timeline::State& state() const { return state_; }
   const Notes& notes() const { return notes_; }
   // While the notes are an earlier release's: the edits that replace them. Else none.
@@ -42,7 +45,11 @@ class Ledger {
 
   // Calls `visit`, perhaps more than once, for every object that is published or still may be. An object is
   // stored before its fact is committed, so keep a new one for a minute even if it is not visited.
-  void for_each_object(const std::function<void(const timeline::Object&)>& visit) const;
+  void for_each_object(const ObjectVisitor& visit) const;
+  // The same for one of channel_names(). It misses objects while has_old_notes().
+  void for_each_object(const std::string& channel, const ObjectVisitor& visit) const;
+  std::set<std::string> channel_names() const;
+  bool has_old_notes() const { return !old_notes_.empty(); }
 
   std::string snapshot() const;
   static Result<Ledger> from_snapshot(std::string_view snapshot);

@@ -74,17 +74,35 @@ bool Outbox::has_room(const std::string& channel, std::size_t size, std::size_t 
   return bytes_ + size <= limit && (lanes == channels_.end() || lanes->second.bytes + size <= limit / 2);
 }
 
-void Outbox::send(Parcel parcel, http::Responder responder) {
+Outbox::Id Outbox::reserve(Parcel parcel, http::Responder responder) {
   const Id id = parcel.fact.stamp.serial;
-  parcel.size += kJobOverhead;
   Job& job = jobs_[id] = {std::move(parcel), std::move(responder), scheduler_.now()};
-  wait_for_earlier(id, job);
-  Lanes& lanes = channels_[job.parcel.where.channel];
-  lanes.jobs[std::string(name_of(job.parcel.where.path))].insert(id);
-  lanes.bytes += job.parcel.size;
-  monitor_.note_buffered(bytes_ += job.parcel.size);
+  channels_[job.parcel.where.channel].jobs[std::string(name_of(job.parcel.where.path))].insert(id);
+  set_size(job.parcel, std::exchange(job.parcel.size, 0));
   answer_by(id, kReplyDeadline);
+  return id;
+}
+
+void Outbox::send(Id id, decltype(Fact::what) what, std::size_t size) {
+  Job& job = jobs_.at(id);
+  job.parcel.fact.what = std::move(what);
+  job.obstacle = "an earlier upload is still being stored";
+  set_size(job.parcel, size);
+  wait_for_earlier(id, job);
   if (job.blockers.empty()) begin(id);
+}
+
+void Outbox::dismiss(Id id, const std::optional<Refusal>& refusal) {
+  Job& job = jobs_.at(id);
+  answer(job, refusal ? monitor_.refuse(job.parcel.where, *refusal) : http::Response{});
+  finish(id);
+}
+
+void Outbox::set_size(Parcel& parcel, std::size_t size) {
+  const std::size_t before = std::exchange(parcel.size, size + kJobOverhead);
+  std::size_t& of_channel = channels_.at(parcel.where.channel).bytes;
+  of_channel = of_channel - before + parcel.size;
+  monitor_.note_buffered(bytes_ = bytes_ - before + parcel.size);
 }
 
 void Outbox::wait_for_earlier(Id id, Job& job) {
@@ -97,6 +115,7 @@ void Outbox::wait_for_earlier(Id id, Job& job) {
     const auto lane = lanes.find(name);
     if (lane == lanes.end()) continue;
     for (const Id earlier : lane->second) {
+      if (earlier >= id) break;
       Job& other = jobs_.at(earlier);
       const std::string& path = other.parcel.where.path;
       if (other.is_released || other.parcel.where.label != where.label) continue;

@@ -25,17 +25,21 @@ struct Parcel {
 
 class Outbox {
  public:
+  using Id = std::uint64_t;
+
   Outbox(Scheduler& scheduler, Publisher& publisher, Monitor& monitor)
       : scheduler_(scheduler), publisher_(publisher), monitor_(monitor) {}
 
   // Whether `size` more bytes fit under `limit`, of which one channel may have half.
   bool has_room(const std::string& channel, std::size_t size, std::size_t limit) const;
-  // Parcels must be sent in the order of their stamps.
-  void send(Parcel parcel, http::Responder responder);
+  // Gives an upload its place in line, in the order of the stamps. One of the next two calls must follow.
+  Id reserve(Parcel parcel, http::Responder responder);
+  // `size` is the memory that the upload holds from now on.
+  void send(Id id, decltype(Fact::what) what, std::size_t size);
+  // Ends it with no fact: refused, or with nothing to publish.
+  void dismiss(Id id, const std::optional<Refusal>& refusal);
 
  private:
-  using Id = std::uint64_t;
-
   struct Job {
     Parcel parcel;
     std::optional<http::Responder> responder;  // Until it is answered.
@@ -44,7 +48,7 @@ class Outbox {
     std::set<Id> blockers;
     std::vector<Id> blocked;
     bool is_released = false;  // It has had its effect, and holds up nothing.
-    std::string obstacle = "an earlier upload is still being stored";
+    std::string obstacle = "long playlists are waiting to be read";
     Handle retry;
     Handle reply_deadline;
   };
@@ -55,6 +59,7 @@ class Outbox {
     std::size_t bytes = 0;
   };
 
+  void set_size(Parcel& parcel, std::size_t size);
   void wait_for_earlier(Id id, Job& job);
   void begin(Id id);
   void attempt(Id id);

@@ -63,6 +63,14 @@ Result<Location> locate(const std::string& decoded_path) {
   });
 }
 
+// Whether it needs no decoding, and stays in its folder.
+bool is_plain_name(std::string_view uri) {
+  return !uri.empty() && uri.front() != '.' && std::ranges::all_of(uri, [](char c) {
+    return (c >= '0' && c <= '9') || (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '.' ||
+           c == '-' || c == '_';
+  });
+}
+
 // Whether any URL in the text has a user's name or password.
 bool has_userinfo(std::string_view text) {
   for (auto at = text.find("://"); at != std::string_view::npos; at = text.find("://", at + 1)) {
@@ -75,7 +83,10 @@ bool has_userinfo(std::string_view text) {
 }  // namespace
 
 std::string extension_of(std::string_view path) {
-  return boost::algorithm::to_lower_copy(std::filesystem::path(path).extension().string());
+  const std::string_view name = name_of(path);
+  const std::size_t dot = name.rfind('.');
+  if (dot == 0 || dot == std::string_view::npos) return "";
+  return boost::algorithm::to_lower_copy(std::string(name.substr(dot)), std::locale::classic());
 }
 
 std::string text_of(const Label& label) {
@@ -88,6 +99,9 @@ Result<Location> Location::of_target(std::string_view target) {
 }
 
 Result<std::optional<std::string>> Source::find(std::string_view uri) const {
+  // Nearly every URI is such a name, and a playlist can have tens of thousands.
+  if (is_plain_name(uri) && location.path.size() + uri.size() < kLongestPath / 2)
+    return std::string(folder_of(location.path)).append(uri);
   const Uri url(uri);
   std::string path = url.path;
   if (hls::has_variable(path)) return fail("a URI uses a variable that this playlist gives no VALUE");

@@ -14,7 +14,9 @@ const metrics::GaugeDef kStored{"tidewave_origin_stored_bytes",
 
 constexpr Duration kTick = 250ms;
 constexpr Duration kSurveyInterval = 4s;
-constexpr std::size_t kSurveyedPerTick = 20'000;
+// A survey goes in short steps, as uploads wait for each.
+constexpr Duration kStep = 20ms;
+constexpr std::size_t kSurveyedPerStep = 3000;
 
 // Longer than from a put to the last moment at which its fact can be proposed.
 constexpr Duration kGrace = 60s;
@@ -44,21 +46,37 @@ Upkeep::Upkeep(const Context& context)
 }
 
 void Upkeep::tick() {
-  tick_ = scheduler_.after(kTick, [this] { tick(); });
   if (survey_.in_use.empty() && scheduler_.now() - survey_.begun >= kSurveyInterval) begin_survey();
-  continue_survey(kSurveyedPerTick);
+  continue_survey(kSurveyedPerStep);
+  tick_ = scheduler_.after(survey_.in_use.empty() ? kTick : kStep, [this] { tick(); });
   repair_.start_batches();
 }
 
 void Upkeep::begin_survey() {
   survey_ = {.begun = scheduler_.now(), .deletable_before = deletable_before_};
   survey_.in_use.resize(UINT8_MAX + 1);
-  ledger_.for_each_object(
-      [&](const timeline::Object& object) { survey_.in_use[first_byte(object.digest)].push_back(object); });
+  if (ledger_.has_old_notes()) {
+    ledger_.for_each_object([this](const timeline::Object& object) { note_in_use(object); });
+  } else {
+    survey_.channels_left = ledger_.channel_names();
+  }
 }
 
+void Upkeep::note_in_use(const timeline::Object& object) {
+  survey_.in_use[first_byte(object.digest)].push_back(object);
+}
+
+// Each channel is listed in one go, so an object that moves from its notes to its timeline is not missed. An
+// object comes into another channel only by an upload, which makes it too fresh to delete.
 void Upkeep::continue_survey(std::size_t budget) {
-  for (std::size_t done = 0; done < budget && !survey_.in_use.empty(); survey_.in_use.pop_back()) {
+  std::size_t done = 0;
+  for (auto& left = survey_.channels_left; done < budget && !left.empty(); left.erase(left.begin())) {
+    ledger_.for_each_object(*left.begin(), [&](const timeline::Object& object) {
+      note_in_use(object);
+      ++done;
+    });
+  }
+  for (; done < budget && !survey_.in_use.empty(); survey_.in_use.pop_back()) {
     std::vector<timeline::Object>& in_use = survey_.in_use.back();
     std::ranges::sort(in_use, {}, &timeline::Object::digest);
     const auto slice = static_cast<std::uint8_t>(survey_.in_use.size() - 1);

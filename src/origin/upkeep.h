@@ -5,6 +5,7 @@
 // submission, whose commit shows that every earlier proposal has been settled.
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "origin/repair.h"
@@ -30,15 +31,17 @@ class Upkeep {
   std::size_t copies_missing() const { return repair_.missing() + store_.unchecked(); }
 
  private:
-  // One comparison of the store with the ledger, spread over ticks in slices: a checksum's first byte.
+  // One comparison of the store with the ledger, in steps: by channel, then by a checksum's first byte.
   struct Survey {
     Instant begun;
-    Instant deletable_before;                           // As it was when the ledger was read.
+    Instant deletable_before;                           // As it was before the ledger was read.
     std::vector<std::vector<timeline::Object>> in_use;  // The slices that are left.
+    std::set<std::string> channels_left;                // Whose objects are not in `in_use` yet.
   };
 
   void tick();
   void begin_survey();
+  void note_in_use(const timeline::Object& object);
   void continue_survey(std::size_t budget);
   void find_missing(std::uint8_t slice, std::span<const timeline::Object> in_use);
   void delete_unused(std::uint8_t slice, std::span<const timeline::Object> in_use);

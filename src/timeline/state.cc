@@ -66,8 +66,12 @@ Result<State> State::from_snapshot(std::string_view snapshot) {
 }
 
 void State::for_each_object(const std::function<void(const Object&)>& visit) const {
-  for (const auto& [name, channel] : channels()) {
-    for (const auto& event : channel->events) {
+  for (const auto& [name, channel] : channels()) for_each_object(name, visit);
+}
+
+void State::for_each_object(std::string_view name, const std::function<void(const Object&)>& visit) const {
+  if (const Channel* found = channel(name)) {
+    for (const auto& event : found->events) {
       for (const auto& track : event->tracks) {
         const Decoding* visited = nullptr;
         for (Number number = track->first; number < track->next; ++number) {

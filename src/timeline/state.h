@@ -62,6 +62,8 @@ class State {
 
   // Calls `visit` for every object that can be fetched, perhaps more than once.
   void for_each_object(const std::function<void(const Object&)>& visit) const;
+  // The same for the channel of that name, if there is one.
+  void for_each_object(std::string_view name, const std::function<void(const Object&)>& visit) const;
 
  private:
   explicit State(Data data);
