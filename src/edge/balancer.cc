@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kRecently = 1s;
 constexpr double kRateSeconds = 0.4;
+// An edge that has just had too many viewers takes none over, or they would be passed to and fro.
+constexpr Duration kRestAfterExcess = 10s;
 // Longer than any player takes between reloads.
 constexpr Duration kMoveRemembered = 60s;
 
@@ -33,14 +35,16 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
   // An edge that reports room and then has none for those who come counts for less.
   broken_promises_ *= std::exp(-elapsed / to_seconds(kRecently));
   broken_promises_ = std::min<double>(broken_promises_ + sent_here_in_vain_.exchange(0), room.free);
+  if (room.excess > 0) had_excess_at_ = now;
   if (turned_away_.exchange(0) > 0) turned_away_at_ = now;
-  places.report({.id = id_,
-                 .free = narrow(static_cast<double>(room.free) - broken_promises_),
-                 .spare = narrow(static_cast<double>(room.spare)),
-                 .redirecting = now < turned_away_at_ + kRecently,
-                 .late = room.late,
-                 .arriving = narrow(std::round(arriving_))},
-                now);
+  places.report(
+      {.id = id_,
+       .free = narrow(static_cast<double>(room.free) - broken_promises_),
+       .spare = now < had_excess_at_ + kRestAfterExcess ? 0 : narrow(static_cast<double>(room.spare)),
+       .redirecting = now < turned_away_at_ + kRecently,
+       .late = room.late,
+       .arriving = narrow(std::round(arriving_))},
+      now);
 
   const std::lock_guard lock(mutex_);
   excess_ = room.excess;

@@ -65,6 +65,7 @@ class Balancer {
   std::atomic<std::uint32_t> sent_here_in_vain_ = 0;
   double broken_promises_ = 0;  // The latter, over about the last second.
   Instant turned_away_at_ = Instant::min();
+  Instant had_excess_at_ = Instant::min();
   Instant reported_at_;
 
   std::atomic<bool> is_moving_ = false;

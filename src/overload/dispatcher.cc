@@ -13,6 +13,7 @@ namespace {
 // A newcomer waits this long for a site that it prefers, and this long for any.
 constexpr Duration kShortWait = 250ms;
 constexpr Duration kLongWait = 1s;
+constexpr Duration kOldestForMoves = 1200ms;
 
 // Steps of the golden ratio cover [0, 1) more evenly than random numbers do. So edges fill in step, and the
 // last free places are found in one hop.
@@ -40,9 +41,15 @@ bool is_made(const Choice& choice) {
 
 }  // namespace
 
+// A crowd is let in gradually, so that the edges can say what it costs them before most of it has been sent.
+double Dispatcher::Budget::depth() const {
+  constexpr double kHarmlessBurst = 200;
+  return std::min(size_, std::max(kHarmlessBurst, size_ / 10));
+}
+
 void Dispatcher::Budget::refill(Instant now) {
   if (now <= filled_at_) return;
-  left_ = std::min(size_, left_ + size_ * to_seconds(now - filled_at_));
+  left_ = std::min(depth(), left_ + size_ * to_seconds(now - filled_at_));
   filled_at_ = now;
 }
 
@@ -50,8 +57,8 @@ void Dispatcher::Budget::refill(Instant now) {
 void Dispatcher::Budget::resize(double size, double rounding, Instant now) {
   refill(now);
   size = std::floor(size + rounding);
-  left_ = std::clamp(left_ + std::max(0.0, size - size_), -size, size);
-  size_ = size;
+  const double growth = std::max(0.0, size - std::exchange(size_, size));
+  left_ = std::clamp(left_ + growth, -size, depth());
 }
 
 std::optional<Duration> Dispatcher::Budget::take(Duration patience, Instant now) {
@@ -142,6 +149,7 @@ void Dispatcher::apply_places(std::uint64_t random) {
     if (own_site_ == nullptr) sharing = static_cast<double>(routers_) / 2;
     if (own_site_ == nullptr || &site == own_site_) update_boost(site, told, now);
     site.budget.resize(site.boost * site.free / std::max(1.0, sharing), roll(), now);
+    site.turns.resize(2 * site.boost * site.free, 0, now);
     live_sites_.push_back(&site);
     totals_ = {totals_.sites + 1, totals_.edges + told.edges.size(), totals_.free + told.free};
   }
@@ -162,7 +170,7 @@ void Dispatcher::update_boost(Site& site, const SitePlaces& places, Instant now)
     age_ms = std::max(age_ms, edge.age_ms);
   }
   if (now > site.queued_at + kTimeToArrive) site.queued_since.reset();
-  if (4 * arriving >= site.free) {
+  if (20 * arriving >= site.free) {
     site.boost = 1;
   } else if (site.queued_since &&
              now > *site.queued_since + kTimeToArrive + std::chrono::milliseconds(age_ms)) {
@@ -186,6 +194,9 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
     site.alive.push_back(*target);
     for_viewers_.add(*target, edge.spare);
   }
+  // When half of a site is short, the rest is about to be, and moves would only add connections.
+  const std::size_t short_of_room = std::ranges::count(places.edges, 0U, &EdgePlaces::spare);
+  if (&site == own_site_ && short_of_room > 1 && 2 * short_of_room >= places.edges.size()) for_viewers_ = {};
   site.late = 2 * late > places.edges.size();
   // The site's own name would lead a viewer back to the edge that it is at.
   const bool by_site_name = &site != own_site_ && !site.listing->settings.url.empty();
@@ -261,7 +272,8 @@ Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patie
   const double cursor = site.for_newcomers.cursor;
   const Target* target = site.for_newcomers.deal(newcomer.constraints);
   if (target == nullptr && (&site == own_site_ || site.listing->settings.url.empty())) return {};
-  const std::optional<Duration> wait = newcomer.has_waited ? 0s : site.budget.take(patience, now);
+  const std::optional<Duration> wait =
+      newcomer.has_waited ? site.turns.take(0s, now) : site.budget.take(patience, now);
   if (wait == 0s) return {destination(site, target)};
   site.for_newcomers.cursor = cursor;
   site.queued_since = site.queued_since.value_or(now);
@@ -271,6 +283,8 @@ Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patie
 
 std::optional<Destination> Dispatcher::place_viewer(const Constraints& constraints, Instant now) {
   const std::lock_guard lock(mutex_);
+  // A playing viewer is not staked on old figures, as the edge may have died since.
+  if (now - updated_at_ > kOldestForMoves) return std::nullopt;
   const Target* target = for_viewers_.deal(constraints);
   if (target == nullptr || !moves_.take(0s, now)) return std::nullopt;
   return destination(*own_site_, target);

@@ -81,7 +81,7 @@ class Dispatcher {
   Totals totals() const;
 
  private:
-  // A token bucket that holds and gains `size` a second, and lends as much again.
+  // A token bucket that gains `size` a second, and lends as much.
   class Budget {
    public:
     void resize(double size, double rounding, Instant now);
@@ -90,6 +90,7 @@ class Dispatcher {
 
    private:
     void refill(Instant now);
+    double depth() const;
 
     double size_ = 0;
     double left_ = 0;
@@ -121,6 +122,7 @@ class Dispatcher {
     double free = 0;
     bool late = false;
     Budget budget;
+    Budget turns;                         // For those who have waited, in case the room has shrunk meanwhile.
     double boost = 1;                     // Redirects for each one that is followed.
     std::optional<Instant> queued_since;  // While newcomers have to wait for their turn.
     Instant queued_at = Instant::min();

@@ -70,11 +70,11 @@ class Dispatching : public testing::Test {
 TEST_F(Dispatching, DealsNewcomersInProportionToFreePlacesAndNoneToTheFullOrDead) {
   start({"router"});
   tell({{"a0", 100}, {"a1", 300}, {"a2", 0}, {"b0", 600}});
-  Counts sent = send(900);
+  Counts sent = send(300);
   EXPECT_EQ(sent.size(), 3);
-  EXPECT_NEAR(sent["a0"], 90, 3);
-  EXPECT_NEAR(sent["a1"], 270, 3);
-  EXPECT_NEAR(sent["b0"], 540, 3);
+  EXPECT_NEAR(sent["a0"], 30, 3);
+  EXPECT_NEAR(sent["a1"], 90, 3);
+  EXPECT_NEAR(sent["b0"], 180, 3);
 }
 
 TEST_F(Dispatching, ACrowdGetsTheFreePlacesAndAsManyTurnsAndTheRestAreRefused) {
@@ -109,7 +109,7 @@ TEST_F(Dispatching, OnlyRedirectsThatAreFollowedAreHeldToTheFreePlaces) {
     }
     return sent;
   };
-  flood(3s);
+  flood(4s);
   EXPECT_EQ(flood(1s), 10'000);
   arriving_ = 100;
   EXPECT_LE(flood(3s), 400);
@@ -190,6 +190,16 @@ TEST_F(Dispatching, EdgesWithoutNamesAreReachedOnlyThroughAnotherSitesName) {
   EXPECT_THAT(send(20), ElementsAre(Pair("https://b", 20)));
   EXPECT_EQ(dispatcher_.room_in_site(), 0);
   EXPECT_FALSE(dispatcher_.place_viewer({}, now_));
+}
+
+TEST_F(Dispatching, NobodyIsMovedOnOldFiguresOrWhileHalfTheSiteIsShort) {
+  start({"a0", "a"});
+  tell({{"a0", 0}, {"a1", 5}, {"a2", 5}});
+  EXPECT_FALSE(dispatcher_.place_viewer({}, now_ + 2s));
+  EXPECT_TRUE(dispatcher_.place_viewer({}, now_));
+  Places places{{"a", {{edge_id("a0")}, {edge_id("a1")}, {edge_id("a2"), 5, 5}}}};
+  dispatcher_.update(places, 1, now_);
+  EXPECT_EQ(dispatcher_.room_in_site(), 0);
 }
 
 TEST_F(Dispatching, PlayingViewersStayInTheirSiteAndSchemeAndMayUseTheReserve) {
