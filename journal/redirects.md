@@ -63,6 +63,34 @@ moment when its own site filled: each edge there still believed in the others' l
 
 A known limit: an edge that lies about its room draws the newcomers who have no home site, and those who overflow. It cannot draw a site's own.
 
+## Measured
+
+**A fixed fleet.** `bench/uneven-fleet.toml`: five edges with a core each, full size over TLS, 490 joins a second, the busiest edge asked
+three times the mean. A quiet 32-core AMD EPYC, the two programs in turn.
+
+| | 919eca0 | ae4abba |
+|---|---|---|
+| Viewers before the first refusal or stall | 337, 320, 312 | 11,506, 10,249, 11,445 |
+| Playing after 35 s | 6,629, 6,886, 6,086 | 13,358, 12,148, 13,550 |
+| Stalls once the fleet was full | none in 36 s | 218, 905, 60 in 70 s |
+
+Do not read 35 times into the first row. The old edge refused because of the rate of joins, long before it was full, and a slower ramp would
+favour it. The second row, about twice, counts old viewers who asked again after a refusal, as no player does. The stalls came after the first refusal, with every
+core at 100%: admission overshoots there, which redirects cannot cure.
+
+**A storm of moves.** On that machine `overload-processor-routers` had 16,000 to 23,000 stalls and 66,000 to 77,000 moves. Seven edges at their quota
+each had too many viewers, each saw a little spare room at the others, and every move cost a connection. Now an edge that had too many in the last 10 s
+offers no room, nobody is moved while half of a site offers none, and a budget lets a tenth of its size through at once, not all. On three edges that took
+the moves from 4,568 to none and halved the stalls, but the machine was so busy that both runs were void. The scenario is not yet known to hold.
+
+**A router's core,** beside nginx with `return 302` (`bench/router.mjs`, on a busy machine, three runs each). Four fifths of the time is the kernel's.
+
+| Redirects a second | nginx | Router |
+|---|---|---|
+| Kept connections | 72,000 to 87,000 | 81,000 to 89,000 |
+| New connections | 31,000 to 37,000 | 31,000 to 35,000 |
+| New TLS connections | 390 to 490 | 320 to 500 |
+
 ## Surviving the edge
 
 A site's name gives every player failover, but a redirect names one edge. Between machines the target is therefore a floating address.
