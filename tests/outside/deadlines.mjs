@@ -329,7 +329,7 @@ export function backupTakesOver(history, expect) {
     const ordered = run.switch.some(
       (one) => one.source === next.source && overlaps(one, row.t - 6000, next.listed),
     );
-    const stopped = !paired.some((made) => made.source === row.source && made.t > row.t);
+    const stopped = !paired.some((made) => made.source === row.source && made.slot > row.slot);
     expect(
       died || stopped || ordered,
       row.t,
