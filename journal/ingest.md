@@ -1,5 +1,7 @@
 # Making one stream from what packagers send
 
+[Runs and rows](ingest-runs.md) has since replaced these rules.
+
 **The problem.** A packager's names and numbers come back after a restart. The same stream reaches one, two or three
 origins, and a copy can lag, diverge, or begin again from 0 beside good ones. ffmpeg reads no reply and retries nothing. A
 playlist can overtake its segment, and can reach another origin. From all that, viewers need one sequence in which nothing is

@@ -126,7 +126,8 @@ class Binder {
   bool may_be_ours(const File& file) const {
     const StreamClock sent = file.times.sent;
     const Duration segment = place_.feed.segment;
-    if (file.came > file.times.latest + segment + kDoubt) return false;  // It was held up.
+    // One that was held up may be a dead process's. But a channel's first upload may also take long.
+    if (file.came > file.times.latest + segment + kDoubt && channel_.note.air != 0) return false;
     const StreamClock from = std::min(sent, run_.born);
     const StreamClock to = std::max(sent, run_.last);
     const auto is_between = [&](const Fence& fence) {

@@ -41,6 +41,8 @@ std::optional<StreamClock> end_due(const ChannelDraft& channel, const Run& run) 
     sent = std::max(sent, feed.ended->sent);
   }
   if (came == kNever) return std::nullopt;
+  // A later run may be waiting for its first segment before it goes on air with the next.
+  if (&run != channel.air()) due = std::max(due, run.supplied + kPatience + kSlack);
   return std::max({due, came + kEndHold, resumed_at(channel, run, sent) + run.segment() + kEndHold});
 }
 

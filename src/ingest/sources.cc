@@ -59,8 +59,8 @@ Position first_fresh(const ChannelDraft& channel, const Run& run, FamilyId famil
       if (channel.tracks.at(path).family != family) continue;
       for (const auto& [position, cell] : feed.cells) {
         const NameNote* name = cell.bytes ? channel.name(run.label, cell.segment.path) : nullptr;
-        const bool was_published =
-            name != nullptr && !name->reusable && name->was_given_to(channel.note.air, cell.bytes->digest.prefix());
+        const bool was_published = name != nullptr && !name->reusable &&
+                                   name->was_given_to(channel.note.air, cell.bytes->digest.prefix());
         if (cell.is_whole() && (cell.made <= channel.note.made_by + margin || was_published))
           start = std::max(start, position + 1);
       }
@@ -69,7 +69,8 @@ Position first_fresh(const ChannelDraft& channel, const Run& run, FamilyId famil
   };
   const Duration half = run.segment() / 2;
   auto fresh = first_after(half);
-  if (!fresh && half > kSilence && channel.now() >= channel.note.silent_at) fresh = first_after(kSilence - kSlack);
+  if (!fresh && half > kSilence && channel.now() >= channel.note.silent_at)
+    fresh = first_after(kSilence - kSlack);
   return fresh ? fresh->position : std::numeric_limits<Position>::max();
 }
 
@@ -123,13 +124,15 @@ void forget_cells(ChannelDraft& channel, Run& run) {
   for (auto& [path, feed] : run.feeds) {
     const Track& track = channel.tracks.at(path);
     const Family& family = channel.families.at(track.family);
-    const auto is_ahead = [&](const Row& row) { return row.run == run.id; };
-    const bool has_rows =
-        std::any_of(family.rows.begin() + (track.number - family.first), family.rows.end(), is_ahead);
+    const auto is_its = [&](const Row& row) { return row.run == run.id && row.position; };
+    const auto ahead =
+        std::find_if(family.rows.begin() + (track.number - family.first), family.rows.end(), is_its);
+    const bool has_rows = ahead != family.rows.end();
     const bool is_open = std::ranges::any_of(channel.note.periods, [&](const Period& period) {
       return period.run == run.id && period.id >= family.period;
     });
-    if (!has_rows && track.id) pass_below(feed, run.next_of(family.id), is_open);
+    if (track.id)
+      pass_below(feed, has_rows ? ahead->position.value_or(kNoPosition) : run.next_of(family.id), is_open);
     pass_below(feed, feed.floor, is_open);
     std::size_t missing =
         std::ranges::count_if(feed.cells, [](const auto& each) { return !each.second.is_whole(); });
