@@ -30,8 +30,10 @@ target_link_libraries(simulator PUBLIC sim_world tidewave_origin tidewave_shield
 add_executable(simulate tests/sim/main.cc)
 target_link_libraries(simulate PRIVATE simulator)
 file(GLOB load_sources CONFIGURE_DEPENDS tests/sim/load/*.cc)
-add_executable(simulate_overload ${load_sources})
-target_link_libraries(simulate_overload PRIVATE sim_world tidewave_overload)
+add_library(load_model OBJECT ${load_sources})
+target_link_libraries(load_model PUBLIC sim_world tidewave_overload)
+add_executable(simulate_overload)
+target_link_libraries(simulate_overload PRIVATE load_model)
 include(tests/sim/planted/bugs.cmake)
 
 # The target `fuzz` runs every fuzzer for a short while, from the seeds in tests/fuzz/corpus/<name>, if any.

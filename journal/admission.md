@@ -1,5 +1,7 @@
 # Admission by measured pressure
 
+This is the design of 919eca0. [One controller](controller.md) replaced it.
+
 **The problem.** Demand steps to twice the capacity in a few seconds, and often nobody has configured a capacity. The edge must use
 most of what it has, stall nobody, and refuse nobody when it is not really short.
 

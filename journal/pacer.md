@@ -1,5 +1,7 @@
 # A pacer that cannot do harm
 
+This is the design of 919eca0. [One controller](controller.md) replaced it.
+
 **The problem.** The pacer queues segments inside an edge whose link is full ([lowering](lowering.md)). It knows the link only by
 how soon deliveries are acknowledged, and they can be late for other reasons: a congested path to some viewers, or a busy machine.
 At full count it was the suspect for 84,840 stalls ([full count](full-count.md)), but nothing had shown it.

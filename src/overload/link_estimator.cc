@@ -78,7 +78,7 @@ void LinkEstimator::relieve(double demand, Instant now) {
 // A link may have widened, and admission keeps the load too low to show it. So while the link limits the
 // audience, segments are now and then held for a moment, and the burst that follows is timed.
 void LinkEstimator::test_capacity(double demand, Instant now) {
-  const double shown = (1 - kPaceSwing) * rate_since(mark_before(2 * window_));
+  const double shown = (1 - kPaceSwing / 2) * rate_since(mark_before(2 * window_));
   has_grown_ |= shown > capacity_;
   capacity_ = std::max(capacity_, shown);
   if (now - probe_at_ >= 3 * window_) probe_at_ = now + (std::exchange(has_grown_, false) ? 0s : kSettling);

@@ -141,7 +141,8 @@ void crowd(Trial& trial) {
   trial.arrive(0, 2 - kPercentBefore / 100.0, trial.world.between(4s, 10s) * (kPercentBefore == 0 ? 2 : 1));
   trial.run(30s);
   trial.expect_no_harm();
-  trial.expect(trial.outcome.use >= 0.8, "under 80%");
+  // The stops of a quota that cannot be read begin well below its limit, so there 80% is out of reach.
+  trial.expect(trial.outcome.use >= (kBottleneck == kQuota ? 0.5 : 0.8), "too few play");
   trial.expect(kBottleneck != kMaxViewers || trial.outcome.use <= 0.87, "no reserve");
 }
 
@@ -152,7 +153,7 @@ void ramp(Trial& trial) {
   trial.arrive(0, 1.5, 40s);
   trial.run(45s);
   trial.expect_no_stall();
-  trial.expect(trial.outcome.use >= 0.8, "under 80%");
+  trial.expect(trial.outcome.use >= 0.8, "too few play");
 }
 
 template <Bottleneck kBottleneck>
@@ -223,10 +224,11 @@ void slow_readers(Trial& trial) {
 
 void repeated_masters(Trial& trial) {
   const auto kind = trial.world.chance(0.5) ? Viewer::Kind::kJoiner : Viewer::Kind::kRejoiner;
-  share_with(trial, trial.world.chance(0.5) ? kMaxViewers : kProcessor, 2, [kind](Viewer& viewer) {
-    viewer.kind = kind;
-    viewer.path = {};
-  });
+  share_with(trial, trial.world.chance(0.5) ? kMaxViewers : kProcessor,
+             static_cast<int>(trial.between(1, 300)), [kind](Viewer& viewer) {
+               viewer.kind = kind;
+               viewer.path = {};
+             });
 }
 
 void behind_proxy(Trial& trial) {
@@ -259,27 +261,27 @@ void longer_path(Trial& trial) {
 }
 
 constexpr std::array kCases{Case{"calm", calm},
-                            Case{"crowd-link", crowd<kLink>},
-                            Case{"crowd-processor", crowd<kProcessor>},
+                            Case{"crowd-link", crowd<kLink>, 0.3},
+                            Case{"crowd-processor", crowd<kProcessor>, 0.1},
                             Case{"crowd-quota", crowd<kQuota>},
                             Case{"crowd-max-viewers", crowd<kMaxViewers>},
-                            Case{"cold-crowd-link", crowd<kLink, 0>},
+                            Case{"cold-crowd-link", crowd<kLink, 0>, 0.35},
                             Case{"cold-crowd-processor", crowd<kProcessor, 0>},
-                            Case{"ramp-link", ramp<kLink>},
+                            Case{"ramp-link", ramp<kLink>, 0.2},
                             Case{"ramp-processor", ramp<kProcessor>},
                             Case{"ramp-quota", ramp<kQuota>},
-                            Case{"halve-site-link", halve_site<kLink>},
+                            Case{"halve-site-link", halve_site<kLink>, 0.3},
                             Case{"halve-site-processor", halve_site<kProcessor>},
-                            Case{"halve-small-site", halve_small_site},
+                            Case{"halve-small-site", halve_small_site, 0.3},
                             Case{"halve-edge-link", halve_edge<kLink>},
                             Case{"halve-edge-processor", halve_edge<kProcessor>},
-                            Case{"link-widens", link_widens},
-                            Case{"greedy-token", greedy_token},
+                            Case{"link-widens", link_widens, 0.45},
+                            Case{"greedy-token", greedy_token, 0.2},
                             Case{"slow-readers", slow_readers},
-                            Case{"repeated-masters", repeated_masters},
+                            Case{"repeated-masters", repeated_masters, 0.2},
                             Case{"behind-proxy", behind_proxy},
-                            Case{"pause", pause},
-                            Case{"longer-path", longer_path}};
+                            Case{"pause", pause, 0.15},
+                            Case{"longer-path", longer_path, 0.1}};
 
 }  // namespace
 

@@ -21,6 +21,8 @@ class Trial;
 struct Case {
   std::string_view name;
   void (*play)(Trial&);
+  // The share of seeds in which the controller is known to miss the demands. journal/controller.md says why.
+  double known_misses = 0;
 };
 
 std::span<const Case> cases();

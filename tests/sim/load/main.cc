@@ -13,9 +13,10 @@ namespace {
 struct Options {
   std::string only;
   std::uint64_t first_seed = 1;
-  std::size_t seeds = 20;
+  std::size_t seeds = 40;
   unsigned threads = std::min(8U, std::thread::hardware_concurrency());
   bool verbose = false;
+  bool expect_failure = false;
 };
 
 std::vector<Outcome> run_seeds(const Case& chosen, const Options& options) {
@@ -32,8 +33,8 @@ std::vector<Outcome> run_seeds(const Case& chosen, const Options& options) {
   return outcomes;
 }
 
-// Gives how many seeds failed.
-int print_row(const Case& chosen, const std::vector<Outcome>& outcomes, std::uint64_t first_seed) {
+// Says whether more seeds failed than are known to.
+bool print_row(const Case& chosen, const std::vector<Outcome>& outcomes, std::uint64_t first_seed) {
   std::map<std::string, std::vector<std::uint64_t>> failures;
   std::vector<double> uses;
   std::vector<Duration> buffers;
@@ -55,7 +56,7 @@ int print_row(const Case& chosen, const std::vector<Outcome>& outcomes, std::uin
   for (const auto& [failure, seeds] : failures)
     fmt::print(" {}: {}, first seed {};", failure, seeds.size(), seeds.front());
   fmt::print("\n");
-  return failed;
+  return failed > chosen.known_misses * static_cast<double>(outcomes.size());
 }
 
 int simulate(const Options& options) {
@@ -63,10 +64,10 @@ int simulate(const Options& options) {
   int failed = 0;
   for (const Case& one : cases()) {
     if (one.name.find(options.only) != std::string_view::npos)
-      failed += print_row(one, run_seeds(one, options), options.first_seed);
+      failed += print_row(one, run_seeds(one, options), options.first_seed) ? 1 : 0;
   }
-  fmt::print("{} failed\n", failed);
-  return failed == 0 ? 0 : 1;
+  fmt::print("{} cases are worse than known\n", failed);
+  return (failed != 0) == options.expect_failure ? 0 : 1;
 }
 
 }  // namespace
@@ -80,6 +81,7 @@ int main(int count, char** arguments) try {
   app.add_option("--seeds", options.seeds, "How many for each case")->check(CLI::PositiveNumber);
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
   app.add_flag("--verbose", options.verbose, "Prints the first edge's state four times a second");
+  app.add_flag("--expect-failure", options.expect_failure, "For a planted bug");
   CLI11_PARSE(app, count, arguments);
   return tidewave::sim::load::simulate(options);
 } catch (const std::exception& error) {

@@ -2,11 +2,16 @@
 # of one source file linked ahead of the real one, and fails unless some seed then breaks the expected promise.
 add_custom_target(planted)
 
-function(plant name file find put expected)
+function(edit_copy name file find put)
   set(edited ${PROJECT_BINARY_DIR}/planted/${name}.cc)
   add_custom_command(OUTPUT ${edited} DEPENDS src/${file} VERBATIM
     COMMAND ${CMAKE_COMMAND} -DFROM=${PROJECT_SOURCE_DIR}/src/${file} -DTO=${edited} -DFIND=${find} -DPUT=${put}
             -P ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/plant.cmake)
+  set(edited ${edited} PARENT_SCOPE)
+endfunction()
+
+function(plant name file find put expected)
+  edit_copy(${name} ${file} "${find}" "${put}")
   add_executable(simulate_${name} EXCLUDE_FROM_ALL ${edited} $<TARGET_OBJECTS:simulate>)
   target_compile_options(simulate_${name} PRIVATE -w)
   target_link_libraries(simulate_${name} PRIVATE simulator)
@@ -36,3 +41,20 @@ plant(away_floor_is_stale edge/read_barrier.cc "return floor(0s, arrived)" "retu
 plant(away_is_not_settled edge/playlist_handler.cc "pass(context_.delta(id.channel),"
   "pass(pending.locality == Locality::kAway ? 0s : context_.delta(id.channel)," backwards)
 plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published" "false" "wrong bytes")
+
+# Likewise for overload control: with one rule taken out, the case that needs it must fail.
+function(take_out name file find put case)
+  edit_copy(${name} overload/${file} "${find}" "${put}")
+  add_executable(simulate_${name} EXCLUDE_FROM_ALL ${edited})
+  target_compile_options(simulate_${name} PRIVATE -w)
+  target_link_libraries(simulate_${name} PRIVATE load_model)
+  add_custom_target(catch_${name} VERBATIM COMMAND simulate_${name} --only ${case} --seeds 20 --expect-failure)
+  add_dependencies(planted catch_${name})
+endfunction()
+
+take_out(no_processor_limit controller.cc "places_for_admission(situation, full_cost, now)" "kUnlimited" ramp-processor)
+take_out(no_lowering controller.cc "decision.is_short = " "decision.is_short = false && " halve-site-processor)
+take_out(no_moves controller.cc "now - *short_since_ >= kLoadWindow" "false" halve-edge-processor)
+take_out(no_pacing loop_control.cc "set_rate(rates.segments)" "set_rate(kUnlimited)" halve-site-link)
+take_out(no_fair_share loop_control.cc "set_rate(rates.excess)" "set_rate(kUnlimited)" greedy-token)
+take_out(bookings_always_count session_table.cc "lapsed && were_in_the_way" "false" repeated-masters)

@@ -1,0 +1,65 @@
+# One controller
+
+**The problem.** Overload control had grown to about 130 constants, each added after one noisy run at 1% of the bytes
+([admission](admission.md), [a crowd](crowd.md), [the pacer](pacer.md), [lowering](lowering.md)). It measured how *busy* each resource was, and
+anybody can make a resource busy. So one token on 300 connections lowered a site, 12 stopped readers looked like a full link, and one connection
+that repeated the master took every place.
+
+## The old design and the new
+
+| | 919eca0 | Now |
+|---|---|---|
+| What a resource says | Its share in use, with six thresholds | Places: its capacity over what one viewer costs for a second of media |
+| Processor | The process's clock, late timers, and a remembered count | Work done, over the time in which the loop ran, waited for a core or was stopped, and interrupts |
+| Link | Deliveries against the audience's usual time, by the loop's clock | Each against its own connection's, by the kernel's clock, less the time that the receiver held it |
+| Pacer | A window, in order of rough classes | A pause and then a rate, in order of when each buffer would run empty |
+| A place | From the master | From the first segment. A booking counts as much as recent ones were used |
+| Excess | Repeats waited 400 ms | Waits for spare capacity |
+| Constants | About 130 | 30, in `overload/tuning.h` |
+
+The count flatters a little. Several constants serve more than one rule, some rules use halves and doubles of them, and the order in which
+`net/server.cc` takes connections keeps its own ten or so.
+
+A fixed limit for each session was the first idea (reasoned only). It would also hold back a download on an idle edge, and every benchmark that uses
+few sessions. So excess gets what is left, and is not limited at all while nobody else plays.
+
+## The simulator
+
+`simulate_overload` runs the real controller on a model of a core, a listen queue, a link that drops its tail, and TCP's windows and timeouts. A seed
+draws the edge's size, the cost of a request, the link's queue (20 to 200 ms) and the viewers' paths. Options were compared on 24 to 60 seeds a
+case, and the result was run on 200 of each.
+
+| Question | Options, and stalls in all seeds of a case | Chosen |
+|---|---|---|
+| What share of late deliveries is a full link? | A slow ramp: a half, 3,303 (some never noticed); 0.4, 200; 0.3, 16; 0.2, 3 | A quarter, at 1.3 times the usual time |
+| Pause when the link fills? | A crowd: no, 70; until the backlog has gone, 22. Halving: 24 and 11. Pausing longer, 4,173 | Until it has gone or the link runs dry |
+| Pace how far below the capacity? | 5% and 10% were alike. 20% lowered 7 crowds of 40, against 3 | 10% |
+| Move at once? | Seven small edges halved: at once, 1,993 in 60 seeds; lower when a third are short, 1,232; also wait 500 ms, and mend the pause, 33 in 30 | The last |
+| Lateness that pacing does not cure | A longer path for all: believe it, 704; forget the capacity after 3 s, 1, but then 348 in a crowd; keep it and probe, 0 | Keep it and probe |
+
+**Wrong guess:** that a full link makes *most* deliveries late. With a shallow queue, two thirds passed at once at twice the capacity.
+
+@TABLE@
+
+The misses are written into the cases, so that CI fails if one grows. Those on links are a few viewers who lose the same packet several times
+before the link is known to be full. After a link widens, places come back by about 15% a second, which refuses part of a quick crowd. A quota
+that cannot be read is filled to two thirds by a crowd.
+
+## What only real processes showed
+
+| Seen | Cause | Change |
+|---|---|---|
+| 32,000 to 39,000 stalls in `overload-processor` | Edges moved viewers to neighbours whose listen queues the crowd had filled, and admitted in each lull | No admission or move while newcomers queue and connecting takes a quarter of the time |
+| Up to 44 stalls in the small `overload-link` | 40 redirected newcomers reached a link for 52 within 300 ms | Redirected bursts go in by steps, and starting viewers wait behind playing ones |
+| The same viewer stalled in run after run | Its rewind was last in the queue, and its live segment behind that on one connection | All of a playing session's share is urgent |
+
+Pacing segments for the *processor*, so that playlists pass them, raised the simulator's least buffer from 1.2 to 1.7 s. Beside a real spinning
+process it gave over 7,000 stalls in three runs of six, against 279 in one of six without. Probably a paced loop counts its waits for the core as work, and
+paces lower still. It is in 4fa9e61's parent.
+
+In `overload-processor` on machines of 8 cores, 919eca0 had 9, 22 and 201 stalls with 44,505, 41,295 and 26,563 viewers. The new code had 0 to 231 in
+nine runs, with 26,845 to 49,328. In both, stalls follow the machine's speed.
+
+**Not solved.** A TLS crowd at one whole core got its site lowered in eleven runs of twelve: the measured capacity fell by up to a third while the crowd
+lasted, for a reason not found. The small forms of the processor's scenarios overload nothing, because 35 viewers cost less than an idle edge. In CI
+those rules rest on the simulator, where taking each out must fail its case.
