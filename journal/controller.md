@@ -27,7 +27,7 @@ few sessions. So excess gets what is left, and is not limited at all while nobod
 
 `simulate_overload` runs the real controller on a model of a core, a listen queue, a link that drops its tail, and TCP's windows and timeouts. A seed
 draws the edge's size, the cost of a request, the link's queue (20 to 200 ms) and the viewers' paths. Options were compared on 24 to 60 seeds a
-case, and the result was run on 200 of each.
+case, and the result on 200 of each, 4,400 in all. Those found that a falsely learnt capacity could last for minutes, because a probe had to show 11% more. It now has to show 5%.
 
 | Question | Options, and stalls in all seeds of a case | Chosen |
 |---|---|---|
@@ -39,10 +39,19 @@ case, and the result was run on 200 of each.
 
 **Wrong guess:** that a full link makes *most* deliveries late. With a shallow queue, two thirds passed at once at twice the capacity.
 
-@TABLE@
+| Cases, 40 seeds each, on the final rules | Seeds that missed |
+|---|---|
+| Calm; ramps and cold crowds on a processor; `max_viewers`; a proxy; slow readers; one edge halved; a site's processors halved | None |
+| A crowd on a processor | 1 played 76%. The median is 86% |
+| A crowd, a cold crowd and a ramp on a link | 7, 10 and 3, with 44 stalls in all. At least 82% played |
+| A site's links halved, on one large edge and on seven small ones | 6 and 8, with 39 stalls in all |
+| A greedy token; up to 300 connections that repeat the master | 2 and 4 refused somebody |
+| A link that widens | 6 refused somebody |
+| A pause of up to 1 s | 2 lowered, and 1 had a stall |
+| A suddenly longer path for all | 1 had 330 stalls, and 30 lowered the site |
 
 The misses are written into the cases, so that CI fails if one grows. Those on links are a few viewers who lose the same packet several times
-before the link is known to be full. After a link widens, places come back by about 15% a second, which refuses part of a quick crowd. A quota
+before the link is known to be full. After a link widens, places come back in steps, which can refuse part of a quick crowd. A quota
 that cannot be read is filled to two thirds by a crowd.
 
 ## What only real processes showed
