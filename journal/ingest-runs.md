@@ -51,7 +51,7 @@ origin); and that a run which went on from an earlier one could answer 200 for t
 
 `TIDEWAVE_FIRST_SEED=N TIDEWAVE_SEEDS=5000 build/ingest_test --gtest_filter='Rough*'` runs the real gateways and ledger.
 
-Named runs, 30,000 to 35,000 broadcasts in each of seven settings from seed 5,000,000, gave two faults. One segment was lost when an end
+Named runs, 37,500 to 46,250 broadcasts in each of seven settings from seeds 5,000,000 and 6,000,000, gave two faults. One segment was lost when an end
 came while its run waited to go on air; that is fixed. In seed 5007815 a copy that diverged under one name, and so broke the contract, had a
 segment listed twice; that is open. The goal of 100,000 in each setting has not been run.
 
@@ -66,5 +66,5 @@ Derived runs, 5,000 broadcasts each from seed 7,000,000. None of these had an un
 | Main and backup, sources named | 3 | 12 | |
 
 That misses the model, which had 0 to 8 wrong in 100,000 here. The additions above are the likely cause, as is `append_list` with other bases in
-each rendition. A diverged copy gave about 4 wrong in 1,000 (the model: 2.4). The two settings that need names gave 298 wrong in 1,000 behind a
+each rendition. A diverged copy gave 29 wrong in 5,000 (the model: 12). The two settings that need names gave 298 wrong in 1,000 behind a
 proxy, and 258 with two unnamed encoders that both restart every few seconds.
