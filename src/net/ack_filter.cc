@@ -27,6 +27,9 @@ constexpr const char* kLicence = "Dual MIT/GPL";
 constexpr int kMostBytes = 128'000;
 constexpr int kPacingRateShift = 5;  // What is sent in 1/32 s.
 constexpr int kWindowShift = 2;      // A quarter of the congestion window.
+// A link that has lost one packet in 32 is crowded, and there a window that opens late costs the viewer
+// speed.
+constexpr int kCrowdedLinkShift = 5;
 
 using Types = std::unique_ptr<btf, decltype(&btf__free)>;
 
@@ -118,6 +121,11 @@ class Assembler {
       load(kValue, count);
       pass_if(BPF_JNE, kValue, 0);
     }
+    load(kValue, "data_segs_out");
+    load(kOther, "total_retrans");
+    add({BPF_ALU | BPF_RSH | BPF_K, kValue, 0, 0, kCrowdedLinkShift});
+    passes_.push_back(code_.size());
+    add({BPF_JMP | BPF_JGT | BPF_X, kOther, kValue});
     const std::uint32_t sack = bit("tcp_sock", "rx_opt") + bit("tcp_options_received", "sack_ok");
     add({BPF_LDX | BPF_MEM | BPF_B, kValue, kSocket, static_cast<short>(sack / 8)});
     add({BPF_ALU | BPF_AND | BPF_K, kValue, 0, 0, 1 << sack % 8});

@@ -2,7 +2,7 @@
 // them is a third of an edge's work. This socket filter drops one when a later one must follow and says more.
 //
 // It never drops the last of a flight, or one with data, a flag, SACK or news of congestion, or any while the
-// sender recovers from a loss, or any of a client that cannot send SACK.
+// sender recovers from a loss, or any of a client that loses many packets or cannot send SACK.
 #pragma once
 
 #include "base/result.h"

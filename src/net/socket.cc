@@ -170,7 +170,9 @@ SendState Socket::send_state() const {
           .pacing_rate = info.tcpi_pacing_rate,
           .delivery_rate = info.tcpi_delivery_rate,
           .round_trip = Duration(info.tcpi_min_rtt),
-          .recovering = info.tcpi_ca_state != TCP_CA_Open};
+          .recovering = info.tcpi_ca_state != TCP_CA_Open,
+          .starting = info.tcpi_snd_ssthresh >= INT32_MAX,
+          .lost = info.tcpi_total_retrans / std::max(1.0, static_cast<double>(info.tcpi_data_segs_out))};
 }
 
 void Socket::attach_filter(int program) const {

@@ -8,6 +8,8 @@ namespace {
 // The loop ticks each millisecond, which is too seldom for nearer or quicker clients.
 constexpr Duration kLeastRoundTrip = 2ms;
 constexpr std::uint64_t kMostDeliveryRate = 300'000'000 / 8;
+// The share of packets that a link loses when other traffic fills its queue.
+constexpr double kCrowdedLink = 1.0 / 32;
 // A packet arrives at the viewer's link as one burst, which should fit a short queue.
 constexpr Duration kLongestBurst = 25ms;
 // For the headers and tags of the TLS records in a packet.
@@ -16,9 +18,9 @@ constexpr std::size_t kRecordOverhead = 128;
 }  // namespace
 
 std::optional<std::size_t> WritePacer::allow(const SendState& state, Instant now) {
-  stands_aside_ = state.recovering || state.unsent > 0 || state.round_trip < kLeastRoundTrip ||
-                  state.delivery_rate > kMostDeliveryRate || state.pacing_rate == 0 ||
-                  state.segment_size <= kRecordOverhead;
+  stands_aside_ = state.recovering || state.lost > (state.starting ? 0 : kCrowdedLink) || state.unsent > 0 ||
+                  state.round_trip < kLeastRoundTrip || state.delivery_rate > kMostDeliveryRate ||
+                  state.pacing_rate == 0 || state.segment_size <= kRecordOverhead;
   if (stands_aside_) {
     due_.reset();
     return std::nullopt;

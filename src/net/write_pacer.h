@@ -24,6 +24,8 @@ struct SendState {
   std::uint64_t delivery_rate = 0;
   Duration round_trip{};  // The least seen.
   bool recovering = false;
+  bool starting = false;  // BBR is still looking for the path's rate.
+  double lost = 0;        // The share of all segments so far that were sent again.
 };
 
 class WritePacer {

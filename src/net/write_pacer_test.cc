@@ -40,8 +40,12 @@ TEST(WritePacer, SendsSmallerPacketsOnASlowLinkOrInASmallWindow) {
 
 TEST(WritePacer, LeavesTheRestOfAReplyToTheKernelWhenThePathLimitsIt) {
   const std::vector<void (*)(SendState&)> causes{
-      [](SendState& state) { state.recovering = true; }, [](SendState& state) { state.unsent = 1; },
-      [](SendState& state) { state.round_trip = 50us; }, [](SendState& state) { state.delivery_rate *= 20; },
+      [](SendState& state) { state.recovering = true; },
+      [](SendState& state) { state.unsent = 1; },
+      [](SendState& state) { state.round_trip = 50us; },
+      [](SendState& state) { state.delivery_rate *= 20; },
+      [](SendState& state) { state.lost = 0.05; },
+      [](SendState& state) { state.starting = true, state.lost = 0.001; },
       [](SendState& state) { state = {}; }};
   for (const auto cause : causes) {
     WritePacer pacer;

@@ -45,25 +45,30 @@ class Audience {
     return {};
   }
 
-  // To the method's number, or until the edge is as busy as it asks or the load as busy as it can be.
-  Result<> grow_as_asked() {
-    constexpr int kMostSteps = 7;
-    constexpr double kCloseEnough = 0.08;
+  // To the method's number, or until the edge is as busy as it asks or the load as busy as it can be. Gives
+  // the last window, which is `length` long.
+  Result<Window> grow_as_asked(Duration length = kTick) {
+    constexpr int kMostSteps = 10;
+    constexpr double kCloseEnough = 0.1;
     const Method& method = rig_.method();
     if (method.viewers > 0) {
-      return grow_to(static_cast<double>(method.viewers)).and_then([&] {
-        return play(kTick).map([](auto) {});
-      });
+      return grow_to(static_cast<double>(method.viewers))
+          .and_then([&] { return play(kTick); })
+          .and_then([&](auto) { return play(length); });
     }
+    const auto room_in = [&](const Window& window) {
+      return std::min(method.busy / window.busy, kBusiestLoadThread / window.load_busy);
+    };
+    const auto is_close = [&](const Result<Window>& window) {
+      return window && std::abs(room_in(*window) - 1) < kCloseEnough;
+    };
     double wanted = kFirstViewersPerCore * cores();
-    for (int step = 0; step < kMostSteps; ++step) {
-      const Result<Window> window = grow_to(wanted).and_then([&] { return play(kTick); });
-      if (!window) return fail(window.error());
-      const double room = std::min(method.busy / window->busy, kBusiestLoadThread / window->load_busy);
-      if (std::abs(room - 1) < kCloseEnough) break;
-      wanted *= room;
+    for (int step = 1;; ++step) {
+      Result<Window> window = grow_to(wanted).and_then([&] { return play(kTick); });
+      if (is_close(window) || (window && step == kMostSteps)) window = play(length);
+      if (!window || is_close(window) || step == kMostSteps) return window;
+      wanted *= room_in(*window);
     }
-    return {};
   }
 
   Result<Window> play(Duration length) { return rig_.watch(*load_, length); }
@@ -141,8 +146,7 @@ std::vector<Home> homes() {
 Result<Figures> measure_viewers_on_path(Rig& rig) {
   Result<Audience> audience = Audience::start(rig);
   if (!audience) return fail(audience.error());
-  const Result<Window> window =
-      audience->grow_as_asked().and_then([&] { return audience->play(rig.method().length); });
+  const Result<Window> window = audience->grow_as_asked(rig.method().length);
   if (!window) return fail(window.error());
   const Figures figures = figures_of(*window);
   if (const Result<> held = check_unless_links_are_bad(rig, *window); !held)
@@ -155,7 +159,7 @@ Result<Figures> measure_capacity(Rig& rig) {
   constexpr double kLeastServed = 0.98;  // Less, and the waits are growing towards a stall.
   Result<Audience> audience = Audience::start(rig);
   if (!audience) return fail(audience.error());
-  if (const Result<> grown = audience->grow_as_asked(); !grown) return fail(grown.error());
+  if (const auto grown = audience->grow_as_asked(); !grown) return fail(grown.error());
   Figures best;
   for (double viewers = audience->viewers();; viewers *= kStep) {
     const Result<Window> window =
@@ -182,7 +186,7 @@ Result<Figures> measure_players(Rig& rig) {
   std::vector<std::string> players;
   for (const Home& home : homes()) players.push_back(home.name + "=" + home.address);
   Figures figures;
-  const Result<Window> window = audience->grow_as_asked().and_then([&] {
+  const Result<Window> window = audience->grow_as_asked().and_then([&](const Window&) {
     return rig.watch_during(audience->load(), [&] {
       return run_players(rig, players).map([&](Figures played) { figures = std::move(played); });
     });
