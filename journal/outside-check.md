@@ -153,3 +153,33 @@ changes to ingest and admission, nor a packager in a crash loop.
 |---|---|---|---|---|---|
 | c924c02 | 7001 | 927 | 115,833 | 1.4 million | 14 ms |
 | 5e1d49a | 7102 | 917 | 163,183 | 1.4 million | 15 ms |
+
+## A third form: fewer excuses, rougher clients
+
+The second form held on builds with faults that a reviewer then found by hand. Its clients were polite, its segments were a few kilobytes, and it
+excused too much. We kept the recorder and the judge, and changed what they do.
+
+| It | Now |
+|---|---|
+| Ignored every deadline in CI | They count. A run is void, and shown as skipped, if a deadline was missed and the recorder's own timers, its disk or a node's turn at a core were 250 ms late. Wrong answers still fail it |
+| Excused any 503 for a segment after 15 s | Only if the edge was not live, or too much had failed |
+| Excused any stall within 15 s of a restart, a lost segment or an upload to a faulty origin | A stall may last as long as the packager was late for that session, and no longer. A channel with a backup gets no time for a restart |
+| Excused a player's request that a sound edge left without progress | Only behind a thin link |
+| Excused a 200 for a playlist in the words of an earlier one, and a 409 by a rule of 3.5 s | Both are gone. A 409 needs a file that came late and was never listed |
+| Took any ceiling as a reason for an unlisted segment | The ceiling needs a cause: an order, a thin link, or too many faults |
+| Took an edge that had lost its neighbours for faulty | It can reach a shield, so all deadlines apply |
+| Restarted a packager in no time, with its connections and backlog | It dies, also in the middle of an upload, and its next segment takes 2 s |
+| Ran `--clocks` with true clocks where libfaketime was missing, and said nothing | It refuses to start |
+
+We weighed three ways to keep deadlines in CI on a shared machine. Wider limits hide what the check is for. Running again until it passes hides rare
+faults. So the run is void, which has a price: on a machine with a load of 60 to 120 on 32 cores nearly every run saw a lag, and only those that met every
+deadline anyway gave a verdict. A lag now casts its shadow for 60 s, not 12, because a lowering that it causes lasts that long. Run many seeds on a quiet machine.
+
+The check was wrong in these ways at first:
+
+| False alarm | Cause |
+|---|---|
+| Hundreds of masters without an answer | One recorder process made 600 TLS handshakes in 4 s, and fell behind. It now takes 100 viewers and their share of a crowd, not 1,000 |
+| The sweep "lost" 133 segments | With two sites, the probes' site was lowered and the other was not, so the sweep had never seen those URLs |
+| A short window | A rendition had joined its event at number 1 |
+| A link of "65%" was one of 58% | The side channels were not counted |
