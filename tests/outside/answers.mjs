@@ -195,7 +195,7 @@ export function entriesStay({ playlists, versions, lowered, oneSite }, expect) {
 }
 
 /** Playlists list what was uploaded, once and in order, with a discontinuity at each break. @type {Check} */
-export function faithful({ versions, made, firstSent, setup }, expect) {
+export function faithful({ versions, made, firstSent, handedIn, setup }, expect) {
   const places = new Map();
   const numbers = new Map();
   const starts = new Map();
@@ -234,7 +234,12 @@ export function faithful({ versions, made, firstSent, setup }, expect) {
       demand(before.slot < segment.slot, `is slot ${segment.slot}, after slot ${before.slot}`);
       const unbroken = before.take === segment.take && before.slot + 1 === segment.slot;
       const marked = entry.period > list.entries[i - 1].period;
-      demand(marked !== unbroken, marked ? "has a discontinuity for nothing" : "follows an unmarked break");
+      // With no name for its run, a packager that falls behind real time cannot be told from one that restarts.
+      const paused = !segment.named && Number(handedIn.get(segment)) > before.t + 1.5 * SEGMENT_MS;
+      demand(
+        marked !== unbroken || (marked && paused),
+        marked ? "has a discontinuity for nothing" : "follows an unmarked break",
+      );
     });
     const window = get.path.includes("-rewind") ? setup.retention : 30_000;
     // A rendition may join an event after its first number.
@@ -340,6 +345,7 @@ function longestRetries(history) {
 /** A refusal is a 503 with a `Retry-After` in the stated range. A 404 needs a channel that is off the air. @type {Check} */
 export function admission(history, expect) {
   const longest = longestRetries(history);
+  const ends = history.run.put.filter((put) => put.ends);
   for (const get of history.masters) {
     const told =
       get.status === 503 && Number(get.retryAfter) >= 2 && Number(get.retryAfter) <= longest.get(get);
@@ -348,9 +354,7 @@ export function admission(history, expect) {
     const early =
       get.status === 404 &&
       (get.t < first ||
-        history.run.downtime.some(
-          (one) => one.kind === "end" && one.channel === get.channel && overlaps(one, get.t - 20_000, get.t),
-        ));
+        ends.some((put) => put.channel === get.channel && overlaps(put, get.t - 20_000, get.t)));
     expect(
       get.status === 200 || Boolean(get.to) || told || early,
       get.t,
