@@ -23,7 +23,7 @@ Later the scenario was run as it stands, with 2,000 viewers, in three alternated
 | Machine | Spread | Plain | Medians |
 |---|---|---|---|
 | 8 cores, short of CPU (8945389) | 786, 655, 721 ms | 2,556, 2,621, 2,884 ms | 3.6 times better |
-| 32 cores | [Under 1 s in all](../docs/caching.md#measured) | | 5.3 times better |
+| 32 cores | [Under 1 s in all](#the-direct-designs-last-figures) | | 5.3 times better |
 
 With the spread a segment cost one origin fetch on both. With failing shields (`herd-hot-shields-fail`) the 8-core machines gave at
 most 2 fetches, and a p99 of 868 to 1,114 ms.
@@ -65,3 +65,16 @@ spread costs a hop and copies in memory, and a small fleet would gain nothing fo
 
 Reasoned only: passing a body on while it is still arriving would save the copy's time, but a shield may send nothing before it has
 checked the whole. Letting all k shields fetch at publication would save a few milliseconds, and copy every unwatched channel k times.
+
+## The direct design's last figures
+
+From 919eca0, before [cells](cells.md), on 32-core machines. `herd-hot-segment`, in three alternated pairs, while the host was short of processor
+time during the first three runs:
+
+| Edges go to | Publish to edge p99 | Segment wait p99.9 | Stalls | Fills hedged | Most origin fetches |
+|---|---|---|---|---|---|
+| k shields | 950, 492, 524 ms | 606, 109, 121 ms | 0 | 4 to 8% | 1 |
+| The top shield (plain) | 2,949, 2,621, 2,753 ms | 3,736, 3,080, 2,228 ms | 58, 19, 4 | 20 to 32% | 3 |
+
+With the top shield stopped for 900 ms of every second, the wait was 590 and 639 ms at p99.9, which missed the guard. One shield, asked by a test
+client, took 34 to 41% of a core for 1,000 edges' polls, and 0.2 to 0.5 ms for each copy of a 2 MB segment.

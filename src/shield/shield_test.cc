@@ -187,6 +187,29 @@ TEST(Shield, SpreadingAHotSegmentBeatsOneShieldsLink) {
   }
 }
 
+TEST(Shield, WrongPiecesFromOneShieldAreNeverServed) {
+  for (const double link : {0.0, 1e6}) {
+    Tree tree(1, 4, 2);
+    tree.serve_everywhere({tree.broadcast.publish(0, kLarge)}, 1s);
+    for (Tree::ShieldNode& node : tree.shields) node.host.egress_bytes_per_second = link;
+    cache::Corrupter corrupter(*tree.shields[0].shield, [] { return true; });
+    tree.shields[0].host.serve(80, corrupter);
+    for (int i = 0; i < 12; ++i)
+      EXPECT_THAT(tree.serve_everywhere({tree.broadcast.publish(0, kLarge)}), Optional(Lt(4s)));
+    EXPECT_GT(tree.edges[0].metrics.total("tidewave_cache_checksum_failures_total"), 0);
+  }
+}
+
+TEST(Shield, ASegmentLargerThanItsMemoryIsNotFetchedForEachPiece) {
+  Tree tree(1, 1, 1);
+  tree.serve_everywhere({tree.broadcast.publish()}, 1s);
+  tree.shields[0].shield->reconfigure(tree.fleet, {.cache_memory = {kLarge / 2}});
+  const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
+  EXPECT_THAT(tree.serve_everywhere({wanted}), Optional(Lt(200ms)));
+  // The prefetch may have been over, and dropped, before the edge asked.
+  EXPECT_LE(tree.origin_fetches(wanted), 2);
+}
+
 TEST(Shield, FetchesNothingThatTheTimelineDoesNotList) {
   Tree tree(1, 1, 1);
   ObjectRef wanted = tree.broadcast.publish();

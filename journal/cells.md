@@ -1,0 +1,49 @@
+# Cells: a site fetches a segment a few times
+
+**The problem.** Every edge polled two shields 20 times a second, fetched every watched segment itself, and kept a connection to every
+shield. So each shield's work grew with the edges, and 40 shields could not carry the 20,000 that the largest audiences need.
+
+## What it bought
+
+[The manual](../docs/caching.md#measured) has the runs on real machines, with the direct design beside them. In virtual time a site of 100 edges fetches
+each segment three times where it fetched it 100 times. The price is one more hop of polling, about 25 ms on the median delay, and 0.7 Gbit/s at a relay.
+
+With a relay stuttering, trickling, cut off from its cell, cut off from the shields and killed in turn (`faulty-relay`, 3,000 viewers on 30 edges), every guard
+held: the wait was 98 ms at p99.9 in the worst step. With 2% of hoppers it was 836 ms in the steps that take that edge out. I think that is hoppers
+landing on it, but did not show it.
+
+## Choices
+
+| Question | Options | Why |
+|---|---|---|
+| Who is in a cell | Dealt in turn; **consecutive in the list** | Dealt in turn, all of a site's relays would be its first few edges, likely on one rack. |
+| How many | 32; **36** | A site of 100 then has three cells and not four. With four, polls alone fall only 12.5 times, and pieces take the rest of the margin. |
+| Who is a relay | An election; **the first two that answer, in the order of their names' hashes** | Two edges stand in the same order whatever else is listed, so none follows one that follows it. Disagreement only costs a further relay. |
+| Which port | The viewers'; `control_port`; **a `peer_port` of its own** | The first has no mutual TLS, and closes on a drain. The second would open the admin routes to a firewall's whole site. A file without the port keeps the direct design, which doubles as the way out for sites whose edges do not trust each other. |
+| Freshness | A new rule; **the shield's reply, once more** | A relay gives the age of its newest refresh, and the asker widens it for the clocks and counts back from its own request. Ages only add up. The planted bug `relay_hides_its_age` sends 0 instead. |
+
+An edge that has not got two useful neighbours ahead of it is a relay. My first sketch had it turn to the shields at once, which brings all 34
+members whenever one relay dies. Now the next in order counts as useful for a trial of 400 ms, so only that one turns. Only the first eight
+are ever asked, or a site that is cut off would connect every pair of its edges.
+
+When the origins are down every edge is stale, and after 1.6 s all are relays. An edge whose neighbours still answer then asks only its
+own two shields, and does not search: 20,000 searches would be 800,000 handshakes (reasoned only). The price is that an edge which alone in its
+cell can reach the shields, but neither of its own two, is not served.
+
+Members go to a shield for a fill only when both relays have failed, or have been slow for a second and do not report a full link.
+
+## What failed
+
+- **A deadlock, in 2 of 300 simulated matches.** Each relay's places for rewinds were all waiting on the other, whose queue held the very
+  rewinds that they were waiting for. "Wait only on a higher score" rules out a loop for one object, but not across objects. A relay now takes
+  rewinds from the shields, which costs two copies a cell at most.
+- **A full uplink dissolved the cell.** The relays' refreshes were over a second old, so every member took over, and there were 14 copies
+  where one did not fit. A relay now says whether it hears a shield, and is kept for as long as it does ([full links](full-links.md)).
+- **The first run of 20,000 cost the shields more than 2,000 had:** 0.114 cores each against 0.093, with 45% fewer requests. Each poll under
+  TLS was two packets, and a shield copied the table of free places, 20,000 rows, for every site that asked.
+  `status` also spent its 1.6 s on reading reports, and then called the origins down.
+
+## What cells did not make needless
+
+A fleet of 20,000 has 600 cells, and one shield cannot send a 2 MB segment to them in time either. So the [spread](hot-segment.md) stays,
+and counts cells. Warm connections stay for relays. The direct design is what an edge does as a cell of one, so it has no code of its own.
