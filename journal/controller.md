@@ -72,3 +72,6 @@ nine runs, with 26,845 to 49,328. In both, stalls follow the machine's speed.
 **Not solved.** A TLS crowd at one whole core got its site lowered in eleven runs of twelve: the measured capacity fell by up to a third while the crowd
 lasted, for a reason not found. The small forms of the processor's scenarios overload nothing, because 35 viewers cost less than an idle edge. In CI
 those rules rest on the simulator, where taking each out must fail its case.
+
+On a machine with four times more runnable threads than cores, the small `overload-link-tls` twice in four runs admitted none of its crowd, by the
+`link` limit, although the link had room for twice its 35 viewers. The likely cause is a false alarm that probes on so few segments do not undo. It was not examined.
