@@ -164,7 +164,7 @@ void add_commands(CLI::App& app) {
     if (!command.get_subcommands().empty()) return;
     if (!arguments->list) return exit_with(rehearse_on_this_machine(prepare(*arguments)));
     for (const std::string& name : built_in_scenarios()) {
-      fmt::print("{:<26}{}\n", name, or_no_verdict(load_scenario(name)).title);
+      fmt::print("{:27} {}\n", name, or_no_verdict(load_scenario(name)).title);
     }
   });
 }

@@ -61,22 +61,25 @@ void Sweeper::open_channel(Worker& worker, const Acknowledgement& segment) {
     settle(worker, segment, result_.missing, error.message);
   };
   const std::string master_path = fmt::format("/live/{}/master.m3u8", channels_[segment.channel]);
-  fetch(worker, master_path, kTries, [=, this, &worker, &segment](const Result<Bytes>& text) {
-    auto master = text.and_then([](const Bytes& bytes) { return hls::parse_master(bytes.view()); });
-    if (!master) return give_up(master.error());
-    if (master->variants.size() != run_.programme().ladder.size())
-      return give_up({"the master lacks a rendition"});
-    std::ranges::sort(master->variants, {}, &hls::Variant::bandwidth);
-    const std::string path = folder_of(master_path) + std::string(master->variants.front().uri);
-    Naming naming{folder_of(path)};
-    for (const hls::Variant& variant : master->variants) naming.tracks.push_back(track_of(variant));
-    fetch(worker, path, kTries, [=, this, &worker, &segment](const Result<Bytes>& playlist) {
-      const auto offset =
-          playlist.and_then([&](const Bytes& bytes) { return number_offset(segment.channel, bytes.view()); });
-      if (!offset) return give_up(offset.error());
-      check(worker, segment, namings_[segment.channel] = {naming.folder, *offset, naming.tracks});
-    });
-  });
+  // An edge that has just started may be busy for a moment, and would send a viewer elsewhere.
+  const std::string_view query = run_.software == Software::kTidewave ? "?stay" : "";
+  fetch(worker, master_path + std::string(query), kTries,
+        [=, this, &worker, &segment](const Result<Bytes>& text) {
+          auto master = text.and_then([](const Bytes& bytes) { return hls::parse_master(bytes.view()); });
+          if (!master) return give_up(master.error());
+          if (master->variants.size() != run_.programme().ladder.size())
+            return give_up({"the master lacks a rendition"});
+          std::ranges::sort(master->variants, {}, &hls::Variant::bandwidth);
+          const std::string path = folder_of(master_path) + std::string(master->variants.front().uri);
+          Naming naming{folder_of(path)};
+          for (const hls::Variant& variant : master->variants) naming.tracks.push_back(track_of(variant));
+          fetch(worker, path, kTries, [=, this, &worker, &segment](const Result<Bytes>& playlist) {
+            const auto offset = playlist.and_then(
+                [&](const Bytes& bytes) { return number_offset(segment.channel, bytes.view()); });
+            if (!offset) return give_up(offset.error());
+            check(worker, segment, namings_[segment.channel] = {naming.folder, *offset, naming.tracks});
+          });
+        });
 }
 
 Result<std::int64_t> Sweeper::number_offset(std::uint32_t channel, std::string_view playlist) const {
