@@ -46,6 +46,20 @@ std::optional<StreamClock> end_due(const ChannelDraft& channel, const Run& run) 
   return std::max({due, came + kEndHold, resumed_at(channel, run, sent) + run.segment() + kEndHold});
 }
 
+// With the date ranges that were waiting for a next segment.
+timeline::EndEvent end_marker(const ChannelDraft& channel) {
+  timeline::EndEvent end;
+  const Run* air = channel.air();
+  for (const auto& [path, track] : channel.tracks) {
+    const Feed* feed = air == nullptr ? nullptr : find_note(air->feeds, path);
+    if (feed == nullptr || !track.id) continue;
+    for (const timeline::Marker& marker : feed->carried) {
+      if (marker.until) end.date_ranges[*track.id].push_back(marker);
+    }
+  }
+  return end;
+}
+
 }  // namespace
 
 std::optional<StreamClock> end_due(const ChannelDraft& channel) {
@@ -78,7 +92,7 @@ void end_event(ChannelDraft& channel, std::string reason) {
           add_rows(channel, true))) {
   }
   publish_master(channel, false);
-  channel.emit(timeline::EndEvent{});
+  channel.emit(end_marker(channel));
   channel.notify(Notice::Kind::kEnded, std::move(reason));
   clear_event(channel);
 }

@@ -121,6 +121,7 @@ struct Offering {
   std::vector<std::string> lines;
   std::vector<OfferedRendition> alternatives;
   std::vector<OfferedRendition> variants;
+  bool grows = false;  // Its packager names a stream only once that has a segment.
 
   bool operator==(const Offering&) const = default;
 };

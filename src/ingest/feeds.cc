@@ -62,9 +62,15 @@ class DateRanges {
   void keep_new(std::vector<timeline::Marker>& markers) {
     std::erase_if(markers, [&](const timeline::Marker& marker) { return marker.until && !is_new(marker); });
   }
-  void carry_new(const std::vector<timeline::Marker>& markers) {
+  // Those for which there is no room stay new, and are taken from a later playlist.
+  void carry_new(const std::vector<timeline::Marker>& markers, std::size_t room) {
     for (const timeline::Marker& marker : markers) {
-      if (marker.until && is_new(marker)) carry(feed_, marker);
+      if (!marker.until || !is_new(marker)) continue;
+      if (feed_.carried.size() < room) {
+        feed_.carried.push_back(marker);
+      } else {
+        listed.erase(marker.checksum());
+      }
     }
   }
   std::set<std::uint64_t> listed;
@@ -114,7 +120,7 @@ void add_cells(ChannelDraft& channel, Run& run, const Listing& listing, const Ar
       if (!segment.gap) use_of(channel, {run, listing.path, feed, position, *cell});
       note_shared(channel, run, feed, segment);
     } else if (is_current) {
-      ranges.carry_new(segment.markers);
+      ranges.carry_new(segment.markers, listing.ended ? kMostDateRanges : kMostMarkers);
     }
     if (cell == nullptr) continue;
     cell->made = std::min(cell->made, arrival.times.sent - after);

@@ -97,6 +97,15 @@ bool may_still_grow(const timeline::Event& event, const timeline::Master& master
   });
 }
 
+// An event's first master has no earlier one to be compared with. Every stream has had its first segment by
+// the time that a variant has its second.
+bool may_lack_streams(const timeline::Event& event, const timeline::Master& master, const OfferNote& offer) {
+  return !event.master && offer.offering.grows &&
+         std::ranges::none_of(master.variants, [&](const timeline::Variant& variant) {
+           return event.tracks[variant.track]->has(event.tracks[variant.track]->first + 1);
+         });
+}
+
 // For a packager that sends one media playlist and no master.
 timeline::Master sole_variant(const timeline::Track& track) {
   double peak = 1;
@@ -145,7 +154,8 @@ void publish_master(ChannelDraft& channel, bool may_wait) {
   if (event == nullptr || !channel.note.master_stale) return;
   const OfferNote* offer = chosen_offer(channel);
   Available part = offer == nullptr ? Available{.complete = false} : available_part(channel, offer->offering);
-  if (!part.complete && may_wait && !channel.reached(channel.note.opened + kMasterPatience)) return;
+  const bool is_whole = offer != nullptr && part.complete && !may_lack_streams(*event, part.master, *offer);
+  if (!is_whole && may_wait && !channel.reached(channel.note.opened + kMasterPatience)) return;
   if (may_wait && offer != nullptr && !part.master.variants.empty() &&
       may_still_grow(*event, part.master, *offer))
     return;

@@ -213,7 +213,10 @@ Result<Offering> read_offering(std::string_view text, const Source& source, cons
   if (!master) return fail(master.error());
   keep_first_pathway(*master);
   // An edge that does not know format 3 would write a second EXT-X-VERSION.
-  return OfferingReader(source, left_out).read(*master, settings.format >= 3);
+  auto offering = OfferingReader(source, left_out).read(*master, settings.format >= 3);
+  // Shaka Packager signs its playlists with a comment that gives its web address.
+  if (offering) offering->grows = text.find("/shaka-packager version ") != std::string_view::npos;
+  return offering;
 }
 
 }  // namespace tidewave::ingest

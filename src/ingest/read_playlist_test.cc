@@ -111,6 +111,52 @@ v.m3u8)"),
       testing::StartsWith("#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-MEDIA:"));
 }
 
+TEST_F(Playlists, AnEventDoesNotOpenWithAPartOfShakaPackagersLadder) {
+  Encoder w{this, "w"};
+  const std::string first = R"(#EXTM3U
+## Generated with https://github.com/shaka-project/shaka-packager version v3.4.2-c819dea-release
+#EXT-X-STREAM-INF:BANDWIDTH=1
+v.m3u8
+)";
+  v.push(0);
+  put("master.m3u8", first);
+  wait(1s);
+  EXPECT_EQ(master_playlist(), "");
+  w.push(0);
+  put("master.m3u8", first + "#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n");
+  wait(1s);
+  v.push(1);
+  EXPECT_THAT(master_playlist(), HasSubstr("BANDWIDTH=2"));
+}
+
+TEST_F(Playlists, DateRangesThatComeWithTheEndMarkerAreListedOnce) {
+  const std::string opening = "#EXT-X-DATERANGE:ID=\"show\",START-DATE=\"2027-01-04T21:00:00Z\"";
+  EXPECT_EQ(push_dated(0, 3, opening + "\n", opening), 3);
+  std::string closing = opening + ",DURATION=6\n";
+  for (int id = 0; id < 100; ++id)
+    closing += fmt::format("#EXT-X-DATERANGE:ID=\"{}\",START-DATE=\"2027-01-04T21:00:06Z\"\n", id);
+  EXPECT_EQ(put(v.path(), v.playlist(2, opening + "\n" + closing + "#EXT-X-ENDLIST\n")), 200);
+  wait(8s);
+  EXPECT_THAT(media_playlist(0), testing::EndsWith(".ts\n" + closing + "#EXT-X-ENDLIST\n"));
+}
+
+TEST_F(Playlists, ManyDateRangesThatComeWithNoNewSegmentAreAllListed) {
+  std::string schedule;
+  for (int id = 0; id < 200; ++id)
+    schedule += fmt::format("#EXT-X-DATERANGE:ID=\"{}\",START-DATE=\"2027-01-04T21:30:00Z\"\n", id);
+  EXPECT_EQ(push_dated(0, 2, "", "DATERANGE"), 0);
+  EXPECT_EQ(put(v.path(), v.playlist(1, schedule)), 200);
+  EXPECT_EQ(push_dated(2, 6, schedule, "ID=\"0\""), 4);
+  const std::string playlist = media_playlist(0);
+  for (int id = 0; id < 200; ++id) ASSERT_THAT(playlist, HasSubstr(fmt::format("ID=\"{}\"", id)));
+}
+
+TEST_F(Playlists, APercentSignThatEscapesNothingIsPartOfAName) {
+  EXPECT_EQ(put("100%zz.ts", "v0"), 200);
+  EXPECT_EQ(put("v.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n100%zz.ts\n"), 200);
+  EXPECT_EQ(listed(0), "v0");
+}
+
 TEST_F(Playlists, ARestartsFirstMastersDoNotShortenTheLadder) {
   const auto offer = [&](std::string_view rest) {
     return put("master.m3u8", fmt::format("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n{}", rest));

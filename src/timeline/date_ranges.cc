@@ -106,4 +106,13 @@ std::vector<std::string_view> leading_date_ranges(const Event& event, TrackId tr
   return lines;
 }
 
+std::vector<std::string_view> trailing_date_ranges(const Track& track, Number next) {
+  if (!track.date_ranges) return {};
+  std::vector<std::string_view> lines;
+  for (const DateRange& range : *track.date_ranges) {
+    if (range.number >= next && !range.marker.line.empty()) lines.emplace_back(range.marker.line);
+  }
+  return lines;
+}
+
 }  // namespace tidewave::timeline

@@ -31,5 +31,7 @@ struct Stretch {
 
 // The lines that stand before all entries: ranges that have outlasted their segment, and skipped ones.
 std::vector<std::string_view> leading_date_ranges(const Event& event, TrackId track, const Stretch& listed);
+// The lines that stand before the end marker of a playlist whose entries end before `next`.
+std::vector<std::string_view> trailing_date_ranges(const Track& track, Number next);
 
 }  // namespace tidewave::timeline

@@ -196,7 +196,11 @@ class EventEditor {
     return {};
   }
 
-  Result<> apply(const EndEvent& /*change*/) {
+  Result<> apply(const EndEvent& change) {
+    for (auto [id, markers] : change.date_ranges) {
+      if (id >= event_.tracks.size()) return fail("there is no track {}", id);
+      if (event_.policy.renews_date_ranges()) note_date_ranges(own(event_.tracks[id]), markers);
+    }
     event_.ended = stamp_.clock;
     return {};
   }

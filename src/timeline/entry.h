@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -221,7 +222,10 @@ struct AddDiscontinuity {
   Number number = 0;
 };
 
-struct EndEvent {};
+struct EndEvent {
+  // By track, the date ranges that came after its last segment. They count from format 3.
+  std::map<TrackId, std::vector<Marker>> date_ranges;
+};
 
 // Forgets an event's numbers below `first`. Made by due_expiry().
 struct Trim {

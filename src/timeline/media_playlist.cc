@@ -115,7 +115,11 @@ class MediaWriter {
       for (const std::string_view range : leading_date_ranges(event_, view_.track, listed)) line("{}", range);
     }
     for (Number number = shown; number < next_; ++number) entry(number);
-    if (event_.ended) line("#EXT-X-ENDLIST");
+    if (event_.ended) {
+      for (const std::string_view range : trailing_date_ranges(*event_.tracks[view_.track], next_))
+        line("{}", range);
+      line("#EXT-X-ENDLIST");
+    }
     return std::move(text_);
   }
 
