@@ -35,7 +35,8 @@ not bring back entries that have slid out. Until the second long segment nothing
 Each rule for guessing a range's end had a case against it: an ad break outruns its plan, a match lasts over an hour, a pre-roll's date means nothing.
 The packager knows, and says so by listing the tag. Telling the timeline when it stops would need a comparison of playlists across restarts and copies. Instead
 the reader extends `until` in steps for as long as it sees the tag, and a changed `until` travels like a new range. Steps double from 16 s to 256 s, so a range costs
-few renewals, and stays at most 256 s and a window too long. A range that first appears in a playlist with no new segment waits for the next one.
+few renewals, and stays at most 256 s and a window too long. A range that first appears in a playlist with no new segment waits for the next one,
+or for the end marker, which carries it. The end is part of a playlist's version, so no version changes its text.
 
 ## Tags that we do not know
 
@@ -71,4 +72,5 @@ the short ladder of a busy edge, never showed in those runs.
 
 Now a master with no variants is acknowledged and ignored, and one with fewer renditions than viewers have waits until two more segments have come. Waiting until its run was 7 s old
 left 3 of 40, and so did counting the gaps that level the old run as segments. Now it is none of 80. An event's first master
-can still be one of the growing ones, for as long as the streams' first segments are apart.
+has no earlier one to be compared with. Holding every packager's would delay every event by a segment, so only one with Shaka Packager's comment waits,
+until a variant has its second segment, and 7 s at most.

@@ -12,7 +12,7 @@ samples, and 24 kHz mono is played as 48 kHz stereo.
 | Trust the master | It says nothing of PIDs, sample rate or channels. |
 | **Read the headers, and splice only equals** | Chosen. A ladder with HE-AAC at the bottom is lowered to its lowest AAC-LC variant, and status says so. |
 
-The origin reads the PAT, the PMT and the first audio frame, or the init segment's sample entries, and keeps a 32-bit checksum of what it found
+The origin reads the PMT and the first audio frame, or the init segment's sample entries, and keeps a 32-bit checksum of what it found
 beside the object's digest. HE-AAC has the ADTS header of AAC-LC at half the rate, so muxed audio's `CODECS` entry counts as well. Timed ID3 and
 SCTE-35 PIDs do not count: encoders often put them in one variant only, and no player needs them to go on.
 
@@ -28,6 +28,19 @@ The price is that a lowered playlist waits for both tracks, so it is as late as 
 - A lowering step begins at a position in the timeline, and no longer at a number. Numbers of renditions that are cut at different times drift apart, by 75 an hour for 1.92 s against 2 s.
 
 When every variant's signature changes at once, a lowered playlist may list one segment of its own before it finds its partner again.
+
+## Encrypted segments
+
+At first AES-128 counted as "not media", and so as compatible. That left the fault in place for every encrypted ladder.
+
+| Case | Now |
+|---|---|
+| The key is uploaded | The origin tries the channel's newest 16-byte uploads as keys. CBC needs the IV for the first block only, so the first packet is dropped. That is often the PAT, so the PMT is found by its table ID. |
+| That origin lacks the key, as after a restart | The track keeps its last signature. With none, as for packed audio, it goes by the master. |
+| A key server | Each track gets a signature of its own, so nothing is spliced, unless `splice_encrypted` is set. |
+
+The last costs such channels their lowering until the operator acts, and status says so. We took that over silence or wrong sound for some viewers,
+which nothing would report. Comparing ciphertexts was no way out: with one key and IV, equal first blocks show equal PIDs, but nothing of the audio.
 
 ## Audio groups
 

@@ -108,15 +108,22 @@ std::string describe_audio_in(std::string_view stream, std::uint32_t pid) {
   return audio;
 }
 
+// HLS allows one program, so the first PMT is its own. Zero if there is none.
+std::uint32_t find_map_pid(std::string_view stream) {
+  constexpr std::size_t kSize = PayloadReader::kPacketSize;
+  for (; stream.starts_with(PayloadReader::kSyncByte); stream = after(stream, kSize)) {
+    const std::uint32_t pid = number_at(stream, 1, 2) & 0x1FFF;
+    const std::string unit = PayloadReader(stream.substr(0, kSize), pid).next();
+    if (number_at(unit, 1 + number_at(unit, 0)) == 2) return pid;
+  }
+  return 0;
+}
+
 std::string describe_transport_stream(std::string_view stream) {
   constexpr std::uint32_t kId3 = 0x15;
   constexpr std::uint32_t kScte35 = 0x86;
   constexpr std::size_t kMostStreams = 16;
-  const std::string programs = section_of(stream, 0, 0);
-  // Program 0 is the network's own table.
-  const std::string_view program = after(programs, number_at(programs, 0, 2) == 0 ? 4 : 0);
-  if (program.empty()) return {};
-  const std::uint32_t map_pid = number_at(program, 2, 2) & 0x1FFF;
+  const std::uint32_t map_pid = find_map_pid(stream);
   const std::string map = section_of(stream, map_pid, 2);
 
   std::map<std::uint32_t, std::uint32_t> types;  // By PID.

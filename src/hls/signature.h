@@ -12,7 +12,7 @@ namespace tidewave::hls {
 // it. Empty for other bytes: fMP4 fragments, subtitles, keys, and segments that are encrypted whole.
 std::string describe_media(std::string_view bytes);
 
-// A checksum of the description. Zero if that is empty.
+// An odd checksum of the description. Zero if that is empty.
 std::uint32_t media_signature(std::string_view bytes);
 
 }  // namespace tidewave::hls

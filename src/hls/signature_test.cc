@@ -30,6 +30,10 @@ std::string segment(int first_pid, std::string_view audio) {
          packet(first_pid + 1, fmt::format("000001c00000800000{}", audio));
 }
 
+TEST(Signature, NeedsNoFirstPacket) {
+  EXPECT_EQ(describe_media(segment(256, "fff14c80").substr(188)), describe_media(segment(256, "fff14c80")));
+}
+
 TEST(Signature, ReadsThePidsAndAudioOfATransportStream) {
   EXPECT_EQ(describe_media(segment(256, "fff14c80")),
             "PMT 4096, PID 256 type 27, PID 257 type 15 aac profile 1 rate 3 channels 2");

@@ -83,7 +83,8 @@ struct ListedSegment {
   std::vector<ListedKey> init_keys;
   std::vector<ListedKey> keys;
   std::vector<timeline::Marker> markers;
-  bool gap = false;  // Marked with EXT-X-GAP: a file under its name, if there is any, is not media.
+  bool gap = false;         // Marked with EXT-X-GAP: a file under its name, if there is any, is not media.
+  bool unreadable = false;  // Encrypted whole under a key server's key, and nobody vouches for its headers.
 
   bool operator==(const ListedSegment&) const = default;
 };

@@ -2,7 +2,6 @@
 
 #include "base/text.h"
 #include "hls/parse.h"
-#include "hls/signature.h"
 #include "ingest/checks.h"
 #include "ingest/condense.h"
 #include "ingest/limits.h"
@@ -10,6 +9,7 @@
 #include "ingest/outbox.h"
 #include "ingest/read_playlist.h"
 #include "ingest/read_queue.h"
+#include "ingest/segment_reader.h"
 #include "ingest/webdav.h"
 #include "timeline/names.h"
 
@@ -165,7 +165,7 @@ class Gateway::Parts {
     }
     const timeline::Object object{.digest = body->digest(),
                                   .size = static_cast<std::uint32_t>(size),
-                                  .signature = hls::media_signature(request.body.view())};
+                                  .signature = segments_.signature_of(where->channel, request.body.view())};
     outbox_.send(id, Uploaded{where->path, object}, size);
   }
 
@@ -215,6 +215,7 @@ class Gateway::Parts {
   Outbox outbox_;
   ReadQueue reads_;
   Echoes echoes_;
+  SegmentReader segments_;
   Stamp stamp_;
 };
 

@@ -221,6 +221,12 @@ class ListingReader {
   std::size_t weight_ = 0;
 };
 
+bool is_unreadable(const ListedSegment& segment) {
+  return std::ranges::any_of(segment.keys, [](const ListedKey& key) {
+    return key.path.empty() && key.attributes.find("METHOD=AES-") != std::string::npos;
+  });
+}
+
 timeline::Policy policy_of(const ChannelSettings& settings, Duration packagers_target) {
   const Duration target = settings.target_duration > 0s ? settings.target_duration : packagers_target;
   return {
@@ -258,6 +264,8 @@ Result<Listing> read_listing(std::string_view text, const Source& source, const 
   if (!playlist) return fail(playlist.error());
   if (playlist->skipped > 0) return fail("EXT-X-SKIP: this tag is not supported");
   return ListingReader(*playlist, source, left_out).read().map([&](std::vector<ListedSegment> segments) {
+    for (ListedSegment& segment : segments)
+      segment.unreadable = settings.format >= 3 && !settings.splice_encrypted && is_unreadable(segment);
     return Listing{.path = source.location.path,
                    .first = static_cast<Sequence>(playlist->media_sequence),
                    .segments = std::move(segments),

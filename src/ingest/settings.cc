@@ -17,6 +17,10 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
                    "The EXT-X-TARGETDURATION that viewers get. Zero: that of the packager's first playlist.");
   visitor.flag("operator_ends", operator_ends,
                "Ignore the packager's EXT-X-ENDLIST, so that only an operator ends the event.");
+  visitor.flag(
+      "splice_encrypted", splice_encrypted,
+      "Lower variants, and let them stand in for each other, under METHOD=AES-128 with a key server. "
+      "Set it only if they have the same PIDs and audio, which Tidewave cannot see.");
   visitor.text(
       "ingest_key_sha256", ingest_key_sha256,
       "The SHA-256, in hex, of a key that uploads must present in place of the cluster's ingest token. "

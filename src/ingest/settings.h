@@ -10,7 +10,7 @@
 
 namespace tidewave::ingest {
 
-// All but the last two take effect when an event begins.
+// All but the last three take effect when an event begins.
 struct ChannelSettings {
   std::uint32_t format = kNewestFormat;  // The cluster's, so it is not described.
   Duration delta = 300ms;
@@ -20,6 +20,7 @@ struct ChannelSettings {
   Duration hold_back{};
   Duration target_duration{};
   bool operator_ends = false;
+  bool splice_encrypted = false;
   std::string ingest_key_sha256;
 
   void describe(SettingVisitor& visitor);

@@ -63,7 +63,7 @@ class Step {
     enter_event();
     channel_.emit(timeline::AddSegment{.track = track_.id.value_or(0),
                                        .number = track_.number,
-                                       .object = as(segment.format, *cell_->bytes),
+                                       .object = own_object(),
                                        .duration = segment.duration,
                                        .date = segment.date,
                                        .decoding = decoding_of(*cell_),
@@ -97,6 +97,26 @@ class Step {
   }
 
  private:
+  timeline::Object own_object() const {
+    const ListedSegment& segment = cell_->segment;
+    timeline::Object object = as(segment.format, *cell_->bytes);
+    const bool has_init = !segment.init_path.empty() && cell_->shared.at(segment.init_path).signature != 0;
+    if (object.signature != 0 || has_init || segment.keys.empty()) return object;
+    const timeline::Event* event = channel_.event();
+    const timeline::Track* own =
+        event == nullptr || !track_.id ? nullptr : event->tracks.at(*track_.id).get();
+    // An even number is no readable segment's signature, and this one is no other track's.
+    const std::uint32_t unlike_any = 2 * (track_.id.value_or(0) + 1);
+    if (segment.unreadable) {
+      object.signature = unlike_any;
+    } else if (own != nullptr && own->has(track_.number - 1) &&
+               own->newest().object.signature != unlike_any) {
+      // The origin that took it did not have its key, as after a restart.
+      object.signature = own->newest().object.signature;
+    }
+    return object;
+  }
+
   bool is_sibling(const Track& other) const {
     return &other != &track_ && other.id && other.family == track_.family && !track_.ladder.empty() &&
            other.ladder == track_.ladder;

@@ -56,9 +56,10 @@ void add_lowering_problem(const std::string& name, const timeline::Event& event,
   }
   if (stuck == nullptr) return;
   status.problems.push_back(
-      {Problem::Severity::kNotice, fmt::format("{}: cannot be lowered below {} bit/s, as lower variants have "
-                                               "other PIDs, audio or segment lengths",
-                                               name, stuck->bandwidth)});
+      {Problem::Severity::kNotice,
+       fmt::format("{}: cannot be lowered below {} bit/s, as lower variants have "
+                   "other PIDs, audio or segment lengths, or cannot be read (see `splice_encrypted`)",
+                   name, stuck->bandwidth)});
 }
 
 // Whether viewers of some variant get another's segments under this ceiling.
@@ -78,8 +79,10 @@ void add_sources(const std::string& name, const ingest::Ledger& ledger, NodeStat
     backups += state == State::kStandingBy ? 1 : 0;
   }
   if (!sources.better_url) return;
-  status.problems.push_back({Problem::Severity::kNotice,
-                             fmt::format("{}: its packager uses file names again, so its restarts have to be guessed: send to {}", name, *sources.better_url)});
+  status.problems.push_back(
+      {Problem::Severity::kNotice,
+       fmt::format("{}: its packager uses file names again, so its restarts have to be guessed: send to {}",
+                   name, *sources.better_url)});
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // Ladders, names and requests as real encoders send them.
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
-import { readFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { connect } from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
@@ -40,7 +40,10 @@ test(
   "a ceiling lists only segments that a demuxer takes as the same stream",
   { concurrency: true },
   async (t) => {
-    const cluster = await Cluster.start(t, { shields: 1 });
+    const cluster = await Cluster.start(t, {
+      shields: 1,
+      toml: "[channels.vouched]\nsplice_encrypted = true\n",
+    });
     const { workspace } = cluster;
     const clip = await makeClip(workspace, 3);
     const site = /site = "(.*)"/.exec(await readFile(cluster.config, "utf8"))?.[1] ?? "";
@@ -88,7 +91,31 @@ test(
     const [small, large] = ["-map 0:0 -map 0:2 -c copy", "-map 0:1 -map 0:2 -c copy"];
     const mono = `${small} -c:a aac -ar 24000 -ac 1`;
 
+    const KEY = "0123456789abcdef";
+    await writeFile(workspace.path("k.key"), KEY);
+    await writeFile(workspace.path("uploaded.info"), `k.key\nk.key\n${"5a".repeat(16)}\n`);
+    await writeFile(workspace.path("server.info"), "https://keys.example/k\nk.key\n");
+
     await Promise.all([
+      t.test("AES-128 with an uploaded key is read like clear segments", async () => {
+        await cluster.put("aes/k.key", KEY);
+        const encodings = [`${small} -hls_segment_options mpegts_start_pid=481`, mono, small, large].map(
+          (options) => `${options} -hls_key_info_file uploaded.info`,
+        );
+        const sources = await sourcesOf("aes", ladder(4), encodings, /aes: cannot be lowered below 3000 bit/);
+        assert.deepEqual(sources, ["0", "1", "2", "2"]);
+      }),
+      t.test("AES-128 with a key server is lowered only if the operator vouches for it", async () => {
+        const encodings = [small, large].map((options) => `${options} -hls_key_info_file server.info`);
+        assert.deepEqual(await sourcesOf("blind", ladder(2), encodings, /blind: cannot be lowered/), [
+          "0",
+          "1",
+        ]);
+        assert.deepEqual(await sourcesOf("vouched", ladder(2), encodings, /^vouched .* lowered at/m), [
+          "0",
+          "0",
+        ]);
+      }),
       t.test("MPEG-TS with other PIDs or other audio", async () => {
         const encodings = [`${small} -hls_segment_options mpegts_start_pid=481`, mono, small, large];
         const sources = await sourcesOf("ts", ladder(4), encodings, /ts: cannot be lowered below 3000 bit/);
