@@ -102,4 +102,4 @@ Pacing from the start of any rush might prevent it, at a cost to every restartin
 A loop that is behind cannot tell its own lateness from the link's, so its verdicts were thrown away. On a very busy machine 73,000
 were then admitted to links for 50,000. Such verdicts now slow joins to 2% a second, and still neither pace nor lower anybody.
 
-The runs with a configured capacity and with too few descriptors are in [the rehearsal's table](../docs/rehearsal.md#the-scenarios).
+The runs with a configured capacity and with too few descriptors are in [the rehearsal's table](scenario-results.md).

@@ -8,7 +8,8 @@ import { test } from "node:test";
 import { Operator, printed } from "./support/operator.mjs";
 import { ROOT, until } from "./support/process.mjs";
 
-const PAGES = ["README.md", ...readdirSync(join(ROOT, "docs")).map((name) => `docs/${name}`)].filter((name) =>
+const WRITTEN_BY_HAND = ["data-folder", "http", "scenarios"].map((name) => `docs/reference/${name}.md`);
+const PAGES = ["README.md", ...readdirSync(join(ROOT, "docs")).map((name) => `docs/${name}`), ...WRITTEN_BY_HAND].filter((name) =>
   name.endsWith(".md"),
 );
 
@@ -45,10 +46,16 @@ test("the references are current; `make docs` rewrites them", async (t) => {
   }
 });
 
-test("every link leads to a file", () => {
-  for (const page of PAGES) {
-    for (const [, target] of read(page).matchAll(/\]\((?!https?:)([^)#]+)[^)]*\)/g)) {
-      assert.ok(existsSync(join(ROOT, dirname(page), target)), `${page} links to ${target}`);
+test("every link leads to a file, and to a heading in it", () => {
+  for (const page of [...PAGES, "CHANGELOG.md"]) {
+    for (const [link, file, anchor] of read(page).matchAll(/\]\((?!https?:)([^)#]*)#?([^)]*)\)/g)) {
+      const target = file ? join(dirname(page), file) : page;
+      assert.ok(existsSync(join(ROOT, target)), `${page} links to ${link}`);
+      if (!anchor) continue;
+      const anchors = [...read(target).matchAll(/^#+ (.*)/gm)].map(([, heading]) =>
+        heading.toLowerCase().replace(/[^\w -]/g, "").replaceAll(" ", "-"),
+      );
+      assert.ok(anchors.includes(anchor), `${page} links to ${link}`);
     }
   }
 });
