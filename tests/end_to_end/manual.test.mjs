@@ -9,9 +9,11 @@ import { Operator, printed } from "./support/operator.mjs";
 import { ROOT, until } from "./support/process.mjs";
 
 const WRITTEN_BY_HAND = ["data-folder", "http", "scenarios"].map((name) => `docs/reference/${name}.md`);
-const PAGES = ["README.md", ...readdirSync(join(ROOT, "docs")).map((name) => `docs/${name}`), ...WRITTEN_BY_HAND].filter((name) =>
-  name.endsWith(".md"),
-);
+const PAGES = [
+  "README.md",
+  ...readdirSync(join(ROOT, "docs")).map((name) => `docs/${name}`),
+  ...WRITTEN_BY_HAND,
+].filter((name) => name.endsWith(".md"));
 
 /** @param {string} page */
 function read(page) {
@@ -53,7 +55,10 @@ test("every link leads to a file, and to a heading in it", () => {
       assert.ok(existsSync(join(ROOT, target)), `${page} links to ${link}`);
       if (!anchor) continue;
       const anchors = [...read(target).matchAll(/^#+ (.*)/gm)].map(([, heading]) =>
-        heading.toLowerCase().replace(/[^\w -]/g, "").replaceAll(" ", "-"),
+        heading
+          .toLowerCase()
+          .replace(/[^\w -]/g, "")
+          .replaceAll(" ", "-"),
       );
       assert.ok(anchors.includes(anchor), `${page} links to ${link}`);
     }
