@@ -7,6 +7,12 @@ install(PROGRAMS packaging/prepare-floating-addresses DESTINATION ${CMAKE_INSTAL
 install(DIRECTORY docs journal DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES tests/outside/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/tests/outside)
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+# The notices of what is compiled into the programs. Shared libraries bring their own.
+foreach(package libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libprotozero-dev libspdlog-dev
+    libtomlplusplus-dev nlohmann-json3-dev)
+  install(FILES /usr/share/doc/${package}/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR}/notices RENAME ${package})
+endforeach()
+install(FILES node_modules/hls.js/LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR}/notices RENAME hls.js)
 install(FILES src/net/assets/60-tidewave.conf DESTINATION lib/sysctl.d)
 
 # The units name the program by its path, which is known only at installation.

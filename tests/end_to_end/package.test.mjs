@@ -13,6 +13,8 @@ test("the package holds a program that stands alone, and a unit for each role", 
   assert.match(await operator.run("dpkg-deb --field tidewave_*.deb Depends"), /libssl3/);
   assert.match(await operator.run("root/usr/bin/tidewave --version"), /^tidewave \d+\.\d+\.\d+\n$/);
   assert.match(await operator.run("root/usr/bin/tidewave rehearse --list"), /kick-off/);
+  assert.match(await operator.run("cat root/usr/share/doc/tidewave/notices/hls.js"), /Apache License/);
+  assert.match(await operator.run("cat root/usr/share/doc/tidewave/notices/libcli11-dev"), /Cincinnati/);
 
   for (const role of ["origin", "shield", "edge", "router"]) {
     const unit = await readFile(
