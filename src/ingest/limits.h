@@ -1,4 +1,4 @@
-// How long ingest waits, and how much it takes. docs/encoders.md lists these for operators.
+// How long ingest waits, and how much it takes. docs/reference/ingest.md lists these for operators.
 #pragma once
 
 #include <cstddef>

@@ -8,7 +8,9 @@ import { test } from "node:test";
 import { Operator, printed } from "./support/operator.mjs";
 import { ROOT, until } from "./support/process.mjs";
 
-const WRITTEN_BY_HAND = ["data-folder", "http", "scenarios"].map((name) => `docs/reference/${name}.md`);
+const WRITTEN_BY_HAND = ["data-folder", "http", "ingest", "scenarios"].map(
+  (name) => `docs/reference/${name}.md`,
+);
 const PAGES = [
   "README.md",
   ...readdirSync(join(ROOT, "docs")).map((name) => `docs/${name}`),
