@@ -50,7 +50,8 @@ struct Member {
   std::string name;
   Address address;   // Where other nodes call an origin or a shield, and where viewers call an edge.
   std::string site;  // Edges only.
-  std::optional<Address> peer;  // Where its neighbours call an edge. None if it belongs to no cell.
+  std::optional<Address> peer;    // Where its neighbours call an edge. None if it belongs to no cell.
+  std::uint32_t max_viewers = 0;  // An edge's setting, which bounds the room that it may claim. 0: none.
 
   bool operator==(const Member&) const = default;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cctype>
 
+#include "config/settings.h"
+#include "edge/settings.h"
 #include "timeline/names.h"
 
 namespace tidewave::config {
@@ -49,6 +51,7 @@ Fleet Cluster::fleet() const {
       Member& member = all.emplace_back(Member{node->name, node->address(), node->site});
       if (role == Role::kEdge && node->peer_port != 0 && format >= kFirstFormatWithCells)
         member.peer = Address{node->host, node->peer_port};
+      if (role == Role::kEdge) member.max_viewers = settings_of<edge::Settings>(*this, *node).max_viewers;
     }
     return all;
   };

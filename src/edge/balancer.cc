@@ -2,11 +2,14 @@
 
 #include <cmath>
 
+#include "overload/tuning.h"
+
 namespace tidewave::edge {
 namespace {
 
 constexpr Duration kRecently = 1s;
 constexpr double kRateSeconds = 0.4;
+constexpr Duration kPromiseRemembered = 2s;
 // An edge that has just had too many viewers takes none over, or they would be passed to and fro.
 constexpr Duration kRestAfterExcess = 10s;
 // Longer than any player takes between reloads.
@@ -31,15 +34,18 @@ void Balancer::follow(const overload::PlacesTable& places, std::uint64_t random,
 
 void Balancer::report(const Room& room, overload::PlacesTable& places, Instant now) {
   const double elapsed = to_seconds(now - std::exchange(reported_at_, now));
-  arriving_ = arriving_ * std::exp(-elapsed / kRateSeconds) + arrived_.exchange(0) / kRateSeconds;
+  const double arrived = arrived_.exchange(0);
+  arriving_ = arriving_ * std::exp(-elapsed / kRateSeconds) + arrived / kRateSeconds;
   // An edge that reports room and then has none for those who come counts for less.
-  broken_promises_ *= std::exp(-elapsed / to_seconds(kRecently));
-  broken_promises_ = std::min<double>(broken_promises_ + sent_here_in_vain_.exchange(0), room.free);
+  const double keep = std::exp(-elapsed / to_seconds(kPromiseRemembered));
+  promises_ = promises_ * keep + arrived;
+  broken_promises_ = broken_promises_ * keep + sent_here_in_vain_.exchange(0);
+  const double kept = 1 - std::min(promises_, broken_promises_) / (promises_ + overload::kFewestVotes);
   if (room.excess > 0) had_excess_at_ = now;
   if (turned_away_.exchange(0) > 0) turned_away_at_ = now;
   places.report(
       {.id = id_,
-       .free = narrow(static_cast<double>(room.free) - broken_promises_),
+       .free = narrow(kept * static_cast<double>(room.free)),
        .spare = now < had_excess_at_ + kRestAfterExcess ? 0 : narrow(static_cast<double>(room.spare)),
        .redirecting = now < turned_away_at_ + kRecently,
        .late = room.late,

@@ -63,7 +63,8 @@ class Balancer {
   double arriving_ = 0;                     // The same, a second.
   std::atomic<std::uint32_t> turned_away_ = 0;
   std::atomic<std::uint32_t> sent_here_in_vain_ = 0;
-  double broken_promises_ = 0;  // The latter, over about the last second.
+  double promises_ = 0;  // Sums of arrived_ and of sent_here_in_vain_ that fade.
+  double broken_promises_ = 0;
   Instant turned_away_at_ = Instant::min();
   Instant had_excess_at_ = Instant::min();
   Instant reported_at_;

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kShortWait = 250ms;
 constexpr Duration kLongWait = 1s;
 constexpr Duration kOldestForMoves = 1200ms;
+// So much room on each edge is ample. A site that claims more draws no larger share for it.
+constexpr double kAmpleRoom = 1000;
 
 // Steps of the golden ratio cover [0, 1) more evenly than random numbers do. So edges fill in step, and the
 // last free places are found in one hop.
@@ -252,7 +254,10 @@ Choice Dispatcher::try_sites(const Newcomer& newcomer, Duration patience, bool l
 
 Choice Dispatcher::try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience,
                                  bool late, Instant now) {
-  const auto weight = [&](const Site* site) { return site->late == late ? site->free : 0; };
+  const auto weight = [&](const Site* site) {
+    const double ample = kAmpleRoom * static_cast<double>(site->listing->edges.size());
+    return site->late == late ? std::min(site->free, ample) : 0;
+  };
   double total = 0;
   for (const Site* site : sites) total += weight(site);
   if (total == 0) return {};

@@ -77,6 +77,13 @@ TEST_F(Dispatching, DealsNewcomersInProportionToFreePlacesAndNoneToTheFullOrDead
   EXPECT_NEAR(sent["b0"], 180, 3);
 }
 
+TEST_F(Dispatching, ASiteThatOverstatesItsRoomDrawsNoMoreThanOneWithAmpleRoom) {
+  start({"router"});
+  tell({{"a0", kMostFree}, {"a1", kMostFree}, {"b0", 3000}, {"c0", 3000}});
+  Counts sent = send(300);
+  EXPECT_NEAR(sent["a0"] + sent["a1"], 100, 3);
+}
+
 TEST_F(Dispatching, ACrowdGetsTheFreePlacesAndAsManyTurnsAndTheRestAreRefused) {
   start({"router"});
   tell({{"a0", 100}});

@@ -45,15 +45,21 @@ EdgeId edge_id(std::string_view name) {
 void PlacesTable::reconfigure(const Fleet& fleet, std::string site) {
   own_site_ = std::move(site);
   period_ = std::max<Duration>(kShortestPeriod, kPeriodPerEdge * fleet.edges.size());
-  for (auto& [name, site] : sites_) site.listed.clear();
-  for (const Member& edge : fleet.edges) sites_[edge.site].listed.push_back(edge_id(edge.name));
+  for (auto& [name, site] : sites_) {
+    site.listed.clear();
+    site.most_free = 0;
+  }
+  for (const Member& edge : fleet.edges) {
+    const std::uint32_t most = edge.max_viewers == 0 ? kMostFree : std::min(edge.max_viewers, kMostFree);
+    Site& site = sites_[edge.site];
+    site.listed[edge_id(edge.name)] = most;
+    site.most_free += most;
+  }
   std::erase_if(sites_, [](const auto& site) { return site.second.listed.empty(); });
   for (auto& known : sites_) {
     Site& site = known.second;
-    std::ranges::sort(site.listed);
-    const auto gone = std::remove_if(site.edges.begin(), site.edges.end(), [&](const auto& edge) {
-      return !std::ranges::binary_search(site.listed, edge.first);
-    });
+    const auto gone = std::remove_if(site.edges.begin(), site.edges.end(),
+                                     [&](const auto& edge) { return !site.listed.contains(edge.first); });
     site.edges.erase(gone, site.edges.end());
   }
 }
@@ -120,7 +126,7 @@ void PlacesTable::merge(const Places& places, bool from_below, Instant now) {
     if (found == sites_.end()) continue;
     Site& site = found->second;
     if (!from_below) {
-      site.free = std::min<std::uint64_t>(told.free, site.listed.size() * kMostFree);
+      site.free = std::min(told.free, site.most_free);
       site.redirecting = std::min<std::size_t>(told.redirecting, site.listed.size());
       // Edges that were only sampled once make way for others.
       const auto dead = std::remove_if(site.edges.begin(), site.edges.end(),
@@ -128,12 +134,14 @@ void PlacesTable::merge(const Places& places, bool from_below, Instant now) {
       site.edges.erase(dead, site.edges.end());
     }
     for (EdgePlaces figures : told.edges) {
-      figures.free = std::min(figures.free, kMostFree);
+      const auto listed = site.listed.find(figures.id);
+      if (listed == site.listed.end()) continue;
+      figures.free = std::min(figures.free, listed->second);
+      figures.spare = std::min(figures.spare, listed->second);
       const Instant measured_at = now - std::chrono::milliseconds(figures.age_ms);
       const auto known = site.edges.find(figures.id);
       if (known == site.edges.end()) {
-        if (std::ranges::binary_search(site.listed, figures.id))
-          site.edges[figures.id] = {figures, measured_at, from_below};
+        site.edges[figures.id] = {figures, measured_at, from_below};
       } else if (from_below ? measured_at + period_ > known->second.measured_at
                             : !known->second.to_pass_on && measured_at > known->second.measured_at) {
         // Ages leave out the time in transit, so figures that have come the long way round seem too young.

@@ -22,7 +22,8 @@ namespace tidewave::overload {
 using EdgeId = std::uint32_t;
 EdgeId edge_id(std::string_view name);
 
-// What an edge reports while it has met no limit. A larger figure counts as this.
+// What an edge reports while it has met no limit. No claim counts for more, nor for more than the edge's
+// `max_viewers`.
 inline constexpr std::uint32_t kMostFree = 100'000;
 
 // These travel between nodes (base/codec.h: add fields last).
@@ -82,7 +83,8 @@ class PlacesTable {
     bool to_pass_on = false;
   };
   struct Site {
-    std::vector<EdgeId> listed;  // Sorted.
+    boost::container::flat_map<EdgeId, std::uint32_t> listed;  // The most room that each may claim.
+    std::uint64_t most_free = 0;                               // Their sum.
     boost::container::flat_map<EdgeId, Entry> edges;
     std::uint64_t free = 0;  // As last heard from above, like the next.
     std::uint32_t redirecting = 0;

@@ -101,6 +101,17 @@ TEST_F(Tables, NoEdgeCountsForMoreThanAnEmptyOne) {
   EXPECT_EQ(free_in(edges_[1]), 2 * kMostFree);
 }
 
+TEST_F(Tables, NoEdgeCountsForMoreThanItsListedCapacity) {
+  build(2, 1);
+  fleet_.edges[0].max_viewers = 800;
+  for (PlacesTable& shield : shields_) shield.reconfigure(fleet_);
+  edges_[0].report({edge_id("edge-0"), kMostFree, kMostFree}, now_);
+  poll(edges_[0], shields_[0]);
+  poll(router_, shields_[0]);
+  EXPECT_EQ(free_in(router_), 800);
+  EXPECT_EQ(router_.live().front().edges.front().spare, 800);
+}
+
 TEST_F(Tables, ARemovedEdgeIsForgottenAtOnce) {
   build(1, 3);
   run(500ms);
