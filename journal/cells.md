@@ -43,6 +43,27 @@ Members go to a shield for a fill only when both relays have failed, or have bee
   TLS was two packets, and a shield copied the table of free places, 20,000 rows, for every site that asked.
   `status` also spent its 1.6 s on reading reports, and then called the origins down.
 
+## Twenty thousand
+
+Neither run is a clean pass. Both used `bench/many-edges.toml`, and lost machines whose rehearsal gave up when their edges were not ready at the start.
+
+| | First | Second, with the cheaper polls and the home edge |
+|---|---|---|
+| Edges started; on each machine; still there at the end, before the site was killed | 20,000; 400; 18,800 | 20,160; 420; 18,060 |
+| Edges' machines, busy | About 75% | About 90% |
+| Machines ready after | 21 to 49 s | 40 to 85 s |
+| Publish to edge p99: first 20 s; then until the faults; with a shield and a site killed | 2.3 s; 534 ms; 507 ms | 6.3 s; 5.1 s; 819 ms |
+| Origin fetches for a segment | 1 | 1 |
+| A shield at 15 to 35 s: requests a second; cores (2,000 direct edges: 2,050; 0.093) | 1,130; 0.114 | 737; 0.146 |
+| `status` | 2.1 to 3.0 s | 2.9 to 4.6 s |
+
+In the second, edges were still starting while the shields were measured, so their handshakes are in that figure. With 2,000 edges the same build
+also left its machines 90% busy, where the first had left them at 65%. I do not know whether that is the build or slower machines. While thousands of edges were
+silent, `status` still ran out of time for the origins and called them down. The next try needs at most 250 edges a machine, and two minutes before the stream.
+
+For 2,000 edges, requests at the shields fell 17 times, connections 9.7 times, and bytes only 2.4 times. Segments were at 1% of their size, and I take the rest to be
+the table of free places, which a fleet of that size sends ten times a second. That was not measured apart.
+
 ## What cells did not make needless
 
 A fleet of 20,000 has 600 cells, and one shield cannot send a 2 MB segment to them in time either. So the [spread](hot-segment.md) stays,
