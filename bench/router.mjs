@@ -1,5 +1,6 @@
-// Redirects a second on one core: a router beside nginx with a fixed redirect. Needs wrk and nginx.
+// Redirects a second on one core: a router beside nginx with a fixed redirect. 
 //
+//   make needs-bench
 //   node bench/router.mjs SERVER_CORE LOAD_CORES      such as: 0 1-6
 import { readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";

@@ -5,6 +5,7 @@
 #include <bpf/libbpf.h>
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -202,6 +203,8 @@ void give_up_capabilities() {
     __user_cap_data_struct& set = sets[CAP_TO_INDEX(capability)];
     for (std::uint32_t* mask : {&set.effective, &set.permitted, &set.inheritable})
       *mask &= ~CAP_TO_MASK(capability);
+    // Otherwise root regains them in a restart, on which the kernel cancels the signal for a parent's death.
+    prctl(PR_CAPBSET_DROP, capability);
   }
   syscall(SYS_capset, &header, sets.data());
 }

@@ -85,6 +85,19 @@ test("a live cluster shows in Prometheus and on the status page", async (t) => {
     }
   });
 
+  await t.test(
+    "a router that is added sends viewers on, and is on the page until it is removed",
+    async () => {
+      const [, address] = /Adding router-0 at (\S+)\./.exec(await operator.run("tidewave add router")) ?? [];
+      const master = await fetch(`http://${address}/live/demo/master.m3u8`);
+      assert.deepEqual([master.redirected, master.status], [true, 200]);
+      await shows("body", /Routers ready\s+1 \/ 1/);
+      assert.equal(await page.locator("#tree .node").count(), 9);
+      await operator.run("tidewave remove router-0");
+      await until("the router to go", async () => (await page.locator("#tree .node").count()) === 8);
+    },
+  );
+
   await t.test("both show that the origins are gone", async () => {
     const children = await readFile(`/proc/${up.process.pid}/task/${up.process.pid}/children`, "utf8");
     for (const pid of children.trim().split(" ")) {

@@ -35,7 +35,9 @@ async function setForEdges({ config }, line) {
 for (const signal of /** @type {const} */ (["SIGINT", "SIGTERM", "SIGKILL"])) {
   test(`up leaves no node running after ${signal}`, async (t) => {
     const { cluster, operator } = await stoppedCluster(t);
-    assert.equal(await (await operator.up()).stop(signal), signal === "SIGKILL" ? null : 0);
+    const up = await operator.up();
+    if (signal === "SIGKILL") await operator.run("tidewave restart");
+    assert.equal(await up.stop(signal), signal === "SIGKILL" ? null : 0);
     for (const node of cluster.nodes)
       await until("a closed port", () =>
         node.isReady().then(
