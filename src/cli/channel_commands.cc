@@ -27,7 +27,9 @@ void order_for_channel(const std::string& name, const Arguments& arguments) {
   const auto cluster = check(config::load(arguments.config));
   ops::Orders orders = check(ops::Orders::open(cluster));
   warn_if_unknown(orders, cluster, arguments.channel);
-  fmt::print("{}\n", check(orders.order_an_origin({name, {{"channel", arguments.channel}, {"source", arguments.source}}})));
+  fmt::print(
+      "{}\n",
+      check(orders.order_an_origin({name, {{"channel", arguments.channel}, {"source", arguments.source}}})));
 }
 
 void add_channel_command(CLI::App& app, const std::string& name, const std::string& help) {
@@ -36,7 +38,9 @@ void add_channel_command(CLI::App& app, const std::string& name, const std::stri
   add_config_option(command, arguments->config);
   command.add_option("channel", arguments->channel, "The channel")->required()->type_name("NAME");
   if (name == "switch") {
-    command.add_option("source", arguments->source, "The source, as `tidewave status` names it")->required()->type_name("NAME");
+    command.add_option("source", arguments->source, "The source, as `tidewave status` names it")
+        ->required()
+        ->type_name("NAME");
   }
   command.callback([arguments, name] { order_for_channel(name, *arguments); });
 }

@@ -48,13 +48,15 @@ class Families : public testing::TestWithParam<bool>, public Rig {
     world.schedule(rendition.length(number), [=, this] {
       if (run != run_) return;
       const auto path = [&](int each) { return fmt::format("{}{}.ts", rendition.name, each); };
-      const std::string bytes = fmt::format("{}:{}:{}", rendition.name, number, (world.elapsed() - rendition.length(number)) / 1ms);
+      const std::string bytes =
+          fmt::format("{}:{}:{}", rendition.name, number, (world.elapsed() - rendition.length(number)) / 1ms);
       if (!rendition.lost.contains(number)) {
         start_put(path(number), bytes, 0, label_);
         ++sent;
       }
       const int oldest = std::max(rendition.first, number - 4);
-      std::string text = fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n", std::lround(to_seconds(rendition.length(number))), oldest);
+      std::string text = fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n",
+                                     std::lround(to_seconds(rendition.length(number))), oldest);
       for (int each = oldest; each <= number; ++each) {
         if (rendition.tagged.contains(each)) text += "#EXT-X-DISCONTINUITY\n";
         text += fmt::format("#EXTINF:{},\n{}\n", to_seconds(rendition.length(each)), path(each));
@@ -72,7 +74,8 @@ class Families : public testing::TestWithParam<bool>, public Rig {
     for (std::size_t id = 0; id < event().tracks.size(); ++id) {
       const timeline::Track& track = *event().tracks[id];
       for (Number number = track.first; number < track.next; ++number) {
-        if (track.at(number).kind == Slot::Kind::kSegment && bytes_of(track.at(number)).starts_with(name)) return id;
+        if (track.at(number).kind == Slot::Kind::kSegment && bytes_of(track.at(number)).starts_with(name))
+          return id;
       }
     }
     throw std::logic_error("no such track");
@@ -82,11 +85,15 @@ class Families : public testing::TestWithParam<bool>, public Rig {
   void expect_seamless(std::string_view site = "") const {
     for (std::size_t id = 0; id < event().tracks.size(); ++id) {
       const timeline::View view{static_cast<timeline::TrackId>(id), std::string(site)};
-      for (Number number = event().tracks[id]->first + 1; number < playlist_version(event(), view).value().next; ++number) {
+      for (Number number = event().tracks[id]->first + 1;
+           number < playlist_version(event(), view).value().next; ++number) {
         const Slot& before = listed_slot(event(), view, number - 1);
         const Slot& slot = listed_slot(event(), view, number);
-        if (before.kind == Slot::Kind::kGap || slot.kind == Slot::Kind::kGap || event().breaks_before(id, number)) continue;
-        EXPECT_LE(std::chrono::abs(begin_of(before) + before.duration - begin_of(slot)), 100ms) << bytes_of(slot);
+        if (before.kind == Slot::Kind::kGap || slot.kind == Slot::Kind::kGap ||
+            event().breaks_before(id, number))
+          continue;
+        EXPECT_LE(std::chrono::abs(begin_of(before) + before.duration - begin_of(slot)), 100ms)
+            << bytes_of(slot);
       }
     }
   }
@@ -94,14 +101,16 @@ class Families : public testing::TestWithParam<bool>, public Rig {
   std::size_t count(Slot::Kind kind) const {
     std::size_t slots = 0;
     for (const auto& track : event().tracks) {
-      for (Number number = track->first; number < track->next; ++number) slots += track->at(number).kind == kind ? 1 : 0;
+      for (Number number = track->first; number < track->next; ++number)
+        slots += track->at(number).kind == kind ? 1 : 0;
     }
     return slots;
   }
   void expect_whole(std::uint64_t discontinuities = 0) const {
     EXPECT_EQ(count(Slot::Kind::kSegment), sent);
     EXPECT_EQ(metrics.total("tidewave_origin_uploads_refused_total"), 0);
-    for (const auto& track : event().tracks) EXPECT_EQ(track->newest().placement.discontinuity_sequence, discontinuities);
+    for (const auto& track : event().tracks)
+      EXPECT_EQ(track->newest().placement.discontinuity_sequence, discontinuities);
     expect_seamless();
   }
 
@@ -134,7 +143,8 @@ TEST_P(Families, VideoWithLongAndUnevenKeyframeIntervalsIsCarriedWhole) {
     wait(5min + 100ms);
     expect_whole();
     EXPECT_EQ(count(Slot::Kind::kGap) + count(Slot::Kind::kStandIn), 0);
-    EXPECT_EQ(event().tracks[id_of("lo")]->newest().placement.family, event().tracks[id_of("hi")]->newest().placement.family);
+    EXPECT_EQ(event().tracks[id_of("lo")]->newest().placement.family,
+              event().tracks[id_of("hi")]->newest().placement.family);
     kill();
   }
 }
@@ -178,7 +188,9 @@ TEST_P(Families, RenditionsMayJoinAndLeave) {
 }
 
 TEST_P(Families, ARenditionThatComesBackWithItsNextNumberGoesOnAtTheLiveEnd) {
-  start({{"lo", {2s}}, {.name = "en", .lengths = {2s}, .until = 20s}, {.name = "en", .lengths = {2s}, .from = 100s, .first = 10}});
+  start({{"lo", {2s}},
+         {.name = "en", .lengths = {2s}, .until = 20s},
+         {.name = "en", .lengths = {2s}, .from = 100s, .first = 10}});
   wait(3min + 100ms);
   EXPECT_THAT(listed(id_of("en")), testing::EndsWith("en:48:176000 en:49:178000"));
   EXPECT_GE(count(Slot::Kind::kSegment) + 1, sent);

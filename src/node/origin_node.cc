@@ -18,8 +18,9 @@ const metrics::GaugeDef kStalled{
     "tidewave_origin_channels_stalled",
     "Channels that have not ended, yet have had no segment for over three target durations."};
 
-const metrics::GaugeDef kSource{"tidewave_origin_source_state",
-                                "An encoder of a live event, by `channel` and `source`: 2 on air, 1 standing by, 0 silent."};
+const metrics::GaugeDef kSource{
+    "tidewave_origin_source_state",
+    "An encoder of a live event, by `channel` and `source`: 2 on air, 1 standing by, 0 silent."};
 
 constexpr std::size_t kMostSources = 4000;  // A series cannot be removed, and packagers choose the names.
 constexpr std::size_t kLargestUpload = std::size_t{256} << 20;  // The gateway has its own, lower limit.
