@@ -17,13 +17,14 @@ namespace tidewave::cache {
 
 struct Source {
   enum class Tier : std::uint8_t { kShield, kOrigin, kNeighbour };
-  // What must be true of all the sources before it.
+  // What must be true of all the sources before it. Unreachable is asked only of the caches among them.
   enum class When : std::uint8_t { kSlow, kFailed, kUnreachable, kUnreachableOrCongested };
 
   Address address;
   Tier tier = Tier::kShield;
   When when = When::kSlow;
-  bool peek = false;  // As in FillOptions.
+  bool peek = false;  // This and the next are as in FillOptions.
+  bool from_relay = false;
   // For a route's first source: the least patience while the cache does not know how long such fetches take.
   Duration first_patience{};
   // While an earlier source may still deliver, this one is not asked before the fetch is this old.

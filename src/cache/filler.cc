@@ -68,6 +68,18 @@ std::optional<VerifiedBody> Filler::stored(const ObjectRef& wanted) {
   return store_.find(wanted.digest(), {wanted.live(), context_.scheduler.now()});
 }
 
+bool Filler::depends_on_neighbour(const ObjectRef& wanted) const {
+  const auto fetch = fetches_.find(wanted.digest());
+  if (fetch != fetches_.end() && fetch->second.running) return fetch->second.running->waits_for_neighbour();
+  return std::ranges::count(planner_(wanted).route, Source::Tier::kNeighbour, &Source::tier) > 0;
+}
+
+void Filler::reroute() {
+  for (auto& [digest, fetch] : fetches_) {
+    if (fetch.running) start_fetch(fetch);
+  }
+}
+
 void Filler::follow(const timeline::State& state) {
   const Instant now = context_.scheduler.now();
   if (now < next_sweep_) return;
@@ -77,8 +89,13 @@ void Filler::follow(const timeline::State& state) {
 
 bool Filler::late() const {
   const Instant now = context_.scheduler.now();
-  return now < late_until_ ||
-         std::ranges::any_of(fetches_, [&](const auto& one) { return is_late(one.second, now); });
+  if (now < late_until_) return true;
+  if (!context_.links.congested(now)) return false;
+  const Fetch* oldest = nullptr;
+  for (const auto& [digest, fetch] : fetches_) {
+    if (fetch.wanted.live() && (oldest == nullptr || fetch.began < oldest->began)) oldest = &fetch;
+  }
+  return oldest != nullptr && is_late(*oldest, now);
 }
 
 // A link that is narrow but keeps up with the stream lowers nobody. So this asks when the live end will be

@@ -51,6 +51,10 @@ class Filler {
   // Calls `done`, if given, as get() does. It does not count as a lookup.
   void prefetch(const ObjectRef& wanted, Done done = nullptr);
   std::optional<VerifiedBody> stored(const ObjectRef& wanted);
+  // Whether its fetch, under way or yet to begin, waits for a neighbour.
+  bool depends_on_neighbour(const ObjectRef& wanted) const;
+  // Begins each fetch that is under way again, on a new route.
+  void reroute();
 
   // Call with each new state. Now and then it frees what the timeline no longer lists.
   void follow(const timeline::State& state);

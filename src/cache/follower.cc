@@ -79,6 +79,11 @@ void Follower::note_relay(std::string_view name) {
   if (cell_.rank < rank && rank < relay_until_.size()) relay_until_[rank] = scheduler_.now() + kUsefulFor;
 }
 
+bool Follower::fills_from_shields() const {
+  const auto useful = [now = scheduler_.now()](const auto& neighbour) { return neighbour->useful(now); };
+  return is_relay_ && (std::ranges::none_of(ahead_, useful) || uplink() != Uplink::kSilent);
+}
+
 std::vector<const Member*> Follower::relays() const {
   const Instant now = scheduler_.now();
   std::vector<const Member*> relays;

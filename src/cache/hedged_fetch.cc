@@ -93,7 +93,9 @@ bool HedgedFetch::ask_for_pieces(WindowUse& use, Instant now) {
     const std::size_t room = use.room(attempt.source.address);
     waiting |= room == 0;
     if (room == 0) continue;
-    const ByteRange range = assembly_.has_unclaimed() ? assembly_.claim(room) : first_stuck(now)->second;
+    const ByteRange range = assembly_.has_unclaimed()
+                                ? assembly_.claim(in_one_piece_ ? assembly_.missing() : room)
+                                : first_stuck(now)->second;
     use.open += range.length;
     use.open_at[attempt.source.address] += range.length;
     ask(attempt, range, now);
@@ -120,7 +122,8 @@ void HedgedFetch::ask(Attempt& attempt, std::optional<ByteRange> range, Instant 
 void HedgedFetch::send(Attempt& attempt) {
   Request& request = *attempt.request;
   const std::uint32_t size = wanted_.located.object.size;
-  FillOptions options{.peek = attempt.source.peek, .prefetch = !urgency_.awaited};
+  FillOptions options{
+      .peek = attempt.source.peek, .prefetch = !urgency_.awaited, .from_relay = attempt.source.from_relay};
   if (request.range && request.range->length < size) options.range = request.range;
   request.sent = context_.scheduler.now();
   options.congested = context_.links.congested(request.sent);
@@ -189,16 +192,20 @@ void HedgedFetch::take_piece(Attempt& attempt, const Bytes& bytes) {
   // only queue behind that.
   if (!assembly_.complete()) return advance();
   if (const auto body = VerifiedBody::check(assembly_.joined(), wanted_.digest())) return win(attempt, *body);
+  start_again_after_wrong_piece();
+}
 
-  // Nothing tells whose piece was wrong. So the first that gave one is dropped, and the others begin again.
+// If several sources gave pieces, nothing tells whose was wrong. So each is then asked for the whole.
+void HedgedFetch::start_again_after_wrong_piece() {
   context_.corrupt.Increment();
   assembly_ = Assembly(wanted_.located.object.size);
-  Attempt& blamed = *std::ranges::find_if(attempts_, [](const Attempt& one) { return one.delivered > 0; });
-  for (Attempt& one : attempts_) {
-    one.delivered = 0;
-    if (one.request && one.request->range) one.request.reset();
+  in_one_piece_ = true;
+  const bool one_source = std::ranges::count(attempts_, 0, &Attempt::delivered) + 1 == std::ssize(attempts_);
+  for (Attempt& attempt : attempts_) {
+    if (attempt.request && attempt.request->range) attempt.request.reset();
+    if (std::exchange(attempt.delivered, 0) > 0 && one_source)
+      give_up(attempt, {"the bytes do not match the published checksum"});
   }
-  give_up(blamed, {"the bytes do not match the published checksum"});
   advance();
 }
 
@@ -339,7 +346,8 @@ std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
                                  (next.when == Source::When::kUnreachableOrCongested && !congested);
   Instant due = Instant::min();
   for (const Attempt& attempt : attempts_) {
-    if (needs_unreachable && !attempt.unreachable) return std::nullopt;
+    if (needs_unreachable && attempt.source.tier != Tier::kOrigin && !attempt.unreachable)
+      return std::nullopt;
     if (attempt.failed) continue;
     if (next.when == Source::When::kFailed) return std::nullopt;
     // A copy from an origin spares a full link, however steadily that delivers.
@@ -366,10 +374,13 @@ bool HedgedFetch::has_enough_shields(Instant now) const {
 
 // When the links above are full, a second copy for the same cell would only slow the first.
 bool HedgedFetch::leaves_it_to_a_neighbour(const Source& source, Instant now) const {
-  return source.tier == Tier::kShield && context_.congested(now) &&
-         std::ranges::any_of(attempts_, [](const Attempt& attempt) {
-           return !attempt.failed && attempt.source.tier == Tier::kNeighbour;
-         });
+  return source.tier == Tier::kShield && context_.congested(now) && waits_for_neighbour();
+}
+
+bool HedgedFetch::waits_for_neighbour() const {
+  return std::ranges::any_of(attempts_, [](const Attempt& attempt) {
+    return !attempt.failed && attempt.source.tier == Tier::kNeighbour;
+  });
 }
 
 }  // namespace tidewave::cache

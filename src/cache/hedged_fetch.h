@@ -38,6 +38,7 @@ class HedgedFetch {
   void set_urgency(Urgency urgency);
   // The bytes that it has yet to get from the shields.
   std::size_t outstanding(Instant now) const;
+  bool waits_for_neighbour() const;
 
   // For FetchContext::share_window(). The first two say whether a piece is (still) waiting for room.
   bool count_in(WindowUse& use, Instant now) const;
@@ -72,6 +73,7 @@ class HedgedFetch {
   void on_response(Attempt& attempt, const Result<http::Response>& response);
   void time_transfer(const Attempt& attempt, const http::Response& response, Instant now);
   void take_piece(Attempt& attempt, const Bytes& bytes);
+  void start_again_after_wrong_piece();
   void take_whole(Attempt& attempt, const Bytes& bytes);
   void win(const Attempt& attempt, const VerifiedBody& body);
   void give_up(Attempt& attempt, Error error);
@@ -97,6 +99,7 @@ class HedgedFetch {
   Urgency urgency_;
   Done done_;
   Assembly assembly_;
+  bool in_one_piece_ = false;
   Instant first_in_line_until_ = Instant::min();
   std::deque<Attempt> attempts_;  // One for each source asked so far.
   int spent_ = 0;

@@ -53,6 +53,9 @@ void SegmentCache::reconfigure(const Fleet& fleet, std::uint64_t memory_limit) {
 
 void SegmentCache::follow(const timeline::State& state) {
   filler_.follow(state);
+  // A relay that has lost the shields would otherwise wait for each of them in turn.
+  const bool did = std::exchange(fills_from_shields_, follower_.fills_from_shields());
+  if (did && !fills_from_shields_ && follower_.is_relay()) filler_.reroute();
   if (follower_.relays_uplinks().second >= Uplink::kCongested) filler_.hear_of_congestion();
 }
 
@@ -64,16 +67,18 @@ bool SegmentCache::late() const {
 
 // The checksum says which relay fetches an object for the cell. A relay waits only on one that scores higher,
 // so two never wait on each other, and never for a rewind, which may be queued behind one that it waits for.
+// Edges can disagree about who is a relay, so one that a relay asks refuses rather than wait for a third.
 Route SegmentCache::route(const ObjectRef& wanted) const {
   const auto score_of = [&](std::string_view name) {
     return score(hash_name(name), wanted.digest().prefix());
   };
   std::vector<const Member*> relays = follower_.relays();
   std::ranges::sort(relays, std::greater(), [&](const Member* relay) { return score_of(relay->name); });
+  const bool as_relay = follower_.fills_from_shields();
   Route route;
   for (const Member* relay : relays) {
-    if (!follower_.is_relay() || (wanted.live() && score_of(relay->name) > score_of(name_)))
-      route.push_back({relay->address, Source::Tier::kNeighbour});
+    if (!as_relay || (wanted.live() && score_of(relay->name) > score_of(name_)))
+      route.push_back({.address = relay->address, .tier = Source::Tier::kNeighbour, .from_relay = as_relay});
   }
   for (Source& shield : route_to_shields(wanted)) {
     if (route.size() == Cell::kRelays && !follower_.is_relay()) shield.not_before = kPatienceWithRelays;

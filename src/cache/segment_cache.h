@@ -45,6 +45,7 @@ class SegmentCache {
   Ranking shields_;
   Filler filler_;
   LinkWarmer warmer_;
+  bool fills_from_shields_ = false;
 };
 
 }  // namespace tidewave::cache

@@ -154,6 +154,20 @@ TEST(Cell, AnEdgeThatReachesNoNeighbourIsServedByTheShields) {
   EXPECT_THAT(tree.serve_everywhere({wanted}), Optional(0us));
 }
 
+// It stays fresh through the first relay, so it keeps its viewers, and must have segments for them.
+TEST(Cell, ARelayThatIsCutOffFromTheShieldsFillsFromTheOther) {
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Tree tree(seed, 8, 6, 1, true);
+    tree.serve_everywhere({tree.broadcast.publish(0, kLarge + seed)}, 1s);
+    strike(tree, ranked_edge(tree, 1), Fault::kCutFromShields);
+    for (int i = 0; i < 8; ++i) {
+      const ObjectRef wanted = tree.broadcast.publish(0, kLarge + seed);
+      EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(Lt(i < 5 ? 1500ms : 1ms)));
+    }
+  }
+}
+
 TEST(Cell, WhileTheOriginsAreDownEdgesDoNotSearchTheShields) {
   Tree tree(1, 40, 30, 1, true);
   for (Parent& origin : tree.origins) origin.host.pause();
@@ -248,6 +262,52 @@ TEST(FullLinks, LinksThatAreNarrowButKeepUpLowerNobody) {
     const std::vector<ObjectRef> round = publish_round(tree);
     EXPECT_FALSE(tree.world.run_until(late, 2s));
     EXPECT_THAT(tree.serve_everywhere(round), Optional(0us));
+  }
+}
+
+TEST(FullLinks, ACellBehindALinkThatKeepsUpFetchesLittleTwice) {
+  Tree tree(1, 1, 8, 6, true);
+  tree.serve_everywhere(publish_round(tree), 1s);
+  tree.shields[0].host.egress_bytes_per_second = 1.5 * 4.7e6 / 2;
+  for (int i = 0; i < 4; ++i) {
+    const ShieldLoad load(tree);
+    EXPECT_THAT(tree.serve_everywhere(publish_round(tree), 1700ms), Optional(0us));
+    EXPECT_LT(load.bytes, 1.25 * 4.7e6);
+    EXPECT_EQ(load.callers.size(), 2);
+  }
+}
+
+// Rank 2 has just stepped back, but the first relay still takes it for the second.
+TEST(FullLinks, EdgesThatDisagreeAboutTheRelaysDoNotWaitForEachOther) {
+  Tree tree(1, 4, 6, 6, true);
+  tree.serve_everywhere(publish_round(tree), 1s);
+  Tree::EdgeNode& first = ranked_edge(tree, 0);
+  const std::string third = ranked_edge(tree, 2).host.name();
+  Fleet without_second = tree.fleet;
+  std::erase_if(without_second.edges,
+                [&](const Member& edge) { return edge.name == ranked_edge(tree, 1).host.name(); });
+  first.follower.reconfigure(without_second);
+  for (int i = 0; i < 4; ++i) {
+    const std::vector<ObjectRef> round = publish_round(tree);
+    const auto everywhere = [&] {
+      first.follower.note_relay(third);
+      for (Tree::EdgeNode& edge : tree.edges) edge.cache.filler().hear_of_congestion();
+      return std::ranges::all_of(
+          round, [&](const ObjectRef& one) { return first.cache.filler().stored(one).has_value(); });
+    };
+    EXPECT_TRUE(tree.world.run_until(everywhere, kListedAfter));
+  }
+}
+
+TEST(FullLinks, TheOriginsBoundHoldsWithASlowOriginToo) {
+  Tree tree(1, 4, 4, 6);
+  for (int i = 0; i < 3; ++i) tree.serve_everywhere(publish_round(tree), 2s);
+  for (Tree::ShieldNode& shield : tree.shields) shield.host.egress_bytes_per_second = 1.5e6;
+  tree.origins[0].read_time = 2s;
+  for (int i = 0; i < 6; ++i) {
+    const std::vector<ObjectRef> round = publish_round(tree);
+    EXPECT_TRUE(tree.serve_everywhere(round, kListedAfter));
+    for (const ObjectRef& wanted : round) EXPECT_LE(tree.origin_fetches(wanted), 4);
   }
 }
 

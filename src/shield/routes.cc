@@ -42,9 +42,10 @@ cache::Filler::Plan Routes::plan(const cache::ObjectRef& wanted) const {
   Source::When when = keeper             ? Source::When::kSlow
                       : rank == kKeepers ? Source::When::kUnreachableOrCongested
                                          : Source::When::kUnreachable;
+  // While a keeper may be asking two origins, the third shield has only one fetch to spend.
+  const Source::When then = keeper ? Source::When::kSlow : Source::When::kUnreachable;
   for (const std::size_t origin : origins_to_ask(wanted.located.object, rank == 1)) {
-    route.push_back(
-        {origins_[origin].address, Source::Tier::kOrigin, std::exchange(when, Source::When::kSlow)});
+    route.push_back({origins_[origin].address, Source::Tier::kOrigin, std::exchange(when, then)});
   }
   return {std::move(route), !keeper};
 }

@@ -3,7 +3,7 @@
 //   The object's top shield asks two origins. If the object is not new, it first peeks at the second shield.
 //   The second asks the top one, and the origins if that is slow or fails.
 //   Any other asks those two. Only if neither can be reached does it go on down the ranking, and to the
-//   origins when nobody above it can be reached. The third also does so when both their links are congested.
+//   origins when nobody above it can be reached. The third also asks one when both their links are congested.
 //
 // A peek is answered at once. So a shield waits only on those that outrank it, and lists that disagree cannot
 // make a loop.

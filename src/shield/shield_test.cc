@@ -200,6 +200,16 @@ TEST(Shield, WrongPiecesFromOneShieldAreNeverServed) {
   }
 }
 
+TEST(Shield, AnHonestShieldIsNotBlamedForAnothersWrongPiece) {
+  Tree tree(1, 2, 1);
+  tree.serve_everywhere({tree.broadcast.publish(0, kLarge)}, 1s);
+  for (Tree::ShieldNode& node : tree.shields) node.host.egress_bytes_per_second = 1e6;
+  cache::Corrupter corrupter(*tree.shields[0].shield, [] { return true; });
+  tree.shields[0].host.serve(80, corrupter);
+  for (int i = 0; i < 12; ++i)
+    EXPECT_THAT(tree.serve_everywhere({tree.broadcast.publish(0, kLarge)}), Optional(Lt(3s)));
+}
+
 TEST(Shield, ASegmentLargerThanItsMemoryIsNotFetchedForEachPiece) {
   Tree tree(1, 1, 1);
   tree.serve_everywhere({tree.broadcast.publish()}, 1s);
