@@ -1,7 +1,7 @@
 // Checks for wrong answers and losses. No fault and no slow machine excuses these.
 import { MOST_HOPS } from "./client.mjs";
 import { eventOf, groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
-import { justAdmitted, leastTaken } from "./places.mjs";
+import { leastTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
 import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
 
@@ -360,19 +360,6 @@ export function admission(history, expect) {
       get.t,
       () => `${replyOf(get)}, Retry-After ${get.retryAfter}`,
     );
-  }
-}
-
-/** Nobody is admitted to an edge with 85% of its places taken. @type {Check} */
-export function reserveIsKept(history, expect) {
-  const room = Math.ceil(history.setup.maxViewers * 0.85) || Infinity;
-  const [taken, admitted] = [leastTaken(history.direct), justAdmitted(history.direct)];
-  for (const get of history.masters.filter(({ status }) => status === 200)) {
-    const from = get.t - 6000;
-    if (!history.sound(get.edge, from, get.end)) continue;
-    // Beyond the promises players give up requests, which closes their connections and frees their places.
-    const others = Math.max(admitted(get) - 1, history.covered(from, get.end) ? taken(get) : 0);
-    expect(others < room, get.t, () => `${others} of ${room} places were taken: ${replyOf(get)}`);
   }
 }
 

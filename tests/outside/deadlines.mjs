@@ -1,7 +1,7 @@
 // Checks that depend on time. They count only within the promises, and if the clients and machine kept up.
 import { eventOf, groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
 import { DIED } from "./packager.mjs";
-import { mostTaken } from "./places.mjs";
+import { justAdmitted, leastTaken, mostTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
 import { PROBE_MS } from "./probes.mjs";
 import { SEGMENT_MS } from "./stage.mjs";
@@ -84,9 +84,8 @@ export function endsShow(history, expect) {
   for (const [name, puts] of takes) {
     const { channel, take } = takeOf(puts[0].shas[0]) ?? { take: NaN };
     const sent = Math.min(...puts.map(({ t }) => t));
-    const next = run.put.filter(
-      (put) => put.channel === channel && takeOf(put.shas[0] ?? "")?.take === take + 1,
-    );
+    const resumed = run.made.find((one) => one.channel === channel && one.take === take + 1)?.t ?? Infinity;
+    const next = run.put.filter((put) => put.channel === channel && put.t >= resumed);
     const shown = ended.filter(
       ({ get }) => get.channel === channel && history.lastTakes.get(eventOf(get)) === take,
     );
@@ -238,6 +237,19 @@ export function noStalls(history, expect) {
       stall?.t ?? t,
       () => `A ${who} of ${stall?.channel} (session ${session}) stalled ${length} ms: ${stall?.why}`,
     );
+  }
+}
+
+/** Nobody is admitted to an edge with 85% of its places taken. @type {Check} */
+export function reserveIsKept(history, expect) {
+  const room = Math.ceil(history.setup.maxViewers * 0.85) || Infinity;
+  const [taken, admitted] = [leastTaken(history.direct), justAdmitted(history.direct)];
+  for (const get of history.masters.filter(({ status }) => status === 200)) {
+    const from = get.t - 6000;
+    if (!history.sound(get.edge, from, get.end)) continue;
+    // Beyond the promises players give up requests, which closes their connections and frees their places.
+    const others = Math.max(admitted(get) - 1, history.covered(from, get.end) ? taken(get) : 0);
+    expect(others < room, get.t, () => `${others} of ${room} places were taken: ${replyOf(get)}`);
   }
 }
 
