@@ -102,15 +102,21 @@ double Controller::processor_places(const Vitals& vitals, const Cost& cost) cons
   return least * static_cast<double>(loops_.size());
 }
 
-// Newcomers would get in at each peak of the estimate, so on a busy processor it rises only slowly. While a
-// crowd outruns the processor, sending it away is all that there is time for.
+// Newcomers would get in at each peak of the estimate, and just below a quota that cannot be read the whole
+// core seems free. So once the processor has been busy, the estimate rises only slowly. While a crowd outruns
+// the processor, sending it away is all that there is time for.
 double Controller::places_for_admission(const Situation& situation, const Cost& cost, Instant now) {
   const auto is_busy = [&](const Loop& loop) { return loop.use(situation.vitals) >= kAdmissionShare; };
-  const double places = processor_places(situation.vitals, cost);
-  if (std::ranges::none_of(loops_, is_busy) || places <= low_places_ || places == kUnlimited) {
+  const auto has_queue = [&](const Loop& loop) { return loop.waits.queued_share(now) == 1; };
+  const double fewest = kFewestViewers * static_cast<double>(loops_.size());
+  const double places =
+      std::max(processor_places(situation.vitals, cost), std::ranges::any_of(loops_, has_queue) ? 0 : fewest);
+  if (std::ranges::any_of(loops_, is_busy)) busy_at_ = now;
+  if (!is_within(kPatience, busy_at_, now) || places <= low_places_ || low_places_ == kUnlimited) {
     low_places_ = places;
   } else {
-    low_places_ = std::lerp(places, low_places_, fading(kTick, kTrendWindow / 2));
+    const double most_rise = kPaceSwing * low_places_ + fewest;
+    low_places_ += std::min(places - low_places_, most_rise) * (1 - fading(kTick, kTrendWindow));
   }
   const auto is_mobbed = [&](const Loop& loop) {
     return is_busy(loop) && loop.connecting_share > kLateShare;

@@ -46,8 +46,7 @@ class Trial {
     const auto count = static_cast<int>(share * capacity);
     for (int index = 0; index < count; ++index) {
       Viewer& viewer = viewers.emplace_back(*site, edge, outcome.tally);
-      for (double lot = std::fmod(0.618 * index, 1.0); (lot -= kMix[viewer.rung]) > 0 && viewer.rung < 5;)
-        ++viewer.rung;
+      viewer.rung = rung_of(index);
       if (has_real_paths_) {
         // Some have only three times what their rendition needs.
         const double least = 3 * static_cast<double>(kLadder[viewer.rung]) / 8;
@@ -56,6 +55,23 @@ class Trial {
       }
       if (adjust) adjust(viewer);
       world.schedule(world.between(0s, within), [&viewer] { viewer.start(); });
+    }
+  }
+
+  // Likewise through two routers, each of which sends as many a second as the edge reported a moment ago.
+  void arrive_by_routers(double share, Duration within) {
+    constexpr Duration kStep = 10ms;
+    const auto free = std::make_shared<double>(0);
+    for (Duration at{}; at < within; at += kStep) {
+      world.schedule(at, [=, this] {
+        world.schedule(300ms, [free, said = site->edges.front()->sessions.free_places()] { *free = said; });
+        const double rate = std::min(2 * *free, share * capacity / to_seconds(within));
+        arrive(0, (rate * to_seconds(kStep) + between(0, 1)) / capacity, kStep, [this](Viewer& viewer) {
+          viewer.rung = rung_of(viewers.size());
+          viewer.path.bytes_per_second =
+              std::max(viewer.path.bytes_per_second, 3.0 * kLadder[viewer.rung] / 8);
+        });
+      });
     }
   }
 
@@ -111,6 +127,14 @@ class Trial {
   Outcome outcome;
 
  private:
+  static std::size_t rung_of(std::size_t index) {
+    std::size_t rung = 0;
+    for (double lot = std::fmod(0.618 * static_cast<double>(index), 1.0);
+         (lot -= kMix[rung]) > 0 && rung < 5;)
+      ++rung;
+    return rung;
+  }
+
   bool verbose_;
   bool has_real_paths_ = false;
 };
@@ -144,6 +168,18 @@ void crowd(Trial& trial) {
   // The stops of a quota that cannot be read begin well below its limit, so there 80% is out of reach.
   trial.expect(trial.outcome.use >= (kBottleneck == kQuota ? 0.5 : 0.8), "too few play");
   trial.expect(kBottleneck != kMaxViewers || trial.outcome.use <= 0.87, "no reserve");
+}
+
+// A large edge, which has felt nothing of its limit before the crowd comes.
+template <Bottleneck kBottleneck>
+void routed_crowd(Trial& trial) {
+  trial.build(kBottleneck, 1, trial.between(3000, 9000));
+  trial.fill(0.3);
+  trial.arrive_by_routers(1.7, 4s);
+  trial.run(4s);
+  trial.arrive_by_routers(1, 16s);
+  trial.run(26s);
+  trial.expect_no_harm();
 }
 
 template <Bottleneck kBottleneck>
@@ -267,6 +303,8 @@ constexpr std::array kCases{Case{"calm", calm},
                             Case{"crowd-max-viewers", crowd<kMaxViewers>},
                             Case{"cold-crowd-link", crowd<kLink, 0>, 0.35},
                             Case{"cold-crowd-processor", crowd<kProcessor, 0>},
+                            Case{"routed-crowd-processor", routed_crowd<kProcessor>},
+                            Case{"routed-crowd-quota", routed_crowd<kQuota>},
                             Case{"ramp-link", ramp<kLink>, 0.2},
                             Case{"ramp-processor", ramp<kProcessor>},
                             Case{"ramp-quota", ramp<kQuota>},
