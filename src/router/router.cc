@@ -8,10 +8,11 @@ const metrics::GaugeDef kFreePlaces{"tidewave_router_free_places",
 
 constexpr Duration kCutOffAfter = 3s;
 
-// Until it has heard, a router takes every edge to have some room: a refusal would be final, and a guess is
-// not.
+// Until it has heard, and while it is cut off, a router takes every edge to have some room: a refusal would
+// be final, and a guess is not.
+constexpr std::uint32_t kFree = 100;
+
 overload::Places assumed_places(const overload::Directory& directory) {
-  constexpr std::uint32_t kFree = 100;
   overload::Places places;
   for (const auto& [name, site] : directory) {
     places.push_back({.site = name, .free = kFree * site.edges.size()});
@@ -34,6 +35,18 @@ Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, const F
   const auto shared = std::make_shared<const edge::Configuration>(std::move(configuration));
   for (Scheduler* loop : loops)
     workers_.push_back(std::make_unique<Worker>(*loop, balancer_, registry, shared));
+  guess_if_cut_off();
+}
+
+void Router::guess_if_cut_off() {
+  timer_ = loop_.after(kCutOffAfter / 3, [this] { guess_if_cut_off(); });
+  if (ready() || follower_.places().heard_at() == Instant::min()) return;
+  overload::Places places = follower_.places().live();
+  for (overload::SitePlaces& site : places) {
+    site.free = std::max<std::uint64_t>(site.free, kFree * site.edges.size());
+    for (overload::EdgePlaces& edge : site.edges) edge.free = std::max(edge.free, kFree);
+  }
+  balancer_.dispatcher().update(std::move(places), loop_.random(), loop_.now());
 }
 
 void Router::follow_places() {

@@ -33,12 +33,14 @@ class Router final : public Node {
 
  private:
   void follow_places();
+  void guess_if_cut_off();
 
   Scheduler& loop_;
   metrics::Registry& registry_;
   edge::Balancer balancer_;
   cache::Follower follower_;
   std::vector<std::unique_ptr<Worker>> workers_;
+  Handle timer_;
 };
 
 }  // namespace tidewave::router

@@ -90,6 +90,21 @@ describe("redirects", { concurrency: true }, () => {
     assert.equal(await edgeFor("192.0.2.1"), west.url);
   });
 
+  test("a router refuses when the fleet is full, but not on figures that it can no longer renew", async (t) => {
+    const init = ["--routers", "1", "--edge-max-viewers", "1"];
+    const cluster = await Cluster.start(t, { shields: 1, edges: 1, init });
+    const { segment } = await (await RandomChannel.start(cluster)).join();
+    const master = cluster.masterUrl("match", cluster.routers[0]);
+    await until("a refusal", async () => {
+      await ask(segment);
+      const { status, headers } = await ask(master);
+      return status === 503 && Number(headers["retry-after"]) > 0;
+    });
+    assert.equal((await ask(cluster.masterUrl("match"))).status, 503);
+    await cluster.shields[0].kill();
+    assert.equal((await redirect(master)).to.origin, cluster.edges[0].url);
+  });
+
   test("a viewer is moved once and for all, but not behind a proxy, and never round in a circle", async (t) => {
     const cluster = await Cluster.start(t, { shields: 1, edges: 2, init: ["--edge-max-viewers", "50"] });
     const [crowded, other] = cluster.edges;
