@@ -40,7 +40,7 @@ compiled. The benchmark now leaves that core to the tree.
 
 ## What a virtual machine exaggerates
 
-A receive interrupt costs about 20 µs here and a timer about 15, most of it in exits to the hypervisor, where bare metal needs 1 or 2 (not measured).
+By profile, a receive interrupt or a timer costs 10 to 25 µs here, most of it in entering and leaving the guest. Bare metal was not measured.
 A real host may also have `fq`, which paces all sockets from one timer. Both would raise every figure and shrink what avoiding timers gains.
 The card is a `tun` device, which copies on another core what a real one reads by DMA.
 
