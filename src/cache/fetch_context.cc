@@ -63,6 +63,12 @@ void FetchContext::share_window() {
     share_timer_ = scheduler.after(0us, [this] { share_window_now(); });
 }
 
+void FetchContext::note_poll(Instant sent) {
+  const Instant now = scheduler.now();
+  const auto busy = [now](const HedgedFetch* fetch) { return fetch->outstanding(now) > 0; };
+  window.polled(now - sent, busy_at_ < sent && std::ranges::none_of(fetches, busy), now);
+}
+
 void FetchContext::share_window_now() {
   share_is_due_ = false;
   const Instant now = scheduler.now();

@@ -54,6 +54,8 @@ struct FetchContext {
   bool congested(Instant now) const { return now < told_congested_until || links.congested(now); }
   // Soon gives the room in the window to the fetches that wait for it, the most urgent first.
   void share_window();
+  // A shield has just answered a poll that left at `sent`.
+  void note_poll(Instant sent);
 
   Scheduler& scheduler;
   Transport& transport;

@@ -13,7 +13,18 @@ void FillWindow::restart(std::optional<Duration> round_trip) {
       round_trip ? kLeast + static_cast<std::size_t>(to_seconds(*round_trip) * kBytesPerSecond) : kUnlimited;
 }
 
-void FillWindow::transferred(std::size_t length, Duration queued) {
+void FillWindow::polled(Duration time, bool idle, Instant now) {
+  // For a cache that is never idle. A full link has lowered the site by then.
+  constexpr Duration kPeriod = 3s;
+  if (idle || now >= period_ends_) {
+    quickest_poll_ = {time, idle ? time : quickest_poll_[0]};
+    period_ends_ = now + kPeriod;
+  }
+  quickest_poll_[0] = std::min(quickest_poll_[0], time);
+}
+
+void FillWindow::transferred(std::size_t length, Duration time, Duration round_trip) {
+  const Duration queued = time - std::max(round_trip, std::ranges::min(quickest_poll_));
   if (queued <= ParentLinks::kQueueTarget / 2) size_ += length;
   // Pieces are a good part of any window that matters, so a far larger one has never been tried.
   constexpr std::size_t kMostPieces = 16;

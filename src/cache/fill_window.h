@@ -3,8 +3,12 @@
 // TCP alone fills a narrow link's queue with seconds of segments. The timeline then waits behind them, and
 // connections that knew a round trip of a millisecond send everything again. So the window starts small with
 // each burst, doubles while pieces meet no queue, and shrinks while they do.
+//
+// A path that has become longer looks like a queue, but a small window only makes it slower. The polls tell
+// the two apart: a delay that is there while this cache fetches nothing is not of its making.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <optional>
 
@@ -16,8 +20,10 @@ class FillWindow {
  public:
   // A burst begins on links that are not congested. With no known round trip there is no limit.
   void restart(std::optional<Duration> round_trip);
-  // A piece took `queued` longer than a round trip.
-  void transferred(std::size_t length, Duration queued);
+  // A poll of a shield took `time`. `idle` says that no piece was under way meanwhile.
+  void polled(Duration time, bool idle, Instant now);
+  // A piece took `time`, from a shield whose quickest has taken `round_trip`.
+  void transferred(std::size_t length, Duration time, Duration round_trip);
   // `demand` is the size of the live objects being fetched.
   std::size_t size(std::size_t demand) const;
 
@@ -26,6 +32,8 @@ class FillWindow {
   static constexpr std::size_t kUnlimited = std::size_t{1} << 40;
 
   std::size_t size_ = kUnlimited;
+  std::array<Duration, 2> quickest_poll_{};  // In this period and the last.
+  Instant period_ends_ = Instant::min();
 };
 
 }  // namespace tidewave::cache

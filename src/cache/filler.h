@@ -65,6 +65,7 @@ class Filler {
   bool congested() const { return context_.links.congested(context_.scheduler.now()); }
   // Whether that holds up the live end for so long that lower renditions are needed.
   bool late() const;
+  void note_poll(Instant sent) { context_.note_poll(sent); }
   // A neighbour that fetches for this cache has said that it is congested().
   void hear_of_congestion();
   // A cache below has said so. For a while, a parent that is silent is then not taken for gone.

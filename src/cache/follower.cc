@@ -168,6 +168,7 @@ void Follower::on_reply(PolledParent& parent, bool is_shield, const Result<Reply
     failures_.Increment();
     return;
   }
+  if (is_shield) shield_answered_(sent);
   parent.uplink = reply->uplink;
   if (reply->age < kUsefulFor || (!is_shield && reply->uplink != Uplink::kSilent))
     parent.useful_until = received + kUsefulFor;

@@ -58,6 +58,10 @@ class Follower {
   // answer is kept: a search would only add connections.
   void judge_uplink_by(std::function<Uplink()> fills) { uplink_by_fills_ = std::move(fills); }
   Uplink uplink() const;
+  // `answered` is told when each poll left, as a shield's reply to it comes.
+  void time_shields_with(std::function<void(Instant sent)> answered) {
+    shield_answered_ = std::move(answered);
+  }
   // The best and the worst that its relays report. Both are kSilent if this edge is one itself.
   std::pair<Uplink, Uplink> relays_uplinks() const;
 
@@ -89,6 +93,7 @@ class Follower {
   PolledParents shields_;
   ShieldChoice shield_choice_;
   std::function<Uplink()> uplink_by_fills_ = [] { return Uplink::kClear; };
+  std::function<void(Instant)> shield_answered_ = [](Instant) {};
 
   std::map<std::string, overload::Report> reports_;  // By edge.
   Instant newest_began_ = Instant::min();

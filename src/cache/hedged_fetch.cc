@@ -179,7 +179,7 @@ void HedgedFetch::time_transfer(const Attempt& attempt, const http::Response& re
   context_.last_answered = std::max(context_.last_answered, attempt.request->sent);
   context_.links.transferred(parent, time, now);
   context_.links.note_delay(parent, time, now);
-  context_.window.transferred(response.body.size(), time - *context_.links.round_trip(parent));
+  context_.window.transferred(response.body.size(), time, *context_.links.round_trip(parent));
 }
 
 void HedgedFetch::take_piece(Attempt& attempt, const Bytes& bytes) {

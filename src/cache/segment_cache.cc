@@ -39,6 +39,7 @@ SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::
               // When the origins are down every edge turns to the shields, but only for the timeline.
               [this] { return follower_.is_relay() && follower_.cell().rank < Cell::kCandidates; }) {
   reconfigure(fleet, memory_limit);
+  follower.time_shields_with([this](Instant sent) { filler_.note_poll(sent); });
   follower.judge_uplink_by([this] {
     return filler_.late() ? Uplink::kLate : filler_.congested() ? Uplink::kCongested : Uplink::kClear;
   });

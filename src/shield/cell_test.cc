@@ -277,6 +277,18 @@ TEST(FullLinks, ACellBehindALinkThatKeepsUpFetchesLittleTwice) {
   }
 }
 
+TEST(FullLinks, APathThatBecomesLongerIsNotTakenForAQueue) {
+  for (const Duration delay : {120ms, 400ms}) {
+    Tree tree(1, 4, 4, 6, true);
+    tree.serve_everywhere(publish_round(tree), 1s);
+    for (Tree::ShieldNode& shield : tree.shields) {
+      for (Tree::EdgeNode& edge : tree.edges) tree.world.link(shield.host, edge.host).delay = delay;
+    }
+    for (int i = 0; i < 4; ++i)
+      EXPECT_THAT(tree.serve_everywhere(publish_round(tree), 12 * delay), Optional(0us));
+  }
+}
+
 // Rank 2 has just stepped back, but the first relay still takes it for the second.
 TEST(FullLinks, EdgesThatDisagreeAboutTheRelaysDoNotWaitForEachOther) {
   Tree tree(1, 4, 6, 6, true);
