@@ -26,7 +26,7 @@ void bind_cells(ChannelDraft& channel) {
   for (auto& [id, run] : channel.runs) {
     for (auto& [path, feed] : run.feeds) {
       for (auto& [position, cell] : feed.cells) {
-        if (!cell.is_whole() || (cell.bytes && !run.is_named() && id != channel.note.air))
+        if (!cell.is_whole() || (cell.bytes && !run.is_named()))
           (run.is_named() ? named::bind : derived::bind)(channel, {run, path, feed, position, cell});
       }
     }

@@ -288,16 +288,8 @@ bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string&
   hear(channel, arrival);
   const NameNote name = *channel.name(arrival.label, path);
   const Fence::Post post{file.route, file.times.sent, file.checksum()};
-  // Other bytes that were sent further from these, by the same route, show nothing more.
-  const auto is_nearest = [&](const File& other) {
-    const auto [from, to] = std::minmax(other.times.sent, file.times.sent);
-    return std::ranges::none_of(name.files, [&, from = from, to = to](const File& each) {
-      return each.route == other.route && each.checksum() != file.checksum() && from < each.times.sent &&
-             each.times.sent < to;
-    });
-  };
   for (const File& other : name.files) {
-    if (other.checksum() == file.checksum() || !is_nearest(other)) continue;
+    if (other.checksum() == file.checksum()) continue;
     const Fence::Post theirs{other.route, other.times.sent, other.checksum()};
     add_fence(channel, arrival.label,
               theirs.sent < post.sent ? Fence{path, theirs, post} : Fence{path, post, theirs});

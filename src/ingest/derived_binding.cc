@@ -15,8 +15,10 @@ class Binder {
 
   // Another run may have published its bytes meanwhile.
   void check(const NameNote& name) {
-    const auto file = std::ranges::find(name.files, place_.cell.bytes, &File::object);
-    if (run_.turn == 0 && file != name.files.end() && is_repeat(name, *file) && !run_.repeats)
+    const auto file =
+        std::ranges::find(name.files.rbegin(), name.files.rend(), place_.cell.bytes, &File::object);
+    if (file == name.files.rend() || !is_repeat(name, *file)) return;
+    if (is_publishers_upload(name, *file) || (run_.turn == 0 && !run_.repeats))
       fill(channel_, place_, std::nullopt, {});
   }
 
@@ -64,19 +66,33 @@ class Binder {
     });
   }
 
+  bool is_redated(const Use& use) const {
+    return use.date && place_.cell.segment.date > *use.date + place_.feed.segment / 2;
+  }
+
+  // Whether a run that has published its bytes was alive when it was sent, or it may be that run's copy,
+  // which lags on another route.
+  bool is_publishers_upload(const NameNote& name, const File& file) const {
+    return std::ranges::any_of(name.uses, [&](const Use& use) {
+      const Run* other = find_note(channel_.runs, use.run);
+      if (!use.published || use.checksum != file.checksum() || other == nullptr) return false;
+      if (file.times.sent <= other->last) return true;
+      const auto first = std::ranges::find(name.files, file.object, &File::object);
+      const auto came_this_way = [&](const File& each) {
+        return each.object == file.object && each.route == file.route && each.times.sent <= other->last;
+      };
+      return file.times.sent <= first->times.sent + kMostLag && !is_redated(use) &&
+             std::ranges::none_of(name.files, came_this_way);
+    });
+  }
+
   // Bytes that are published may only be sent once more. A restart on the same input shows in its other
   // renditions, in its dates, after an end marker, or by going on at the pace of a broadcast.
   bool repeats(const NameNote& name, const File& file) {
     const Cell& cell = place_.cell;
-    const auto is_its_upload = [&](const Use& use) {
-      const Run* other = find_note(channel_.runs, use.run);
-      return use.published && use.checksum == file.checksum() && other != nullptr &&
-             file.times.sent <= other->last;
-    };
-    if (std::ranges::any_of(name.uses, is_its_upload)) return false;
-    const auto is_redated = [&](const Use& use) {
-      return use.checksum == file.checksum() && use.date &&
-             cell.segment.date > *use.date + place_.feed.segment / 2;
+    if (is_publishers_upload(name, file)) return false;
+    const auto has_new_date = [&](const Use& use) {
+      return use.checksum == file.checksum() && is_redated(use);
     };
     const auto has_fresh_bytes = [&](const auto& each) {
       const Cell* other = find_note(each.second.cells, place_.position);
@@ -88,22 +104,18 @@ class Binder {
         next != nullptr && place_.position == place_.feed.cells.begin()->first && next->listed > cell.listed;
     const bool keeps_pace = (is_first ? next->sent : cell.sent) >= run_.first + place_.feed.segment / 2;
     return run_.repeats |= keeps_pace || (old != nullptr && old->ended) ||
-                           std::ranges::any_of(name.uses, is_redated) ||
+                           std::ranges::any_of(name.uses, has_new_date) ||
                            std::ranges::any_of(run_.feeds, has_fresh_bytes);
   }
 
-  // By the playlist's own route before any other: the last that was sent before it, or else the first after.
+  // The first that was sent. Later bytes under the name are a diverged copy's, or the next process's.
   const File* file_in_life(const NameNote& name, StreamClock from) const {
-    const auto rank = [&](const File& file) {
-      const Duration ahead = place_.cell.sent - file.times.sent;
-      return std::tuple(file.route != place_.cell.route, ahead < 0s, std::chrono::abs(ahead));
-    };
     if (run_.hasty) from = std::max(from, place_.feed.first_file);
     const File* best = nullptr;
     for (const File& file : name.files) {
       const bool fits = is_within(file, from, run_.last, place_.feed.segment) && file.times.done >= run_.born;
       if (fits && feeds(channel_, file.route, run_) && !is_spent(place_, name, file) &&
-          (best == nullptr || rank(file) < rank(*best))) {
+          (best == nullptr || file.times.sent < best->times.sent)) {
         best = &file;
       }
     }
@@ -116,14 +128,15 @@ class Binder {
     const File* best = nullptr;
     for (const File& file : name.files) {
       const auto has_it = [&](const Use& use) { return use.checksum == file.checksum(); };
-      if (feeds(channel_, file.route, run_) && std::ranges::none_of(name.uses, has_it) && may_be_ours(file))
+      if (feeds(channel_, file.route, run_) && std::ranges::none_of(name.uses, has_it) &&
+          may_be_ours(name, file))
         best = &file;
     }
     return best != nullptr && channel_.reached(std::max(best->came, place_.cell.listed) + kDoubt) ? best
                                                                                                   : nullptr;
   }
 
-  bool may_be_ours(const File& file) const {
+  bool may_be_ours(const NameNote& name, const File& file) const {
     const StreamClock sent = file.times.sent;
     const Duration segment = place_.feed.segment;
     // One that was held up may be a dead process's. But a channel's first upload may also take long.
@@ -140,10 +153,11 @@ class Binder {
       });
     }
     if (before_ == nullptr) return channel_.runs.size() == 1;
-    // A slate is uploaded ahead of its time.
-    if (place_.cell.tag && sent + segment < before_->last) return true;
-    const bool lists_earlier_ones = place_.sequence() > place_.feed.low && !run_.tagged;
-    return sent > before_->last && (file.came >= run_.born || lists_earlier_ones) &&
+    // A slate is uploaded ahead of its time, under a name that nothing else has.
+    const auto is_ours = [&](const Use& use) { return use.run == run_.id; };
+    if (place_.cell.tag && sent < before_->born && std::ranges::all_of(name.uses, is_ours)) return true;
+    // The process was alive when the media that it lists began, so no other sent anything after that.
+    return sent > before_->last && file.times.latest >= run_.born - segment / 2 &&
            !is_fenced(channel_, run_, before_->born, before_->last,
                       [](const Fence& /*fence*/) { return true; });
   }
@@ -171,8 +185,9 @@ class Binder {
     // It was sent after its playlist.
     const File* only = name->files.size() == 1 && channel_.note.air == 0 ? &name->files.front() : nullptr;
     const bool is_init = path == place_.cell.segment.init_path;
-    if (only != nullptr && is_init && only->times.sent > run_.last + place_.feed.segment) return nullptr;
-    return only != nullptr && feeds(channel_, only->route, run_) && may_be_ours(*only) ? only : nullptr;
+    if (only != nullptr && is_init && only->times.done > run_.first + place_.feed.segment) return nullptr;
+    return only != nullptr && feeds(channel_, only->route, run_) && may_be_ours(*name, *only) ? only
+                                                                                              : nullptr;
   }
 
   bool is_other_runs(const File& file, std::string_view path) {

@@ -24,7 +24,9 @@ void reopen(ChannelDraft& channel, const Label& label) {
       const Track* track = find_note(channel.tracks, path);
       const Position next = track == nullptr ? kNoPosition : run.next_of(track->family);
       for (auto& [position, cell] : feed.cells) {
-        if (position >= next && cell.bytes)
+        const auto has_passed_it = [at = position](const auto& each) { return each.second.floor > at; };
+        // A row must keep one of its cells.
+        if (cell.bytes && (position >= next || std::ranges::any_of(run.feeds, has_passed_it)))
           fill(channel, {run, path, feed, position, cell}, std::nullopt, {});
       }
     }
@@ -104,7 +106,9 @@ void add_fence(ChannelDraft& channel, const Label& label, Fence fence) {
   if (is_old_news(channel, label, fence)) return;
   std::vector<Fence>& all = channel.fences[label.source];
   if (std::ranges::count(all, fence) > 0) return;
-  if (all.size() >= kMostFences) all.erase(all.begin());
+  // A fence proves a restart only since its earlier upload, so the one that reaches furthest back says least.
+  if (all.size() >= kMostFences)
+    all.erase(std::ranges::min_element(all, {}, [](const Fence& each) { return each.earlier.sent; }));
   all.push_back(std::move(fence));
   reopen(channel, label);
 }

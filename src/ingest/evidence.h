@@ -13,7 +13,7 @@ Route& hear(ChannelDraft& channel, const Arrival& arrival);
 // Whether what comes by this route belongs to the run's source.
 bool feeds(const ChannelDraft& channel, RouteId route, const Run& run);
 
-// New evidence counts for every cell that has no row yet.
+// New evidence counts for every cell that is not yet published.
 void add_fence(ChannelDraft& channel, const Label& label, Fence fence);
 const std::vector<Fence>& fences_of(const ChannelDraft& channel, const Run& run);
 // Whether a restart is proved between `since` and the run's end, by something that was sent after `after`.

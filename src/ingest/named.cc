@@ -67,7 +67,10 @@ void bind(ChannelDraft& channel, const Place& place) {
   const NameNote* name = channel.name(place.run.label, place.cell.segment.path);
   if (name == nullptr) return;
   const auto own = std::ranges::find_if(name->files, [&](const File& file) {
-    return file.run == place.run.id && !is_spent(place, *name, file);
+    // A copy that has diverged may still bring a segment from before it did.
+    const bool is_parents =
+        name->was_published(file.checksum()) && name->was_given_to(place.run.parent, file.checksum());
+    return file.run == place.run.id && !is_parents && !is_spent(place, *name, file);
   });
   const File* file = own == name->files.end() ? reused_file(channel, place, *name) : &*own;
   if (file == nullptr) return;

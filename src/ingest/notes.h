@@ -145,6 +145,8 @@ struct Feed {
   StreamClock first_file = kLongAgo;  // When the first file that was given to a cell was sent.
   StreamClock fenced = kLongAgo;      // An init segment or key that was sent by then is another run's.
 
+  Position aired_from = kNoPosition;  // When its run last took over from another source.
+
   bool operator==(const Feed&) const = default;
 };
 

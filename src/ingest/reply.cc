@@ -39,7 +39,8 @@ class Reading {
   static int weight(const Verdict& verdict) {
     if (verdict.kind == Kind::kDone) return 0;
     if (verdict.kind == Kind::kAwaitingBytes) return 1;
-    return verdict.kind == Kind::kUndecided ? 3 : 2;
+    if (verdict.kind == Kind::kStandby || verdict.kind == Kind::kUnnamedStandby) return 2;
+    return verdict.kind == Kind::kUndecided ? 4 : 3;
   }
 
   Verdict read(Sequence sequence) const {
@@ -64,6 +65,10 @@ class Reading {
                  : missing(segment.path, cell);
     }
     if (const auto refusal = refusal_of_run()) return *refusal;
+    if (cell == nullptr && position < feed_.aired_from && !is_published) {
+      return {run_.label.source.empty() ? Kind::kUnnamedStandby : Kind::kStandby,
+              fmt::format("standby: {} is from before this source went on air", segment.path)};
+    }
     const bool is_overdue = now_ >= (cell == nullptr ? came_ : cell->listed) + kReplyBy;
     if (cell != nullptr && !is_overdue)
       return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
@@ -76,7 +81,7 @@ class Reading {
   // Once this route has brought the published bytes, only its own others are left in doubt.
   bool has_unpublished_file(const NameNote& name, bool is_published) const {
     const bool has_brought_them = std::ranges::any_of(name.files, [&](const File& file) {
-      return file.route == route_ && name.was_given_to(run_.id, file.checksum());
+      return file.route == route_ && file.came <= came_ && name.was_given_to(run_.id, file.checksum());
     });
     return std::ranges::any_of(name.files, [&](const File& file) {
       if (file.came > came_ || name.was_published(file.checksum())) return false;
@@ -156,13 +161,22 @@ class Reading {
   const StreamClock now_;
 };
 
+// The run that the playlist's own has become a part of.
+const Run* adopter(const ChannelDraft& channel, const Fact& fact) {
+  const StreamClock sent = fact.sender.times.value_or(Times{}).sent;
+  for (const auto& [id, run] : channel.runs) {
+    if (run.label == fact.sender.label && run.born <= sent && sent <= run.last + kSlack) return &run;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, Duration waited) {
   Draft draft{ledger.notes(), ledger.state().clock(), ledger.state()};
   const ChannelDraft channel(draft, fact.channel);
   const Run* run = find_note(channel.runs, placed.run);
-  if (run == nullptr && !fact.sender.label.start) run = channel.air();  // It has joined that one.
+  if (run == nullptr) run = adopter(channel, fact);
   const Feed* feed = run == nullptr ? nullptr : find_note(run->feeds, std::get<Listing>(fact.what).path);
   if (feed == nullptr) return {Kind::kLate, "this run has been forgotten"};
   Verdict verdict = Reading(channel, fact, *run, *feed, placed.clock, placed.clock + waited).read();
@@ -172,6 +186,8 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, 
   const Run* air = channel.air();
   if (air != nullptr && !run->label.source.empty() && run->label.source != air->label.source)
     return {Kind::kStandby, fmt::format("standby: {} is on air", display_name(air->source))};
+  if (channel.note.wanted && !run->label.source.empty() && channel.note.wanted != run->source)
+    return {Kind::kStandby, fmt::format("standby: {} is going on air", display_name(*channel.note.wanted))};
   return verdict;
 }
 

@@ -240,6 +240,10 @@ bool splice(ChannelDraft& channel) {
     channel.notify(air->source == run.source ? Notice::Kind::kRestarted : Notice::Kind::kSwitched,
                    fmt::format("source {}", display_name(run.source)));
   }
+  if (air != nullptr && air->source != run.source) {
+    for (auto& [path, feed] : run.feeds)
+      feed.aired_from = channel.tracks.at(path).family == best->family ? best->ready.position : feed.high + 1;
+  }
   channel.note.air = run.id;
   channel.note.master_stale = true;
   channel.note.silent_at = best->ready.cell->made + best->ready.feed->target + kSilence;

@@ -32,7 +32,8 @@ class Live : public Rig {
     process.is_alive = false;
     process.last_upload = world.elapsed();
     const Encoder& encoder = process.encoder;
-    start_put(encoder.path(), encoder.playlist(process.next - 1, "#EXT-X-ENDLIST\n"), encoder.origin, encoder.label);
+    start_put(encoder.path(), encoder.playlist(process.next - 1, "#EXT-X-ENDLIST\n"), encoder.origin,
+              encoder.label);
   }
   std::size_t events() const { return state().channel(channel)->events.size(); }
   std::vector<State> states() const {
@@ -113,6 +114,20 @@ TEST_P(MainAndBackup, TheBackupTakesOverFromAMainThatEndsAndEndsTheEventItself) 
   EXPECT_EQ(events(), 1);
 }
 
+TEST_P(MainAndBackup, WhatTheBackupSentWhileItStoodByIsNotRefusedAfterwards) {
+  const double before = refused();
+  main->is_alive = false;
+  expect_takeover(*main, "b");
+  for (int round = 0; round < 6; ++round) {
+    wait(segment);
+    if (naming <= Naming::kSources) {
+      EXPECT_EQ(await(backup->reply).status / 100, 2);
+    }
+  }
+  EXPECT_EQ(await(backup->reply).status, 200);
+  EXPECT_EQ(refused(), before);
+}
+
 TEST_P(MainAndBackup, AMainThatComesBackStandsByUntilTheBackupDies) {
   for (const Duration outage : {10s, 100s}) {
     main->is_alive = false;
@@ -133,14 +148,16 @@ TEST_P(MainAndBackup, AMainThatComesBackStandsByUntilTheBackupDies) {
 TEST_P(MainAndBackup, AnOperatorSwitchesThereAndBack) {
   for (const char* content : {"b", "m"}) {
     const auto sources = source_status(publisher.ledger(), channel).sources;
-    const auto standby = std::ranges::find_if(sources, [](const auto& each) { return each.second == State::kStandingBy; });
+    const auto standby =
+        std::ranges::find_if(sources, [](const auto& each) { return each.second == State::kStandingBy; });
     ASSERT_NE(standby, sources.end());
     EXPECT_TRUE(command({"switch", {{"channel", "match"}, {"source", standby->first}}}));
     wait(5 * segment);
     EXPECT_THAT(listed(0), MatchesRegex(fmt::format(".*\\|( {}[0-9]+){{4,}}", content)));
   }
   EXPECT_EQ(std::ranges::count(listed(0), '|'), 2);
-  EXPECT_THAT(command({"switch", {{"channel", "match"}, {"source", "spare"}}}).error().message, HasSubstr("not sending"));
+  EXPECT_THAT(command({"switch", {{"channel", "match"}, {"source", "spare"}}}).error().message,
+              HasSubstr("not sending"));
 }
 
 TEST_P(MainAndBackup, AnOperatorsEndHoldsAgainstBothUntilOneRestarts) {
@@ -159,8 +176,10 @@ TEST_P(MainAndBackup, AnOperatorsEndHoldsAgainstBothUntilOneRestarts) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, MainAndBackup,
-                         testing::Combine(testing::Values(Naming::kRuns, Naming::kSources, Naming::kNothing, Naming::kNothingAndEpochNumbers),
-                                          testing::Values(2, 6), testing::Values(10ms, 900ms, 7300ms, 64s, 12min + 500ms)));
+                         testing::Combine(testing::Values(Naming::kRuns, Naming::kSources, Naming::kNothing,
+                                                          Naming::kNothingAndEpochNumbers),
+                                          testing::Values(2, 6),
+                                          testing::Values(10ms, 900ms, 7300ms, 64s, 12min + 500ms)));
 
 class Runs : public testing::Test, public Live {
  protected:
