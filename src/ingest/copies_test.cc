@@ -95,7 +95,7 @@ TEST_F(Copies, ARestartWhosePlaylistsOvertakeTheirSegmentsListsOnlyNewBytes) {
     const auto reply = start_put(b.path(), b.playlist(number), b.origin);
     wait(100ms);
     b.upload(number);
-    EXPECT_EQ(await(reply).status, number == 2 ? 200 : 202);
+    EXPECT_EQ(await(reply).status, 202);
   }
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3");
 }
@@ -105,9 +105,11 @@ TEST_F(Copies, APlaylistThatMayMeanAnEarlierRunsUnpublishedBytesIsRefused) {
   a.upload(2);
   broadcast({b}, 0, 2);
   wait(2s);
-  EXPECT_EQ(a.list(2), 409);
+  next_age = 6s;
+  const auto stale = start_put(a.path(), a.playlist(2), a.origin);
   b.upload(2);
   EXPECT_TRUE(broadcast({b}, 3, 4));
+  EXPECT_EQ(await(stale).status, 409);
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3");
 }
 
@@ -116,6 +118,7 @@ TEST_F(Copies, ARefusedSegmentThatComesAgainIsNoReasonToRefuseTheNextRun) {
   a.upload(2);
   broadcast({b}, 0, 2);
   wait(2s);
+  next_age = 6s;
   EXPECT_EQ(a.list(2), 409);
   Encoder c = b;
   c.content = "c";
@@ -174,6 +177,29 @@ TEST_F(Copies, ARestartOnTheSameInputMayRunFasterThanRealTime) {
   wait(1s);
   for (int number = 0; number < 5; ++number) EXPECT_EQ(a.push(number), 200);
   EXPECT_EQ(listed(0), "a0 a1 a2 | a0 a1 a2 a3 a4");
+}
+
+TEST_F(Copies, APlaylistThatOvertakesItsSegmentIsNotHeldForADeadProcesssLastFile) {
+  broadcast({a}, 0, 1);
+  wait(2s);
+  a.upload(1);
+  wait(200ms);
+  broadcast({b}, 0, 1);
+  wait(2s);
+  const Duration sent = world.elapsed();
+  EXPECT_EQ(b.list(1), 202);
+  EXPECT_LT(world.elapsed() - sent, 100ms);
+  b.upload(1);
+  EXPECT_EQ(listed(0), "a0 | b0 b1");
+}
+
+TEST_F(Copies, ARestartsFirstSegmentMayBeSlowToUpload) {
+  broadcast({a}, 0, 3);
+  wait(2500ms);
+  b.upload(0);
+  wait(1500ms);
+  EXPECT_EQ(b.list(0), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
 }
 
 TEST_F(Copies, ARestartMayGoToAnotherOrigin) {

@@ -165,9 +165,9 @@ class Sorter {
     }
     // A packager that roams may have sent it anywhere.
     const bool is_behind = listing_.next() <= feed.high + feed.shift && !run.routes.contains(arrival_.route);
-    if (own == nullptr && is_behind && !name->files.empty() && name->files.back().times.sent > run.last &&
-        name->files.back().times.sent <= sent_) {
-      own = &name->files.back();
+    if (own == nullptr && is_behind && !name->files.empty()) {
+      const File& newest = name->files.back();
+      if (newest.times.sent > std::max(run.last, born_) && newest.times.sent <= sent_) own = &newest;
     }
     const auto use = std::ranges::find_if(
         name->uses, [&](const Use& each) { return each.run == run.id && each.sequence == sequence; });

@@ -139,6 +139,9 @@ class Binder {
   bool may_be_ours(const NameNote& name, const File& file) const {
     const StreamClock sent = file.times.sent;
     const Duration segment = place_.feed.segment;
+    // A live packager was alive when the media that it lists began, so no other has sent anything since.
+    const bool is_after_earlier_run = before_ == nullptr || sent > before_->last;
+    if (is_after_earlier_run && sent < run_.born && file.times.latest >= run_.born - segment / 2) return true;
     // One that was held up may be a dead process's. But a channel's first upload may also take long.
     if (file.came > file.times.latest + segment + kDoubt && channel_.note.air != 0) return false;
     const StreamClock from = std::min(sent, run_.born);
@@ -153,13 +156,9 @@ class Binder {
       });
     }
     if (before_ == nullptr) return channel_.runs.size() == 1;
-    // A slate is uploaded ahead of its time, under a name that nothing else has.
+    // A slate is uploaded ahead of its time, under a name that no other run has listed.
     const auto is_ours = [&](const Use& use) { return use.run == run_.id; };
-    if (place_.cell.tag && sent < before_->born && std::ranges::all_of(name.uses, is_ours)) return true;
-    // The process was alive when the media that it lists began, so no other sent anything after that.
-    return sent > before_->last && file.times.latest >= run_.born - segment / 2 &&
-           !is_fenced(channel_, run_, before_->born, before_->last,
-                      [](const Fence& /*fence*/) { return true; });
+    return place_.cell.tag && sent < before_->born && std::ranges::all_of(name.uses, is_ours);
   }
 
   // The last that was sent before the playlist, unless a restart is proved between it and the run.

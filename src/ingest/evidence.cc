@@ -84,7 +84,7 @@ Route& hear(ChannelDraft& channel, const Arrival& arrival) {
     if (all.size() >= kMostRoutes) all.erase(std::ranges::min_element(all, {}, &Route::came));
     route = &all.emplace_back(Route{arrival.label, arrival.route, arrival.label.source});
   }
-  if (arrival.times.sent > route->sent) {
+  if (arrival.times.sent >= route->sent) {
     route->sent = arrival.times.sent;
     route->came = channel.now();
   }

@@ -20,6 +20,8 @@ class Reading {
         listing_(std::get<Listing>(fact.what)),
         route_(route_of(fact.stamp.origin, fact.sender.address)),
         sent_(fact.sender.times.value_or(Times{}).sent),
+        listed_(duration_from(listing_, last_tag(listing_).value_or(listing_.first))),
+        began_(fact.sender.times.value_or(Times{}).latest - listed_),
         run_(run),
         feed_(feed),
         came_(came),
@@ -55,7 +57,8 @@ class Reading {
     const auto is_in = [&](const Use& use) { return use.published && use.sequence == sequence; };
     const bool is_published =
         std::ranges::any_of(name->uses, [&](const Use& use) { return is_in(use) && use.run == run_.id; });
-    if (!has_unpublished_file(*name, is_published) && (is_published || !is_listed_twice(*name, sequence))) {
+    if (!has_unpublished_file(*name, sequence, is_published) &&
+        (is_published || !is_listed_twice(*name, sequence))) {
       // An earlier run has it if the packager only paused, or has sent it once more.
       const bool is_earlier = position < run_.resumed_at ||
                               std::ranges::count(name->uses, run_.id, &Use::run) == 0 ||
@@ -79,28 +82,31 @@ class Reading {
   }
 
   // Once this route has brought the published bytes, only its own others are left in doubt.
-  bool has_unpublished_file(const NameNote& name, bool is_published) const {
+  bool has_unpublished_file(const NameNote& name, Sequence sequence, bool is_published) const {
     const bool has_brought_them = std::ranges::any_of(name.files, [&](const File& file) {
-      return file.route == route_ && file.came <= came_ && name.was_given_to(run_.id, file.checksum());
+      return file.route == route_ && file.came <= came_ && name.was_given_to(run_.id, file.checksum()) &&
+             (run_.is_named() || file.times.latest >= began_);
     });
+    const StreamClock born = run_.hasty ? run_.born : std::min(run_.born, began_);
     return std::ranges::any_of(name.files, [&](const File& file) {
       if (file.came > came_ || name.was_published(file.checksum())) return false;
-      if (!is_published) return !is_earlier_process(file);
+      if (!is_published) return !is_earlier_process(file, sequence);
       const bool is_own = run_.is_named() ? file.run == run_.id : file.route == route_;
-      return (is_own || !has_brought_them) && (run_.is_named() || file.times.done >= run_.born);
+      return (is_own || !has_brought_them) && (run_.is_named() || file.times.done >= born);
     });
   }
 
-  // Whether one route has shown a restart between the file and this run.
-  bool is_earlier_process(const File& file) const {
+  // Whether one route has shown a restart, and the file came sooner than the new process could have made it.
+  bool is_earlier_process(const File& file, Sequence sequence) const {
     if (run_.is_named() || run_.parent != 0 || run_.hasty) return false;
     const Run* before = derived::run_before(channel_, run_);
-    return before != nullptr && follows(run_, *before) &&
-           derived::is_fenced(channel_, run_, file.times.done + 2 * kSlack, before->last,
-                              [&](const Fence& fence) {
-                                return fence.earlier.route == fence.later.route &&
-                                       fence.earlier.sent <= before->last && fence.later.sent <= sent_;
-                              });
+    if (before == nullptr || !follows(run_, *before)) return false;
+    const Duration making = listed_ - duration_from(listing_, sequence + 1);
+    return file.times.done < std::min(run_.born, before->last + making) &&
+           derived::is_fenced(channel_, run_, before->born, before->last, [&](const Fence& fence) {
+             return fence.earlier.route == fence.later.route && fence.earlier.sent <= before->last &&
+                    fence.later.sent <= sent_;
+           });
   }
 
   bool is_listed_twice(const NameNote& name, Sequence sequence) const {
@@ -155,6 +161,8 @@ class Reading {
   const Listing& listing_;
   const RouteId route_;
   const StreamClock sent_;
+  const Duration listed_;    // Since its last discontinuity.
+  const StreamClock began_;  // A live packager that sent this playlist has been alive since then.
   const Run& run_;
   const Feed& feed_;
   const StreamClock came_;

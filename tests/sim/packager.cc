@@ -29,7 +29,7 @@ Packager::Packager(Tree& tree, Judge& judge, Mode mode)
       judge_(judge),
       host_(tree.world().add_host("packager")),
       mode_(mode),
-      names_runs_(tree.world().chance(0.5) || mode == Mode::kAnyOrigin) {
+      names_runs_(tree.world().chance(0.5)) {
   host_.token = kIngestToken;
   const std::size_t first = tree.world().below(kOrigins);
   for (std::size_t copy = 0; copy < (mode == Mode::kEveryOrigin ? kOrigins : 1); ++copy) {
