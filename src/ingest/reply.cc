@@ -97,8 +97,9 @@ class Reading {
   }
 
   // Whether one route has shown a restart, and the file came sooner than the new process could have made it.
+  // Until the run has gone on air, it may as well be a copy that has diverged.
   bool is_earlier_process(const File& file, Sequence sequence) const {
-    if (run_.is_named() || run_.parent != 0 || run_.hasty) return false;
+    if (run_.is_named() || run_.turn == 0 || run_.parent != 0 || run_.hasty) return false;
     const Run* before = derived::run_before(channel_, run_);
     if (before == nullptr || !follows(run_, *before)) return false;
     const Duration making = listed_ - duration_from(listing_, sequence + 1);

@@ -58,3 +58,27 @@ take_out(no_moves controller.cc "now - *short_since_ >= kLoadWindow" "false" hal
 take_out(no_pacing loop_control.cc "set_rate(rates.segments)" "set_rate(kUnlimited)" halve-site-link)
 take_out(no_fair_share loop_control.cc "set_rate(rates.excess)" "set_rate(kUnlimited)" greedy-token)
 take_out(bookings_always_count session_table.cc "lapsed && were_in_the_way" "false" repeated-masters)
+
+# Likewise for ingest: with each bug, the rough packager's oracle must report the expected fault in that setting.
+add_library(rough_broadcasts OBJECT EXCLUDE_FROM_ALL src/ingest/broadcast_test.cc)
+target_link_libraries(rough_broadcasts PUBLIC tidewave_ingest tidewave_hls test_support)
+
+function(mislist name file find put setting expected)
+  edit_copy(${name} ingest/${file} "${find}" "${put}")
+  add_executable(ingest_${name} EXCLUDE_FROM_ALL ${edited})
+  target_compile_options(ingest_${name} PRIVATE -w)
+  target_link_libraries(ingest_${name} PRIVATE rough_broadcasts)
+  add_custom_target(catch_${name} VERBATIM
+    COMMAND sh -c "$<TARGET_FILE:ingest_${name}> --gtest_filter=*/${setting} | grep -m 1 '^wrong:.*${expected}'")
+  add_dependencies(planted catch_${name})
+endfunction()
+
+mislist(late_is_acknowledged reply.cc "!has_unpublished_file(*name, sequence, is_published)" true named_stall untrue)
+mislist(hole_is_unmarked rows.cc "if (!has_hole) return" "if (true) return" named_stall "no discontinuity")
+mislist(any_marker_ends ending.cc "&run == air || follows(run, *air)" true named_backup "false end")
+mislist(backup_from_its_start sources.cc "if (is_beside) from" "if (false) from" named_backup "stale switch")
+mislist(span_is_endless derived.cc "born_ <= run.last ||" "true ||" derived_badlink "no discontinuity")
+mislist(any_bytes_will_do derived_binding.cc "is_within(file, from, run_.last, place_.feed.segment) && file.times.done >= run_.born"
+  true derived_ordinary lost)
+mislist(init_ignores_fences derived_binding.cc "if (sent >= run_.born) return false" "return false" derived_badlink "wrong init")
+mislist(appended_is_not_shifted derived.cc "feed.shift = *tag_" "feed.shift = 0" derived_ordinary misaligned)
