@@ -183,3 +183,19 @@ The check was wrong in these ways at first:
 | The sweep "lost" 133 segments | With two sites, the probes' site was lowered and the other was not, so the sweep had never seen those URLs |
 | A short window | A rendition had joined its event at number 1 |
 | A link of "65%" was one of 58% | The side channels were not counted |
+
+### What its first runs found
+
+Seeds 21 to 29, 31 to 42 and 51 to 68 ran by `seeds.sh` on four builds of one hour, with 769 faults and five upgrades from 919eca0. The machine's load was 25 to 280,
+and all runs but one saw a lag. So they say much about wrong answers and little about deadlines: 19 missed some near a lag. In 23 and 27 the clocks stayed true.
+No byte was wrong in 2.3 million replies, and none of 1.7 million playlists went backwards. This form has not yet run on separate machines.
+
+| Fault | Seeds | State |
+|---|---|---|
+| A source that went on air got 409 for 10 s, for segments that it had sent on time while standing by. The check let this pass at first | 38 of the 39 | Fixed |
+| After `tidewave switch` the outgoing source's playlist was held for a second | 40 | Changed with it |
+| An unnamed restart's playlist that overtook its segment was held, so that the segment came too late | 13, 59 | Changed with it |
+| An unnamed restart moved away from a cut-off origin and died 2.4 s later. Its acknowledged segment was never listed | 67 | Open |
+| Routers sent newcomers to an edge for 5 s after it had stopped, and a 307 sent a viewer back to the silent edge that it had just left | 60, 12 | Seen near a lag |
+| An uplink of 150% of the main channel's bitrate held one round for 3 s, and the site went to its lowest rendition. At 58% three viewers stalled for over a second | 12, 24 | Seen near a lag, before later changes to lowering |
+| In a crowd, masters got no answer for 2 s | 21, 22, 26, 27, 29, 52 | Only while clients or edges were short of a core |

@@ -146,6 +146,7 @@ const SPOILS = [
   ["neverRefused", "a refusal of what is listed", (run) => (run.put[9].status = 409)],
   ["neverRefused", "a refused segment", (run) => (run.put[8].status = 400)],
   ["neverRefused", "a refusal of what came on time", leaveOut],
+  ["neverRefused", "a refusal of what came while standing by", (run) => [pair(run), leaveOut(run)]],
   ["repliesAreTrue", "a 200 before the segment", (run) => (run.put[8].t += 100)],
   ["reloadsBlock", "an early answer", (run) => (gets(run, "blocker", "playlist")[0].awaited = 2)],
   ["noErrors", "a 404 for a listed segment", (run) => repeat(run, run.get[1], { status: 404 })],

@@ -74,7 +74,7 @@ export function nothingLost(history, expect) {
 export function neverRefused(history, expect) {
   const answered = history.run.put.filter((put) => put.status);
   const unlisted = history.run.made.filter(
-    (made) => !history.firstListed.has(made.sha.slice(0, 16)) && !history.owed.has(made),
+    (made) => !history.firstListed.has(made.sha.slice(0, 16)) && !history.prompt.has(made),
   );
   /** @param {import("./types.js").Put} put */
   const missed = (put) =>

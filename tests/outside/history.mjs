@@ -40,6 +40,8 @@ export class History {
   published = new Map();
   /** When each segment that came on time had been both stored and announced. @type {Map<Made, number>} */
   owed = new Map();
+  /** Those segments, and the ones on time of a source that may be standing by. @type {Set<Made>} */
+  prompt = new Set();
   /** When the packager began the last upload that a segment needed, of those that got a 2xx. @type {Map<Made, number>} */
   handedIn = new Map();
   /** When the first upload of each segment began. @type {Map<string, number>} */
@@ -188,6 +190,7 @@ export class History {
     for (const made of this.run.made) {
       const t = Math.max(cameAt(made), announced.get(made.sha));
       if (t) this.handedIn.set(made, begun.get(made.sha));
+      if (isPrompt(made)) this.prompt.add(made);
       if (isPrompt(made) && !made.source) this.owed.set(made, t);
     }
   }
