@@ -129,6 +129,26 @@ TEST(Cell, AFaultyRelayDelaysNobodyAndBringsNoHerdToTheShields) {
   }
 }
 
+TEST(Cell, AnyTwoFaultsOfTheRelaysLeaveTheOthersServed) {
+  for (std::uint64_t seed = 0; seed < 49; ++seed) {
+    SCOPED_TRACE(seed);
+    Tree tree(seed, 4, 6, 1, true);
+    tree.serve_everywhere({tree.broadcast.publish(0, kLarge + seed)}, 1s);
+    strike(tree, ranked_edge(tree, 0), static_cast<Fault>(seed % 7));
+    strike(tree, ranked_edge(tree, 1), static_cast<Fault>(seed / 7));
+    for (int i = 0; i < 4; ++i) {
+      const ObjectRef wanted = tree.broadcast.publish(0, kLarge + seed);
+      const auto served = [&] {
+        return std::ranges::all_of(tree.edges, [&](Tree::EdgeNode& edge) {
+          return edge.follower.cell().rank < Cell::kRelays || edge.cache.filler().stored(wanted);
+        });
+      };
+      EXPECT_TRUE(tree.world.run_until(served, 2s));
+      EXPECT_EQ(tree.origin_fetches(wanted), 1);
+    }
+  }
+}
+
 TEST(Cell, TheNextTwoStepInForBothRelaysAndStepBack) {
   Tree tree(1, 4, 30, 1, true);
   EXPECT_EQ(relays(tree), 2);
