@@ -12,6 +12,10 @@ constexpr Duration kSweepInterval = 10s;
 // Soon enough for the site to be lowered before the next segment is published.
 constexpr Duration kJudgedAfter = 800ms;
 constexpr Duration kLongestRound = 2s;
+// Far beyond what lowering is meant for, because a further relay costs a full uplink a second copy.
+constexpr Duration kStarvedRound = 16s;
+constexpr Duration kStarvedAfter = 1500ms;
+constexpr Duration kStarvedCountsFor = 5s;
 constexpr Duration kSilenceExcusedFor = 5s;
 constexpr Duration kLateCountsFor = 500ms;
 // Rewinds under way share the link with the live end, so they may add up to no more than this, plus one.
@@ -82,6 +86,10 @@ void Filler::reroute() {
 
 void Filler::follow(const timeline::State& state) {
   const Instant now = context_.scheduler.now();
+  const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;
+  if (oldest != nullptr && now - oldest->began > kStarvedAfter &&
+      round_takes_longer(kStarvedRound, *oldest, now))
+    starved_until_ = now + kStarvedCountsFor;
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepInterval;
   store_.sweep(state, now);
@@ -89,27 +97,33 @@ void Filler::follow(const timeline::State& state) {
 
 bool Filler::late() const {
   const Instant now = context_.scheduler.now();
-  if (now < late_until_) return true;
-  if (!context_.links.congested(now)) return false;
+  const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;
+  return now < late_until_ || (oldest != nullptr && is_late(*oldest, now));
+}
+
+const Filler::Fetch* Filler::oldest_live_fetch() const {
   const Fetch* oldest = nullptr;
   for (const auto& [digest, fetch] : fetches_) {
     if (fetch.wanted.live() && (oldest == nullptr || fetch.began < oldest->began)) oldest = &fetch;
   }
-  return oldest != nullptr && is_late(*oldest, now);
+  return oldest;
 }
 
-// A link that is narrow but keeps up with the stream lowers nobody. So this asks when the live end will be
-// complete, at the rate seen since the fetch began.
+// A link that is narrow but keeps up with the stream lowers nobody.
 bool Filler::is_late(const Fetch& fetch, Instant now) const {
-  const Duration age = now - fetch.began;
-  if (!context_.links.congested(now) || !fetch.wanted.live() || age <= kJudgedAfter) return false;
+  return congested() && fetch.wanted.live() && now - fetch.began > kJudgedAfter &&
+         round_takes_longer(kLongestRound, fetch, now);
+}
+
+// From the start of `fetch` until the live end is complete, at the rate seen since then.
+bool Filler::round_takes_longer(Duration limit, const Fetch& fetch, Instant now) const {
   double outstanding = 0;
   for (const auto& [digest, other] : fetches_) {
     if (other.running && other.wanted.live())
       outstanding += static_cast<double>(other.running->outstanding(now));
   }
   const auto received = static_cast<double>(context_.bytes_from_shields - fetch.bytes_before);
-  return to_seconds(age) * (received + outstanding) > to_seconds(kLongestRound) * received;
+  return to_seconds(now - fetch.began) * (received + outstanding) > to_seconds(limit) * received;
 }
 
 void Filler::excuse_silence() {

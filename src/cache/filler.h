@@ -65,6 +65,8 @@ class Filler {
   bool congested() const { return context_.links.congested(context_.scheduler.now()); }
   // Whether that holds up the live end for so long that lower renditions are needed.
   bool late() const;
+  // Whether it has lately been getting so little that another edge's link is worth a try.
+  bool starved() const { return context_.scheduler.now() < starved_until_; }
   void note_poll(Instant sent) { context_.note_poll(sent); }
   // A neighbour that fetches for this cache has said that it is congested().
   void hear_of_congestion();
@@ -93,7 +95,9 @@ class Filler {
 
   void join(const ObjectRef& wanted, Done waiter, bool awaited);
   void start_fetch(Fetch& fetch);
+  const Fetch* oldest_live_fetch() const;
   bool is_late(const Fetch& fetch, Instant now) const;
+  bool round_takes_longer(Duration limit, const Fetch& fetch, Instant now) const;
   void start_queued_rewinds();
   void leave_rewind_place(Fetch& fetch);
   void on_success(Fetch& fetch, const VerifiedBody& verified, bool spare);
@@ -116,6 +120,7 @@ class Filler {
   std::uint64_t rewind_bytes_running_ = 0;
   Instant next_sweep_;
   Instant late_until_ = Instant::min();
+  Instant starved_until_ = Instant::min();
 };
 
 }  // namespace tidewave::cache

@@ -81,7 +81,9 @@ void Follower::note_relay(std::string_view name) {
 
 bool Follower::fills_from_shields() const {
   const auto useful = [now = scheduler_.now()](const auto& neighbour) { return neighbour->useful(now); };
-  return is_relay_ && (std::ranges::none_of(ahead_, useful) || uplink() != Uplink::kSilent);
+  if (!is_relay_ || std::ranges::none_of(ahead_, useful)) return is_relay_;
+  const Uplink own = uplink();
+  return own != Uplink::kSilent && own != Uplink::kStarved;
 }
 
 std::vector<const Member*> Follower::relays() const {
@@ -172,6 +174,7 @@ void Follower::on_reply(PolledParent& parent, bool is_shield, const Result<Reply
   parent.uplink = reply->uplink;
   if (reply->age < kUsefulFor || (!is_shield && reply->uplink != Uplink::kSilent))
     parent.useful_until = received + kUsefulFor;
+  if (reply->uplink == Uplink::kStarved) parent.useful_until = Instant::min();
 
   places_.hear(reply->places, received);
   const timeline::State* state = replica_.at(reply->update.position);

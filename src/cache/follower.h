@@ -50,7 +50,8 @@ class Follower {
 
   const Cell& cell() const { return cell_; }
   bool is_relay() const { return is_relay_; }
-  // A relay that hears no shield, but stays fresh through a neighbour, must fill from that one too.
+  // A relay that gets nothing from the shields, but stays fresh through a neighbour, must fill from that one
+  // too.
   bool fills_from_shields() const;
   // The relays that are known to work, apart from this edge.
   std::vector<const Member*> relays() const;

@@ -44,6 +44,7 @@ enum class Uplink : std::uint8_t {
   kClear,
   kCongested,  // As Filler::congested().
   kLate,       // As Filler::late().
+  kStarved,    // As Filler::starved(). Its neighbours turn to the next relay.
 };
 
 struct Reply {

@@ -41,6 +41,8 @@ SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::
   reconfigure(fleet, memory_limit);
   follower.time_shields_with([this](Instant sent) { filler_.note_poll(sent); });
   follower.judge_uplink_by([this] {
+    // Only the first two stand aside, or a whole cell would try an uplink that is too narrow for all.
+    if (filler_.starved() && follower_.cell().rank < Cell::kRelays) return Uplink::kStarved;
     return filler_.late() ? Uplink::kLate : filler_.congested() ? Uplink::kCongested : Uplink::kClear;
   });
 }

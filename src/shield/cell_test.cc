@@ -309,6 +309,40 @@ TEST(FullLinks, APathThatBecomesLongerIsNotTakenForAQueue) {
   }
 }
 
+// Stands in front of a shield. Polls pass, but the first two relays get late answers with no bytes.
+class NarrowToRelays final : public http::Handler {
+ public:
+  NarrowToRelays(Tree& tree, Tree::ShieldNode& node) : tree_(tree), node_(node) {
+    node.host.serve(80, *this);
+  }
+
+  void handle(const http::Request& request, http::Responder responder) override {
+    const auto fill = ShieldFill::parse(request);
+    if (!fill || !request.is_from(Role::kEdge) ||
+        Cell::of(tree_.fleet, request.caller->name).rank >= Cell::kRelays)
+      return node_.shield->handle(request, std::move(responder));
+    tree_.world.schedule(400ms,
+                         node_.host.in_process([responder] { responder.send({.status = kStatusAskAgain}); }));
+  }
+
+ private:
+  Tree& tree_;
+  Tree::ShieldNode& node_;
+};
+
+TEST(FullLinks, TheNextTwoStepInForRelaysWhoseOwnLinksCrawl) {
+  Tree tree(1, 4, 8, 6, true);
+  for (int i = 0; i < 3; ++i) tree.serve_everywhere(publish_round(tree), 1s);
+  std::deque<NarrowToRelays> ports;
+  for (Tree::ShieldNode& shield : tree.shields) ports.emplace_back(tree, shield);
+  for (int i = 0; i < 5; ++i) {
+    const std::vector<ObjectRef> round = publish_round(tree);
+    tree.world.run_for(i == 0 ? 3s : 1s);
+    for (const ObjectRef& wanted : round) EXPECT_TRUE(ranked_edge(tree, 7).cache.filler().stored(wanted));
+    EXPECT_EQ(relays(tree), 4);
+  }
+}
+
 // Rank 2 has just stepped back, but the first relay still takes it for the second.
 TEST(FullLinks, EdgesThatDisagreeAboutTheRelaysDoNotWaitForEachOther) {
   Tree tree(1, 4, 6, 6, true);
