@@ -109,15 +109,19 @@ double Controller::places_for_admission(const Situation& situation, const Cost& 
   const auto is_busy = [&](const Loop& loop) { return loop.use(situation.vitals) >= kAdmissionShare; };
   const auto has_queue = [&](const Loop& loop) { return loop.waits.queued_share(now) == 1; };
   const double fewest = kFewestViewers * static_cast<double>(loops_.size());
-  const double places =
-      std::max(processor_places(situation.vitals, cost), std::ranges::any_of(loops_, has_queue) ? 0 : fewest);
+  const double places = processor_places(situation.vitals, cost);
   if (std::ranges::any_of(loops_, is_busy)) busy_at_ = now;
+  if (busy_at_ == now && std::ranges::any_of(loops_, has_queue)) behind_at_ = now;
   if (!is_within(kPatience, busy_at_, now) || places <= low_places_ || low_places_ == kUnlimited) {
     low_places_ = places;
   } else {
+    // A loop that is behind works in large batches, and so seems larger than it is when it keeps up.
+    const auto is_full = [&](const Loop& loop) { return loop.use(situation.vitals) >= kReliefShare; };
+    const Duration window = std::ranges::any_of(loops_, is_full) ? 2 * kPatience : kTrendWindow;
     const double most_rise = kPaceSwing * low_places_ + fewest;
-    low_places_ += std::min(places - low_places_, most_rise) * (1 - fading(kTick, kTrendWindow));
+    low_places_ += std::min(places - low_places_, most_rise) * (1 - fading(kTick, window));
   }
+  if (std::ranges::none_of(loops_, has_queue)) low_places_ = std::max(low_places_, fewest);
   const auto is_mobbed = [&](const Loop& loop) {
     return is_busy(loop) && loop.connecting_share > kLateShare;
   };
@@ -161,6 +165,7 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   limit_to(places_for_admission(situation, full_cost, now), Limit::kProcessor);
   limit_to(places_in(link_.capacity(), full_cost.bytes), Limit::kLink);
   allowance.places_while_joining = least;
+  allowance.first_offer = kFewestViewers * static_cast<double>(loops_.size());
   allowance.joining_limit = allowance.limit;
   limit_to(situation.max_viewers, Limit::kViewers);
   limit_to(descriptor_places(situation), Limit::kDescriptors);
@@ -174,9 +179,13 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   // Just after a cut, the site as a whole is short, whether or not this edge has noticed.
   if (!situation.lowered) unlowered_at_ = now;
   const bool was_just_lowered = situation.lowered && is_within(kSettling, unlowered_at_, now);
-  decision.spare = was_just_lowered || is_within(kSettling, mobbed_at_, now)
-                       ? 0
-                       : std::max(0.0, kReliefShare * least - viewers);
+  // A viewer who is moved to a loop with a queue may wait too long for its handshake. Nor is the time
+  // that newcomers take spare: the server gives them a step of every round.
+  const bool is_behind = is_within(kSettling, mobbed_at_, now) || is_within(kReaction, behind_at_, now);
+  const auto connecting = [](const Loop& loop) { return loop.rate(loop.connecting); };
+  const double for_viewers = 1 - connecting(*std::ranges::max_element(loops_, {}, connecting));
+  const double most = std::min(least, for_viewers * low_places_);
+  decision.spare = was_just_lowered || is_behind ? 0 : std::max(0.0, kReliefShare * most - viewers);
 
   const std::optional<Limit> queue = standing_queue(situation.vitals, now);
   const bool has_queue = queue || link_.is_full();

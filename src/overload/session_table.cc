@@ -132,7 +132,8 @@ std::size_t SessionTable::viewers() const {
 double SessionTable::free_places() const {
   const std::lock_guard lock(mutex_);
   const double joining = (allowance_.places_while_joining - places_taken()) / to_seconds(kJoinCost);
-  return std::max(0.0, std::min(allowance_.places - places_taken(), joining));
+  const double proven = allowance_.first_offer + 2 * joins_ / to_seconds(kFirstRequest);
+  return std::max(0.0, std::min({allowance_.places - places_taken(), joining, proven}));
 }
 
 std::map<std::uint32_t, std::size_t> SessionTable::viewers_by_channel() const {

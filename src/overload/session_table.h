@@ -24,7 +24,8 @@ struct Allowance {
   // For the viewers together with the extra load of those who are filling their buffers.
   double places_while_joining = kUnlimited;
   Limit joining_limit = Limit::kProcessor;
-  bool has_queue = false;  // So newcomers are slow to start through no fault of theirs.
+  double first_offer = kUnlimited;  // See free_places().
+  bool has_queue = false;           // So newcomers are slow to start through no fault of theirs.
 };
 
 struct Verdict {
@@ -67,7 +68,9 @@ class SessionTable {
   void allow(const Allowance& allowance, Instant now);
 
   std::size_t viewers() const;
-  // How many newcomers would be admitted in the next second.
+  // How many newcomers others may send in the next second. The places are an estimate, and each one who is
+  // sent in vain costs a connection. So the offer starts small, and grows with the rate at which they are
+  // admitted.
   double free_places() const;
   // By channel_mark().
   std::map<std::uint32_t, std::size_t> viewers_by_channel() const;
