@@ -211,7 +211,15 @@ function showChannels(channels) {
         channelState(channel),
       ]),
     );
-  const heading = row("th", ["Channel", "Viewers", "Renditions", "Last segment", "Its age", "On air", "State"]);
+  const heading = row("th", [
+    "Channel",
+    "Viewers",
+    "Renditions",
+    "Last segment",
+    "Its age",
+    "On air",
+    "State",
+  ]);
   show("channels", rows.length === 0 ? "No channel is known." : html("table", {}, heading, ...rows));
 }
 
