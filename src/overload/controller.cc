@@ -121,7 +121,9 @@ double Controller::places_for_admission(const Situation& situation, const Cost& 
     const double most_rise = kPaceSwing * low_places_ + fewest;
     low_places_ += std::min(places - low_places_, most_rise) * (1 - fading(kTick, window));
   }
-  if (std::ranges::none_of(loops_, has_queue)) low_places_ = std::max(low_places_, fewest);
+  // A small edge that only waits for its core, and keeps up, is not full.
+  const double left = 1 - std::max(situation.vitals.quota, situation.vitals.interrupts);
+  if (std::ranges::none_of(loops_, has_queue)) low_places_ = std::max(low_places_, left * fewest);
   const auto is_mobbed = [&](const Loop& loop) {
     return is_busy(loop) && loop.connecting_share > kLateShare;
   };
