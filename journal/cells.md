@@ -5,7 +5,7 @@ shield. So each shield's work grew with the edges, and 40 shields could not carr
 
 ## What it bought
 
-[The manual](../docs/caching.md#measured) has the runs on real machines, with the direct design beside them. In virtual time a site of 100 edges fetches
+[The runs on real machines](#on-many-machines) have the direct design beside them. In virtual time a site of 100 edges fetches
 each segment three times where it fetched it 100 times. The price is one more hop of polling, about 25 ms on the median delay, and 0.7 Gbit/s at a relay.
 
 With a relay stuttering, trickling, cut off from its cell, cut off from the shields and killed in turn (`faulty-relay`, 3,000 viewers on 30 edges), every guard
@@ -42,6 +42,45 @@ Members go to a shield for a fill only when both relays have failed, or have bee
 - **The first run of 20,000 cost the shields more than 2,000 had:** 0.114 cores each against 0.093, with 45% fewer requests. Each poll under
   TLS was two packets, and a shield copied the table of free places, 20,000 rows, for every site that asked.
   `status` also spent its 1.6 s on reading reports, and then called the origins down.
+
+## What a review found
+
+The tests of a faulty relay judged every edge but that one, and never two relays at once.
+
+| Fault | Seen | Remedy |
+|---|---|---|
+| The second relay is cut off from the shields. It stays fresh through the first, so it keeps its viewers, but asked only shields for its half of the segments | In virtual time it never got them | It fills as a member does, and begins its open fills again. On real processes the slowest probe took 325 ms |
+| A relay takes a member for the other relay, as after a flap or during a reload, and each waits for the other. On a full link neither hedges | In virtual time, with that state forced | An edge that a relay asks refuses, rather than wait for a third. Every other request goes to an edge ahead, so there is no cycle |
+| Both relays' own links crawl. They still hear the shields, so their members kept them, as on a full uplink | 146 stalls among 120 viewers on six edges, at 8 kbit/s | A relay whose round would take over 16 s says so, and is passed over. Only the first two may, so a narrow uplink carries four relays at most. 7 stalls |
+
+The 16 s is a guess, far enough from an overload that lowering can mend. An uplink cut to 8% stalled all 60 viewers with the rule and without it. The two
+crawling relays still call their fills late, which lowers a small site: it got 47% of its bitrate.
+
+## How caches work, in short
+
+Shields poll all three origins every 50 ms, and an edge polls two shields or two relays as often, so one slow parent costs nothing. A cache that is far behind
+takes a snapshot. A slow or failed fill also asks the other relay, and then the shields in rank. An edge that reaches none of its cell's first eight calls the shields.
+The keepers fetch a segment when it is published, and one that returns empty fills from the other. A shield that joins or leaves moves only its own segments.
+
+## On many machines
+
+`bench/many-edges.toml` [on many machines](../docs/rehearsal.md#on-many-machines), one run each: 40 shields, sites of 100 edges, two viewers and a probe on each
+edge, mutual TLS, 1% of the bytes. A shield and then a whole site are killed. The machines were 8-core AMD EPYC virtual machines with 400 edges each, so
+a cell's own traffic stayed on one machine. Loads are those of one shield, before the faults.
+
+| | 2,000 edges, no cells (919eca0) | 2,000 edges | 18,800 edges |
+|---|---|---|---|
+| Requests a second from edges | 2,050 | 121 | 1,130 |
+| KB a second to edges | 853 | 352 | 988 |
+| Connections from edges | 2,046 | 212 | 2,144 |
+| Cores: mean, and most | 0.093, 0.115 | 0.041, 0.059 | 0.114, 0.164 |
+| Publish to listed and fetched, p99 | 492 ms | 655 ms | 524 ms |
+| Origin fetches for a segment | 1 | 1 | 1 |
+| `status` | 0.6 s | 0.8 to 1.7 s | 2.1 to 3.0 s |
+
+The largest run started 20,000 edges at once. 47 of its 50 machines were ready in 21 to 49 s, and the other three were dropped when the stream began, after 40 s.
+Its delay counts from 20 s into the stream: before that, late starters made it 2.3 s. An edge of that fleet takes 0.35 processor seconds to start, two threads, and
+10 MB of its own. [A second run](#twenty-thousand) ran out of processor time on the edges' machines, and broke promises 4 and 5.
 
 ## Twenty thousand
 

@@ -63,3 +63,40 @@ Halving each link from its own last 4 s is harsher still with cells: a shield th
 At first any live fill that took 800 ms on congested links was late. An uplink with 150% of the bitrate needs 1.3 s for a round, and was lowered for
 nothing. A relay now works out when the round will be complete, and is late only beyond 2 s. It sees only its own share of the link, which grows once
 the other relay is done. So it errs towards lowering: one of two such runs was still lowered, and neither had a stall.
+
+## A longer path is not a queue
+
+The window took any delay above a shield's quickest transfer for a queue, and that quickest is remembered for up to a minute. So a path that became longer closed the
+window, with bandwidth to spare. Now a delay that the polls meet while the cache fetches nothing is the window's baseline. A cache that is never idle takes its
+quickest poll of the last 3 to 6 s.
+
+| Added to the round trip | A round at full size, before | After |
+|---|---|---|
+| 120 ms, in virtual time | 3.5 to 6.3 s | 0.4 to 1.3 s |
+| 200 ms | 4.9 to 9.5 s | 0.6 to 1.7 s |
+| 400 ms | 3.5 to 13.8 s | 1.3 to 3.0 s |
+| 150 ms, on real processes, one run each: longest wait; bitrate | 3.9 s; 61% | 1.2 s; 86% |
+
+The verdict "congested" keeps the old baseline, or a queue made by other cells could hide a full link. So such a site may still be lowered for a while. I rejected
+looking for a delay that stays level: a steady window on a full link gives one too. Shields poll no shields, so their copies do not gain from this. The rehearsal
+delays bytes in a proxy, so TCP's slow start on a long path is untested.
+
+## Two more faults
+
+- With full links and one slow origin, three shields made five fetches in virtual time: two, one and two. The third now asks a second origin only when it reaches neither keeper.
+- After a wrong checksum the first shield that had given a piece was dropped. That could be the honest one on every try. Now only a sole source is dropped, and
+  several are each asked for the whole.
+
+## Present figures
+
+The timeline goes first, then what players wait for (the segments already listed, and then low renditions before high), then prefetches, then rewinds.
+All runs were on one busy machine.
+
+| Fault, at 10% of the bytes with five side channels | Stalls | Slowest publish to edge |
+|---|---|---|
+| An uplink that was 85% used is halved, in two runs | 0 | 3.5, 3.8 s |
+| Four shields' links get half of their mean load, in four runs | 0, 0, 0, 3 | 3.6 to 4.5 s |
+| The shields get half of the processor time that they used | 0 | 1.5 s |
+| `shield-links`, at 60% of the mean load, in two runs after the changes above | 0 | 3.4 s |
+| `site-uplink`, likewise, in one run | 0 | 2.6 s |
+| At full size on three edges, an uplink with 150% of the channel's bitrate. It was still lowered, to 84% of the bitrate over the run | 0 | 1.0 s |
