@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,8 +16,9 @@ std::filesystem::path this_program();
 std::filesystem::path daemon_program();
 std::filesystem::path tools_program();
 
-// Runs `command` in place of this program, with the same process id. Returns only if that fails.
-Error replace_this_process(const std::vector<std::string>& command);
+// Runs `command` in place of this program, with the same process id. It inherits the standard
+// descriptors and `kept`. Returns only if that fails.
+Error replace_this_process(const std::vector<std::string>& command, std::optional<int> kept = std::nullopt);
 
 // For exec: the list ends with a null pointer.
 std::vector<char*> pointers_to(const std::vector<std::string>& strings);

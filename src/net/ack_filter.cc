@@ -3,7 +3,6 @@
 #include <bpf/bpf.h>
 #include <bpf/btf.h>
 #include <bpf/libbpf.h>
-#include <fcntl.h>
 #include <linux/capability.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -218,10 +217,7 @@ const Result<int>& ack_filter() {
     give_up_capabilities();
     if (inherited && !loaded) return Result<int>(*inherited);
     if (inherited) close(*inherited);
-    if (loaded) {
-      fcntl(*loaded, F_SETFD, 0);
-      setenv(kInheritedVariable, std::to_string(*loaded).c_str(), 1);
-    }
+    if (loaded) setenv(kInheritedVariable, std::to_string(*loaded).c_str(), 1);
     return loaded;
   }();
   return program;

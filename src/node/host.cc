@@ -213,14 +213,15 @@ class NodeProcess final : public Host, public Administered {
 }  // namespace
 
 Result<> run(Role role, const std::filesystem::path& file, std::string_view name) {
-  if (role == Role::kEdge) std::ignore = net::ack_filter();  // Before the first thread.
+  std::optional<int> filter;  // Loaded before the first thread.
+  if (role == Role::kEdge && net::ack_filter()) filter = *net::ack_filter();
   log::start(name);
   auto process = std::make_unique<NodeProcess>(role, file, name);
   Result<> outcome = process->run();
   const auto successor = process->successor();
   process.reset();
   log::finish();
-  return successor ? fail(replace_this_process(*successor)) : outcome;
+  return successor ? fail(replace_this_process(*successor, filter)) : outcome;
 }
 
 }  // namespace tidewave::node
