@@ -11,7 +11,8 @@ namespace tidewave::net {
 
 // The program, for Socket::attach_filter(). The first call loads it, which needs CAP_BPF, CAP_PERFMON and a
 // kernel with BTF. The calling thread then gives those capabilities up, so call it before starting threads.
-// A successor that no longer has them finds the program again, if its descriptor is kept open across the exec.
+// A successor that no longer has them finds the program again, if its descriptor is kept open across the
+// exec.
 const Result<int>& ack_filter();
 
 }  // namespace tidewave::net

@@ -20,7 +20,6 @@ void SendQueue::push(Bytes bytes) {
 
 std::span<std::string_view> SendQueue::peek(std::span<std::string_view> views, std::size_t limit) const {
   std::size_t count = 0;
-  limit = std::min(limit, size());
   for (const Bytes& piece : pieces()) {
     if (count == views.size() || limit == 0) break;
     views[count] = piece.view().substr(count == 0 ? offset_ : 0, limit);
@@ -37,7 +36,7 @@ void SendQueue::consume(std::size_t size) {
     offset_ -= pieces_[first_].size();
     pieces_[first_] = {};
   }
-  if (size_ > 0) return;
+  if (!empty()) return;
   constexpr std::size_t kPlacesKeptWhenIdle = 4;
   first_ = 0;
   pieces_.clear();

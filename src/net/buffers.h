@@ -1,7 +1,6 @@
 // The two kinds of buffer on a connection: one that owns its bytes, and one that only refers to them.
 #pragma once
 
-#include <algorithm>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <cstring>
 #include <span>
@@ -50,12 +49,8 @@ class Buffer {
 // What a connection still has to send, by reference.
 class SendQueue {
  public:
-  std::size_t size() const { return size_ - hidden_; }
-  bool empty() const { return size() == 0; }
-  // Makes it seem to end after so many bytes, until show_all().
-  void show_only(std::size_t bytes) { hidden_ = size_ - std::min(size_, bytes); }
-  void show_all() { hidden_ = 0; }
-  bool shows_part() const { return hidden_ > 0; }
+  std::size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
 
   std::size_t memory() const;
 
@@ -71,7 +66,6 @@ class SendQueue {
   std::size_t first_ = 0;
   std::size_t offset_ = 0;  // Into the first piece.
   std::size_t size_ = 0;
-  std::size_t hidden_ = 0;
 };
 
 }  // namespace tidewave::net

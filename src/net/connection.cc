@@ -152,13 +152,7 @@ bool Connection::write() {
 
   if (!output_ended_) {
     if (unsent_is_limited_ && blocked_) trust_quick_reader();
-    const std::optional<std::size_t> allowed = allowance(queued);
-    if (allowed == 0 && !output_limit_) return false;
-    queue.show_only(allowed.value_or(queued));
-    const Stream::Sent sent = stream_->send(socket_, queue);
-    queue.show_all();
-    if (output_limit_) *output_limit_ -= queued - queue.size();
-    if (queue.empty()) pacer_.finish();
+    const Stream::Sent sent = output_limit_ ? send_within_limit(queue) : stream_->send(socket_, queue);
     service_.stats.bytes_sent += queued - queue.size();
     sent_since_ += static_cast<std::int64_t>(queued - queue.size());
     if (std::exchange(blocked_, sent == Stream::Sent::kBlocked) && unsent() < before) restart_wait();
@@ -180,14 +174,15 @@ void Connection::trust_quick_reader() {
   unsent_is_limited_ = false;
 }
 
-std::optional<std::size_t> Connection::allowance(std::size_t queued) {
-  const bool paces = service_.options.paces_writes && !output_limit_ && !pacer_.stands_aside() &&
-                     (pacer_.due() || queued > WritePacer::kSmallReply);
-  if (!paces) return output_limit_;
-  const Instant now = service_.clock.now();
-  if (pacer_.due() <= now) return pacer_.allow(socket_.send_state(), now);
-  owner_.schedule_at(*this, *pacer_.due());
-  return 0;
+Stream::Sent Connection::send_within_limit(SendQueue& queue) {
+  SendQueue part;
+  std::array<std::string_view, Socket::kMostPieces> places;
+  for (const std::string_view piece : queue.peek(places, *output_limit_)) part.push(Bytes(nullptr, piece));
+  const std::size_t offered = part.size();
+  const Stream::Sent sent = stream_->send(socket_, part);
+  queue.consume(offered - part.size());
+  *output_limit_ -= offered - part.size();
+  return sent;
 }
 
 std::size_t Connection::unsent() const {

@@ -6,7 +6,6 @@
 
 #include "net/protocol.h"
 #include "net/stream.h"
-#include "net/wake_wheel.h"
 
 namespace tidewave::net {
 
@@ -18,8 +17,6 @@ class Connection final : private Protocol::Carrier {
     virtual ~Owner() = default;
     // Has advance() called soon, but not from inside this call.
     virtual void schedule(Connection& connection) = 0;
-    // The same at about that time.
-    virtual void schedule_at(Connection& connection, Instant due) = 0;
   };
 
   Connection(Owner& owner, Service& service, Socket socket, const IpAddress& peer);
@@ -57,7 +54,6 @@ class Connection final : private Protocol::Carrier {
   // The owner's.
   std::size_t charged = 0;
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> queue_hook;
-  WakeHook wake_hook;
   std::size_t index = 0;
   enum class Turn : std::uint8_t { kUnknown, kAfterOthers, kUsual } turn = Turn::kUsual;
   bool watched = false;
@@ -73,8 +69,7 @@ class Connection final : private Protocol::Carrier {
   bool offer_held_input();
   bool write();
   void trust_quick_reader();
-  // How much may be written now. No value: all.
-  std::optional<std::size_t> allowance(std::size_t queued);
+  Stream::Sent send_within_limit(SendQueue& queue);
 
   std::size_t offer(std::string_view input);
   std::size_t read_ahead() const;
@@ -92,7 +87,6 @@ class Connection final : private Protocol::Carrier {
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<Protocol> protocol_;  // None before the end of a handshake.
   Buffer held_;                         // Input that the protocol has not taken.
-  WritePacer pacer_;
   Duration waited_{};
   Duration lagging_for_{};         // Since it last took its replies at a useful pace.
   std::int64_t sent_since_ = 0;    // Plus what was then undelivered.

@@ -121,20 +121,16 @@ class EpollServer final : public Server, private Connection::Owner {
     }
   }
 
-  void schedule_at(Connection& connection, Instant due) override { paced_.add(connection, due); }
-
   // One round. A handshake or a newcomer costs as much as dozens of small replies. So a round does one step
   // of one, which keeps them from starving, and more only if nobody else is waiting.
   void serve() {
     round_due_ = true;
-    paced_.turn([this](Connection& connection) { schedule(connection); });
     const bool more_events = collect_events();
     const Instant end = loop_.now() + kSlice;
     const std::uint64_t requests_before = service_.stats.requests;
     while (!ready_.empty() && loop_.now() < end) advance_first(ready_);
-    const bool gathers = connections_.size() >= kCrowdToGather;
-    const bool tick_follows = gathers && paced_.rings_soon();
-    if (gathers && !tick_follows && service_.stats.requests > requests_before + 1) loop_.gather_work();
+    if (connections_.size() >= kCrowdToGather && service_.stats.requests > requests_before + 1)
+      loop_.gather_work();
     if (ready_.empty() && !more_events) {
       backlog_since_.reset();
     } else if (!backlog_since_) {
@@ -157,7 +153,7 @@ class EpollServer final : public Server, private Connection::Owner {
     round_due_ = false;
     if (more_to_accept || !ready_.empty() || !handshakes_.empty() || !newcomers_.empty()) {
       serve_soon();
-    } else if (!tick_follows || more_events) {
+    } else {
       await_events();
     }
   }
@@ -405,9 +401,6 @@ class EpollServer final : public Server, private Connection::Owner {
   ListenQueue listen_queue_;
   std::optional<std::size_t> short_queue_;  // The length that the kernel was last given.
   std::vector<std::unique_ptr<Connection>> connections_;
-  WakeWheel<Connection, &Connection::wake_hook> paced_{loop_, [this] {
-                                                         if (!round_due_) serve();
-                                                       }};
   Queue ready_;
   Queue handshakes_;
   Queue newcomers_;

@@ -54,7 +54,6 @@ struct ServerOptions {
   std::shared_ptr<const TlsServer> tls;  // Plain HTTP without it.
   ServerLimits limits;
   std::optional<int> filter;       // See ack_filter.h.
-  bool paces_writes = false;       // See write_pacer.h. It helps only on a host with the package's sysctls.
   NetworkSet trusted_proxies;      // Whose X-Forwarded-For is believed.
   NetworkSet proxy_protocol_from;  // Whose connections must begin with a PROXY header.
   std::string error_headers;       // Whole lines, added to the refusals that the server makes by itself.

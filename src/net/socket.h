@@ -12,7 +12,6 @@
 #include "base/http.h"
 #include "base/ip.h"
 #include "base/result.h"
-#include "net/write_pacer.h"
 
 namespace tidewave::net {
 
@@ -22,6 +21,19 @@ struct Transfer {
   bool ended = false;  // This direction is closed or broken.
 
   static Transfer from_return_value(long value);
+};
+
+// What the kernel says of a connection's sending side.
+struct SendState {
+  std::size_t segment_size = 0;
+  std::size_t window = 0;  // The congestion window, in segments.
+  std::size_t unsent = 0;
+  std::uint64_t pacing_rate = 0;  // Bytes a second, like the next.
+  std::uint64_t delivery_rate = 0;
+  Duration round_trip{};  // The least seen.
+  bool recovering = false;
+  bool starting = false;  // BBR is still looking for the path's rate.
+  double lost = 0;        // The share of all segments so far that were sent again.
 };
 
 class Socket {

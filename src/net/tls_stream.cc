@@ -105,7 +105,7 @@ class TlsStream final : public Stream {
 
   Sent send_batch(const Socket& socket, SendQueue& queue) {
     // Asking is not worth a system call for a small reply.
-    const std::size_t limit = queue.size() <= 2 * kRecordContentSize || queue.shows_part()
+    const std::size_t limit = queue.size() <= 2 * kRecordContentSize
                                   ? kLargestBatch
                                   : std::clamp<std::size_t>(socket.room(), 1, kLargestBatch);
     Buffer& wire = wire_buffer();

@@ -193,7 +193,6 @@ class EdgeService final : public Service, public Node {
     net::ServerOptions options = viewer_port_options(setup, port, listeners_.size(), tls_);
     options.is_newcomer = asks_for_master;
     if (net::ack_filter()) options.filter = *net::ack_filter();
-    options.paces_writes = net::missing_sysctls().empty();
     for (std::size_t index = 0; index < listeners_.size(); ++index) {
       if (Result<> listening = listeners_[index].listen(edge_->worker(index), options); !listening)
         return listening;

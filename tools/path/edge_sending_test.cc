@@ -1,5 +1,8 @@
-// The edge's way of sending, with its acknowledgement filter and paced writes, over the path.
+// The edge's way of sending, with its acknowledgement filter, over the path.
 #include <gtest/gtest.h>
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -39,11 +42,29 @@ double tcp_counter(std::string_view wanted) {
   return -1;
 }
 
+// What the kernel holds and has not yet sent, of this process's connections on port 80.
+int unsent_in_kernel() {
+  constexpr int kDescriptors = 128;
+  int total = 0;
+  for (int descriptor = 0; descriptor < kDescriptors; ++descriptor) {
+    sockaddr_in address{};
+    socklen_t size = sizeof address;
+    int unsent = 0;
+    if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+        address.sin_family == AF_INET && ntohs(address.sin_port) == 80 &&
+        ioctl(descriptor, SIOCOUTQNSD, &unsent) == 0) {
+      total += unsent;
+    }
+  }
+  return total;
+}
+
 struct Case {
   const char* name;
   LinkMix links;
-  const char* viewers_sysctl;  // Turned off.
-  bool is_filtered;
+  const char* viewers_sysctl;
+  std::optional<bool> is_filtered;
+  const char* value = "0";  // Of that sysctl.
 };
 
 class EdgeSending : public testing::TestWithParam<Case> {};
@@ -53,13 +74,13 @@ TEST_P(EdgeSending, DeliversEveryByte) {
   const auto path = Path::make({.mix = GetParam().links});
   if (!path) GTEST_SKIP() << path.error().message;
   if (!(*path)->set_sysctls(net::wanted_sysctls())) GTEST_SKIP() << "this kernel lacks the package's sysctls";
-  ASSERT_TRUE((*path)->viewers().set_sysctl(GetParam().viewers_sysctl, "0"));
+  ASSERT_TRUE((*path)->viewers().set_sysctl(GetParam().viewers_sysctl, GetParam().value));
 
   net::Loop loop;
   Segment segment;
   const Namespace::Entered among_servers((*path)->servers());
-  const auto server = net::Server::listen(
-      loop, segment, {.address = {"127.0.0.1", 80}, .filter = *net::ack_filter(), .paces_writes = true});
+  const auto server =
+      net::Server::listen(loop, segment, {.address = {"127.0.0.1", 80}, .filter = *net::ack_filter()});
   ASSERT_TRUE(server);
   {
     const Namespace::Entered among_viewers((*path)->viewers());
@@ -68,13 +89,20 @@ TEST_P(EdgeSending, DeliversEveryByte) {
       std::optional<Result<http::Response>> reply;
       const Handle call = viewer.send({"127.0.0.1", 80}, {.target = "/", .timeout = 60s},
                                       [&](Result<http::Response> got) { reply = std::move(got); });
-      ASSERT_TRUE(loop.run_until([&] { return reply.has_value(); }, 90s));
+      int most_unsent = 0;
+      const auto has_come = [&] {
+        most_unsent = std::max(most_unsent, unsent_in_kernel());
+        return reply.has_value();
+      };
+      ASSERT_TRUE(loop.run_until(has_come, 90s));
+      // BBR measures the path only while data waits. Without that, one late acknowledgement sets its rate.
+      EXPECT_GT(most_unsent, 64 << 10);
       ASSERT_TRUE(reply && *reply && (*reply)->body.view() == segment.text);
     }
   }
   const double processed = tcp_counter("TCPPureAcks") + tcp_counter("TCPHPAcks");
   const auto sent = static_cast<double>((*path)->take_counts().returned);
-  if (GetParam().links.loss == 0) {
+  if (GetParam().is_filtered) {
     EXPECT_EQ(processed < 0.7 * sent, GetParam().is_filtered) << processed << " of " << sent;
   }
 }
@@ -86,6 +114,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(Case{"Clean", kClean, "net.ipv4.tcp_ecn", true},
                     Case{"NoTimestamps", kClean, "net.ipv4.tcp_timestamps", true},
                     Case{"NoSack", kClean, "net.ipv4.tcp_sack", false},
+                    Case{"SmallWindow", kClean, "net.ipv4.tcp_rmem", std::nullopt, "4096 65536 65536"},
                     Case{"Lossy", {.mbit = {100}, .loss = 0.03}, "net.ipv4.tcp_timestamps"}),
     [](const auto& info) { return info.param.name; });
 
