@@ -191,7 +191,8 @@ Decision Controller::decide(const Situation& situation, Instant now) {
 
   const std::optional<Limit> queue = standing_queue(situation.vitals, now);
   const bool has_queue = queue || link_.is_full();
-  if (has_queue) queued_at_ = now;
+  if (queue == Limit::kProcessor) processor_queued_at_ = now;
+  if (queue == Limit::kLink || link_.is_full()) link_queued_at_ = now;
   allowance.has_queue = has_queue;
   if (queue) {
     allowance.places_while_joining = 0;
@@ -210,14 +211,18 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   return decision;
 }
 
-// Playing viewers are touched only when the count and a queue both say that they are too many.
+// Playing viewers are touched only when a resource's count and its own queue both say that they are too many.
 void Controller::relieve(const Situation& situation, const Cost& cost, Decision& decision, Instant now) {
   const double viewers = situation.viewers;
   decision.excess = std::max(0.0, viewers - situation.max_viewers);
-  const double on_link = places_in(link_.capacity(), cost.bytes);
-  const double places = std::min(on_link, processor_places(situation.vitals, cost));
+  const auto if_queued = [now](std::optional<Instant> queued_at, double places) {
+    return is_within(kLoadWindow, queued_at, now) ? places : kUnlimited;
+  };
+  const double on_link = if_queued(link_queued_at_, places_in(link_.capacity(), cost.bytes));
+  const double places =
+      std::min(on_link, if_queued(processor_queued_at_, processor_places(situation.vitals, cost)));
   const double limit = (short_since_ ? kAdmissionShare : kReliefShare) * places;
-  if (viewers <= limit || !is_within(kLoadWindow, queued_at_, now)) return short_since_.reset();
+  if (viewers <= limit) return short_since_.reset();
 
   if (!short_since_) short_since_ = now;
   // The other edges are given a moment to say that they are short too.

@@ -102,7 +102,8 @@ class Controller {
   std::optional<Instant> mobbed_at_;
   std::optional<Instant> unlowered_at_;
   std::optional<Instant> delayed_at_;
-  std::optional<Instant> queued_at_;
+  std::optional<Instant> processor_queued_at_;
+  std::optional<Instant> link_queued_at_;
   std::optional<Instant> short_since_;
 };
 
