@@ -77,6 +77,7 @@ void Controller::add(std::size_t index, const Usage& usage, Instant now) {
   add(loop.asked, usage.bytes + kRequestBytes * usage.requests);
   add(loop.asked_bytes, usage.bytes);
   add(loop.excess, usage.excess_bytes + kRequestBytes * usage.excess_requests);
+  if (loop.excess > kPaceSwing * loop.asked) loop.excess_at = now;
 }
 
 // By the second of media, which neither a rush of joins nor a backlog changes. While the stream pauses there
@@ -141,8 +142,9 @@ double Controller::descriptor_places(const Situation& situation) const {
 std::optional<Limit> Controller::standing_queue(const Vitals& vitals, Instant now) const {
   for (const Loop& loop : loops_) {
     if (loop.waits.queued_share(now) == 1 && loop.use(vitals) >= kAdmissionShare) return Limit::kProcessor;
-    const bool is_full_of_players = link_.is_full() && loop.excess < kPaceSwing * loop.asked;
-    if (is_full_of_players || loop.last.paced_for > 2 * kRecent) return Limit::kLink;
+    // A queue that excess has left behind says nothing about the room for players.
+    if (is_within(kReaction, loop.excess_at, now)) continue;
+    if (link_.is_full() || loop.waits_for_link()) return Limit::kLink;
   }
   return std::nullopt;
 }
@@ -190,9 +192,10 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   decision.spare = was_just_lowered || is_behind ? 0 : std::max(0.0, kReliefShare * most - viewers);
 
   const std::optional<Limit> queue = standing_queue(situation.vitals, now);
-  const bool has_queue = queue || link_.is_full();
+  const bool has_queue_on_link = link_.is_full() || std::ranges::any_of(loops_, &Loop::waits_for_link);
+  const bool has_queue = queue || has_queue_on_link;
   if (queue == Limit::kProcessor) processor_queued_at_ = now;
-  if (queue == Limit::kLink || link_.is_full()) link_queued_at_ = now;
+  if (has_queue_on_link) link_queued_at_ = now;
   allowance.has_queue = has_queue;
   if (queue) {
     allowance.places_while_joining = 0;

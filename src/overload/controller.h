@@ -62,9 +62,11 @@ class Controller {
     Usage last;
     VoteWindow waits;
     std::optional<Instant> players_at;
+    std::optional<Instant> excess_at;  // When it was last a notable part of the load.
     std::optional<Instant> paused_at;
 
     double rate(double sum) const { return seconds > 0 ? sum / seconds : 0; }
+    bool waits_for_link() const { return last.paced_for > 2 * kRecent; }
     double use(const Vitals& vitals) const;
     double use_by_viewers(const Vitals& vitals) const;
   };

@@ -23,7 +23,7 @@ std::optional<Duration> usual_time(Connection& connection, const http::SocketCou
   const double usual = time * std::max(1 / connection.segments, bytes / std::max(bytes, carried));
 
   // Older segments fade, so that a path that has changed for good becomes the usual one.
-  const double kept = std::min(connection.segments, kUsualSegments);
+  const double kept = std::min(connection.segments, kFewestVotes);
   const double forgotten = 1 - kept / std::exchange(connection.segments, kept);
   connection.sending_before += from_seconds(forgotten * time);
   connection.acknowledged_before += forgotten * carried;
@@ -54,6 +54,7 @@ void DeliverySampler::sending(const http::Responder& responder, double bytes, co
       sample.played_after = grant.duration;
       if (const auto usual = usual_time(connection, counters, bytes))
         sample.late_after = from_seconds(kSlowdown * to_seconds(*usual + kQueueDelay));
+      sample.lossy_after = sample.late_after;
     }
     samples_.push_back(std::move(sample));
   }
@@ -91,6 +92,8 @@ bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
   const Duration taken = time_on_link(counters) - time_on_link(sample.at_start) -
                          (left == 0 && counters.backlog != 0 ? kTick : 0s);
   sample.is_held_by_link = 2 * taken > now - sample.began;
+  const bool has_lost = counters.retransmitted != sample.at_start.retransmitted;
+  if (has_lost || left == 0) vote(sample.lossy_after, has_lost ? taken : 0s, left == 0, usage.lossy);
   vote(sample.late_after, taken, left == 0, usage.on_link);
   vote(sample.played_after, taken, left == 0, usage.real_time);
   return left == 0 || now - sample.began >= kLinger;

@@ -9,6 +9,7 @@ void LinkEstimator::add(const Usage& usage, Instant now) {
   totals_.delivered += usage.delivered_bytes;
   totals_.released += usage.released_bytes;
   late_.add(usage.on_link, now);
+  lossy_.add(usage.lossy, now);
   slower_than_real_time_.add(usage.real_time, now);
 }
 
@@ -30,8 +31,11 @@ void LinkEstimator::update(double demand, Instant now) {
   if (now - marks_.front().at < kRecent) return;
   window_ = std::clamp(slower_than_real_time_.span(now), kRecent, kLongestSilence);
 
+  // A shallow queue drops packets before it makes many segments late.
+  if (lossy_.queued_share(now) >= kLossyShare) dropped_at_ = now;
+  const bool is_late =
+      late_.queued_share(now) >= kLateShare || lossy_.queued_share(now, 2 * kFewestVotes) >= kLossyShare;
   // Pacing empties a link's queue within moments. Lateness that outlasts it has another cause.
-  const bool is_late = late_.queued_share(now) >= kLateShare;
   if (!is_late) prompt_at_ = now;
   if (is_late && is_full() && now - prompt_at_ >= kReaction) {
     doubted_until_ = now + kSettling;
@@ -54,7 +58,7 @@ void LinkEstimator::relieve(double demand, Instant now) {
     usual_backlog_ = mark_before(2 * window_).backlog();
   }
   // A link that delivers next to nothing is down, and will come back as wide as it was.
-  const double shown = std::max(rate_since(since_), kLoadAfterCut * demand);
+  const double shown = std::max(rate_since(since_), demand / 2);
   const double released = totals_.released - since_.released;
   // The link's limit shows only while it is given more than it delivers.
   const bool is_limited = totals_.backlog() - since_.backlog() > kLateShare * released &&
@@ -66,8 +70,15 @@ void LinkEstimator::relieve(double demand, Instant now) {
       state_ = State::kFull;
       since_ = totals_;
     }
-  } else if (now - since_.at >= 2 * window_ && (shown > capacity_ || is_limited)) {
-    capacity_ = shown;
+  } else if (now - since_.at >= 2 * window_) {
+    // A link that is late, but carries all that it is given without loss, is wider than it seemed.
+    const bool is_fed = released > (1 - kLateShare) * capacity_ * to_seconds(now - since_.at);
+    if (shown > capacity_ || is_limited) {
+      capacity_ = shown;
+    } else if (is_fed && capacity_ < demand && !drops_packets(now)) {
+      capacity_ *= kSlowdown;
+      since_ = totals_;
+    }
   }
   pace_ = state_ == State::kEmptying ? 0 : (1 - kPaceSwing) * capacity_;
   limiting_at_ = now;
@@ -89,7 +100,9 @@ void LinkEstimator::test_capacity(double demand, Instant now) {
   }
   const bool holds = now - probe_at_ < (window_ + kRecent) / 2 && now >= doubted_until_;
   const double probing = holds ? 0 : kSlowdown * (1 + kPaceSwing);
-  pace_ = capacity_ * (now < probe_at_ ? 1 + kPaceSwing : probing);
+  // What was dropped is sent again only after a timeout, and must find room then.
+  const double steady = drops_packets(now) ? 1 - kPaceSwing / 2 : 1 + kPaceSwing;
+  pace_ = capacity_ * (now < probe_at_ ? steady : probing);
   if (now - limiting_at_ >= kLinkMemory) capacity_ = pace_ = kUnlimited;
 }
 

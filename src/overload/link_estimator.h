@@ -2,11 +2,12 @@
 //
 // The link is full when many sessions' segments are late, and what it delivers then is its capacity. Left to
 // itself a full link drops packets, and TCP's timeouts starve some viewers for seconds. So segments are
-// paced, a little below the capacity until the link's queue has gone, and then a little above it.
-// Does no I/O and reads no clock.
+// paced, a little below the capacity until the link's queue has gone, and then a little above it, unless
+// it has just dropped packets. Does no I/O and reads no clock.
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "overload/vote_window.h"
 
@@ -39,10 +40,12 @@ class LinkEstimator {
 
   const Mark& mark_before(Duration span) const;
   double rate_since(const Mark& mark) const;
+  bool drops_packets(Instant now) const { return dropped_at_ && now - *dropped_at_ < kReaction; }
   void relieve(double demand, Instant now);
   void test_capacity(double demand, Instant now);
 
   VoteWindow late_;
+  VoteWindow lossy_;
   VoteWindow slower_than_real_time_;
   Mark totals_;
   std::deque<Mark> marks_;     // Of the last ticks.
@@ -51,6 +54,7 @@ class LinkEstimator {
   Mark since_;                // Where the present measurement began.
   double usual_backlog_ = 0;  // Before the link became full.
   Instant prompt_at_;
+  std::optional<Instant> dropped_at_;  // When it was last seen to drop packets.
   Instant doubted_until_;
   Instant limiting_at_;
   Instant probe_at_;

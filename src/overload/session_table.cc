@@ -28,7 +28,11 @@ Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redire
   const bool is_booked_out = places_taken() >= allowance_.places;
   if (is_booked_out || places_taken() + joining >= allowance_.places_while_joining) {
     held_up_at_ = now;
-    return {later, is_booked_out ? allowance_.limit : allowance_.joining_limit};
+    // Bookings that are seldom used can make a newcomer wait, but not keep it out.
+    const bool only_unused_bookings = likely_to_play_ < kLateShare &&
+                                      static_cast<double>(viewers_.size()) < allowance_.places_while_joining;
+    if (later == Verdict::kWait || !only_unused_bookings)
+      return {later, is_booked_out ? allowance_.limit : allowance_.joining_limit};
   }
   // Redirects come in bursts, sized by an estimate. Let in a few at a time, they show a narrow link in time.
   const double at_once = kLateShare * std::max(kFewestVotes, static_cast<double>(viewers_.size()));

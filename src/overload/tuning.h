@@ -24,10 +24,10 @@ inline constexpr double kReliefShare = 0.95;
 inline constexpr Duration kQueueDelay = 40ms;
 // A delivery is late if it takes this many times its connection's usual time and kQueueDelay.
 inline constexpr double kSlowdown = 1.3;
-inline constexpr double kUsualSegments = 15;  // That time is a mean of so many.
 // A link that drops packets lets some segments through at once. It is full when this share is late.
 inline constexpr double kLateShare = 0.25;
-// A queue is believed only on the word of this many deliveries.
+inline constexpr double kLossyShare = 0.1;  // Or when this share is late and has lost packets.
+// A queue is believed only on the word of this many deliveries. The usual time is a mean of as many.
 inline constexpr double kFewestVotes = 20;
 inline constexpr double kSamplesPerTick = 25;
 

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <regex>
 #include <thread>
 
 #include "sim/load/cases.h"
@@ -63,7 +64,7 @@ int simulate(const Options& options) {
   fmt::print("{:21} failed stalls lowered  use % range  buffer\n", "");
   int failed = 0;
   for (const Case& one : cases()) {
-    if (one.name.find(options.only) != std::string_view::npos)
+    if (std::regex_search(std::string(one.name), std::regex(options.only)))
       failed += print_row(one, run_seeds(one, options), options.first_seed) ? 1 : 0;
   }
   fmt::print("{} cases are worse than known\n", failed);
@@ -76,7 +77,7 @@ int simulate(const Options& options) {
 int main(int count, char** arguments) try {
   tidewave::sim::load::Options options;
   CLI::App app("Overload control on simulated processors, links and listen queues");
-  app.add_option("--only", options.only, "The cases whose names hold this text");
+  app.add_option("--only", options.only, "The cases whose names match this pattern");
   app.add_option("--seed", options.first_seed, "The first seed");
   app.add_option("--seeds", options.seeds, "How many for each case")->check(CLI::PositiveNumber);
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);

@@ -141,6 +141,7 @@ void Socket::send_burst(double bytes) {
     const Duration wait =
         path_.round_trip + (is_noticed ? queued : kLeastTimeout * (1 << std::min(timeouts_++, 6)));
     return world_.schedule(wait + world_.between(0s, 4ms), [this, self = shared_from_this(), bytes] {
+      ++retransmitted_;
       if (!closed) send_burst(bytes);
     });
   }
@@ -187,7 +188,8 @@ http::SocketCounters Socket::socket_counters() const {
           .backlog = static_cast<std::uint64_t>(in_process_ + in_kernel_),
           .sending = sending,
           .held_by_receiver = from_seconds(held * to_seconds(sending)),
-          .input_age = world_.elapsed() - input_at};
+          .input_age = world_.elapsed() - input_at,
+          .retransmitted = retransmitted_};
 }
 
 }  // namespace tidewave::sim::load

@@ -112,6 +112,7 @@ class Socket : public http::ReplySink, public std::enable_shared_from_this<Socke
   double window_ = 1;  // In bursts, as is the next.
   int in_flight_ = 0;
   int timeouts_ = 0;
+  std::uint32_t retransmitted_ = 0;
   Duration path_free_at_{};
   Duration sending_{};
   Duration sending_since_{};
