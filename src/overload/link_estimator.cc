@@ -81,6 +81,7 @@ void LinkEstimator::relieve(double demand, Instant now) {
     }
   }
   pace_ = state_ == State::kEmptying ? 0 : (1 - kPaceSwing) * capacity_;
+  capacity_when_full_ = capacity_;
   limiting_at_ = now;
   probe_at_ = now + kSettling;
   has_grown_ = false;
@@ -100,10 +101,15 @@ void LinkEstimator::test_capacity(double demand, Instant now) {
   }
   const bool holds = now - probe_at_ < (window_ + kRecent) / 2 && now >= doubted_until_;
   const double probing = holds ? 0 : kSlowdown * (1 + kPaceSwing);
-  // What was dropped is sent again only after a timeout, and must find room then.
-  const double steady = drops_packets(now) ? 1 - kPaceSwing / 2 : 1 + kPaceSwing;
+  // What was dropped is sent again only after a timeout, and must find room then. Otherwise a capacity that is
+  // too small for the viewers is tested hard, before lowering takes away the traffic to test it with.
+  const double steady = drops_packets(now)   ? 1 - kPaceSwing / 2
+                        : capacity_ < demand ? kSlowdown
+                                             : 1 + kPaceSwing;
   pace_ = capacity_ * (now < probe_at_ ? steady : probing);
-  if (now - limiting_at_ >= kLinkMemory) capacity_ = pace_ = kUnlimited;
+  const bool is_disproved =
+      capacity_ > std::max(demand, (1 + 2 * kPaceSwing) * capacity_when_full_) && !drops_packets(now);
+  if (is_disproved || now - limiting_at_ >= kLinkMemory) capacity_ = pace_ = kUnlimited;
 }
 
 }  // namespace tidewave::overload

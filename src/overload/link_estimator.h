@@ -60,6 +60,7 @@ class LinkEstimator {
   Instant probe_at_;
   bool has_grown_ = false;  // Since the last probe.
   double capacity_ = kUnlimited;
+  double capacity_when_full_ = 0;
   double pace_ = kUnlimited;
 };
 

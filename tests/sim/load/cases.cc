@@ -296,6 +296,24 @@ void longer_path(Trial& trial) {
   trial.expect_no_stall();
 }
 
+// For a moment every acknowledgement is late, as when a route flaps. Then more viewers come, for whom there
+// is room.
+template <int kViewers>
+void hiccup(Trial& trial) {
+  trial.build(kLink, 1, kViewers);
+  trial.site->edges.front()->link.queue += kViewers == 0 ? 0ms : 300ms;
+  trial.fill(0.4);
+  const Duration more = trial.world.between(60ms, 300ms);
+  for (Viewer& viewer : trial.viewers) viewer.path.round_trip += more;
+  trial.run(trial.world.between(250ms, 750ms));
+  for (Viewer& viewer : trial.viewers) viewer.path.round_trip -= more;
+  trial.run(3s);
+  trial.arrive(0, 0.2, 15s);
+  trial.run(20s);
+  trial.expect_no_stall();
+  trial.expect(trial.outcome.tally.refused == 0, "refused");
+}
+
 constexpr std::array kCases{Case{"calm", calm},
                             Case{"crowd-link", crowd<kLink>, 0.3},
                             Case{"crowd-processor", crowd<kProcessor>, 0.1},
@@ -319,6 +337,8 @@ constexpr std::array kCases{Case{"calm", calm},
                             Case{"repeated-masters", repeated_masters, 0.2},
                             Case{"behind-proxy", behind_proxy},
                             Case{"pause", pause, 0.15},
+                            Case{"hiccup", hiccup<0>},
+                            Case{"hiccup-small", hiccup<90>},
                             Case{"longer-path", longer_path, 0.1}};
 
 }  // namespace
