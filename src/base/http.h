@@ -70,12 +70,12 @@ class ConnectionState {
 // The kernel's view of a connection. The totals are since it opened.
 struct SocketCounters {
   bool is_closed = false;
-  std::uint64_t acknowledged = 0;  // Bytes.
-  std::uint64_t backlog = 0;       // Bytes of replies that are not, in the process or the kernel.
-  Duration sending{};              // With bytes in the kernel that were not acknowledged.
-  Duration held_by_receiver{};     // The part of that in which the client's window was full.
-  Duration input_age{};            // Since the client's last bytes reached this machine.
-  Duration output_age{};           // Since bytes were last sent to it, or else since it connected.
+  std::uint64_t acknowledged = 0;   // Bytes.
+  std::uint64_t backlog = 0;        // Bytes of replies that are not, in the process or the kernel.
+  Duration sending{};               // With bytes in the kernel that were not acknowledged.
+  Duration held_by_receiver{};      // The part of that in which the client's window was full.
+  Duration input_age{};             // Since the client's last bytes reached this machine.
+  Duration output_age{};            // Since bytes were last sent to it, or else since it connected.
   std::uint32_t retransmitted = 0;  // Packets.
   bool peer_closed = false;
 };

@@ -152,10 +152,10 @@ std::optional<Limit> Controller::standing_queue(const Vitals& vitals, Instant no
 Decision Controller::decide(const Situation& situation, Instant now) {
   const double viewers = situation.viewers;
   const Cost cost = cost_of_viewer(viewers, now);
-  link_.update(viewers * cost.bytes, now);
   // The room that lowering makes is owed to those who were lowered.
   if (!situation.lowered) bytes_before_lowering_ = cost.bytes;
   const Cost full_cost{std::max(cost.bytes, bytes_before_lowering_), cost.requests};
+  link_.update(viewers * cost.bytes, viewers * full_cost.bytes, now);
 
   Decision decision;
   Allowance& allowance = decision.allowance;

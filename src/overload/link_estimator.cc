@@ -22,7 +22,8 @@ const LinkEstimator::Mark& LinkEstimator::mark_before(Duration span) const {
   return later == marks_.begin() ? *later : *std::prev(later);
 }
 
-void LinkEstimator::update(double demand, Instant now) {
+void LinkEstimator::update(double demand, double unlowered_demand, Instant now) {
+  unlowered_demand_ = unlowered_demand;
   // What was delivered across a pause of this process says nothing about the link.
   if (now - totals_.at > kRecent) marks_.clear();
   totals_.at = now;
@@ -101,14 +102,14 @@ void LinkEstimator::test_capacity(double demand, Instant now) {
   }
   const bool holds = now - probe_at_ < (window_ + kRecent) / 2 && now >= doubted_until_;
   const double probing = holds ? 0 : kSlowdown * (1 + kPaceSwing);
-  // What was dropped is sent again only after a timeout, and must find room then. Otherwise a capacity that is
-  // too small for the viewers is tested hard, before lowering takes away the traffic to test it with.
+  // What was dropped is sent again only after a timeout, and must find room then. Otherwise a capacity that
+  // is too small for the viewers is tested hard, before lowering takes away the traffic to test it with.
   const double steady = drops_packets(now)   ? 1 - kPaceSwing / 2
                         : capacity_ < demand ? kSlowdown
                                              : 1 + kPaceSwing;
   pace_ = capacity_ * (now < probe_at_ ? steady : probing);
   const bool is_disproved =
-      capacity_ > std::max(demand, (1 + 2 * kPaceSwing) * capacity_when_full_) && !drops_packets(now);
+      capacity_ > std::max(unlowered_demand_, (1 + 2 * kPaceSwing) * capacity_when_full_) && !drops_packets(now);
   if (is_disproved || now - limiting_at_ >= kLinkMemory) capacity_ = pace_ = kUnlimited;
 }
 

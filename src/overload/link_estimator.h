@@ -16,8 +16,9 @@ namespace tidewave::overload {
 class LinkEstimator {
  public:
   void add(const Usage& usage, Instant now);
-  // Call every tick. `demand` is what the viewers need, in bytes a second.
-  void update(double demand, Instant now);
+  // Call every tick. `demand` is what the viewers need, in bytes a second, and the next what they would
+  // need without a ceiling.
+  void update(double demand, double unlowered_demand, Instant now);
 
   bool is_full() const { return state_ != State::kClear; }
   // The last few deliveries look like a full link, though they may be too few to tell.
@@ -61,6 +62,7 @@ class LinkEstimator {
   bool has_grown_ = false;  // Since the last probe.
   double capacity_ = kUnlimited;
   double capacity_when_full_ = 0;
+  double unlowered_demand_ = 0;
   double pace_ = kUnlimited;
 };
 
