@@ -237,7 +237,10 @@ void Controller::relieve(const Situation& situation, const Cost& cost, Decision&
   const bool fewer_bytes_help = 2 * cost.bytes > cost.work();
   const double shortfall = viewers - (fewer_bytes_help ? places : on_link);
   // A small shortfall may be an error of measurement, and uses up the players' buffers slowly.
-  decision.is_short = shortfall > (is_within(kLongestSilence, short_since_, now) ? kLateShare * viewers : 0);
+  const auto falls_behind = [](const Loop& loop) { return loop.last.paced_for >= kLongestSilence; };
+  const bool is_sure = !is_within(kLongestSilence, short_since_, now) &&
+                       (places < on_link || std::ranges::any_of(loops_, falls_behind));
+  decision.is_short = shortfall > (is_sure ? 0 : kLateShare * viewers);
   decision.strained = decision.is_short && shortfall > room;
 }
 

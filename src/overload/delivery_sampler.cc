@@ -54,7 +54,8 @@ void DeliverySampler::sending(const http::Responder& responder, double bytes, co
       sample.played_after = grant.duration;
       if (const auto usual = usual_time(connection, counters, bytes))
         sample.late_after = from_seconds(kSlowdown * to_seconds(*usual + kQueueDelay));
-      sample.lossy_after = sample.late_after;
+      // A full link drops at random. A connection that is late again and again has a bad path of its own.
+      if (!connection.was_late) sample.lossy_after = sample.late_after;
     }
     samples_.push_back(std::move(sample));
   }
@@ -94,6 +95,7 @@ bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
   sample.is_held_by_link = 2 * taken > now - sample.began;
   const bool has_lost = counters.retransmitted != sample.at_start.retransmitted;
   if (has_lost || left == 0) vote(sample.lossy_after, has_lost ? taken : 0s, left == 0, usage.lossy);
+  if (sample.late_after) Connection::of(sample.responder).was_late = taken > *sample.late_after;
   vote(sample.late_after, taken, left == 0, usage.on_link);
   vote(sample.played_after, taken, left == 0, usage.real_time);
   return left == 0 || now - sample.began >= kLinger;

@@ -36,9 +36,16 @@ void LinkEstimator::update(double demand, double unlowered_demand, Instant now) 
   if (lossy_.queued_share(now) >= kLossyShare) dropped_at_ = now;
   const bool is_late =
       late_.queued_share(now) >= kLateShare || lossy_.queued_share(now, 2 * kFewestVotes) >= kLossyShare;
-  // Pacing empties a link's queue within moments. Lateness that outlasts it has another cause.
+  // Pacing empties a link's queue within moments. If lateness outlasts it, either the link does not
+  // carry the pace, or the lateness has another cause.
   if (!is_late) prompt_at_ = now;
-  if (is_late && is_full() && now - prompt_at_ >= kReaction) {
+  const Duration late_for = is_full() ? now - prompt_at_ : 0s;
+  const double carried = rate_since(marks_.front());
+  const double offered = std::min(demand, (1 - kPaceSwing) * capacity_);
+  if (late_for >= 2 * kLongestSilence && carried < (1 - kPaceSwing / 4) * offered) {
+    capacity_ = std::max(carried, demand / 2);
+    prompt_at_ = now;
+  } else if (late_for >= kReaction) {
     doubted_until_ = now + kSettling;
     probe_at_ = now;
   }
@@ -71,15 +78,8 @@ void LinkEstimator::relieve(double demand, Instant now) {
       state_ = State::kFull;
       since_ = totals_;
     }
-  } else if (now - since_.at >= 2 * window_) {
-    // A link that is late, but carries all that it is given without loss, is wider than it seemed.
-    const bool is_fed = released > (1 - kLateShare) * capacity_ * to_seconds(now - since_.at);
-    if (shown > capacity_ || is_limited) {
-      capacity_ = shown;
-    } else if (is_fed && capacity_ < demand && !drops_packets(now)) {
-      capacity_ *= kSlowdown;
-      since_ = totals_;
-    }
+  } else if (now - since_.at >= 2 * window_ && (shown > capacity_ || is_limited)) {
+    capacity_ = shown;
   }
   pace_ = state_ == State::kEmptying ? 0 : (1 - kPaceSwing) * capacity_;
   capacity_when_full_ = capacity_;

@@ -201,6 +201,15 @@ void halve_site(Trial& trial) {
   trial.expect_no_stall();
 }
 
+// The links now carry a little less than the viewers need.
+void narrow_site(Trial& trial) {
+  trial.build(kLink);
+  trial.fill(0.8);
+  trial.site->edges.front()->link.bytes_per_second *= trial.between(0.6, 0.8);
+  trial.run(45s);
+  trial.expect_no_stall();
+}
+
 // A dozen deliveries a second tell little, and such a link's queue holds seconds.
 void halve_small_site(Trial& trial) {
   trial.build(kLink, 7, trial.between(20, 60));
@@ -314,6 +323,24 @@ void hiccup(Trial& trial) {
   trial.expect(trial.outcome.tally.refused == 0, "refused");
 }
 
+// A fifth of the viewers are behind a provider whose own network becomes congested. They may suffer, but the
+// others must not.
+void congested_provider(Trial& trial) {
+  trial.build(kLink);
+  trial.fill(0.5);
+  const Duration more = trial.world.between(50ms, 150ms);
+  const double loss = trial.between(0, 0.1);
+  for (Viewer& viewer : trial.viewers) {
+    if (!trial.world.chance(0.2)) continue;
+    viewer.path.round_trip += more;
+    viewer.path.loss = loss;
+    viewer.excuse_stalls();
+  }
+  trial.arrive(0, 0.15, 20s);
+  trial.run(25s);
+  trial.expect_no_trace();
+}
+
 constexpr std::array kCases{Case{"calm", calm},
                             Case{"crowd-link", crowd<kLink>, 0.3},
                             Case{"crowd-processor", crowd<kProcessor>, 0.1},
@@ -328,7 +355,8 @@ constexpr std::array kCases{Case{"calm", calm},
                             Case{"ramp-quota", ramp<kQuota>},
                             Case{"halve-site-link", halve_site<kLink>, 0.3},
                             Case{"halve-site-processor", halve_site<kProcessor>},
-                            Case{"halve-small-site", halve_small_site, 0.3},
+                            Case{"narrow-site-link", narrow_site},
+Case{"halve-small-site", halve_small_site, 0.3},
                             Case{"halve-edge-link", halve_edge<kLink>},
                             Case{"halve-edge-processor", halve_edge<kProcessor>},
                             Case{"link-widens", link_widens, 0.45},
@@ -337,7 +365,8 @@ constexpr std::array kCases{Case{"calm", calm},
                             Case{"repeated-masters", repeated_masters, 0.2},
                             Case{"behind-proxy", behind_proxy},
                             Case{"pause", pause, 0.15},
-                            Case{"hiccup", hiccup<0>},
+                            Case{"congested-provider", congested_provider},
+Case{"hiccup", hiccup<0>},
                             Case{"hiccup-small", hiccup<90>},
                             Case{"longer-path", longer_path, 0.1}};
 

@@ -24,6 +24,7 @@ class Viewer {
   Viewer(Site& site, std::size_t edge, Tally& tally);
   void start() { step(); }
   void check_buffer();
+  void excuse_stalls() { stalled_ = true; }
 
   Kind kind = Kind::kPlayer;
   overload::SessionId session;
