@@ -109,7 +109,8 @@ void LinkEstimator::test_capacity(double demand, Instant now) {
                                              : 1 + kPaceSwing;
   pace_ = capacity_ * (now < probe_at_ ? steady : probing);
   const bool is_disproved =
-      capacity_ > std::max(unlowered_demand_, (1 + 2 * kPaceSwing) * capacity_when_full_) && !drops_packets(now);
+      capacity_ > std::max(unlowered_demand_, (1 + 2 * kPaceSwing) * capacity_when_full_) &&
+      !drops_packets(now);
   if (is_disproved || now - limiting_at_ >= kLinkMemory) capacity_ = pace_ = kUnlimited;
 }
 
