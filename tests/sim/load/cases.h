@@ -21,8 +21,9 @@ class Trial;
 struct Case {
   std::string_view name;
   void (*play)(Trial&);
-  // The share of seeds in which the controller is known to miss the demands. journal/controller.md says why.
+  // The share of seeds in which the controller is known to miss the demands. docs/guarantees.md lists them.
   double known_misses = 0;
+  double known_stalls = 0;  // The part of that in which anybody may stall.
 };
 
 std::span<const Case> cases();

@@ -40,11 +40,13 @@ bool print_row(const Case& chosen, const std::vector<Outcome>& outcomes, std::ui
   std::vector<double> uses;
   std::vector<Duration> buffers;
   int failed = 0;
+  int stalled = 0;
   int stalls = 0;
   int lowered = 0;
   for (const Outcome& outcome : outcomes) {
     if (!outcome.failure.empty()) failures[outcome.failure].push_back(first_seed + uses.size());
     failed += outcome.failure.empty() ? 0 : 1;
+    stalled += outcome.tally.stalls > 0 ? 1 : 0;
     stalls += outcome.tally.stalls;
     lowered += outcome.lowered ? 1 : 0;
     uses.push_back(100 * outcome.use);
@@ -57,7 +59,8 @@ bool print_row(const Case& chosen, const std::vector<Outcome>& outcomes, std::ui
   for (const auto& [failure, seeds] : failures)
     fmt::print(" {}: {}, first seed {};", failure, seeds.size(), seeds.front());
   fmt::print("\n");
-  return failed > chosen.known_misses * static_cast<double>(outcomes.size());
+  const auto seeds = static_cast<double>(outcomes.size());
+  return failed > chosen.known_misses * seeds || stalled > chosen.known_stalls * seeds;
 }
 
 int simulate(const Options& options) {
