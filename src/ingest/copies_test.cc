@@ -251,6 +251,15 @@ TEST_F(Copies, AJumpWaitsForItsSegmentAndForTheOtherCopies) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | b500");
 }
 
+TEST_F(Copies, ARestartDoesNotWaitForADeadOrigin) {
+  broadcast({a, a.at(1), a.at(2)}, 0, 4);
+  wait(2700ms);
+  b.start_push(0);
+  b.at(1).start_push(0);
+  wait(100ms);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
+}
+
 TEST_F(Copies, ARestartOnTheSameInputIsKnownByItsPace) {
   broadcast({a}, 0, 5);
   broadcast({a}, 0, 3);

@@ -106,11 +106,16 @@ class Sorter {
     return run;
   }
 
-  // A packager that is faster than real time reaches back into the run that it contradicts. Its life begins
-  // after that run's last playlist, or its last that listed anything new: later ones may be its own.
+  // A packager that is faster than real time, or than a stream clock that stood still, reaches back into the
+  // run that it contradicts. Its life begins after that run's last playlist, or its last that listed anything
+  // new: later ones may be its own.
   StreamClock after(Run& run) const {
     const bool is_routes = run.id == route_.run && route_.listed < sent_;
-    if (is_routes && run.routes.size() == 1) {
+    const auto was_level = [&](const auto& each) {
+      const Glimpse* newest = find_note(each.second.newest, arrival_.route);
+      return newest != nullptr && newest->next > each.second.high + each.second.shift;
+    };
+    if (is_routes && (run.routes.size() == 1 || std::ranges::none_of(run.feeds, was_level))) {
       run.last = run.first;
       for (const auto& [path, feed] : run.feeds) run.last = std::max(run.last, feed.made);
       return run.last + 1us;
@@ -287,6 +292,7 @@ bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string&
   if (!note_file(channel, arrival.label, path, file)) return false;
   hear(channel, arrival);
   const NameNote name = *channel.name(arrival.label, path);
+  note_suppliers(channel, arrival.label, name);
   const Fence::Post post{file.route, file.times.sent, file.checksum()};
   for (const File& other : name.files) {
     if (other.checksum() == file.checksum()) continue;

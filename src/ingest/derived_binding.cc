@@ -47,6 +47,7 @@ class Binder {
     if (place_.feed.first_file == kLongAgo) place_.feed.first_file = file->times.sent;
     run_.first_file = std::min({run_.first_file, is_in_life ? file->times.sent : kNever, own_since});
     fill(channel_, place_, *file, shared);
+    note_suppliers(channel_, run_.label, *channel_.name(run_.label, place_.cell.segment.path));
   }
 
  private:

@@ -61,7 +61,8 @@ void fork(ChannelDraft& channel, const Run& run, RouteId route, const std::strin
   Route* note = find_route(channel, run.label, route);
   if (note == nullptr) return;
   note->source = source;
-  note->parent = run.routes.contains(route) ? run.id : 0;
+  // Another encoder's first playlist may have joined the run too, if it overtook its segment.
+  note->parent = run.routes.contains(route) && note->supplied.contains(run.id) ? run.id : 0;
   note->forked = arrival.times.sent;
   note->differed = channel.now();
   for (auto& [id, other] : channel.runs) {
@@ -89,6 +90,17 @@ Route& hear(ChannelDraft& channel, const Arrival& arrival) {
     route->came = channel.now();
   }
   return *route;
+}
+
+void note_suppliers(ChannelDraft& channel, const Label& label, const NameNote& name) {
+  for (const File& file : name.files) {
+    Route* route = find_route(channel, label, file.route);
+    if (route == nullptr) continue;
+    std::erase_if(route->supplied, [&](RunId id) { return !channel.runs.contains(id); });
+    for (const Use& use : name.uses) {
+      if (use.checksum == file.checksum()) route->supplied.insert(use.run);
+    }
+  }
 }
 
 bool feeds(const ChannelDraft& channel, RouteId route, const Run& run) {

@@ -10,6 +10,8 @@ namespace tidewave::ingest::derived {
 
 // The note of the arrival's route, which now counts the arrival. Valid until the next call.
 Route& hear(ChannelDraft& channel, const Arrival& arrival);
+// Notes which routes have brought the bytes that runs were given under this name.
+void note_suppliers(ChannelDraft& channel, const Label& label, const NameNote& name);
 // Whether what comes by this route belongs to the run's source.
 bool feeds(const ChannelDraft& channel, RouteId route, const Run& run);
 

@@ -252,6 +252,7 @@ struct Route {
   // Of its last upload of any kind.
   StreamClock sent = kLongAgo;
   StreamClock came{};
+  std::set<RunId> supplied;  // The runs whose bytes it has brought.
 
   bool operator==(const Route&) const = default;
 };

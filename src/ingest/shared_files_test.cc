@@ -18,6 +18,13 @@ class SharedFiles : public testing::Test, public Rig {
     return fmt::format("{}", fmt::join(all, " "));
   }
 
+  bool is_kept(std::string_view bytes) const {
+    bool found = false;
+    publisher.ledger().for_each_object(
+        [&](const timeline::Object& object) { found |= object.digest == Digest::of(bytes); });
+    return found;
+  }
+
   const Encoder mp4{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
   const Encoder encrypted{.rig = this, .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n"};
 };
@@ -65,6 +72,20 @@ TEST_F(SharedFiles, AKeyMayComeBetweenItsSegmentAndThePlaylist) {
   EXPECT_EQ(used(), "a b c");
 }
 
+// As it seems when a new leader has resumed the stream clock from the last record.
+TEST_F(SharedFiles, ARestartMayComeAtOnceToAnotherOriginWithItsPlaylistFirst) {
+  put("init.mp4", "x");
+  broadcast({mp4}, 0, 5);
+  wait(500ms);
+  const Encoder moved = mp4.holding("b").at(1);
+  put("init.mp4", "x", 1);
+  moved.list(0);
+  moved.upload(0);
+  moved.list(0);
+  EXPECT_TRUE(broadcast({moved}, 1, 3));
+  EXPECT_EQ(used(), "x x x x x x x x");
+}
+
 TEST_F(SharedFiles, ARunMayGoBackToTheInitSegmentOfTheRunBeforeAShortOne) {
   for (const auto& [run, init, count] : {std::tuple{"a", "x", 5}, {"b", "y", 1}, {"c", "x", 2}}) {
     put("init.mp4", init);
@@ -81,6 +102,19 @@ TEST_F(SharedFiles, ARunMayGoBackToTheInitSegmentOfTheRunBeforeOneThatMadeNothin
   put("init.mp4", "x");
   EXPECT_TRUE(broadcast({mp4.holding("c")}, 0, 2));
   EXPECT_EQ(used(), "x x x x x x x");
+}
+
+TEST_F(SharedFiles, AnInitSegmentThatWasReplacedIsKeptWhileItCanStillBeListed) {
+  put("init.mp4", "x");
+  wait(1s);
+  mp4.upload(0);
+  wait(2s);
+  put("init.mp4", "y");
+  wait(2min);
+  EXPECT_TRUE(is_kept("x"));
+  next_age = 2min + 2s;
+  mp4.list(0);
+  EXPECT_EQ(used(), "x");
 }
 
 }  // namespace

@@ -57,6 +57,40 @@ class Live : public Rig {
   std::deque<Process> processes_;
 };
 
+// As two ffmpegs send on a busy machine: late, and with playlists that overtake their segments.
+TEST(UnnamedBackup, TakesOverFromAMainThatEndsHoweverItsFirstRequestsCame) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    Rig rig(seed);
+    const auto up_to = [&](Duration most) { return rig.world.below(most / 1ms) * 1ms; };
+    const auto start = [&](OriginIndex origin, const std::string& content, Duration begins, int count) {
+      Encoder encoder{.rig = &rig, .content = content, .origin = origin, .window = 5};
+      encoder.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+      for (int number = 0; number < count && seed % 2 == 0; ++number) {
+        encoder.tags[number] = fmt::format("#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:{:06.3f}Z",
+                                           to_seconds(begins + number * 2s));
+      }
+      const auto put_at = [&](Duration at, const std::string& path, const std::string& body,
+                              Duration age = {}) {
+        rig.world.schedule(at, [&rig, path, body, origin, age] {
+          rig.next_age = age;
+          rig.start_put(path, body, origin);
+        });
+      };
+      put_at(begins + 2s, "init.mp4", content, seed % 3 == 0 ? 0s : 2s);
+      for (int number = 0; number < count; ++number) {
+        const Duration cut = begins + (number + 1) * 2s + up_to(700ms);
+        put_at(cut + up_to(100ms), encoder.segment_path(number), content + std::to_string(number));
+        put_at(cut + up_to(100ms), encoder.path(),
+               encoder.playlist(number, origin == 0 && number + 1 == count ? "#EXT-X-ENDLIST\n" : ""));
+      }
+    };
+    start(0, "m", 0s, 8);
+    start(1, "b", 1500ms + up_to(3s), 20);
+    rig.wait(30s);
+    EXPECT_THAT(rig.listed(0), MatchesRegex("m0 .*\\|( b[0-9]+)+")) << "seed " << seed;
+  }
+}
+
 enum class Naming : std::uint8_t { kRuns, kSources, kNothing, kNothingAndEpochNumbers };
 
 // How the URLs are named, the segments' length in seconds, and how long after the main the backup starts.

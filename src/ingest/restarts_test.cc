@@ -1,0 +1,345 @@
+// Packagers that restart again and again, while requests are lost, overtaken or stale.
+#include <gmock/gmock.h>
+
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using testing::EndsWith;
+
+class Restarts : public testing::Test, public Rig {
+ protected:
+  void SetUp() override {
+    put("master.m3u8",
+        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=4\nlo.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=8\nhi.m3u8\n");
+  }
+
+  // The renditions of one run of the packager. Their segments hold "a0" and "A0" in run 'a'.
+  Encoder lo(char run) { return {this, "lo", {run}}; }
+  Encoder hi(char run) { return {this, "hi", {static_cast<char>(run - 'a' + 'A')}}; }
+  std::vector<Encoder> both(char run) { return {lo(run), hi(run)}; }
+  std::vector<Encoder> teed(char run, std::initializer_list<OriginIndex> origins) {
+    std::vector<Encoder> copies;
+    for (const OriginIndex origin : origins) copies.push_back(lo(run).at(origin));
+    return copies;
+  }
+
+  void push_together(const std::vector<Encoder>& encoders, int number) {
+    std::vector<std::shared_ptr<Reply>> replies;
+    replies.reserve(encoders.size());
+    for (const Encoder& encoder : encoders) replies.push_back(encoder.start_push(number));
+    for (const auto& reply : replies) EXPECT_EQ(await(reply).status, 200);
+  }
+};
+
+TEST_F(Restarts, ARenditionThatLostARestartsFirstSegmentJoinsTheOthers) {
+  broadcast(both('a'), 0, 1);
+  broadcast({lo('b')}, 0, 1);
+  for (const int number : {1, 2}) {
+    wait(2s);
+    for (const Encoder& encoder : {hi('b'), lo('b')}) encoder.start_push(number);
+  }
+  wait(1s);
+  EXPECT_EQ(listed(0), "a0 | b0 b1 b2");
+  EXPECT_EQ(listed(1), "A0 | b0 B1 B2");
+}
+
+TEST_F(Restarts, ARenditionThatMissedAWholeRunMayBeFirstInTheNext) {
+  broadcast(both('a'), 0, 2);
+  broadcast({lo('b')}, 0, 1);
+  wait(2s);
+  const auto early = hi('c').start_push(0);
+  wait(100ms);
+  EXPECT_EQ(lo('c').push(0), 200);
+  EXPECT_EQ(await(early).status, 200);
+  EXPECT_EQ(listed(0), "a0 a1 | b0 | c0");
+  EXPECT_EQ(listed(1), "A0 A1 | b0 | C0");
+}
+
+TEST_F(Restarts, ARenditionThatIsLateInARunOfOneSegmentStaysInIt) {
+  broadcast(both('a'), 0, 5);
+  broadcast({lo('b')}, 0, 1);
+  wait(1550ms);
+  next_age = 1550ms;
+  hi('b').upload(0);
+  next_age = 1550ms;
+  const auto late = start_put("hi.m3u8", hi('b').playlist(0));
+  wait(450ms);
+  EXPECT_EQ(lo('c').push(0), 200);
+  EXPECT_EQ(await(late).status, 200);
+  EXPECT_EQ(hi('c').push(0), 200);
+  EXPECT_THAT(listed(0), EndsWith("a4 | b0 | c0"));
+  EXPECT_THAT(listed(1), EndsWith("A4 | B0 | C0"));
+}
+
+TEST_F(Restarts, ARestartWhoseFirstPlaylistIsLostLosesNothing) {
+  broadcast({lo('a')}, 0, 5);
+  wait(2s);
+  lo('b').upload(0);
+  EXPECT_TRUE(broadcast({lo('b')}, 1, 2));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 b1");
+}
+
+TEST_F(Restarts, APlaylistIsRefusedIfAnyNameThatItNewlyListsIsNotPublished) {
+  broadcast(both('a'), 0, 4);
+  broadcast({lo('a')}, 4, 7);
+  wait(1s);
+  hi('a').upload(4);
+  hi('a').upload(5);
+  EXPECT_EQ(hi('a').push(6), 409);
+  broadcast(both('a'), 7, 8);
+  EXPECT_EQ(listed(1), "A0 A1 A2 A3 a4 a5 A6 A7");
+}
+
+TEST_F(Restarts, APlaylistThatComesAfterItsBytesWereReplacedIsRefused) {
+  broadcast({lo('a')}, 0, 3);
+  wait(2s);
+  lo('b').upload(0);
+  wait(2s);
+  lo('c').upload(0);
+  next_age = 2s;
+  EXPECT_EQ(lo('b').list(0), 409);
+  EXPECT_EQ(lo('c').list(0), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0 | c0");
+}
+
+TEST_F(Restarts, ASegmentThatIsNotPublishedIsRefusedHoweverLongItsPlaylistTakes) {
+  broadcast(both('a'), 0, 4);
+  broadcast({lo('a')}, 4, 8);
+  hi('a').upload(4);
+  broadcast({lo('a')}, 8, 20);
+  EXPECT_EQ(hi('a').at(1).list(4), 409);
+  EXPECT_EQ(hi('a').at(2).list(4), 409);
+}
+
+TEST_F(Restarts, AStaleUploadOfPublishedBytesFillsNoLaterPlace) {
+  broadcast({lo('a')}, 0, 3);
+  broadcast({lo('b')}, 0, 1);
+  wait(1900ms);
+  next_age = 8s;
+  lo('a').upload(1);
+  wait(100ms);
+  EXPECT_EQ(lo('b').list(1), 202);
+  lo('b').upload(1);
+  EXPECT_TRUE(broadcast({lo('b')}, 2, 3));
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0 b1 b2");
+}
+
+TEST_F(Restarts, ATakeMayRepeatTheLastFromItsSecondSegmentOn) {
+  broadcast({lo('a')}, 0, 5);
+  broadcast({lo('b')}, 0, 1);
+  broadcast({lo('a')}, 1, 5);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 a1 a2 a3 a4");
+}
+
+TEST_F(Restarts, ATakeMayHaveOneSegmentOfATakeFromLongAgo) {
+  broadcast({lo('a')}, 0, 40);
+  broadcast({lo('b')}, 0, 1);
+  EXPECT_TRUE(broadcast({lo('a')}, 1, 2));
+  EXPECT_TRUE(broadcast({lo('b')}, 2, 3));
+  EXPECT_THAT(listed(0), EndsWith("a39 | b0 a1 b2"));
+}
+
+TEST_F(Restarts, AStaleUploadDoesNotDisplaceARestartsFirstSegment) {
+  broadcast({lo('a')}, 0, 4);
+  wait(2s);
+  lo('b').upload(0);
+  next_age = 8s;
+  lo('a').upload(0);
+  EXPECT_EQ(lo('b').list(0), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
+}
+
+TEST_F(Restarts, BytesThatWereNeverListedAreNotNewWhenTheyComeAgain) {
+  broadcast({lo('a')}, 0, 3);
+  lo('a').upload(3);
+  broadcast({lo('b')}, 0, 3);
+  wait(2s);
+  next_age = 8s;
+  lo('a').at(1).upload(3);
+  lo('b').list(3);
+  lo('b').upload(3);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0 b1 b2 b3");
+}
+
+TEST_F(Restarts, ARestartThatLostAllItsFirstSegmentsIsKnownByItsDates) {
+  Encoder first = lo('a');
+  Encoder second = lo('b');
+  first.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:00Z";
+  second.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:02Z";
+  broadcast({first}, 0, 1);
+  wait(2s);
+  EXPECT_TRUE(broadcast({second}, 1, 3));
+  EXPECT_EQ(listed(0), "a0 | b1 b2");
+}
+
+TEST_F(Restarts, ALastRunOfOneSegmentMayGoToTwoOrigins) {
+  broadcast({lo('a')}, 0, 4);
+  wait(2s);
+  lo('b').at(1).upload(0);
+  EXPECT_EQ(lo('b').end(0), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
+}
+
+TEST_F(Restarts, AnEndMarkerThatAwaitedALostSegmentDoesNotMarkTheNextRun) {
+  broadcast({lo('a')}, 0, 2);
+  wait(2s);
+  EXPECT_EQ(lo('a').end(2), 202);
+  EXPECT_EQ(lo('b').at(1).push(0), 200);
+  EXPECT_TRUE(broadcast({lo('b').at(1)}, 1, 5));
+  EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3 b4");
+}
+
+TEST_F(Restarts, ALaggingCopysPlaylistIsNotRefusedForTheNextRunsSegment) {
+  for (int number = 0; number < 4; ++number) {
+    wait(2s);
+    push_together(teed('a', {0, 1, 2}), number);
+  }
+  wait(2s);
+  push_together(teed('b', {0, 1}), 0);
+  wait(2s);
+  for (const Encoder& copy : teed('c', {0, 1})) copy.upload(0);
+  const auto lagging = start_put("lo.m3u8", lo('b').playlist(0), 2);
+  wait(10ms);
+  EXPECT_EQ(lo('c').list(0), 200);
+  EXPECT_EQ(await(lagging).status / 100, 2);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 | c0");
+}
+
+TEST_F(Restarts, EachRunHasTheInitSegmentThatCameLastAtAnyOrigin) {
+  const auto run_with = [&](char run, const std::string& init, OriginIndex init_to, OriginIndex rest_to) {
+    Encoder encoder = lo(run).at(rest_to);
+    encoder.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+    wait(100ms);
+    put("init.mp4", init, init_to);
+    EXPECT_TRUE(broadcast({encoder}, 0, 4));
+    for (Number number = event().frontier() - 4; number < event().frontier(); ++number) {
+      const auto object = event().tracks[0]->at(number).decoding->init.value_or(timeline::Object{});
+      EXPECT_EQ(object.digest, Digest::of(init)) << run << number;
+    }
+  };
+  run_with('a', "first", 0, 0);
+  run_with('b', "first", 1, 0);
+  run_with('c', "first", 2, 2);
+  run_with('d', "second", 0, 2);
+  put("init.mp4", "of a run that made nothing", 1);
+  wait(8s);
+  run_with('e', "second", 2, 1);
+}
+
+TEST_F(Restarts, ARunDoesNotTakeTheInitSegmentOfOneThatJustFailed) {
+  const auto run_with_init_to = [&](char run, OriginIndex origin, int count) {
+    Encoder encoder = lo(run);
+    encoder.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+    put("init.mp4", {run}, origin);
+    EXPECT_EQ(encoder.push(0), 200);
+    EXPECT_TRUE(broadcast({encoder}, 1, count));
+  };
+  run_with_init_to('a', 0, 5);
+  wait(1s);
+  put("init.mp4", "b");
+  wait(800ms);
+  run_with_init_to('c', 1, 2);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | c0 c1");
+  for (const Number number : {5, 6}) {
+    const auto object = event().tracks[0]->at(number).decoding->init.value_or(timeline::Object{});
+    EXPECT_EQ(object.digest, Digest::of("c"));
+  }
+}
+
+TEST_F(Restarts, ARenditionThatLostASegmentDoesNotProlongARunThatBeganLate) {
+  broadcast(both('a'), 0, 4);
+  wait(600ms);
+  broadcast(both('b'), 0, 1);
+  wait(1400ms);
+  lo('c').push(0);
+  broadcast(both('c'), 1, 3);
+  EXPECT_THAT(listed(1), EndsWith("A3 | B0 | c0 C1 C2"));
+}
+
+TEST_F(Restarts, TheSecondOfTwoCopiesDoesNotEndARunThatItHasYetToReach) {
+  for (int number = 0; number < 2; ++number) {
+    wait(2s);
+    push_together(teed('a', {0, 1}), number);
+  }
+  lo('a').end(1);
+  broadcast({lo('b')}, 0, 2);
+  lo('a').at(1).end(1);
+  EXPECT_TRUE(broadcast({lo('b')}, 2, 3));
+  EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2");
+}
+
+TEST_F(Restarts, AStaleUploadAndItsRetryAreNoRestartOnTheSameInput) {
+  broadcast({lo('a').at(1)}, 0, 1);
+  broadcast({lo('b').at(1)}, 0, 2);
+  lo('b').end(1);
+  wait(1s);
+  lo('a').upload(0);
+  lo('b').upload(0);
+  lo('a').push(0);
+  EXPECT_EQ(listed(0), "a0 | b0 b1");
+}
+
+TEST_F(Restarts, CopiesThatAllLostASegmentGoOnWithOneThatItsPlaylistOvertakes) {
+  const auto copies_of = [&](char run, const std::string& date) {
+    std::vector<Encoder> copies = teed(run, {0, 1, 2});
+    for (Encoder& copy : copies) copy.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:" + date;
+    return copies;
+  };
+  const auto first = copies_of('a', "00Z");
+  const auto second = copies_of('b', "06Z");
+  for (int number = 0; number < 4; ++number) {
+    wait(2s);
+    push_together(number < 3 ? first : second, number % 3);
+  }
+  for (const int number : {1, 2}) {
+    wait(2s);
+    for (const Encoder& copy : second) EXPECT_EQ(copy.list(number), 202);
+  }
+  for (const Encoder& copy : second) copy.upload(2);
+  wait(3s);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0 | b2");
+}
+
+TEST_F(Restarts, AStaleEndMarkerIsOutlastedByTheSegmentsThatItLists) {
+  broadcast({lo('a')}, 0, 6);
+  broadcast({lo('b')}, 0, 4);
+  wait(1500ms);
+  next_age = 9500ms;
+  lo('a').at(1).end(5);
+  wait(500ms);
+  EXPECT_EQ(lo('b').push(4), 200);
+  EXPECT_TRUE(broadcast({lo('b')}, 5, 8));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 | b0 b1 b2 b3 b4 b5 b6 b7");
+}
+
+TEST_F(Restarts, AStaleEndMarkerIsOutlastedByAPlaylistThatOvertakesItsSegment) {
+  broadcast({lo('a')}, 0, 4);
+  broadcast({lo('b')}, 0, 3);
+  wait(1300ms);
+  lo('a').at(1).end(3);
+  wait(700ms);
+  EXPECT_EQ(lo('b').list(3), 202);
+  lo('b').at(2).upload(3);
+  EXPECT_TRUE(broadcast({lo('b')}, 4, 6));
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2 b3 b4 b5");
+}
+
+TEST_F(Restarts, ACopyThatLagsDoesNotEndTheNextRun) {
+  for (int number = 0; number < 4; ++number) {
+    wait(2s);
+    push_together(teed('a', {0, 1}), number);
+  }
+  for (int number = 0; number < 3; ++number) {
+    wait(2s);
+    push_together(teed('b', {0, 1}), number);
+  }
+  next_age = 6s;
+  lo('a').at(2).end(3);
+  wait(1min);
+  EXPECT_FALSE(event().ended);
+}
+
+}  // namespace
+}  // namespace tidewave::ingest
