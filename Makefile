@@ -6,6 +6,7 @@ JOBS ?= $(shell nproc)
 # An end-to-end test runs a cluster, and often an encoder and a browser too.
 CLUSTERS_AT_ONCE ?= $(shell echo $$(( ($(JOBS) + 5) / 6 )))
 SEEDS ?= 200
+UNIT_TESTS ?= .
 END_TO_END ?= $(wildcard tests/end_to_end/*.test.mjs)
 
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
@@ -32,7 +33,7 @@ everything: needs-test configure
 	cmake --build $(BUILD) -j $(JOBS)
 
 unit-test: everything
-	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error -R '$(UNIT_TESTS)'
 	$(BUILD)/simulate --seeds $(SEEDS)
 	$(BUILD)/simulate --pool --seeds 20
 
