@@ -87,12 +87,12 @@ class Reading {
       return file.route == route_ && file.came <= came_ && name.was_given_to(run_.id, file.checksum()) &&
              (run_.is_named() || file.times.latest >= began_);
     });
-    const StreamClock born = run_.hasty ? run_.born : std::min(run_.born, began_);
     return std::ranges::any_of(name.files, [&](const File& file) {
       if (file.came > came_ || name.was_published(file.checksum())) return false;
       if (!is_published) return !is_earlier_process(file, sequence);
       const bool is_own = run_.is_named() ? file.run == run_.id : file.route == route_;
-      return (is_own || !has_brought_them) && (run_.is_named() || file.times.done >= born);
+      const bool is_recent = file.times.done >= run_.born || (!run_.hasty && file.times.latest >= began_);
+      return (is_own || !has_brought_them) && (run_.is_named() || is_recent);
     });
   }
 
