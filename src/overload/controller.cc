@@ -113,7 +113,8 @@ double Controller::places_for_admission(const Situation& situation, const Cost& 
   const double places = processor_places(situation.vitals, cost);
   if (std::ranges::any_of(loops_, is_busy)) busy_at_ = now;
   if (busy_at_ == now && std::ranges::any_of(loops_, has_queue)) behind_at_ = now;
-  if (!is_within(kPatience, busy_at_, now) || places <= low_places_ || low_places_ == kUnlimited) {
+  const bool remembers = is_within(kPatience, busy_at_, now) && situation.viewers >= fewest;
+  if (!remembers || places <= low_places_ || low_places_ == kUnlimited) {
     low_places_ = places;
   } else {
     // A loop that is behind works in large batches, and so seems larger than it is when it keeps up.
