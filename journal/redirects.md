@@ -61,7 +61,12 @@ moment when its own site filled: each edge there still believed in the others' l
 
 "The edge has the last word" is no substitute for a budget: that word costs it a TLS handshake, the very thing that a router is there to keep away.
 
-A known limit: an edge that lies about its room draws the newcomers who have no home site, and those who overflow. It cannot draw a site's own.
+**An edge that lies about its room** could claim 100,000 places for itself and each neighbour, and draw nearly all newcomers without a home site. Now a claim counts
+for at most the listed `max_viewers`, and as a weight for at most 1,000 an edge, so the liar's site draws what any site with ample room does. Nothing counts its refusals
+against it: a router never hears of them, and if other edges reported them, a liar could defame a site instead. An honest edge discounts its own room by the share of
+recent arrivals that it turned away. At first it subtracted their number and clamped that to its room, which erased the discount whenever it was full.
+
+A router that was cut off while the fleet was full went on refusing for good. It now supposes some room on every edge that it knew.
 
 ## Measured
 
@@ -81,7 +86,28 @@ core at 100%: admission overshoots there, which redirects cannot cure.
 **A storm of moves.** On that machine `overload-processor-routers` had 16,000 to 23,000 stalls and 66,000 to 77,000 moves. Seven edges at their quota
 each had too many viewers, each saw a little spare room at the others, and every move cost a connection. Now an edge that had too many in the last 10 s
 offers no room, nobody is moved while half of a site offers none, and a budget lets a tenth of its size through at once, not all. On three edges that took
-the moves from 4,568 to none and halved the stalls, but the machine was so busy that both runs were void. The scenario is not yet known to hold.
+the moves from 4,568 to none and halved the stalls, but the machine was so busy that both runs were void.
+
+**Admission overshot.** Traces of each tick on that machine showed four causes, of which the simulator had only the first.
+
+| Seen | Change |
+|---|---|
+| Between the stops of a quota that cannot be read, the estimate swung from 6,000 places to 46,000 | For 20 s after the loop was busy it rises slowly |
+| Edges with 3,800 viewers and room for a few hundred each offered routers some 5,000 joins a second | The offer is 200 a loop, plus twice the rate of admissions |
+| At 100% of a core the estimate varied from 2,200 to 3,100, and admission ratcheted up to 85% of its peaks | On a saturated loop it rises ten times more slowly |
+| Handshakes took a steady 10 to 13% of a saturated core, and viewers were moved into that time | Room for moves leaves it out, and is none for 3 s after a queue |
+
+**Wrong guess:** that newcomers get only spare time. The server gives them a step of every round, however far behind it is.
+
+| Stalls, and viewers at the peak | First change only | All four | All four, admitting to 76% |
+|---|---|---|---|
+| `uneven-fleet` | 8 of 11,519, with 1,013 moves | 0 of 11,515 and 0 of 11,757, with 60 and 202 moves | 0 of 10,313, with no move |
+| Its segment wait at p99.9 | 377 ms | 217 and 229 ms | 125 ms |
+| `overload-processor-routers` | 6 of 27,453 | 0 of 27,306, 30,245 and 29,560 | |
+
+The last two columns ran both scenarios side by side. We kept 85%, as neither stalled and 80% of the capacity must play. The slack is thin, though: the busiest edge
+stays at 100% with passing queues, and 76% is the next step if it stalls again. Taking the handshakes' time out of admission too left 77 to 87% playing in
+the simulator's crowds, and was dropped for that. The stepped offer has a price: a crowd that routers get all in one second can be refused while there is room.
 
 **A router's core,** beside nginx with `return 302` (`bench/router.mjs`, on a busy machine, three runs each). Four fifths of the time is the kernel's.
 
