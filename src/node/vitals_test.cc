@@ -63,6 +63,18 @@ TEST_F(Allotments, TimeThatIsNeitherIdleNorATasksIsInterrupts) {
   EXPECT_EQ(vitals.read().socket_memory, 0.75);
 }
 
+TEST_F(Allotments, UseIsMeasuredAgainstTheQuota) {
+  write("proc/self/cgroup", "0::/\n");
+  write("sys/fs/cgroup/cpu.max", "10000 100000\n");
+  sim::World world;
+  VitalsReader vitals(world.add_host("edge"), root);
+  vitals.read();
+  for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 20; std::clock() < end;) {
+  }
+  world.run_for(1s);
+  EXPECT_NEAR(vitals.read().quota, 0.55, 0.06);
+}
+
 TEST(TimeAwake, CountsWorkAndNotSleep) {
   const Duration before = time_awake();
   for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 50; std::clock() < end;) {

@@ -6,7 +6,7 @@ import { createServer } from "node:net";
 import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
-import { RandomChannel, accessLog, ask } from "./support/edge.mjs";
+import { RandomChannel, accessLog, ask, listed } from "./support/edge.mjs";
 import { until } from "./support/process.mjs";
 
 async function freePort() {
@@ -15,6 +15,25 @@ async function freePort() {
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
   await once(server.close(), "close");
   return port;
+}
+
+/**
+ * In front of the first edge, with connections to it that viewers take turns on.
+ * @param {Cluster} cluster
+ * @param {number} port
+ */
+async function startNginx({ workspace, edges }, port) {
+  const folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((use) => `${use}_temp_path tmp;`);
+  await writeFile(
+    workspace.path("nginx.conf"),
+    `daemon off; master_process off; pid nginx.pid; events {}
+     http { access_log off; proxy_buffering off; ${folders.join(" ")}
+       upstream edge { server ${new URL(edges[0].url).host}; keepalive 4; }
+       server { listen 127.0.0.1:${port};
+         location / { proxy_pass http://edge; proxy_bind 127.0.0.2; proxy_http_version 1.1;
+           proxy_set_header Connection ""; proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for; } } }\n`,
+  );
+  workspace.start(["/usr/sbin/nginx", "-e", "stderr", "-p", workspace.path(""), "-c", "nginx.conf"]);
 }
 
 test("the client's address comes through trusted proxies, and cannot be forged", async (t) => {
@@ -32,23 +51,13 @@ test("the client's address comes through trusted proxies, and cannot be forged",
   const [plain, secure] = [edge.url, `${edge.entry.tls_url}`].map((url) => new URL(url).host);
   const [nginx, v1, v2] = await Promise.all([freePort(), freePort(), freePort()]);
 
-  const folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((use) => `${use}_temp_path tmp;`);
-  await writeFile(
-    workspace.path("nginx.conf"),
-    `daemon off; master_process off; pid nginx.pid; events {}
-     http { access_log off; proxy_buffering off; ${folders.join(" ")}
-       upstream edge { server ${plain}; keepalive 4; }
-       server { listen 127.0.0.1:${nginx};
-         location / { proxy_pass http://edge; proxy_bind 127.0.0.2; proxy_http_version 1.1;
-           proxy_set_header Connection ""; proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for; } } }\n`,
-  );
+  await startNginx(cluster, nginx);
   await writeFile(
     workspace.path("haproxy.cfg"),
     `global\n maxconn 100\n nbthread 1\ndefaults\n mode tcp\n timeout connect 9s\n timeout client 9s\n timeout server 9s
      listen v1\n bind 127.0.0.1:${v1}\n server edge ${plain} source 127.0.0.3 send-proxy check
      listen v2\n bind 127.0.0.1:${v2}\n server edge ${secure} source 127.0.0.3 send-proxy-v2 proxy-v2-options crc32c\n`,
   );
-  workspace.start(["/usr/sbin/nginx", "-e", "stderr", "-p", workspace.path(""), "-c", "nginx.conf"]);
   workspace.start(["/usr/sbin/haproxy", "-db", "-f", workspace.path("haproxy.cfg")]);
 
   const options = {
@@ -66,4 +75,23 @@ test("the client's address comes through trusted proxies, and cannot be forged",
   await until("the access log", () => clients().length >= 2 * doors.length);
   assert.deepEqual(clients(), Array(2 * doors.length).fill("127.0.0.7"));
   assert.equal(await edge.metric("tidewave_edge_malformed_requests_total"), 0);
+});
+
+test("viewers who share nginx's connections to an edge each take a place", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1, edges: 1, init: ["--edge-max-viewers", "20"] });
+  await RandomChannel.start(cluster);
+  const port = await freePort();
+  await startNginx(cluster, port);
+  const url = `http://127.0.0.1:${port}/live/match/master.m3u8`;
+  await until("nginx", () => listed(url));
+
+  /** @type {string[]} */
+  const playlists = [];
+  const play = async (/** @type {string} */ playlist) => ask((await listed(playlist)).at(-1) ?? "");
+  for (let viewer = 0; viewer < 100; viewer++) {
+    const master = await ask(url);
+    if (master.status === 200) playlists.push(new URL(master.text.match(/^[^#\n].*/m)?.[0] ?? "", url).href);
+    await Promise.all(playlists.map(play));
+  }
+  assert.equal(playlists.length, 17);
 });
