@@ -46,7 +46,7 @@ void DeliverySampler::sending(const http::Responder& responder, double bytes, co
     const http::SocketCounters counters = responder.socket_counters();
     Sample sample{responder, counters, now};
     sample.end = static_cast<double>(counters.acknowledged + counters.backlog) + (is_queued ? 0 : bytes);
-    sample.left = bytes;
+    sample.left = sample.bytes = bytes;
     sample.weight = std::exchange(unsampled_, 0);
     released_ += sample.weight * bytes;
     if (grant.votes) {
@@ -95,7 +95,12 @@ bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
   sample.is_held_by_link = 2 * taken > now - sample.began;
   const bool has_lost = counters.retransmitted != sample.at_start.retransmitted;
   if (has_lost || left == 0) vote(sample.lossy_after, has_lost ? taken : 0s, left == 0, usage.lossy);
-  if (sample.late_after) Connection::of(sample.responder).was_late = taken > *sample.late_after;
+  if (sample.late_after)
+    Connection::of(sample.responder).was_late = sample.is_late = taken > *sample.late_after;
+  if (sample.is_late && left == 0) {
+    const double rate = sample.bytes / to_seconds(counters.sending - sample.at_start.sending);
+    usage.quickest_late = std::max(usage.quickest_late, rate);
+  }
   vote(sample.late_after, taken, left == 0, usage.on_link);
   vote(sample.played_after, taken, left == 0, usage.real_time);
   return left == 0 || now - sample.began >= kLinger;

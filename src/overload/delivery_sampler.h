@@ -28,11 +28,13 @@ class DeliverySampler {
     http::SocketCounters at_start;
     Instant began;
     double end = 0;  // The socket's count of acknowledged bytes when it has arrived.
+    double bytes = 0;
     double left = 0;
     double weight = 1;                   // How many segments it stands for.
     std::optional<Duration> late_after;  // Until it has voted, as for the next two.
     std::optional<Duration> lossy_after;
     std::optional<Duration> played_after;
+    bool is_late = false;
     bool is_held_by_link = false;
   };
 

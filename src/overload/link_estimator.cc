@@ -8,6 +8,7 @@ namespace tidewave::overload {
 void LinkEstimator::add(const Usage& usage, Instant now) {
   totals_.delivered += usage.delivered_bytes;
   totals_.released += usage.released_bytes;
+  totals_.quickest_late = std::max(totals_.quickest_late, usage.quickest_late);
   late_.add(usage.on_link, now);
   lossy_.add(usage.lossy, now);
   slower_than_real_time_.add(usage.real_time, now);
@@ -28,6 +29,7 @@ void LinkEstimator::update(double demand, double unlowered_demand, Instant now) 
   if (now - totals_.at > kRecent) marks_.clear();
   totals_.at = now;
   marks_.push_back(totals_);
+  totals_.quickest_late = 0;
   while (now - marks_.front().at > 2 * kLongestSilence) marks_.pop_front();
   if (now - marks_.front().at < kRecent) return;
   window_ = std::clamp(slower_than_real_time_.span(now), kRecent, kLongestSilence);
@@ -66,7 +68,12 @@ void LinkEstimator::relieve(double demand, Instant now) {
     usual_backlog_ = mark_before(2 * window_).backlog();
   }
   // A link that delivers next to nothing is down, and will come back as wide as it was.
-  const double shown = std::max(rate_since(since_), demand / 2);
+  double shown = std::max(rate_since(since_), demand / 2);
+  // A narrow link makes segments late while it is still idle half the time. It is as wide as any of them
+  // showed.
+  for (const Mark& mark : marks_) {
+    if (now - mark.at <= window_) shown = std::max(shown, mark.quickest_late);
+  }
   const double released = totals_.released - since_.released;
   // The link's limit shows only while it is given more than it delivers.
   const bool is_limited = totals_.backlog() - since_.backlog() > kLateShare * released &&

@@ -35,6 +35,7 @@ class LinkEstimator {
     Instant at;
     double released = 0;
     double delivered = 0;
+    double quickest_late = 0;  // Since the mark before.
 
     double backlog() const { return released - delivered; }
   };

@@ -72,6 +72,7 @@ struct Usage {
 
   double released_bytes = 0;   // Of all segments, to the link.
   double delivered_bytes = 0;  // Likewise, as acknowledged by the viewers.
+  double quickest_late = 0;    // The best rate at which a late segment arrived, in bytes a second.
   double paced_bytes = 0;      // Waiting for the link.
   Duration paced_for{};        // The longest that any of them has waited.
 
