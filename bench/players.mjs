@@ -8,12 +8,15 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer as createSite } from "node:http";
+import { request as ask } from "node:https";
 import { connect, createServer } from "node:net";
 import { dirname, join } from "node:path";
 import { json } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 
 // 127.0.0.1 is beyond the path.
 const HERE = "127.1.0.1";
+const MASTER = "/live/players/master.m3u8";
 const [hlsJs = "", port, seconds, ...homes] = process.argv.slice(2);
 
 /**
@@ -25,8 +28,10 @@ function play(url, seconds) {
   const { Hls } = /** @type {any} */ (window);
   const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
   const hls = new Hls();
-  const seen = { stalls: 0, bits: 0, loadMs: 0, /** @type {number[]} */ rates: [] };
-  hls.on(Hls.Events.ERROR, (/** @type {string} */ _, /** @type {any} */ { details, fatal }) => {
+  const seen = { stalls: 0, refusals: 0, missing: 0, bits: 0, loadMs: 0, /** @type {number[]} */ rates: [] };
+  hls.on(Hls.Events.ERROR, (/** @type {string} */ _, /** @type {any} */ { details, fatal, response }) => {
+    if (response?.code === 503) seen.refusals++;
+    if (response?.code === 404) seen.missing++;
     if (fatal || details === "bufferStalledError") seen.stalls++;
   });
   hls.on(Hls.Events.FRAG_LOADED, (/** @type {string} */ _, /** @type {any} */ { frag }) => {
@@ -57,7 +62,7 @@ function relay(localAddress) {
 /** @param {number[]} values */
 const mean = (values) => values.reduce((sum, value) => sum + value, 0) / Math.max(values.length, 1);
 
-/** @type {{name: string, stalls: number, bits: number, loadMs: number, rates: number[]}[]} */
+/** @type {{name: string, stalls: number, refusals: number, missing: number, bits: number, loadMs: number, rates: number[]}[]} */
 const results = [];
 
 /** @param {typeof results} some */
@@ -66,6 +71,8 @@ function figuresOf(some) {
     // Of the second half, when the player has found its rendition.
     mbit: mean(some.map(({ rates }) => mean(rates.slice(rates.length / 2)))) / 1e6,
     stalls: mean(some.map(({ stalls }) => stalls)),
+    refusals: mean(some.map(({ refusals }) => refusals)),
+    not_found: mean(some.map(({ missing }) => missing)),
     download_mbit: mean(some.map(({ bits, loadMs }) => bits / Math.max(loadMs, 1))) / 1e3,
   };
 }
@@ -79,6 +86,21 @@ function report() {
   process.exit(0);
 }
 
+// hls.js gives up on a 404, and on a busy machine the encoder is slow to begin.
+async function untilOnAir() {
+  const began = Date.now();
+  for (;;) {
+    const head = { method: "HEAD", localAddress: HERE, rejectUnauthorized: false };
+    const [reply] = await once(ask(`https://127.0.0.1:${port}${MASTER}`, head).end(), "response");
+    if (reply.resume().statusCode === 200) break;
+    if (Date.now() - began > 60_000) throw new Error(`the encoder's channel still gets ${reply.statusCode}`);
+    await sleep(500);
+  }
+  console.log(`on_air_after_s ${(Date.now() - began) / 1000}`);
+  await sleep(6000); // For the three segments that a player begins with.
+}
+
+await untilOnAir();
 const relays = await Promise.all(homes.map((home) => listen(relay(home.split("=")[1]))));
 const site = createSite(async (request, reply) => {
   const home = Number(request.url?.slice(1) || NaN);
@@ -92,7 +114,7 @@ const site = createSite(async (request, reply) => {
   } else if (Number.isNaN(home)) {
     reply.end(homes.map((_, index) => `<iframe src="/${index}" width="200" height="120"></iframe>`).join(""));
   } else {
-    const url = `https://${HERE}:${relays[home]}/live/players/master.m3u8`;
+    const url = `https://${HERE}:${relays[home]}${MASTER}`;
     reply.end(`<video muted autoplay></video><script src="/hls.js"></script>
       <script>setTimeout(${play}, ${200 * home}, "${url}", ${seconds})</script>`);
   }

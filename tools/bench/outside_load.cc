@@ -190,7 +190,6 @@ Result<ops::Process> start_idle_viewers(const Setup& setup, const Method& method
 
 // The browser runs on the tree's cores, as the load's threads never leave theirs.
 Result<std::vector<Figure>> run_players(const Rig& rig, const std::vector<std::string>& homes) {
-  constexpr Duration kLeadIn = 9s;  // For the three segments that a player begins with.
   const std::filesystem::path& folder = rig.setup().folder;
   const Result<ops::Process> encoder = start_encoder(rig);
   if (!encoder) return fail("{}; install ffmpeg", encoder.error().message);
@@ -201,7 +200,6 @@ Result<std::vector<Figure>> run_players(const Rig& rig, const std::vector<std::s
   auto players =
       config::write_file(command[1], rehearse::asset("bench/players.mjs"))
           .and_then([&] { return config::write_file(command[2], asset("hls.min.js")); })
-          .and_then([&] { return rest(kLeadIn); })
           .and_then([&] { return ops::Process::start({.command = command, .log = report_of(rig.setup())}); });
   if (!players) return fail(players.error());
   while (!players->exit_status()) {
