@@ -163,19 +163,6 @@ std::size_t Socket::kernel_memory() const {
   return std::size_t{memory[SK_MEMINFO_RMEM_ALLOC]} + memory[SK_MEMINFO_WMEM_QUEUED];
 }
 
-SendState Socket::send_state() const {
-  const tcp_info info = tcp_info_of(descriptor_);
-  return {.segment_size = info.tcpi_snd_mss,
-          .window = info.tcpi_snd_cwnd,
-          .unsent = info.tcpi_notsent_bytes,
-          .pacing_rate = info.tcpi_pacing_rate,
-          .delivery_rate = info.tcpi_delivery_rate,
-          .round_trip = Duration(info.tcpi_min_rtt),
-          .recovering = info.tcpi_ca_state != TCP_CA_Open,
-          .starting = info.tcpi_snd_ssthresh >= INT32_MAX,
-          .lost = info.tcpi_total_retrans / std::max(1.0, static_cast<double>(info.tcpi_data_segs_out))};
-}
-
 void Socket::attach_filter(int program) const {
   set_option(descriptor_, SOL_SOCKET, SO_ATTACH_BPF, program);
 }

@@ -23,19 +23,6 @@ struct Transfer {
   static Transfer from_return_value(long value);
 };
 
-// What the kernel says of a connection's sending side.
-struct SendState {
-  std::size_t segment_size = 0;
-  std::size_t window = 0;  // The congestion window, in segments.
-  std::size_t unsent = 0;
-  std::uint64_t pacing_rate = 0;  // Bytes a second, like the next.
-  std::uint64_t delivery_rate = 0;
-  Duration round_trip{};  // The least seen.
-  bool recovering = false;
-  bool starting = false;  // BBR is still looking for the path's rate.
-  double lost = 0;        // The share of all segments so far that were sent again.
-};
-
 class Socket {
  public:
   static Result<Socket> listen(const Address& address, bool share_port);
@@ -77,7 +64,6 @@ class Socket {
   // Makes the kernel take no more while it holds so many bytes that it cannot send yet. Zero lifts the limit.
   // Connections inherit it from their listener.
   void limit_unsent(std::size_t bytes) const;
-  SendState send_state() const;
   // Has the kernel run a BPF program on each packet that arrives. Connections inherit it from their listener.
   void attach_filter(int program) const;
   // About how many bytes the kernel would take now.
