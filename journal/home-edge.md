@@ -22,7 +22,7 @@ settled version. `edge/read_barrier.h` has the argument. These choices were open
 ## Checks
 
 Each condition is a planted bug in the simulator, where half of the seeds give the watchers a home. Without the floor at home, without the fresh
-floor away, or without the settling away, a playlist goes backwards within a few dozen seeds.
+floor away, or without the settling away, a playlist goes backwards.
 
 The fourth, a restarted home that trusts a refresh from before its start, survived 4,000 seeds four times. We first thought that quick restarts were
 enough, then restarts at the moment of a first listing, then a request right after those, then shields that hear late. Each time the quicker of the edge's two
