@@ -1,6 +1,6 @@
 # Growing to four million viewers
 
-Current figures are in [sizing](../docs/sizing.md). This is the order in which things gave way.
+This is the order in which things gave way. [The fleet's figures](fleet-figures.md) have the results.
 
 ## A tenth, at 100,000 viewers a machine: collapse
 

@@ -88,3 +88,57 @@ running, and 22 cores and 16,000 connections for the load. The cores were 32 to 
 
 The goal of 6.5 times is missed, and an earlier series gave 5.1 to 6.0. A profile at full size shows no lock, and the same shares as on one core. The whole
 machine is slower when it is full: four separate one-core edges, in the first table, lose 4 to 13% against the one-core figures here. The rest is not explained.
+
+## Memory
+
+| An idle viewer on Zen 5, bytes | `--measure` | Tidewave | nginx 1.22 | nginx 1.31 |
+|---|---|---|---|---|
+| Plain | `memory` | 688 (644 to 702) | 517 (504 to 527) | |
+| TLS 1.3 | `memory` | 3,529 (3,334 to 4,620) | 18,606 (14,919 to 21,450) | 22,497 (22,416 to 23,425) |
+| TLS 1.2 | `memory-tls12` | 3,715 (3,692 to 4,063) | 13,996 (13,992 to 14,072) | 22,899 (22,878 to 22,903) |
+| HTTP/2, which browsers use | `memory-http2` | 8,921 (8,920 to 9,409) | 25,578 (25,564 to 25,578) | 32,447 (30,622 to 32,515) |
+
+Zen 3's cipher keeps more: there TLS 1.2 takes 5,092 (5,087 to 5,110) and HTTP/2 10,780 (10,135 to 11,682). With TLS all are under half of nginx's.
+
+An edge with no viewers and no channel, configured for a fleet of 2,000 edges and following 40 shields, was resident in
+15.6 MB and used 0.33% of a Xeon core (one run of 20 s).
+
+## Handshakes
+
+While full-size viewers keep one core a third busy, 2,000 newcomers connect within a second (`--measure handshakes`). On Tidewave no viewer
+stalled and every newcomer was answered. When the burst fills the core, [admission](../docs/sessions.md) refuses many of them.
+
+| Key exchange | Edge | All were done in, s | Refused | Playing viewers' slowest 0.1%, ms |
+|---|---|---|---|---|
+| X25519, as browsers offer, on Zen 5 | Tidewave | 1.1 (1.0 to 1.1) | 0 | 33 (13 to 171) |
+| | nginx 1.31 | 1.0 | 0 | 65 (61 to 72) |
+| X25519 on Zen 3 | Tidewave | 1.7 (1.6 to 2.0) | 1,373 (1,350 to 1,618) | 176 (152 to 197) |
+| | nginx 1.31 | 1.4 (1.1 to 1.6) | 0 | 890 (242 to 1,085) |
+| P-384 on Zen 5 | Tidewave | 4.5 (4.3 to 5.0) | 1,796 (1,779 to 1,858) | 557 (516 to 868) |
+| | Both nginx | | | Viewers stalled in every round |
+
+## Joins
+
+A plain join (`--measure joins`) is a new connection, a master playlist, a playlist and a 1/100 segment. With TLS (`--measure handshakes`) it is a full
+handshake and a master playlist. nginx starts no session.
+
+| Joins per core second | Tidewave | nginx 1.22 | nginx 1.31 |
+|---|---|---|---|
+| Plain on Zen 3, about 570 a second (`--busy 0.066`) | 8,103 (6,424 to 8,365) | | |
+| The same at ten times that rate | 9,160 (9,127 to 12,802) | | 8,488 (7,909 to 12,399) |
+| Plain on Zen 5 | 22,102 (21,761 to 22,847) | | 22,290 (21,356 to 25,575) |
+| TLS 1.3 with X25519 on Zen 3 | 1,471 (1,399 to 2,105) | 1,351 (1,316 to 2,247) | 1,653 (1,613 to 2,564) |
+| The same on Zen 5 | 3,704 (3,448 to 3,846) | 4,082 (3,571 to 4,545) | 4,878 (4,545 to 5,714) |
+| With P-384 on Zen 5 | 580 (576 to 627) | | |
+
+With TLS that is 0.76 to 0.89 of nginx 1.31, which has [a newer OpenSSL](tls-records.md#handshakes).
+
+## Long playlists
+
+`node bench/origin.mjs --channels 1 --scale 0.01 --window N` asks one edge for a rewind playlist on 50 connections, as fast as it
+answers, while the stream goes on. These are three runs on the busy Xeon, in plain HTTP.
+
+| The edge's processor time for a request, µs | 10 minutes: 300 segments, 12 KB | 100 minutes: 3,000 segments, 125 KB |
+|---|---|---|
+| With gzip | 7.5 (6.9 to 8.5) | 11.3 (11.0 to 11.8) |
+| Without | 9.8 (8.4 to 10.0) | 25.0 (24.0 to 25.3) |

@@ -3,7 +3,8 @@
 ## The problem
 
 On [the realistic path](realistic-path.md) 919eca0 carried 516 viewers a core, and nginx 504. A tick left in 141 packets, each with a timer,
-and 210 acknowledgements came back. The goal was twice the best nginx, with no slower downloads. **It was missed: the ratio is 1.5.**
+and 210 acknowledgements came back. The goal was twice the best nginx, with no slower downloads. **It was missed.** Paced writes reached 1.5, but
+[stalled viewers and were removed](#why-paced-writes-were-removed). The sysctls and the filter remain.
 
 ## Options
 
@@ -14,11 +15,11 @@ Viewers per core on a busy Zen 5, where one design's rounds differ by 30%. Times
 | 919eca0 | 516 (410 to 522) | | | |
 | `tcp_tso_rtt_log = 17`, for 64 KB packets | 1,612 (1,423 to 1,800) | 174 ms | | |
 | That with Reno, which has no timers | 2,010, one round | 231 ms | 1,134 ms, and 17% stalls (nginx) | 752 ms (nginx) |
-| That with BBR and the filter | 1,897, one round | 174 ms | | |
-| **That with paced writes** | 2,008 to 2,794 | 180 ms | 192 ms | 421 ms |
+| **That with BBR and the filter** | 1,897, one round | 174 ms | | |
+| That with paced writes (511adf3) | 2,008 to 2,794 | 180 ms | 192 ms | 421 ms |
 | nginx, that sysctl, BBR | 1,456 (1,362 to 1,531) | 174 ms | 187 ms | 407 ms |
 
-Reno is out whatever it saves. The chosen design costs the viewer 3%, so it needs no switch for a busy core. On a quiet Zen 3 it gave 1,909 to 2,193
+Reno is out whatever it saves. Paced writes cost the viewer 3% on average, so they needed no switch for a busy core. On a quiet Zen 3 they gave 1,909 to 2,193
 against 1,272 to 1,408 for nginx with Reno: 1.42 to 1.61, round by round. On links and a ladder that we had not tuned on (15, 60 and 90 ms; 35, 80 and
 500 Mbit/s; 0.6 to 6.5 Mbit/s), one round on Zen 5 gave 1,983, nginx 1,362, 919eca0 1,477 and `baseline` 1,209, all with the sysctl.
 
@@ -41,10 +42,34 @@ all of these too. Dropping acknowledgements in the driver (XDP) and `MSG_ZEROCOP
 
 Handshakes were not made faster. Four fifths of the edge's own part is inside OpenSSL 3.0's handshake, and nginx 1.31 has 3.6.
 
+## Why paced writes were removed
+
+Two loaded runs had single ticks of 2.9 and 3.7 s, with the core 63 to 70% busy. They limited Tidewave to 1,696 viewers with no stall, against nginx's 2,040.
+Sampling every socket with `ss -ti` showed the cause. BBR's estimate fell from 26 to between 1.6 and 3 Mbit/s in one step, mostly just after one or two retransmissions, and took
+2 to 6 s to return. Nearly every sample of a sender that paces itself is marked as limited by the application, and such a sample does not renew BBR's
+maximum. After ten round trips the next unmarked sample replaces it, however bad.
+
+To tell the pacing from the filter, we paused the path for 150 ms every 3 s under 500 viewers, for two runs each on a busy machine.
+
+| | Connections whose rate fell under 8 Mbit/s | A segment's p99 |
+|---|---|---|
+| Paced writes and the filter | 9 and 6 | 770 and 1,802 ms |
+| The filter alone | 0 and 0 | 819 and 786 ms |
+| Neither | 0 and 1 | 836 and 705 ms |
+
+The edge refused or lowered viewers in five of these runs, so their loads were not equal. With the forwarder itself overloaded (42% of packets late), 23 of 1,070 rates
+fell that low without paced writes too.
+
+Handing the reply to the kernel once the rate has fallen comes too late, as BBR climbs by a quarter in eight round trips. Keeping data waiting for two round trips in ten might
+work, but gives back timers, and would have been the third rule to hide the pacing from BBR. Neither was built. 3ff9fbe removed the pacing, and a test now demands that data waits in the kernel.
+
+By reading, the filter cannot hold a connection up: it passes the acknowledgement that ends a flight and any that acknowledges nothing new, so also one that opens a window.
+It was lost in every restart, though, since the exec closed its descriptor and the capabilities were gone.
+
 ## Not settled
 
-- The most viewers with no stall, one run each on the busy Zen 5: nginx 2,040, with its core full, as it grows cheaper under load. Tidewave 1,696, with its core
-  62% busy: at the next step a tick took 3.7 s. An earlier run had two ticks of 3,900 take up to 2.9 s. The cause is not known. One guess: while writes are paced, BBR's
-  good samples expire, so that one bad sample can set its rate.
-- With 300 viewers beside them, 18 hls.js players had no stall, and a mean of 8.0 Mbit/s against nginx's 8.3. With 600 to 1,300, on an overloaded machine, they failed
-  to start in three runs, and each stalled once in a fourth. In two of those the edge had lowered its viewers with its core at most half busy.
+- What remains was not timed on a quiet machine. On an overloaded one, with 750 viewers offered, Tidewave refused newcomers in three rounds of three, and served 531 to 690
+  at 80 to 88% busy. nginx served all at 73 to 78%. The benchmark's refused viewers return with a new handshake at their next tick, which may keep the edge refusing.
+- With 300 viewers beside them and paced writes, 18 hls.js players had no stall, and a mean of 8.0 Mbit/s against nginx's 8.3. With 600 to 1,300 they often did not start. In a run that
+  counted their errors, 17 of 18 were refused with 503 while the core was 34% busy, and none got a 404. The forwarder was late then, which can look like a full link.
+- The 404s in the edge's metrics came at the start: 30 in a run with no players, and none later. The benchmark asks for the master playlist until the channel is on the air.

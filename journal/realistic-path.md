@@ -55,3 +55,22 @@ nginx 1.31 on OpenSSL 3.6, on Zen 3 under Reno, with `tcp_tso_rtt_log = 17` and 
 | 256k, and the kernel's own buffer size | 1,321, 1,352 and 1,390 |
 | 1m, `sndbuf=2m` | 1,441 |
 | The first, with `tcp_slow_start_after_idle = 0` | 1,348 |
+
+## The method in full
+
+A *tick* is what a viewer does every 2 s: it fetches its playlist and one of the three newest segments. Ticks fall due
+at a steady rate, which is raised until the edge's core is two thirds busy, and then held for 6 s. Viewers per core is
+twice the ticks served per second of core time.
+
+Each round starts each edge afresh, in turning order. Tidewave's edge stands in a real tree, with sessions, admission,
+metrics and checksums on. Every byte of every reply is checked. A round fails on a wrong reply, a failed tick, one that
+took over 2 s, or a bitrate under 95% of the mix's.
+
+The edge's card cuts packets into 1,500 bytes, and interrupts its core at most every 250 µs. A viewer acknowledges every
+fourth packet. On a lossy or shared link stalls are counted and fail no round, as the viewers never change rendition.
+
+- Every edge gets the sysctls that Tidewave's package installs. Name a peer with each congestion control, and count the better.
+- The peers' configurations are in `bench/`, with their fastest settings for each cell. All use TLS 1.3 with
+  AES-128-GCM and an ECDSA certificate.
+- A peer may keep a playlist for 2 s, checks no session and no checksum, and sends shorter headers.
+- On loopback the edge is charged only its processes' time, and its core also runs the receiver's TCP.
