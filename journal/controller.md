@@ -73,5 +73,35 @@ nine runs, with 26,845 to 49,328. In both, stalls follow the machine's speed.
 lasted, for a reason not found. The small forms of the processor's scenarios overload nothing, because 35 viewers cost less than an idle edge. In CI
 those rules rest on the simulator, where taking each out must fail its case.
 
-On a machine with four times more runnable threads than cores, the small `overload-link-tls` twice in four runs admitted none of its crowd, by the
-`link` limit, although the link had room for twice its 35 viewers. The likely cause is a false alarm that probes on so few segments do not undo. It was not examined.
+## The review: false and wrong link capacities
+
+The table of misses above is from before this. Options were compared on 60 to 120 seeds a case.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Small edges on a busy machine lowered their site, "for the processor" | The link's queue made the processor's count believed | A resource's count needs its own queue |
+| Small `share-greedy` lowered in 8 runs of 9 | A link that is idle half the time already makes segments late, and its mean rate was taken for its width | It is at least as wide as its quickest late delivery. 0 runs of 4 |
+| A few stalls whenever a shallow link filled | A retransmission met the queue that pacing at 110% had filled again | Late deliveries that lost packets raise the alarm at a tenth, and then the pace stays below the capacity |
+| Hundreds stalled, unlowered, when a link narrowed by a quarter | A capacity a fifth too large was never corrected, and the lateness was then doubted | Correct it when the link carries less than it is offered for 2 s |
+| Refusals long after a false alarm | Lowering leaves too little traffic to probe with | Test hard at once, and forget a capacity that is beaten by a fifth |
+| Refusals beside a greedy token, or repeated masters | The queue that excess left, and bookings that nobody uses | Neither refuses now |
+
+| Case, 200 seeds | Seeds that missed (stalls), before | After |
+|---|---|---|
+| A crowd on a link | 24 (35) | 5 (0) |
+| A cold crowd on a link | 49 (176) | 9 (8) |
+| A ramp on a link | 17 (84) | 0 |
+| A site's links halved | 22 (44) | 3 (12) |
+| Seven small edges halved | 47 (213) | 33 (222) |
+| A longer path for all | 5 (1,335) | 0, but 137 lowered |
+| A greedy token | 20 (1) | 2 (0) |
+| Repeated masters | 11 | 6 |
+| Slow readers | 0 | 2 |
+| A fifth behind a congested provider | About 90, and 24 lowered (scaled from 110 seeds) | 114 (1), and 63 lowered |
+
+The last two rows are the price of heeding loss. Never pacing below the demand cured most of that lowering, but halved links then stalled in 9 seeds of 80, against
+none. Raising the capacity while a late link keeps up stalled 99 on halved edges, and went again. Taking the drain rate as the capacity changed nothing.
+
+**Not solved.** A delay of 60 to 300 ms for all viewers, for under a second, lowers the site in 185 seeds of 200. In its first moments it looks like a halved link,
+and by reckoning a halved link leaves no time for a second look. The small `overload-link-tls` still admitted only 40 of about 60 in one run of three on a busy machine.
+At full size it played 1,101 of 1,200 with no stall, and 694 in a run that was short of processor time before its link was capped.
