@@ -47,24 +47,53 @@ Real packagers, and tests, are often faster than real time, wait for replies, or
 Wrong guesses: that an init segment sent just after a playlist was that run's (it was the next process's, in 1 of 100 broadcasts with a frozen
 origin); and that a run which went on from an earlier one could answer 200 for that one's names (untrue in 1 of 100).
 
+## Back towards the model
+
+The first build was wrong in up to 140 of 100,000 derived broadcasts where the model had 8. We blamed the additions above, and that was
+only part of it. We switched off two dozen departures from the model, one at a time, replayed the failing seeds, and traced the rest.
+
+| Cause | Effect | Change |
+|---|---|---|
+| A source keeps 96 fences, and dropped the oldest. Three copies fill that in seconds | The only proof of a restart went, and an old init segment was used | It drops the fence that reaches furthest back |
+| A name meant its route's last file, and only the nearest fences were noted | About half of the wrong broadcasts with a diverged copy | Both rules are deleted |
+| A file from before its run's life counted if no fence showed | A dead process's segment was listed. And after a proved restart, a first segment was lost if its playlist came 1 s later | It counts if it was sent after the listed media began, which no other process can have done |
+| A playlist whose run had joined another was answered for the run on air | Untrue replies | It is answered for the run that it joined |
+| The same bytes by a new route could pass for a restart on the same input | A lagging copy was listed twice | For 30 s they are a copy |
+| A playlist that overtook its segment joined another encoder's run | An unnamed backup with no dates counted as a diverged copy, and did not take over from a main that ended: 22 of 100 such starts | A copy must have brought the run's bytes |
+| A source that took over still listed its time on standby | 409 after every failover, at which Shaka Packager exits | 202 |
+
+Two changes go beyond the model. A fence also reopens a cell that has a row, if another track has passed that row. And a playlist is not held
+for a file that came before the new process could have made it: a packager that waits for that reply lost its next segment. The first form of that
+gave untrue replies to a diverged copy in 9 of 8,000 broadcasts, so it now needs the run to have gone on air.
+
+One thing failed. Letting sources merge sooner, by not counting names reused 30 s apart, broke two unnamed encoders.
+
 ## Figures
 
-`TIDEWAVE_FIRST_SEED=N TIDEWAVE_SEEDS=5000 build/ingest_test --gtest_filter='Rough*'` runs the real gateways and ledger.
+`TIDEWAVE_FIRST_SEED=N TIDEWAVE_SEEDS=5000 build/ingest_test --gtest_filter='Rough*'` runs the real gateways and ledger. The target `planted`
+shows that its oracle catches eight bugs. A ninth, which lets an earlier named run come back, changed no result in 100 seeds of each setting.
 
-Named runs, 37,500 to 46,250 broadcasts in each of seven settings from seeds 5,000,000 and 6,000,000, gave two faults. One segment was lost when an end
-came while its run waited to go on air; that is fixed. In seed 5007815 a copy that diverged under one name, and so broke the contract, had a
-segment listed twice; that is open. The goal of 100,000 in each setting has not been run.
+Named runs: 41,000 to 42,250 broadcasts in each of seven settings, from seeds 10,000,000 and 10,050,000, had no fault and lost no prompt segment.
+They ran before the last changes to derived runs. The goal of 100,000 in each has not been run.
 
-Derived runs, 5,000 broadcasts each from seed 7,000,000. None of these had an untrue reply or a segment listed twice.
+Derived runs: [the manual](../docs/guarantees.md#unnamed-runs) has the rates, from seed 9,100,000. Per 100,000:
 
-| Setting, with 3 to 5 restarts a broadcast | Wrong | Twins | Prompt segments not listed |
+| Setting | First build | Now | The model |
 |---|---|---|---|
-| Restarts only | 0 | 0 | 0 |
-| A frozen origin, 5% loss | 1 | 8 | 0.12% |
-| A bad link that holds requests up | 7 | 38 | 0.15% |
-| No origin can be reached | 6 | 78 | 0.12% |
-| Main and backup, sources named | 3 | 12 | |
+| Restarts only | none in 5,000 | none in 8,500 | 9 |
+| A frozen origin | 50 | 12 | 0 |
+| A bad link | 160 | 12 | 8 |
+| No origin can be reached | 120 | 35 | 7 |
+| Main and backup | 40 | none in 8,250 | 3 |
+| A diverged copy | 490 | 141 | 241 |
 
-That misses the model, which had 0 to 8 wrong in 100,000 here. The additions above are the likely cause, as is `append_list` with other bases in
-each rendition. A diverged copy gave 29 wrong in 5,000 (the model: 12). The two settings that need names gave 298 wrong in 1,000 behind a
-proxy, and 258 with two unnamed encoders that both restart every few seconds.
+The small rates rest on one to three cases each, and other seeds on slightly earlier builds gave up to 100. So the model is still missed under faults. Our
+oracle is a little stricter: it counts evidence that came until a segment was published, and the model's only until it had a row. No reply was untrue.
+Seed 9105149 of a diverged copy lists a segment twice; the model does so in 8 of 10,000. Seeds 9005470 and 9006396 of a total outage never got their last run
+on air. In two like them, one wrong match had made a roaming packager's origins seem two sources.
+
+Takeover, with two real ffmpegs on a busy machine, from the main's last playlist to the backup's segment at an edge: at worst 2.95 s with segments of 2 s, and
+6.89 s with 6 s. That is 16 cases: named or not, MPEG-TS or fMP4, SIGKILL or SIGTERM. Shaka Packager, restarted at once from files with no name, failed in 0 of 80 restarts.
+
+Of the earlier design's 36 restart cases, 25 are still tests, about ten with real ages for their stale requests or with the new replies. One tested the old notes. The other ten
+need what this design gives up for unnamed runs: a backlog that outlives its process, restarts within milliseconds, a single 409, or a run of which no playlist came.
