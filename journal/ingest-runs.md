@@ -97,3 +97,10 @@ Takeover, with two real ffmpegs on a busy machine, from the main's last playlist
 
 Of the earlier design's 36 restart cases, 25 are still tests, about ten with real ages for their stale requests or with the new replies. One tested the old notes. The other ten
 need what this design gives up for unnamed runs: a backlog that outlives its process, restarts within milliseconds, a single 409, or a run of which no playlist came.
+
+## A span that reached into the run before
+
+Simulator seed 795: an unnamed packager that roams restarts, and then all origins lose power for 5 s. The stream clock stands still, so the new run's playlists
+seem to span the old run's life, and the old run's last file at one origin counted as other bytes of the new one, which was refused. A first fix skipped such a file
+in one comparison, and the fences then gave the same answer. Evidence about a run now begins after the run before was last alive, for both. On 1,200 fresh seeds of
+six derived settings no count changed (4 wrong in all, before and after). Seed 850547, a late segment that is refused as "differs", is another fault and stays open.

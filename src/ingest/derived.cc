@@ -191,8 +191,12 @@ class Sorter {
   }
 
   // The span reaches too far back if the stream clock has stood still, or the packager is faster than real
-  // time.
-  StreamClock since(const Run& run) const { return std::max(born_, run.born - segment_ / 2); }
+  // time. What was sent while the run before was alive says nothing about this one.
+  StreamClock since(const Run& run) const {
+    const Run* before = run_before(channel_, run);
+    const bool is_restart = before != nullptr && before->source == run.source && before->last < run.born;
+    return std::max({born_, run.born - segment_ / 2, is_restart ? before->last + 1us : kLongAgo});
+  }
 
   bool has_other_bytes(const Run& run) const {
     return std::ranges::any_of(fences_of(channel_, run), [&](const Fence& fence) {
