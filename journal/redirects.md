@@ -109,6 +109,10 @@ The last two columns ran both scenarios side by side. We kept 85%, as neither st
 stays at 100% with passing queues, and 76% is the next step if it stalls again. Taking the handshakes' time out of admission too left 77 to 87% playing in
 the simulator's crowds, and was dropped for that. The stepped offer has a price: a crowd that routers get all in one second can be refused while there is room.
 
+On cf8d236, full size and side by side: `uneven-fleet` had no stall with 10,432 viewers, and `overload-processor-routers` none with 26,478. `pool-one-edge` and `pool-routers`
+played 85% of the places before the first refusal, twice each, with at most 0.3% redirected twice. `halve-edge-processor` stalled and lowered nobody, but moved 1,442 times
+for 2,000 viewers. `overload-processor`, with the crowd straight at the edges, had 203 stalls of 28,668.
+
 **A router's core,** beside nginx with `return 302` (`bench/router.mjs`, on a busy machine, three runs each). Four fifths of the time is the kernel's.
 
 | Redirects a second | nginx | Router |
