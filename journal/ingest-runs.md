@@ -103,4 +103,8 @@ need what this design gives up for unnamed runs: a backlog that outlives its pro
 Simulator seed 795: an unnamed packager that roams restarts, and then all origins lose power for 5 s. The stream clock stands still, so the new run's playlists
 seem to span the old run's life, and the old run's last file at one origin counted as other bytes of the new one, which was refused. A first fix skipped such a file
 in one comparison, and the fences then gave the same answer. Evidence about a run now begins after the run before was last alive, for both. On 1,200 fresh seeds of
-six derived settings no count changed (4 wrong in all, before and after). Seed 850547, a late segment that is refused as "differs", is another fault and stays open.
+six derived settings no count changed (4 wrong in all, before and after). 
+
+Seeds 242 and 850547 were another kind: a lagging rendition's first playlist, sent again, spanned too little to overlap its run, began a run of its own, and was
+refused as "differs" with no other bytes anywhere. We first waited for that run to be adopted, which never happens, as the run on air already has the rendition. Such a
+playlist's reply is now read against the run on air.

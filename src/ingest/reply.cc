@@ -179,6 +179,19 @@ const Run* adopter(const ChannelDraft& channel, const Fact& fact) {
   return nullptr;
 }
 
+// A lagging rendition's playlist that is sent again spans too little to overlap its run, and so begins
+// another. That is no other stream while nothing shows a restart, and the run on air has listed as much and
+// goes on.
+bool only_repeats(const ChannelDraft& channel, const Run& run, const Run& air) {
+  if (run.is_named() || run.turn > 0 || !is_same_source(run, air) || air.last <= run.first) return false;
+  const auto is_known = [&](const auto& named) {
+    const Feed* theirs = find_note(air.feeds, named.first);
+    return theirs != nullptr && theirs->high + theirs->shift >= named.second.high + named.second.shift;
+  };
+  return run.first > air.first && std::ranges::all_of(run.feeds, is_known) &&
+         !derived::is_fenced(channel, run, air.born, kLongAgo, [](const Fence& /*fence*/) { return true; });
+}
+
 }  // namespace
 
 Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, Duration waited) {
@@ -186,13 +199,14 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, 
   const ChannelDraft channel(draft, fact.channel);
   const Run* run = find_note(channel.runs, placed.run);
   if (run == nullptr) run = adopter(channel, fact);
+  const Run* air = channel.air();
+  if (run != nullptr && air != nullptr && only_repeats(channel, *run, *air)) run = air;
   const Feed* feed = run == nullptr ? nullptr : find_note(run->feeds, std::get<Listing>(fact.what).path);
   if (feed == nullptr) return {Kind::kLate, "this run has been forgotten"};
   Verdict verdict = Reading(channel, fact, *run, *feed, placed.clock, placed.clock + waited).read();
   if (verdict.kind == Kind::kDone) return verdict;
   if (is_barred(channel, *run) && run->parent == 0)
     return {Kind::kEnded, "an operator has ended this event: restart the encoder to begin another"};
-  const Run* air = channel.air();
   if (air != nullptr && !run->label.source.empty() && run->label.source != air->label.source)
     return {Kind::kStandby, fmt::format("standby: {} is on air", display_name(air->source))};
   if (channel.note.wanted && !run->label.source.empty() && channel.note.wanted != run->source)
