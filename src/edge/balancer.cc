@@ -54,6 +54,7 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
 
   const std::lock_guard lock(mutex_);
   excess_ = room.excess;
+  is_over_max_viewers_ = room.is_over_max_viewers;
   if (now - swept_at_ >= kMoveRemembered / 4) {
     swept_at_ = now;
     boost::unordered::erase_if(
@@ -87,7 +88,8 @@ std::optional<overload::Destination> Balancer::moved_to(SessionId session,
 std::optional<overload::Destination> Balancer::move(SessionId session,
                                                     const overload::Constraints& constraints, Instant now) {
   const std::lock_guard lock(mutex_);
-  auto destination = excess_ > 0 ? dispatcher_.place_viewer(constraints, now) : std::nullopt;
+  auto destination =
+      excess_ > 0 ? dispatcher_.place_viewer(constraints, now, is_over_max_viewers_) : std::nullopt;
   if (destination) {
     --excess_;
     moves_[session] = {destination->id, now};

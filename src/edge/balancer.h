@@ -20,6 +20,7 @@ struct Room {
   std::size_t spare = 0;   // Playing viewers that it could take over.
   std::size_t excess = 0;  // Viewers of its own that must leave.
   bool late = false;       // Its fills are late.
+  bool is_over_max_viewers = false;
 };
 
 class Balancer {
@@ -72,6 +73,7 @@ class Balancer {
   std::atomic<bool> is_moving_ = false;
   std::mutex mutex_;
   std::size_t excess_ = 0;
+  bool is_over_max_viewers_ = false;
   boost::unordered_flat_map<SessionId, Move> moves_;
   Instant swept_at_;
 };

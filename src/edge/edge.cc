@@ -196,7 +196,9 @@ class RunningEdge final : public Edge {
     const auto count = [](double places) {
       return static_cast<std::size_t>(std::min<double>(places, overload::kMostFree));
     };
-    return {count(sessions_.free_places()), count(decision_.spare), count(decision_.excess), late_fills_};
+    const auto most = static_cast<std::size_t>(configuration_->settings.max_viewers);
+    return {count(sessions_.free_places()), count(decision_.spare), count(decision_.excess), late_fills_,
+            most != 0 && sessions_.viewers() > most};
   }
 
   overload::Situation situation() const {

@@ -198,7 +198,7 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
   }
   // When half of a site is short, the rest is about to be, and moves would only add connections.
   const std::size_t short_of_room = std::ranges::count(places.edges, 0U, &EdgePlaces::spare);
-  if (&site == own_site_ && short_of_room > 1 && 2 * short_of_room >= places.edges.size()) for_viewers_ = {};
+  if (&site == own_site_) half_is_short_ = short_of_room > 1 && 2 * short_of_room >= places.edges.size();
   site.late = 2 * late > places.edges.size();
   // The site's own name would lead a viewer back to the edge that it is at.
   const bool by_site_name = &site != own_site_ && !site.listing->settings.url.empty();
@@ -286,10 +286,12 @@ Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patie
   return {.wait = wait.value_or(0s)};
 }
 
-std::optional<Destination> Dispatcher::place_viewer(const Constraints& constraints, Instant now) {
+std::optional<Destination> Dispatcher::place_viewer(const Constraints& constraints, Instant now,
+                                                    bool is_over_max_viewers) {
   const std::lock_guard lock(mutex_);
   // A playing viewer is not staked on old figures, as the edge may have died since.
   if (now - updated_at_ > kOldestForMoves) return std::nullopt;
+  if (half_is_short_ && !is_over_max_viewers) return std::nullopt;
   const Target* target = for_viewers_.deal(constraints);
   if (target == nullptr || !moves_.take(0s, now)) return std::nullopt;
   return destination(*own_site_, target);
@@ -312,7 +314,7 @@ Destination Dispatcher::destination(const Site& site, const Target* target) cons
 
 std::size_t Dispatcher::room_in_site() const {
   const std::lock_guard lock(mutex_);
-  return static_cast<std::size_t>(for_viewers_.total());
+  return half_is_short_ ? 0 : static_cast<std::size_t>(for_viewers_.total());
 }
 
 Dispatcher::Totals Dispatcher::totals() const {

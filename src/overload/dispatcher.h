@@ -64,8 +64,10 @@ class Dispatcher {
   void update(Places places, std::uint64_t random, Instant now);
 
   Choice place_newcomer(const Newcomer& newcomer, Instant now);
-  // Another edge of this one's site.
-  std::optional<Destination> place_viewer(const Constraints& constraints, Instant now);
+  // Another edge of this one's site. None while half of the site is short, unless this edge is over its
+  // max_viewers: that is a count, and says nothing about what the other edges are about to measure.
+  std::optional<Destination> place_viewer(const Constraints& constraints, Instant now,
+                                          bool is_over_max_viewers = false);
   // That edge of this one's site, if it is still alive.
   std::optional<Destination> find(EdgeId id, const Constraints& constraints) const;
 
@@ -150,6 +152,7 @@ class Dispatcher {
   Totals totals_;
   double cursor_ = 0;
   Deck for_viewers_;
+  bool half_is_short_ = false;  // Of its own site.
   Budget moves_;
 };
 

@@ -207,6 +207,15 @@ TEST_F(Dispatching, NobodyIsMovedOnOldFiguresOrWhileHalfTheSiteIsShort) {
   Places places{{"a", {{edge_id("a0")}, {edge_id("a1")}, {edge_id("a2"), 5, 5}}}};
   dispatcher_.update(places, 1, now_);
   EXPECT_EQ(dispatcher_.room_in_site(), 0);
+  EXPECT_FALSE(dispatcher_.place_viewer({}, now_));
+}
+
+TEST_F(Dispatching, AnEdgeOverItsMaxViewersUsesTheLastSparePlaceOfItsSite) {
+  start({"a0", "a"});
+  Places places{{"a", {{edge_id("a0")}, {edge_id("a1")}, {edge_id("a2"), 0, 1}}}};
+  dispatcher_.update(places, 1, now_);
+  EXPECT_EQ(name_of({dispatcher_.place_viewer({}, now_, true)}), "a2");
+  EXPECT_FALSE(dispatcher_.place_viewer({}, now_, true));
 }
 
 TEST_F(Dispatching, PlayingViewersStayInTheirSiteAndSchemeAndMayUseTheReserve) {
