@@ -58,7 +58,7 @@ bool is_host_of(std::string_view url, std::string_view host) {
 }
 
 http::Response redirect(int status, std::string_view base, std::string_view target, std::string_view name,
-                        std::string_view value, std::string_view headers = {}) {
+                        std::string_view value, std::string_view headers = "") {
   return {status, Bytes(fmt::format(FMT_COMPILE("Location: {}{}{}={}\r\nCache-Control: no-store\r\n{}{}"),
                                     base, target, name, value, kCorsHeaders, headers))};
 }
