@@ -141,6 +141,8 @@ class Reading {
   }
 
   bool ran_beside(const Run& air) const {
+    // Its reply must not be held: the segments with which it can take over are behind it on its connection.
+    if (!run_.is_named() && !is_same_source(run_, air)) return true;
     // No restart gets as far as the run on air at once.
     const Feed* theirs = find_note(air.feeds, listing_.path);
     const bool is_level = theirs != nullptr && feed_.high + feed_.shift >= theirs->high + theirs->shift &&
