@@ -35,6 +35,23 @@ Two machines that run under one edge's name would both be home. The guarantees n
 
 ## Measured
 
-TO-FILL
+144ccb7 against the same with `has_home` forced to false, alternated three times on a quiet 32-core Zen 3. Each run played the three scenarios side by side, with
+`--viewers 6000 --edges 14 --shields 6`. Times are in ms: the median, and the range. All 18 rehearsals kept every promise and guard, with no stall or refusal.
+
+| Scenario | Rule | Playlist wait, p99 | Publish to edge, p99 | Segment wait, p99.9 | Start-up, p99 |
+|---|---|---|---|---|---|
+| `kick-off` | Symmetric | 125 (117 to 129) | 467 (467 to 475) | 3 (3 to 4) | 135 (135 to 143) |
+| | Home | 221 (217 to 238) | 143 (139 to 152) | 52 (47 to 68) | 6 (5 to 6) |
+| `slow-shield` | Symmetric | 123 (117 to 125) | 475 (475 to 483) | 4 (3 to 25) | 139 (135 to 148) |
+| | Home | 229 (225 to 254) | 356 (352 to 360) | 70 (63 to 152) | 5 (4 to 6) |
+| `slow-everything` | Symmetric | 336 (328 to 336) | 557 (557 to 564) | 10 (10 to 12) | 344 (344 to 369) |
+| | Home | 360 (336 to 377) | 311 (303 to 320) | 270 (242 to 270) | 49 (36 to 113) |
+
+It is a trade. Segments arrive 120 to 320 ms sooner, and start-up hardly waits. But the goal of 200 ms holds only in `kick-off`, and two tails grew:
+
+- The playlist wait of the whole audience. 2% of these viewers reload on another edge every 250 ms, so they make far more than 1% of the requests, and each waits
+  for a refresh. The p99 is probably theirs, but the rehearsal does not count them apart. On the realistic path, where all stay at home, it was 34 ms in two rounds
+  (109 in one whose forwarder was late), against 36 to 41 for nginx and 143 to 152 for 919eca0.
+- The segment wait, probably because the symmetric rule left each fill 0.4 s to finish before anybody asked.
 
 A first comparison, on a machine at a load of 200, was void in most runs of both designs. It showed only that a starved machine is no place to compare them.

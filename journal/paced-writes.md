@@ -68,7 +68,10 @@ It was lost in every restart, though, since the exec closed its descriptor and t
 
 ## Not settled
 
-- What remains was not timed on a quiet machine. On an overloaded one, with 750 viewers offered, Tidewave refused newcomers in three rounds of three, and served 531 to 690
+- On a quiet Zen 3, 144ccb7 gave 1,256 viewers a core in one round, against 955 for nginx with Reno, 874 with BBR and 1,006 for 919eca0. It failed the other two rounds with 503s:
+  44 ticks at 73% busy, while 12% of the forwarder's packets were late, and 3,934 ticks (2,400 were served) at 74% busy. In that last round the three others served all, at 61 to 64% busy.
+  nginx too was about a third below its earlier quiet figures, on another virtual machine, so only ratios compare.
+- On an overloaded machine, with 750 viewers offered, Tidewave refused newcomers in three rounds of three, and served 531 to 690
   at 80 to 88% busy. nginx served all at 73 to 78%. The benchmark's refused viewers return with a new handshake at their next tick, which may keep the edge refusing.
 - With 300 viewers beside them and paced writes, 18 hls.js players had no stall, and a mean of 8.0 Mbit/s against nginx's 8.3. With 600 to 1,300 they often did not start. In a run that
   counted their errors, 17 of 18 were refused with 503 while the core was 34% busy, and none got a 404. The forwarder was late then, which can look like a full link.
