@@ -108,3 +108,10 @@ six derived settings no count changed (4 wrong in all, before and after).
 Seeds 242 and 850547 were another kind: a lagging rendition's first playlist, sent again, spanned too little to overlap its run, began a run of its own, and was
 refused as "differs" with no other bytes anywhere. We first waited for that run to be adopted, which never happens, as the run on air already has the rendition. Such a
 playlist's reply is now read against the run on air.
+
+## An end while an unnamed backup was alive
+
+`backup.test.mjs` failed in two of three whole test runs, always unnamed with fMP4. We first suspected the init segments, which are equal in both encoders, and then the
+offset between the two starts: 48 cases with offsets of 0 to 2.2 s all passed. It took a starved processor. The backup's playlists were held for 3.5 s each as undecided, its next
+segments waited behind them on the same connection, and the main's end came due meanwhile. A run of another source than the one on air is now answered at once. With 24 channels on
+two busy cores, 7 of 144 takeovers failed before, and none of 192 after. No unit test has this case yet.
