@@ -68,3 +68,9 @@ There is no new system call for a request, and one a second for each connection 
 
 The tests use `prlimit --data`, which needs no privilege and ends the process as a cgroup's limit would. It also counts thread stacks that were
 never touched, 350 MB on an origin, which made the first run fail. So they set a stack of 1 MiB. No test runs under a cgroup's limit.
+
+## Open: held reloads over HTTP/2
+
+Connections that show a session and each hold 100 blocking reloads killed an edge capped at 96 MiB after 213 connections. At 256 MiB it had reached 83 MB after 312, with nothing shed.
+Charging 1.5 KB more for each held stream only put the death off to 294 connections, and was not kept. The next suspect, not confirmed, is that shedding frees little: the playlist
+handler keeps an abandoned request, and with it the connection's object, until its list next doubles.
