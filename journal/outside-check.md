@@ -199,3 +199,14 @@ No byte was wrong in 2.3 million replies, and none of 1.7 million playlists went
 | Routers sent newcomers to an edge for 5 s after it had stopped, and a 307 sent a viewer back to the silent edge that it had just left | 60, 12 | Seen near a lag |
 | An uplink of 150% of the main channel's bitrate held one round for 3 s, and the site went to its lowest rendition. At 58% three viewers stalled for over a second | 12, 24 | Seen near a lag, before later changes to lowering |
 | In a crowd, masters got no answer for 2 s | 21, 22, 26, 27, 29, 52 | Only while clients or edges were short of a core |
+
+## After the last fixes (30be3b3)
+
+`tests/outside/seeds.sh FOLDER 201 216`, on a quiet machine of 32 cores: 13 of 16 runs held, and none was void. No byte was wrong in 1,992,046 checks, no playlist of 751,765 went
+backwards, and none of 54,073 probes was late. Two upgrades from 919eca0 held. These are open, and were not diagnosed:
+
+| Seed | What broke |
+|---|---|
+| 201 | An unnamed fMP4 packager, after faults at all three origins: renditions out of step, 11 playlists refused as "another encoder is on air", and one acknowledged segment never listed. |
+| 209 | An unnamed fMP4 packager, after two origins failed: two playlists got 200 before their segments were uploaded, and one segment was never listed. |
+| 212 | One viewer of 226 stalled for 191 ms while the uplink had 65% of the bitrate. |
