@@ -29,47 +29,47 @@ bool is_settled(const NameNote& name, Sequence sequence) {
   return std::ranges::any_of(name.uses, is_its);
 }
 
-void drop_before(Listing& listing, Sequence first) {
-  for (Sequence dropped = listing.first; dropped < first; ++dropped) {
-    const ListedSegment& segment = listing.at(dropped);
-    listing.earlier = (segment.discontinuity ? 0s : listing.earlier) + segment.duration;
+void drop_before(MediaPlaylist& playlist, Sequence first) {
+  for (Sequence dropped = playlist.first; dropped < first; ++dropped) {
+    const ListedSegment& segment = playlist.at(dropped);
+    playlist.earlier = (segment.discontinuity ? 0s : playlist.earlier) + segment.duration;
   }
 
   // A packager may put a new date range anywhere in its playlist.
-  const auto kept = listing.segments.begin() + (first - listing.first);
+  const auto kept = playlist.segments.begin() + (first - playlist.first);
   std::vector<timeline::Marker> ranges;
-  for (auto dropped = listing.segments.begin(); dropped != kept; ++dropped) {
+  for (auto dropped = playlist.segments.begin(); dropped != kept; ++dropped) {
     std::ranges::copy_if(dropped->markers, std::back_inserter(ranges), [&](const timeline::Marker& marker) {
       return marker.until && (!kept->date || *marker.until >= *kept->date);
     });
   }
   kept->markers.insert(kept->markers.begin(), ranges.begin(), ranges.end());
-  listing.segments.erase(listing.segments.begin(), kept);
-  listing.first = first;
+  playlist.segments.erase(playlist.segments.begin(), kept);
+  playlist.first = first;
 }
 
 }  // namespace
 
-void drop_oldest(Listing& listing) {
-  if (listing.segments.size() <= kMostAwaited) return;
-  drop_before(listing, listing.next() - static_cast<Sequence>(kMostAwaited));
-  listing.segments.shrink_to_fit();
+void drop_oldest(MediaPlaylist& playlist) {
+  if (playlist.segments.size() <= kMostAwaited) return;
+  drop_before(playlist, playlist.next() - static_cast<Sequence>(kMostAwaited));
+  playlist.segments.shrink_to_fit();
 }
 
-void drop_settled(Listing& listing, const Fact& fact, const Notes& notes) {
-  const Sequence oldest = listing.first;
-  Sequence first = std::max(oldest, listing.next() - kKeptSegments);
+void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes) {
+  const Sequence oldest = playlist.first;
+  Sequence first = std::max(oldest, playlist.next() - kKeptSegments);
   for (std::size_t missing = kKeptSegments; first > oldest; --first) {
-    const std::string key = name_key(fact.channel, fact.sender.label, listing.at(first - 1).path);
+    const std::string key = name_key(fact.channel, fact.sender.label, playlist.at(first - 1).path);
     const NameNote* name = find_note(notes.tables().names, key);
     if (name == nullptr ? ++missing > kMostMissing : is_settled(*name, first - 1)) break;
   }
-  drop_before(listing, first);
+  drop_before(playlist, first);
 }
 
-void find_in_subfolders(Listing& listing, const Fact& fact, const Notes& notes) {
+void find_in_subfolders(MediaPlaylist& playlist, const Fact& fact, const Notes& notes) {
   const auto& names = notes.tables().names;
-  for (ListedSegment& segment : listing.segments) {
+  for (ListedSegment& segment : playlist.segments) {
     const std::string key = name_key(fact.channel, fact.sender.label, segment.path);
     const auto below = [&](auto file) { return file != names.end() && file->first.starts_with(key); };
     const auto file = names.lower_bound(key);

@@ -1,4 +1,4 @@
-// Fits a listing to what the ledger knows, before it becomes a fact.
+// Fits a playlist to what the ledger knows, before it becomes a fact.
 #pragma once
 
 #include "ingest/fact.h"
@@ -7,14 +7,14 @@
 namespace tidewave::ingest {
 
 // Drops the segments that are too old to be awaited, which needs no notes. Call it first.
-void drop_oldest(Listing& listing);
+void drop_oldest(MediaPlaylist& playlist);
 
 // Drops the older segments that are already dealt with, so that a fact's size does not grow with the
 // packager's window. `notes` may be behind.
-void drop_settled(Listing& listing, const Fact& fact, const Notes& notes);
+void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes);
 
 // ffmpeg lists a segment by its bare name even when it uploads it to a folder below the playlist. Corrects
 // such a path where only one file can be meant.
-void find_in_subfolders(Listing& listing, const Fact& fact, const Notes& notes);
+void find_in_subfolders(MediaPlaylist& playlist, const Fact& fact, const Notes& notes);
 
 }  // namespace tidewave::ingest

@@ -96,24 +96,24 @@ class FactTaker {
     return settled();
   }
 
-  Verdict operator()(const Listing& listing) {
-    if (listing.segments.empty()) return settled();
-    if (!has_room_for(listing.path)) {
+  Verdict operator()(const MediaPlaylist& playlist) {
+    if (playlist.segments.empty()) return settled();
+    if (!has_room_for(playlist.path)) {
       return {Kind::kOverLimit,
               fmt::format("a channel has at most {} media playlists", timeline::kMaxTracks)};
     }
     if (!has_room_for_run()) return too_many_runs();
-    note_.operator_ends = listing.operator_ends;
-    if (channel_.event() == nullptr) note_.policy = listing.policy;
-    Run& run = (arrival_.label.start ? named::run_of : derived::run_of)(channel_, arrival_, listing);
+    note_.operator_ends = playlist.operator_ends;
+    if (channel_.event() == nullptr) note_.policy = playlist.policy;
+    Run& run = (arrival_.label.start ? named::run_of : derived::run_of)(channel_, arrival_, playlist);
     const RunId id = run.id;
-    describe(channel_, run, listing, arrival_);
+    describe(channel_, run, playlist, arrival_);
     settled();
     return {.kind = Kind::kPlaced, .run = id, .clock = channel_.now()};
   }
 
-  Verdict operator()(const Offering& offering) {
-    note_offering(channel_, offering, stamp_, arrival_);
+  Verdict operator()(const MasterPlaylist& playlist) {
+    note_master(channel_, playlist, stamp_, arrival_);
     return settled();
   }
 

@@ -21,17 +21,17 @@ bool went_back(const Glimpse& from, const Glimpse& to) {
 // Finds the run of one playlist.
 class Sorter {
  public:
-  Sorter(ChannelDraft& channel, const Arrival& arrival, const Listing& listing)
+  Sorter(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist)
       : channel_(channel),
         arrival_(arrival),
-        listing_(listing),
+        playlist_(playlist),
         route_(hear(channel, arrival)),
-        glimpse_{arrival.times, listing.next()},
-        tag_(last_tag(listing)),
-        from_(tag_.value_or(listing.first)),
-        segment_(longest_segment(listing)),
+        glimpse_{arrival.times, playlist.next()},
+        tag_(last_tag(playlist)),
+        from_(tag_.value_or(playlist.first)),
+        segment_(longest_segment(playlist)),
         sent_(arrival.times.sent),
-        began_(arrival.times.latest - duration_from(listing, from_) - (tag_ ? 0s : listing.earlier)),
+        began_(arrival.times.latest - duration_from(playlist, from_) - (tag_ ? 0s : playlist.earlier)),
         born_(std::min(sent_, began_ + segment_ / 2)) {}
 
   Run& sort() {
@@ -56,9 +56,9 @@ class Sorter {
 
   // A discontinuity may be a restart with append_list, unless the segment after it came right on time.
   bool overlaps(const Run& run) const {
-    const Feed* feed = find_note(run.feeds, listing_.path);
+    const Feed* feed = find_note(run.feeds, playlist_.path);
     const bool goes_on = feed != nullptr && tag_ == feed->high + feed->shift + 1;
-    const bool slides_on = feed != nullptr && !tag_ && listing_.first == feed->high + feed->shift + 1;
+    const bool slides_on = feed != nullptr && !tag_ && playlist_.first == feed->high + feed->shift + 1;
     const Duration leeway = goes_on ? kSlack : segment_ / 4;
     return run.born <= sent_ &&
            (born_ <= run.last || ((goes_on || slides_on) && began_ <= run.last + leeway));
@@ -67,13 +67,13 @@ class Sorter {
   // After a pause: another process with the same names could not have got so far since the run was last
   // heard.
   bool outlasts_pause(const Run& run) const {
-    const Feed* feed = find_note(run.feeds, listing_.path);
+    const Feed* feed = find_note(run.feeds, playlist_.path);
     if (feed == nullptr || tag_ != std::nullopt || run.tagged || run.id != channel_.note.last_run)
       return false;
     const Sequence unlisted = feed->high + feed->shift + 1;
-    if (listing_.first >= unlisted || listing_.next() < unlisted || run.born > sent_) return false;
+    if (playlist_.first >= unlisted || playlist_.next() < unlisted || run.born > sent_) return false;
     const Duration age =
-        std::min(feed->end, (unlisted - run.first_sequence) * segment_) + duration_from(listing_, unlisted);
+        std::min(feed->end, (unlisted - run.first_sequence) * segment_) + duration_from(playlist_, unlisted);
     return arrival_.times.latest - age + segment_ / 2 <= run.last;
   }
 
@@ -126,7 +126,7 @@ class Sorter {
   }
 
   StreamClock first_file_sent() const {
-    const NameNote* name = channel_.name(arrival_.label, listing_.at(from_).path);
+    const NameNote* name = channel_.name(arrival_.label, playlist_.at(from_).path);
     const StreamClock sent =
         name == nullptr || name->files.empty() ? kLongAgo : name->files.back().times.sent;
     return sent <= sent_ ? sent : kLongAgo;
@@ -145,13 +145,13 @@ class Sorter {
   Match compare(const Run& run) const {
     const bool is_stranger = !run.routes.contains(arrival_.route);
     if (is_stranger && has_other_bytes(run)) return Match::kContradicts;
-    const Feed* feed = find_note(run.feeds, listing_.path);
+    const Feed* feed = find_note(run.feeds, playlist_.path);
     if (feed == nullptr) return Match::kUnknown;
     const Glimpse* newest = find_note(feed->newest, arrival_.route);
     if (newest != nullptr && went_back(*newest, glimpse_)) return Match::kContradicts;
     if (is_stranger && shares_no_position(run, *feed)) return Match::kContradicts;
     Match match = Match::kUnknown;
-    const Sequence end = std::min(listing_.next(), feed->high + feed->shift + 1);
+    const Sequence end = std::min(playlist_.next(), feed->high + feed->shift + 1);
     for (Sequence sequence = from_; sequence < end; ++sequence) {
       const Match one = compare(run, *feed, sequence);
       if (one == Match::kContradicts) return one;
@@ -161,7 +161,7 @@ class Sorter {
   }
 
   Match compare(const Run& run, const Feed& feed, Sequence sequence) const {
-    const ListedSegment& segment = listing_.at(sequence);
+    const ListedSegment& segment = playlist_.at(sequence);
     const NameNote* name = segment.gap ? nullptr : channel_.name(arrival_.label, segment.path);
     if (name == nullptr) return Match::kUnknown;
     const File* own = nullptr;
@@ -169,7 +169,7 @@ class Sorter {
       if (file.route == arrival_.route && is_within(file, since(run), sent_, segment_)) own = &file;
     }
     // A packager that roams may have sent it anywhere.
-    const bool is_behind = listing_.next() <= feed.high + feed.shift && !run.routes.contains(arrival_.route);
+    const bool is_behind = playlist_.next() <= feed.high + feed.shift && !run.routes.contains(arrival_.route);
     if (own == nullptr && is_behind && !name->files.empty()) {
       const File& newest = name->files.back();
       if (newest.times.sent > std::max(run.last, born_) && newest.times.sent <= sent_) own = &newest;
@@ -209,8 +209,8 @@ class Sorter {
   }
 
   bool shares_no_position(const Run& run, const Feed& feed) const {
-    const auto is_behind = [&](const auto& each) { return each.second.high < listing_.first - feed.shift; };
-    return std::ranges::all_of(run.feeds, is_behind) || listing_.next() <= feed.low;
+    const auto is_behind = [&](const auto& each) { return each.second.high < playlist_.first - feed.shift; };
+    return std::ranges::all_of(run.feeds, is_behind) || playlist_.next() <= feed.low;
   }
 
   bool has_restarted_alone(const Run& run) const {
@@ -231,12 +231,12 @@ class Sorter {
 
   // With append_list, each rendition's part of a run begins at its own discontinuity.
   Feed& feed_in(Run& run) {
-    if (Feed* known = find_note(run.feeds, listing_.path)) return *known;
+    if (Feed* known = find_note(run.feeds, playlist_.path)) return *known;
     if (continued_ != nullptr && continued_ != &run && has_restarted_alone(run))
-      return run.feeds[listing_.path] = carried_over(continued_->feeds.at(listing_.path), run);
+      return run.feeds[playlist_.path] = carried_over(continued_->feeds.at(playlist_.path), run);
     const Run* before = run_before(channel_, run);
-    const Feed* old = before == nullptr ? nullptr : find_note(before->feeds, listing_.path);
-    Feed feed{.low = listing_.first, .unbroken_from = listing_.first};
+    const Feed* old = before == nullptr ? nullptr : find_note(before->feeds, playlist_.path);
+    Feed feed{.low = playlist_.first, .unbroken_from = playlist_.first};
     const auto counts_from_tag = [](const auto& each) { return each.second.tag == each.second.shift; };
     const bool is_new_tag = before != nullptr && (old == nullptr || tag_ != old->tag);
     if (tag_ && (run.feeds.empty() ? is_new_tag : std::ranges::any_of(run.feeds, counts_from_tag))) {
@@ -244,16 +244,16 @@ class Sorter {
       run.tagged |= is_new_tag;
     } else if (!run.feeds.empty() && (run.tagged || old == nullptr || (tag_ && is_new_tag))) {
       feed.shift = run.feeds.begin()->second.shift;
-    } else if (old != nullptr && listing_.next() > old->shift) {
+    } else if (old != nullptr && playlist_.next() > old->shift) {
       feed.shift = old->shift;
     }
-    return run.feeds[listing_.path] = std::move(feed);
+    return run.feeds[playlist_.path] = std::move(feed);
   }
 
   void note_playlist(const Run& run, Feed& feed) {
     const Glimpse* known = find_note(feed.newest, arrival_.route);
     for (const Run& each : runs()) {
-      const Feed* theirs = each.id == run.id ? nullptr : find_note(each.feeds, listing_.path);
+      const Feed* theirs = each.id == run.id ? nullptr : find_note(each.feeds, playlist_.path);
       const Glimpse* other = theirs == nullptr ? nullptr : find_note(theirs->newest, arrival_.route);
       if (other == nullptr || (known != nullptr && other->times.sent < sent_)) continue;
       const auto [earlier, later] =
@@ -264,16 +264,16 @@ class Sorter {
     }
     if (known == nullptr ? feed.newest.size() < kMostRoutes : known->times.sent <= sent_)
       feed.newest[arrival_.route] = glimpse_;
-    if (feed.high != kNoPosition && listing_.first > feed.high + feed.shift + 1)
-      feed.unbroken_from = listing_.first;
-    feed.low = std::max(std::min(feed.low, listing_.first), feed.high + feed.shift - kFileMemory / segment_);
+    if (feed.high != kNoPosition && playlist_.first > feed.high + feed.shift + 1)
+      feed.unbroken_from = playlist_.first;
+    feed.low = std::max(std::min(feed.low, playlist_.first), feed.high + feed.shift - kFileMemory / segment_);
     if (tag_) feed.tag = std::max(feed.tag, tag_);
     if (route_.listed <= sent_) std::tie(route_.run, route_.listed) = std::tuple(run.id, sent_);
   }
 
   ChannelDraft& channel_;
   const Arrival& arrival_;
-  const Listing& listing_;
+  const MediaPlaylist& playlist_;
   Route& route_;
   const Glimpse glimpse_;
   const std::optional<Sequence> tag_;
@@ -338,9 +338,9 @@ void adopt_joiners(ChannelDraft& channel) {
   }
 }
 
-Run& run_of(ChannelDraft& channel, const Arrival& arrival, const Listing& listing) {
+Run& run_of(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
   merge_sources(channel, arrival.label);
-  return Sorter(channel, arrival, listing).sort();
+  return Sorter(channel, arrival, playlist).sort();
 }
 
 }  // namespace tidewave::ingest::derived

@@ -11,8 +11,8 @@ namespace tidewave::ingest::derived {
 
 bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string& path, const File& file);
 
-// The run has a feed for the listing.
-Run& run_of(ChannelDraft& channel, const Arrival& arrival, const Listing& listing);
+// The run has a feed for the playlist.
+Run& run_of(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist);
 
 // Makes the cell whole if files that were sent during its run's life have come, or checks one that is.
 void bind(ChannelDraft& channel, const Place& place);

@@ -119,13 +119,13 @@ NameNote& ChannelDraft::edit_name(const Label& label, std::string_view path) {
   return edited;
 }
 
-const OfferNote* ChannelDraft::offer(std::string_view source, OriginIndex origin) const {
-  return find<OfferNote>(fmt::format("{}{}/{}", prefix_, source, origin));
+const MasterNote* ChannelDraft::master(std::string_view source, OriginIndex origin) const {
+  return find<MasterNote>(fmt::format("{}{}/{}", prefix_, source, origin));
 }
 
-void ChannelDraft::set_offer(OriginIndex origin, OfferNote offer) {
-  auto& edit = own_.edits.offers[fmt::format("{}{}/{}", prefix_, offer.label.source, origin)];
-  edit = std::move(offer);
+void ChannelDraft::set_master(OriginIndex origin, MasterNote master) {
+  auto& edit = own_.edits.masters[fmt::format("{}{}/{}", prefix_, master.label.source, origin)];
+  edit = std::move(master);
 }
 
 void ChannelDraft::emit(decltype(timeline::Change::what) change) {
@@ -148,10 +148,10 @@ Result<> ChannelDraft::commit() {
   } else if (const auto* before = find<ChannelNote>(name_); before == nullptr || *before != note) {
     own_.edits.channels[name_] = note;
   }
-  for_each_stored<OfferNote>([&](std::string_view key, const OfferNote& offer) {
-    const auto is_its = [&](const auto& run) { return run.second.label.source == offer.label.source; };
-    if (forgotten_ || (offer.sent + kChannelMemory < now() && std::ranges::none_of(runs, is_its)))
-      own_.edits.offers.try_emplace(prefix_ + std::string(key));
+  for_each_stored<MasterNote>([&](std::string_view key, const MasterNote& master) {
+    const auto is_its = [&](const auto& run) { return run.second.label.source == master.label.source; };
+    if (forgotten_ || (master.sent + kChannelMemory < now() && std::ranges::none_of(runs, is_its)))
+      own_.edits.masters.try_emplace(prefix_ + std::string(key));
   });
   save_notes();
   parent_.absorb(std::move(own_));

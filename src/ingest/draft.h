@@ -45,8 +45,8 @@ class ChannelDraft {
   // Valid until the next edit of the same name.
   const NameNote* name(const Label& label, std::string_view path) const;
   NameNote& edit_name(const Label& label, std::string_view path);
-  const OfferNote* offer(std::string_view source, OriginIndex origin) const;
-  void set_offer(OriginIndex origin, OfferNote offer);
+  const MasterNote* master(std::string_view source, OriginIndex origin) const;
+  void set_master(OriginIndex origin, MasterNote master);
 
   void emit(decltype(timeline::Change::what) change);
   void notify(Notice::Kind kind, std::string detail);

@@ -90,12 +90,12 @@ struct ListedSegment {
 };
 
 // A media playlist, or its newer part. Never empty.
-struct Listing {
+struct MediaPlaylist {
   std::string path;
   Sequence first = 0;
   std::vector<ListedSegment> segments;
   bool ended = false;
-  timeline::Policy policy;  // For an event that this listing begins.
+  timeline::Policy policy;  // For an event that this playlist begins.
   bool operator_ends = false;
   bool unused = false;  // Keeps the numbers of the fields below.
   Duration earlier{};   // What the playlist lists before `first`, since its last discontinuity.
@@ -105,7 +105,7 @@ struct Listing {
 };
 
 // An EXT-X-STREAM-INF or EXT-X-MEDIA line.
-struct OfferedRendition {
+struct ListedRendition {
   std::string path;  // Empty: an EXT-X-MEDIA line with no URI.
   std::string attributes;
   std::uint64_t bandwidth = 0;  // Variants only.
@@ -114,17 +114,17 @@ struct OfferedRendition {
   std::string ladder;           // Variants only. As in timeline::Variant.
   std::string url_path;         // The decoded path of its URL, if that is on another host.
 
-  bool operator==(const OfferedRendition&) const = default;
+  bool operator==(const ListedRendition&) const = default;
 };
 
 // A master playlist.
-struct Offering {
+struct MasterPlaylist {
   std::vector<std::string> lines;
-  std::vector<OfferedRendition> alternatives;
-  std::vector<OfferedRendition> variants;
+  std::vector<ListedRendition> alternatives;
+  std::vector<ListedRendition> variants;
   bool grows = false;  // Its packager names a stream only once that has a segment.
 
-  bool operator==(const Offering&) const = default;
+  bool operator==(const MasterPlaylist&) const = default;
 };
 
 enum class Order : std::uint8_t {
@@ -140,7 +140,7 @@ struct Switch {
 
 struct Fact {
   std::string channel;  // Empty for a ceiling.
-  std::variant<Uploaded, Listing, Offering, Order, timeline::SetCeiling, Switch> what;
+  std::variant<Uploaded, MediaPlaylist, MasterPlaylist, Order, timeline::SetCeiling, Switch> what;
   Stamp stamp;  // A ceiling needs none.
   Sender sender;
 };
@@ -149,7 +149,7 @@ struct Fact {
 struct Verdict {
   enum class Kind : std::uint8_t {
     kDone,
-    kAwaitingBytes,  // Part of a listing has not been uploaded yet. It is published when it has.
+    kAwaitingBytes,  // Part of a playlist has not been uploaded yet. It is published when it has.
     kUndecided,      // Time will tell: ask again.
     kDiverged,
     kLate,
@@ -158,7 +158,7 @@ struct Verdict {
     kOverLimit,
     kNoSuchEvent,
     kFailed,
-    kPlaced,  // A listing has its run. reply.h reads its reply from the ledger.
+    kPlaced,  // A playlist has its run. reply.h reads its reply from the ledger.
     kStandby,
     kUnnamedStandby,
     kEnded,

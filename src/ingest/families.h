@@ -5,7 +5,7 @@
 
 namespace tidewave::ingest {
 
-// For a feed's first listing: gives a new track its family, and notes whether the feed's numbers fit it.
+// For a feed's first playlist: gives a new track its family, and notes whether the feed's numbers fit it.
 void choose_family(ChannelDraft& channel, Run& run, const std::string& path);
 // For each later one that adds something, `pause` after the last. A feed that stays far behind the others
 // has left and come back, and goes on at the live end.

@@ -23,7 +23,7 @@ Use& use_of(ChannelDraft& channel, const Place& place) {
   return uses.emplace_back(fresh);
 }
 
-// Where the first listing of a feed ends in its run's media time. Feeds that begin together begin at zero.
+// Where the first playlist of a feed ends in its run's media time. Feeds that begin together begin at zero.
 Duration first_end(const ChannelDraft& channel, const Run& run, Sequence first, Duration listed,
                    StreamClock sent) {
   const Feed* newest = nullptr;
@@ -35,18 +35,18 @@ Duration first_end(const ChannelDraft& channel, const Run& run, Sequence first, 
   return newest->end + (sent - newest->made);
 }
 
-// Where the listing ends in its run's media time.
-Duration end_of(const ChannelDraft& channel, const Run& run, Feed& feed, const Listing& listing,
+// Where the playlist ends in its run's media time.
+Duration end_of(const ChannelDraft& channel, const Run& run, Feed& feed, const MediaPlaylist& playlist,
                 StreamClock sent) {
   if (feed.high == kNoPosition)
-    return first_end(channel, run, listing.first, duration_from(listing, listing.first), sent);
+    return first_end(channel, run, playlist.first, duration_from(playlist, playlist.first), sent);
   const Sequence unlisted = feed.high + feed.shift + 1;
-  if (listing.next() < unlisted) {
-    return feed.end - std::min<Sequence>(unlisted - listing.next(), kMostAwaited) * feed.segment;
+  if (playlist.next() < unlisted) {
+    return feed.end - std::min<Sequence>(unlisted - playlist.next(), kMostAwaited) * feed.segment;
   }
-  if (listing.first <= unlisted) return feed.end + duration_from(listing, unlisted);
+  if (playlist.first <= unlisted) return feed.end + duration_from(playlist, unlisted);
   feed.estimated = true;
-  return feed.end + std::max(sent - feed.made, duration_from(listing, listing.first) + feed.segment);
+  return feed.end + std::max(sent - feed.made, duration_from(playlist, playlist.first) + feed.segment);
 }
 
 void carry(Feed& feed, timeline::Marker marker) {
@@ -91,15 +91,15 @@ void note_shared(ChannelDraft& channel, const Run& run, const Feed& feed, const 
   }
 }
 
-void add_cells(ChannelDraft& channel, Run& run, const Listing& listing, const Arrival& arrival,
+void add_cells(ChannelDraft& channel, Run& run, const MediaPlaylist& playlist, const Arrival& arrival,
                Duration end) {
-  Feed& feed = run.feeds.at(listing.path);
-  const bool is_current = listing.next() > feed.high + feed.shift;
+  Feed& feed = run.feeds.at(playlist.path);
+  const bool is_current = playlist.next() > feed.high + feed.shift;
   DateRanges ranges(feed);
   std::optional<Sequence> tag;
-  Duration after = duration_from(listing, listing.first);
-  for (Sequence sequence = listing.first; sequence < listing.next(); ++sequence) {
-    const ListedSegment& segment = listing.at(sequence);
+  Duration after = duration_from(playlist, playlist.first);
+  for (Sequence sequence = playlist.first; sequence < playlist.next(); ++sequence) {
+    const ListedSegment& segment = playlist.at(sequence);
     const Position position = sequence - feed.shift;
     const Duration start = end - after;
     after -= segment.duration;
@@ -117,15 +117,15 @@ void add_cells(ChannelDraft& channel, Run& run, const Listing& listing, const Ar
                                        .tag = tag});
       ranges.keep_new(cell->segment.markers);
       if (segment.gap) cell->whole = channel.now();
-      if (!segment.gap) use_of(channel, {run, listing.path, feed, position, *cell});
+      if (!segment.gap) use_of(channel, {run, playlist.path, feed, position, *cell});
       note_shared(channel, run, feed, segment);
     } else if (is_current) {
-      ranges.carry_new(segment.markers, listing.ended ? kMostDateRanges : kMostMarkers);
+      ranges.carry_new(segment.markers, playlist.ended ? kMostDateRanges : kMostMarkers);
     }
     if (cell == nullptr) continue;
     cell->made = std::min(cell->made, arrival.times.sent - after);
     cell->made_by = std::min(cell->made_by, arrival.times.latest - after);
-    cell->last |= listing.ended && sequence + 1 == listing.next();
+    cell->last |= playlist.ended && sequence + 1 == playlist.next();
   }
   if (is_current) feed.date_ranges = std::move(ranges.listed);
 }
@@ -154,36 +154,38 @@ bool note_file(ChannelDraft& channel, const Label& label, const std::string& pat
   return true;
 }
 
-void describe(ChannelDraft& channel, Run& run, const Listing& listing, const Arrival& arrival) {
-  Feed& feed = run.feeds.at(listing.path);
+void describe(ChannelDraft& channel, Run& run, const MediaPlaylist& playlist, const Arrival& arrival) {
+  Feed& feed = run.feeds.at(playlist.path);
   const StreamClock sent = arrival.times.sent;
   const bool is_first = feed.high == kNoPosition;
-  const Duration end = end_of(channel, run, feed, listing, sent);
-  add_cells(channel, run, listing, arrival, end);
+  const Duration end = end_of(channel, run, feed, playlist, sent);
+  add_cells(channel, run, playlist, arrival, end);
   if (!run.heard) {
     run.heard = channel.now();
-    run.first_sequence = listing.first;
-    const StreamClock alive_since = sent - duration_from(listing, last_tag(listing).value_or(listing.first));
-    run.barred |= alive_since + longest_segment(listing) * 3 / 2 < channel.note.operator_ended;
+    run.first_sequence = playlist.first;
+    const StreamClock alive_since =
+        sent - duration_from(playlist, last_tag(playlist).value_or(playlist.first));
+    run.barred |= alive_since + longest_segment(playlist) * 3 / 2 < channel.note.operator_ended;
   }
   run.last = std::max(run.last, sent);
   run.active = channel.now();
   if (run.routes.size() < kMostRoutes) run.routes.insert(arrival.route);
 
-  const Position newest = listing.next() - 1 - feed.shift;
+  const Position newest = playlist.next() - 1 - feed.shift;
   if (newest > feed.high) {
     const Duration pause = channel.now() - feed.fed;
     feed.high = newest;
     feed.end = end;
     feed.made = sent;
     feed.fed = channel.now();
-    feed.segment = longest_segment(listing);
-    feed.target = std::max<Duration>(feed.segment, std::chrono::seconds(listing.policy.target_duration));
+    feed.segment = longest_segment(playlist);
+    feed.target = std::max<Duration>(feed.segment, std::chrono::seconds(playlist.policy.target_duration));
     feed.ended.reset();
-    if (!is_first) watch_lag(channel, run, listing.path, pause);
+    if (!is_first) watch_lag(channel, run, playlist.path, pause);
   }
-  if (listing.ended && !feed.ended && newest == feed.high) feed.ended = {arrival.times.latest, channel.now()};
-  if (is_first || !channel.tracks.contains(listing.path)) choose_family(channel, run, listing.path);
+  if (playlist.ended && !feed.ended && newest == feed.high)
+    feed.ended = {arrival.times.latest, channel.now()};
+  if (is_first || !channel.tracks.contains(playlist.path)) choose_family(channel, run, playlist.path);
 }
 
 void move_feed(ChannelDraft& channel, Run& from, const std::string& path, Run& to) {
@@ -212,22 +214,22 @@ void move_in_time(Feed& feed, Duration by) {
   for (auto& [position, cell] : feed.cells) cell.start += by;
 }
 
-std::optional<Sequence> last_tag(const Listing& listing) {
-  for (Sequence sequence = listing.next() - 1; sequence >= listing.first; --sequence) {
-    if (listing.at(sequence).discontinuity) return sequence;
+std::optional<Sequence> last_tag(const MediaPlaylist& playlist) {
+  for (Sequence sequence = playlist.next() - 1; sequence >= playlist.first; --sequence) {
+    if (playlist.at(sequence).discontinuity) return sequence;
   }
   return std::nullopt;
 }
 
-Duration duration_from(const Listing& listing, Sequence from) {
+Duration duration_from(const MediaPlaylist& playlist, Sequence from) {
   Duration sum{};
-  for (; from < listing.next(); ++from) sum += listing.at(from).duration;
+  for (; from < playlist.next(); ++from) sum += playlist.at(from).duration;
   return sum;
 }
 
-Duration longest_segment(const Listing& listing) {
+Duration longest_segment(const MediaPlaylist& playlist) {
   Duration longest = 10ms;
-  for (const ListedSegment& segment : listing.segments) longest = std::max(longest, segment.duration);
+  for (const ListedSegment& segment : playlist.segments) longest = std::max(longest, segment.duration);
   return longest;
 }
 

@@ -18,18 +18,18 @@ Run& add_run(ChannelDraft& channel, const Arrival& arrival, std::string source);
 // Adds the file to its name's note. False if it is there already.
 bool note_file(ChannelDraft& channel, const Label& label, const std::string& path, const File& file);
 
-// Makes cells for what is new in the listing. The run must have a feed for it, with its shift.
-void describe(ChannelDraft& channel, Run& run, const Listing& listing, const Arrival& arrival);
+// Makes cells for what is new in the playlist. The run must have a feed for it, with its shift.
+void describe(ChannelDraft& channel, Run& run, const MediaPlaylist& playlist, const Arrival& arrival);
 
 // Gives a feed that has published nothing to another run.
 void move_feed(ChannelDraft& channel, Run& from, const std::string& path, Run& to);
 void move_in_time(Feed& feed, Duration by);
 
 // The newest segment that follows a discontinuity.
-std::optional<Sequence> last_tag(const Listing& listing);
+std::optional<Sequence> last_tag(const MediaPlaylist& playlist);
 // The length of its segments from that one on.
-Duration duration_from(const Listing& listing, Sequence from);
-Duration longest_segment(const Listing& listing);
+Duration duration_from(const MediaPlaylist& playlist, Sequence from);
+Duration longest_segment(const MediaPlaylist& playlist);
 
 // Its init segment and its stored keys.
 std::vector<std::string_view> shared_paths(const ListedSegment& segment);

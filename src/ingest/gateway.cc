@@ -65,10 +65,10 @@ struct PlaylistUpload {
 Result<decltype(Fact::what)> read_playlist(const PlaylistUpload& upload, LeftOut& left_out) {
   const Source source{upload.where, upload.host, upload.credential};
   const std::string_view text = upload.text.view();
-  if (hls::is_master(text)) return read_offering(text, source, upload.settings, left_out);
-  auto listing = read_listing(text, source, upload.settings, left_out);
-  if (listing) drop_oldest(*listing);
-  return listing;
+  if (hls::is_master(text)) return read_master_playlist(text, source, upload.settings, left_out);
+  auto playlist = read_media_playlist(text, source, upload.settings, left_out);
+  if (playlist) drop_oldest(*playlist);
+  return playlist;
 }
 
 Result<Fact> fact_for(const Command& command) {
@@ -204,9 +204,9 @@ class Gateway::Parts {
         if (!what) return outbox_.dismiss(id, Refusal{Reason::kBadPlaylist, what.error().message});
         left_out_report.note(upload.where.channel, left_out, scheduler.now());
         echoes_.keep(upload.where, upload.text);
-        const auto* listing = std::get_if<Listing>(&*what);
-        if (listing != nullptr && listing->segments.empty()) return outbox_.dismiss(id, std::nullopt);
-        const std::size_t size = listing == nullptr ? upload.text.size() : weight_of(*listing);
+        const auto* playlist = std::get_if<MediaPlaylist>(&*what);
+        if (playlist != nullptr && playlist->segments.empty()) return outbox_.dismiss(id, std::nullopt);
+        const std::size_t size = playlist == nullptr ? upload.text.size() : weight_of(*playlist);
         outbox_.send(id, std::move(*what), size);
       };
     });

@@ -55,7 +55,7 @@ TEST_F(IsolationTest, PlaylistsKeepTheirOrderAndTheirTimesOfArrival) {
   EXPECT_EQ(v.list(1), 200);
   ASSERT_EQ(publisher.facts.size(), 2);
   for (const int at : {0, 1}) {
-    EXPECT_EQ(std::get<Listing>(publisher.facts[at].what).next(), at + 1);
+    EXPECT_EQ(std::get<MediaPlaylist>(publisher.facts[at].what).next(), at + 1);
     EXPECT_EQ(publisher.facts[at].sender.times.value_or(Times{}).done, sent);
   }
   EXPECT_EQ(listed(0), "v0 v1");
@@ -65,9 +65,9 @@ TEST_F(IsolationTest, ADayLongPlaylistKeepsItsLength) {
   constexpr int kDay = 43'200;
   v.window = kDay;
   v.push(kDay - 1);
-  const auto& listing = std::get<Listing>(publisher.facts.back().what);
-  EXPECT_LE(listing.segments.size(), kMostMissing);
-  EXPECT_EQ(listing.earlier + std::ssize(listing.segments) * 2s, 24h);
+  const auto& playlist = std::get<MediaPlaylist>(publisher.facts.back().what);
+  EXPECT_LE(playlist.segments.size(), kMostMissing);
+  EXPECT_EQ(playlist.earlier + std::ssize(playlist.segments) * 2s, 24h);
 }
 
 }  // namespace

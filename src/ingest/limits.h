@@ -37,7 +37,7 @@ inline constexpr std::size_t kMostRoutes = 24;  // Pairs of a sender's address a
 inline constexpr std::size_t kLongestPath = 512;
 inline constexpr std::size_t kLargestPlaylist = std::size_t{8} << 20;
 // In memory, where each segment has its own copy of the keys in force.
-inline constexpr std::size_t kHeaviestListing = std::size_t{32} << 20;
+inline constexpr std::size_t kHeaviestPlaylist = std::size_t{32} << 20;
 inline constexpr std::size_t kLargestMaster = std::size_t{64} << 10;
 inline constexpr std::size_t kLongestTag = 4096;
 inline constexpr std::size_t kMostMarkers = 64;       // Before one segment.

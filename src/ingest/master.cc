@@ -11,25 +11,25 @@ namespace tidewave::ingest {
 namespace {
 
 // The newest from the source on air, by the origins that its run uses if they have one.
-const OfferNote* chosen_offer(const ChannelDraft& channel) {
+const MasterNote* chosen_master(const ChannelDraft& channel) {
   const Run* air = channel.air();
   if (air == nullptr) return nullptr;
-  const OfferNote* best = nullptr;
+  const MasterNote* best = nullptr;
   std::tuple<bool, bool, StreamClock> best_rank;
   for (const OriginIndex origin : kEveryOrigin) {
-    const OfferNote* offer = channel.offer(air->label.source, origin);
-    if (offer == nullptr) continue;
-    const std::tuple rank(offer->label == air->label, std::ranges::count(air->routes, origin, origin_of) > 0,
-                          offer->sent);
+    const MasterNote* received = channel.master(air->label.source, origin);
+    if (received == nullptr) continue;
+    const std::tuple rank(received->label == air->label,
+                          std::ranges::count(air->routes, origin, origin_of) > 0, received->sent);
     if (best != nullptr && rank <= best_rank) continue;
-    best = offer;
+    best = received;
     best_rank = rank;
   }
   return best;
 }
 
 // A URL on another host may lead into the packager's folders: the longest path that it ends with is meant.
-Track* track_of(ChannelDraft& channel, const OfferedRendition& rendition) {
+Track* track_of(ChannelDraft& channel, const ListedRendition& rendition) {
   const std::string_view url = rendition.url_path;
   for (std::size_t slash = url.find('/'); slash != std::string_view::npos; slash = url.find('/', slash + 1)) {
     if (Track* track = find_note(channel.tracks, url.substr(slash + 1))) return track;
@@ -53,29 +53,29 @@ struct Available {
   bool complete = true;
 };
 
-Available available_part(ChannelDraft& channel, const Offering& offering) {
-  Available part{{.lines = offering.lines}};
-  const auto id_of = [&](const OfferedRendition& rendition) {
+Available available_part(ChannelDraft& channel, const MasterPlaylist& playlist) {
+  Available part{{.lines = playlist.lines}};
+  const auto id_of = [&](const ListedRendition& rendition) {
     const Track* track = track_of(channel, rendition);
     return track == nullptr ? std::nullopt : track->id;
   };
   std::set<std::string> empty_groups;
-  for (const OfferedRendition& alternative : offering.alternatives) empty_groups.insert(alternative.group);
-  for (const OfferedRendition& alternative : offering.alternatives) {
+  for (const ListedRendition& alternative : playlist.alternatives) empty_groups.insert(alternative.group);
+  for (const ListedRendition& alternative : playlist.alternatives) {
     if (const auto id = id_of(alternative); id || alternative.path.empty()) {
       part.master.alternatives.push_back({id, alternative.attributes});
       empty_groups.erase(alternative.group);
     }
   }
-  for (const OfferedRendition& variant : offering.variants) {
+  for (const ListedRendition& variant : playlist.variants) {
     if (const auto id = id_of(variant)) {
       part.master.variants.push_back({*id, variant.bandwidth,
                                       without_groups(variant.attributes, empty_groups), variant.family,
                                       variant.ladder});
     }
   }
-  part.complete = part.master.alternatives.size() == offering.alternatives.size() &&
-                  part.master.variants.size() == offering.variants.size();
+  part.complete = part.master.alternatives.size() == playlist.alternatives.size() &&
+                  part.master.variants.size() == playlist.variants.size();
   return part;
 }
 
@@ -85,13 +85,14 @@ std::size_t rendition_count(const auto& master) {
 
 // Shaka Packager begins each run with masters that name only the streams that it has seen so far. It has seen
 // them all when one has gone on by two segments.
-bool may_still_grow(const timeline::Event& event, const timeline::Master& master, const OfferNote& offer) {
+bool may_still_grow(const timeline::Event& event, const timeline::Master& master,
+                    const MasterNote& received) {
   if (!event.master || rendition_count(master) >= rendition_count(*event.master)) return false;
   return std::ranges::none_of(master.variants, [&](const timeline::Variant& variant) {
     const timeline::Track& track = *event.tracks[variant.track];
     const auto is_new_segment = [&](Number number) {
       return track.has(number) && track.at(number).kind == timeline::Slot::Kind::kSegment &&
-             track.at(number).added > offer.resized;
+             track.at(number).added > received.resized;
     };
     return is_new_segment(track.next - 1) && is_new_segment(track.next - 2);
   });
@@ -99,8 +100,9 @@ bool may_still_grow(const timeline::Event& event, const timeline::Master& master
 
 // An event's first master has no earlier one to be compared with. Every stream has had its first segment by
 // the time that a variant has its second.
-bool may_lack_streams(const timeline::Event& event, const timeline::Master& master, const OfferNote& offer) {
-  return !event.master && offer.offering.grows &&
+bool may_lack_streams(const timeline::Event& event, const timeline::Master& master,
+                      const MasterNote& received) {
+  return !event.master && received.playlist.grows &&
          std::ranges::none_of(master.variants, [&](const timeline::Variant& variant) {
            return event.tracks[variant.track]->has(event.tracks[variant.track]->first + 1);
          });
@@ -119,28 +121,28 @@ timeline::Master sole_variant(const timeline::Track& track) {
 
 }  // namespace
 
-void note_offering(ChannelDraft& channel, const Offering& offering, const Stamp& stamp,
-                   const Arrival& arrival) {
+void note_master(ChannelDraft& channel, const MasterPlaylist& playlist, const Stamp& stamp,
+                 const Arrival& arrival) {
   StreamClock resized = channel.now();
-  if (const OfferNote* before = channel.offer(arrival.label.source, stamp.origin)) {
-    if (rendition_count(before->offering) == rendition_count(offering)) resized = before->resized;
+  if (const MasterNote* before = channel.master(arrival.label.source, stamp.origin)) {
+    if (rendition_count(before->playlist) == rendition_count(playlist)) resized = before->resized;
     if (!stamp.follows(before->stamp) || arrival.times.latest < before->sent) return;
-    const OfferNote* chosen = chosen_offer(channel);
-    if (before->label == arrival.label && before->offering == offering &&
-        (chosen == nullptr || chosen->offering == offering))
+    const MasterNote* chosen = chosen_master(channel);
+    if (before->label == arrival.label && before->playlist == playlist &&
+        (chosen == nullptr || chosen->playlist == playlist))
       return;
   }
-  channel.set_offer(stamp.origin, {offering, stamp, arrival.times.sent, arrival.label, resized});
+  channel.set_master(stamp.origin, {playlist, stamp, arrival.times.sent, arrival.label, resized});
   channel.note.master_stale = true;
 }
 
 void classify_tracks(ChannelDraft& channel) {
-  const OfferNote* offer = channel.note.master_stale ? chosen_offer(channel) : nullptr;
-  if (offer == nullptr) return;
-  for (const OfferedRendition& alternative : offer->offering.alternatives) {
+  const MasterNote* received = channel.note.master_stale ? chosen_master(channel) : nullptr;
+  if (received == nullptr) return;
+  for (const ListedRendition& alternative : received->playlist.alternatives) {
     if (Track* track = track_of(channel, alternative)) track->is_alternative = true;
   }
-  for (const OfferedRendition& variant : offer->offering.variants) {
+  for (const ListedRendition& variant : received->playlist.variants) {
     if (Track* track = track_of(channel, variant)) {
       track->is_alternative = false;
       track->ladder = variant.ladder.empty() ? variant.family : variant.ladder;
@@ -152,12 +154,14 @@ void classify_tracks(ChannelDraft& channel) {
 void publish_master(ChannelDraft& channel, bool may_wait) {
   const timeline::Event* event = channel.event();
   if (event == nullptr || !channel.note.master_stale) return;
-  const OfferNote* offer = chosen_offer(channel);
-  Available part = offer == nullptr ? Available{.complete = false} : available_part(channel, offer->offering);
-  const bool is_whole = offer != nullptr && part.complete && !may_lack_streams(*event, part.master, *offer);
+  const MasterNote* received = chosen_master(channel);
+  Available part =
+      received == nullptr ? Available{.complete = false} : available_part(channel, received->playlist);
+  const bool is_whole =
+      received != nullptr && part.complete && !may_lack_streams(*event, part.master, *received);
   if (!is_whole && may_wait && !channel.reached(channel.note.opened + kMasterPatience)) return;
-  if (may_wait && offer != nullptr && !part.master.variants.empty() &&
-      may_still_grow(*event, part.master, *offer))
+  if (may_wait && received != nullptr && !part.master.variants.empty() &&
+      may_still_grow(*event, part.master, *received))
     return;
 
   channel.note.master_stale = false;

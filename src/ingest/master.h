@@ -5,8 +5,8 @@
 
 namespace tidewave::ingest {
 
-void note_offering(ChannelDraft& channel, const Offering& offering, const Stamp& stamp,
-                   const Arrival& arrival);
+void note_master(ChannelDraft& channel, const MasterPlaylist& playlist, const Stamp& stamp,
+                 const Arrival& arrival);
 
 // Gives each track the ladder and bandwidth that the packager's master has for it.
 void classify_tracks(ChannelDraft& channel);

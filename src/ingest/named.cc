@@ -57,9 +57,9 @@ bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string&
   return note_file(channel, arrival.label, path, file);
 }
 
-Run& run_of(ChannelDraft& channel, const Arrival& arrival, const Listing& listing) {
+Run& run_of(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
   Run& run = branch_of(channel, root_of(channel, arrival), arrival.route);
-  run.feeds.try_emplace(listing.path);
+  run.feeds.try_emplace(playlist.path);
   return run;
 }
 

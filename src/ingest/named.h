@@ -8,8 +8,8 @@ namespace tidewave::ingest::named {
 // A route that brings other bytes under a name is a source of its own for the rest of the run.
 bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string& path, File file);
 
-// The run has a feed for the listing.
-Run& run_of(ChannelDraft& channel, const Arrival& arrival, const Listing& listing);
+// The run has a feed for the playlist.
+Run& run_of(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist);
 
 // Makes the cell whole if its files have come.
 void bind(ChannelDraft& channel, const Place& place);

@@ -275,14 +275,14 @@ struct Fence {
 };
 
 // The last master that one origin received from one source.
-struct OfferNote {
-  Offering offering;
+struct MasterNote {
+  MasterPlaylist playlist;
   Stamp stamp;
   StreamClock sent{};
   Label label;
   StreamClock resized{};  // Since when this origin's masters have had so many renditions.
 
-  bool operator==(const OfferNote&) const = default;
+  bool operator==(const MasterNote&) const = default;
 };
 
 struct ChannelNote {
@@ -322,7 +322,7 @@ struct Tables {
   Of<Family> families;
   Of<Route> routes;
   Of<std::vector<Fence>> fences;
-  Of<OfferNote> offers;
+  Of<MasterNote> masters;
   Of<NameNote> names;
 };
 

@@ -20,21 +20,21 @@ constexpr Duration kRetryFor = 30s;
 constexpr Duration kStoredFor = 30s;
 constexpr std::size_t kJobOverhead = 1024;
 
-std::set<std::string_view> names_in(const Listing& listing) {
+std::set<std::string_view> names_in(const MediaPlaylist& playlist) {
   std::set<std::string_view> names;
-  for (const ListedSegment& segment : listing.segments) {
+  for (const ListedSegment& segment : playlist.segments) {
     names.insert({name_of(segment.path), name_of(segment.init_path)});
     for (const ListedKey& key : segment.keys) names.insert(name_of(key.path));
   }
   return names;
 }
 
-// Whether the listing may mean the uploaded file: by its path, or by its bare name from a folder above.
-bool may_name(const Listing& listing, std::string_view path) {
+// Whether the playlist may mean the uploaded file: by its path, or by its bare name from a folder above.
+bool may_name(const MediaPlaylist& playlist, std::string_view path) {
   const auto means = [&](std::string_view listed) {
     return name_of(listed) == name_of(path) && path.starts_with(folder_of(listed));
   };
-  return std::ranges::any_of(listing.segments, [&](const ListedSegment& segment) {
+  return std::ranges::any_of(playlist.segments, [&](const ListedSegment& segment) {
     return means(segment.path) || segment.init_path == path ||
            std::ranges::count(segment.keys, path, &ListedKey::path) > 0;
   });
@@ -43,7 +43,7 @@ bool may_name(const Listing& listing, std::string_view path) {
 // A packager sends these once, and nothing plays without them.
 bool is_sent_once(const Parcel& parcel) {
   constexpr std::size_t kKeySize = 16;
-  if (!parcel.body) return std::holds_alternative<Offering>(parcel.fact.what);
+  if (!parcel.body) return std::holds_alternative<MasterPlaylist>(parcel.fact.what);
   const std::string_view bytes = parcel.body->bytes().view();
   return bytes.size() == kKeySize || bytes.substr(0, 8).ends_with("ftyp");
 }
@@ -107,8 +107,8 @@ void Outbox::set_size(Parcel& parcel, std::size_t size) {
 
 void Outbox::wait_for_earlier(Id id, Job& job) {
   const Location& where = job.parcel.where;
-  const auto* listing = std::get_if<Listing>(&job.parcel.fact.what);
-  std::set<std::string_view> names = listing == nullptr ? std::set<std::string_view>() : names_in(*listing);
+  const auto* playlist = std::get_if<MediaPlaylist>(&job.parcel.fact.what);
+  std::set<std::string_view> names = playlist == nullptr ? std::set<std::string_view>() : names_in(*playlist);
   names.insert(name_of(where.path));
   const auto& lanes = channels_[where.channel].jobs;
   for (const std::string_view name : names) {
@@ -119,7 +119,7 @@ void Outbox::wait_for_earlier(Id id, Job& job) {
       Job& other = jobs_.at(earlier);
       const std::string& path = other.parcel.where.path;
       if (other.is_released || other.parcel.where.label != where.label) continue;
-      if (path != where.path && !(listing != nullptr && may_name(*listing, path))) continue;
+      if (path != where.path && !(playlist != nullptr && may_name(*playlist, path))) continue;
       job.blockers.insert(earlier);
       other.blocked.push_back(id);
     }
@@ -128,9 +128,9 @@ void Outbox::wait_for_earlier(Id id, Job& job) {
 
 void Outbox::begin(Id id) {
   Fact& fact = jobs_.at(id).parcel.fact;
-  if (auto* listing = std::get_if<Listing>(&fact.what)) {
-    find_in_subfolders(*listing, fact, publisher_.ledger().notes());
-    drop_settled(*listing, fact, publisher_.ledger().notes());
+  if (auto* playlist = std::get_if<MediaPlaylist>(&fact.what)) {
+    find_in_subfolders(*playlist, fact, publisher_.ledger().notes());
+    drop_settled(*playlist, fact, publisher_.ledger().notes());
   }
   attempt(id);
 }

@@ -14,13 +14,13 @@
 namespace tidewave::ingest {
 
 // Has no segments if the playlist has none, or only I-frames or images.
-Result<Listing> read_listing(std::string_view text, const Source& source, const ChannelSettings& settings,
-                             LeftOut& left_out);
+Result<MediaPlaylist> read_media_playlist(std::string_view text, const Source& source,
+                                          const ChannelSettings& settings, LeftOut& left_out);
 
 // About how many bytes of memory it takes, which can be far more than its text had.
-std::size_t weight_of(const Listing& listing);
+std::size_t weight_of(const MediaPlaylist& playlist);
 
-Result<Offering> read_offering(std::string_view text, const Source& source, const ChannelSettings& settings,
-                               LeftOut& left_out);
+Result<MasterPlaylist> read_master_playlist(std::string_view text, const Source& source,
+                                            const ChannelSettings& settings, LeftOut& left_out);
 
 }  // namespace tidewave::ingest

@@ -33,10 +33,10 @@ class Playlists : public testing::Test, public Rig {
 
   std::vector<std::string> ladders_of(std::string_view lines) {
     LeftOut left_out;
-    const auto offering =
-        read_offering(fmt::format("#EXTM3U\n{}", lines), {{"match", "master.m3u8"}}, {}, left_out);
+    const auto playlist =
+        read_master_playlist(fmt::format("#EXTM3U\n{}", lines), {{"match", "master.m3u8"}}, {}, left_out);
     std::vector<std::string> all;
-    for (const OfferedRendition& variant : offering.value().variants) all.push_back(variant.ladder);
+    for (const ListedRendition& variant : playlist.value().variants) all.push_back(variant.ladder);
     return all;
   }
 
@@ -158,14 +158,14 @@ TEST_F(Playlists, APercentSignThatEscapesNothingIsPartOfAName) {
 }
 
 TEST_F(Playlists, ARestartsFirstMastersDoNotShortenTheLadder) {
-  const auto offer = [&](std::string_view rest) {
+  const auto send_master = [&](std::string_view rest) {
     return put("master.m3u8", fmt::format("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n{}", rest));
   };
-  offer("#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n");
+  send_master("#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n");
   broadcast({v, Encoder{this, "w"}}, 0, 6);
   wait(3s);
   EXPECT_EQ(put("master.m3u8", "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\"\n"), 200);
-  offer("");
+  send_master("");
   v.holding("again").push(0);
   for (int tick = 0; tick < 50; ++tick, wait(100ms)) ASSERT_EQ(event().master->variants.size(), 2) << tick;
   broadcast({v.holding("again")}, 1, 4);

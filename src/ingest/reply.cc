@@ -17,10 +17,10 @@ class Reading {
   Reading(const ChannelDraft& channel, const Fact& fact, const Run& run, const Feed& feed, StreamClock came,
           StreamClock now)
       : channel_(channel),
-        listing_(std::get<Listing>(fact.what)),
+        playlist_(std::get<MediaPlaylist>(fact.what)),
         route_(route_of(fact.stamp.origin, fact.sender.address)),
         sent_(fact.sender.times.value_or(Times{}).sent),
-        listed_(duration_from(listing_, last_tag(listing_).value_or(listing_.first))),
+        listed_(duration_from(playlist_, last_tag(playlist_).value_or(playlist_.first))),
         began_(fact.sender.times.value_or(Times{}).latest - listed_),
         run_(run),
         feed_(feed),
@@ -29,7 +29,7 @@ class Reading {
 
   Verdict read() const {
     Verdict verdict;
-    for (Sequence sequence = listing_.first; sequence < listing_.next(); ++sequence) {
+    for (Sequence sequence = playlist_.first; sequence < playlist_.next(); ++sequence) {
       Verdict one = read(sequence);
       // The newest of the weightiest.
       if (weight(one) > 0 && weight(one) >= weight(verdict)) verdict = std::move(one);
@@ -46,13 +46,13 @@ class Reading {
   }
 
   Verdict read(Sequence sequence) const {
-    const ListedSegment& segment = listing_.at(sequence);
+    const ListedSegment& segment = playlist_.at(sequence);
     const Position position = sequence - feed_.shift;
     const Cell* cell = find_note(feed_.cells, position);
     const NameNote* name = channel_.name(run_.label, segment.path);
     // Names are forgotten, and what append_list has read back is an earlier process's.
     if (segment.gap || name == nullptr ||
-        (run_.tagged && position < 0 && last_tag(listing_) > sequence && !name->uses.empty()))
+        (run_.tagged && position < 0 && last_tag(playlist_) > sequence && !name->uses.empty()))
       return {};
     const auto is_in = [&](const Use& use) { return use.published && use.sequence == sequence; };
     const bool is_published =
@@ -102,7 +102,7 @@ class Reading {
     if (run_.is_named() || run_.turn == 0 || run_.parent != 0 || run_.hasty) return false;
     const Run* before = derived::run_before(channel_, run_);
     if (before == nullptr || !follows(run_, *before)) return false;
-    const Duration making = listed_ - duration_from(listing_, sequence + 1);
+    const Duration making = listed_ - duration_from(playlist_, sequence + 1);
     return file.times.done < std::min(run_.born, before->last + making) &&
            derived::is_fenced(channel_, run_, before->born, before->last, [&](const Fence& fence) {
              return fence.earlier.route == fence.later.route && fence.earlier.sent <= before->last &&
@@ -112,7 +112,7 @@ class Reading {
 
   bool is_listed_twice(const NameNote& name, Sequence sequence) const {
     return std::ranges::any_of(name.uses, [&](const Use& use) {
-      return use.run == run_.id && use.track == short_checksum(listing_.path) && use.sequence < sequence &&
+      return use.run == run_.id && use.track == short_checksum(playlist_.path) && use.sequence < sequence &&
              use.published;
     });
   }
@@ -144,7 +144,7 @@ class Reading {
     // Its reply must not be held: the segments with which it can take over are behind it on its connection.
     if (!run_.is_named() && !is_same_source(run_, air)) return true;
     // No restart gets as far as the run on air at once.
-    const Feed* theirs = find_note(air.feeds, listing_.path);
+    const Feed* theirs = find_note(air.feeds, playlist_.path);
     const bool is_level = theirs != nullptr && feed_.high + feed_.shift >= theirs->high + theirs->shift &&
                           run_.first < air.last + feed_.segment / 2;
     if (!run_.is_named() && is_level && !std::ranges::includes(run_.routes, air.routes)) return true;
@@ -161,7 +161,7 @@ class Reading {
   }
 
   const ChannelDraft& channel_;
-  const Listing& listing_;
+  const MediaPlaylist& playlist_;
   const RouteId route_;
   const StreamClock sent_;
   const Duration listed_;    // Since its last discontinuity.
@@ -203,7 +203,8 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, 
   if (run == nullptr) run = adopter(channel, fact);
   const Run* air = channel.air();
   if (run != nullptr && air != nullptr && only_repeats(channel, *run, *air)) run = air;
-  const Feed* feed = run == nullptr ? nullptr : find_note(run->feeds, std::get<Listing>(fact.what).path);
+  const Feed* feed =
+      run == nullptr ? nullptr : find_note(run->feeds, std::get<MediaPlaylist>(fact.what).path);
   if (feed == nullptr) return {Kind::kLate, "this run has been forgotten"};
   Verdict verdict = Reading(channel, fact, *run, *feed, placed.clock, placed.clock + waited).read();
   if (verdict.kind == Kind::kDone) return verdict;

@@ -7,7 +7,7 @@
 
 namespace tidewave::ingest {
 
-// `placed` is the verdict on the fact, which holds a Listing, and `waited` the time since then. Gives
+// `placed` is the verdict on the fact, which holds a MediaPlaylist, and `waited` the time since then. Gives
 // kUndecided while a file that came before the playlist may yet be published.
 Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, Duration waited);
 

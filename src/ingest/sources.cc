@@ -83,7 +83,7 @@ struct Choice {
 };
 
 // Where the run would begin, if it may go on air now.
-std::optional<Choice> offer_of(ChannelDraft& channel, Run& run) {
+std::optional<Choice> choice_for(ChannelDraft& channel, Run& run) {
   const Run* air = channel.air();
   const bool is_successor = air == nullptr || follows(run, *air);
   const bool is_wanted = channel.note.wanted == run.source;
@@ -226,7 +226,7 @@ bool splice(ChannelDraft& channel) {
   for (auto& [id, run] : channel.runs) {
     // A copy that has diverged is no backup for the process that it comes from.
     if (&run == air || (air != nullptr && run.parent != 0 && has_ended(*air) && air->parent == 0)) continue;
-    const auto choice = offer_of(channel, run);
+    const auto choice = choice_for(channel, run);
     if (choice && (!best || (choice->follows == best->follows ? follows(*best->run, run) : choice->follows)))
       best = choice;
   }

@@ -69,8 +69,8 @@ struct Track {
   std::vector<timeline::Marker> carried;
 };
 
-struct Offer {
-  Offering offering;
+struct ReceivedMaster {
+  MasterPlaylist playlist;
   Stamp stamp;
   StreamClock clock{};
 };
@@ -205,7 +205,7 @@ bool OldNotes::empty() const {
 
 Result<> OldNotes::apply(std::string_view encoded_edits) {
   return codec::decode<Tables>(encoded_edits).map([&](Tables edits) {
-    for (const auto table : {&Tables::channels, &Tables::tracks, &Tables::offers, &Tables::files}) {
+    for (const auto table : {&Tables::channels, &Tables::tracks, &Tables::masters, &Tables::files}) {
       for (auto& [key, note] : edits.*table) {
         if (note) {
           (tables_.*table)[key] = std::move(note);
@@ -243,8 +243,8 @@ NoteEdits OldNotes::upgraded(const timeline::State& state) const {
     }
     if (!tracks.empty()) add_run(channel, tracks);
     for (const OriginIndex origin : kEveryOrigin) {
-      if (const auto offer = old::read<old::Offer>(tables_.offers, prefix + std::to_string(origin)))
-        channel.set_offer(origin, {offer->offering, offer->stamp, offer->clock});
+      if (const auto sent = old::read<old::ReceivedMaster>(tables_.masters, prefix + std::to_string(origin)))
+        channel.set_master(origin, {sent->playlist, sent->stamp, sent->clock});
     }
     // A file's key is the channel, its name and its folder.
     for (auto at = tables_.files.lower_bound(prefix);

@@ -25,7 +25,7 @@ class OldNotes {
   struct Tables {
     Edits<std::string> channels;
     Edits<std::string> tracks;
-    Edits<std::string> offers;
+    Edits<std::string> masters;
     Edits<std::string> files;
   };
 

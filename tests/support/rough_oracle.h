@@ -137,7 +137,7 @@ class Broadcast {
           ->handle({http::Method::kPut, target, headers, body},
                    {connection, static_cast<std::uint64_t>(&request - packager_.requests.data())});
       if (request.file != nullptr) first_file_.try_emplace(request.file, &request);
-      for (const Media* media : request.means) first_listing_.try_emplace(media, &request);
+      for (const Media* media : request.means) first_playlist_.try_emplace(media, &request);
     }
     rig_.wait(40s);
   }
@@ -253,32 +253,32 @@ class Broadcast {
       ++findings.switches;
       findings.rewinds +=
           lead.cut < before->cut ? 1 : 0;  // A source that lags cannot be told from one that does not.
-      const auto listing = first_listing_.find(&lead);
-      if (listing != first_listing_.end() && listing->second->latest < before->cut - kSegment)
+      const auto playlist = first_playlist_.find(&lead);
+      if (playlist != first_playlist_.end() && playlist->second->latest < before->cut - kSegment)
         findings.wrong.insert("stale switch");
     }
   }
 
   void judge_replies() {
-    for (const Request& listing : packager_.requests) {
-      const Reply reply = replies_[&listing];
-      if (reply.status == 0 || (listing.file != nullptr && reply.status != 200))
+    for (const Request& playlist : packager_.requests) {
+      const Reply reply = replies_[&playlist];
+      if (reply.status == 0 || (playlist.file != nullptr && reply.status != 200))
         findings.wrong.insert("no reply");
-      if (listing.file != nullptr || reply.is_standby) continue;
+      if (playlist.file != nullptr || reply.is_standby) continue;
       const auto has_come = [&](const Media* media) {
-        return first_file_.contains(media) || media->process != listing.process;
+        return first_file_.contains(media) || media->process != playlist.process;
       };
       if (reply.status / 100 != 2) {
-        if (is_strict() && std::ranges::all_of(listing.means, has_come)) findings.wrong.insert("refused");
+        if (is_strict() && std::ranges::all_of(playlist.means, has_come)) findings.wrong.insert("refused");
         continue;
       }
-      for (const Media* media : listing.means) {
+      for (const Media* media : playlist.means) {
         const auto file = first_file_.find(media);
-        if (media->process->root() != listing.process || file == first_file_.end()) continue;
+        if (media->process->root() != playlist.process || file == first_file_.end()) continue;
         const bool came_before =
-            file->second->came + (file->second->origin == listing.origin ? 0s : kStoring) < listing.came;
+            file->second->came + (file->second->origin == playlist.origin ? 0s : kStoring) < playlist.came;
         if (came_before && !(published_.contains(media) && published_.at(media) <= reply.at))
-          findings.wrong.insert(fmt::format("untrue reply for {} at {}", media->bytes, listing.came / 1ms));
+          findings.wrong.insert(fmt::format("untrue reply for {} at {}", media->bytes, playlist.came / 1ms));
       }
     }
   }
@@ -291,7 +291,7 @@ class Broadcast {
 
   void judge_losses() {
     for (const auto& [media, file] : first_file_) {
-      const Duration whole = std::max({file->came, came(first_listing_, media),
+      const Duration whole = std::max({file->came, came(first_playlist_, media),
                                        media->init == nullptr ? 0s : came(first_file_, media->init)});
       if (media->index < 0 || media->process->parent != nullptr || whole >= media->cut + kSegment) continue;
       const bool is_published = published_.contains(media);
@@ -354,7 +354,7 @@ class Broadcast {
   ingest::Rig rig_;
   std::map<const Request*, Reply> replies_;
   std::map<const Media*, const Request*> first_file_;
-  std::map<const Media*, const Request*> first_listing_;
+  std::map<const Media*, const Request*> first_playlist_;
   std::map<const Media*, Duration> published_;
   std::vector<Row> rows_;
   std::vector<End> ends_;

@@ -304,19 +304,19 @@ class Packager {
         const bool is_bad = lane.origins.front() == weak_ && index >= life.diverges_at;
         const auto& all = is_bad ? bad : good;
         const int last = is_bad ? static_cast<int>(bad.size()) - 1 : base + index;
-        Request listing{&process, track, fmt::format("v{}.m3u8", track)};
-        listing.means.assign(all.end() - std::min<std::ptrdiff_t>(window_, std::ssize(all)), all.end());
-        listing.first = last + 1 - static_cast<int>(listing.means.size());
-        if (numbers == Numbers::kAppend && base >= listing.first) listing.tag = base;
+        Request playlist{&process, track, fmt::format("v{}.m3u8", track)};
+        playlist.means.assign(all.end() - std::min<std::ptrdiff_t>(window_, std::ssize(all)), all.end());
+        playlist.first = last + 1 - static_cast<int>(playlist.means.size());
+        if (numbers == Numbers::kAppend && base >= playlist.first) playlist.tag = base;
         // The dash muxer opens an upload when its segment begins.
         const auto opened = muxer == Muxer::kDash
                                 ? std::optional(std::max(process.start + 30ms, cut - kSegment))
                                 : std::nullopt;
-        if (overtakes) send(lane, listing, cut);
+        if (overtakes) send(lane, playlist, cut);
         send(lane, {&process, track, segment_path(track, last), all.back()}, cut, opened);
-        if (!overtakes) send(lane, listing, cut);
-        listing.ended = true;
-        if (life.ends && index + 1 == process.count) send(lane, listing, cut);
+        if (!overtakes) send(lane, playlist, cut);
+        playlist.ended = true;
+        if (life.ends && index + 1 == process.count) send(lane, playlist, cut);
       }
     }
   }

@@ -104,34 +104,34 @@ void keep_first_pathway(hls::MasterPlaylist& master) {
   std::erase_if(master.variants, is_other);
 }
 
-class OfferingReader {
+class MasterPlaylistReader {
  public:
-  OfferingReader(const Source& source, LeftOut& left_out) : source_(source), left_out_(left_out) {}
+  MasterPlaylistReader(const Source& source, LeftOut& left_out) : source_(source), left_out_(left_out) {}
 
-  Result<Offering> read(const hls::MasterPlaylist& master, bool states_version) {
+  Result<MasterPlaylist> read(const hls::MasterPlaylist& master, bool states_version) {
     for (const hls::Tag& tag : master.other_tags) {
-      if (const auto read = read_tag(tag); !read) left_out_.add(tag.name, read.error().message);
+      if (const auto listed = read_tag(tag); !listed) left_out_.add(tag.name, listed.error().message);
     }
     for (const hls::Rendition& rendition : master.renditions) {
-      if (const auto read = read_alternative(rendition); !read)
-        left_out_.add("EXT-X-MEDIA", read.error().message);
+      if (const auto listed = read_alternative(rendition); !listed)
+        left_out_.add("EXT-X-MEDIA", listed.error().message);
     }
     for (const hls::Variant& variant : master.variants) {
-      auto offered = read_rendition("EXT-X-STREAM-INF", variant.uri, variant.attributes, {"BANDWIDTH"});
-      if (!offered) return fail("EXT-X-STREAM-INF: {}", offered.error().message);
-      offered->bandwidth = variant.bandwidth;
-      offered->family = family_of(variant.attributes);
-      offered->ladder = ladder_of(variant.attributes, master);
-      add(offering_.variants, std::move(*offered));
+      auto listed = read_rendition("EXT-X-STREAM-INF", variant.uri, variant.attributes, {"BANDWIDTH"});
+      if (!listed) return fail("EXT-X-STREAM-INF: {}", listed.error().message);
+      listed->bandwidth = variant.bandwidth;
+      listed->family = family_of(variant.attributes);
+      listed->ladder = ladder_of(variant.attributes, master);
+      add(playlist_.variants, std::move(*listed));
     }
     if (states_version && version_ != 0)
-      offering_.lines.insert(offering_.lines.begin(), fmt::format("#EXT-X-VERSION:{}", version_));
-    return std::move(offering_);
+      playlist_.lines.insert(playlist_.lines.begin(), fmt::format("#EXT-X-VERSION:{}", version_));
+    return std::move(playlist_);
   }
 
  private:
   // A redundant variant, on another host, is the same one here.
-  static void add(std::vector<OfferedRendition>& all, OfferedRendition rendition) {
+  static void add(std::vector<ListedRendition>& all, ListedRendition rendition) {
     if (std::ranges::find(all, rendition) == all.end()) all.push_back(std::move(rendition));
   }
 
@@ -144,19 +144,19 @@ class OfferingReader {
       return fail("captions need an INSTREAM-ID such as CC1");
     const std::string_view needed = is_captions ? "INSTREAM-ID" : "TYPE";
     return read_rendition("EXT-X-MEDIA", rendition.uri, attributes, {"TYPE", "GROUP-ID", needed})
-        .map([&](OfferedRendition offered) {
+        .map([&](ListedRendition listed) {
           if (attributes.find("NAME").value_or("").empty()) {
-            offered.attributes += fmt::format(",NAME=\"{}\"", offering_.alternatives.size() + 1);
+            listed.attributes += fmt::format(",NAME=\"{}\"", playlist_.alternatives.size() + 1);
           }
-          offered.group = fmt::format("{}=\"{}\"", rendition.type, rendition.group);
-          add(offering_.alternatives, std::move(offered));
+          listed.group = fmt::format("{}=\"{}\"", rendition.type, rendition.group);
+          add(playlist_.alternatives, std::move(listed));
         });
   }
 
   // Edges give each rendition its own URI and pathway. It can do without a malformed attribute, unless
   // `needed`.
-  Result<OfferedRendition> read_rendition(std::string_view tag, std::string_view uri,
-                                          hls::Attributes attributes, Names needed) {
+  Result<ListedRendition> read_rendition(std::string_view tag, std::string_view uri,
+                                         hls::Attributes attributes, Names needed) {
     auto path = uri.empty() ? std::string() : source_.find_uploaded(uri);
     if (!path) return fail(path.error());
     std::erase_if(attributes.all, [&](const hls::Attribute& attribute) {
@@ -168,7 +168,7 @@ class OfferingReader {
     });
     version_ = std::max(version_, version_for(attributes));
     return public_attributes(attributes, source_, needed, {"URI", "PATHWAY-ID"}).map([&](std::string text) {
-      return OfferedRendition{
+      return ListedRendition{
           .path = std::move(*path), .attributes = std::move(text), .url_path = source_.foreign_path(uri)};
     });
   }
@@ -176,7 +176,7 @@ class OfferingReader {
   Result<> read_tag(const hls::Tag& tag) {
     if (is_among(tag.name, {"EXT-X-VERSION", "EXT-X-DEFINE", "EXT-X-ALLOW-CACHE"})) return {};
     if (tag.name == "EXT-X-INDEPENDENT-SEGMENTS") {
-      offering_.lines.push_back(fmt::format("#{}", tag.name));
+      playlist_.lines.push_back(fmt::format("#{}", tag.name));
       return {};
     }
     if (tag.name == "EXT-X-START") return pass_on(tag, {"TIME-OFFSET"});
@@ -192,31 +192,31 @@ class OfferingReader {
       return fail("its URI is not a whole URL");
     }
     return public_attributes(*attributes, source_, needed).map([&](const std::string& text) {
-      offering_.lines.push_back(fmt::format("#{}:{}", tag.name, text));
+      playlist_.lines.push_back(fmt::format("#{}:{}", tag.name, text));
     });
   }
 
   const Source& source_;
   LeftOut& left_out_;
-  Offering offering_;
+  MasterPlaylist playlist_;
   int version_ = 0;
 };
 
 }  // namespace
 
-Result<Offering> read_offering(std::string_view text, const Source& source, const ChannelSettings& settings,
-                               LeftOut& left_out) {
+Result<MasterPlaylist> read_master_playlist(std::string_view text, const Source& source,
+                                            const ChannelSettings& settings, LeftOut& left_out) {
   if (text.size() > kLargestMaster) return fail("a master playlist may have {} bytes", kLargestMaster);
   const auto expanded = hls::expand_variables(text, kLargestMaster);
   if (!expanded) return fail(expanded.error());
-  auto master = hls::parse_master(*expanded);
-  if (!master) return fail(master.error());
-  keep_first_pathway(*master);
+  auto parsed = hls::parse_master(*expanded);
+  if (!parsed) return fail(parsed.error());
+  keep_first_pathway(*parsed);
   // An edge that does not know format 3 would write a second EXT-X-VERSION.
-  auto offering = OfferingReader(source, left_out).read(*master, settings.format >= 3);
+  auto playlist = MasterPlaylistReader(source, left_out).read(*parsed, settings.format >= 3);
   // Shaka Packager signs its playlists with a comment that gives its web address.
-  if (offering) offering->grows = text.find("/shaka-packager version ") != std::string_view::npos;
-  return offering;
+  if (playlist) playlist->grows = text.find("/shaka-packager version ") != std::string_view::npos;
+  return playlist;
 }
 
 }  // namespace tidewave::ingest

@@ -51,9 +51,9 @@ std::size_t weight_of(const ListedSegment& segment) {
 }
 
 // Walks a playlist from the top, keeping what is in force.
-class ListingReader {
+class MediaPlaylistReader {
  public:
-  ListingReader(const hls::MediaPlaylist& playlist, const Source& source, LeftOut& left_out)
+  MediaPlaylistReader(const hls::MediaPlaylist& playlist, const Source& source, LeftOut& left_out)
       : playlist_(playlist), source_(source), left_out_(left_out) {}
 
   Result<std::vector<ListedSegment>> read() {
@@ -79,9 +79,9 @@ class ListingReader {
 
   Result<> bear(std::size_t weight) {
     weight_ += weight;
-    if (weight_ <= kHeaviestListing) return {};
+    if (weight_ <= kHeaviestPlaylist) return {};
     return fail("with each segment's keys written out, the playlist is over {} MiB: list fewer segments",
-                kHeaviestListing >> 20);
+                kHeaviestPlaylist >> 20);
   }
 
   // After a date that cannot be read, the dates go on from the last one.
@@ -243,35 +243,35 @@ timeline::Policy policy_of(const ChannelSettings& settings, Duration packagers_t
 
 }  // namespace
 
-std::size_t weight_of(const Listing& listing) {
+std::size_t weight_of(const MediaPlaylist& playlist) {
   std::size_t weight = 0;
-  for (const ListedSegment& segment : listing.segments) weight += weight_of(segment);
+  for (const ListedSegment& segment : playlist.segments) weight += weight_of(segment);
   return weight;
 }
 
-Result<Listing> read_listing(std::string_view text, const Source& source, const ChannelSettings& settings,
-                             LeftOut& left_out) {
+Result<MediaPlaylist> read_media_playlist(std::string_view text, const Source& source,
+                                          const ChannelSettings& settings, LeftOut& left_out) {
   for (const char* tag : {"EXT-X-I-FRAMES-ONLY", "EXT-X-IMAGES-ONLY"}) {
     if (!hls::has_tag(text, tag)) continue;
     left_out.add(tag);
-    return Listing{};
+    return MediaPlaylist{};
   }
   // Shaka Packager sends its master before it knows of any variant.
-  if (hls::has_tag(text, "EXT-X-MEDIA") && !hls::has_tag(text, "EXTINF")) return Listing{};
+  if (hls::has_tag(text, "EXT-X-MEDIA") && !hls::has_tag(text, "EXTINF")) return MediaPlaylist{};
   const auto expanded = hls::expand_variables(text, kLargestPlaylist);
   if (!expanded) return fail(expanded.error());
-  const auto playlist = hls::parse_media(*expanded);
-  if (!playlist) return fail(playlist.error());
-  if (playlist->skipped > 0) return fail("EXT-X-SKIP: this tag is not supported");
-  return ListingReader(*playlist, source, left_out).read().map([&](std::vector<ListedSegment> segments) {
+  const auto parsed = hls::parse_media(*expanded);
+  if (!parsed) return fail(parsed.error());
+  if (parsed->skipped > 0) return fail("EXT-X-SKIP: this tag is not supported");
+  return MediaPlaylistReader(*parsed, source, left_out).read().map([&](std::vector<ListedSegment> segments) {
     for (ListedSegment& segment : segments)
       segment.unreadable = settings.format >= 3 && !settings.splice_encrypted && is_unreadable(segment);
-    return Listing{.path = source.location.path,
-                   .first = static_cast<Sequence>(playlist->media_sequence),
-                   .segments = std::move(segments),
-                   .ended = playlist->ended,
-                   .policy = policy_of(settings, playlist->target_duration),
-                   .operator_ends = settings.operator_ends};
+    return MediaPlaylist{.path = source.location.path,
+                         .first = static_cast<Sequence>(parsed->media_sequence),
+                         .segments = std::move(segments),
+                         .ended = parsed->ended,
+                         .policy = policy_of(settings, parsed->target_duration),
+                         .operator_ends = settings.operator_ends};
   });
 }
 
