@@ -163,3 +163,15 @@ It once never started, in 9 runs of the test. Starting it hundreds of times show
 
 The test now forces both uneven restarts and a lost segment. With the undated entry it passed 35 of 35 runs. With every entry dated, and the Shaka Player
 that must end on fMP4 set to ignore dates, it passed 11 of 11: two alone on two cores, and the others three at a time on five. Version 0.1.0 fails it at the lost segment.
+
+## hls.js does not always end after a change of encoder
+
+The test of main and backup waited in vain for hls.js's `ended` in 8 of 44 fMP4 broadcasts, and in none of 12 in MPEG-TS. I first suspected our end
+marker, or the last segment of 0.2 s. But the player had the marker, had buffered every segment, and stood 60 ms before the end.
+
+In all seven failures that I recorded, its buffer had one gap of 26 to 51 ms, at the first discontinuity: ffmpeg, stopped by SIGTERM, ends its sound a frame before its picture,
+and the backup's sound starts a frame after its picture. `_streamEnded` in hls.js 1.7.5 takes the start of the buffer with small gaps closed, then looks
+for a second range from there with gaps open. So a gap under `maxBufferHole` *behind* the playhead counts as media still to load.
+
+As a control, the playlist and segments of 8 more failures were served by a plain file server. With the default none ended, and with `maxBufferHole` 0 all did.
+Closing the gap would mean changing the packager's bytes. So the watch page sets that value once the playlist has ended, and so does the test, which still demands `ended`.

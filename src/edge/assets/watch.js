@@ -82,6 +82,10 @@ function play() {
     quality.replaceChildren(new Option("Automatic", "-1"), ...levels);
   });
   player.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => show("rendition", describePlaying(player, frag)));
+  player.on(Hls.Events.LEVEL_UPDATED, (_, { details }) => {
+    // hls.js never ends a stream while its buffer has a gap that is shorter than this setting.
+    if (!details.live) player.config.maxBufferHole = 0;
+  });
   player.on(Hls.Events.ERROR, (_, error) => {
     if (!error.fatal) return;
     setTimeout(play, 1000 * explain(error));
