@@ -1,9 +1,11 @@
-// A synthetic packager for origin.mjs. As a worker it publishes a channel of its own until it is told to stop, and
-// reports how long each segment took, undisturbed by the load that the main thread makes.
+// The ladder and the connections that origin.mjs gives to the tests' packager. As a worker it publishes a channel of its
+// own until it is told to stop, and reports how long each segment took, undisturbed by the main thread's load.
 import { randomBytes } from "node:crypto";
 import { Agent, request } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parentPort, workerData } from "node:worker_threads";
+
+import { Packager } from "../tests/end_to_end/support/packager.mjs";
 
 export const LADDER = [0.4, 0.8, 1.6, 3, 5, 8];
 const noise = randomBytes(2_000_000);
@@ -36,19 +38,18 @@ export class Publisher {
     });
   }
 
-  /**
-   * @param {string} channel
-   * @param {string} path
-   * @param {Buffer | string} body
-   */
-  put(channel, path, body) {
-    return this.call(`${this.target.url}/ingest/${channel}${this.target.run}/${path}`, body);
+  /** @param {string} channel */
+  #packager(channel, listed = 6) {
+    const folder = `${this.target.url}/ingest/${channel}${this.target.run}`;
+    return new Packager((file, body) => this.call(`${folder}/${file}`, body), {
+      listed,
+      file: (rung, number) => `${rung}-${number}.ts`,
+    });
   }
 
   /** @param {string} channel */
   master(channel) {
-    const variants = LADDER.map((rate, rung) => `#EXT-X-STREAM-INF:BANDWIDTH=${rate * 1e6}\n${rung}.m3u8\n`);
-    return this.put(channel, "master.m3u8", `#EXTM3U\n${variants.join("")}`);
+    return this.#packager(channel).putMaster(Object.fromEntries(LADDER.map((rate, rung) => [rung, rate * 1e6])));
   }
 
   /**
@@ -58,18 +59,12 @@ export class Publisher {
    * @param {number} number
    * @param {{scale?: number, listed?: number}} shape The segment's share of the full size; the playlist's length.
    */
-  async publish(channel, rung, number, { scale = 0.01, listed = 6 } = {}) {
+  publish(channel, rung, number, { scale = 0.01, listed } = {}) {
     const segment = Buffer.concat(
       [Buffer.from(`${channel}/${rung}/${number} `), noise],
       LADDER[rung] * 250_000 * scale,
     );
-    const first = Math.max(0, number + 1 - listed);
-    let playlist = `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:${first}\n`;
-    for (let at = first; at <= number; at++) playlist += `#EXTINF:2,\n${rung}-${at}.ts\n`;
-    const begun = performance.now();
-    await this.put(channel, `${rung}-${number}.ts`, segment);
-    await this.put(channel, `${rung}.m3u8`, playlist);
-    return performance.now() - begun;
+    return this.#packager(channel, listed).publish(`${rung}`, number, segment);
   }
 }
 

@@ -4,12 +4,11 @@
 //
 // In each round the three trees run side by side, so that they meet the same machine. Results that are
 // already in the folder are kept, so an interrupted comparison can go on.
-import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { existsSync, readFileSync } from "node:fs";
 import { basename, join } from "node:path";
 
-const TIDEWAVE = process.env.TIDEWAVE ?? "build/tidewave";
+import { Child, TIDEWAVE } from "../../tests/end_to_end/support/process.mjs";
+
 const TREES = ["tidewave", "nginx", "varnish"];
 const ROUNDS = [1, 2, 3];
 
@@ -37,8 +36,9 @@ const COLUMNS = {
 async function play(folder, args) {
   const file = join(folder, "result.json");
   if (!existsSync(file)) {
-    const child = spawn(TIDEWAVE, ["rehearse", ...args, "--out", folder], { stdio: ["ignore", "ignore", "inherit"] });
-    await once(child, "close");
+    const child = new Child([TIDEWAVE, "rehearse", ...args, "--out", folder]);
+    child.process.stderr.pipe(process.stderr);
+    await child.ended;
   }
   return JSON.parse(readFileSync(file, "utf8"));
 }

@@ -9,6 +9,7 @@ import { test } from "node:test";
 import { HlsJs, openBrowser, openPage } from "./support/browser.mjs";
 import { Cluster } from "./support/cluster.mjs";
 import { FFMPEG, makeClip, words } from "./support/media.mjs";
+import { Packager } from "./support/packager.mjs";
 import { SCRIPTS } from "./support/players.mjs";
 import { ROOT, until } from "./support/process.mjs";
 import { Session, download } from "./support/viewer.mjs";
@@ -32,18 +33,37 @@ const KICK_OFF = Date.parse("2027-06-05T19:00:00Z");
 // All in seconds from the kick-off, and so in viewers' numbers.
 const [AD_BEGINS, RESTART, AD_ENDS, LOWERED, RAISED, END] = [2, 9, 8, 11, 14, 17];
 const AD = `#EXT-X-DATERANGE:ID="break",START-DATE="${new Date(KICK_OFF + AD_BEGINS * 1000).toISOString()}",DURATION=${AD_ENDS - AD_BEGINS},SCTE35-OUT=0xFC30`;
+const FIRST_NUMBER = 5000;
 
-/** A packager that numbers from `firstNumber`, changes its key every three segments and leaves IVs implicit. */
-class Packager {
+/** @type {(rendition: string, number: number) => string} */
+const fileName = (rendition, number) => `${rendition}${number}.${rendition === "text" ? "vtt" : "ts"}`;
+
+/** @param {number} second */
+const dateTag = (second) => `#EXT-X-PROGRAM-DATE-TIME:${new Date(KICK_OFF + second * 1000).toISOString()}`;
+
+/** One run of an encoder. It numbers from FIRST_NUMBER, changes its key every three segments and leaves IVs implicit. */
+class Encoder {
   /**
    * @param {Cluster} cluster
    * @param {number} began The second of the match at which it starts.
-   * @param {number} firstNumber
    */
-  constructor(cluster, began, firstNumber) {
+  constructor(cluster, began) {
     this.cluster = cluster;
     this.began = began;
-    this.firstNumber = firstNumber;
+    /** Its playlists have no line break at the end. @param {string} file @param {string | Buffer} body */
+    const put = async (file, body) => {
+      const sent = typeof body === "string" && file !== "master.m3u8" ? body.trimEnd() : body;
+      const reply = await cluster.put(`final/${file}`, sent, cluster.origins[0], OWN_KEY);
+      assert.deepEqual(reply, { status: 200, text: "" });
+    };
+    this.packager = new Packager(put, {
+      duration: 1,
+      target: 1,
+      listed: 3,
+      firstNumber: FIRST_NUMBER,
+      file: fileName,
+      tags: (rendition, number, isFirst) => this.tags(rendition, began + number - FIRST_NUMBER, isFirst),
+    });
   }
 
   /** @param {number} second */
@@ -52,63 +72,31 @@ class Packager {
     return { name: `${index}.key`, bytes: createHash("md5").update(`${this.began} ${index}`).digest() };
   }
 
-  /** @param {number} second */
-  numberAt(second) {
-    return this.firstNumber + second - this.began;
-  }
-
-  /**
-   * @param {string} name
-   * @param {string | Buffer} body
-   */
-  async put(name, body) {
-    assert.deepEqual(await this.cluster.put(`final/${name}`, body, this.cluster.origins[0], OWN_KEY), {
-      status: 200,
-      text: "",
-    });
-  }
-
   /**
    * @param {string} rendition
    * @param {number} second
+   * @param {boolean} isFirst
    */
-  entry(rendition, second) {
+  tags(rendition, second, isFirst) {
     return [
+      isFirst && dateTag(second),
       rendition !== "text" && `#EXT-X-KEY:METHOD=AES-128,URI="${this.keyAt(second).name}"`,
       second === AD_BEGINS && `${AD}\n#EXT-X-CUE-OUT:${AD_ENDS - AD_BEGINS}`,
       second === AD_ENDS && "#EXT-X-CUE-IN",
-      `#EXTINF:1,\n${this.fileName(rendition, second)}`,
-    ].filter(Boolean);
-  }
-
-  /**
-   * @param {string} rendition
-   * @param {number} second
-   */
-  fileName(rendition, second) {
-    return `${rendition}${this.numberAt(second)}.${rendition === "text" ? "vtt" : "ts"}`;
+    ].flatMap((tag) => tag || []);
   }
 
   /** @param {number} second */
   async push(second) {
     const key = this.keyAt(second);
-    await this.put(key.name, key.bytes);
-    const oldest = Math.max(this.began, second - 2);
+    await this.packager.put(key.name, key.bytes);
+    const number = FIRST_NUMBER + second - this.began;
+    const iv = Buffer.from(number.toString(16).padStart(32, "0"), "hex");
     for (const rendition of RENDITIONS) {
       const plain = await content(this.cluster, rendition, second);
-      const iv = Buffer.from(this.numberAt(second).toString(16).padStart(32, "0"), "hex");
       const cipher = createCipheriv("aes-128-cbc", key.bytes, iv);
-      await this.put(
-        this.fileName(rendition, second),
-        rendition === "text" ? plain : Buffer.concat([cipher.update(plain), cipher.final()]),
-      );
-      const lines = [
-        `#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:${this.numberAt(oldest)}`,
-        `#EXT-X-PROGRAM-DATE-TIME:${new Date(KICK_OFF + oldest * 1000).toISOString()}`,
-      ];
-      for (let listed = oldest; listed <= second; listed++)
-        lines.push(...this.entry(rendition, listed).map(String));
-      await this.put(`${rendition}.m3u8`, lines.join("\n"));
+      const bytes = rendition === "text" ? plain : Buffer.concat([cipher.update(plain), cipher.final()]);
+      await this.packager.publish(rendition, number, bytes);
     }
   }
 }
@@ -152,15 +140,15 @@ test("a sports broadcast stays right through sliding, a restart and lowering", a
   const site = /site = "(.*)"/.exec(await readFile(cluster.config, "utf8"))?.[1] ?? "";
   assert.equal((await cluster.put("final/master.m3u8", MASTER)).status, 401);
 
-  let packager = new Packager(cluster, 0, 5000);
-  await packager.put("master.m3u8", MASTER);
-  await packager.push(0);
+  let encoder = new Encoder(cluster, 0);
+  await encoder.packager.put("master.m3u8", MASTER);
+  await encoder.push(0);
   const session = await Session.join(cluster.masterUrl("final"));
   for (let second = 1; second < END; second++) {
-    if (second === RESTART) packager = new Packager(cluster, second, 5000);
+    if (second === RESTART) encoder = new Encoder(cluster, second);
     if (second === LOWERED || second === RAISED)
       await cluster.command("ceiling", site, second === LOWERED ? "100k" : "0");
-    await packager.push(second);
+    await encoder.push(second);
     await session.watchUntil(`second ${second}`, ({ entries }) => entries.length > second);
     if (second === AD_ENDS - 1) {
       for (const { playlist } of session.all) {
@@ -255,25 +243,22 @@ test("a broadcast in 6 s segments stays right through lost sound, lost subtitles
     { began: 24 + OUTAGE, count: 3 },
   ];
   for (const { began, count, lost, unsent } of runs) {
-    await cluster.put("derby/master.m3u8", MASTER);
+    const packager = new Packager((file, body) => cluster.put(`derby/${file}`, body), {
+      duration: 6,
+      target: 6,
+      file: fileName,
+      tags: (_rendition, _number, isFirst) => (isFirst ? [dateTag(began)] : []),
+    });
+    await packager.put("master.m3u8", MASTER);
     for (let number = 0; number < count; number++) {
       for (const [track, rendition] of RENDITIONS.entries()) {
-        const nameOf = (/** @type {number} */ each) =>
-          `${rendition}${each}.${rendition === "text" ? "vtt" : "ts"}`;
-        if (nameOf(number) === unsent) continue;
+        if (fileName(rendition, number) === unsent) continue;
         const [from, to] = [1, 5].map((second) => `00:${`${6 * number + second}`.padStart(2, "0")}.000`);
         const subtitles = `WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.000,MPEGTS:126000\n\n${from} --> ${to}\n${began + 6 * number}\n`;
         const body =
           rendition === "text" ? subtitles : await readFile(workspace.path(`${track}-${number}.ts`));
-        if (!lost?.includes(nameOf(number))) await cluster.put(`derby/${nameOf(number)}`, body);
-        const entries = Array.from({ length: number + 1 }, (_, each) => `#EXTINF:6,\n${nameOf(each)}\n`).join(
-          "",
-        );
-        const date = new Date(KICK_OFF + began * 1000).toISOString();
-        await cluster.put(
-          `derby/${rendition}.m3u8`,
-          `#EXTM3U\n#EXT-X-TARGETDURATION:6\n#EXT-X-PROGRAM-DATE-TIME:${date}\n${entries}`,
-        );
+        if (!lost?.includes(fileName(rendition, number))) await packager.putSegment(rendition, number, body);
+        await packager.putPlaylist(rendition, number);
       }
     }
     await (

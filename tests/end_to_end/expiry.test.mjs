@@ -13,17 +13,13 @@ const SHORT_LIVED = '[channels.match]\nretention = "1s"\nlive_window = "6s"\nrew
 test("every origin frees the space of expired segments, and keeps those that are listed", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1, toml: SHORT_LIVED });
   const sent = Array.from({ length: 10 }, () => randomBytes(1000));
-  await cluster.put("match/master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=4000\nvideo.m3u8\n");
-  /** @param {number} count */
-  const list = (count) => {
-    const entries = sent.slice(0, count).map((_, number) => `#EXTINF:2,\n${number}.ts\n`);
-    return cluster.put("match/video.m3u8", `#EXTM3U\n#EXT-X-TARGETDURATION:2\n${entries.join("")}`);
-  };
-  for (const [number, bytes] of sent.entries()) await cluster.put(`match/${number}.ts`, bytes);
-  await list(1);
+  const packager = cluster.packager("match");
+  await packager.putMaster({ video: 4000 });
+  for (const [number, bytes] of sent.entries()) await packager.putSegment("video", number, bytes);
+  await packager.putPlaylist("video", 0);
   const early = await Session.join(cluster.masterUrl("match"));
   await early.watchMore(1);
-  assert.equal((await list(sent.length)).status, 200);
+  await packager.putPlaylist("video", sent.length - 1);
 
   const files = (/** @type {import("./support/cluster.mjs").Node} */ origin) =>
     readdir(`${origin.entry.data_dir}/objects`);

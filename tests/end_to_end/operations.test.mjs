@@ -159,9 +159,9 @@ test("removing the last edges is refused before any is drained", async (t) => {
 
 test("status and the metrics show a packager that has stopped, until its event is ended", async (t) => {
   const { cluster, operator } = await runningCluster(t);
-  await cluster.put("match/master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nv.m3u8\n");
-  await cluster.put("match/0.ts", "segment");
-  await cluster.put("match/v.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:1,\n0.ts\n");
+  const packager = cluster.packager("match", { duration: 1, target: 1 });
+  await packager.putMaster({ v: 1000 });
+  await packager.publish("v", 0, "segment");
   const stalled = () => cluster.metric("tidewave_origin_channels_stalled");
   await until("all origins to notice", async () => (await stalled()) === 3);
   assert.match(await operator.run("tidewave status"), /new segments have stopped in match/);
@@ -201,18 +201,14 @@ test("only events that begin after the format was raised take the new form", asy
     /** @type {number} */ from,
     /** @type {number} */ to,
   ) => {
-    await cluster.put(`${channel}/master.m3u8`, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nv.m3u8\n");
-    for (let number = from; number < to; number++) {
-      await cluster.put(`${channel}/v${number}.ts`, `${channel} ${number}`);
-      const entries = Array.from(
-        { length: number + 1 },
-        (_, each) => `#EXTINF:2.005333,\nv${each}.ts\n`,
-      ).join("");
-      await cluster.put(
-        `${channel}/v.m3u8`,
-        `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PROGRAM-DATE-TIME:2027-01-01T20:00:00Z\n${entries}`,
-      );
-    }
+    const packager = cluster.packager(channel, {
+      duration: 2.005333,
+      tags: (_rendition, _number, isFirst) =>
+        isFirst ? ["#EXT-X-PROGRAM-DATE-TIME:2027-01-01T20:00:00Z"] : [],
+    });
+    await packager.putMaster({ v: 1000 });
+    for (let number = from; number < to; number++)
+      await packager.publish("v", number, `${channel} ${number}`);
     const session = await Session.join(cluster.masterUrl(channel));
     await session.watchUntil("every segment", ({ entries }) => entries.length >= to);
     return new Set(session.all[0].entries.map(({ duration }) => duration));

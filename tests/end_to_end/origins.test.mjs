@@ -6,10 +6,9 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.mjs";
+import { Packager } from "./support/packager.mjs";
 import { until } from "./support/process.mjs";
 import { Session } from "./support/viewer.mjs";
-
-const MASTER = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=800000\nvideo.m3u8\n";
 
 /**
  * Tries the origins in turn until one acknowledges.
@@ -29,7 +28,8 @@ async function upload(cluster, path, body) {
 
 test("no acknowledged segment is lost when origins are killed at any step of a publish", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1, toml: '[channels.match]\nlive_window = "1h"\n' });
-  await upload(cluster, "master.m3u8", MASTER);
+  const packager = new Packager((file, body) => upload(cluster, file, body), { listed: 3 });
+  await packager.putMaster({ video: 800_000 });
 
   let killing = true;
   const killer = (async () => {
@@ -43,14 +43,7 @@ test("no acknowledged segment is lost when origins are killed at any step of a p
   const sent = [];
   for (let number = 0; killing && number < 1500; number++) {
     sent.push(randomBytes(20_000));
-    await upload(cluster, `${number}.ts`, sent[number]);
-    const first = Math.max(0, number - 2);
-    const listed = sent.slice(first).map((_, at) => `#EXTINF:2,\n${first + at}.ts\n`);
-    await upload(
-      cluster,
-      "video.m3u8",
-      `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:${first}\n${listed.join("")}`,
-    );
+    await packager.publish("video", number, sent[number]);
   }
   await killer;
 

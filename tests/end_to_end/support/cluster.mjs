@@ -2,8 +2,10 @@
 //
 //   const cluster = await Cluster.start(test, { shields: 2, edges: 2 });
 //   await cluster.node("shield-0").kill();
+import assert from "node:assert/strict";
 import { appendFile, readFile, rm } from "node:fs/promises";
 
+import { Packager } from "./packager.mjs";
 import { TIDEWAVE, Workspace, until } from "./process.mjs";
 
 /**
@@ -180,6 +182,18 @@ export class Cluster {
     const init = { method: "PUT", body: Buffer.from(body), headers: { Authorization: `Bearer ${token}` } };
     const reply = await fetch(`${origin.url}/ingest/${path}`, init);
     return { status: reply.status, text: await reply.text() };
+  }
+
+  /**
+   * One that pushes to the first origin, and fails unless each upload gets 200.
+   * @param {string} channel
+   * @param {import("./packager.mjs").Format} [format]
+   */
+  packager(channel, format) {
+    return new Packager(async (file, body) => {
+      const { status, text } = await this.put(`${channel}/${file}`, body);
+      assert.equal(status, 200, text);
+    }, format);
   }
 
   /** @param {string} channel */

@@ -61,15 +61,19 @@ export function accessLog(edge) {
 export class RandomChannel {
   /** @type {Buffer[]} */
   segments = [];
-  #keyLine = "";
+  #packager;
 
   /**
    * @param {Cluster} cluster
    * @param {string} name
+   * @param {string[]} head Tags for the top of each playlist.
    */
-  constructor(cluster, name) {
+  constructor(cluster, name, head) {
     this.cluster = cluster;
     this.name = name;
+    this.#packager = cluster.packager(name, {
+      tags: (_rendition, _number, isFirst) => (isFirst ? head : []),
+    });
   }
 
   /**
@@ -78,12 +82,10 @@ export class RandomChannel {
    * @param {"clear" | "encrypted"} [kind]
    */
   static async start(cluster, name = "match", segments = 3, kind = "clear") {
-    const channel = new RandomChannel(cluster, name);
-    if (kind === "encrypted") {
-      await channel.#put("low.key", randomBytes(16));
-      channel.#keyLine = '#EXT-X-KEY:METHOD=AES-128,URI="low.key"\n';
-    }
-    await channel.#put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=400000\nlow.m3u8\n");
+    const head = kind === "encrypted" ? ['#EXT-X-KEY:METHOD=AES-128,URI="low.key"'] : [];
+    const channel = new RandomChannel(cluster, name, head);
+    if (kind === "encrypted") await channel.#packager.put("low.key", randomBytes(16));
+    await channel.#packager.putMaster({ low: 400_000 });
     while (channel.segments.length < segments) await channel.publish();
     for (const edge of cluster.edges) {
       await until("the channel to go on the air", async () => {
@@ -95,13 +97,8 @@ export class RandomChannel {
   }
 
   async publish() {
-    this.segments.push(randomBytes(100_000));
-    await this.#put(`${this.segments.length - 1}.ts`, this.segments[this.segments.length - 1]);
-    const entries = this.segments.map((_, number) => `#EXTINF:2.0,\n${number}.ts\n`).join("");
-    await this.#put(
-      "low.m3u8",
-      `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:0\n${this.#keyLine}${entries}`,
-    );
+    const number = this.segments.push(randomBytes(100_000)) - 1;
+    await this.#packager.publish("low", number, this.segments[number]);
   }
 
   /**
@@ -114,14 +111,5 @@ export class RandomChannel {
       (await listed(playlist)).find((url) => url.includes(`/0-${this.segments.length - 1}-`)),
     );
     return { playlist, segment, bytes: this.segments[this.segments.length - 1] };
-  }
-
-  /**
-   * @param {string} file
-   * @param {string | Buffer} body
-   */
-  async #put(file, body) {
-    const { status, text } = await this.cluster.put(`${this.name}/${file}`, body);
-    assert.ok(status < 300, text);
   }
 }

@@ -5,6 +5,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Operator } from "./operator.mjs";
+import { Packager } from "./packager.mjs";
 import { until } from "./process.mjs";
 import { Rendition, Session } from "./viewer.mjs";
 
@@ -105,6 +106,7 @@ export class Stream {
   #tasks = [];
   #stopping = false;
   #slowest = 0;
+  #packager = new Packager((file, body) => this.#put(file, body), { duration: 0.5 });
 
   /** @param {string[]} origins Their URLs. @param {string} token */
   constructor(origins, token) {
@@ -121,7 +123,7 @@ export class Stream {
       token.trim(),
     );
     test.after(() => void (stream.#stopping = true));
-    await stream.#put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=400000\nlow.m3u8\n");
+    await stream.#packager.putMaster({ low: 400_000 });
     stream.#repeat(500, () => stream.#publish());
     return stream;
   }
@@ -171,9 +173,7 @@ export class Stream {
 
   async #publish() {
     const number = this.segments.push({ bytes: randomBytes(20_000), at: performance.now() }) - 1;
-    await this.#put(`${number}.ts`, this.segments[number].bytes);
-    const entries = this.segments.map((_, index) => `#EXTINF:0.5,\n${index}.ts\n`).join("");
-    await this.#put("low.m3u8", `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:0\n${entries}`);
+    await this.#packager.publish("low", number, this.segments[number].bytes);
   }
 
   /** @param {string} file @param {string | Buffer} body */
