@@ -10,7 +10,6 @@
 namespace tidewave::ops {
 namespace {
 
-constexpr Duration kRestartDelay = 1s;
 constexpr Duration kStopGrace = 5s;
 constexpr Duration kStartPhase = 10s;
 
@@ -30,12 +29,9 @@ Supervisor::Supervisor(config::Cluster cluster, std::string host)
 
 Supervisor::~Supervisor() {
   const auto deadline = Clock::now() + kStopGrace;
-  for (auto& [name, child] : children_) {
-    if (child.process) child.process->signal(SIGTERM);
-  }
-  for (auto& [name, child] : children_) {
-    if (child.process) child.process->stop(std::chrono::duration_cast<Duration>(deadline - Clock::now()));
-  }
+  for (auto& [name, child] : children_) child.signal(SIGTERM);
+  for (auto& [name, child] : children_)
+    child.stop(std::chrono::duration_cast<Duration>(deadline - Clock::now()));
 }
 
 std::vector<Supervisor::Failure> Supervisor::poll() {
@@ -43,12 +39,13 @@ std::vector<Supervisor::Failure> Supervisor::poll() {
   std::vector<Failure> failures;
   for (const config::NodeConfig& node : cluster_.nodes) {
     if (node.host != host_) continue;
-    if (auto failure = tend(node, children_[node.name])) failures.push_back(std::move(*failure));
+    if (auto failure = keep_running(node, children_[node.name])) failures.push_back(std::move(*failure));
   }
   // A node that left the file runs on until it has drained and is told to stop.
   for (auto child = children_.begin(); child != children_.end();) {
-    const bool ended = !child->second.process || child->second.process->exit_status();
-    child = ended && !cluster_.find(child->first) ? children_.erase(child) : std::next(child);
+    const bool has_left = !cluster_.find(child->first);
+    if (has_left) child->second.reap();
+    child = has_left && !child->second.pid() ? children_.erase(child) : std::next(child);
   }
   return failures;
 }
@@ -60,23 +57,19 @@ void Supervisor::follow_file() {
   if (auto loaded = config::load(cluster_.file)) cluster_ = std::move(*loaded);
 }
 
-std::optional<Supervisor::Failure> Supervisor::tend(const config::NodeConfig& node, Child& child) {
+std::optional<Supervisor::Failure> Supervisor::keep_running(const config::NodeConfig& node,
+                                                            NodeProcess& child) {
   const auto log = log_folder() / (node.name + ".log");
-  if (const auto status = child.process ? child.process->exit_status() : std::nullopt) {
-    child.process.reset();
-    if (*status == 0) return {};
-    child.start_at = Clock::now() + kRestartDelay;
+  if (const auto status = child.reap()) {
     if (*status != 1)
       return Failure{fmt::format("{} died with status {}; see {}", node.name, *status, log.string())};
     return Failure{fmt::format("{} failed. Its log ends:\n{}", node.name, last_line(log)),
-                   child.starts == 1 && Clock::now() < began_ + kStartPhase};
+                   child.starts() == 1 && Clock::now() < began_ + kStartPhase};
   }
-  const bool due = child.start_at ? Clock::now() >= *child.start_at : child.started_as != node;
-  if (child.process || !due) return {};
-  child.start_at = Clock::now() + kRestartDelay;
-  auto process = Process::start({.command = node_command(cluster_, node), .log = log});
-  if (!process) return Failure{process.error().message, Clock::now() < began_ + kStartPhase};
-  child = {std::move(*process), std::nullopt, child.starts + 1, node};
+  if (!child.is_due(node)) return {};
+  const Result<> started =
+      child.start(node, Process::Options{.command = node_command(cluster_, node), .log = log});
+  if (!started) return Failure{started.error().message, Clock::now() < began_ + kStartPhase};
   return {};
 }
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "config/cluster.h"
-#include "ops/process.h"
+#include "ops/node_process.h"
 
 namespace tidewave::ops {
 
@@ -32,20 +32,13 @@ class Supervisor {
 
  private:
   using Clock = std::chrono::steady_clock;
-  struct Child {
-    std::optional<Process> process;
-    std::optional<Clock::time_point> start_at = Clock::now();
-    int starts = 0;
-    config::NodeConfig started_as;
-  };
-
   void follow_file();
-  std::optional<Failure> tend(const config::NodeConfig& node, Child& child);
+  std::optional<Failure> keep_running(const config::NodeConfig& node, NodeProcess& child);
 
   config::Cluster cluster_;
   std::string host_;
   std::filesystem::file_time_type file_time_;
-  std::map<std::string, Child> children_;
+  std::map<std::string, NodeProcess> children_;
   Clock::time_point began_ = Clock::now();
 };
 

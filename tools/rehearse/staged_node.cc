@@ -13,8 +13,6 @@
 namespace tidewave::rehearse {
 namespace {
 
-constexpr Duration kRestAfterCrash = 1s;
-
 Result<std::shared_ptr<shim::Controls>> map_controls(const std::filesystem::path& path) {
   constexpr std::size_t kSize = sizeof(shim::Controls);
   if (const Result<> written = config::write_file(path, std::string(kSize, '\0')); !written)
@@ -52,15 +50,13 @@ Result<> StagedNode::reconfigure(config::Cluster cluster) {
   cluster.file = cluster.resolve(config_.name + ".toml");
   const std::lock_guard lock(mutex_);
   own_cluster_ = std::move(cluster);
-  return config::save(*own_cluster_).map([&] {
-    if (process_) process_->signal(SIGHUP);
-  });
+  return config::save(*own_cluster_).map([&] { process_.signal(SIGHUP); });
 }
 
 void StagedNode::kill() {
   const std::lock_guard lock(mutex_);
   killed_ = true;
-  process_.reset();
+  process_.kill();
 }
 
 void StagedNode::revive() {
@@ -70,12 +66,12 @@ void StagedNode::revive() {
 
 void StagedNode::signal(int number) {
   const std::lock_guard lock(mutex_);
-  if (process_) process_->signal(number);
+  process_.signal(number);
 }
 
 void StagedNode::pin(const cpu_set_t& cores) {
   const std::lock_guard lock(mutex_);
-  if (process_) sched_setaffinity(process_->pid(), sizeof cores, &cores);
+  if (const auto pid = process_.pid()) sched_setaffinity(*pid, sizeof cores, &cores);
 }
 
 void StagedNode::follow(const config::Cluster& cluster) {
@@ -84,8 +80,8 @@ void StagedNode::follow(const config::Cluster& cluster) {
     entry_ = **found;
     return;
   }
-  if (entry_ && process_) process_->signal(SIGTERM);
-  entry_ = started_with_ = std::nullopt;
+  if (entry_) process_.remove();
+  entry_.reset();
 }
 
 config::NodeConfig StagedNode::entry() const {
@@ -95,18 +91,15 @@ config::NodeConfig StagedNode::entry() const {
 
 bool StagedNode::wanted() const {
   const std::lock_guard lock(mutex_);
-  return should_run();
-}
-
-bool StagedNode::should_run() const {
-  return entry_ && !killed_ && !(stopped_by_order_ && entry_ == started_with_);
+  return entry_ && !killed_ && !process_.was_ordered_to_stop(*entry_);
 }
 
 Duration StagedNode::cpu_time() const {
   const std::lock_guard lock(mutex_);
   clockid_t clock{};
   timespec used{};
-  if (process_ && clock_getcpuclockid(process_->pid(), &clock) == 0) clock_gettime(clock, &used);
+  if (const auto pid = process_.pid(); pid && clock_getcpuclockid(*pid, &clock) == 0)
+    clock_gettime(clock, &used);
   return from_seconds(used.tv_sec + used.tv_nsec * 1e-9);
 }
 
@@ -114,37 +107,26 @@ double StagedNode::resident_bytes() const {
   const std::lock_guard lock(mutex_);
   double all_pages = 0;
   double resident_pages = 0;
-  if (process_) std::ifstream(fmt::format("/proc/{}/statm", process_->pid())) >> all_pages >> resident_pages;
+  if (const auto pid = process_.pid())
+    std::ifstream(fmt::format("/proc/{}/statm", *pid)) >> all_pages >> resident_pages;
   return resident_pages * getpagesize();
 }
 
 Result<bool> StagedNode::supervise() {
   const std::lock_guard lock(mutex_);
-  if (const auto status = process_ ? process_->exit_status() : std::nullopt) {
-    process_.reset();
-    stopped_by_order_ = *status == 0;
-    if (!stopped_by_order_) {
-      not_before_ = wall_time() + kRestAfterCrash;
-      return fail("{} ended by itself with status {}; see {}", config_.name, *status, log_.string());
-    }
-  }
-  if (process_ || !should_run() || wall_time() < not_before_) return false;
-  return start().map([] { return true; }).or_else([&](const Error&) {
-    not_before_ = wall_time() + kRestAfterCrash;
-  });
+  if (const auto status = process_.reap())
+    return fail("{} ended by itself with status {}; see {}", config_.name, *status, log_.string());
+  if (!entry_ || killed_ || !process_.is_due(*entry_)) return false;
+  return process_.start(*entry_, process_options()).map([] { return true; });
 }
 
-Result<> StagedNode::start() {
-  started_with_ = entry_;
-  stopped_by_order_ = false;
+Result<ops::Process::Options> StagedNode::process_options() const {
   auto command = servers_.prepare(own_cluster_ ? *own_cluster_ : run_.cluster, config_);
   if (!command) return fail(command.error());
   if (const int limit = run_.scenario.edge_descriptors; limit > 0 && config_.role == config::Role::kEdge) {
     command->insert(command->begin(), {"prlimit", fmt::format("--nofile={}", limit)});
   }
-
-  return ops::Process::start({.command = *command, .log = log_, .environment = environment_})
-      .map([&](ops::Process started) { process_ = std::move(started); });
+  return ops::Process::Options{.command = *command, .log = log_, .environment = environment_};
 }
 
 }  // namespace tidewave::rehearse

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <optional>
 
-#include "ops/process.h"
+#include "ops/node_process.h"
 #include "rehearse/servers.h"
 #include "shim/controls.h"
 
@@ -51,8 +51,7 @@ class StagedNode {
   Result<bool> supervise();
 
  private:
-  bool should_run() const;
-  Result<> start();
+  Result<ops::Process::Options> process_options() const;
 
   const Run& run_;
   const Servers& servers_;
@@ -63,12 +62,9 @@ class StagedNode {
   std::shared_ptr<shim::Controls> controls_;
 
   mutable std::mutex mutex_;
-  std::optional<ops::Process> process_;
+  ops::NodeProcess process_;
   bool killed_ = false;
   std::optional<config::NodeConfig> entry_;
-  std::optional<config::NodeConfig> started_with_;
-  bool stopped_by_order_ = false;
-  WallTime not_before_{};
 };
 
 }  // namespace tidewave::rehearse
