@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "support/packager_playlist.h"
+
 namespace tidewave::sim {
 namespace {
 
@@ -79,11 +81,13 @@ void Packager::make_segments() {
 }
 
 std::string Packager::playlist(std::size_t rendition) const {
-  const std::size_t first = count_ - std::min(count_, kListed);
-  std::string text = fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n", first);
-  for (std::size_t number = first; number < count_; ++number)
-    text += fmt::format("#EXTINF:2.0,\nv{}_{}.ts\n", rendition, number);
-  return finished_ ? text + "#EXT-X-ENDLIST\n" : text;
+  const PackagerPlaylist playlist{
+      .first = static_cast<int>(count_ - std::min(count_, kListed)),
+      .next = static_cast<int>(count_),
+      .duration = "2.0",
+      .file = [&](int number) { return fmt::format("v{}_{}.ts", rendition, number); },
+      .ended = finished_};
+  return playlist.text();
 }
 
 void Packager::send_next(Lane& lane) {

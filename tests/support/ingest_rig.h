@@ -10,6 +10,7 @@
 #include "ingest/gateway.h"
 #include "ingest/notes.h"
 #include "sim/world/world.h"
+#include "support/packager_playlist.h"
 #include "timeline/playlist.h"
 
 namespace tidewave::ingest {
@@ -199,14 +200,15 @@ struct Encoder {
   std::string segment_path(int number) const { return fmt::format("{}{}.ts", name, number); }
 
   std::string playlist(int last, std::string_view tail = "") const {
-    const int oldest = std::max(first, last + 1 - window);
-    std::string text =
-        fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n{}", seconds, oldest, head);
-    for (int number = oldest; number <= last; ++number) {
-      if (const auto before = tags.find(number); before != tags.end()) text += before->second + "\n";
-      text += fmt::format("#EXTINF:{},\n{}\n", seconds, segment_path(number));
-    }
-    return text.append(tail);
+    const PackagerPlaylist playlist{
+        .first = std::max(first, last + 1 - window),
+        .next = last + 1,
+        .target = seconds,
+        .duration = std::to_string(seconds),
+        .head = head,
+        .file = [this](int number) { return segment_path(number); },
+        .tags = [this](int number) { return tags.contains(number) ? tags.at(number) + "\n" : ""; }};
+    return playlist.text().append(tail);
   }
 
   int upload(int number) const {

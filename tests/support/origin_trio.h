@@ -8,6 +8,7 @@
 #include "origin/origin.h"
 #include "origin/vote.h"
 #include "sim/world/world.h"
+#include "support/packager_playlist.h"
 
 namespace tidewave::origin {
 
@@ -95,12 +96,9 @@ class Trio {
   http::Response publish(std::size_t at) {
     http::Response reply = upload(at, fmt::format("{}.ts", published), segment(published));
     if (reply.status / 100 != 2) return reply;
-    const std::size_t first = published - std::min<std::size_t>(published, 2);
-    std::string playlist = fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n", first);
-    for (std::size_t number = first; number <= published; ++number) {
-      playlist += fmt::format("#EXTINF:2,\n{}.ts\n", number);
-    }
-    reply = upload(at, "video.m3u8", playlist);
+    const int newest = static_cast<int>(published);
+    reply = upload(at, "video.m3u8",
+                   PackagerPlaylist{.first = std::max(newest - 2, 0), .next = newest + 1}.text());
     if (reply.status / 100 == 2) ++published;
     return reply;
   }

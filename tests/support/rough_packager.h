@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "support/packager_playlist.h"
 
 namespace tidewave::rough {
 
@@ -131,14 +132,14 @@ class Packager {
   }
 
   std::string playlist(const Request& request) const {
-    std::string text =
-        fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n", request.first);
-    if (muxer != Muxer::kTs) text += fmt::format("#EXT-X-MAP:URI=\"init{}.mp4\"\n", request.track);
-    for (int sequence = request.first; sequence < request.next(); ++sequence) {
-      if (request.tag == sequence) text += "#EXT-X-DISCONTINUITY\n";
-      text += fmt::format("#EXTINF:2,\n{}\n", segment_path(request.track, sequence));
-    }
-    return request.ended ? text + "#EXT-X-ENDLIST\n" : text;
+    const PackagerPlaylist playlist{
+        .first = request.first,
+        .next = request.next(),
+        .head = muxer == Muxer::kTs ? "" : fmt::format("#EXT-X-MAP:URI=\"init{}.mp4\"\n", request.track),
+        .file = [&](int sequence) { return segment_path(request.track, sequence); },
+        .tags = [&](int sequence) { return request.tag == sequence ? "#EXT-X-DISCONTINUITY\n" : ""; },
+        .ended = request.ended};
+    return playlist.text();
   }
 
  private:

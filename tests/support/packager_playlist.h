@@ -1,0 +1,33 @@
+// The media playlist that a packager uploads, for all tests in virtual time.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <functional>
+#include <string>
+
+namespace tidewave {
+
+// Lists the numbers [first, next).
+struct PackagerPlaylist {
+  using ByNumber = std::function<std::string(int)>;
+
+  std::string text() const {
+    std::string text =
+        fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n{}", target, first, head);
+    for (int number = first; number < next; ++number)
+      text += fmt::format("{}#EXTINF:{},\n{}\n", tags(number), duration, file(number));
+    return ended ? text + "#EXT-X-ENDLIST\n" : text;
+  }
+
+  int first = 0;
+  int next = 0;
+  int target = 2;
+  std::string duration = "2";  // As it is written.
+  std::string head;            // Whole lines, as are the tags.
+  ByNumber file = [](int number) { return fmt::format("{}.ts", number); };
+  ByNumber tags = [](int) { return ""; };  // Before a segment.
+  bool ended = false;
+};
+
+}  // namespace tidewave
