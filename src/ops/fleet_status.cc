@@ -41,7 +41,9 @@ class ProblemList {
  public:
   void add(Severity severity, Depth depth, const std::string& text, const std::string& node = {}) {
     std::string kind = text;
-    if (!node.empty()) std::erase_if(kind, [](unsigned char c) { return std::isdigit(c) != 0; });
+    // Origins are few, and what they report names other origins.
+    const bool is_exact = node.empty() || depth == Depth{Role::kOrigin, Stage::kNode};
+    if (!is_exact) std::erase_if(kind, [](unsigned char c) { return std::isdigit(c) != 0; });
     const auto [place, is_new] = places_.try_emplace({severity, kind}, problems_.size());
     if (is_new) problems_.push_back({{severity, text}, depth});
     std::vector<std::string>& nodes = problems_[place->second].first.nodes;
@@ -116,8 +118,16 @@ void note_problems(ProblemList& problems, const Cluster& cluster, const FleetSta
     return add(severity_of_outage(status, node), Stage::kNodeDown,
                fmt::format("{} down: {}", to_string(node.role), report.error().message));
   }
+  std::vector<Problem> reported = report->status.problems;
   if (status.nodes[index].state == "waiting") {
-    add(severity_of_outage(status, node), Stage::kNodeWaiting,
+    Severity severity = severity_of_outage(status, node);
+    // The node may also list what it is waiting for among its problems.
+    if (const auto same = std::ranges::find(reported, report->waiting_for, &Problem::text);
+        same != reported.end()) {
+      severity = std::max(severity, same->severity);
+      reported.erase(same);
+    }
+    add(severity, Stage::kNodeWaiting,
         fmt::format("{} not ready: {}", to_string(node.role), report->waiting_for));
   }
   if (report->revision != cluster.revision) {
@@ -133,7 +143,7 @@ void note_problems(ProblemList& problems, const Cluster& cluster, const FleetSta
                       std::abs(ahead) / 60, ahead > 0 ? "ahead of" : "behind"));
     }
   }
-  for (const Problem& problem : report->status.problems) add(problem.severity, Stage::kNode, problem.text);
+  for (const Problem& problem : reported) add(problem.severity, Stage::kNode, problem.text);
 }
 
 // What no single node can see.
@@ -186,6 +196,12 @@ FleetStatus summarize(const Cluster& cluster, const std::vector<Result<NodeRepor
     const NodeState& node = status.nodes.emplace_back(state_of(cluster.nodes[i], reports[i]));
     add_to(status.tiers[node.role], node);
     if (node.role == "edge") add_to(status.sites[node.site], node);
+  }
+  // An origin that is alone cannot see this, because the stream clock has stopped too.
+  if (status.tiers.at("origin").at("ready") == 0) {
+    for (auto& [name, channel] : status.channels) {
+      if (channel.contains("stalled") && figure(channel, "ended") == 0) channel["stalled"] = 1;
+    }
   }
   for (std::size_t i = 0; i < reports.size(); ++i) note_problems(problems, cluster, status, i, reports[i]);
   note_fleet_problems(problems, status);

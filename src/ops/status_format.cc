@@ -126,6 +126,7 @@ std::string channel_state(const Figures& channel) {
   if (figure(channel, "taken_down") != 0) return "taken down";
   if (!channel.contains("ended")) return "unknown";
   if (figure(channel, "ended") != 0) return "ended";
+  if (figure(channel, "stalled") != 0) return "stalled";
   std::vector<std::string> lowered;
   for (const auto& [name, value] : channel) {
     if (std::string_view site = name; take_prefix(site, "ceiling:")) lowered.emplace_back(site);

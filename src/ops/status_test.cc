@@ -83,6 +83,30 @@ TEST_F(Status, NamesAChannelWhoseSegmentsHaveStopped) {
   EXPECT_TRUE(status().critical());
 }
 
+TEST_F(Status, ALiveChannelIsStalledWhileNoOriginIsReady) {
+  report("origin-0")->status = {
+      {}, {{"final", {{"stalled", 0}, {"ended", 0}}}, {"over", {{"stalled", 0}, {"ended", 1}}}}};
+  EXPECT_THAT(status_text(status()), testing::ContainsRegex("final .* live\n"));
+  report("origin-0")->waiting_for = "its peers";
+  report("origin-1") = report("origin-2") = fail("refused");
+  EXPECT_THAT(status_text(status()), AllOf(HasSubstr("new segments have stopped in final\n"),
+                                           testing::ContainsRegex("final .* stalled\n")));
+}
+
+TEST_F(Status, SaysOnceWhyANodeIsNotReady) {
+  report("shield-0")->waiting_for = "a refresh";
+  report("shield-0")->status.problems = {{Severity::kCritical, "a refresh"}};
+  ASSERT_EQ(status().problems.size(), 1);
+  EXPECT_EQ(status().problems[0].text, "shield not ready: a refresh");
+  EXPECT_TRUE(status().critical());
+}
+
+TEST_F(Status, NamesEachOriginWithWhichAnotherHasNoContact) {
+  report("origin-2")->status.problems = {{.text = "has no contact with origin-0"},
+                                         {.text = "has no contact with origin-1"}};
+  EXPECT_EQ(status().problems.size(), 2);
+}
+
 TEST_F(Status, GivesTheSparePlacesOfEdgesThatAreReady) {
   for (int i = 0; i < 11; ++i) report(fmt::format("edge-{}", i))->status.figures["spare"] = 5;
   report("edge-0")->waiting_for = "a shield";

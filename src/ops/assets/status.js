@@ -37,7 +37,7 @@ const PLOTS = [
     title: "Newcomers a second",
     series: {
       edge_admitted_rate: "admitted",
-      edge_redirected_rate: "sent on",
+      edge_redirected_rate: "redirected",
       edge_refused_rate: "refused",
       router_refused_rate: "refused by routers",
     },
@@ -63,7 +63,7 @@ const PLOTS = [
     leastTop: 10,
   },
   {
-    title: "Steering",
+    title: "Draining and lowering",
     series: { edge_draining: "edges draining", lowered_sites: "sites lowered" },
     format: compact,
     leastTop: 2,
@@ -115,7 +115,7 @@ function showFigures({ origin, shield, edge, router }) {
     "Edges ready": ready(edge),
     ...(router ? { "Routers ready": ready(router) } : {}),
     "Copies missing": whole(origin.copies_missing),
-    "Fetches a segment, max": whole(origin.fetches_per_segment_max),
+    "Origin fetches per segment, max": whole(origin.fetches_per_segment_max),
   };
   const cards = Object.entries(figures).map(([label, value]) =>
     html("div", { class: "card" }, html("span", { class: "quiet" }, label), html("b", {}, value)),
@@ -145,7 +145,7 @@ function showTree({ nodes, sites, tiers }) {
         "div",
         {},
         site,
-        html("span", { class: "quiet" }, ` ${compact(sites[site].viewers ?? 0)} viewers`),
+        html("span", { class: "quiet" }, ` viewers ${compact(sites[site].viewers ?? 0)}`),
         squares((node) => node.site === site),
       ),
     );
@@ -179,6 +179,7 @@ function channelState(channel) {
   if (!("ended" in channel || "taken_down" in channel)) return "unknown";
   if (channel.taken_down) return "taken down";
   if (channel.ended) return "ended";
+  if (channel.stalled) return "stalled";
   const ceilings = Object.keys(channel)
     .filter((name) => name.startsWith("ceiling:"))
     .map((name) => `${name.slice("ceiling:".length)} to ${compact(channel[name])}bit/s`);
@@ -211,15 +212,7 @@ function showChannels(channels) {
         channelState(channel),
       ]),
     );
-  const heading = row("th", [
-    "Channel",
-    "Viewers",
-    "Renditions",
-    "Last segment",
-    "Its age",
-    "On air",
-    "State",
-  ]);
+  const heading = row("th", ["Channel", "Viewers", "Renditions", "Last segment", "Age", "On air", "State"]);
   show("channels", rows.length === 0 ? "No channel is known." : html("table", {}, heading, ...rows));
 }
 
