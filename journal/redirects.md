@@ -61,9 +61,21 @@ moment when its own site filled: each edge there still believed in the others' l
 
 "The edge has the last word" is no substitute for a budget: that word costs it a TLS handshake, the very thing that a router is there to keep away.
 
-**An edge that lies about its room** could claim 100,000 places for itself and each neighbour, and draw nearly all newcomers without a home site. Now a claim counts
-for at most the listed `max_viewers`, and as a weight for at most 1,000 an edge, so the liar's site draws what any site with ample room does. Nothing counts its refusals
-against it: a router never hears of them, and if other edges reported them, a liar could defame a site instead. An honest edge discounts its own room by the share of
+**An edge that lies about its room** can claim 100,000 places for itself and each neighbour. Nothing can count its refusals against it. It need not refuse at all,
+but can hang or serve rubbish, and the viewer tells nobody. Where other edges do see a second redirect, a thief could forge the same evidence against an honest site.
+So the bound cannot rest on feedback, and must come from `cluster.toml`.
+
+| Cap on a site's weight | Why not, or why |
+|---|---|
+| 1,000 places an edge (built first) | No bound when the honest sites have little room: against 50 an edge, a tenth of the fleet draws 69% |
+| A multiple of the other sites' mean | The liar's claim moves the others' caps. Beside one roomy site it can draw half |
+| Its share of the listed edges, with what is left over dealt by listed edges | Chosen. A site with the share f of the edges that have room draws at most f(2 - f): 19% for a tenth |
+
+Only sites that have a turn to give take part in the draw. Before, the next site in the list inherited the share of one that had none. The price is that a truly
+emptier site fills more slowly, while the others still have room. The bound is for sites, as a relay speaks for its cell and a full edge prefers its own site.
+It does not cover an `overflow` list, whose order is the operator's word.
+
+An honest edge discounts its own room by the share of
 recent arrivals that it turned away. At first it subtracted their number and clamped that to its room, which erased the discount whenever it was full.
 
 A router that was cut off while the fleet was full went on refusing for good. It now supposes some room on every edge that it knew.

@@ -14,8 +14,6 @@ namespace {
 constexpr Duration kShortWait = 250ms;
 constexpr Duration kLongWait = 1s;
 constexpr Duration kOldestForMoves = 1200ms;
-// So much room on each edge is ample. A site that claims more draws no larger share for it.
-constexpr double kAmpleRoom = 1000;
 
 // Steps of the golden ratio cover [0, 1) more evenly than random numbers do. So edges fill in step, and the
 // last free places are found in one hop.
@@ -63,12 +61,16 @@ void Dispatcher::Budget::resize(double size, double rounding, Instant now) {
   left_ = std::clamp(left_ + growth, -size, depth());
 }
 
-std::optional<Duration> Dispatcher::Budget::take(Duration patience, Instant now) {
+std::optional<Duration> Dispatcher::Budget::next_token(Duration patience, Instant now) {
   refill(now);
   if (size_ == 0) return std::nullopt;
   const Duration wait = from_seconds(std::max(0.0, (1 - left_) / size_));
-  if (wait > patience) return std::nullopt;
-  --left_;
+  return wait > patience ? std::nullopt : std::optional(wait);
+}
+
+std::optional<Duration> Dispatcher::Budget::take(Duration patience, Instant now) {
+  const std::optional<Duration> wait = next_token(patience, now);
+  if (wait) --left_;
   return wait;
 }
 
@@ -252,19 +254,38 @@ Choice Dispatcher::try_sites(const Newcomer& newcomer, Duration patience, bool l
   return {};
 }
 
+// Among the sites that could take this newcomer. Nobody can check a site's claim, so its share of the free
+// places counts only up to its share of the listed edges. What that leaves over is dealt by listed edges. A
+// site with the share f of the edges is thus drawn f * (2 - f) of the time at most, whatever it reports.
+std::size_t Dispatcher::draw_site(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience,
+                                  bool late, Instant now) {
+  const auto edges_of = [](const Site* site) { return static_cast<double>(site->listing->edges.size()); };
+  double free = 0;
+  double edges = 0;
+  for (Site* site : sites) {
+    const bool has_token = newcomer.has_waited ? site->turns.next_token(0s, now).has_value()
+                                               : site->budget.next_token(patience, now).has_value();
+    site->weight = site->late == late && has_token ? site->free : 0;
+    free += site->weight;
+    edges += site->weight > 0 ? edges_of(site) : 0;
+  }
+  double left_over = 1;
+  for (Site* site : sites) {
+    if (site->weight > 0) site->weight = std::min(site->weight / free, edges_of(site) / edges);
+    left_over -= site->weight;
+  }
+  double rest = advance(cursor_);
+  for (std::size_t i = 0; i < sites.size(); ++i) {
+    if (sites[i]->weight > 0) rest -= sites[i]->weight + left_over * edges_of(sites[i]) / edges;
+    if (rest < 0) return i;
+  }
+  return 0;
+}
+
 Choice Dispatcher::try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience,
                                  bool late, Instant now) {
-  const auto weight = [&](const Site* site) {
-    const double ample = kAmpleRoom * static_cast<double>(site->listing->edges.size());
-    return site->late == late ? std::min(site->free, ample) : 0;
-  };
-  double total = 0;
-  for (const Site* site : sites) total += weight(site);
-  if (total == 0) return {};
-  std::size_t first = 0;
-  for (double rest = advance(cursor_) * total; first + 1 < sites.size(); ++first) {
-    if ((rest -= weight(sites[first])) < 0) break;
-  }
+  if (sites.empty()) return {};
+  const std::size_t first = sites.size() == 1 ? 0 : draw_site(sites, newcomer, patience, late, now);
   for (std::size_t i = 0; i < sites.size(); ++i) {
     Site& site = *sites[(first + i) % sites.size()];
     if (Choice choice = try_site(site, newcomer, patience, late, now); is_made(choice)) return choice;

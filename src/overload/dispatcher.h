@@ -87,7 +87,9 @@ class Dispatcher {
   class Budget {
    public:
     void resize(double size, double rounding, Instant now);
-    // Takes a token, and says how long until it is due. None if that would be more than `patience`.
+    // How long until a token is due. None if that would be more than `patience`.
+    std::optional<Duration> next_token(Duration patience, Instant now);
+    // The same, and takes it.
     std::optional<Duration> take(Duration patience, Instant now);
 
    private:
@@ -122,6 +124,7 @@ class Dispatcher {
     std::vector<Target> alive;
     Deck for_newcomers;
     double free = 0;
+    double weight = 0;  // In the draw that is under way.
     bool late = false;
     Budget budget;
     Budget turns;                         // For those who have waited, in case the room has shrunk meanwhile.
@@ -134,6 +137,8 @@ class Dispatcher {
   static void update_boost(Site& site, const SitePlaces& places, Instant now);
   void update_site(Site& site, const SitePlaces& places);
   Choice try_sites(const Newcomer& newcomer, Duration patience, bool late, Instant now);
+  std::size_t draw_site(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience, bool late,
+                        Instant now);
   Choice try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience, bool late,
                        Instant now);
   Choice try_site(Site& site, const Newcomer& newcomer, Duration patience, bool late, Instant now);

@@ -69,19 +69,35 @@ class Dispatching : public testing::Test {
 
 TEST_F(Dispatching, DealsNewcomersInProportionToFreePlacesAndNoneToTheFullOrDead) {
   start({"router"});
-  tell({{"a0", 100}, {"a1", 300}, {"a2", 0}, {"b0", 600}});
-  Counts sent = send(300);
+  tell({{"a0", 100}, {"a1", 300}, {"a2", 0}, {"b0", 400}});
+  Counts sent = send(240);
   EXPECT_EQ(sent.size(), 3);
   EXPECT_NEAR(sent["a0"], 30, 3);
   EXPECT_NEAR(sent["a1"], 90, 3);
-  EXPECT_NEAR(sent["b0"], 180, 3);
+  EXPECT_NEAR(sent["b0"], 120, 3);
 }
 
-TEST_F(Dispatching, ASiteThatOverstatesItsRoomDrawsNoMoreThanOneWithAmpleRoom) {
+TEST_F(Dispatching, ASiteThatOverstatesItsRoomDrawsUnderTwiceItsShareOfTheEdges) {
+  Counts free{{"a0", kMostFree}, {"a1", kMostFree}, {"a2", kMostFree}};
+  for (const std::string site : {"b", "c", "d", "e", "f", "g", "h", "i", "j"}) {
+    directory_[site].edges = {{site + "0", "https://e"}, {site + "1"}, {site + "2"}};
+    free[site + "0"] = site == "b" ? 5000 : 100;
+  }
+  for (const Dispatcher::Self& self : {Dispatcher::Self{"router"}, Dispatcher::Self{"c0", "c"}}) {
+    start(self);
+    tell(free);
+    Counts sent = send(500);
+    const double share = self.site.empty() ? 1.0 / 10 : 1.0 / 9;
+    EXPECT_EQ(sent["wait"] + sent["refused"], 0);
+    EXPECT_GT(sent["a0"] + sent["a1"] + sent["a2"], 500 * share);
+    EXPECT_LT(sent["a0"] + sent["a1"] + sent["a2"], 500 * share * (2 - share) + 3);
+  }
+}
+
+TEST_F(Dispatching, ASiteThatOverstatesItsRoomDoesNotInheritTheShareOfAFullOne) {
   start({"router"});
-  tell({{"a0", kMostFree}, {"a1", kMostFree}, {"b0", 3000}, {"c0", 3000}});
-  Counts sent = send(300);
-  EXPECT_NEAR(sent["a0"] + sent["a1"], 100, 3);
+  tell({{"a0", 1}, {"b0", kMostFree}, {"c0", 5000}});
+  EXPECT_LT(send(400)["b0"], 400 * 0.75 + 3);
 }
 
 TEST_F(Dispatching, ACrowdGetsTheFreePlacesAndAsManyTurnsAndTheRestAreRefused) {
