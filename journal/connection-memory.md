@@ -69,8 +69,27 @@ There is no new system call for a request, and one a second for each connection 
 The tests use `prlimit --data`, which needs no privilege and ends the process as a cgroup's limit would. It also counts thread stacks that were
 never touched, 350 MB on an origin, which made the first run fail. So they set a stack of 1 MiB. No test runs under a cgroup's limit.
 
-## Open: held reloads over HTTP/2
+## Requests that wait
 
-Connections that show a session and each hold 100 blocking reloads killed an edge capped at 96 MiB after 213 connections. At 256 MiB it had reached 83 MB after 312, with nothing shed.
-Charging 1.5 KB more for each held stream only put the death off to 294 connections, and was not kept. The next suspect, not confirmed, is that shedding frees little: the playlist
-handler keeps an abandoned request, and with it the connection's object, until its list next doubles.
+Connections that showed a session and each held 100 blocking reloads killed an edge capped at 96 MiB after about 210 connections. Two guesses
+were wrong: that a held stream was charged too little, and that the playlist handler's list of abandoned requests was the cause.
+
+heaptrack put the heap's peak at 19 MB, far from the cap. `VmData` was 70 MiB before the first connection: the first cached segment had mapped a region
+of 66 MiB for huge pages, and a limit on data counts whatever is writable, touched or not. That left 26 MiB for a limit of 24, and the count was
+right (24.9 MB counted for 22 MB of growth). The last straw was the list of held requests, which at 350 bytes each doubled from 5.8 MB in one allocation.
+The region now becomes writable 2 MiB at a time. The same load then peaks at 27 MiB of data, and 111 of 266 connections are shed.
+
+The lists were a hole all the same, if one that our clients were too slow to show. An abandoned request stayed, uncounted and with up to 16 KB of its head,
+until its list was next swept: 50 ms for most, 500 ms for a fill, 1 s at a router, and for blocked reloads until the list doubled.
+
+| Way to close it | Verdict |
+|---|---|
+| Sweep more often | Each list needs its own rule, and the bound still grows with the rate of requests |
+| Charge a request until its handler drops it | Counts right, but shedding would then free nothing at once, and go on to honest clients |
+| The connection owns the handler's state, and lists hold weak references (`http::Parked`) | Chosen. A reset, a close or a shed frees it at once, and a list's entry is 32 bytes |
+
+It serves held playlists and masters, segments that await a fill or a fair share, a router's queue, and fills held at a shield or relay. Polls never wait.
+An upload is meant to outlive its connection, and counts against `max_buffered` until it is stored. Requests for a snapshot, an origin's disk or the machine's
+status keep only their responder, for as long as that one piece of work takes.
+
+The phantom 66 MiB had made the caps in the tests stricter than they looked. So those tests now also compare the growth of resident memory with the limit.

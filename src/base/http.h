@@ -86,6 +86,8 @@ class ReplySink {
   virtual ~ReplySink() = default;
   virtual void reply(std::uint64_t ticket, Response response) = 0;
   virtual bool wants(std::uint64_t ticket) const = 0;
+  // Owns `state` until the request is answered or abandoned, or gives false. See parked.h.
+  virtual bool keep(std::uint64_t /*ticket*/, const std::shared_ptr<void>& /*state*/) { return false; }
   // Costs a system call.
   virtual SocketCounters socket_counters() const { return {}; }
   // Lets the connection send only this many more bytes, until the next call. No value lifts the limit.
@@ -104,6 +106,7 @@ class Responder {
   // Call once. Does nothing if the client has gone.
   void send(Response response) const { sink_->reply(ticket_, std::move(response)); }
   bool client_gone() const { return !sink_->wants(ticket_); }
+  bool keep(const std::shared_ptr<void>& state) const { return sink_->keep(ticket_, state); }
   void limit_output(std::optional<std::size_t> bytes) const { sink_->limit_output(bytes); }
   SocketCounters socket_counters() const { return sink_->socket_counters(); }
   std::unique_ptr<ConnectionState>& connection_state() const { return sink_->state; }

@@ -35,7 +35,7 @@ void FillServer::serve(ShieldFill fill, http::Responder responder) {
 
   const timeline::Position position = fill.position;
   const HeldId id = ++last_held_;
-  held_.emplace(id, Held{std::move(fill), std::move(responder), scheduler_.now()});
+  held_.emplace(id, Held{http::Parked(Request{std::move(fill), std::move(responder)}), scheduler_.now()});
   if (position > owner_.state().position()) {
     if (ahead_.empty()) owner_.hurry();
     ahead_.emplace(position, id);
@@ -63,11 +63,16 @@ http::Response FillServer::with_body(const Bytes& body, std::optional<ByteRange>
   return response;
 }
 
-void FillServer::fetch(HeldId id) {
+std::shared_ptr<FillServer::Request> FillServer::request_of(HeldId id) const {
   const auto held = held_.find(id);
-  if (held == held_.end()) return;
-  const FillOptions options = held->second.fill.options;
-  const auto wanted = find(held->second.fill);
+  return held == held_.end() ? nullptr : held->second.request.get();
+}
+
+void FillServer::fetch(HeldId id) {
+  const auto request = request_of(id);
+  if (!request) return;
+  const FillOptions options = request->fill.options;
+  const auto wanted = find(request->fill);
   if (!wanted) return answer(id, http::text_response(404, "the timeline does not list this object"));
   if (options.from_relay && !filler_.stored(*wanted) && filler_.depends_on_neighbour(*wanted))
     return answer(id, http::text_response(kStatusCutOff, "this edge leaves the object to another"));
@@ -79,7 +84,7 @@ void FillServer::fetch(HeldId id) {
     // What does not fit in memory goes whole, or each piece would cost a fetch.
     answer(id, with_body(body->bytes(), filler_.stored(wanted) ? options.range : std::nullopt));
   };
-  filler_.get(*wanted, done, !options.prefetch);
+  filler_.get(*wanted, done, !options.prefetch, [this, id] { return request_of(id) != nullptr; });
 }
 
 void FillServer::answer(HeldId id, http::Response response) {
@@ -87,7 +92,7 @@ void FillServer::answer(HeldId id, http::Response response) {
   if (const Duration time = scheduler_.now() - held.mapped().since; time >= 100us) {
     response.headers = Bytes(fmt::format("{}{}: {}\r\n", response.headers.view(), kHeldHeader, time / 1us));
   }
-  held.mapped().responder.send(std::move(response));
+  if (const auto request = held.mapped().request.get()) request->responder.send(std::move(response));
 }
 
 // The fetch goes on. The answer tells the asker that this cache is alive, so it must not take its place.

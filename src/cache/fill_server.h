@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "base/parked.h"
 #include "cache/filler.h"
 
 namespace tidewave::cache {
@@ -28,15 +29,20 @@ class FillServer {
 
  private:
   // A fill that has not been answered yet.
-  struct Held {
+  struct Request {
     ShieldFill fill;
     http::Responder responder;
+  };
+  struct Held {
+    http::Parked<Request> request;
     Instant since;
   };
   using HeldId = std::uint64_t;
 
   std::optional<ObjectRef> find(const ShieldFill& fill) const;
   http::Response with_body(const Bytes& body, std::optional<ByteRange> range);
+  // Null once it has been answered or abandoned.
+  std::shared_ptr<Request> request_of(HeldId id) const;
   void fetch(HeldId id);
   void answer(HeldId id, http::Response response);
   void expire_held();

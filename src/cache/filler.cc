@@ -50,21 +50,20 @@ Filler::Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       next_sweep_(scheduler.now() + kSweepInterval) {}
 
 void Filler::get(const ObjectRef& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done,
-                 bool awaited) {
+                 bool awaited, std::function<bool()> is_wanted) {
   auto held = stored(wanted);
   const Lookup lookup = held                                 ? Lookup::kHit
                         : fetches_.contains(wanted.digest()) ? Lookup::kCollapsed
                                                              : Lookup::kMiss;
   lookups_[static_cast<std::size_t>(lookup)]->Increment();
   if (held) return done(*std::move(held), lookup);
-  join(
-      wanted, [lookup, done = std::move(done)](Result<VerifiedBody> body) { done(std::move(body), lookup); },
-      awaited);
+  auto tell = [lookup, done = std::move(done)](Result<VerifiedBody> body) { done(std::move(body), lookup); };
+  join(wanted, {std::move(tell), std::move(is_wanted)}, awaited);
 }
 
 void Filler::prefetch(const ObjectRef& wanted, Done done) {
   auto held = stored(wanted);
-  if (!held) return join(wanted, std::move(done), false);
+  if (!held) return join(wanted, {std::move(done)}, false);
   if (done) done(*std::move(held));
 }
 
@@ -134,9 +133,9 @@ void Filler::hear_of_congestion() {
   context_.told_congested_until = context_.scheduler.now() + kLateCountsFor;
 }
 
-void Filler::join(const ObjectRef& wanted, Done waiter, bool awaited) {
+void Filler::join(const ObjectRef& wanted, Waiter waiter, bool awaited) {
   const auto refuse = [&](const Error& error) {
-    if (waiter) waiter(fail(error));
+    if (waiter.done) waiter.done(fail(error));
   };
   const bool is_new = !fetches_.contains(wanted.digest());
   if (is_new && !wanted.live() && rewind_queue_.size() >= kMaxQueuedRewinds) {
@@ -145,7 +144,11 @@ void Filler::join(const ObjectRef& wanted, Done waiter, bool awaited) {
   }
   Fetch& fetch = fetches_[wanted.digest()];
   if (fetch.failure) return refuse(*fetch.failure);
-  if (waiter) fetch.waiters.push_back(std::move(waiter));
+  if (fetch.waiters.size() == fetch.waiters.capacity()) {
+    std::erase_if(fetch.waiters, [](const Waiter& other) { return other.is_wanted && !other.is_wanted(); });
+    fetch.waiters.reserve(2 * fetch.waiters.size());
+  }
+  if (waiter.done) fetch.waiters.push_back(std::move(waiter));
   fetch.awaited |= awaited;
 
   if (is_new) {
@@ -205,9 +208,9 @@ void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) 
   store_.put(body, {fetch.wanted.live(), now}, spare);
   if (is_late(fetch, now)) late_until_ = now + kLateCountsFor;
   fill_time_.Observe(to_seconds(now - fetch.began));
-  const std::vector<Done> waiters = std::move(fetch.waiters);
+  const std::vector<Waiter> waiters = std::move(fetch.waiters);
   fetches_.erase(body.digest());
-  for (const Done& waiter : waiters) waiter(body);
+  for (const Waiter& waiter : waiters) waiter.done(body);
 }
 
 void Filler::on_failure(Fetch& fetch, const Error& error) {
@@ -230,7 +233,7 @@ void Filler::on_failure(Fetch& fetch, const Error& error) {
   fetch.failure = error;
   fetch.timer =
       context_.scheduler.after(pause, [this, digest = fetch.wanted.digest()] { fetches_.erase(digest); });
-  for (const Done& waiter : std::exchange(fetch.waiters, {})) waiter(fail(error));
+  for (const Waiter& waiter : std::exchange(fetch.waiters, {})) waiter.done(fail(error));
 }
 
 HedgedFetch::Urgency Filler::urgency_of(const Fetch& fetch) const {

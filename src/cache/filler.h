@@ -45,9 +45,9 @@ class Filler {
          Planner planner, std::uint64_t memory_limit);
 
   // Calls `done` before it returns on a hit, and on a refusal. Otherwise later. `awaited` says whether a
-  // player is waiting, here or further down.
+  // player is waiting, here or further down. Once `is_wanted` gives false, `done` may be dropped.
   void get(const ObjectRef& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done,
-           bool awaited = true);
+           bool awaited = true, std::function<bool()> is_wanted = nullptr);
   // Calls `done`, if given, as get() does. It does not count as a lookup.
   void prefetch(const ObjectRef& wanted, Done done = nullptr);
   std::optional<VerifiedBody> stored(const ObjectRef& wanted);
@@ -79,12 +79,16 @@ class Filler {
   const Store& store() const { return store_; }
 
  private:
+  struct Waiter {
+    Done done;
+    std::function<bool()> is_wanted;
+  };
   struct Fetch {
     ObjectRef wanted;
     Instant began;
     std::uint64_t bytes_before = 0;  // FetchContext::bytes_from_shields at that time.
     Duration pause{};
-    std::vector<Done> waiters;
+    std::vector<Waiter> waiters;
     bool awaited = false;
     bool queued = false;
     bool has_rewind_place = false;
@@ -93,7 +97,7 @@ class Filler {
     Handle timer;
   };
 
-  void join(const ObjectRef& wanted, Done waiter, bool awaited);
+  void join(const ObjectRef& wanted, Waiter waiter, bool awaited);
   void start_fetch(Fetch& fetch);
   const Fetch* oldest_live_fetch() const;
   bool is_late(const Fetch& fetch, Instant now) const;

@@ -70,9 +70,9 @@ overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timel
 
 void ObjectHandler::await(PendingRequest& pending, const timeline::Located& located) {
   const cache::ObjectRef wanted{pending.where.channel, pending.where.event, pending.object, located};
-  std::vector<PendingRequest>& waiting = awaited_[wanted.digest()];
-  waiting.push_back(std::move(pending));
-  if (waiting.size() > 1) return;
+  const auto [entry, is_new] = awaited_.try_emplace(wanted.digest());
+  entry->second.emplace_back(std::move(pending));
+  if (!is_new) return;
   fetch_(wanted, [this, located](const Result<VerifiedBody>& body, cache::Lookup lookup) {
     on_fetched(located, body, lookup);
   });
@@ -81,14 +81,16 @@ void ObjectHandler::await(PendingRequest& pending, const timeline::Located& loca
 void ObjectHandler::on_fetched(const timeline::Located& located, const Result<VerifiedBody>& body,
                                cache::Lookup lookup) {
   const Instant now = context_.loop.now();
-  std::vector<PendingRequest> waiting = std::move(awaited_.extract(located.object.digest).mapped());
+  const std::vector<ParkedRequest> waiting = std::move(awaited_.extract(located.object.digest).mapped());
   if (!body) {
-    for (PendingRequest& pending : waiting) {
-      pending.put_off_until = now + kRetryDelay;
-      if (now - pending.arrived < kLongestWait) {
-        context_.hold(pending, Wait::kFill);
+    for (const ParkedRequest& parked : waiting) {
+      const auto pending = parked.get();
+      if (!pending) continue;
+      pending->put_off_until = now + kRetryDelay;
+      if (now - pending->arrived < kLongestWait) {
+        context_.hold(*pending, Wait::kFill);
       } else {
-        context_.answer(pending, error_reply(503, "no shield has given this segment", "Retry-After: 1\r\n"));
+        context_.answer(*pending, error_reply(503, "no shield has given this segment", "Retry-After: 1\r\n"));
       }
     }
     return;
@@ -97,14 +99,16 @@ void ObjectHandler::on_fetched(const timeline::Located& located, const Result<Ve
   const timeline::Format format = located.object.format;
   if (near_live(located)) ready_.emplace(located.object.digest, Ready{{*body, format, "hit"}, now});
   std::optional<ObjectReplies> replies;
-  for (PendingRequest& pending : waiting) {
+  for (const ParkedRequest& parked : waiting) {
+    const auto pending = parked.get();
+    if (!pending) continue;
     // Only the first can have caused a fetch. The others joined it.
     if (!replies || lookup == cache::Lookup::kMiss) {
       if (replies) lookup = cache::Lookup::kCollapsed;
       replies.emplace(*body, format, cache_status(lookup));
     }
     lookup == cache::Lookup::kHit ? context_.meters.hit() : context_.meters.miss();
-    send(pending, replies->reply(pending.options), located, now);
+    send(*pending, replies->reply(pending->options), located, now);
   }
 }
 
@@ -123,8 +127,7 @@ void ObjectHandler::send(PendingRequest& pending, http::Response response, const
 
 void ObjectHandler::tick(Instant now, Observation& observation) {
   for (auto& [digest, waiting] : awaited_) {
-    // The first stays, as the sign that a fetch is under way.
-    waiting.erase(std::remove_if(waiting.begin() + 1, waiting.end(), is_abandoned), waiting.end());
+    std::erase_if(waiting, std::mem_fn(&ParkedRequest::is_over));
     observation.waiting += waiting.size();
   }
   boost::unordered::erase_if(ready_,

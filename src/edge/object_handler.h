@@ -40,7 +40,7 @@ class ObjectHandler {
   WorkerContext& context_;
   Fetch fetch_;
   boost::unordered_flat_map<Digest, Ready, std::hash<Digest>> ready_;
-  std::map<Digest, std::vector<PendingRequest>> awaited_;
+  std::map<Digest, std::vector<ParkedRequest>> awaited_;  // An entry for each fetch under way.
 };
 
 }  // namespace tidewave::edge

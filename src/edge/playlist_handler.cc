@@ -67,10 +67,10 @@ void PlaylistHandler::block(Playlist& playlist, PendingRequest& pending, Wait re
   playlist.unblock_at = playlist.blocked.empty() ? deadline : std::min(playlist.unblock_at, deadline);
   context_.note_wait(pending, reason);
   if (playlist.blocked.size() == playlist.blocked.capacity()) {
-    std::erase_if(playlist.blocked, is_abandoned);
+    std::erase_if(playlist.blocked, std::mem_fn(&ParkedRequest::is_over));
     playlist.blocked.reserve(2 * playlist.blocked.size());
   }
-  playlist.blocked.push_back(std::move(pending));
+  playlist.blocked.emplace_back(std::move(pending));
 }
 
 TextReplies& PlaylistHandler::replies(Playlist& playlist, const timeline::Event& event,
@@ -106,8 +106,7 @@ void PlaylistHandler::release(Instant now) {
       if (at_home) servable = &context_.barrier.at_home(servable);
       const bool changed = servable != nullptr && version_in(*servable, id) != playlist.version;
       if (!changed && now < playlist.unblock_at) continue;
-      for (PendingRequest& pending : std::exchange(playlist.blocked, {}))
-        context_.hold(pending, pending.waiting_for.value_or(Wait::kNextSegment));
+      for (ParkedRequest& parked : std::exchange(playlist.blocked, {})) context_.hold(std::move(parked));
     }
   }
 }

@@ -28,7 +28,7 @@ class PlaylistHandler {
   struct Playlist {
     timeline::PlaylistVersion version;
     std::array<std::optional<TextReplies>, 2> replies;  // Whole, and as a delta update.
-    std::vector<PendingRequest> blocked;
+    std::vector<ParkedRequest> blocked;
     Instant unblock_at;
   };
   struct Versions {

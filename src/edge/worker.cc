@@ -160,12 +160,14 @@ void Worker::watch_for_settling() {
 void Worker::retry_waiting() {
   const Instant now = context_.loop.now();
   playlists_.release(now);
-  std::vector<PendingRequest> waiting = context_.take_held();
-  for (const bool newcomers : {false, true}) {
-    for (PendingRequest& pending : waiting) {
-      if ((pending.resource == Resource::kMaster) == newcomers && !is_abandoned(pending))
-        dispatch(pending, now);
-    }
+  std::vector<ParkedRequest> newcomers;
+  for (ParkedRequest& parked : context_.take_held()) {
+    const auto pending = parked.get();
+    if (!pending) continue;
+    pending->resource == Resource::kMaster ? newcomers.push_back(std::move(parked)) : dispatch(*pending, now);
+  }
+  for (const ParkedRequest& parked : newcomers) {
+    if (const auto pending = parked.get()) dispatch(*pending, now);
   }
 }
 

@@ -27,15 +27,17 @@ void WorkerContext::answer(PendingRequest& pending, http::Response response) {
 
 void WorkerContext::hold(PendingRequest& pending, Wait reason) {
   note_wait(pending, reason);
-  held_.push_back(std::move(pending));
+  held_.emplace_back(std::move(pending));
 }
 
 void WorkerContext::await_spare(PendingRequest& pending, double bytes,
                                 std::function<void(PendingRequest&)> serve) {
   note_wait(pending, Wait::kRationing);
-  control.await_spare(
-      pending.responder, bytes, [pending, serve = std::move(serve)]() mutable { serve(pending); },
-      loop.now());
+  const http::Responder responder = pending.responder;
+  auto resume = [parked = ParkedRequest(std::move(pending)), serve = std::move(serve)] {
+    if (const auto later = parked.get()) serve(*later);
+  };
+  control.await_spare(responder, bytes, std::move(resume), loop.now());
 }
 
 void WorkerContext::note_wait(PendingRequest& pending, std::optional<Wait> reason) {

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/parked.h"
 #include "base/ports.h"
 #include "edge/meters.h"
 #include "edge/read_barrier.h"
@@ -42,9 +43,7 @@ struct PendingRequest {
   std::optional<Wait> waiting_for;
 };
 
-inline bool is_abandoned(const PendingRequest& pending) {
-  return pending.responder.client_gone();
-}
+using ParkedRequest = http::Parked<PendingRequest>;
 
 class WorkerContext {
  public:
@@ -61,11 +60,13 @@ class WorkerContext {
   void answer(PendingRequest& pending, http::Response response);
   // Takes the request, to be tried again when the timeline has moved or time has passed.
   void hold(PendingRequest& pending, Wait reason);
+  // The same, for one that is already parked and has its reason noted.
+  void hold(ParkedRequest parked) { held_.push_back(std::move(parked)); }
   // Takes a request that is beyond its session's share, until there is capacity to spare for `bytes`.
   void await_spare(PendingRequest& pending, double bytes, std::function<void(PendingRequest&)> serve);
   // For a handler that keeps the request itself.
   void note_wait(PendingRequest& pending, std::optional<Wait> reason);
-  std::vector<PendingRequest> take_held() { return std::exchange(held_, {}); }
+  std::vector<ParkedRequest> take_held() { return std::exchange(held_, {}); }
   std::size_t held() const { return held_.size(); }
 
   // The staleness bound. For an unknown channel it is zero, which is safe whatever the real one is.
@@ -83,7 +84,7 @@ class WorkerContext {
   std::shared_ptr<const Configuration> configuration;
 
  private:
-  std::vector<PendingRequest> held_;
+  std::vector<ParkedRequest> held_;
 };
 
 }  // namespace tidewave::edge

@@ -25,6 +25,11 @@ class Http1 final : public Protocol {
     if (wants(ticket)) write(std::move(response));
   }
   bool wants(std::uint64_t ticket) const override { return attached() && exchange_ && ticket == ticket_; }
+  bool keep(std::uint64_t ticket, const std::shared_ptr<void>& state) override {
+    if (!exchange_ || !wants(ticket)) return false;
+    exchange_->parked = state;
+    return true;
+  }
 
   void wind_down() override { closing_ = true; }
 

@@ -96,6 +96,12 @@ class Http2 final : public Protocol {
     return attached() && found != streams_.end() && found->second.phase == Phase::kAnswer;
   }
 
+  bool keep(std::uint64_t ticket, const std::shared_ptr<void>& state) override {
+    if (!wants(ticket)) return false;
+    streams_.at(static_cast<std::int32_t>(ticket)).exchange.parked = state;
+    return true;
+  }
+
   Footprint footprint() const override {
     Footprint footprint{session_->memory()};
     for (const auto& [id, stream] : streams_) {

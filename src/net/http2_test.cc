@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/parked.h"
 #include "net/tls_fixture.h"
 
 namespace tidewave::net {
@@ -94,6 +95,29 @@ TEST_F(Http2Test, AHeldRequestDoesNotBlockTheNextAndAResetReleasesIt) {
   EXPECT_TRUE(eventually([&] { return handler.held[0].client_gone(); }));
   for (const http::Responder& responder : handler.held) responder.send({.status = 304});
   EXPECT_THAT(client.next(), HasSubstr("3 :status=304"));
+}
+
+TEST_F(Http2Test, WhatIsParkedGoesWithItsStreamOrConnection) {
+  struct State {
+    http::Responder responder;
+    std::shared_ptr<int> memory;
+  };
+  start_tls();
+  std::optional<FrameClient> client(std::in_place, loop, server->port(),
+                                    trusting->new_connection("localhost"));
+  client->send(head(1, "/hold") + head(3, "/hold") + head(5, "/hold"));
+  ASSERT_TRUE(eventually([&] { return handler.held.size() == 3; }));
+  const auto memory = std::make_shared<int>();
+  std::vector<http::Parked<State>> queue;
+  for (http::Responder& responder : std::exchange(handler.held, {}))
+    queue.emplace_back(State{std::move(responder), memory});
+  client->send(frame(NGHTTP2_RST_STREAM, 0, 1, big_endian(NGHTTP2_CANCEL)));
+  EXPECT_TRUE(eventually([&] { return memory.use_count() == 3; }));
+  queue[1].get()->responder.send({});
+  EXPECT_EQ(memory.use_count(), 2);
+  client.reset();
+  EXPECT_TRUE(eventually([&] { return memory.use_count() == 1; }));
+  EXPECT_TRUE(std::ranges::all_of(queue, &http::Parked<State>::is_over));
 }
 
 TEST_F(Http2Test, HasTheSameLimitsAndKeepsTheConnection) {

@@ -88,8 +88,9 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
     };
     http::Method method = http::Method::kGet;
     std::unique_ptr<Logged> logged;  // Only for an access log.
+    std::shared_ptr<void> parked;    // The handler's, while the request waits.
 
-    // With an allowance for what the handler keeps.
+    // With an allowance for `parked`, and its place in a queue.
     std::size_t memory() const { return 1024 + (logged ? logged->target.size() : 0); }
   };
 

@@ -71,8 +71,7 @@ void Worker::place(Exchange exchange) {
 void Worker::place_those_due() {
   const Instant now = loop_.now();
   while (!waiting_.empty() && waiting_.begin()->first <= now) {
-    Exchange exchange = std::move(waiting_.extract(waiting_.begin()).mapped());
-    if (!exchange.responder.client_gone()) place(std::move(exchange));
+    if (const auto exchange = waiting_.extract(waiting_.begin()).mapped().get()) place(std::move(*exchange));
   }
   if (!waiting_.empty()) timer_ = loop_.after(kQueueTick, [this] { place_those_due(); });
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/parked.h"
 #include "edge/redirector.h"
 #include "edge/watch_page.h"
 
@@ -38,7 +39,7 @@ class Worker final : public http::Handler {
   std::shared_ptr<const edge::Configuration> configuration_;
   edge::Redirector redirector_;
   edge::WatchPage watch_page_;
-  std::multimap<Instant, Exchange> waiting_;  // By their turn.
+  std::multimap<Instant, http::Parked<Exchange>> waiting_;  // By their turn.
   Handle timer_;
 };
 

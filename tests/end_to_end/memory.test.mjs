@@ -1,6 +1,7 @@
 // Clients that make a node hold memory, against nodes that die if they take more than a cap.
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import http2 from "node:http2";
 import net from "node:net";
 import { buffer } from "node:stream/consumers";
@@ -29,21 +30,42 @@ function startCapped(t, name, cap) {
   });
 }
 
+/**
+ * @param {import("node:test").TestContext} t
+ * @param {Cluster["edges"][number]} edge
+ * @param {http2.Settings} settings
+ */
+function connectHttp2(t, edge, settings = {}) {
+  const client = http2.connect(`${edge.entry.tls_url}`, { rejectUnauthorized: false, settings });
+  t.after(() => client.destroy());
+  return client.on("error", () => {});
+}
+
+/**
+ * Gives a check that the node's real memory has grown by little more than its connections may hold.
+ * @param {Cluster["edges"][number]} node
+ */
+function watchMemory(node) {
+  const status = () => readFileSync(`/proc/${node.child?.process.pid}/status`, "utf8");
+  const peak = () => 1024 * Number(/VmHWM:\s*(\d+)/.exec(status())?.[1]);
+  const before = peak();
+  return async () => {
+    const limit = await node.metric("tidewave_connection_memory_limit_bytes");
+    const grown = peak() - before;
+    assert.ok(grown < 1.25 * limit + 4 * MIB, `grew by ${grown} bytes under a limit of ${limit}`);
+  };
+}
+
 test("HTTP/2 clients that take no replies are shed, and a viewer plays on", { skip }, async (t) => {
   const cluster = await startCapped(t, "edge-0", 96 * MIB);
   const [edge] = cluster.edges;
   const { segment, bytes } = await (await RandomChannel.start(cluster)).join();
 
-  /** @param {import("node:http2").Settings} settings */
-  const connect = (settings) => {
-    const client = http2.connect(`${edge.entry.tls_url}`, { rejectUnauthorized: false, settings });
-    t.after(() => client.destroy());
-    return client.on("error", () => {});
-  };
-  const viewer = connect({});
+  const viewer = connectHttp2(t, edge);
   const play = async () =>
     assert.deepEqual(await buffer(viewer.request({ ":path": new URL(segment).pathname })), bytes);
   await play();
+  const assertWithinLimit = watchMemory(edge);
 
   const cookie = "a".repeat(15_000);
   const kinds = [
@@ -54,7 +76,7 @@ test("HTTP/2 clients that take no replies are shed, and a viewer plays on", { sk
   ];
   for (let count = 0; count < 320; ++count) {
     const { path, streams, endStream } = kinds[count % kinds.length];
-    const client = connect({ initialWindowSize: 0 });
+    const client = connectHttp2(t, edge, { initialWindowSize: 0 });
     await once(client, "remoteSettings");
     for (let i = 0; i < streams; ++i)
       client.request({ ":path": path, cookie }, { endStream }).on("error", () => {});
@@ -66,6 +88,7 @@ test("HTTP/2 clients that take no replies are shed, and a viewer plays on", { sk
   const limit = await edge.metric("tidewave_connection_memory_limit_bytes");
   assert.equal(limit, 24 * MIB);
   assert.ok((await edge.metric("tidewave_connection_memory_bytes")) < 1.1 * limit);
+  await assertWithinLimit();
 });
 
 test("a session does not let its holder fill the memory, and viewers play on", { skip }, async (t) => {
@@ -85,6 +108,7 @@ test("a session does not let its holder fill the memory, and viewers play on", {
     t.after(() => socket.destroy());
     return socket.setMaxListeners(0);
   };
+  const assertWithinLimit = watchMemory(edge);
   const viewers = [connect(), connect(), connect()];
   for (let round = 0; round < 40; ++round) {
     for (const viewer of viewers) assert.match(String(await reload(viewer)), /^HTTP\/1.1 200/);
@@ -94,6 +118,31 @@ test("a session does not let its holder fill the memory, and viewers play on", {
   }
   const limit = await edge.metric("tidewave_connection_memory_limit_bytes");
   assert.ok((await edge.metric("tidewave_connection_memory_bytes")) < 1.2 * limit);
+  await assertWithinLimit();
+});
+
+test("blocking reloads that are held cannot fill the memory", { skip }, async (t) => {
+  const cluster = await startCapped(t, "edge-0", 32 * MIB);
+  const [edge] = cluster.edges;
+  const { playlist, segment, bytes } = await (await RandomChannel.start(cluster)).join();
+  const text = await (await fetch(playlist)).text();
+  const next = Number(/MEDIA-SEQUENCE:(\d+)/.exec(text)?.[1]) + text.split("#EXTINF").length - 1;
+  const reload = { ":path": `${new URL(playlist).pathname}?_HLS_msn=${next}` };
+
+  const viewer = connectHttp2(t, edge);
+  const play = async () =>
+    assert.deepEqual(await buffer(viewer.request({ ":path": new URL(segment).pathname })), bytes);
+  await play();
+  const assertWithinLimit = watchMemory(edge);
+  for (let count = 0; count < 90; ++count) {
+    const client = connectHttp2(t, edge);
+    await once(client, "remoteSettings");
+    for (let i = 0; i < 100; ++i) client.request(reload).on("error", () => {});
+    await new Promise((resolve) => client.on("close", resolve).ping(resolve));
+  }
+  await play();
+  assert.ok((await edge.metric("tidewave_connections_shed_total")) > 0);
+  await assertWithinLimit();
 });
 
 test("unfinished uploads are shed, and a packager publishes on", { skip }, async (t) => {
