@@ -130,11 +130,31 @@ function resume(run) {
   run.put.push({ ...run.put[39], t: 39_000, end: 39_010, shas: [shaOf(0, 20)], ends: false });
 }
 
+/** The edge is not in the site that gets orders, and reports a ceiling. @param {Run} run */
+function twoSites(run) {
+  run.setup[0].nodes[3].site = "site-1";
+  run.setup[0].nodes[4].site = "site-0";
+  run.get[0].lowered = 500_000;
+}
+
 /** @type {[string, string, (run: Run) => unknown][]} */
 const SPOILS = [
   ["bytes", "another segment's bytes", (run) => (gets(run, "probe", "segment")[3].body = shaOf(0, 4))],
   ["bytes", "a wrong digest", (run) => (run.get[0].badDigest = true)],
   ["wholeBodies", "a cut body", (run) => repeat(run, run.get[1], { status: 0, cut: true })],
+  [
+    "wholeBodies",
+    "a body cut by an edge that has lost the shields",
+    (run) => [
+      repeat(run, run.get[1], { status: 0, cut: true }),
+      fail(run, "edge-0", 9000, 12_000, "cut-from-nodes"),
+    ],
+  ],
+  [
+    "wholeBodies",
+    "a greedy client's cut body",
+    (run) => repeat(run, run.get[1], { status: 0, cut: true, who: "greedy" }),
+  ],
   ["storedTwice", "one copy", (run) => (run.copies[4].count = 1)],
   ["nothingLost", "a segment that is gone", (run) => (gets(run, "sweep", "segment")[7].status = 0)],
   ["nothingLost", "a segment never listed", (run) => edit(run, 19, `#EXTINF:2,\n${uriOf(0, 19)}\n`, "")],
@@ -169,6 +189,11 @@ const SPOILS = [
     },
   ],
   ["entriesStay", "a changed entry", (run) => edit(run, 8, uriOf(0, 3), uriOf(1, 3))],
+  [
+    "entriesStay",
+    "a changed entry in a session of a lowered site",
+    (run) => [twoSites(run), edit(run, 8, uriOf(0, 3), uriOf(1, 3))],
+  ],
   ["entriesStay", "a changed target duration", (run) => edit(run, 8, "DURATION:2", "DURATION:3")],
   ["faithful", "an entry before its upload", (run) => (run.put[10].t += 1000)],
   ["faithful", "a repeated segment", (run) => edit(run, 19, uriOf(0, 19), uriOf(0, 18))],
@@ -199,6 +224,11 @@ const SPOILS = [
     (run) => edit(run, 19, `#EXTINF:2,\n${uriOf(0, 19)}\n`, ""),
   ],
   ["admission", "no Retry-After", (run) => (gets(run, "viewer", "master")[2].status = 503)],
+  [
+    "admission",
+    "a 404 after an end marker",
+    (run) => repeat(run, gets(run, "viewer", "master")[9], { status: 404 }),
+  ],
   ["admission", "a long Retry-After with no crowd", (run) => refuse(run, 16)],
   [
     "admission",
@@ -227,6 +257,11 @@ const SPOILS = [
     (run) => repeat(run, run.get[0], { who: "viewer", status: 0, body: "no progress" }),
   ],
   ["noStalls", "a stall", (run) => stall(run, 100)],
+  [
+    "noStalls",
+    "a stall for a segment that died with one of two encoders",
+    (run) => [pair(run), stall(run, 1000)],
+  ],
   ["noStalls", "a stall when its edge dies", (run) => [stall(run, 100), fail(run, "edge-0", 7000, 9000)]],
   [
     "fleetIsUsed",
@@ -234,6 +269,21 @@ const SPOILS = [
     (run) => [repeat(run, redirect(run), { status: 503, to: undefined }), (run.setup[0].maxViewers = 100)],
   ],
   ["redirectsLeadToLife", "a redirect to a dead edge", (run) => fail(run, "edge-0", -5000, 200)],
+  [
+    "redirectsLeadToLife",
+    "a cut-off router's redirect to a dead edge",
+    (run) => [fail(run, "edge-0", -5000, 200), fail(run, "router-0", -6000, 200, "cut-from-nodes")],
+  ],
+  [
+    "bitrateIsKept",
+    "a ceiling behind a link that is wide enough",
+    (run) => [
+      (run.get[0].lowered = 500_000),
+      run.ceiling.pop(),
+      run.thin.push({ t: 0, end: 9000, share: 1.5 }),
+    ],
+  ],
+  ["bitrateIsKept", "a ceiling for another site's sake", twoSites],
   ["bitrateIsKept", "a ceiling with no cause", (run) => [(run.get[0].lowered = 500_000), run.ceiling.pop()]],
   ["backupTakesOver", "a switch with no cause", (run) => pair(run, 10)],
   ["backupTakesOver", "an order that is ignored", (run) => [pair(run), order(run)]],

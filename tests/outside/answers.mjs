@@ -18,11 +18,11 @@ export function bytes({ run, made, inits }, expect) {
   }
 }
 
-/** @type {Check} */
+/** Only an edge's own failure cuts a body. Being cut off from all other nodes does not. @type {Check} */
 export function wholeBodies(history, expect) {
   for (const get of history.run.get.filter(({ status, cut }) => status === 200 || cut)) {
     expect(
-      !get.cut || get.who === "greedy" || !history.live(get.edge, get.t, get.end),
+      !get.cut || !history.reachable(get.edge, get.t, get.end),
       get.t,
       () => `A cut body: ${replyOf(get)}`,
     );
@@ -179,17 +179,26 @@ export function neverBackwards({ playlists }, expect) {
 
 /** Sessions of different sites may differ once one is lowered. @type {Check} */
 export function entriesStay({ playlists, versions, lowered, oneSite }, expect) {
-  const known = new Map();
   const apart = lowered.length > 0 && !oneSite;
-  for (const { get, list } of apart ? playlists : versions) {
-    const scope = `${apart ? get.session : ""} ${get.path.replace("-rewind", "")}`;
-    for (const [name, value] of [
-      ["target", list.target],
-      ...list.entries.map((entry) => [entry.number, entry]),
-    ]) {
-      const [key, text] = [`${scope} ${name}`, JSON.stringify(value)];
-      if (!known.has(key)) known.set(key, text);
-      expect(known.get(key) === text, get.t, () => `${known.get(key)} became ${text}: ${replyOf(get)}`);
+  /** @param {(typeof versions)[0]["list"]} list @returns {[number, string][]} */
+  const factsOf = ({ target, entries }) => [
+    [-1, `a target duration of ${target}`],
+    ...entries.map((entry) => /** @type {[number, string]} */ ([entry.number, JSON.stringify(entry)])),
+  ];
+  const facts = new Map(versions.map(({ list }) => [list, factsOf(list)]));
+  for (const scope of apart ? groupBy(playlists, ({ get }) => get.session).values() : [versions]) {
+    for (const replies of groupBy(scope, ({ get }) => get.path.replace("-rewind", "")).values()) {
+      const known = new Map();
+      for (const [list, [{ get }]] of groupBy(replies, ({ list }) => list)) {
+        for (const [number, text] of facts.get(list) ?? factsOf(list)) {
+          if (!known.has(number)) known.set(number, text);
+          expect(
+            known.get(number) === text,
+            get.t,
+            () => `${known.get(number)} became ${text}: ${replyOf(get)}`,
+          );
+        }
+      }
     }
   }
 }
@@ -342,19 +351,14 @@ function longestRetries(history) {
   return limits;
 }
 
-/** A refusal is a 503 with a `Retry-After` in the stated range. A 404 needs a channel that is off the air. @type {Check} */
+/** A refusal is a 503 with a `Retry-After` in the stated range. A 404 needs a channel that has not begun. @type {Check} */
 export function admission(history, expect) {
   const longest = longestRetries(history);
-  const ends = history.run.put.filter((put) => put.ends);
+  const channels = groupBy(history.versions, ({ get }) => get.channel);
   for (const get of history.masters) {
     const told =
       get.status === 503 && Number(get.retryAfter) >= 2 && Number(get.retryAfter) <= longest.get(get);
-    const first =
-      history.versions.find((version) => version.get.channel === get.channel)?.get.end ?? Infinity;
-    const early =
-      get.status === 404 &&
-      (get.t < first ||
-        ends.some((put) => put.channel === get.channel && overlaps(put, get.t - 20_000, get.t)));
+    const early = get.status === 404 && get.t < (channels.get(get.channel)?.[0].get.end ?? Infinity);
     expect(
       get.status === 200 || Boolean(get.to) || told || early,
       get.t,

@@ -4,7 +4,7 @@ import { DIED } from "./packager.mjs";
 import { justAdmitted, leastTaken, mostTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
 import { PROBE_MS } from "./probes.mjs";
-import { SEGMENT_MS } from "./stage.mjs";
+import { FIRST_SITE, SEGMENT_MS } from "./stage.mjs";
 
 /** @import { Check } from "./answers.mjs" */
 /** @import { History } from "./history.mjs" */
@@ -28,7 +28,7 @@ const LOWERED_MS = 90_000;
 function dueAt(history, edge, path, t) {
   const watch = history.run.watch.find((one) => one.path === path);
   let from = Math.max(t, watch?.t ?? NaN);
-  for (const span of [...history.outages(edge), ...history.beyond].sort((a, b) => a.t - b.t)) {
+  for (const span of [...history.outages(edge).spans, ...history.beyond].sort((a, b) => a.t - b.t)) {
     if (overlaps(span, from, from + VISIBLE_MS)) from = span.end;
   }
   return from - t < 20_000 && from + VISIBLE_MS < Number(watch?.end) ? from + VISIBLE_MS : NaN;
@@ -75,7 +75,8 @@ export function fourSeconds(history, expect) {
 export function endsShow(history, expect) {
   const { run, made, playlists } = history;
   const takeOf = (/** @type {string} */ sha) => made.get(sha.slice(0, 16));
-  const accepted = run.put.filter((put) => put.status >= 200 && put.status < 300 && put.what === "playlist");
+  const accepted = (/** @type {import("./types.js").Put} */ put) =>
+    put.status >= 200 && put.status < 300 && put.what === "playlist";
   const ended = playlists.filter(({ list }) => list.ended);
   const takes = groupBy(
     run.put.filter((put) => put.ends && put.shas.length),
@@ -89,15 +90,10 @@ export function endsShow(history, expect) {
     const shown = ended.filter(
       ({ get }) => get.channel === channel && history.lastTakes.get(eventOf(get)) === take,
     );
-    if (next.some((put) => accepted.includes(put) && put.end < sent + 2500)) {
+    if (next.some((put) => accepted(put) && put.end < sent + 2500)) {
       expect(!shown.length, sent, () => `${name} ended, although uploads resumed`);
     }
-    const renditions = [
-      ...groupBy(
-        puts.filter((put) => accepted.includes(put)),
-        (put) => takeOf(put.shas[0])?.rendition,
-      ).values(),
-    ];
+    const renditions = [...groupBy(puts.filter(accepted), (put) => takeOf(put.shas[0])?.rendition).values()];
     const t = Math.max(...renditions.map((copies) => Math.min(...copies.map(({ end }) => end))));
     const lossy = run.made.some(
       (one) => one.channel === channel && one.take === take && one.t > t - 4000 && !history.owed.has(one),
@@ -174,13 +170,16 @@ export function publishing(history, expect) {
 
 /**
  * A live edge or router breaks no player's connection, and leaves none without progress until it gives up.
- * Behind a thin link only the 4 s and the stalls are promised.
+ * Behind an uplink that is below the bitrate only the 4 s and the stalls are promised.
  * @type {Check}
  */
 export function answered(history, expect) {
+  const narrowed = history.setup.nodes.filter(({ site }) => site === FIRST_SITE).map(({ name }) => name);
   for (const get of history.run.get.filter(({ who }) => !/probe|sweep|greedy|stopper/.test(who))) {
     const thin = () =>
-      get.body === "no progress" && history.run.thin.some((one) => overlaps(one, get.t, get.end));
+      get.body === "no progress" &&
+      narrowed.includes(get.edge) &&
+      history.run.thin.some((one) => one.share < 1 && overlaps(one, get.t, get.end));
     const excused = () =>
       thin() || !history.covered(get.t, get.end) || !history.live(get.edge, get.t - 4000, get.end);
     expect(get.status > 0 || excused(), get.t, () => replyOf(get));
@@ -189,7 +188,7 @@ export function answered(history, expect) {
 
 /**
  * How far behind real time a channel's packager was for a session: its downtime since the session began, unless it
- * has a backup, and the longest that it took to hand in a recent segment. One that never came is given up.
+ * has a backup, and the longest that it took to hand in a recent segment. One that never came is given up, or the backup has it.
  * @param {History} history @param {import("./types.js").Events["stall"]} stall @param {number} joined
  */
 function packagerDelay({ run, handedIn }, { channel, t, end }, joined) {
@@ -197,7 +196,9 @@ function packagerDelay({ run, handedIn }, { channel, t, end }, joined) {
     (one) => one.channel === channel && !one.source && overlaps(one, joined - 6000, end),
   );
   const recent = run.made.filter((made) => made.channel === channel && made.t > t - 8000 && made.t < end);
-  const delays = recent.map((made) => (handedIn.get(made) ?? made.t + SEGMENT_MS + GIVE_UP_MS) - made.t);
+  const delays = recent.map(
+    (made) => (handedIn.get(made) ?? made.t + (made.source ? 0 : SEGMENT_MS + GIVE_UP_MS)) - made.t,
+  );
   return down.reduce((sum, one) => sum + one.end - one.t, 0) + Math.max(0, ...delays);
 }
 
@@ -283,11 +284,11 @@ export function fleetIsUsed(history, expect) {
   }
 }
 
-/** A redirect leads to an edge with room, so not to one that has been dead or silent for 4 s. @type {Check} */
+/** A redirect leads to an edge with room, so not to one that has been dead or silent for 4 s. A node that is cut off must not guess. @type {Check} */
 export function redirectsLeadToLife(history, expect) {
   const dead = history.faulty.filter(({ kind }) => /kill|terminate|pause|isolate|silent/.test(kind));
   for (const get of history.run.get.filter(({ to }) => to)) {
-    if (!history.covered(get.t, get.end) || !history.live(get.edge, get.t, get.end)) continue;
+    if (!history.covered(get.t, get.end) || !history.reachable(get.edge, get.t, get.end)) continue;
     const gone = dead.find(({ node, t, end }) => node === get.to?.edge && t < get.t - 4000 && end > get.end);
     expect(
       !gone,
@@ -297,15 +298,22 @@ export function redirectsLeadToLife(history, expect) {
   }
 }
 
-/** Only an operator, a thin link or too many faults lower a site. Rude clients and a failed node do not. @type {Check} */
+/** Only an operator, an uplink below the bitrate or too many faults lower a site. Rude clients, a failed node and another site's link do not. @type {Check} */
 export function bitrateIsKept(history, expect) {
   const { run, beyond } = history;
-  const causes = [...run.ceiling.filter(({ bandwidth }) => bandwidth), ...run.thin, ...beyond];
+  const inSite = [
+    ...run.ceiling.filter(({ bandwidth }) => bandwidth),
+    ...run.thin.filter(({ share }) => share < 1),
+  ];
+  /** @param {import("./types.js").Get} get */
+  const hasCause = (get) =>
+    [beyond, history.oneSite || (history.siteOf(get) ?? FIRST_SITE) === FIRST_SITE ? inSite : []].some(
+      (causes) => causes.some((cause) => overlaps(cause, get.t - LOWERED_MS, get.end)),
+    );
   const replies = history.playlists.map(({ get }) => get);
   for (const gets of groupBy(replies, ({ t }) => Math.floor(t / 1000)).values()) {
-    const get = gets.find(({ lowered }) => lowered);
-    const fine = !get || causes.some((cause) => overlaps(cause, get.t - LOWERED_MS, get.end));
-    expect(fine, gets[0].t, () => `A ceiling of ${get?.lowered} for no cause: ${get && replyOf(get)}`);
+    const get = gets.find((one) => one.lowered && !hasCause(one));
+    expect(!get, gets[0].t, () => `A ceiling of ${get?.lowered} for no cause: ${get && replyOf(get)}`);
   }
 }
 

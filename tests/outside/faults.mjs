@@ -3,6 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import * as disks from "./disks.mjs";
 import { metricsOf } from "./observe.mjs";
 import { now } from "./record.mjs";
+import { FIRST_SITE } from "./stage.mjs";
 
 /** @import { LocalCluster, LocalNode } from "./cluster.mjs" */
 /** @import { Random } from "./random.mjs" */
@@ -34,7 +35,7 @@ const DISKS = ["empty-disk", "old-disk", "corrupt-disk"];
 export async function keepLowering(stage, cluster, random) {
   while ((await stage.rest(random.between(3000, 12_000))) && stage.left > 0) {
     const [t, bandwidth] = [now(), random.pick([0, 0, 500_000, 2_000_000])];
-    const done = await cluster.order("ceiling", "site-0", `${bandwidth}`);
+    const done = await cluster.order("ceiling", FIRST_SITE, `${bandwidth}`);
     stage.record.add("ceiling", { t, end: now(), bandwidth, done });
   }
 }
@@ -79,7 +80,7 @@ export class Faults {
   /** @param {import("./network.mjs").Network} network @param {Random} random */
   async #narrow(network, random) {
     const [t, share] = [now(), random.pick(THIN_LINKS)];
-    const edges = this.cluster.all("edge").filter(({ site }) => site === "site-0");
+    const edges = this.cluster.all("edge").filter(({ site }) => site === FIRST_SITE);
     const bitrate = (this.stage.bytes * 8000) / (t - this.stage.began);
     const lift = await network.narrow(edges, share * bitrate);
     await this.stage.rest(Math.min(random.between(10_000, 20_000), this.stage.left - 4000));

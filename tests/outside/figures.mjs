@@ -24,9 +24,27 @@ export function figures(history) {
     (most, gets) => Math.max(most, new Set(gets.map(({ session }) => session)).size),
     0,
   );
-  const waits = [...groupBy(fetches, ({ session, path }) => session + path).values()].flatMap((tries) => {
+  /** @param {Get[]} tries */
+  const timeOf = (tries) => {
     const [{ t }, { end }] = [tries[0], tries[tries.length - 1]];
     return counts(tries, t, end) ? [end - t] : [];
+  };
+  const sessions = [...groupBy(played, ({ session }) => session).values()];
+  const waits = sessions.flatMap((gets) =>
+    [
+      ...groupBy(
+        gets.filter(({ what }) => what === "segment"),
+        ({ path }) => path,
+      ).values(),
+    ].flatMap(timeOf),
+  );
+  // A player waits for three segments, which a new event does not have.
+  const texts = new Map(history.versions.map(({ get, list }) => [get.body, list]));
+  const starts = sessions.flatMap((gets) => {
+    const first = gets.findIndex(({ what, status }) => what === "segment" && status === 200);
+    const tries = gets.slice(0, first + 1);
+    const young = tries.some(({ body }) => Number(texts.get(body)?.entries.length) < 3);
+    return first < 0 || young ? [] : timeOf(tries);
   });
   const probed = run.get.filter((get) => get.who === "probe" && get.what === "segment" && get.status === 200);
   const delays = [...groupBy(probed, ({ edge, body }) => edge + body).values()].flatMap(([get]) => {
@@ -39,6 +57,7 @@ export function figures(history) {
   });
   return [
     `Most viewers at once: ${most}.`,
+    guard("Start-up, to the first whole segment,", starts, 99, 2000),
     guard("Segment wait, from the first request,", waits, 99.9, 500),
     guard("Publish to fetched, with up to 250 ms between probes,", delays, 99, 1000),
   ];

@@ -22,6 +22,26 @@ export function groupBy(items, keyOf) {
   return groups;
 }
 
+/** How many of the sorted `times` are before `t`. @param {Float64Array} times @param {number} t */
+export function countBefore(times, t) {
+  let [low, high] = [0, times.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    [low, high] = times[middle] < t ? [middle + 1, high] : [low, middle];
+  }
+  return low;
+}
+
+/** A quick test of whether any of the spans overlaps a time. @param {Span[]} spans */
+function during(spans) {
+  const sorted = [...spans].sort((a, b) => a.t - b.t);
+  const starts = Float64Array.from(sorted, ({ t }) => t);
+  let latest = -Infinity;
+  const ends = sorted.map(({ end }) => (latest = Math.max(latest, end)));
+  return (/** @type {number} */ t, /** @type {number} */ end) =>
+    ends[countBefore(starts, end + 0.001) - 1] >= t;
+}
+
 /** @param {Made} made */
 export const nameOf = ({ channel, rendition, slot, sha }) =>
   `${channel} v${rendition} slot ${slot} (${sha.slice(0, 16)})`;
@@ -34,6 +54,7 @@ export const replyOf = (get) => `${get.edge} gave a ${get.who} ${get.status} ${g
 
 /** An edge with only these faults is live: it runs and can reach a shield. */
 const LEAVES_LIVE = /one-link|from-site|clock/;
+const LEAVES_REACHABLE = /^cut-|lossy|clock/;
 
 export class History {
   /** When each segment was acknowledged as published. @type {Map<Made, number>} */
@@ -50,6 +71,11 @@ export class History {
   firstListed = new Map();
   /** The last take that any rendition of each event lists. @type {Map<string, number>} */
   lastTakes = new Map();
+  #faults;
+  #beyond;
+  #sites;
+  /** @type {Map<string, { spans: Span[], during: ReturnType<typeof during> }>} */
+  #outages = new Map();
 
   /** @param {Run} run */
   constructor(run) {
@@ -70,13 +96,19 @@ export class History {
       .map((get) => ({ get, list: lists.get(get.body) ?? parseMedia("") }))
       .sort((a, b) => a.get.end - b.get.end);
     /** The first reply with each text of each playlist. */
-    this.versions = [...groupBy(this.playlists, ({ get }) => get.path + get.body).values()].map(
-      ([first]) => first,
-    );
+    this.versions = [...groupBy(this.playlists, ({ get }) => get.path).values()]
+      .flatMap((replies) => [...groupBy(replies, ({ get }) => get.body).values()].map(([first]) => first))
+      .sort((a, b) => a.get.end - b.get.end);
     this.oneSite = new Set(this.setup.nodes.map(({ site }) => site).filter(Boolean)).size <= 1;
     /** Requests that may take a place. */
     this.direct = run.get.filter(({ to }) => !to);
     this.masters = run.get.filter(({ what, status }) => what === "master" && status);
+    const sites = new Map(this.setup.nodes.map(({ name, site }) => [name, site]));
+    this.#sites = new Map(
+      this.masters
+        .filter(({ status }) => status === 200)
+        .map(({ session, edge }) => [session, sites.get(edge)]),
+    );
     const lowered = run.get.filter((get) => get.lowered);
     /** For each second, a reply with each ceiling that an edge reported. */
     this.lowered = [...groupBy(lowered, (get) => `${Math.round(get.t / 1000)} ${get.lowered}`).values()].map(
@@ -84,6 +116,10 @@ export class History {
     );
     this.faulty = this.#findFaulty();
     this.beyond = this.#findBeyond();
+    this.#faults = new Map(
+      [...groupBy(this.faulty, ({ node }) => node)].map(([node, its]) => [node, during(its)]),
+    );
+    this.#beyond = during(this.beyond);
     this.#findPublished();
     for (const { get, list } of this.versions) {
       for (const { checksum } of list.entries) {
@@ -107,18 +143,20 @@ export class History {
 
   /** Whether the promises covered all of this time. @param {number} t @param {number} end */
   covered(t, end) {
-    return !this.beyond.some((span) => overlaps(span, t, end));
+    return !this.#beyond(t, end);
   }
 
   /** @param {string} node @param {number} t @param {number} end */
   sound(node, t, end) {
-    return !this.faulty.some((span) => span.node === node && overlaps(span, t, end));
+    return !this.#faults.get(node)?.(t, end);
   }
 
   /** The times when an edge was not live. One that has lost a shield may have no other. @param {string} edge */
   outages(edge) {
+    const known = this.#outages.get(edge);
+    if (known) return known;
     const shields = this.faulty.filter(({ role }) => role === "shield");
-    return this.faulty.filter(
+    const spans = this.faulty.filter(
       ({ node, kind, t, end }) =>
         node === edge &&
         (!LEAVES_LIVE.test(kind) ||
@@ -126,11 +164,28 @@ export class History {
             this.names("shield").length < 3 &&
             shields.some((one) => overlaps(one, t, end)))),
     );
+    const found = { spans, during: during(spans) };
+    this.#outages.set(edge, found);
+    return found;
   }
 
   /** @param {string} edge @param {number} t @param {number} end */
   live(edge, t, end) {
-    return !this.outages(edge).some((span) => overlaps(span, t, end));
+    return !this.outages(edge).during(t, end);
+  }
+
+  /** Whether a node ran and clients could reach it, whatever it could reach itself. @param {string} name @param {number} t @param {number} end */
+  reachable(name, t, end) {
+    const lost = (/** @type {string} */ kind) => !LEAVES_REACHABLE.test(kind);
+    return (
+      this.sound(name, t, end) ||
+      !this.faulty.some((one) => one.node === name && lost(one.kind) && overlaps(one, t, end))
+    );
+  }
+
+  /** The site in which a session began, unless it borrows another's URLs. @param {Get} get */
+  siteOf({ session }) {
+    return this.#sites.get(session);
   }
 
   /** Whether a ceiling may have hidden a segment that was published then. @param {Made} segment @param {number} t */

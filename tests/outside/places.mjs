@@ -1,21 +1,11 @@
 // How many of an edge's places were taken at a time, as far as clients can tell: at least, and at most.
-import { eventOf, groupBy } from "./history.mjs";
+import { countBefore, eventOf, groupBy } from "./history.mjs";
 
 /** @import { Get, Span } from "./types.js" */
 
 /** A place is free 7 s after its last request at the latest. The edge gets a second to notice. */
 const HELD_MS = 8000;
 const SURELY_HELD_MS = 6000;
-
-/** How many of the sorted `times` are before `t`. @param {Float64Array} times @param {number} t */
-function countBefore(times, t) {
-  let [low, high] = [0, times.length];
-  while (low < high) {
-    const middle = (low + high) >> 1;
-    [low, high] = times[middle] < t ? [middle + 1, high] : [low, middle];
-  }
-  return low;
-}
 
 /**
  * @param {Get[]} gets @param {(gets: Get[]) => Span[]} spansOf One session's times on one edge, in order.

@@ -1,5 +1,6 @@
 // Writes and reads the record of a run.
 import { createHash } from "node:crypto";
+import { once } from "node:events";
 import { createReadStream, createWriteStream, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -53,11 +54,20 @@ export function emptyRun() {
 /** Each process of a run writes a file of its own. @param {string} folder */
 export async function readRecord(folder) {
   const run = emptyRun();
+  /** A soak has tens of millions of requests, and few distinct paths and bodies. @type {Map<string, string>} */
+  const texts = new Map();
+  /** @param {string} text */
+  const shared = (text) => texts.get(text) ?? (texts.set(text, text), text);
   for (const name of readdirSync(folder).filter((name) => /^record.*\.jsonl$/.test(name))) {
-    for await (const line of createInterface({ input: createReadStream(join(folder, name)) })) {
-      const [kind, event] = /** @type {[keyof Run, never]} */ (JSON.parse(line));
-      run[kind].push(event);
-    }
+    const lines = createInterface({
+      input: createReadStream(join(folder, name), { highWaterMark: 1 << 20 }),
+    });
+    lines.on("line", (line) => {
+      const [kind, event] = JSON.parse(line);
+      if (kind === "get") [event.path, event.body] = [shared(event.path), shared(event.body)];
+      run[/** @type {keyof Run} */ (kind)].push(event);
+    });
+    await once(lines, "close");
   }
   return run;
 }

@@ -6,6 +6,8 @@ import { now } from "./record.mjs";
 
 export const SEGMENT_MS = 2000;
 export const BANDWIDTHS = [400_000, 1_600_000, 5_000_000];
+/** The site that gets the ceilings and the thin links. */
+export const FIRST_SITE = "site-0";
 
 export class Stage {
   open = true;
