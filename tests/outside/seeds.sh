@@ -21,9 +21,10 @@ mkdir -p "$folder"
 for seed in $(seq "$2" "$3"); do echo "$folder/$seed --seed $seed --cuts $(options "$seed")"; done |
   xargs -r -L 1 -P "${JOBS:-$((($(nproc) + 3) / 4))}" node "$here/run.mjs" local >/dev/null || true
 
-awk '$2 ~ /^(held|BROKEN|void)$/ { broken[$1] += $3; judged[$1] += $5 }
-  END { for (check in judged) printf "%-21s%d of %d\n", check, broken[check], judged[check] }' \
+awk '$2 ~ /^(held|BROKEN|void)$/ { broken[$1] += $3; judged[$1] += $5; void[$1] += $7 }
+  END { for (c in judged) printf "%-21s%d of %d%s\n", c, broken[c], judged[c], void[c] ? ", and " void[c] " near a lag" : "" }' \
   "$folder"/*/verdict.txt | sort
+grep -H "which misses" "$folder"/*/verdict.txt || true
 status=0
 for run in "$folder"/*/; do
   tail -n 1 "$run/verdict.txt" | grep -q "All held" && continue
