@@ -45,18 +45,18 @@ void Follower::reconfigure(const Fleet& fleet) {
   std::vector<const Member*> ahead;
   for (std::size_t i = 0; i < std::min(cell_.rank, cell_.candidates.size()); ++i)
     ahead.push_back(&cell_.candidates[i]);
-  ahead_ = with_lines(ahead, std::move(ahead_));
+  ahead_ = with_pollers(ahead, std::move(ahead_));
   is_relay_ = ahead_.size() < Cell::kRelays;
-  shields_ = with_lines(Ranking(fleet.shields).order(hash_name(name_)), std::move(shields_));
+  shields_ = with_pollers(Ranking(fleet.shields).order(hash_name(name_)), std::move(shields_));
   shield_choice_ = {};
 }
 
 // Keeps what is known of those that stay.
-PolledParents Follower::with_lines(const std::vector<const Member*>& members, PolledParents before) {
+PolledParents Follower::with_pollers(const std::vector<const Member*>& members, PolledParents before) {
   PolledParents parents;
   for (const Member* member : members) {
     const auto same = std::ranges::find_if(
-        before, [&](const auto& parent) { return parent && parent->line.parent() == *member; });
+        before, [&](const auto& parent) { return parent && parent->poller.parent() == *member; });
     parents.push_back(same != before.end() ? std::move(*same)
                                            : std::make_unique<PolledParent>(scheduler_, transport_, *member));
   }
@@ -135,7 +135,7 @@ void Follower::tick() {
     bool sent = false;
     for (PolledParent* parent : parents)
       sent |=
-          parent->line.ask(call, std::bind_front(&Follower::on_reply, this, std::ref(*parent), is_shield));
+          parent->poller.ask(call, std::bind_front(&Follower::on_reply, this, std::ref(*parent), is_shield));
     return sent;
   };
   ask(neighbours.retried, false);
@@ -155,14 +155,14 @@ std::vector<PolledParent*> Follower::choose_shields(Instant now) {
   const bool served = std::ranges::any_of(ahead_, [&](const auto& one) { return one->useful(now); });
   // When the origins are down every edge is stale, and the shields could not bear a search by all of them.
   const std::size_t answering =
-      std::ranges::count_if(ahead_, [&](const auto& one) { return one->line.answering(now); });
+      std::ranges::count_if(ahead_, [&](const auto& one) { return one->poller.answering(now); });
   return shield_choice_.choose(shields_, served, answering >= Cell::kRelays,
                                uplink_by_fills_() == Uplink::kClear ? now : now - kQueueAllowance);
 }
 
 void Follower::on_reply(PolledParent& parent, bool is_shield, const Result<Reply>& reply, Instant sent) {
   const Instant received = scheduler_.now();
-  const Member& member = parent.line.parent();
+  const Member& member = parent.poller.parent();
   const Result<> absorbed = reply ? replica_.absorb(reply->update, member.address) : fail(reply.error());
   if (!absorbed) {
     parent.useful_until = Instant::min();

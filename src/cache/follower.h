@@ -72,7 +72,7 @@ class Follower {
   const std::string& last_error() const { return last_error_; }
 
  private:
-  PolledParents with_lines(const std::vector<const Member*>& members, PolledParents before);
+  PolledParents with_pollers(const std::vector<const Member*>& members, PolledParents before);
   void tick();
   std::vector<PolledParent*> choose_shields(Instant now);
   void on_reply(PolledParent& parent, bool is_shield, const Result<Reply>& reply, Instant sent);

@@ -7,17 +7,17 @@
 #include <vector>
 
 #include "cache/cell.h"
-#include "cache/poll_line.h"
+#include "cache/poller.h"
 
 namespace tidewave::cache {
 
 struct PolledParent {
   PolledParent(Scheduler& scheduler, Transport& transport, const Member& member)
-      : line(scheduler, transport, member) {}
+      : poller(scheduler, transport, member) {}
 
   bool useful(Instant now) const { return now < useful_until; }
 
-  PollLine line;
+  Poller poller;
   Instant useful_until = Instant::min();  // Its last reply was a young refresh, and not long ago.
   // The rest is for neighbours.
   Uplink uplink = Uplink::kSilent;     // As its last reply said.

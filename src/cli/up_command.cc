@@ -89,14 +89,14 @@ class Up {
 
   void announce_demo(std::uint16_t page_port) const {
     const config::NodeList routers = cluster_.with_role(Role::kRouter);
-    const config::NodeConfig& door =
+    const config::NodeConfig& entry_point =
         routers.empty() ? *cluster_.with_role(Role::kEdge).front() : *routers.front();
     fmt::print(
         "Watch in a browser:  {0}/watch/{1}\n"
         "Watch in a player:   {0}/live/{1}/master.m3u8\n"
         "Status page:         http://127.0.0.1:{2}/\n"
         "Configuration:       {3}\n",
-        ops::url_of(door, door.port), ops::kDemoChannel, page_port, cluster_.file.string());
+        ops::url_of(entry_point, entry_point.port), ops::kDemoChannel, page_port, cluster_.file.string());
   }
 
   const config::Cluster& cluster_;

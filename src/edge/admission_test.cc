@@ -226,7 +226,7 @@ TEST_F(Admission, APauseIsNotPressureAndClosesNothing) {
   here().host.resume();
   for (int tick = 0; tick < 40; ++tick) {
     world.run_for(kTick);
-    EXPECT_EQ(here().departure, Departure::kNone);
+    EXPECT_EQ(here().close_reason, CloseReason::kNone);
   }
   EXPECT_EQ(admitted_of(100), 100);
   EXPECT_TRUE(shield.reports.empty());
@@ -261,13 +261,13 @@ TEST_F(Admission, KeysRotateWithNobodyDropped) {
 TEST_F(Admission, AnEdgeThatAloneIsCutOffClosesItsPortUntilItRefreshesAgain) {
   world.cut_both_ways(here().host, shield_host);
   world.run_for(1900ms);
-  EXPECT_EQ(here().departure, Departure::kNone);
+  EXPECT_EQ(here().close_reason, CloseReason::kNone);
   world.run_for(500ms);
-  EXPECT_EQ(here().departure, Departure::kCutOff);
+  EXPECT_EQ(here().close_reason, CloseReason::kCutOff);
   EXPECT_FALSE(here().edge->ready());
   world.heal();
   world.run_for(3s);
-  EXPECT_EQ(here().departure, Departure::kNone);
+  EXPECT_EQ(here().close_reason, CloseReason::kNone);
 }
 
 TEST_F(Admission, EdgesKeepHoldingWhenMostOfTheirSiteIsCutOffToo) {
@@ -275,7 +275,7 @@ TEST_F(Admission, EdgesKeepHoldingWhenMostOfTheirSiteIsCutOffToo) {
   world.cut_both_ways(edges[1]->host, shield_host);
   for (int tick = 0; tick < 200; ++tick) {
     world.run_for(kTick);
-    for (const auto& edge : edges) EXPECT_EQ(edge->departure, Departure::kNone);
+    for (const auto& edge : edges) EXPECT_EQ(edge->close_reason, CloseReason::kNone);
   }
 }
 
@@ -292,11 +292,11 @@ TEST_F(Admission, ADrainSteersPlayersAwayBeforeItClosesThePort) {
   EXPECT_EQ(admitted_of(1), 0);
   EXPECT_THAT(get(steering).body.view(), HasSubstr(R"(["backup","main"])"));
   EXPECT_EQ(get(playlist).status, 200);
-  EXPECT_EQ(here().departure, Departure::kNone);
+  EXPECT_EQ(here().close_reason, CloseReason::kNone);
   world.run_for(2 * kSteeringPeriod);
-  EXPECT_EQ(here().departure, Departure::kDrained);
+  EXPECT_EQ(here().close_reason, CloseReason::kDrained);
   command("undrain");
-  EXPECT_EQ(here().departure, Departure::kNone);
+  EXPECT_EQ(here().close_reason, CloseReason::kNone);
   EXPECT_EQ(admitted_of(1), 1);
 }
 
@@ -305,7 +305,7 @@ TEST_F(Admission, TheLastEdgeOfASiteKeepsItsViewersThroughADrain) {
     command("drain");
     world.run_for(5s);
   }
-  for (const auto& edge : edges) EXPECT_EQ(edge->departure, Departure::kNone);
+  for (const auto& edge : edges) EXPECT_EQ(edge->close_reason, CloseReason::kNone);
 }
 
 }  // namespace

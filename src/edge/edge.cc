@@ -58,11 +58,11 @@ class RunningEdge final : public Edge {
     tell_workers([configuration = configuration_](Worker& worker) { worker.reconfigure(configuration); });
   }
 
-  Result<> ready() const override { return readiness(standing()); }
-  void collect_metrics() override { set_gauges(standing(), registry_); }
+  Result<> ready() const override { return readiness(edge_status()); }
+  void collect_metrics() override { set_gauges(edge_status(), registry_); }
 
   NodeStatus status() const override {
-    NodeStatus status = describe(standing());
+    NodeStatus status = describe(edge_status());
     Meters::add_figures(registry_, status.figures);
     status.figures["redirected"] = redirected_newcomers(registry_);
     status.figures["moved"] = moved_viewers(registry_);
@@ -79,7 +79,7 @@ class RunningEdge final : public Edge {
     const bool drain = command.name == "drain";
     draining_since_ = drain ? std::optional(draining_since_.value_or(loop_.now())) : std::nullopt;
     log::info(drain ? "draining" : "no longer draining");
-    take_stock();
+    update_overload();
     done(drain ? "draining" : "taking viewers");
   }
 
@@ -149,11 +149,11 @@ class RunningEdge final : public Edge {
     bool newly_watched = false;
     for (const Observation::Demand& demand : observation.demand) newly_watched |= watched_.note(demand, now);
     if (newly_watched) prefetch();
-    if (index == 0) take_stock();
+    if (index == 0) update_overload();
   }
 
   // Once a tick, driven by the first loop's worker.
-  void take_stock() {
+  void update_overload() {
     const Instant now = loop_.now();
     freshness_.update(now);
     const bool was_short = decision_.is_short;
@@ -188,7 +188,7 @@ class RunningEdge final : public Edge {
     }
     balancer_.follow(follower_.places(), loop_.random(), now);
     balancer_.report(room(), follower_.places(), now);
-    consider_leaving(now);
+    consider_closing(now);
   }
 
   Room room() const {
@@ -224,37 +224,38 @@ class RunningEdge final : public Edge {
                       decision_.is_delayed});
   }
 
-  void consider_leaving(Instant now) {
+  void consider_closing(Instant now) {
     // Players that follow content steering are given the time to move by themselves.
     const Duration notice = configuration_->settings.backup_url.empty() ? 0s : 2 * kSteeringPeriod;
-    Departure wish = Departure::kNone;
-    if (draining_since_ && now - *draining_since_ >= notice) wish = Departure::kDrained;
-    if (wish == Departure::kNone && freshness_.stale_for(kCutOffAfter, now)) wish = Departure::kCutOff;
-    const Departure departure = site_.update(wish);
-    if (std::exchange(departure_, departure) == departure) return;
-    if (departure == Departure::kNone) {
+    CloseReason reason = CloseReason::kNone;
+    if (draining_since_ && now - *draining_since_ >= notice) reason = CloseReason::kDrained;
+    if (reason == CloseReason::kNone && freshness_.stale_for(kCutOffAfter, now))
+      reason = CloseReason::kCutOff;
+    const CloseReason close_reason = site_.update(reason);
+    if (std::exchange(close_reason_, close_reason) == close_reason) return;
+    if (close_reason == CloseReason::kNone) {
       log::info("opening the viewers' port");
     } else {
       log::warn("closing the viewers' port",
-                {{"reason", departure == Departure::kDrained ? "drained" : "cut off"}});
+                {{"reason", close_reason == CloseReason::kDrained ? "drained" : "cut off"}});
     }
-    ports_.depart(departure);
+    ports_.set_ports_closed(close_reason);
   }
 
-  EdgeStatus standing() const {
-    EdgeStatus standing{.decision = decision_,
-                        .viewers = sessions_.viewers(),
-                        .max_viewers = configuration_->settings.max_viewers,
-                        .position = state_.position(),
-                        .refresh_error = follower_.last_error(),
-                        .publish_delay = last_publish_delay_,
-                        .ceiling = ceiling().in_force(),
-                        .refusing = sessions_.refuses(loop_.now()),
-                        .draining = draining_since_.has_value(),
-                        .departure = departure_};
-    if (const auto began = freshness_.newest_began()) standing.refresh_age = loop_.now() - *began;
-    for (const std::size_t waiting : waiting_) standing.waiting += waiting;
-    return standing;
+  EdgeStatus edge_status() const {
+    EdgeStatus status{.decision = decision_,
+                      .viewers = sessions_.viewers(),
+                      .max_viewers = configuration_->settings.max_viewers,
+                      .position = state_.position(),
+                      .refresh_error = follower_.last_error(),
+                      .publish_delay = last_publish_delay_,
+                      .ceiling = ceiling().in_force(),
+                      .refusing = sessions_.refuses(loop_.now()),
+                      .draining = draining_since_.has_value(),
+                      .close_reason = close_reason_};
+    if (const auto began = freshness_.newest_began()) status.refresh_age = loop_.now() - *began;
+    for (const std::size_t waiting : waiting_) status.waiting += waiting;
+    return status;
   }
 
   Ports ports_;
@@ -284,7 +285,7 @@ class RunningEdge final : public Edge {
 
   SiteWatch site_;
   std::optional<Instant> draining_since_;
-  Departure departure_ = Departure::kNone;
+  CloseReason close_reason_ = CloseReason::kNone;
 
   std::vector<std::size_t> waiting_;  // Requests, by loop.
   std::vector<std::unique_ptr<Worker>> workers_;

@@ -29,7 +29,7 @@ struct Ports {
     return overload::LoopTotals{};
   };
   // Told why to close the viewers' ports, or with kNone to open them again.
-  std::function<void(Departure)> depart = [](Departure) {};
+  std::function<void(CloseReason)> set_ports_closed = [](CloseReason) {};
 };
 
 // Belongs to the first loop. Make it before the other loops run.

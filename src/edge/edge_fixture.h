@@ -95,7 +95,7 @@ class EdgeFixture : public testing::Test {
     metrics::Registry metrics;
     overload::Vitals vitals;
     overload::LoopTotals totals;
-    Departure departure = Departure::kNone;
+    CloseReason close_reason = CloseReason::kNone;
     std::unique_ptr<Edge> edge;
   };
 
@@ -112,13 +112,14 @@ class EdgeFixture : public testing::Test {
     sim::Host& host = world.add_host(member.name);
     TestEdge& made = *edges.emplace_back(std::make_unique<TestEdge>(host));
     made.configuration = {.name = member.name, .site = member.site, .keys = {{"session key"}, {"entry key"}}};
-    made.edge = Edge::start({.loops = {&host, &host},
-                             .shields = host,
-                             .neighbours = host,
-                             .read_vitals = [&made] { return made.vitals; },
-                             .read_totals = [&made](std::size_t) { return made.totals; },
-                             .depart = [&made](Departure departure) { made.departure = departure; }},
-                            fleet, made.configuration, made.metrics);
+    made.edge = Edge::start(
+        {.loops = {&host, &host},
+         .shields = host,
+         .neighbours = host,
+         .read_vitals = [&made] { return made.vitals; },
+         .read_totals = [&made](std::size_t) { return made.totals; },
+         .set_ports_closed = [&made](CloseReason close_reason) { made.close_reason = close_reason; }},
+        fleet, made.configuration, made.metrics);
     host.serve(80, made.edge->worker(0));
   }
 

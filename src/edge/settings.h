@@ -29,32 +29,31 @@ struct Settings {
   // What a range cannot say.
   Result<> check() const;
 
-  void describe(SettingVisitor& pending) {
-    pending.number("max_viewers", max_viewers, {0, 100'000'000},
-                   "The edge's capacity. Newcomers get 85% of it, and the rest is kept for viewers who fail "
-                   "over. 0 leaves the limit to the edge's measured pressure alone.");
-    pending.size("cache_memory", cache_memory, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
-                 "The most memory that cached segments take.");
-    pending.text(
-        "backup_url", backup_url,
-        "Another edge or site as viewers reach it, like \"https://b.example.net\". Master playlists "
-        "then list each variant there too, and content steering moves players there during a drain.");
-    describe_ports(pending);
+  void describe(SettingVisitor& visit) {
+    visit.number("max_viewers", max_viewers, {0, 100'000'000},
+                 "The edge's capacity. Newcomers get 85% of it, and the rest is kept for viewers who fail "
+                 "over. 0 leaves the limit to the edge's measured pressure alone.");
+    visit.size("cache_memory", cache_memory, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
+               "The most memory that cached segments take.");
+    visit.text("backup_url", backup_url,
+               "Another edge or site as viewers reach it, like \"https://b.example.net\". Master playlists "
+               "then list each variant there too, and content steering moves players there during a drain.");
+    describe_ports(visit);
   }
 
   // Those that a router has too.
-  void describe_ports(SettingVisitor& pending) {
-    pending.number(
+  void describe_ports(SettingVisitor& visit) {
+    visit.number(
         "loops", loops, {0, 256},
         "Event loops, each on a thread of its own. 0 is one for each core. A change needs a restart.");
-    pending.flag("access_log", access_log,
-                 "Logs each viewer's request, without its signature or query. A change needs a restart.");
-    pending.text("trusted_proxies", trusted_proxies,
-                 "The networks of HTTP proxies whose `X-Forwarded-For` is believed, like \"10.0.0.0/24, "
-                 "fd00::/64\". A change needs a restart.");
-    pending.text("proxy_protocol_from", proxy_protocol_from,
-                 "The networks of balancers whose connections begin with a PROXY header, of version 1 or 2. "
-                 "A change needs a restart.");
+    visit.flag("access_log", access_log,
+               "Logs each viewer's request, without its signature or query. A change needs a restart.");
+    visit.text("trusted_proxies", trusted_proxies,
+               "The networks of HTTP proxies whose `X-Forwarded-For` is believed, like \"10.0.0.0/24, "
+               "fd00::/64\". A change needs a restart.");
+    visit.text("proxy_protocol_from", proxy_protocol_from,
+               "The networks of balancers whose connections begin with a PROXY header, of version 1 or 2. "
+               "A change needs a restart.");
   }
 };
 
@@ -70,24 +69,24 @@ struct ChannelSettings {
   Result<> check() const;
   bool takes_shared_keys() const { return entry_public_keys.empty() || entry_shared_keys_too; }
 
-  void describe(SettingVisitor& pending) {
-    pending.flag("require_entry", require_entry,
-                 "Admits only viewers who bring an access token, as `tidewave entry` makes.");
-    pending.text("entry_public_keys", entry_public_keys,
-                 "Up to 8 P-256 or Ed25519 public keys in PEM. Access tokens must then be signed with one of "
-                 "their private keys, and `secrets/entry.keys` does not count.");
-    pending.flag("entry_shared_keys_too", entry_shared_keys_too,
-                 "Lets `secrets/entry.keys` count beside `entry_public_keys`, while a backend changes over.");
-    pending.text("entry_audience", entry_audience,
-                 "What an access token's `aud` must name. Without it, a token may have no `aud`.");
-    pending.text("web_origins", web_origins,
-                 "The origins of pages that may send cookies or other credentials, like "
-                 "\"https://www.example.net, https://tv.example.net\".");
-    pending.duration("session_lifetime", session_lifetime, {1s, 366 * 24h},
-                     "How long a session works after its master playlist was served.");
-    pending.number("max_sites", max_sites, {0, 10'000},
-                   "Redirects keep the channel's viewers to this many sites while those have room, so that "
-                   "fewer edges fetch it. 0 is no limit.");
+  void describe(SettingVisitor& visit) {
+    visit.flag("require_entry", require_entry,
+               "Admits only viewers who bring an access token, as `tidewave entry` makes.");
+    visit.text("entry_public_keys", entry_public_keys,
+               "Up to 8 P-256 or Ed25519 public keys in PEM. Access tokens must then be signed with one of "
+               "their private keys, and `secrets/entry.keys` does not count.");
+    visit.flag("entry_shared_keys_too", entry_shared_keys_too,
+               "Lets `secrets/entry.keys` count beside `entry_public_keys`, while a backend changes over.");
+    visit.text("entry_audience", entry_audience,
+               "What an access token's `aud` must name. Without it, a token may have no `aud`.");
+    visit.text("web_origins", web_origins,
+               "The origins of pages that may send cookies or other credentials, like "
+               "\"https://www.example.net, https://tv.example.net\".");
+    visit.duration("session_lifetime", session_lifetime, {1s, 366 * 24h},
+                   "How long a session works after its master playlist was served.");
+    visit.number("max_sites", max_sites, {0, 10'000},
+                 "Redirects keep the channel's viewers to this many sites while those have room, so that "
+                 "fewer edges fetch it. 0 is no limit.");
   }
 };
 

@@ -49,8 +49,8 @@ void SiteWatch::reconfigure(const Fleet& fleet, std::string_view name, std::stri
   asked_at_.reset();
 }
 
-Departure SiteWatch::update(Departure wish) {
-  if (wish == Departure::kNone) return wish;
+CloseReason SiteWatch::update(CloseReason reason) {
+  if (reason == CloseReason::kNone) return reason;
   const Instant now = loop_.now();
   if (!asked_at_ || now - *asked_at_ >= kAskingPeriod) {
     asked_at_ = now;
@@ -58,8 +58,8 @@ Departure SiteWatch::update(Departure wish) {
   }
   const std::size_t steady = std::ranges::count_if(
       peers_, [&](const Peer& peer) { return peer.steady_at && now - *peer.steady_at <= kAnswerLife; });
-  const std::size_t needed = wish == Departure::kDrained ? 1 : peers_.size() / 2 + 1;
-  return steady >= needed ? wish : Departure::kNone;
+  const std::size_t needed = reason == CloseReason::kDrained ? 1 : peers_.size() / 2 + 1;
+  return steady >= needed ? reason : CloseReason::kNone;
 }
 
 void SiteWatch::ask(Peer& peer) {

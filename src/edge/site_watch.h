@@ -35,7 +35,7 @@ class Freshness {
   bool fresh_ = false;
 };
 
-enum class Departure : std::uint8_t { kNone, kDrained, kCutOff };
+enum class CloseReason : std::uint8_t { kNone, kDrained, kCutOff };
 
 // Belongs to one loop.
 class SiteWatch {
@@ -49,7 +49,7 @@ class SiteWatch {
   std::uint32_t edges_in_site() const { return edges_in_site_; }
 
   // Call every tick with the edge's reason to leave, if any. Gives it back if the port should be closed.
-  Departure update(Departure wish);
+  CloseReason update(CloseReason reason);
 
  private:
   struct Peer {

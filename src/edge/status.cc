@@ -36,7 +36,7 @@ std::vector<Problem> problems(const EdgeStatus& edge) {
   using enum Problem::Severity;
   std::vector<Problem> found;
   if (const Result<> fresh = freshness(edge); !fresh) found.push_back({kCritical, fresh.error().message});
-  if (edge.departure == Departure::kCutOff)
+  if (edge.close_reason == CloseReason::kCutOff)
     found.push_back({kCritical, "has closed its port, being cut off"});
   const std::string_view limit = to_string(edge.decision.tightest());
   if (edge.decision.strained) {
@@ -48,7 +48,7 @@ std::vector<Problem> problems(const EdgeStatus& edge) {
     found.push_back({kWarning, fmt::format("is full ({}), and takes no newcomers", limit)});
   }
   if (edge.draining) {
-    const bool left = edge.departure == Departure::kDrained;
+    const bool left = edge.close_reason == CloseReason::kDrained;
     found.push_back({kNotice, left ? "is drained, and its port is closed" : "is draining"});
   }
   return found;
@@ -88,7 +88,7 @@ void set_gauges(const EdgeStatus& edge, metrics::Registry& registry) {
   set(kRefreshAge,
       edge.refresh_age ? to_seconds(*edge.refresh_age) : std::numeric_limits<double>::infinity());
   set(kDraining, edge.draining);
-  set(kPortClosed, edge.departure != Departure::kNone);
+  set(kPortClosed, edge.close_reason != CloseReason::kNone);
   for (std::size_t limit = 0; limit < edge.decision.use.size(); ++limit) {
     if (static_cast<overload::Limit>(limit) == overload::Limit::kDraining) continue;
     registry.gauge(kPressure, {{"limit", std::string(overload::kLimitNames[limit])}})

@@ -24,7 +24,7 @@ struct EdgeStatus {
   std::uint64_t ceiling = 0;
   bool refusing = false;
   bool draining = false;
-  Departure departure = Departure::kNone;
+  CloseReason close_reason = CloseReason::kNone;
 };
 
 Result<> readiness(const EdgeStatus& edge);

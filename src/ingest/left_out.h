@@ -29,13 +29,13 @@ class LeftOutReport {
   void add_problems(NodeStatus& status, Instant now) const;
 
  private:
-  struct Sighting {
+  struct LeftOutTag {
     std::string why;
     Instant last;
   };
 
   metrics::Counter& count_;
-  std::map<std::string, std::map<std::string, Sighting>> channels_;  // By name, then by tag.
+  std::map<std::string, std::map<std::string, LeftOutTag>> channels_;  // By name, then by tag.
 };
 
 }  // namespace tidewave::ingest

@@ -21,9 +21,9 @@ SwappedArena::Tenant& tenant(void* user) {
 
 }  // namespace
 
-Http2Session::Http2Session(std::shared_ptr<SwappedArena> bench, const nghttp2_session_callbacks* callbacks,
+Http2Session::Http2Session(std::shared_ptr<SwappedArena> arena, const nghttp2_session_callbacks* callbacks,
                            void* user)
-    : memory_(std::move(bench)) {
+    : memory_(std::move(arena)) {
   nghttp2_mem allocator{
       &memory_, [](std::size_t size, void* memory) { return tenant(memory).allocate(size); },
       [](void* block, void* memory) { tenant(memory).release(block); },

@@ -20,7 +20,7 @@ class Http2Session {
     nghttp2_session* session_;
   };
 
-  Http2Session(std::shared_ptr<SwappedArena> bench, const nghttp2_session_callbacks* callbacks, void* user);
+  Http2Session(std::shared_ptr<SwappedArena> arena, const nghttp2_session_callbacks* callbacks, void* user);
   ~Http2Session() { nghttp2_session_del(use().get()); }
 
   Use use() { return Use(*this); }

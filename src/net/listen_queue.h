@@ -17,19 +17,19 @@ class ListenQueue {
  public:
   // `accepted` connections were taken, and `left` still wait.
   void note(std::size_t accepted, std::size_t left, Instant now) {
-    if (left == 0) return spell_.reset();
-    if (!spell_) {
-      spell_ = {.began = now};
+    if (left == 0) return busy_period_.reset();
+    if (!busy_period_) {
+      busy_period_ = {.began = now};
       return;
     }
-    spell_->accepted += accepted;
-    if (now - spell_->began < kSpell) return;
-    const double rate = static_cast<double>(spell_->accepted) / to_seconds(now - spell_->began);
-    if (short_length(now) || static_cast<double>(left) > rate * to_seconds(kLongestPassage)) {
-      length_ = std::max(kLeastLength, static_cast<std::size_t>(rate * to_seconds(kShortPassage)));
+    busy_period_->accepted += accepted;
+    if (now - busy_period_->began < kMeasureFor) return;
+    const double rate = static_cast<double>(busy_period_->accepted) / to_seconds(now - busy_period_->began);
+    if (short_length(now) || static_cast<double>(left) > rate * to_seconds(kLongestQueueDelay)) {
+      length_ = std::max(kLeastLength, static_cast<std::size_t>(rate * to_seconds(kShortQueueDelay)));
       short_until_ = now + kStaysShort;
     }
-    spell_ = {.began = now};
+    busy_period_ = {.began = now};
   }
 
   // Nothing while the queue may be as long as the kernel allows.
@@ -38,20 +38,20 @@ class ListenQueue {
   }
 
  private:
-  static constexpr Duration kSpell = 500ms;
-  static constexpr Duration kLongestPassage = 1s;
+  static constexpr Duration kMeasureFor = 500ms;
+  static constexpr Duration kLongestQueueDelay = 1s;
   // A client whose first SYN was dropped has already waited a second.
-  static constexpr Duration kShortPassage = 300ms;
+  static constexpr Duration kShortQueueDelay = 300ms;
   static constexpr Duration kStaysShort = 2s;
   static constexpr std::size_t kLeastLength = 256;
 
   // A time in which the queue was never empty.
-  struct Spell {
+  struct BusyPeriod {
     Instant began;
     std::size_t accepted = 0;
   };
 
-  std::optional<Spell> spell_;
+  std::optional<BusyPeriod> busy_period_;
   std::size_t length_ = 0;
   Instant short_until_ = Instant::min();
 };

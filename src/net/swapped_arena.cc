@@ -17,10 +17,10 @@ bool is_zero(const std::array<std::uint64_t, 8>& line) {
 
 }  // namespace
 
-// Invariant: with nobody seated, all lines are zero.
-void SwappedArena::seat(Tenant* tenant) {
-  if (seated_ == tenant) return;
-  if (Tenant* leaving = std::exchange(seated_, tenant)) {
+// Invariant: with no tenant resident, all lines are zero.
+void SwappedArena::swap_in(Tenant* tenant) {
+  if (resident_ == tenant) return;
+  if (Tenant* leaving = std::exchange(resident_, tenant)) {
     boost::container::static_vector<std::size_t, kLines> used;
     for (std::size_t index = 0; index < leaving->lines_used_; ++index) {
       if (!is_zero(lines_[index])) used.push_back(index);
@@ -33,29 +33,29 @@ void SwappedArena::seat(Tenant* tenant) {
 }
 
 SwappedArena::Turn::Turn(Tenant& tenant)
-    : bench_(*tenant.bench_), interrupted_(std::exchange(bench_.working_, &tenant)) {
-  bench_.seat(&tenant);
+    : arena_(*tenant.arena_), interrupted_(std::exchange(arena_.working_, &tenant)) {
+  arena_.swap_in(&tenant);
 }
 
 SwappedArena::Turn::~Turn() {
-  bench_.working_ = interrupted_;
-  if (interrupted_ != nullptr) bench_.seat(interrupted_);
+  arena_.working_ = interrupted_;
+  if (interrupted_ != nullptr) arena_.swap_in(interrupted_);
 }
 
 SwappedArena::Tenant::~Tenant() {
-  if (bench_->seated_ == this) bench_->seat(nullptr);
+  if (arena_->resident_ == this) arena_->swap_in(nullptr);
 }
 
 void* SwappedArena::Tenant::place(std::size_t size) {
   const std::size_t lines = size / sizeof(Line) + 1;
   if (settled_ || lines > kLines - lines_used_) return nullptr;
-  return &bench_->lines_[std::exchange(lines_used_, lines_used_ + lines)];
+  return &arena_->lines_[std::exchange(lines_used_, lines_used_ + lines)];
 }
 
 std::size_t SwappedArena::Tenant::room_from(const void* block) const {
   const auto offset =
-      reinterpret_cast<std::uintptr_t>(block) - reinterpret_cast<std::uintptr_t>(bench_->lines_.data());
-  return offset < sizeof bench_->lines_ ? sizeof bench_->lines_ - offset : 0;
+      reinterpret_cast<std::uintptr_t>(block) - reinterpret_cast<std::uintptr_t>(arena_->lines_.data());
+  return offset < sizeof arena_->lines_ ? sizeof arena_->lines_ - offset : 0;
 }
 
 void* SwappedArena::Tenant::counted(void* block) {

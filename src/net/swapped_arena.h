@@ -3,7 +3,7 @@
 //
 // Every tenant's blocks have the same addresses. When another tenant needs them, what is not zero is copied
 // away, and it is put back before the owner's next turn. So the library sees ordinary memory, as long as it
-// is called only during a Turn. A arena and its tenants belong to one thread at a time.
+// is called only during a Turn. An arena and its tenants belong to one thread at a time.
 #pragma once
 
 #include <array>
@@ -22,20 +22,20 @@ class SwappedArena {
   using Line = std::array<std::uint64_t, 8>;
   static constexpr std::size_t kLines = 512;
 
-  void seat(Tenant* tenant);
+  void swap_in(Tenant* tenant);
 
   alignas(sizeof(Line)) std::array<Line, kLines> lines_{};
-  Tenant* seated_ = nullptr;   // Whose content the lines hold.
-  Tenant* working_ = nullptr;  // Whose turn it is.
+  Tenant* resident_ = nullptr;  // Whose content the lines hold.
+  Tenant* working_ = nullptr;   // Whose turn it is.
 };
 
 class SwappedArena::Tenant {
  public:
-  explicit Tenant(std::shared_ptr<SwappedArena> bench) : bench_(std::move(bench)) {}
+  explicit Tenant(std::shared_ptr<SwappedArena> arena) : arena_(std::move(arena)) {}
   Tenant(const Tenant&) = delete;
   ~Tenant();
 
-  // As malloc, calloc, realloc and free, during a Turn. Until settle(), new blocks that fit go on the bench.
+  // As malloc, calloc, realloc and free, during a Turn. Until settle(), new blocks that fit go in the arena.
   void* allocate(std::size_t size);
   void* allocate_zeros(std::size_t size);
   void* resize(void* block, std::size_t size);
@@ -54,11 +54,11 @@ class SwappedArena::Tenant {
 
   void* place(std::size_t size);
   void* counted(void* block);
-  // From `block` to the end of the bench, or 0 if it is not there.
+  // From `block` to the end of the arena, or 0 if it is not there.
   std::size_t room_from(const void* block) const;
 
-  std::shared_ptr<SwappedArena> bench_;
-  std::vector<Saved> saved_;  // While another is seated.
+  std::shared_ptr<SwappedArena> arena_;
+  std::vector<Saved> saved_;  // While another is resident.
   std::size_t lines_used_ = 0;
   std::size_t on_heap_ = 0;
   bool settled_ = false;
@@ -72,7 +72,7 @@ class SwappedArena::Turn {
   ~Turn();
 
  private:
-  SwappedArena& bench_;
+  SwappedArena& arena_;
   Tenant* interrupted_;
 };
 

@@ -9,7 +9,7 @@ namespace tidewave::net {
 namespace {
 
 struct Model {
-  explicit Model(const std::shared_ptr<SwappedArena>& bench) : tenant(bench) {
+  explicit Model(const std::shared_ptr<SwappedArena>& arena) : tenant(arena) {
     const SwappedArena::Turn turn(tenant);
     block = static_cast<char*>(tenant.allocate_zeros(expected.size()));
     tenant.settle();
@@ -24,10 +24,10 @@ struct Model {
 };
 
 TEST(SwappedArena, KeepsEachTenantsContentThroughNestedTurnsAndDepartures) {
-  const auto bench = std::make_shared<SwappedArena>();
+  const auto arena = std::make_shared<SwappedArena>();
   std::mt19937 random(1);
   std::array<std::unique_ptr<Model>, 6> models;
-  for (auto& model : models) model = std::make_unique<Model>(bench);
+  for (auto& model : models) model = std::make_unique<Model>(arena);
   EXPECT_EQ(models[0]->block, models[1]->block);
   const auto scribble = [&](Model& model) {
     EXPECT_TRUE(model.intact());
@@ -39,7 +39,7 @@ TEST(SwappedArena, KeepsEachTenantsContentThroughNestedTurnsAndDepartures) {
     std::unique_ptr<Model>& inner = models[random() % models.size()];
     const SwappedArena::Turn turn(outer.tenant);
     scribble(outer);
-    if (inner.get() != &outer && random() % 50 == 0) inner = std::make_unique<Model>(bench);
+    if (inner.get() != &outer && random() % 50 == 0) inner = std::make_unique<Model>(arena);
     {
       const SwappedArena::Turn interruption(inner->tenant);
       scribble(*inner);
@@ -52,8 +52,8 @@ TEST(SwappedArena, KeepsEachTenantsContentThroughNestedTurnsAndDepartures) {
 }
 
 TEST(SwappedArena, PutsWhatDoesNotFitOrComesLaterOnTheHeap) {
-  const auto bench = std::make_shared<SwappedArena>();
-  std::array<SwappedArena::Tenant, 2> tenants{SwappedArena::Tenant(bench), SwappedArena::Tenant(bench)};
+  const auto arena = std::make_shared<SwappedArena>();
+  std::array<SwappedArena::Tenant, 2> tenants{SwappedArena::Tenant(arena), SwappedArena::Tenant(arena)};
   std::vector<void*> blocks;
   for (SwappedArena::Tenant& tenant : tenants) {
     const SwappedArena::Turn turn(tenant);

@@ -49,10 +49,10 @@ class Listeners {
     return {};
   }
 
-  void depart(edge::Departure departure) {
-    open_ = departure == edge::Departure::kNone;
+  void set_ports_closed(edge::CloseReason close_reason) {
+    open_ = close_reason == edge::CloseReason::kNone;
     if (open_) return reopen();
-    const bool can_answer = departure != edge::Departure::kCutOff;
+    const bool can_answer = close_reason != edge::CloseReason::kCutOff;
     for (Port& port : servers_)
       port.server->close_port(can_answer ? net::Unanswered::kFinish : net::Unanswered::kDrop);
   }
@@ -126,11 +126,12 @@ class EdgeService final : public Service, public Node {
     listeners_.emplace_back(host_.loop(), host_.metrics());
     for (net::Loop& loop : other_loops_) listeners_.emplace_back(loop, host_.metrics());
 
-    edge::Ports ports{.shields = host_.transport(),
-                      .neighbours = neighbours_,
-                      .read_vitals = [this] { return vitals_.read(); },
-                      .read_totals = [this](std::size_t loop) { return listeners_[loop].totals(); },
-                      .depart = [this](edge::Departure departure) { depart(departure); }};
+    edge::Ports ports{
+        .shields = host_.transport(),
+        .neighbours = neighbours_,
+        .read_vitals = [this] { return vitals_.read(); },
+        .read_totals = [this](std::size_t loop) { return listeners_[loop].totals(); },
+        .set_ports_closed = [this](edge::CloseReason close_reason) { set_ports_closed(close_reason); }};
     for (const Listeners& listeners : listeners_) ports.loops.push_back(&listeners.loop());
     edge_ =
         edge::Edge::start(std::move(ports), setup.cluster.fleet(), std::move(configuration), host_.metrics());
@@ -181,7 +182,7 @@ class EdgeService final : public Service, public Node {
   }
 
   void stop(std::function<void()> done) override {
-    depart(edge::Departure::kDrained);
+    set_ports_closed(edge::CloseReason::kDrained);
     stopping_ = true;
     await_farewell(host_.loop().now() + kLongestFarewell, std::move(done));
   }
@@ -200,10 +201,10 @@ class EdgeService final : public Service, public Node {
     return {};
   }
 
-  void depart(edge::Departure departure) {
+  void set_ports_closed(edge::CloseReason close_reason) {
     if (stopping_) return;
     for (Listeners& listeners : listeners_)
-      listeners.loop().post([&listeners, departure] { listeners.depart(departure); });
+      listeners.loop().post([&listeners, close_reason] { listeners.set_ports_closed(close_reason); });
   }
 
   double connections() const { return host_.metrics().gauge(kConnections).Value(); }

@@ -40,8 +40,8 @@ void Refresher::reconfigure(const Fleet& fleet) {
   places_.reconfigure(fleet);
   origins_.resize(fleet.origins.size());
   for (std::size_t i = 0; i < origins_.size(); ++i) {
-    if (origins_[i].line && origins_[i].line->parent() == fleet.origins[i]) continue;
-    origins_[i] = {std::make_unique<cache::PollLine>(scheduler_, transport_, fleet.origins[i])};
+    if (origins_[i].poller && origins_[i].poller->parent() == fleet.origins[i]) continue;
+    origins_[i] = {std::make_unique<cache::Poller>(scheduler_, transport_, fleet.origins[i])};
   }
 }
 
@@ -74,7 +74,7 @@ std::vector<std::string> Refresher::errors() const {
   std::vector<std::string> errors;
   for (const Origin& origin : origins_) {
     if (!origin.error.empty())
-      errors.push_back(fmt::format("{}: {}", origin.line->parent().name, origin.error));
+      errors.push_back(fmt::format("{}: {}", origin.poller->parent().name, origin.error));
   }
   if (lost_history_) errors.push_back("a majority of origins: " + lost_history_->message);
   return errors;
@@ -93,14 +93,14 @@ void Refresher::start_round() {
   query.places = places_.ask(last_start_);
   const Call call = cache::to_call(query);
   for (std::size_t i = 0; i < origins_.size(); ++i) {
-    origins_[i].line->ask(call, std::bind_front(&Refresher::on_reply, this, i, round));
+    origins_[i].poller->ask(call, std::bind_front(&Refresher::on_reply, this, i, round));
   }
 }
 
 void Refresher::on_reply(std::size_t index, std::uint64_t round, const Result<cache::Reply>& reply,
                          Instant sent) {
   Origin& origin = origins_[index];
-  const Member& member = origin.line->parent();
+  const Member& member = origin.poller->parent();
   const Result<> absorbed = reply ? replica_.absorb(reply->update, member.address) : fail(reply.error());
   if (absorbed) {
     places_.hear(reply->places, scheduler_.now());

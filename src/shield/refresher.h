@@ -16,7 +16,7 @@
 #include <vector>
 
 #include "cache/feed.h"
-#include "cache/poll_line.h"
+#include "cache/poller.h"
 #include "cache/replica.h"
 
 namespace tidewave::shield {
@@ -51,7 +51,7 @@ class Refresher {
 
  private:
   struct Origin {
-    std::unique_ptr<cache::PollLine> line;
+    std::unique_ptr<cache::Poller> poller;
     Instant answered_round = Instant::min();  // When the newest round that it answered began.
     Instant suspect_until = Instant::min();
     std::string error;

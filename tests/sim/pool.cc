@@ -27,11 +27,11 @@ struct Counts {
 // Joins, and then fetches the playlist and its newest segment every two seconds.
 class Viewer {
  public:
-  Viewer(Tree& tree, Judge& judge, Counts& counts, std::vector<std::string> doors)
+  Viewer(Tree& tree, Judge& judge, Counts& counts, std::vector<std::string> entry_points)
       : tree_(tree),
         judge_(judge),
         counts_(counts),
-        doors_(std::move(doors)),
+        entry_points_(std::move(entry_points)),
         asks_old_url_(tree.world().chance(0.5)) {
     join();
   }
@@ -61,8 +61,9 @@ class Viewer {
   }
 
   void join() {
-    const Url door{doors_[tree_.world().below(doors_.size())], fmt::format("/live/{}/master.m3u8", kChannel)};
-    get(door, [this](const Url& last, int redirects, const Result<http::Response>& reply) {
+    const Url entry_point{entry_points_[tree_.world().below(entry_points_.size())],
+                          fmt::format("/live/{}/master.m3u8", kChannel)};
+    get(entry_point, [this](const Url& last, int redirects, const Result<http::Response>& reply) {
       // A name with several addresses hides a dead router.
       if (!reply) return join();
       const auto master = hls::parse_master(reply->body.view());
@@ -102,7 +103,7 @@ class Viewer {
   Tree& tree_;
   Judge& judge_;
   Counts& counts_;
-  std::vector<std::string> doors_;
+  std::vector<std::string> entry_points_;
   bool asks_old_url_;
   Url playlist_;
   std::uint64_t next_ = 0;
@@ -141,7 +142,7 @@ class KickOff {
 
   double capacity() const { return static_cast<double>(pool_.max_viewers * tree_.edges().size()); }
 
-  std::vector<std::string> doors() {
+  std::vector<std::string> entry_points() {
     if (!tree_.routers().empty()) return tree_.routers();
     std::vector<std::string> edges = tree_.edges();
     const std::size_t sizes[] = {1, edges.size() / pool_.sites, edges.size()};
@@ -154,7 +155,7 @@ class KickOff {
     const Duration within = world_.between(6s, 12s);
     for (int index = 0; index < static_cast<int>(share * capacity()); ++index) {
       world_.schedule(world_.between(0s, within),
-                      [this] { viewers_.emplace_back(tree_, judge_, counts_, doors_); });
+                      [this] { viewers_.emplace_back(tree_, judge_, counts_, entry_points_); });
     }
     world_.schedule(world_.between(0s, within), [this] { inflict(); });
     run_for(within + 3s);
@@ -206,7 +207,7 @@ class KickOff {
   Judge judge_;
   Pool pool_;
   Tree tree_;
-  std::vector<std::string> doors_ = doors();
+  std::vector<std::string> entry_points_ = entry_points();
   Counts counts_;
   std::list<Viewer> viewers_;
   std::uint64_t faults_ = 0;

@@ -162,8 +162,8 @@ void Tree::start_router(Host& host, Process& process) const {
 void Tree::start_edge(Host& host, Process& process) const {
   process.second_transport = std::make_unique<Anonymous>(host);
   edge::Ports ports{{&host}, host, *process.second_transport};
-  ports.depart = [&host, &process](edge::Departure departure) {
-    if (departure != edge::Departure::kNone) return host.close(kViewerPort);
+  ports.set_ports_closed = [&host, &process](edge::CloseReason close_reason) {
+    if (close_reason != edge::CloseReason::kNone) return host.close(kViewerPort);
     host.serve(kViewerPort, static_cast<edge::Edge&>(*process.node).worker(0));
   };
   auto edge = edge::Edge::start(std::move(ports), fleet_, configuration_of(host), process.metrics);

@@ -11,13 +11,13 @@ constexpr Duration kIdlerCheck = 4s;
 }  // namespace
 
 void ClientDriver::start_viewer(const Viewer& viewer) {
-  const Duration now = stand_.now();
+  const Duration now = context_.now();
   edge_ = viewer.edge;
   slow_ = viewer.habit == Habit::kSlowReader;
   hops_ = viewer.habit == Habit::kHopper;
   idles_ = viewer.habit == Habit::kIdler;
-  if (!idles_ && now < stand_.shared.plan.channels[viewer.channel].until) {
-    auto player = std::make_unique<Player>(stand_.shared, *this, viewer, now);
+  if (!idles_ && now < context_.shared.plan.channels[viewer.channel].until) {
+    auto player = std::make_unique<Player>(context_.shared, *this, viewer, now);
     player_ = player.get();
     client_ = std::move(player);
   }
@@ -26,21 +26,21 @@ void ClientDriver::start_viewer(const Viewer& viewer) {
 
 void ClientDriver::start_client(std::unique_ptr<Client> client) {
   client_ = std::move(client);
-  step(stand_.now());
+  step(context_.now());
 }
 
 void ClientDriver::step(Duration now) {
   if (idles_) return idle(now);
   if (!client_) return;
-  const Duration until = stand_.shared.plan.channels[client_->session().channel()].until;
+  const Duration until = context_.shared.plan.channels[client_->session().channel()].until;
   if (now >= until) return leave(now);
   const Duration next = std::min(client_->step(now), until);
-  if (next != Client::kNever) stand_.wheel.ring_by(id_, next);
+  if (next != Client::kNever) context_.wheel.ring_by(id_, next);
 }
 
 void ClientDriver::idle(Duration now) {
   if (!connection_ || !connection_->usable()) connect(edge_);
-  stand_.wheel.ring_by(id_, now + kIdlerCheck);
+  context_.wheel.ring_by(id_, now + kIdlerCheck);
 }
 
 void ClientDriver::leave(Duration now) {
@@ -63,10 +63,10 @@ void ClientDriver::connect(std::size_t edge) {
   }
   if (spares_.size() > kHopperSpares) spares_.erase(spares_.begin());
   if (!connection_ || !connection_->usable()) {
-    const Plan& plan = stand_.shared.plan;
+    const Plan& plan = context_.shared.plan;
     const bool resumes =
         player_ != nullptr && player_->lot() < plan.resumers && player_->session().admitted();
-    connection_ = stand_.dialer.dial(plan.edges[edge].address, slow_, resumes);
+    connection_ = context_.dialer.dial(plan.edges[edge].address, slow_, resumes);
   }
 }
 
@@ -76,29 +76,29 @@ void ClientDriver::get(std::size_t edge, std::string_view target, std::size_t by
 }
 
 void ClientDriver::send_copy(std::size_t edge, std::string_view target) {
-  stand_.copies.send(stand_.shared.plan.edges[edge].address, target);
+  context_.copies.send(context_.shared.plan.edges[edge].address, target);
 }
 
 void ClientDriver::on_head(const net::ReplyHead& head) {
-  client_->session().on_head(stand_.now(), head.status, head.headers);
+  client_->session().on_head(context_.now(), head.status, head.headers);
 }
 
 void ClientDriver::on_body(std::string_view piece) {
-  client_->session().on_body(stand_.now(), piece);
+  client_->session().on_body(context_.now(), piece);
 }
 
 void ClientDriver::on_complete() {
   // A close that the reply announced is no failure.
   if (!connection_->usable()) connection_.reset();
-  const Duration now = stand_.now();
+  const Duration now = context_.now();
   client_->settle(now, client_->session().on_complete(now));
   step(now);
 }
 
 void ClientDriver::on_failure(const net::ClientFailure& failure) {
   using Kind = net::ClientFailure::Kind;
-  const Duration now = stand_.now();
-  if (failure.kind == Kind::kLocal) ++stand_.shared.tally.at(now).local_failures;
+  const Duration now = context_.now();
+  if (failure.kind == Kind::kLocal) ++context_.shared.tally.at(now).local_failures;
   client_->session().on_failure(failure.message);
   const bool gone = failure.kind == Kind::kUnreachable || failure.kind == Kind::kStale;
   client_->settle(now, gone ? Outcome::kEdgeGone : Outcome::kBroken);

@@ -7,12 +7,12 @@
 #include "audience/copies.h"
 #include "audience/dialer.h"
 #include "audience/player.h"
-#include "audience/wheel.h"
+#include "audience/timer_wheel.h"
 
 namespace tidewave::audience {
 
 // What the drivers of one process share.
-struct Stand {
+struct DriverContext {
   Duration now() const { return scheduler.now() - start; }
 
   Scheduler& scheduler;
@@ -20,13 +20,13 @@ struct Stand {
   SharedState& shared;
   Dialer& dialer;
   Copies& copies;
-  Wheel wheel;
+  TimerWheel wheel;
 };
 
 class ClientDriver final : public Link, private net::ReplyReader {
  public:
-  // `id` is its alarm in the stand's wheel.
-  ClientDriver(Stand& stand, std::size_t id) : stand_(stand), id_(id) {}
+  // `id` is its alarm in the context's timer wheel.
+  ClientDriver(DriverContext& context, std::size_t id) : context_(context), id_(id) {}
 
   // Call one of these, once.
   void start_viewer(const Viewer& viewer);
@@ -50,7 +50,7 @@ class ClientDriver final : public Link, private net::ReplyReader {
   void idle(Duration now);
   void connect(std::size_t edge);
 
-  Stand& stand_;
+  DriverContext& context_;
   std::size_t id_;
   std::unique_ptr<Client> client_;
   Player* player_ = nullptr;

@@ -5,9 +5,9 @@
 #include <cmath>
 #include <future>
 
-#include "audience/casting.h"
 #include "audience/client_driver.h"
 #include "audience/probe.h"
+#include "audience/viewer_mix.h"
 #include "net/descriptor_limit.h"
 #include "net/loop.h"
 
@@ -20,31 +20,31 @@ constexpr double kMostFullSizeViewers = 2000;
 constexpr double kDescriptorsForViewers = 0.75;
 
 // Whom one loop plays.
-struct Cast {
-  std::vector<Casting> crowds;
+struct Population {
+  std::vector<ViewerMix> crowds;
   bool probes = false;
 };
 
-// Brings the viewers and takes them away as the plan says, and turns the wheel.
-class Director {
+// Brings the viewers and takes them away as the plan says, and fires their timers.
+class AudienceDriver {
  public:
-  Director(Stand& stand, Part part, Cast cast, const Progress& progress)
-      : stand_(stand),
-        plan_(stand.shared.plan),
-        tally_(stand.shared.tally),
+  AudienceDriver(DriverContext& context, Part part, Population population, const Progress& progress)
+      : context_(context),
+        plan_(context.shared.plan),
+        tally_(context.shared.tally),
         part_(part),
-        has_probes_(cast.probes),
+        has_probes_(population.probes),
         progress_(progress) {
-    for (Casting& casting : cast.crowds) crowds_.push_back({std::move(casting)});
+    for (ViewerMix& mix : population.crowds) crowds_.push_back({std::move(mix)});
   }
 
   void play(net::Loop& loop) {
-    timer_ = loop.after(-stand_.now(), [this, &loop] {
+    timer_ = loop.after(-context_.now(), [this, &loop] {
       if (has_probes_) start_probes();
       tick(loop);
     });
     loop.run();
-    const Duration end = std::min(stand_.now(), plan_.length - 1us);
+    const Duration end = std::min(context_.now(), plan_.length - 1us);
     for (const auto& driver : drivers_) {
       if (driver) driver->leave(end);
     }
@@ -58,16 +58,16 @@ class Director {
 
  private:
   struct Present {
-    Casting casting;
+    ViewerMix mix;
     std::vector<std::size_t> drivers;  // In order of arrival.
   };
 
   void tick(net::Loop& loop) {
-    const Duration now = stand_.now();
+    const Duration now = context_.now();
     if (!close_seconds(std::min(now, plan_.length)) || now >= plan_.length) return loop.stop();
-    stand_.wheel.turn(now, [this](std::size_t id, Duration due) {
+    context_.wheel.turn(now, [this](std::size_t id, Duration due) {
       if (!drivers_[id]) return;
-      const Duration rang = stand_.now();
+      const Duration rang = context_.now();
       // Punctual probes must not hide late viewers.
       if (!has_probes_) tally_.at(rang).lateness.add(rang - due);
       drivers_[id]->step(rang);
@@ -78,16 +78,16 @@ class Director {
       if (begins && surge.kind == Surge::Kind::kRestart) restart(surge.share);
     }
     last_tick_ = now;
-    timer_ = loop.after(stand_.wheel.next_tick() - stand_.now(), [this, &loop] { tick(loop); });
+    timer_ = loop.after(context_.wheel.next_tick() - context_.now(), [this, &loop] { tick(loop); });
   }
 
   ClientDriver& add_driver() {
-    return *drivers_.emplace_back(std::make_unique<ClientDriver>(stand_, drivers_.size()));
+    return *drivers_.emplace_back(std::make_unique<ClientDriver>(context_, drivers_.size()));
   }
 
   void start_probe(std::size_t edge, std::size_t channel, std::size_t rendition) {
     ClientDriver& driver = add_driver();
-    driver.start_client(std::make_unique<Probe>(stand_.shared, driver, edge, channel, rendition));
+    driver.start_client(std::make_unique<Probe>(context_.shared, driver, edge, channel, rendition));
   }
 
   void start_probes() {
@@ -104,7 +104,7 @@ class Director {
     const std::size_t ours = (viewers_at(curve, now) + part_.count - 1 - part_.index) / part_.count;
     while (crowd.drivers.size() < ours) {
       crowd.drivers.push_back(drivers_.size());
-      add_driver().start_viewer(crowd.casting.draw(stand_.shared.random));
+      add_driver().start_viewer(crowd.mix.draw(context_.shared.random));
     }
     for (; crowd.drivers.size() > ours; crowd.drivers.pop_back()) {
       drivers_[crowd.drivers.back()]->leave(now);
@@ -115,7 +115,7 @@ class Director {
   void restart(double share) {
     for (const auto& driver : drivers_) {
       if (!driver || !driver->player() || driver->player()->lot() >= share) continue;
-      const Duration now = stand_.now();
+      const Duration now = context_.now();
       driver->player()->restart(now);
       driver->step(now);
     }
@@ -135,7 +135,7 @@ class Director {
     return true;
   }
 
-  Stand& stand_;
+  DriverContext& context_;
   const Plan& plan_;
   Tally& tally_;
   Part part_;
@@ -157,7 +157,7 @@ double connections_per_viewer(const Plan& plan, const Crowd& crowd) {
   return std::max(1.0, (1 + 2 * storming + kHopperSpares * crowd.habits.hoppers) * kDescriptorsForViewers);
 }
 
-Result<Tally> play(const Plan& plan, Part part, Cast cast, const Progress& progress) {
+Result<Tally> play(const Plan& plan, Part part, Population population, const Progress& progress) {
   net::Loop loop;
   Result<Dialer> dialer = Dialer::make(loop, plan.tls_authority, part.index);
   if (!dialer) return fail(dialer.error());
@@ -168,8 +168,8 @@ Result<Tally> play(const Plan& plan, Part part, Cast cast, const Progress& progr
   SharedState shared(plan, plan.seed * part.count + part.index);
   const Instant start = loop.now() + (plan.start - loop.wall_time());
   Copies copies(loop, *dialer, [&] { ++shared.tally.at(loop.now() - start).local_failures; });
-  Stand stand{loop, start, shared, *dialer, copies};
-  Director(stand, part, std::move(cast), progress).play(loop);
+  DriverContext context{loop, start, shared, *dialer, copies};
+  AudienceDriver(context, part, std::move(population), progress).play(loop);
   return std::move(shared.tally);
 }
 
@@ -193,11 +193,11 @@ Result<Tally> run(const Plan& plan, Part part, const Progress& progress) {
   if (plan.channels.empty() || plan.ladder.empty()) return fail("an audience needs a channel and a ladder");
   if (part.index >= part.count)
     return fail("there is no part {} of {}: they count from 0", part.index, part.count);
-  std::vector<Casting> castings;
+  std::vector<ViewerMix> mixes;
   for (const Crowd& crowd : plan.crowds) {
-    Result<Casting> casting = Casting::make(plan, crowd);
-    if (!casting) return fail(casting.error());
-    castings.push_back(std::move(*casting));
+    Result<ViewerMix> mix = ViewerMix::make(plan, crowd);
+    if (!mix) return fail(mix.error());
+    mixes.push_back(std::move(*mix));
   }
   net::raise_descriptor_limit();
 
@@ -206,7 +206,7 @@ Result<Tally> run(const Plan& plan, Part part, const Progress& progress) {
   std::future<Result<Tally>> probing = std::async(std::launch::async, [&] {
     return play(plan, part, {.probes = true}, [&](std::size_t, const Figures&) { return goes_on.load(); });
   });
-  Result<Tally> tally = play(plan, part, {.crowds = std::move(castings)}, progress);
+  Result<Tally> tally = play(plan, part, {.crowds = std::move(mixes)}, progress);
   goes_on = false;
   const Result<Tally> probed = probing.get();
   if (!probed) return fail(probed.error());

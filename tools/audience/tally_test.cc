@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "audience/casting.h"
 #include "audience/synthetic.h"
-#include "audience/wheel.h"
+#include "audience/timer_wheel.h"
+#include "audience/viewer_mix.h"
 
 namespace tidewave::audience {
 namespace {
@@ -85,7 +85,7 @@ TEST(Tally, IsVoidIfTheAudienceFellBehind) {
   EXPECT_THAT(tally.why_void(), testing::HasSubstr("late"));
 }
 
-TEST(Casting, FollowsTheCurveAndTheWeights) {
+TEST(ViewerMix, FollowsTheCurveAndTheWeights) {
   const std::vector<CurvePoint> curve{{1s, 10}, {3s, 30}, {3s, 100}};
   EXPECT_EQ(viewers_at(curve, 0s), 0);
   EXPECT_EQ(viewers_at(curve, 2s), 20);
@@ -93,12 +93,12 @@ TEST(Casting, FollowsTheCurveAndTheWeights) {
 
   const Plan plan{.edges = {{.site = "a", .weight = 3}, {.site = "a"}, {.site = "b"}},
                   .channels = {{.name = "match"}, {.name = "side", .sites = {"b"}}}};
-  EXPECT_FALSE(Casting::make(plan, {.sites = {"c"}}));
-  Casting casting = Casting::make(plan, {.habits = {.stormers = 1}, .sites = {"a"}}).value();
+  EXPECT_FALSE(ViewerMix::make(plan, {.sites = {"c"}}));
+  ViewerMix mix = ViewerMix::make(plan, {.habits = {.stormers = 1}, .sites = {"a"}}).value();
   std::mt19937_64 random;
   std::array<int, 3> arrivals{};
   for (int i = 0; i < 4000; ++i) {
-    const Viewer viewer = casting.draw(random);
+    const Viewer viewer = mix.draw(random);
     ++arrivals.at(viewer.edge);
     ASSERT_EQ(viewer.channel, 0);
     ASSERT_EQ(viewer.habit, Habit::kStormer);
@@ -107,8 +107,8 @@ TEST(Casting, FollowsTheCurveAndTheWeights) {
   EXPECT_EQ(arrivals[2], 0);
 }
 
-TEST(Wheel, RingsOnceAtTheEarliestTimeAsked) {
-  Wheel wheel;
+TEST(TimerWheel, RingsOnceAtTheEarliestTimeAsked) {
+  TimerWheel wheel;
   wheel.ring_by(0, 50ms);
   wheel.ring_by(0, 9ms);
   wheel.ring_by(0, 70ms);

@@ -126,10 +126,10 @@ class Load::Thread {
         shared_(options.plan, index),
         dialer_(std::move(dialer)),
         copies_(*loop_, dialer_, {}),
-        stand_{*loop_, loop_->now(), shared_, dialer_, copies_} {
+        context_{*loop_, loop_->now(), shared_, dialer_, copies_} {
     for (std::size_t i = index; i < options.connections; i += options.cores.size()) {
       audience::ClientDriver& driver =
-          *drivers_.emplace_back(std::make_unique<audience::ClientDriver>(stand_, drivers_.size()));
+          *drivers_.emplace_back(std::make_unique<audience::ClientDriver>(context_, drivers_.size()));
       auto ticker =
           std::make_unique<Ticker>(shared_, driver, rendition_of(i, options.plan.ladder), options, sample_);
       tickers_.push_back(ticker.get());
@@ -155,7 +155,7 @@ class Load::Thread {
     std::promise<Sample> promise;
     std::future<Sample> future = promise.get_future();
     loop_->post([this, sample = std::make_shared<std::promise<Sample>>(std::move(promise))] {
-      const Duration now = stand_.now();
+      const Duration now = context_.now();
       for (const Ticker* ticker : tickers_)
         sample_.longest_open = std::max(sample_.longest_open, ticker->open_for(now));
       sample_.tally = std::exchange(shared_.tally, {});
@@ -176,8 +176,8 @@ class Load::Thread {
   }
 
   void send_what_is_due() {
-    const Duration now = stand_.now();
-    stand_.wheel.turn(now, [&](std::size_t id, Duration /*due*/) { drivers_[id]->step(now); });
+    const Duration now = context_.now();
+    context_.wheel.turn(now, [&](std::size_t id, Duration /*due*/) { drivers_[id]->step(now); });
     const Duration since = std::exchange(paced_at_, now);
     for (owed_ += rate_ * to_seconds(now - since); owed_ >= 1 && active_ > 0; --owed_) {
       turn_ = (turn_ + 1) % active_;
@@ -191,7 +191,7 @@ class Load::Thread {
   audience::SharedState shared_;
   audience::Dialer dialer_;
   audience::Copies copies_;
-  audience::Stand stand_;
+  audience::DriverContext context_;
   Sample sample_;
   std::vector<std::unique_ptr<audience::ClientDriver>> drivers_;
   std::vector<Ticker*> tickers_;

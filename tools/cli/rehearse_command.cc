@@ -6,9 +6,9 @@
 #include "cli/commands.h"
 #include "node/vitals.h"
 #include "rehearse/audience_part.h"
+#include "rehearse/node_runner.h"
 #include "rehearse/one_machine.h"
 #include "rehearse/packager_part.h"
-#include "rehearse/stage.h"
 
 namespace tidewave::cli {
 namespace {
@@ -87,13 +87,13 @@ Run prepare_part_before_start(const Arguments& arguments) {
 void run_nodes(const Arguments& arguments) {
   const Run run = prepare_part_before_start(arguments);
   const Duration end = run.scenario.length;
-  Stage stage(run, arguments.host);
-  or_no_verdict(stage.open(-run.now()));
+  NodeRunner runner(run, arguments.host);
+  or_no_verdict(runner.open(-run.now()));
   fmt::print("The nodes are ready, {} s before the start.\n", -run.now() / 1s);
-  or_no_verdict(stage.play());
-  stage.supervise_until([&] { return run.now() > end + kEmptyCachesAfter; });
-  stage.empty_caches();
-  stage.supervise_until([&] { return run.now() > end + kStopNodesAfter; });
+  or_no_verdict(runner.play());
+  runner.supervise_until([&] { return run.now() > end + kEmptyCachesAfter; });
+  runner.empty_caches();
+  runner.supervise_until([&] { return run.now() > end + kStopNodesAfter; });
 }
 
 void run_packager(const Arguments& arguments) {

@@ -95,9 +95,9 @@ Result<audience::Tally> play(const fs::path& plan_file, std::size_t count) {
 }  // namespace
 
 Result<> play_audience(const Run& run, const std::string& host) {
-  const auto aims = aim_steps(run);
-  if (!aims) return fail(aims.error());
-  const audience::Plan plan = audience_plan(run, *aims, host);
+  const auto nodes_by_step = find_step_nodes(run);
+  if (!nodes_by_step) return fail(nodes_by_step.error());
+  const audience::Plan plan = audience_plan(run, *nodes_by_step, host);
   if (std::ranges::none_of(plan.edges, &audience::Edge::probed)) return {};
 
   const fs::path plan_file = run.results / fmt::format("audience-{}.plan", host);

@@ -5,12 +5,13 @@
 #include <string>
 
 #include "audience/run.h"
-#include "rehearse/aim.h"
+#include "rehearse/step_nodes.h"
 
 namespace tidewave::rehearse {
 
 // The viewers of `host`'s edges, but for Scenario::across_machines of them, whom the machine before it plays.
-audience::Plan audience_plan(const Run& run, const std::vector<Aim>& aims, const std::string& host);
+audience::Plan audience_plan(const Run& run, const std::vector<StepNodes>& nodes_by_step,
+                             const std::string& host);
 
 // Starts as many processes as that plan needs, prints their progress, and saves their merged record.
 Result<> play_audience(const Run& run, const std::string& host);

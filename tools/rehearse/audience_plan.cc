@@ -31,19 +31,22 @@ std::string next_host_with_edges(const Run& run, const std::string& host) {
 }
 
 // Whether the step stops an edge that it is on, or cuts it off from every shield.
-bool takes_down(const Run& run, const Step& step, const Aim& aim) {
+bool takes_down(const Run& run, const Step& step, const StepNodes& step_nodes) {
   if (step.action != Action::kDrop) {
     return std::ranges::count(kStoppingActions, step.action) > 0;
   }
   const auto is_shield = [&](std::size_t node) { return run.cluster.nodes[node].role == Role::kShield; };
-  return std::ranges::count_if(aim.with, is_shield) == std::ssize(run.cluster.with_role(Role::kShield));
+  return std::ranges::count_if(step_nodes.with, is_shield) ==
+         std::ssize(run.cluster.with_role(Role::kShield));
 }
 
-std::vector<Period> outages(const Run& run, const std::vector<Aim>& aims, std::size_t edge) {
+std::vector<Period> outages(const Run& run, const std::vector<StepNodes>& nodes_by_step, std::size_t edge) {
   std::vector<Period> periods;
-  for (std::size_t index = 0; index < aims.size(); ++index) {
+  for (std::size_t index = 0; index < nodes_by_step.size(); ++index) {
     const Step& step = run.scenario.steps[index];
-    if (std::ranges::count(aims[index].on, edge) == 0 || !takes_down(run, step, aims[index])) continue;
+    if (std::ranges::count(nodes_by_step[index].on, edge) == 0 ||
+        !takes_down(run, step, nodes_by_step[index]))
+      continue;
     periods.push_back({step.period.from - kClockSlack, step.period.until + kReturnTime});
   }
   return periods;
@@ -95,19 +98,21 @@ std::uint64_t viewers_to_reach(const Run& run, const NodeSet& edges, double time
   return std::llround(std::max(more, 0.0));
 }
 
-audience::Crowd extra_crowd(const Run& run, const Step& step, const Aim& aim) {
-  const std::uint64_t viewers = step.share > 0 ? viewers_to_reach(run, aim.on, step.share) : step.viewers;
+audience::Crowd extra_crowd(const Run& run, const Step& step, const StepNodes& step_nodes) {
+  const std::uint64_t viewers =
+      step.share > 0 ? viewers_to_reach(run, step_nodes.on, step.share) : step.viewers;
   const auto [from, until] = step.period;
   const Duration arrived = std::min(from + step.amount, until);
   audience::Crowd crowd{.curve = {{from, 0}, {arrived, viewers}, {until, viewers}, {until + 1s, 0}},
                         .habits = run.scenario.habits};
   std::set<std::string> sites;
-  for (const std::size_t edge : aim.on) sites.insert(run.cluster.nodes[edge].site);
+  for (const std::size_t edge : step_nodes.on) sites.insert(run.cluster.nodes[edge].site);
   crowd.sites.assign(sites.begin(), sites.end());
   return crowd;
 }
 
-std::vector<audience::Edge> edges(const Run& run, const std::vector<Aim>& aims, const std::string& host) {
+std::vector<audience::Edge> edges(const Run& run, const std::vector<StepNodes>& nodes_by_step,
+                                  const std::string& host) {
   const std::vector<double> weights = edge_weights(run);
   const std::string neighbour = next_host_with_edges(run, host);
   const double across = run.scenario.across_machines;
@@ -122,21 +127,22 @@ std::vector<audience::Edge> edges(const Run& run, const std::vector<Aim>& aims, 
                    .site = is_router ? std::string(audience::kRouters) : node.site,
                    .weight = weights[index] * share,
                    .probed = node.host == host && !is_router,
-                   .outages = outages(run, aims, index)});
+                   .outages = outages(run, nodes_by_step, index)});
   }
   return all;
 }
 
 }  // namespace
 
-audience::Plan audience_plan(const Run& run, const std::vector<Aim>& aims, const std::string& host) {
+audience::Plan audience_plan(const Run& run, const std::vector<StepNodes>& nodes_by_step,
+                             const std::string& host) {
   const Scenario& scenario = run.scenario;
   const std::vector<std::string> hosts = run.hosts();
   audience::Plan plan{.start = run.start,
                       .length = scenario.length,
                       .seed = scenario.seed * hosts.size() + (std::ranges::find(hosts, host) - hosts.begin()),
                       .byte_scale = scenario.byte_scale,
-                      .edges = edges(run, aims, host),
+                      .edges = edges(run, nodes_by_step, host),
                       .channels = channels(run),
                       .urls_hold_checksums = run.software == Software::kTidewave,
                       .resumers = scenario.resumers,
@@ -149,10 +155,10 @@ audience::Plan audience_plan(const Run& run, const std::vector<Aim>& aims, const
       plan.crowds.push_back(std::move(crowd));
   };
   add_crowd({.curve = scenario.curve, .habits = scenario.habits});
-  for (std::size_t index = 0; index < aims.size(); ++index) {
+  for (std::size_t index = 0; index < nodes_by_step.size(); ++index) {
     const Step& step = scenario.steps[index];
     const auto add_surge = [&](Surge::Kind kind) { plan.surges.push_back({kind, step.period, step.share}); };
-    if (step.action == Action::kCrowd) add_crowd(extra_crowd(run, step, aims[index]));
+    if (step.action == Action::kCrowd) add_crowd(extra_crowd(run, step, nodes_by_step[index]));
     if (step.action == Action::kRestartPlayers) add_surge(Surge::Kind::kRestart);
     if (step.action == Action::kCommand) plan.edges_may_stop = true;
     if (step.action == Action::kStorm) add_surge(Surge::Kind::kStorm);

@@ -63,8 +63,8 @@ void add_to(Plot::Line& line, const std::vector<double>& values, std::size_t sec
 
 Plot origin_fetches(const Findings& findings) {
   Plot::Line sum{"all origins"};
-  for (const StageRecord& stage : findings.records.stages) {
-    for (const OriginRecord& origin : stage.origins)
+  for (const RunnerRecord& runner : findings.records.runners) {
+    for (const OriginRecord& origin : runner.origins)
       add_to(sum, origin.fetches_by_second, findings.run.scenario.length / 1s);
   }
   return {"Origin fetches a second", {sum}};
@@ -74,9 +74,9 @@ Plot cores(const Findings& findings) {
   Plot plot{"Cores in use"};
   for (const std::string role : {"edge", "shield", "origin"}) {
     Plot::Line& sum = plot.lines.emplace_back(Plot::Line{role + "s"});
-    for (const StageRecord& stage : findings.records.stages) {
-      const auto used = stage.cores_by_second.find(role);
-      if (used != stage.cores_by_second.end()) add_to(sum, used->second, findings.run.scenario.length / 1s);
+    for (const RunnerRecord& runner : findings.records.runners) {
+      const auto used = runner.cores_by_second.find(role);
+      if (used != runner.cores_by_second.end()) add_to(sum, used->second, findings.run.scenario.length / 1s);
     }
   }
   return plot;
@@ -153,11 +153,11 @@ void add_audience(const Findings& findings, std::map<std::string, double>& all) 
 }
 
 void add_usage(const Findings& findings, std::map<std::string, double>& all) {
-  for (const StageRecord& stage : findings.records.stages) {
-    for (const auto& [role, cores] : stage.cores_by_second) {
+  for (const RunnerRecord& runner : findings.records.runners) {
+    for (const auto& [role, cores] : runner.cores_by_second) {
       all[role + "_cpu_seconds"] += std::reduce(cores.begin(), cores.end());
     }
-    for (const auto& [role, bytes] : stage.most_memory) {
+    for (const auto& [role, bytes] : runner.most_memory) {
       double& most = all[role + "_most_memory_mb"];
       most = std::max(most, bytes / 1e6);
     }

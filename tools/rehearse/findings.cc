@@ -38,8 +38,8 @@ std::vector<Delivery> deliveries_of(const Run& run, const Records& records) {
 
 FetchSummary summarise(const Records& records, FetchCounts OriginRecord::*counts) {
   FetchCounts sums;
-  for (const StageRecord& stage : records.stages) {
-    for (const OriginRecord& origin : stage.origins) {
+  for (const RunnerRecord& runner : records.runners) {
+    for (const OriginRecord& origin : runner.origins) {
       for (const auto& [segment, count] : origin.*counts) sums[segment] += count;
     }
   }
@@ -88,15 +88,15 @@ Findings::Findings(const Run& run, const Records& records)
     longest_publishing = std::max(longest_publishing, delivery.publishing);
     judged_publish_delay.merge(delivery.delay);
   }
-  for (const StageRecord& stage : records.stages) {
-    fetch_bound += stage.shield_returns;
-    mishaps.insert(mishaps.end(), stage.mishaps.begin(), stage.mishaps.end());
-    for (const StepRecord& step : stage.steps) {
+  for (const RunnerRecord& runner : records.runners) {
+    fetch_bound += runner.shield_returns;
+    errors.insert(errors.end(), runner.errors.begin(), runner.errors.end());
+    for (const StepRecord& step : runner.steps) {
       std::ranges::copy(step.nodes, std::back_inserter(nodes_hit[step.step]));
     }
   }
-  for (const StageRecord& stage : records.stages) {
-    for (const OriginRecord& origin : stage.origins) {
+  for (const RunnerRecord& runner : records.runners) {
+    for (const OriginRecord& origin : runner.origins) {
       longest_repair = std::max(longest_repair, longest_repair_of(*this, origin));
     }
   }

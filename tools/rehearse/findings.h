@@ -48,7 +48,7 @@ struct Findings {
   std::uint64_t fetch_bound = 0;
   // The longest that an origin took to be whole after a step on it, if there was one. Duration::max(): never.
   std::optional<Duration> longest_repair;
-  std::vector<std::string> mishaps;
+  std::vector<std::string> errors;
   std::map<std::size_t, std::vector<std::string>> nodes_hit;  // By step.
 };
 

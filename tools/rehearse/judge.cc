@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <set>
 
-#include "rehearse/aim.h"
 #include "rehearse/findings.h"
+#include "rehearse/step_nodes.h"
 
 namespace tidewave::rehearse {
 namespace {
@@ -69,14 +69,15 @@ Check nothing_lost(const Findings& findings) {
   const Sweep& sweep = packager.sweep;
   std::vector<std::string> more = sweep.missing > 0 ? sweep.examples : Sweep{}.examples;
   if (packager.unacknowledged > 0) more.push_back("the last upload that failed, at " + packager.last_failure);
-  return {.name = "2. Published means stored twice, and fetchable for 10 minutes",
-          .state = held_if(findings.total.lost_segments + sweep.missing + packager.unacknowledged == 0,
-                           sweep.intact),
-          .measured = fmt::format(
-              "{} not found, {} never acknowledged; afterwards {} of {} came through {}caches",
-              findings.total.lost_segments, packager.unacknowledged, sweep.intact,
-              sweep.intact + sweep.wrong + sweep.missing, findings.records.stages.empty() ? "the " : "cold "),
-          .examples = examples(findings, "lost_segments", more)};
+  return {
+      .name = "2. Published means stored twice, and fetchable for 10 minutes",
+      .state =
+          held_if(findings.total.lost_segments + sweep.missing + packager.unacknowledged == 0, sweep.intact),
+      .measured = fmt::format(
+          "{} not found, {} never acknowledged; afterwards {} of {} came through {}caches",
+          findings.total.lost_segments, packager.unacknowledged, sweep.intact,
+          sweep.intact + sweep.wrong + sweep.missing, findings.records.runners.empty() ? "the " : "cold "),
+      .examples = examples(findings, "lost_segments", more)};
 }
 
 Check never_backwards(const Findings& findings) {
@@ -123,11 +124,11 @@ Check no_stalls(const Findings& findings) {
 
 // The sites to which an extra crowd comes.
 std::set<std::string> crowded_sites(const Run& run) {
-  const std::vector<Aim> aims = aim_steps(run).value_or(std::vector<Aim>{});
+  const std::vector<StepNodes> nodes_by_step = find_step_nodes(run).value_or(std::vector<StepNodes>{});
   std::set<std::string> sites;
-  for (std::size_t index = 0; index < aims.size(); ++index) {
+  for (std::size_t index = 0; index < nodes_by_step.size(); ++index) {
     if (run.scenario.steps[index].action != Action::kCrowd) continue;
-    for (const std::size_t edge : aims[index].on) sites.insert(run.cluster.nodes[edge].site);
+    for (const std::size_t edge : nodes_by_step[index].on) sites.insert(run.cluster.nodes[edge].site);
   }
   return sites;
 }
@@ -219,9 +220,9 @@ std::vector<Check> guards(const Findings& findings, const std::vector<StepReport
     all.push_back({"A returned origin has full copies", held_if(*repair <= kRepairWithin),
                    *repair == Duration::max() ? "never" : "within " + text_of(*repair), "30 s"});
   }
-  if (!findings.records.stages.empty()) {
-    all.push_back({"Crashes and failed commands", held_if(findings.mishaps.empty()),
-                   std::to_string(findings.mishaps.size()), "none", findings.mishaps});
+  if (!findings.records.runners.empty()) {
+    all.push_back({"Crashes and failed commands", held_if(findings.errors.empty()),
+                   std::to_string(findings.errors.size()), "none", findings.errors});
   }
   return all;
 }
@@ -273,8 +274,8 @@ std::string why_blind(const Records& records) {
                          segment.first, segment.second);
     }
   }
-  for (const StageRecord& stage : records.stages) {
-    for (const OriginRecord& origin : stage.origins) {
+  for (const RunnerRecord& runner : records.runners) {
+    for (const OriginRecord& origin : runner.origins) {
       const auto any = [](double fetches) { return fetches > 0; };
       if (origin.fetches.empty() && std::ranges::any_of(origin.fetches_by_second, any))
         return fmt::format("{}'s fetches could not be counted: its machine needs the admin token",
@@ -291,8 +292,8 @@ std::string why_void(const Findings& findings) {
     return fmt::format("{} of the records are missing: {}", records.missing.size(), records.missing.front());
   }
   const std::vector<Step>& steps = findings.run.scenario.steps;
-  for (const StageRecord& stage : records.stages) {
-    for (const StepRecord& step : stage.steps) {
+  for (const RunnerRecord& runner : records.runners) {
+    for (const StepRecord& step : runner.steps) {
       if (!step.failure.empty())
         return fmt::format("step {} could not be done: {}", step.step + 1, step.failure);
     }
@@ -369,8 +370,8 @@ Report judge(const Run& run, const Records& records) {
                              fmt::format("{:.1f}%", used->second), "80%"});
   }
   add_expectations(run.scenario, report);
-  for (const StageRecord& stage : records.stages) {
-    for (const auto& [name, value] : stage.counters) report.counters[name] += value;
+  for (const RunnerRecord& runner : records.runners) {
+    for (const auto& [name, value] : runner.counters) report.counters[name] += value;
   }
   conclude(findings, report);
   return report;

@@ -24,9 +24,9 @@ class Judge : public testing::Test {
     spread().sent = 32s;
     spread().delay.add(400ms, 70);
     records_.packager = {.publications = {{0, kNumber, 32'010ms, 32'020ms}}, .sweep = {.intact = 6}};
-    records_.stages = {{.steps = {{0, {"origin-0"}}},
-                        .origins = {{.name = "origin-0", .fetches = {{"a", 1}}, .seen_whole = {1s, 47s}},
-                                    {.name = "origin-1", .fetches = {{"b", 1}}}}}};
+    records_.runners = {{.steps = {{0, {"origin-0"}}},
+                         .origins = {{.name = "origin-0", .fetches = {{"a", 1}}, .seen_whole = {1s, 47s}},
+                                     {.name = "origin-1", .fetches = {{"b", 1}}}}}};
   }
 
   audience::Spread& spread() { return records_.audience.spreads[{"match", kNumber}]; }
@@ -111,9 +111,9 @@ TEST_F(Judge, PublishDelayCountsFromTheAcknowledgement) {
 }
 
 TEST_F(Judge, OriginFetchesAreSummedOverTheOrigins) {
-  for (OriginRecord& origin : records_.stages[0].origins) origin.fetches["c"] = 3;
+  for (OriginRecord& origin : records_.runners[0].origins) origin.fetches["c"] = 3;
   EXPECT_THAT(broken_promises(), ElementsAre(5));
-  records_.stages[0].shield_returns = 2;
+  records_.runners[0].shield_returns = 2;
   EXPECT_THAT(broken_promises(), IsEmpty());
 }
 
@@ -148,7 +148,7 @@ TEST_F(Judge, ACrowdExcusesOnlyItsOwnSitesRefusals) {
 }
 
 TEST_F(Judge, AnOriginThatIsNeverWholeAgainMissesItsGuard) {
-  records_.stages[0].origins[0].seen_whole.pop_back();
+  records_.runners[0].origins[0].seen_whole.pop_back();
   EXPECT_THAT(missed_guards(), ElementsAre("A returned origin has full copies"));
 }
 
@@ -161,7 +161,7 @@ TEST_F(Judge, ALateAudienceGivesNoVerdictUnlessAnAnswerWasWrong) {
 }
 
 TEST_F(Judge, AFaultThatHitNoNodeGivesNoVerdict) {
-  records_.stages[0].steps[0].nodes.clear();
+  records_.runners[0].steps[0].nodes.clear();
   EXPECT_EQ(report().outcome, Outcome::kVoid);
 }
 
@@ -172,7 +172,7 @@ TEST_F(Judge, AnAudienceWhoseClockIsBehindGivesNoVerdict) {
 }
 
 TEST_F(Judge, AnOriginWhoseFetchesWereNotCountedGivesNoVerdict) {
-  OriginRecord& origin = records_.stages[0].origins[1];
+  OriginRecord& origin = records_.runners[0].origins[1];
   origin.fetches.clear();
   EXPECT_EQ(report().outcome, Outcome::kHeld);
   origin.fetches_by_second = {0, 6};

@@ -8,8 +8,8 @@
 #include "ops/temporary_folder.h"
 #include "path/path.h"
 #include "rehearse/audience_part.h"
+#include "rehearse/node_runner.h"
 #include "rehearse/packager_part.h"
-#include "rehearse/stage.h"
 
 namespace tidewave::rehearse {
 namespace {
@@ -53,8 +53,8 @@ std::optional<std::string> doubt_about(path::Path* path) {
 
 Result<> play(Run& run, const std::optional<Shaper>& shaper, const path::Path* path) {
   const std::string host = run.hosts().front();
-  Stage stage(run, host, shaper);
-  if (Result<> opened = stage.open(kReadyWithin); !opened) return opened;
+  NodeRunner runner(run, host, shaper);
+  if (Result<> opened = runner.open(kReadyWithin); !opened) return opened;
   run.start = wall_time() + kLeadTime;
 
   std::promise<void> caches_cold;
@@ -65,16 +65,16 @@ Result<> play(Run& run, const std::optional<Shaper>& shaper, const path::Path* p
     if (path != nullptr) among_viewers.emplace(path->viewers());
     return play_audience(run, host);
   });
-  const Result<> staged = stage.play().or_else([](const Error&) { abandon_run(); });
-  stage.supervise_until([&] { return finished(audience); });
+  const Result<> played = runner.play().or_else([](const Error&) { abandon_run(); });
+  runner.supervise_until([&] { return finished(audience); });
   if (!run_abandoned()) {
     fmt::print("Emptying the caches, to fetch every published segment once more.\n");
-    stage.empty_caches();
+    runner.empty_caches();
   }
   caches_cold.set_value();
-  stage.supervise_until([&] { return finished(packager); });
+  runner.supervise_until([&] { return finished(packager); });
 
-  for (const Result<>& part : {staged, audience.get(), packager.get()}) {
+  for (const Result<>& part : {played, audience.get(), packager.get()}) {
     if (!part && part.error().message != interrupted().value().message) return part;
   }
   return run_abandoned() ? Result<>(interrupted()) : Result<>();

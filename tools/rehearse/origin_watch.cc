@@ -11,7 +11,7 @@ constexpr std::size_t kSecondsBetweenCounts = 5;
 
 }  // namespace
 
-OriginWatch::OriginWatch(const Run& run, const Servers& servers, const StagedNode& origin)
+OriginWatch::OriginWatch(const Run& run, const Servers& servers, const ManagedNode& origin)
     : run_(run),
       servers_(servers),
       origin_(origin),

@@ -5,14 +5,14 @@
 #include <mutex>
 #include <thread>
 
-#include "rehearse/staged_node.h"
+#include "rehearse/managed_node.h"
 
 namespace tidewave::rehearse {
 
 class OriginWatch {
  public:
   // The arguments must outlive it.
-  OriginWatch(const Run& run, const Servers& servers, const StagedNode& origin);
+  OriginWatch(const Run& run, const Servers& servers, const ManagedNode& origin);
 
   // Call before killing it, since its counts die with it.
   void read_counts();
@@ -31,7 +31,7 @@ class OriginWatch {
 
   const Run& run_;
   const Servers& servers_;
-  const StagedNode& origin_;
+  const ManagedNode& origin_;
   std::atomic<bool> whole_ = false;
 
   std::mutex mutex_;

@@ -5,7 +5,7 @@
 #include "config/secrets.h"
 #include "net/loop.h"
 #include "net/transport.h"
-#include "rehearse/aim.h"
+#include "rehearse/step_nodes.h"
 #include "rehearse/sweep.h"
 
 namespace tidewave::rehearse {
@@ -15,13 +15,13 @@ namespace {
 constexpr Duration kLastUploadsTime = 4s;
 constexpr Duration kSweepLimit = 10min;
 
-Packager::Options packager_options(const Run& run, const std::vector<Aim>& aims) {
+Packager::Options packager_options(const Run& run, const std::vector<StepNodes>& nodes_by_step) {
   Packager::Options options{.programme = run.programme(), .until = run.scenario.length};
   for (const config::NodeConfig* origin : run.cluster.with_role(config::Role::kOrigin)) {
     options.origins.push_back({origin->host, origin->port});
   }
   if (run.software == Software::kTidewave) {
-    options.suits = favour_busiest_shield(run, aims);
+    options.suits = favour_busiest_shield(run, nodes_by_step);
   } else {
     options.path = "/live/";
     options.replicate = true;
@@ -81,13 +81,14 @@ Sweep sweep(const Run& run, std::vector<Acknowledgement> acknowledged) {
 }  // namespace
 
 Result<> play_packager(const Run& run, const std::function<void()>& await_cold_caches) {
-  const auto aims = aim_steps(run);
-  if (!aims) return fail(aims.error());
+  const auto nodes_by_step = find_step_nodes(run);
+  if (!nodes_by_step) return fail(nodes_by_step.error());
   const auto token = config::read_secret(run.cluster, config::secret::kIngestToken);
   if (!token) return fail(token.error());
 
   PackagerRecord record;
-  std::vector<Acknowledgement> acknowledged = publish(run, packager_options(run, *aims), *token, record);
+  std::vector<Acknowledgement> acknowledged =
+      publish(run, packager_options(run, *nodes_by_step), *token, record);
   await_cold_caches();
   record.sweep = sweep(run, std::move(acknowledged));
   if (run_abandoned()) return interrupted();

@@ -40,7 +40,7 @@ Result<> save(const Run& run, const PackagerRecord& record) {
   return write(run, path_of(run, "packager"), codec::encode(record));
 }
 
-Result<> save(const Run& run, const std::string& host, const StageRecord& record) {
+Result<> save(const Run& run, const std::string& host, const RunnerRecord& record) {
   return write(run, path_of(run, "nodes", host), codec::encode(record));
 }
 
@@ -55,7 +55,7 @@ Records gather(const Run& run) {
       .map([&](PackagerRecord record) { records.packager = std::move(record); })
       .map_error(note);
 
-  // A cluster that was left to run by itself has no stages, and then the scenario must not need them.
+  // A cluster that was left to run by itself has no NodeRunner, and then the scenario must not need them.
   const std::vector<std::string> hosts = run.hosts();
   const bool staged =
       std::ranges::any_of(run.scenario.steps, &Step::is_staged) ||
@@ -63,8 +63,8 @@ Records gather(const Run& run) {
   const auto edges = run.cluster.with_role(config::Role::kEdge);
   for (const std::string& host : hosts) {
     if (staged) {
-      read(run, path_of(run, "nodes", host), codec::decode<StageRecord>)
-          .map([&](StageRecord record) { records.stages.push_back(std::move(record)); })
+      read(run, path_of(run, "nodes", host), codec::decode<RunnerRecord>)
+          .map([&](RunnerRecord record) { records.runners.push_back(std::move(record)); })
           .map_error(note);
     }
     if (std::ranges::count(edges, host, &config::NodeConfig::host) > 0) {

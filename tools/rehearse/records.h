@@ -57,11 +57,10 @@ struct StepRecord {
 };
 
 // From the nodes of one machine.
-struct StageRecord {
+struct RunnerRecord {
   std::vector<StepRecord> steps;
   std::vector<OriginRecord> origins;
-  std::vector<std::string>
-      mishaps;  // Nodes that died unprompted, and commands that gave the wrong exit code.
+  std::vector<std::string> errors;  // Nodes that died unprompted, and commands that gave the wrong exit code.
   std::uint64_t shield_returns = 0;
   std::map<std::string, std::vector<double>> cores_by_second;  // By role.
   std::map<std::string, double> most_memory;                   // By role: the bytes of the largest process.
@@ -71,13 +70,13 @@ struct StageRecord {
 struct Records {
   audience::Tally audience;
   std::optional<PackagerRecord> packager;
-  std::vector<StageRecord> stages;
+  std::vector<RunnerRecord> runners;
   std::vector<std::string> missing;  // What was wrong with each record that should be there and is not.
   std::optional<std::string> doubt;  // Another reason to give no verdict.
 };
 
 Result<> save(const Run& run, const PackagerRecord& record);
-Result<> save(const Run& run, const std::string& host, const StageRecord& record);
+Result<> save(const Run& run, const std::string& host, const RunnerRecord& record);
 Result<> save(const Run& run, const std::string& host, const audience::Tally& tally);
 
 // Reads all that are in `run.results`, and merges the audience's.

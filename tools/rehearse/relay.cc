@@ -125,9 +125,9 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
 };
 
 // The port that leads to one node.
-class Door {
+class Listener {
  public:
-  Door(asio::io_context& context, const Faults& faults, std::size_t callee, std::uint16_t port)
+  Listener(asio::io_context& context, const Faults& faults, std::size_t callee, std::uint16_t port)
       : faults_(faults),
         callee_(callee),
         destination_(asio::ip::address_v4::loopback(), port),
@@ -169,7 +169,7 @@ struct Relay::State {
   asio::any_io_executor work =
       asio::prefer(context.get_executor(), asio::execution::outstanding_work.tracked);
   std::mutex doors_mutex;
-  std::list<Door> doors;
+  std::list<Listener> listeners;
   std::jthread thread{[this] { context.run(); }};
 };
 
@@ -185,9 +185,9 @@ std::uint32_t Relay::source_address(std::size_t caller) {
 
 std::uint16_t Relay::open(std::size_t callee, std::uint16_t port) {
   const std::lock_guard lock(state_->doors_mutex);
-  Door& door = state_->doors.emplace_back(state_->context, state_->faults, callee, port);
-  const std::uint16_t opened = door.port();
-  asio::post(state_->context, [&door] { door.accept(); });
+  Listener& listener = state_->listeners.emplace_back(state_->context, state_->faults, callee, port);
+  const std::uint16_t opened = listener.port();
+  asio::post(state_->context, [&listener] { listener.accept(); });
   return opened;
 }
 

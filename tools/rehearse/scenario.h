@@ -17,7 +17,7 @@ namespace tidewave::rehearse {
 
 using audience::Period;
 
-// Which nodes a step hits. aim.h finds them.
+// Which nodes a step hits. step_nodes.h finds them.
 struct Target {
   enum class Kind : std::uint8_t { kNone, kNamed, kBusiest, kLeader, kFollower, kSite, kSame, kRelay };
 

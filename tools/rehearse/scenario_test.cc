@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "rehearse/aim.h"
+#include "rehearse/step_nodes.h"
 #include "rehearse/test_run.h"
 
 namespace tidewave::rehearse {
@@ -94,8 +94,8 @@ TEST(Scenario, EveryBuiltInOneFindsItsNodesAtBothSizes) {
     const Result<Scenario> scenario = load_scenario(name);
     ASSERT_TRUE(scenario) << scenario.error().message;
     for (const bool small : {false, true}) {
-      const auto aims = aim_steps(test_run(resized(*scenario, {.small = small})));
-      EXPECT_TRUE(aims) << aims.error().message;
+      const auto nodes_by_step = find_step_nodes(test_run(resized(*scenario, {.small = small})));
+      EXPECT_TRUE(nodes_by_step) << nodes_by_step.error().message;
     }
   }
 }

@@ -1,4 +1,4 @@
-#include "cache/poll_line.h"
+#include "cache/poller.h"
 
 namespace tidewave::cache {
 namespace {
@@ -13,7 +13,7 @@ constexpr Duration kTimeout = 2s;
 
 }  // namespace
 
-bool PollLine::ask(Call query, Done done) {
+bool Poller::ask(Call query, Done done) {
   const Instant sent = scheduler_.now();
   if (open_.size() >= (answering(sent) ? kFreelyOpen : 1) &&
       sent - last_sent_ < (answering(sent) ? kSlowInterval : kAnswerCountsFor))

@@ -13,10 +13,10 @@
 
 namespace tidewave::rehearse {
 
-class StagedNode {
+class ManagedNode {
  public:
   // The arguments must outlive it.
-  StagedNode(const Run& run, const Servers& servers, config::NodeConfig config);
+  ManagedNode(const Run& run, const Servers& servers, config::NodeConfig config);
 
   const config::NodeConfig& config() const { return config_; }
   std::filesystem::path data_dir() const { return run_.cluster.resolve(entry().data_dir); }

@@ -1,4 +1,4 @@
-#include "rehearse/stage.h"
+#include "rehearse/node_runner.h"
 
 #include <algorithm>
 #include <set>
@@ -8,7 +8,7 @@
 #include "config/secrets.h"
 #include "net/descriptor_limit.h"
 #include "rehearse/assets.h"
-#include "rehearse/performer.h"
+#include "rehearse/step_runner.h"
 
 namespace tidewave::rehearse {
 namespace {
@@ -20,21 +20,24 @@ constexpr Duration kSuperviseEvery = 25ms;
 // Origins that return at the very end get the guard's time, and a little more, to be whole.
 constexpr Duration kRepairTime = 33s;
 constexpr std::size_t kAskedAtOnce = 8;
-constexpr std::size_t kMishapsKept = 20;
+constexpr std::size_t kErrorsKept = 20;
 
 }  // namespace
 
-Stage::Stage(const Run& run, std::string host, std::optional<Shaper> shaper)
+NodeRunner::NodeRunner(const Run& run, std::string host, std::optional<Shaper> shaper)
     : run_(run),
       host_(std::move(host)),
       servers_(run.software == Software::kTidewave ? tidewave_servers(run) : peer_servers(run)),
       shaper_(shaper) {}
 
-Result<> Stage::open(Duration limit) {
+Result<> NodeRunner::open(Duration limit) {
   const WallTime deadline = wall_time() + limit;
   if (run_.scenario.path && !shaper_)
     return fail("[path] can be had only in a rehearsal that makes its own cluster");
-  if (auto aimed = aim_steps(run_).map([&](auto aims) { aims_ = std::move(aims); }); !aimed) return aimed;
+  if (auto aimed =
+          find_step_nodes(run_).map([&](auto nodes_by_step) { nodes_by_step_ = std::move(nodes_by_step); });
+      !aimed)
+    return aimed;
   for (std::size_t place = 0; place < run_.cluster.nodes.size(); ++place) {
     const config::NodeConfig& node = run_.cluster.nodes[place];
     if (node.host == host_) by_place_[place] = &nodes_.emplace_back(run_, *servers_, node);
@@ -43,12 +46,12 @@ Result<> Stage::open(Duration limit) {
   net::raise_descriptor_limit();
 
   Shaper::Links capped;
-  for (std::size_t index = 0; index < aims_.size(); ++index) {
+  for (std::size_t index = 0; index < nodes_by_step_.size(); ++index) {
     const Step& step = run_.scenario.steps[index];
-    if (Result<> rigged = rig(step, aims_[index]); !rigged) return rigged;
+    if (Result<> rigged = rig(step, nodes_by_step_[index]); !rigged) return rigged;
     if (step.action != Action::kCap) continue;
-    for (const std::size_t place : aims_[index].on) {
-      auto& addresses = capped[capped_link(run_, step, aims_[index], run_.cluster.nodes[place])];
+    for (const std::size_t place : nodes_by_step_[index].on) {
+      auto& addresses = capped[capped_link(run_, step, nodes_by_step_[index], run_.cluster.nodes[place])];
       if (step.direction == Direction::kIn) addresses.push_back(Relay::source_address(place));
     }
   }
@@ -61,19 +64,19 @@ Result<> Stage::open(Duration limit) {
   // A few at a time, as each question may be a TLS handshake with a machine that is busy starting.
   std::vector<const config::NodeConfig*> unready = configs();
   supervise_until([&] {
-    ready = record_.mishaps.empty() ? Result<>() : fail("{}", record_.mishaps.front());
+    ready = record_.errors.empty() ? Result<>() : fail("{}", record_.errors.front());
     while (ready && !unready.empty()) {
       const auto some = std::span(unready).last(std::min(unready.size(), kAskedAtOnce));
       ready = servers_->all_ready(some);
       if (ready) unready.resize(unready.size() - some.size());
     }
-    return ready || !record_.mishaps.empty() || wall_time() > deadline;
+    return ready || !record_.errors.empty() || wall_time() > deadline;
   });
   record_ = {};
   return run_abandoned() ? interrupted() : ready;
 }
 
-Result<> Stage::check_counts_readable() const {
+Result<> NodeRunner::check_counts_readable() const {
   const bool has_origin = std::ranges::count(configs(), Role::kOrigin, &config::NodeConfig::role) > 0;
   if (!has_origin) return {};
   return config::read_secret(run_.cluster, config::secret::kAdminToken)
@@ -84,9 +87,9 @@ Result<> Stage::check_counts_readable() const {
 }
 
 // Gives the nodes what they need from their start for the step to be possible.
-Result<> Stage::rig(const Step& step, const Aim& aim) {
+Result<> NodeRunner::rig(const Step& step, const StepNodes& step_nodes) {
   Result<> rigged;
-  for (const std::size_t place : aim.on) {
+  for (const std::size_t place : step_nodes.on) {
     if (!by_place_.contains(place)) continue;
     if (step.action == Action::kFillDisk || step.action == Action::kSlowSyncs ||
         step.action == Action::kShiftClock) {
@@ -97,7 +100,7 @@ Result<> Stage::rig(const Step& step, const Aim& aim) {
     }
     if (step.action == Action::kCap && step.direction == Direction::kIn)
       rigged = rigged.and_then([&] { return rig_uplink(place); });
-    for (const std::size_t other : aim.with) {
+    for (const std::size_t other : step_nodes.with) {
       rigged = rigged.and_then([&] { return rig_detour(place, other); }).and_then([&] {
         return rig_detour(other, place);
       });
@@ -106,7 +109,7 @@ Result<> Stage::rig(const Step& step, const Aim& aim) {
   return rigged;
 }
 
-Result<> Stage::rig_shim(std::size_t node) {
+Result<> NodeRunner::rig_shim(std::size_t node) {
   const fs::path shim = run_.cluster.resolve("shim") / "shim.so";
   if (!shim_written_) {
     if (Result<> written = config::write_file(shim, asset("shim.so")); !written) return written;
@@ -116,7 +119,7 @@ Result<> Stage::rig_shim(std::size_t node) {
 }
 
 // The edge calls the shields from an address of its own, by which the kernel knows their replies.
-Result<> Stage::rig_uplink(std::size_t edge) {
+Result<> NodeRunner::rig_uplink(std::size_t edge) {
   return rig_shim(edge).map([&] {
     shim::Controls& controls = by_place_[edge]->controls();
     controls.source_address = Relay::source_address(edge);
@@ -126,7 +129,7 @@ Result<> Stage::rig_uplink(std::size_t edge) {
   });
 }
 
-Result<> Stage::rig_detour(std::size_t caller, std::size_t callee) {
+Result<> NodeRunner::rig_detour(std::size_t caller, std::size_t callee) {
   const config::NodeConfig& node = run_.cluster.nodes[callee];
   const bool ours = run_.software == Software::kTidewave;
   const bool neighbours = ours && node.peer_port != 0 && node.site == run_.cluster.nodes[caller].site;
@@ -140,19 +143,19 @@ Result<> Stage::rig_detour(std::size_t caller, std::size_t callee) {
   });
 }
 
-Result<> Stage::play() {
-  for (const StagedNode& node : nodes_) {
+Result<> NodeRunner::play() {
+  for (const ManagedNode& node : nodes_) {
     if (node.config().role == Role::kOrigin) watches_.try_emplace(&node, run_, *servers_, node);
   }
   std::atomic<std::size_t> performing = 0;
-  std::vector<std::jthread> performers;
-  std::shared_future<std::vector<StagedNode*>> previous;
-  for (std::size_t index = 0; index < aims_.size(); ++index) {
-    Performer performer(*this, index, previous);
-    previous = performer.chosen();
+  std::vector<std::jthread> step_runners;
+  std::shared_future<std::vector<ManagedNode*>> previous;
+  for (std::size_t index = 0; index < nodes_by_step_.size(); ++index) {
+    StepRunner step_runner(*this, index, previous);
+    previous = step_runner.chosen();
     ++performing;
-    performers.emplace_back([&performing, performer = std::move(performer)]() mutable {
-      performer.perform();
+    step_runners.emplace_back([&performing, step_runner = std::move(step_runner)]() mutable {
+      step_runner.carry_out();
       --performing;
     });
   }
@@ -167,7 +170,7 @@ Result<> Stage::play() {
         run_.software != Software::kTidewave || run_.now() > run_.scenario.length + kRepairTime;
     return performing == 0 && (waited || std::ranges::all_of(watches_, repaired));
   });
-  performers.clear();
+  step_runners.clear();
   if (run_abandoned()) return interrupted();
 
   for (auto& watch : watches_) record_.origins.push_back(watch.second.finish());
@@ -176,25 +179,25 @@ Result<> Stage::play() {
   return save(run_, host_, record_);
 }
 
-void Stage::empty_caches() {
-  std::vector<StagedNode*> caches;
-  for (StagedNode& node : nodes_) {
+void NodeRunner::empty_caches() {
+  std::vector<ManagedNode*> caches;
+  for (ManagedNode& node : nodes_) {
     if (node.config().role != Role::kOrigin && node.wanted()) caches.push_back(&node);
   }
-  for (StagedNode* cache : caches) cache->kill();
-  for (StagedNode* cache : caches) cache->revive();
+  for (ManagedNode* cache : caches) cache->kill();
+  for (ManagedNode* cache : caches) cache->revive();
   supervise();
 }
 
-void Stage::supervise_until(const std::function<bool()>& done) {
+void NodeRunner::supervise_until(const std::function<bool()>& done) {
   for (supervise(); !run_abandoned() && !done(); supervise()) std::this_thread::sleep_for(kSuperviseEvery);
 }
 
-void Stage::supervise() {
+void NodeRunner::supervise() {
   follow_configuration();
-  for (StagedNode& node : nodes_) {
+  for (ManagedNode& node : nodes_) {
     const Result<bool> started = node.supervise();
-    if (!started) note_mishap(started.error().message);
+    if (!started) note_error(started.error().message);
     if (!started.value_or(false)) continue;
     if (node.config().role == Role::kShield) ++record_.shield_returns;
     if (const auto watch = watches_.find(&node); watch != watches_.end()) watch->second.note_restart();
@@ -202,25 +205,25 @@ void Stage::supervise() {
 }
 
 // An operator's command may have added or removed nodes.
-void Stage::follow_configuration() {
+void NodeRunner::follow_configuration() {
   std::error_code ignored;
   const auto written = fs::last_write_time(run_.cluster.file, ignored);
   if (std::exchange(configuration_time_, written) == written) return;
   const Result<config::Cluster> cluster = config::load(run_.cluster.file);
   if (!cluster) return;
-  for (StagedNode& node : nodes_) node.follow(*cluster);
+  for (ManagedNode& node : nodes_) node.follow(*cluster);
   for (const config::NodeConfig& node : cluster->nodes) {
-    const auto same = [&](const StagedNode& staged) { return staged.config().name == node.name; };
+    const auto same = [&](const ManagedNode& staged) { return staged.config().name == node.name; };
     if (node.host == host_ && std::ranges::none_of(nodes_, same)) nodes_.emplace_back(run_, *servers_, node);
   }
 }
 
-void Stage::measure_usage() {
+void NodeRunner::measure_usage() {
   // The peers' servers fork, and only the first process would be counted.
   if (run_.software != Software::kTidewave) return;
   const bool first = cpu_used_.empty();
   std::map<std::string, double> cores;
-  for (StagedNode& node : nodes_) {
+  for (ManagedNode& node : nodes_) {
     const std::string role(to_string(node.config().role));
     const Duration used = node.cpu_time();
     const Duration before = std::exchange(cpu_used_[&node], used);
@@ -231,14 +234,14 @@ void Stage::measure_usage() {
   for (const auto& [role, used] : cores) record_.cores_by_second[role].push_back(used);
 }
 
-void Stage::note_mishap(std::string what) {
+void NodeRunner::note_error(std::string what) {
   const std::lock_guard lock(record_mutex_);
-  if (record_.mishaps.size() < kMishapsKept) record_.mishaps.push_back(std::move(what));
+  if (record_.errors.size() < kErrorsKept) record_.errors.push_back(std::move(what));
 }
 
-std::vector<const config::NodeConfig*> Stage::configs() const {
+std::vector<const config::NodeConfig*> NodeRunner::configs() const {
   std::vector<const config::NodeConfig*> all;
-  for (const StagedNode& node : nodes_) all.push_back(&node.config());
+  for (const ManagedNode& node : nodes_) all.push_back(&node.config());
   return all;
 }
 

@@ -1,4 +1,4 @@
-#include "rehearse/aim.h"
+#include "rehearse/step_nodes.h"
 
 #include <algorithm>
 #include <cmath>
@@ -75,7 +75,7 @@ NodeSet site(const Run& run, std::string name) {
                      [&](const NodeConfig& node) { return node.role == Role::kEdge && node.site == name; });
 }
 
-NodeSet find(const Run& run, const Target& target, const std::vector<Aim>& earlier) {
+NodeSet find(const Run& run, const Target& target, const std::vector<StepNodes>& earlier) {
   switch (target.kind) {
     case Kind::kNamed:
       return nodes_where(run, [&](const NodeConfig& node) { return node.name == target.name; });
@@ -96,15 +96,17 @@ NodeSet find(const Run& run, const Target& target, const std::vector<Aim>& earli
   return {};
 }
 
-Result<> check(const Run& run, const Step& step, const Aim& aim) {
-  if (step.on.kind != Kind::kNone && aim.on.empty()) return fail("the cluster has no such node or site");
-  if (step.is_on_links() && aim.with.empty()) return fail("the cluster has no node or site like its `with`");
+Result<> check(const Run& run, const Step& step, const StepNodes& step_nodes) {
+  if (step.on.kind != Kind::kNone && step_nodes.on.empty())
+    return fail("the cluster has no such node or site");
+  if (step.is_on_links() && step_nodes.with.empty())
+    return fail("the cluster has no node or site like its `with`");
   if ((step.is_local() || step.on.kind == Kind::kFollower) && run.hosts().size() > 1) {
     return fail(
         R"(it needs all nodes on one machine; cause it by other means, and mark it with do = "note")");
   }
   const auto only = [&](Role role) {
-    return std::ranges::all_of(aim.on,
+    return std::ranges::all_of(step_nodes.on,
                                [&](std::size_t node) { return run.cluster.nodes[node].role == role; });
   };
   if ((step.disk != DiskState::kKept || step.action == Action::kFlipBytes) && !only(Role::kOrigin)) {
@@ -114,7 +116,7 @@ Result<> check(const Run& run, const Step& step, const Aim& aim) {
     return fail("only edges have an uplink to cap");
   if (step.action == Action::kCrowd && !only(Role::kEdge)) return fail("a crowd can only come to a site");
   const auto has_capacity = [&](std::size_t node) { return run.capacity(run.cluster.nodes[node]) > 0; };
-  if (step.action == Action::kCrowd && step.share > 0 && !std::ranges::all_of(aim.on, has_capacity)) {
+  if (step.action == Action::kCrowd && step.share > 0 && !std::ranges::all_of(step_nodes.on, has_capacity)) {
     return fail("`times_capacity` needs edges with a `max_viewers`");
   }
   const bool needs_tidewave = step.action == Action::kCommand || step.action == Action::kEditConfig ||
@@ -125,24 +127,24 @@ Result<> check(const Run& run, const Step& step, const Aim& aim) {
 
 }  // namespace
 
-Result<std::vector<Aim>> aim_steps(const Run& run) {
+Result<std::vector<StepNodes>> find_step_nodes(const Run& run) {
   if (std::ranges::max(edge_weights(run)) == 0) {
     return fail(R"({}: `arrive_at` must name an edge or a site, and the cluster has no "{}")",
                 run.scenario.name, run.scenario.arrive_at);
   }
-  std::vector<Aim> aims;
+  std::vector<StepNodes> nodes_by_step;
   for (const Step& step : run.scenario.steps) {
-    Aim aim{find(run, step.on, aims), find(run, step.with, aims)};
+    StepNodes step_nodes{find(run, step.on, nodes_by_step), find(run, step.with, nodes_by_step)};
     if (step.is_on_links() && step.with.kind == Kind::kNone) {
-      aim.with = nodes_where(run, [](const NodeConfig&) { return true; });
+      step_nodes.with = nodes_where(run, [](const NodeConfig&) { return true; });
     }
-    if (const Result<> valid = check(run, step, aim); !valid) {
-      return fail("{}: step {} ({}): {}", run.scenario.name, aims.size() + 1, step.text,
+    if (const Result<> valid = check(run, step, step_nodes); !valid) {
+      return fail("{}: step {} ({}): {}", run.scenario.name, nodes_by_step.size() + 1, step.text,
                   valid.error().message);
     }
-    aims.push_back(std::move(aim));
+    nodes_by_step.push_back(std::move(step_nodes));
   }
-  return aims;
+  return nodes_by_step;
 }
 
 std::vector<double> edge_weights(const Run& run) {
@@ -164,14 +166,14 @@ std::vector<double> edge_weights(const Run& run) {
   return weights;
 }
 
-std::function<bool(const Acknowledgement&)> favour_busiest_shield(const Run& run,
-                                                                  const std::vector<Aim>& aims) {
+std::function<bool(const Acknowledgement&)> favour_busiest_shield(
+    const Run& run, const std::vector<StepNodes>& nodes_by_step) {
   std::vector<std::pair<Period, std::string>> owners;
-  for (std::size_t index = 0; index < aims.size(); ++index) {
+  for (std::size_t index = 0; index < nodes_by_step.size(); ++index) {
     const Step& step = run.scenario.steps[index];
     if (step.on.kind != Kind::kBusiest || step.on.role != Role::kShield || step.on.share > 0) continue;
     const Period period{step.period.from - Programme::kSegmentLength, step.period.until};
-    owners.emplace_back(period, run.cluster.nodes[aims[index].on.front()].name);
+    owners.emplace_back(period, run.cluster.nodes[nodes_by_step[index].on.front()].name);
   }
   const auto ranking = std::make_shared<const cache::Ranking>(run.cluster.fleet().shields);
   return [owners, ranking, programme = run.programme()](const auto& segment) {

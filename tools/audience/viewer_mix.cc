@@ -1,4 +1,4 @@
-#include "audience/casting.h"
+#include "audience/viewer_mix.h"
 
 #include <algorithm>
 #include <numeric>
@@ -30,11 +30,11 @@ std::uint64_t viewers_at(const std::vector<CurvePoint>& curve, Duration time) {
       std::lerp(static_cast<double>(before.viewers), static_cast<double>(after->viewers), fraction));
 }
 
-Result<Casting> Casting::make(const Plan& plan, const Crowd& crowd) {
+Result<ViewerMix> ViewerMix::make(const Plan& plan, const Crowd& crowd) {
   if (!std::ranges::is_sorted(crowd.curve, {}, &CurvePoint::at)) {
     return fail("the points of a crowd's curve are not in order of time");
   }
-  Casting casting;
+  ViewerMix mix;
   std::vector<double> edges;
   for (const Edge& edge : plan.edges) {
     edges.push_back(covers(crowd.sites, edge.site) ? edge.weight : 0);
@@ -45,15 +45,15 @@ Result<Casting> Casting::make(const Plan& plan, const Crowd& crowd) {
     }
     if (edges.back() > 0 && sum(channels) <= 0)
       return fail("no channel has viewers at site \"{}\"", edge.site);
-    casting.channel_by_edge_.push_back(edges.back() > 0 ? choice(channels) : Choice());
+    mix.channel_by_edge_.push_back(edges.back() > 0 ? choice(channels) : Choice());
   }
   if (sum(edges) <= 0) return fail("a crowd has no edge: check its sites and the edges' weights");
-  casting.edge_ = choice(edges);
+  mix.edge_ = choice(edges);
 
   std::vector<double> renditions(plan.ladder.size());
   std::ranges::transform(plan.ladder, renditions.begin(), &Rung::share);
   if (sum(renditions) <= 0) return fail("no rendition of the ladder has a share of the viewers");
-  casting.rendition_ = choice(renditions);
+  mix.rendition_ = choice(renditions);
 
   const Habits& shares = crowd.habits;
   // In the order of Habit.
@@ -61,11 +61,11 @@ Result<Casting> Casting::make(const Plan& plan, const Crowd& crowd) {
       0, shares.hoppers, shares.rewinders, shares.stormers, shares.slow_readers, shares.idlers};
   if (sum(habits) > 1 + 1e-9) return fail("the shares of a crowd's habits add up to more than 1");
   habits[0] = std::max(0.0, 1 - sum(habits));
-  casting.habit_ = choice(habits);
-  return casting;
+  mix.habit_ = choice(habits);
+  return mix;
 }
 
-Viewer Casting::draw(std::mt19937_64& random) {
+Viewer ViewerMix::draw(std::mt19937_64& random) {
   const std::size_t edge = edge_(random);
   return {.edge = edge,
           .channel = channel_by_edge_[edge](random),

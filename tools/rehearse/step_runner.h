@@ -1,27 +1,29 @@
-// Does one step to a stage's nodes: waits for its time, begins it, and ends it. Each has a thread to itself.
+// Does one step to a machine's nodes: waits for its time, begins it, and ends it. Each has a thread to
+// itself.
 #pragma once
 
 #include <future>
 #include <vector>
 
-#include "rehearse/stage.h"
+#include "rehearse/node_runner.h"
 
 namespace tidewave::rehearse {
 
 // The Shaper's name for the link that a step caps at this node. Edges share one uplink.
-std::uint16_t capped_link(const Run& run, const Step& step, const Aim& aim, const config::NodeConfig& node);
+std::uint16_t capped_link(const Run& run, const Step& step, const StepNodes& step_nodes,
+                          const config::NodeConfig& node);
 
-class Performer {
+class StepRunner {
  public:
-  using Nodes = std::vector<StagedNode*>;
+  using Nodes = std::vector<ManagedNode*>;
 
   // `previous` is chosen() of the step before.
-  Performer(Stage& stage, std::size_t index, std::shared_future<Nodes> previous);
+  StepRunner(NodeRunner& runner, std::size_t index, std::shared_future<Nodes> previous);
 
   // The nodes of this machine that the step is on. Call once.
   std::shared_future<Nodes> chosen() { return chosen_.get_future(); }
   // Returns when the step is over, or the run is abandoned.
-  void perform();
+  void carry_out();
 
  private:
   Result<> act();
@@ -49,11 +51,11 @@ class Performer {
   Result<> run_command();
   Result<> edit_configuration();
 
-  Stage& stage_;
+  NodeRunner& runner_;
   const Run& run_;
   const std::size_t index_;
   const Step& step_;
-  const Aim& aim_;
+  const StepNodes& step_nodes_;
   std::shared_future<Nodes> previous_;
   std::promise<Nodes> chosen_;
   Nodes nodes_;

@@ -11,15 +11,15 @@
 
 namespace tidewave::cache {
 
-class PollLine {
+class Poller {
  public:
   // `sent` was read before the query left.
   using Done = std::function<void(Result<Reply> reply, Instant sent)>;
 
-  PollLine(Scheduler& scheduler, Transport& transport, Member parent)
+  Poller(Scheduler& scheduler, Transport& transport, Member parent)
       : scheduler_(scheduler), transport_(transport), parent_(std::move(parent)) {}
-  PollLine(const PollLine&) = delete;
-  PollLine& operator=(const PollLine&) = delete;
+  Poller(const Poller&) = delete;
+  Poller& operator=(const Poller&) = delete;
 
   const Member& parent() const { return parent_; }
   // Whether it has lately given any answer, of use or not.

@@ -1,4 +1,4 @@
-#include "rehearse/aim.h"
+#include "rehearse/step_nodes.h"
 
 #include <gmock/gmock.h>
 
@@ -12,26 +12,26 @@ namespace {
 
 using testing::HasSubstr;
 
-TEST(Aim, TheBusiestEdgeHasTheStatedMultipleOfTheMean) {
+TEST(StepNodes, TheBusiestEdgeHasTheStatedMultipleOfTheMean) {
   const rehearse::Run run =
       test_run(test_scenario("[[step]]\nat = \"1s\"\ndo = \"pause\"\non = \"busiest edge\""));
   const std::vector<double> weights = edge_weights(run);
   EXPECT_NEAR(std::reduce(weights.begin(), weights.end()), run.scenario.edges, 1e-6);
-  EXPECT_NEAR(weights[aim_steps(run).value()[0].on.at(0)], 3, 1e-6);
+  EXPECT_NEAR(weights[find_step_nodes(run).value()[0].on.at(0)], 3, 1e-6);
 }
 
-TEST(Aim, AShareOfTheEdgesIsTakenFromEverySiteAlike) {
+TEST(StepNodes, AShareOfTheEdgesIsTakenFromEverySiteAlike) {
   const rehearse::Run run = test_run(load_scenario("night").value(), 40);
-  const std::vector<Aim> aims = aim_steps(run).value();
+  const std::vector<StepNodes> nodes_by_step = find_step_nodes(run).value();
   std::map<std::string, int> lost;
-  for (const std::size_t edge : aims[3].on) ++lost[run.cluster.nodes[edge].site];
+  for (const std::size_t edge : nodes_by_step[3].on) ++lost[run.cluster.nodes[edge].site];
   EXPECT_THAT(lost, testing::AllOf(testing::SizeIs(20), testing::Each(testing::Pair(testing::_, 5))));
-  EXPECT_NE(aims[0].on, aims[1].on);
+  EXPECT_NE(nodes_by_step[0].on, nodes_by_step[1].on);
 }
 
-TEST(Aim, RefusesWhatCannotBeDone) {
+TEST(StepNodes, RefusesWhatCannotBeDone) {
   const auto refusal = [](std::string_view step, int hosts) {
-    return aim_steps(test_run(test_scenario(fmt::format("[[step]]\nat = \"1s\"\n{}", step)), hosts))
+    return find_step_nodes(test_run(test_scenario(fmt::format("[[step]]\nat = \"1s\"\n{}", step)), hosts))
         .error()
         .message;
   };
@@ -42,12 +42,12 @@ TEST(Aim, RefusesWhatCannotBeDone) {
 
 TEST(AudiencePlan, TheMachinesSharesAddUpToTheWhole) {
   const rehearse::Run run = test_run(load_scenario("night").value(), 40);
-  const std::vector<Aim> aims = aim_steps(run).value();
+  const std::vector<StepNodes> nodes_by_step = find_step_nodes(run).value();
   double viewers = 0;
   std::map<std::string, double> weights;
   std::map<std::string, int> probes;
   for (const std::string& host : run.hosts()) {
-    const audience::Plan plan = audience_plan(run, aims, host);
+    const audience::Plan plan = audience_plan(run, nodes_by_step, host);
     viewers += plan.crowds.at(0).curve.back().viewers;
     for (const audience::Edge& edge : plan.edges) {
       weights[edge.name] += edge.weight;
@@ -63,7 +63,7 @@ TEST(AudiencePlan, AnEdgeIsExcusedOnlyWhenCutOffFromEveryShield) {
   const auto outages = [](std::string_view with) {
     const rehearse::Run run = test_run(test_scenario(
         fmt::format("[[step]]\nat = \"1s\"\ndo = \"drop\"\non = \"edge-0\"\nwith = \"{}\"", with)));
-    return audience_plan(run, aim_steps(run).value(), "host-0").edges[0].outages.size();
+    return audience_plan(run, find_step_nodes(run).value(), "host-0").edges[0].outages.size();
   };
   EXPECT_EQ(outages("all shields"), 1);
   EXPECT_EQ(outages("90% of shields"), 0);

@@ -8,18 +8,18 @@
 #include <map>
 #include <optional>
 
-#include "rehearse/aim.h"
+#include "rehearse/managed_node.h"
 #include "rehearse/origin_watch.h"
 #include "rehearse/relay.h"
 #include "rehearse/shaper.h"
-#include "rehearse/staged_node.h"
+#include "rehearse/step_nodes.h"
 
 namespace tidewave::rehearse {
 
-class Stage {
+class NodeRunner {
  public:
   // `run` must outlive it. Its start is not read before play(). A scenario with a cap needs a shaper.
-  Stage(const Run& run, std::string host, std::optional<Shaper> shaper = {});
+  NodeRunner(const Run& run, std::string host, std::optional<Shaper> shaper = {});
 
   // Starts the nodes, and waits for up to `limit` until all are ready.
   Result<> open(Duration limit);
@@ -31,9 +31,9 @@ class Stage {
   void supervise_until(const std::function<bool()>& done);
 
  private:
-  friend class Performer;
+  friend class StepRunner;
 
-  Result<> rig(const Step& step, const Aim& aim);
+  Result<> rig(const Step& step, const StepNodes& step_nodes);
   Result<> rig_shim(std::size_t node);
   Result<> rig_uplink(std::size_t edge);
   Result<> rig_detour(std::size_t caller, std::size_t callee);
@@ -41,7 +41,7 @@ class Stage {
   void supervise();
   void follow_configuration();
   void measure_usage();
-  void note_mishap(std::string what);
+  void note_error(std::string what);
   std::vector<const config::NodeConfig*> configs() const;
 
   const Run& run_;
@@ -51,16 +51,16 @@ class Stage {
   bool shim_written_ = false;
   Relay relay_;
   std::map<std::size_t, std::uint16_t> relay_ports_;
-  std::vector<Aim> aims_;
+  std::vector<StepNodes> nodes_by_step_;
 
-  std::list<StagedNode> nodes_;
-  std::map<std::size_t, StagedNode*> by_place_;  // In Cluster::nodes. Fixed once open.
-  std::map<const StagedNode*, OriginWatch> watches_;
-  std::map<const StagedNode*, Duration> cpu_used_;
+  std::list<ManagedNode> nodes_;
+  std::map<std::size_t, ManagedNode*> by_place_;  // In Cluster::nodes. Fixed once open.
+  std::map<const ManagedNode*, OriginWatch> watches_;
+  std::map<const ManagedNode*, Duration> cpu_used_;
   std::filesystem::file_time_type configuration_time_;
 
   std::mutex record_mutex_;
-  StageRecord record_;
+  RunnerRecord record_;
 };
 
 }  // namespace tidewave::rehearse

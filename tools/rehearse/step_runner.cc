@@ -1,4 +1,4 @@
-#include "rehearse/performer.h"
+#include "rehearse/step_runner.h"
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
@@ -24,35 +24,36 @@ constexpr Duration kElectionTime = 2s;
 // How long after the run a command may go on.
 constexpr Duration kCommandOvertime = 60s;
 
-fs::path backup_of(const StagedNode& origin, std::size_t step) {
+fs::path backup_of(const ManagedNode& origin, std::size_t step) {
   return fmt::format("{}.before-step-{}", origin.data_dir().string(), step + 1);
 }
 
 }  // namespace
 
-std::uint16_t capped_link(const Run& run, const Step& step, const Aim& aim, const config::NodeConfig& node) {
-  if (step.direction == Direction::kIn) return run.cluster.nodes[aim.on.front()].admin_port;
+std::uint16_t capped_link(const Run& run, const Step& step, const StepNodes& step_nodes,
+                          const config::NodeConfig& node) {
+  if (step.direction == Direction::kIn) return run.cluster.nodes[step_nodes.on.front()].admin_port;
   if (node.role == config::Role::kEdge && run.scenario.tls) return node.tls_port;
   return run.software == Software::kTidewave ? node.role_port() : node.port;
 }
 
-Performer::Performer(Stage& stage, std::size_t index, std::shared_future<Nodes> previous)
-    : stage_(stage),
-      run_(stage.run_),
+StepRunner::StepRunner(NodeRunner& runner, std::size_t index, std::shared_future<Nodes> previous)
+    : runner_(runner),
+      run_(runner.run_),
       index_(index),
       step_(run_.scenario.steps[index]),
-      aim_(stage.aims_[index]),
+      step_nodes_(runner.nodes_by_step_[index]),
       previous_(std::move(previous)) {}
 
-void Performer::perform() {
+void StepRunner::carry_out() {
   const Result<> done = act();
   StepRecord record{.step = static_cast<std::uint32_t>(index_), .failure = done ? "" : done.error().message};
-  for (const StagedNode* node : nodes_) record.nodes.push_back(node->config().name);
-  const std::lock_guard lock(stage_.record_mutex_);
-  stage_.record_.steps.push_back(std::move(record));
+  for (const ManagedNode* node : nodes_) record.nodes.push_back(node->config().name);
+  const std::lock_guard lock(runner_.record_mutex_);
+  runner_.record_.steps.push_back(std::move(record));
 }
 
-Result<> Performer::act() {
+Result<> StepRunner::act() {
   // These have work to do before they begin.
   if (step_.action == Action::kKill) return kill();
   if (step_.action == Action::kCap) return cap();
@@ -80,7 +81,7 @@ Result<> Performer::act() {
     case Action::kShiftClock:
       return set_control<std::int64_t>(&shim::Controls::wall_clock_offset_s, step_.amount / 1s);
     case Action::kFlipBytes:
-      for (const StagedNode* node : nodes_) flip_bytes(node->data_dir(), run_.scenario.seed + index_);
+      for (const ManagedNode* node : nodes_) flip_bytes(node->data_dir(), run_.scenario.seed + index_);
       return {};
     case Action::kForgetShields:
       return forget_shields();
@@ -99,9 +100,9 @@ Result<> Performer::act() {
   }
 }
 
-void Performer::begin() {
+void StepRunner::begin() {
   const bool in_time = run_.sleep_until(step_.period.from);
-  nodes_ = choose(step_.on.kind, aim_.on);
+  nodes_ = choose(step_.on.kind, step_nodes_.on);
   chosen_.set_value(nodes_);
   if (!in_time || (nodes_.empty() && step_.on.kind != Kind::kNone)) return;
   const std::string which =
@@ -110,31 +111,31 @@ void Performer::begin() {
              nodes_.empty() ? "" : " (" + which + ")");
 }
 
-Performer::Nodes Performer::local(const NodeSet& places) const {
+StepRunner::Nodes StepRunner::local(const NodeSet& places) const {
   Nodes nodes;
   for (const std::size_t place : places) {
-    if (stage_.by_place_.contains(place)) nodes.push_back(stage_.by_place_.at(place));
+    if (runner_.by_place_.contains(place)) nodes.push_back(runner_.by_place_.at(place));
   }
   return nodes;
 }
 
-Performer::Nodes Performer::choose(Kind kind, const NodeSet& candidates) const {
+StepRunner::Nodes StepRunner::choose(Kind kind, const NodeSet& candidates) const {
   if (kind == Kind::kSame) return previous_.get();
   if (kind == Kind::kLeader || kind == Kind::kFollower) return choose_origin(kind, candidates);
   return local(candidates);
 }
 
-Performer::Nodes Performer::choose_origin(Kind kind, const NodeSet& candidates) const {
+StepRunner::Nodes StepRunner::choose_origin(Kind kind, const NodeSet& candidates) const {
   const Nodes origins = local(candidates);
   const bool all_here = origins.size() == candidates.size();
   // Where other machines have origins too, only the first answers count: a later one may be a successor's.
   const bool may_wait = all_here && run_.software == Software::kTidewave;
   Nodes followers;
-  StagedNode* leader = nullptr;
+  ManagedNode* leader = nullptr;
   do {
     followers.clear();
-    for (StagedNode* origin : origins) {
-      const Result<OriginState> state = stage_.servers_->state(origin->entry());
+    for (ManagedNode* origin : origins) {
+      const Result<OriginState> state = runner_.servers_->state(origin->entry());
       if (state && state->leads) leader = origin;
       if (state && !state->leads) followers.push_back(origin);
     }
@@ -146,53 +147,53 @@ Performer::Nodes Performer::choose_origin(Kind kind, const NodeSet& candidates) 
   return {kind == Kind::kLeader ? followers.front() : followers.back()};
 }
 
-bool Performer::await_end() const {
+bool StepRunner::await_end() const {
   return run_.sleep_until(step_.period.until) && step_.period.until < run_.scenario.length;
 }
 
-void Performer::kill_all() {
-  for (const StagedNode* node : nodes_) {
-    if (const auto watch = stage_.watches_.find(node); watch != stage_.watches_.end())
+void StepRunner::kill_all() {
+  for (const ManagedNode* node : nodes_) {
+    if (const auto watch = runner_.watches_.find(node); watch != runner_.watches_.end())
       watch->second.read_counts();
   }
   // Stopped first, so that all die in the same instant.
   signal_all(SIGSTOP);
-  for (StagedNode* node : nodes_) node->kill();
+  for (ManagedNode* node : nodes_) node->kill();
 }
 
-void Performer::signal_all(int number) {
-  for (StagedNode* node : nodes_) node->signal(number);
+void StepRunner::signal_all(int number) {
+  for (ManagedNode* node : nodes_) node->signal(number);
 }
 
-Result<> Performer::kill() {
+Result<> StepRunner::kill() {
   if (step_.disk == DiskState::kOld &&
       run_.sleep_until(std::max(step_.period.from - step_.amount, Duration{}))) {
-    for (const StagedNode* origin : local(aim_.on))
+    for (const ManagedNode* origin : local(step_nodes_.on))
       copy_folder(origin->data_dir(), backup_of(*origin, index_));
   }
   begin();
   kill_all();
-  for (const StagedNode* node : nodes_) {
+  for (const ManagedNode* node : nodes_) {
     if (step_.disk == DiskState::kEmpty) empty_folder(node->data_dir());
     if (step_.disk == DiskState::kOld) copy_folder(backup_of(*node, index_), node->data_dir());
     if (step_.disk == DiskState::kFlipped) flip_bytes(node->data_dir(), run_.scenario.seed + index_);
   }
   if (!await_end()) return {};
-  for (StagedNode* node : nodes_) node->revive();
+  for (ManagedNode* node : nodes_) node->revive();
   return {};
 }
 
-Result<> Performer::flap() {
+Result<> StepRunner::flap() {
   const Duration until = step_.period.until;
   for (Duration down = step_.period.from; down < until && run_.sleep_until(down); down += step_.amount) {
     kill_all();
     run_.sleep_until(std::min(down + step_.amount / 2, until));
-    for (StagedNode* node : nodes_) node->revive();
+    for (ManagedNode* node : nodes_) node->revive();
   }
   return {};
 }
 
-Result<> Performer::stutter() {
+Result<> StepRunner::stutter() {
   const Duration until = step_.period.until;
   for (Duration stop = step_.period.from; stop < until && run_.sleep_until(stop); stop += 1s) {
     signal_all(SIGSTOP);
@@ -204,13 +205,13 @@ Result<> Performer::stutter() {
 
 // Stops a node that has used its quota until the next period, as a control group would, but without
 // privileges.
-Result<> Performer::limit_cpu() {
+Result<> StepRunner::limit_cpu() {
   run_.sleep_until(step_.period.from - kMeasuredBeforeCap);
-  std::map<StagedNode*, Duration> allowed;
-  for (StagedNode* node : local(aim_.on)) allowed[node] = node->cpu_time();
+  std::map<ManagedNode*, Duration> allowed;
+  for (ManagedNode* node : local(step_nodes_.on)) allowed[node] = node->cpu_time();
   begin();
   std::erase_if(allowed, [&](const auto& one) { return std::ranges::count(nodes_, one.first) == 0; });
-  std::map<StagedNode*, Duration> quotas;
+  std::map<ManagedNode*, Duration> quotas;
   for (auto& [node, limit] : allowed) {
     const Duration before = std::exchange(limit, node->cpu_time());
     const double cores = step_.share_of_use ? to_seconds(limit - before) / to_seconds(kMeasuredBeforeCap) : 1;
@@ -223,9 +224,9 @@ Result<> Performer::limit_cpu() {
       limit = std::min(limit, node->cpu_time()) + quotas[node];
       if (node->cpu_time() < limit) running.push_back(node);
     }
-    for (StagedNode* node : running) node->signal(SIGCONT);
+    for (ManagedNode* node : running) node->signal(SIGCONT);
     while (run_.now() < period + kQuotaPeriod && run_.sleep_until(run_.now() + 1ms)) {
-      std::erase_if(running, [&](StagedNode* node) {
+      std::erase_if(running, [&](ManagedNode* node) {
         const bool spent = node->cpu_time() >= allowed[node];
         if (spent) node->signal(SIGSTOP);
         return spent;
@@ -237,12 +238,12 @@ Result<> Performer::limit_cpu() {
 }
 
 // Each node stays on its core afterwards.
-Result<> Performer::spin() {
+Result<> StepRunner::spin() {
   cpu_set_t allowed{};
   sched_getaffinity(0, sizeof allowed, &allowed);
   std::vector<std::jthread> spinners;
   int core = 0;
-  for (StagedNode* node : nodes_) {
+  for (ManagedNode* node : nodes_) {
     do {
       core = (core + CPU_SETSIZE - 1) % CPU_SETSIZE;
     } while (!CPU_ISSET(core, &allowed));
@@ -261,7 +262,7 @@ Result<> Performer::spin() {
   return {};
 }
 
-Result<> Performer::be_rude() {
+Result<> StepRunner::be_rude() {
   const Scenario& scenario = run_.scenario;
   audience::RudePlan plan{.rudeness = step_.rudeness,
                           .clients = step_.count,
@@ -269,7 +270,7 @@ Result<> Performer::be_rude() {
                               std::ceil(step_.bits_per_second / 8 * scenario.byte_scale)),
                           .master_path = fmt::format("/live/{}/master.m3u8", scenario.channels().front())};
   if (scenario.tls) plan.tls_authority = config::secret_path(run_.cluster, config::secret::kAuthority);
-  for (const StagedNode* node : nodes_) {
+  for (const ManagedNode* node : nodes_) {
     const config::NodeConfig& edge = node->config();
     plan.edges.push_back({edge.host, scenario.tls ? edge.tls_port : edge.port});
   }
@@ -278,20 +279,20 @@ Result<> Performer::be_rude() {
 }
 
 template <class Value>
-Result<> Performer::set_control(std::atomic<Value> shim::Controls::*control, Value value) {
-  for (StagedNode* node : nodes_) node->controls().*control = value;
+Result<> StepRunner::set_control(std::atomic<Value> shim::Controls::*control, Value value) {
+  for (ManagedNode* node : nodes_) node->controls().*control = value;
   run_.sleep_until(step_.period.until);
-  for (StagedNode* node : nodes_) node->controls().*control = Value{};
+  for (ManagedNode* node : nodes_) node->controls().*control = Value{};
   return {};
 }
 
 // Each node forgets a different few.
-Result<> Performer::forget_shields() {
+Result<> StepRunner::forget_shields() {
   std::mt19937_64 random(run_.scenario.seed + index_);
   const auto shields = run_.cluster.with_role(config::Role::kShield);
   const std::size_t count =
       std::min<std::size_t>(std::ceil(step_.share * shields.size()), shields.size() - 1);
-  for (StagedNode* node : nodes_) {
+  for (ManagedNode* node : nodes_) {
     std::vector<const config::NodeConfig*> forgotten;
     std::sample(shields.begin(), shields.end(), std::back_inserter(forgotten), count, random);
     config::Cluster view = run_.cluster;
@@ -302,14 +303,14 @@ Result<> Performer::forget_shields() {
     if (Result<> told = node->reconfigure(std::move(view)); !told) return told;
   }
   if (!await_end()) return {};
-  for (StagedNode* node : nodes_) {
+  for (ManagedNode* node : nodes_) {
     if (Result<> told = node->reconfigure(run_.cluster); !told) return told;
   }
   return {};
 }
 
-Result<> Performer::cap() {
-  const Shaper& shaper = *stage_.shaper_;
+Result<> StepRunner::cap() {
+  const Shaper& shaper = *runner_.shaper_;
   run_.sleep_until(step_.period.from - kMeasuredBeforeCap);
   auto before = shaper.bytes_sent();
   begin();
@@ -317,8 +318,8 @@ Result<> Performer::cap() {
   if (!before || !after) return fail((before ? after : before).error());
 
   std::map<std::uint16_t, double> rates;
-  for (const StagedNode* node : nodes_) {
-    const std::uint16_t port = capped_link(run_, step_, aim_, node->config());
+  for (const ManagedNode* node : nodes_) {
+    const std::uint16_t port = capped_link(run_, step_, step_nodes_, node->config());
     const double used = ((*after)[port] - (*before)[port]) * 8 / to_seconds(kMeasuredBeforeCap);
     rates[port] = step_.share > 0 ? step_.share * used : step_.bits_per_second;
   }
@@ -328,21 +329,21 @@ Result<> Performer::cap() {
   return shaper.cap(rates);
 }
 
-Result<> Performer::spoil_links(LinkFault fault) {
-  const Nodes others = choose(step_.with.kind, aim_.with);
+Result<> StepRunner::spoil_links(LinkFault fault) {
+  const Nodes others = choose(step_.with.kind, step_nodes_.with);
   if (others.empty()) return fail("no node was what `with` asks for");
-  for (const auto& [place, node] : stage_.by_place_) {
+  for (const auto& [place, node] : runner_.by_place_) {
     if (std::ranges::count(nodes_, node) > 0) fault.receivers.insert(place);
     if (std::ranges::count(others, node) > 0) fault.senders.insert(place);
   }
-  const auto inward = step_.direction == Direction::kOut ? nullptr : stage_.relay_.impose(fault);
+  const auto inward = step_.direction == Direction::kOut ? nullptr : runner_.relay_.impose(fault);
   std::swap(fault.senders, fault.receivers);
-  const auto outward = step_.direction == Direction::kIn ? nullptr : stage_.relay_.impose(fault);
+  const auto outward = step_.direction == Direction::kIn ? nullptr : runner_.relay_.impose(fault);
   run_.sleep_until(step_.period.until);
   return {};
 }
 
-Result<> Performer::run_command() {
+Result<> StepRunner::run_command() {
   std::vector<std::string> command{daemon_program()};
   for (std::string argument : step_.arguments) {
     if (!nodes_.empty()) {
@@ -359,12 +360,12 @@ Result<> Performer::run_command() {
     if (!run_.sleep_until(run_.now() + 50ms)) return {};
   }
   if (const int status = process->stop(); status != step_.exit_code) {
-    stage_.note_mishap(fmt::format("{} gave exit code {}; see logs/commands.log", step_.text, status));
+    runner_.note_error(fmt::format("{} gave exit code {}; see logs/commands.log", step_.text, status));
   }
   return {};
 }
 
-Result<> Performer::edit_configuration() {
+Result<> StepRunner::edit_configuration() {
   const fs::path& file = run_.cluster.file;
   return config::read_file(file).and_then([&](const std::string& original) {
     return config::write_file(file, original + "\n" + step_.appended + "\n").and_then([&] {

@@ -11,7 +11,7 @@ namespace tidewave::audience {
 
 // An alarm may ring early, and then has to be set again. In return, putting one off costs nothing, and that
 // is what nearly every request does.
-class Wheel {
+class TimerWheel {
  public:
   static constexpr Duration kTick = 2ms;
 

@@ -1,4 +1,4 @@
-#include "rehearse/staged_node.h"
+#include "rehearse/managed_node.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -27,7 +27,7 @@ Result<std::shared_ptr<shim::Controls>> map_controls(const std::filesystem::path
 
 }  // namespace
 
-StagedNode::StagedNode(const Run& run, const Servers& servers, config::NodeConfig config)
+ManagedNode::ManagedNode(const Run& run, const Servers& servers, config::NodeConfig config)
     : run_(run),
       servers_(servers),
       config_(config),
@@ -37,7 +37,7 @@ StagedNode::StagedNode(const Run& run, const Servers& servers, config::NodeConfi
   std::filesystem::remove(log_, ignored);
 }
 
-Result<> StagedNode::preload(const std::filesystem::path& shim) {
+Result<> ManagedNode::preload(const std::filesystem::path& shim) {
   if (controls_) return {};
   const std::filesystem::path path = shim.parent_path() / (config_.name + ".controls");
   environment_ = {"LD_PRELOAD=" + shim.string(), fmt::format("{}={}", shim::kControlsVariable, path.string()),
@@ -46,35 +46,35 @@ Result<> StagedNode::preload(const std::filesystem::path& shim) {
   return map_controls(path).map([&](auto mapped) { controls_ = std::move(mapped); });
 }
 
-Result<> StagedNode::reconfigure(config::Cluster cluster) {
+Result<> ManagedNode::reconfigure(config::Cluster cluster) {
   cluster.file = cluster.resolve(config_.name + ".toml");
   const std::lock_guard lock(mutex_);
   own_cluster_ = std::move(cluster);
   return config::save(*own_cluster_).map([&] { process_.signal(SIGHUP); });
 }
 
-void StagedNode::kill() {
+void ManagedNode::kill() {
   const std::lock_guard lock(mutex_);
   killed_ = true;
   process_.kill();
 }
 
-void StagedNode::revive() {
+void ManagedNode::revive() {
   const std::lock_guard lock(mutex_);
   killed_ = false;
 }
 
-void StagedNode::signal(int number) {
+void ManagedNode::signal(int number) {
   const std::lock_guard lock(mutex_);
   process_.signal(number);
 }
 
-void StagedNode::pin(const cpu_set_t& cores) {
+void ManagedNode::pin(const cpu_set_t& cores) {
   const std::lock_guard lock(mutex_);
   if (const auto pid = process_.pid()) sched_setaffinity(*pid, sizeof cores, &cores);
 }
 
-void StagedNode::follow(const config::Cluster& cluster) {
+void ManagedNode::follow(const config::Cluster& cluster) {
   const std::lock_guard lock(mutex_);
   if (const auto found = cluster.find(config_.name)) {
     entry_ = **found;
@@ -84,17 +84,17 @@ void StagedNode::follow(const config::Cluster& cluster) {
   entry_.reset();
 }
 
-config::NodeConfig StagedNode::entry() const {
+config::NodeConfig ManagedNode::entry() const {
   const std::lock_guard lock(mutex_);
   return entry_.value_or(config_);
 }
 
-bool StagedNode::wanted() const {
+bool ManagedNode::wanted() const {
   const std::lock_guard lock(mutex_);
   return entry_ && !killed_ && !process_.was_ordered_to_stop(*entry_);
 }
 
-Duration StagedNode::cpu_time() const {
+Duration ManagedNode::cpu_time() const {
   const std::lock_guard lock(mutex_);
   clockid_t clock{};
   timespec used{};
@@ -103,7 +103,7 @@ Duration StagedNode::cpu_time() const {
   return from_seconds(used.tv_sec + used.tv_nsec * 1e-9);
 }
 
-double StagedNode::resident_bytes() const {
+double ManagedNode::resident_bytes() const {
   const std::lock_guard lock(mutex_);
   double all_pages = 0;
   double resident_pages = 0;
@@ -112,7 +112,7 @@ double StagedNode::resident_bytes() const {
   return resident_pages * getpagesize();
 }
 
-Result<bool> StagedNode::supervise() {
+Result<bool> ManagedNode::supervise() {
   const std::lock_guard lock(mutex_);
   if (const auto status = process_.reap())
     return fail("{} ended by itself with status {}; see {}", config_.name, *status, log_.string());
@@ -120,7 +120,7 @@ Result<bool> StagedNode::supervise() {
   return process_.start(*entry_, process_options()).map([] { return true; });
 }
 
-Result<ops::Process::Options> StagedNode::process_options() const {
+Result<ops::Process::Options> ManagedNode::process_options() const {
   auto command = servers_.prepare(own_cluster_ ? *own_cluster_ : run_.cluster, config_);
   if (!command) return fail(command.error());
   if (const int limit = run_.scenario.edge_descriptors; limit > 0 && config_.role == config::Role::kEdge) {

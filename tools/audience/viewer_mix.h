@@ -11,10 +11,10 @@ namespace tidewave::audience {
 
 std::uint64_t viewers_at(const std::vector<CurvePoint>& curve, Duration time);
 
-class Casting {
+class ViewerMix {
  public:
   // Fails if the crowd has no edge, or one of its edges has no channel.
-  static Result<Casting> make(const Plan& plan, const Crowd& crowd);
+  static Result<ViewerMix> make(const Plan& plan, const Crowd& crowd);
 
   Viewer draw(std::mt19937_64& random);
 
