@@ -19,7 +19,7 @@ inline bool faces_viewers(Role role) {
   return role == Role::kEdge || role == Role::kRouter;
 }
 
-// As the receiver's cluster.toml lists it. Nothing here is the caller's own word.
+// As the receiver's cluster.toml lists it. Nothing here is taken from the request.
 struct Caller {
   // Empty if it showed only its role's shared token, which a fleet accepts until its upgrade is finished.
   // Its site is then unknown too.

@@ -26,7 +26,7 @@ struct NodeStatus {
   std::vector<Problem> problems;
 };
 
-// Begins the name of a figure that says what a host lacks to be as fast as it could. That is no problem.
+// The prefix of figures that name missing host tuning, such as a sysctl. They are advice, not a Problem.
 inline constexpr const char* kLacks = "lacks ";
 
 // The figure, or 0 if there is none.
@@ -35,7 +35,7 @@ inline double figure(const NodeStatus::Figures& figures, const std::string& name
   return found == figures.end() ? 0 : found->second;
 }
 
-// An order whose sender has shown the admin credential.
+// An operator's command, whose admin token has been checked.
 struct Command {
   std::string name;
   std::map<std::string, std::string> arguments;

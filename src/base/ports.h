@@ -1,4 +1,5 @@
-// All that protocol code knows of the world. net/ implements these for real, and tests/sim in simulation.
+// The interfaces through which protocol code reaches time, the network and the disk. net/ implements these
+// for real, and tests/sim in simulation.
 //
 // Callbacks run on the owner's loop, and never from inside the call that registered them. A node is destroyed
 // only after its loop has stopped, so its callbacks may capture `this`.

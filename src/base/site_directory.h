@@ -15,8 +15,8 @@ namespace tidewave {
 
 class SiteDirectory {
  public:
-  // An edge passes on what its cell's edges say. They stand less than this far from it in the site's list,
-  // however the site is split into cells, so nodes whose lists differ a little still agree.
+  // A relay forwards the reports of its cell's edges. They are fewer than this many places from it in the
+  // site's list, however the site is split into cells, so nodes whose lists differ a little still agree.
   static constexpr std::size_t kReach = 36;
 
   SiteDirectory() = default;

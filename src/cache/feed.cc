@@ -19,7 +19,8 @@ void Feed::append(Bytes encoded_entry, timeline::State after) {
     entry_bytes_ -= entries_.front().size();
     entries_.pop_front();
   }
-  // The other half of the entries is the time that a cache has to download it.
+  // A snapshot is reused while it is within half of the kept entries. The rest covers the time for its
+  // download.
   if (snapshot_ && state_.position() - snapshot_->position > entries_.size() / 2) snapshot_.reset();
 }
 

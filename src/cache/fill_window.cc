@@ -26,13 +26,14 @@ void FillWindow::polled(Duration time, bool idle, Instant now) {
 void FillWindow::transferred(std::size_t length, Duration time, Duration round_trip) {
   const Duration queued = time - std::max(round_trip, std::ranges::min(quickest_poll_));
   if (queued <= ParentLinks::kQueueTarget / 2) size_ += length;
-  // Pieces are a good part of any window that matters, so a far larger one has never been tried.
+  // A window of far more than this many pieces was never in use, so shrinking starts from here.
   constexpr std::size_t kMostPieces = 16;
   if (queued > ParentLinks::kQueueTarget)
     size_ = std::max(kLeast, std::min(size_ - size_ / 4, kMostPieces * length));
 }
 
-// A queue that others keep full must not starve the live end, which thus takes so many round trips at most.
+// The live segments get a window that completes them in this many round trips, even if other traffic keeps
+// the queue full.
 std::size_t FillWindow::size(std::size_t demand) const {
   constexpr std::size_t kMostRoundTrips = 16;
   return std::max(size_, demand / kMostRoundTrips);

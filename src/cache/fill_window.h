@@ -5,7 +5,7 @@
 // each burst, doubles while pieces meet no queue, and shrinks while they do.
 //
 // A path that has become longer looks like a queue, but a small window only makes it slower. The polls tell
-// the two apart: a delay that is there while this cache fetches nothing is not of its making.
+// the two apart: a delay that is there while this cache fetches nothing is distance, and not its own queue.
 #pragma once
 
 #include <array>

@@ -23,7 +23,7 @@ class UsualTime {
   Duration usual_{};
 };
 
-// One request's course so far.
+// One request's progress so far.
 struct Progress {
   Instant began;
   Instant last_heard;

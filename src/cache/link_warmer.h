@@ -1,7 +1,7 @@
-// Greets the shields in turn, so that a fill finds a connection ready.
+// Sends each shield a small request in turn, so that a fill finds an open connection.
 //
 // A new segment sends the whole fleet to one shield at once, which is the worst moment for handshakes. One
-// greeting is open at a time, so a busy fleet warms up more slowly. Starts at once. Belongs to one loop.
+// such request is open at a time, so a busy fleet warms up more slowly. Starts at once. Belongs to one loop.
 #pragma once
 
 #include <string_view>

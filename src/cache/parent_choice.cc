@@ -45,8 +45,8 @@ std::vector<PolledParent*> ShieldChoice::choose(const PolledParents& shields, bo
   return chosen;
 }
 
-// The first lap after losing the last parent is run at the full rate of polls. Later ones are slower, since
-// the shields may be silent because they are too busy.
+// After the last parent is lost, the first pass over the shields is at the full rate of polls. Later ones are
+// slower, since the shields may be silent because they are too busy.
 double ShieldChoice::search_pace(std::size_t shields, bool served) {
   const auto lap = static_cast<double>(shields);
   if (served) {

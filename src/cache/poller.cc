@@ -6,7 +6,7 @@ namespace {
 // Enough for the full rate at a round trip of 150 ms. Beyond it, a query goes only every kSlowInterval.
 constexpr std::size_t kFreelyOpen = 3;
 constexpr Duration kSlowInterval = 400ms;
-// Overlap is granted for this long after an answer. Each open query takes a connection, and more handshakes
+// Queries may overlap for this long after an answer. Each open query takes a connection, and more handshakes
 // do not help a parent that is too busy to answer one.
 constexpr Duration kAnswerCountsFor = 1s;
 constexpr Duration kTimeout = 2s;

@@ -36,7 +36,8 @@ Spread Spread::of(std::size_t edges, std::size_t shields, std::uint64_t segment_
   constexpr double kEasyBurst = 8 << 20;
   const auto fleet = static_cast<double>(edges);
   const double needed = fleet * (static_cast<double>(segment_size) + kRequestCost) / kEasyBurst;
-  // Two keepers take k / 2 turns to fill k shields, and those take edges / k turns. The sum is least here.
+  // Two keepers need k / 2 transfers each to fill k shields, and those need edges / k each. This k minimises
+  // the sum.
   const double best = std::sqrt(kKeepers * fleet);
   const auto wanted = static_cast<std::size_t>(std::ceil(std::min(needed, best)));
   const std::size_t width = std::max<std::size_t>(1, std::min(wanted, shields));

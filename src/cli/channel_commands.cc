@@ -15,7 +15,7 @@ struct Arguments {
   double bandwidth = 0;
 };
 
-// A name that no channel has can be barred too, so a slip of the hand must not look like success.
+// A name that no channel has can be barred too, so a typing mistake must not look like success.
 void warn_if_unknown(ops::Orders& orders, const config::Cluster& cluster, const std::string& channel) {
   const auto lists_it = [&](const NodeReport& report) { return report.status.channels.contains(channel); };
   if (!orders.those_that(cluster.with_role(config::Role::kOrigin), lists_it).empty()) return;

@@ -36,7 +36,7 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
   const double elapsed = to_seconds(now - std::exchange(reported_at_, now));
   const double arrived = arrived_.exchange(0);
   arriving_ = arriving_ * std::exp(-elapsed / kRateSeconds) + arrived / kRateSeconds;
-  // An edge that reports room and then has none for those who come counts for less.
+  // If newcomers who were redirected here find no room, this edge reports less of it.
   const double keep = std::exp(-elapsed / to_seconds(kPromiseRemembered));
   promises_ = promises_ * keep + arrived;
   broken_promises_ = broken_promises_ * keep + sent_here_in_vain_.exchange(0);
@@ -75,7 +75,7 @@ std::optional<overload::Destination> Balancer::moved_to(SessionId session,
   const auto known = moves_.find(session);
   if (known == moves_.end()) return std::nullopt;
   auto destination = dispatcher_.find(known->second.to, constraints);
-  // The viewers of an edge that has died would be too many here as well.
+  // If the edge that it was moved to has died, it is placed again: this one is still over its limit.
   if (!destination) destination = dispatcher_.place_viewer(constraints, now);
   if (destination) {
     known->second = {destination->id, now};

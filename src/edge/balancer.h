@@ -1,5 +1,5 @@
-// An edge's or a router's part in the fleet's pool of places: it reports this edge's room, knows the others',
-// and remembers which playing viewers it has moved where. The loops' Redirectors share it.
+// Load balancing between edges, at an edge or a router: it reports this edge's free capacity, tracks the
+// others', and remembers which playing viewers it has moved where. The loops' Redirectors share it.
 //
 // reconfigure(), follow() and report() belong to the first loop. The rest is safe on any thread.
 #pragma once

@@ -1,8 +1,7 @@
 // The tier that faces players.
 //
 // An edge is a control part on its first loop, and a Worker on every loop. The control part follows the
-// timeline, fetches segments, and takes stock of the pressure. It hands the workers immutable values by
-// posting.
+// timeline, fetches segments, and runs overload control. It hands the workers immutable values by posting.
 #pragma once
 
 #include <functional>

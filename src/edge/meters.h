@@ -1,4 +1,4 @@
-// The counters that requests move. Each loop counts by itself, and adds to the shared registry once a tick.
+// The edge's request counters. Each loop counts by itself, and adds to the shared registry once a tick.
 #pragma once
 
 #include <array>

@@ -14,7 +14,7 @@ void ReadBarrier::add(const timeline::State& state, Instant began, Instant recei
   forget(received);
 }
 
-// A refresh is of use only if no other began as late and is as low.
+// Keeps a refresh only if no other began as late or later with a position as low or lower.
 void ReadBarrier::add_floor(const timeline::State& state, Instant began) {
   const auto as_late = std::ranges::lower_bound(floors_, began, {}, &Stamped::at);
   if (as_late != floors_.end() && as_late->state.position() <= state.position()) return;

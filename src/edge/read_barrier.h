@@ -50,7 +50,8 @@ class ReadBarrier {
     return most != nullptr && version_of(*most) >= needed ? most : nullptr;
   }
 
-  // The lowest state that is fresh enough for a request, or null. Chasing the newest could starve it.
+  // The lowest state that is fresh enough for a request, or null. Waiting for the newest to settle could take
+  // for ever.
   const timeline::State* floor(Duration delta, Instant arrived) const;
   // The highest state that may be served, or null.
   const timeline::State* settled(Duration delta, Instant now) const;

@@ -1,6 +1,6 @@
 // Sends viewers to other edges: newcomers by a 302 on the master playlist, and playing viewers by a 307 on a
-// media playlist. A full edge and a router both use it. Segments are never redirected, as that kills
-// Chromium.
+// media playlist. A full edge and a router both use it. Segments are never redirected, as Chromium's own
+// player fails on that.
 //
 // A request with `?stay` is never redirected by an edge, so that a monitor can watch one edge.
 // Belongs to one loop.
@@ -20,7 +20,7 @@
 
 namespace tidewave::edge {
 
-// How a viewer called this node, and so how it can call another.
+// The scheme and host by which a viewer reached this node, from which a redirect's URL is built.
 struct Approach {
   bool secure = false;
   std::string host;     // As in its Host header, without the port. Empty if that is no plain name.

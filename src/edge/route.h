@@ -33,7 +33,7 @@ enum class Resource : std::uint8_t {
   kStanding
 };
 
-// What a master asks for in place of the newest event.
+// The event id that previous.m3u8 asks for.
 inline constexpr timeline::EventId kLastEndedEvent = ~timeline::EventId{0};
 
 struct Route {

@@ -26,7 +26,7 @@ struct Settings {
   std::string trusted_proxies;
   std::string proxy_protocol_from;
 
-  // What a range cannot say.
+  // The checks beyond each setting's range.
   Result<> check() const;
 
   void describe(SettingVisitor& visit) {

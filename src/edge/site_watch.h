@@ -48,7 +48,7 @@ class SiteWatch {
   // This one included.
   std::uint32_t edges_in_site() const { return edges_in_site_; }
 
-  // Call every tick with the edge's reason to leave, if any. Gives it back if the port should be closed.
+  // Call every tick with the edge's reason to close, if any. Gives it back if the port should be closed.
   CloseReason update(CloseReason reason);
 
  private:
@@ -68,7 +68,7 @@ class SiteWatch {
   std::optional<Instant> asked_at_;
 };
 
-// The answer to another edge's question.
+// Tells another edge of the site whether this one could take over its viewers.
 http::Response standing_reply(const http::Request& request, std::span<const std::string> keys, bool steady);
 
 }  // namespace tidewave::edge

@@ -40,7 +40,7 @@ struct MediaPlaylist {
   bool ended = false;
   std::vector<Tag> other_tags;  // EXT-X-MAP too, as its place among the EXT-X-KEY tags matters.
   std::size_t head_tags =
-      0;  // So many of those stand before the playlist's own tags end, and are no segment's.
+      0;  // How many of `other_tags` are in the playlist's header, and so belong to no segment.
 
   // The number that the next segment will have.
   std::uint64_t next_number() const { return media_sequence + skipped + segments.size(); }

@@ -1,6 +1,6 @@
-// An origin's door for packagers (/ingest/<channel>/<path>) and for operators' orders about channels.
+// An origin's HTTP handler for packagers (/ingest/<channel>/<path>) and for operators' orders about channels.
 //
-// Belongs to one event loop. It keeps nothing that a reply has vouched for: that is all in the ledger.
+// Belongs to one event loop. Whatever it has acknowledged is in the ledger, so it has no state to lose.
 #pragma once
 
 #include <memory>

@@ -1,5 +1,6 @@
-// Spares TCP most of a viewer's acknowledgements. A viewer sends one for every few packets, and processing
-// them is a third of an edge's work. This socket filter drops one when a later one must follow and says more.
+// Drops most of a viewer's TCP acknowledgements before the kernel processes them. A viewer sends one for
+// every few packets, and processing them is a third of an edge's work. This socket filter drops one when a
+// later one must follow and says more.
 //
 // It never drops the last of a flight, or one with data, a flag, SACK or news of congestion, or any while the
 // sender recovers from a loss, or any of a client that loses many packets or cannot send SACK.

@@ -17,8 +17,8 @@ using Socket = ClientSocket::Socket;
 constexpr int kTransfersPerTurn = 32;
 constexpr std::size_t kPacedReadsPerSecond = 4;
 constexpr std::size_t kSmallBody = 8 << 10;
-// A head is not paced, as nobody can tell its progress. It is read in small steps, to take little of the
-// body.
+// The read rate limit does not apply to a head, whose progress is not reported. It is read in small steps, to
+// take little of the body.
 constexpr std::size_t kPacedHeadRead = 256;
 
 // Shared by the connections of a thread, as each hands on or keeps what it has read before the next reads.

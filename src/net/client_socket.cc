@@ -35,7 +35,7 @@ ClientSocket::Transfer plain_transfer(ssize_t result) {
   return {.error = std::generic_category().message(errno)};
 }
 
-// OpenSSL spoils the session of a connection that is closed without a goodbye.
+// OpenSSL makes a session unfit for resumption if its connection is closed without close_notify.
 TlsTicket copy_of(const SSL_SESSION* session) {
   return {SSL_SESSION_dup(session), SSL_SESSION_free};
 }

@@ -48,10 +48,10 @@ class Connection final : private Protocol::Carrier {
   bool makes_progress() const;
   // Holds what it held when it was last advanced.
   bool is_at_rest() const { return phase_ == Phase::kIdle && lagging_for_ == 0s; }
-  // For how long it has got nowhere.
+  // For how long it has made no progress.
   Duration stuck_for() const { return std::max(waited_, lagging_for_); }
 
-  // The owner's.
+  // For the server's use.
   std::size_t charged = 0;
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> queue_hook;
   std::size_t index = 0;
@@ -64,7 +64,7 @@ class Connection final : private Protocol::Carrier {
   void limit_output(std::optional<std::size_t> bytes) override;
   const IpAddress& peer() const override { return peer_; }
 
-  // Each says whether it got anywhere.
+  // Each says whether it made progress.
   bool read();
   bool offer_held_input();
   bool write();

@@ -1,8 +1,9 @@
 // Chooses how many connections may wait in the kernel to be accepted.
 //
-// A long queue takes bursts. But once it takes longer to pass than clients wait, every reply goes to one that
-// has left to connect again, and the crowd never shrinks. A short queue has the kernel drop the excess, which
-// costs this process nothing, and whoever gets in hears the answer. Does no I/O and reads no clock.
+// A long queue takes bursts. But once its delay exceeds the clients' timeout, every reply goes to one that
+// has already given up and reconnected, and the load never falls. A short queue has the kernel drop the
+// excess, which costs this process nothing, and whoever gets in hears the answer. Does no I/O and reads no
+// clock.
 #pragma once
 
 #include <algorithm>

@@ -121,8 +121,8 @@ class EpollServer final : public Server, private Connection::Owner {
     }
   }
 
-  // One round. A handshake or a newcomer costs as much as dozens of small replies. So a round does one step
-  // of one, which keeps them from starving, and more only if nobody else is waiting.
+  // One round. A handshake or a newcomer costs as much as dozens of small replies. So a round advances one of
+  // them, which keeps them from starving, and more only if no other connection is waiting.
   void serve() {
     round_due_ = true;
     const bool more_events = collect_events();
@@ -146,7 +146,7 @@ class EpollServer final : public Server, private Connection::Owner {
       do {
         serve_newcomer();
       } while (has_spare_time && !newcomers_.empty() && loop_.now() < end);
-      more_to_accept = may_accept_;  // Those who were sent away have left descriptors.
+      more_to_accept = may_accept_;  // Connections that were closed have freed descriptors.
     }
     if (is_connecting) service_.stats.connecting += loop_.now() - served;
     if (memory_.must_shed()) shed();
@@ -273,7 +273,7 @@ class EpollServer final : public Server, private Connection::Owner {
     }
     std::ranges::sort(by_requests);
     players.clear();
-    // The smallest is never the cause.
+    // The connection with the fewest requests is always spared.
     for (std::size_t i = 1; i < by_requests.size(); ++i) players.push_back(by_requests[i].second);
     shed_from_the_back(players, excess);
   }
@@ -333,7 +333,7 @@ class EpollServer final : public Server, private Connection::Owner {
     return true;
   }
 
-  // Only where a reply can send a crowd away.
+  // Only on a port that admits viewers, where a refusal makes the crowd leave.
   void size_listen_queue() {
     if (!service_.options.is_newcomer || !listener_.is_open()) return;
     const std::optional<std::size_t> length = listen_queue_.short_length(loop_.now());

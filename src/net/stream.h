@@ -28,7 +28,7 @@ class Stream {
   virtual Received receive(const Socket& socket) = 0;
   // Sends until `queue` is empty or the socket is full.
   virtual Sent send(const Socket& socket, SendQueue& queue) = 0;
-  // Tells the client that nothing follows, if there is a way to besides closing.
+  // Tells the client that nothing follows: close_notify under TLS, and otherwise nothing.
   virtual void say_goodbye(const Socket& /*socket*/) {}
 
   // Bytes taken from the queue, or the stream's own, that the socket has not taken yet.

@@ -13,7 +13,7 @@ namespace tidewave::node {
 
 class MachineSurvey {
  public:
-  // Given a JSON array of the reports of those that answered.
+  // Called with a JSON array of the reports of those that answered.
   using Done = std::function<void(const std::string&)>;
 
   explicit MachineSurvey(net::Loop& loop) : transport_(loop, "") {}

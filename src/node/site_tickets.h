@@ -24,7 +24,7 @@ struct TicketKeyOffer {
   std::vector<Key> keys;  // Newest first.
 };
 
-// Stands before a shield's handler, and passes on all other requests.
+// Wraps a shield's handler, and passes on all other requests.
 class TicketKeySource final : public http::Handler {
  public:
   TicketKeySource(Scheduler& scheduler, http::Handler& shield) : scheduler_(scheduler), shield_(shield) {}
@@ -38,7 +38,7 @@ class TicketKeySource final : public http::Handler {
   net::RotatingSecrets secrets_;
 };
 
-// Stands before an edge's handler for its neighbours, and passes on all other requests.
+// Wraps an edge's handler for its neighbours, and passes on all other requests.
 class TicketKeyFollower final : public http::Handler {
  public:
   // Starts at once.

@@ -36,7 +36,7 @@ class VitalsReader {
   overload::Vitals read();
 
  private:
-  // In seconds, and but for `own` for the mean core of those that the process may run on.
+  // In seconds. All but `own` are means over the cores that the process may run on.
   struct Times {
     Instant at;
     double own = 0;

@@ -1,4 +1,4 @@
-// Orders to a running cluster that leave its file as it is. They block, and print their progress.
+// Commands to a running cluster that do not change cluster.toml. They block, and print their progress.
 #pragma once
 
 #include <functional>

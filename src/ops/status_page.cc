@@ -12,7 +12,7 @@
 namespace tidewave::ops {
 namespace {
 
-// The length of a usual segment, so that rates do not beat against the stream.
+// The length of a usual segment, so that rates do not oscillate with the stream's bursts.
 constexpr Duration kSurveyPeriod = 2s;
 
 struct File {

@@ -121,7 +121,8 @@ const HardState* Agreement::best_proposal() const {
   return best;
 }
 
-// An origin accepts only the entry after its committed ones, so one that is not ahead hides nothing.
+// An origin accepts only the entry after its committed ones, so one that is not ahead holds no later
+// proposal.
 bool Agreement::promised_by_quorum() const {
   return quorum(peer_states_, [&](const PeerState& peer_state) {
     return peer_state.synced.promised == mine().standing.vote.promised &&

@@ -1,9 +1,8 @@
 // Decides when to campaign. It affects only how soon entries are chosen, never which.
 //
-// Nobody campaigns on its own say-so. An origin that reaches the leader badly or not at all says so, and a
-// peer that hears it campaigns. So a leader that is gone is replaced by either survivor, one cut link moves
-// the lead to the origin that reaches both others, and an origin that is isolated or keeps stalling disturbs
-// nobody.
+// An origin that reaches the leader badly or not at all does not campaign itself. It says so, and a peer that
+// hears it campaigns. So a leader that is gone is replaced by either survivor, one cut link moves the lead to
+// the origin that reaches both others, and an origin that is isolated or keeps stalling disturbs nobody.
 #pragma once
 
 #include <optional>

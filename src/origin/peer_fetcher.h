@@ -1,4 +1,4 @@
-// Gets an object that this origin lacks from the other two. One origin's "not found" is never believed.
+// Gets an object that this origin lacks from the other two. After one origin's "not found" it asks the other.
 //
 // Invariant: an object has at most one fetch, and each waiter is answered exactly once.
 #pragma once

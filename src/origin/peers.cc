@@ -84,7 +84,8 @@ Result<> Peers::receive(std::string_view encoded_message) {
   return {};
 }
 
-// Incarnations have no order. But one that echoes a message sent after another was adopted has outlived it.
+// Incarnations have no order. But one that echoes a message which was sent after the current one was adopted
+// must be the newer.
 bool Peers::take_as_latest(std::size_t peer, const Envelope& envelope) {
   Link& link = links_[peer];
   const Stamp& stamp = envelope.stamp;

@@ -20,8 +20,8 @@ void Scrubber::tick() {
 
 void Scrubber::check_next() {
   const ObjectStore::Index& index = store_.index();
-  // Bytes alone pace the first pass, which the origin needs in order to count as repaired, and the pass after
-  // a bad file, which is seldom the only one.
+  // Only the byte rate limits the first pass, which the origin needs in order to count as repaired, and the
+  // pass after a bad file, which is seldom the only one.
   const bool files_left = files_allowed_ > 0 || store_.unchecked() > 0 || suspects_ > 0;
   if (reading_ || !files_left || bytes_allowed_ <= 0 || index.empty()) return;
   auto next = index.upper_bound(last_checked_);

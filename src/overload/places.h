@@ -1,4 +1,4 @@
-// Free places: how many more viewers each edge could take.
+// Free places: how many more viewers each edge could take. A "place" is capacity for one viewer.
 //
 // They are soft state, outside the timeline. Each edge's figures ride up on refreshes to the origins, and
 // everybody's come down again on the replies. Every node keeps a PlacesTable and treats it alike: ask() goes

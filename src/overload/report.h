@@ -1,4 +1,4 @@
-// What an edge tells the origins about its pressure. Reports ride up on refreshes.
+// What an edge tells the origins about its load. Reports travel in the refresh queries.
 //
 // An edge reports only while it is short of capacity or its site is lowered, a few times a second. Each
 // report stands alone, so any may be lost or repeated: pass each on once, with the next refresh, and keep

@@ -24,7 +24,7 @@ struct Allowance {
   // For the viewers together with the extra load of those who are filling their buffers.
   double places_while_joining = kUnlimited;
   Limit joining_limit = Limit::kProcessor;
-  double first_offer = kUnlimited;  // See free_places().
+  double first_offer = kUnlimited;  // What free_places() offers before any newcomer has been admitted.
   bool has_queue = false;           // So newcomers are slow to start through no fault of theirs.
 };
 

@@ -1,5 +1,6 @@
-// The door in front of the edges. It answers master playlists with a redirect to an edge or site with room,
-// by the same code as a full edge, and so keeps a crowd's handshakes away from the viewers who are playing.
+// The viewers' entry point, in front of the edges. It answers master playlists with a redirect to an edge or
+// site with room, by the same code as a full edge, and so keeps a crowd's handshakes away from the viewers
+// who are playing.
 //
 // It holds nothing that matters, so any number may run. One that is cut off goes by the places it last heard
 // of.

@@ -135,7 +135,7 @@ void Refresher::complete_rounds() {
   for (auto round = open_rounds_.rbegin(); round != open_rounds_.rend(); ++round) {
     const auto floor = round->second.floor();
     if (!floor || *floor > state().position()) continue;
-    // Origins that are too far behind for their chain to be compared give themselves away like this.
+    // This detects lost history even when the origins are too far behind for their chain to be compared.
     if (const timeline::Position known = round->second.known; *floor < known) {
       lost_history_ = replica_.refuse_fork(fmt::format("it ends at entry {}, before {}", *floor, known));
     } else {

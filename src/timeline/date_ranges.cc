@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kMostOfTrack = 4096;
 constexpr std::size_t kMostShared = 256;
 
-// By ID, the last word on it before `next`.
+// By ID, its newest marker before `next`.
 std::map<std::string_view, const DateRange*> newest_before(const DateRanges& ranges, Number next) {
   std::map<std::string_view, const DateRange*> newest;
   for (const DateRange& range : ranges) {

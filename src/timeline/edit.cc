@@ -11,7 +11,8 @@
 namespace tidewave::timeline {
 namespace {
 
-constexpr Number kMaxNumber = Number{1} << 53;  // What a JavaScript player can count to.
+constexpr Number kMaxNumber =
+    Number{1} << 53;  // The highest media sequence number that a JavaScript player holds exactly.
 constexpr Duration kMaxSpan = 24h * 30;
 
 // Replaces a shared value by a copy that may be changed.

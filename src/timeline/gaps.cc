@@ -15,8 +15,8 @@ bool needs_mark(const Slot& slot) {
   return slot.kind == Slot::Kind::kGap && (slot.object.format != Format::kVtt || is_encrypted);
 }
 
-// A restart that leaves a track one segment short would put sound and picture apart for good in Chromium's
-// player, which plays no gap's time.
+// A restart that leaves a track one segment short would put audio and video out of sync for good in
+// Chromium's player, which plays no gap's time.
 bool repeats_last(const Event& event, TrackId id, Number gap) {
   const Track& track = *event.tracks[id];
   if (track.at(gap).declared || !track.has(gap - 1) || !event.breaks_before(id, gap + 1)) return false;
