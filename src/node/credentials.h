@@ -29,6 +29,7 @@ class Credentials {
 
   // The addresses at which `earlier` expected a node that is no longer there.
   std::vector<Address> vacated_since(const Credentials& earlier) const;
+  bool knows(std::string_view name) const { return peers_.contains(name); }
   bool accepts_role_tokens() const { return !by_role_token_.empty(); }
 
  private:

@@ -46,6 +46,10 @@ Result<> Links::reload(const Setup& setup, const std::function<Result<>()>& relo
     return reloaded;
   }
   for (const Address& address : credentials_.vacated_since(earlier)) transport_->retire_connections(address);
+  // A new node calls before the others have been told of it.
+  std::erase_if(refused_, [&](const auto& refusal) {
+    return credentials_.knows(refusal.first) && !earlier.knows(refusal.first);
+  });
 
   // Reading the control port takes only a certificate, so its clients must show theirs again.
   if (std::exchange(revoked_, setup.cluster.revoked) == setup.cluster.revoked || control_server_ == nullptr)

@@ -91,6 +91,7 @@ test("a live cluster shows in Prometheus and on the status page", async (t) => {
       const [, address] = /Adding router-0 at (\S+)\./.exec(await operator.run("tidewave add router")) ?? [];
       const master = await fetch(`http://${address}/live/demo/master.m3u8`);
       assert.deepEqual([master.redirected, master.status], [true, 200]);
+      assert.doesNotMatch(await operator.run("tidewave status"), /refuses router-0/);
       await shows("body", /Routers ready\s+1 \/ 1/);
       assert.equal(await page.locator("#tree .node").count(), 9);
       await operator.run("tidewave remove router-0");
