@@ -27,6 +27,8 @@ constexpr const char* kLicence = "Dual MIT/GPL";
 constexpr int kMostBytes = 128'000;
 constexpr int kPacingRateShift = 5;  // What is sent in 1/32 s.
 constexpr int kWindowShift = 2;      // A quarter of the congestion window.
+// All pass on a new connection, where each one widens the window and so shortens the first download.
+constexpr int kSlowStartSegments = 1024;
 // A link that has lost one packet in 32 is crowded, and there a window that opens late costs the viewer
 // speed.
 constexpr int kCrowdedLinkShift = 5;
@@ -62,6 +64,9 @@ class Assembler {
     pass_if(BPF_JEQ, kValue, 0);
     move(kSocket, kValue);
     require_no_loss();
+
+    load(kValue, "data_segs_out");
+    pass_if(BPF_JLT, kValue, kSlowStartSegments);
 
     load(kValue, "snd_una");
     load(kFlight, "snd_nxt");
