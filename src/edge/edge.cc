@@ -7,6 +7,7 @@
 #include "cache/cell_server.h"
 #include "cache/follower.h"
 #include "cache/segment_cache.h"
+#include "edge/home_positions.h"
 #include "edge/prefetcher.h"
 #include "edge/status.h"
 #include "edge/watch_list.h"
@@ -40,18 +41,20 @@ class RunningEdge final : public Edge {
         site_(loop_, ports_.neighbours),
         waiting_(ports_.loops.size()) {
     site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
+    homes_.reconfigure(fleet, configuration_->name, configuration_->site);
     balancer_.reconfigure(*configuration_);
     for (std::size_t index = 0; index < ports_.loops.size(); ++index) add_worker(index);
   }
 
   http::Handler& worker(std::size_t loop) override { return *workers_.at(loop); }
-  http::Handler& peer_handler() override { return cell_; }
+  http::Handler& peer_handler() override { return homes_; }
 
   void reconfigure(const Fleet& fleet, Configuration configuration) override {
     configuration_ = std::make_shared<const Configuration>(std::move(configuration));
     follower_.reconfigure(fleet);
     segments_.reconfigure(fleet, configuration_->settings.cache_memory.bytes);
     cell_.reconfigure(fleet);
+    homes_.reconfigure(fleet, configuration_->name, configuration_->site);
     site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
     balancer_.reconfigure(*configuration_);
     balancer_.follow(follower_.places(), loop_.random(), loop_.now());
@@ -97,9 +100,12 @@ class RunningEdge final : public Edge {
       run_on_first_loop(
           home, [this, index, observation = std::move(observation)] { on_observation(index, observation); });
     };
+    const auto ask_home = [this, &home](HomeId id) {
+      run_on_first_loop(home, [this, id] { homes_.ask(id); });
+    };
     workers_.push_back(
         std::make_unique<Worker>(home, registry_, configuration_,
-                                 Worker::Links{sessions_, home_, balancer_, fetch, observe,
+                                 Worker::Links{sessions_, home_, balancer_, fetch, ask_home, observe,
                                                [this, index] { return ports_.read_totals(index); }}));
   }
 
@@ -274,6 +280,9 @@ class RunningEdge final : public Edge {
   HomeTimeline home_{loop_.now()};
   Prefetcher prefetcher_{segments_, home_,
                          [this] { tell_workers([](Worker& worker) { worker.retry_waiting(); }); }};
+  HomePositions homes_{loop_, ports_.shields, home_, cell_, [this](HomeId id, timeline::Position position) {
+                         tell_workers([id, position](Worker& worker) { worker.home_reached(id, position); });
+                       }};
   std::optional<Duration> last_publish_delay_;
 
   overload::SessionTable sessions_;

@@ -75,6 +75,30 @@ TEST_F(Home, AnotherEdgeHasAllThatHomeHasListed) {
   }
 }
 
+TEST_F(Home, AnotherEdgeOfItsSiteWaitsOnlyUntilHomeSaysThatItHasTheVersion) {
+  const std::string playlist = join_by("a");
+  const auto wait_away = [&] {
+    current = 1;
+    const std::size_t before = uris(get(playlist)).size();
+    shield.publish();
+    const Instant asked = here().host.now();
+    EXPECT_EQ(uris(get(playlist)).size(), before + 1);
+    const Duration waited = here().host.now() - asked;
+    current = 0;
+    EXPECT_EQ(listed_at_once(playlist), before + 1);
+    world.run_for(1s);
+    return waited;
+  };
+  EXPECT_GT(wait_away(), 360ms);
+
+  edges[1]->host.identity = Caller{"b", Role::kEdge, "north"};
+  edges[0]->host.serve(81, edges[0]->edge->peer_handler());
+  fleet.edges[0].peer = {"a", 81};
+  current = 1;
+  reconfigure([](Configuration&) {});
+  EXPECT_LT(wait_away(), 150ms);
+}
+
 TEST_F(Home, IsNotGivenUnderANameThatOtherEdgesShareNorBeforeAllKnowTheRule) {
   const auto has_home = [&](std::string_view host) {
     const std::string playlist = join_by(host);

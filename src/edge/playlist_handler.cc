@@ -8,6 +8,7 @@ namespace tidewave::edge {
 namespace {
 
 constexpr Duration kUnwantedAfter = 10s;
+constexpr Duration kBetweenQuestions = 10ms;
 constexpr int kLongestBlockInTargetDurations = 3;
 
 // Until an event has its master, a ceiling may still change what its playlists list.
@@ -28,19 +29,36 @@ void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
   const auto version_of = [&](const timeline::State& state) { return version_in(state, id); };
   const timeline::State* state =
       context_.barrier.pass(context_.delta(id.channel), pending.arrived, now, version_of, pending.locality);
+  const bool is_early = state == nullptr || pending.locality == Locality::kAtHome;
+  if (state == nullptr) state = reached_at_home(pending, now);
   if (state == nullptr) return context_.hold(pending, Wait::kBarrier);
 
   const timeline::Event* event = settled_event(*state, id);
-  if (event != nullptr && id.track < event->tracks.size()) return serve_from(*event, pending, now);
+  if (event != nullptr && id.track < event->tracks.size()) return serve_from(*event, is_early, pending, now);
   if (version_of(context_.barrier.newest())) return context_.hold(pending, Wait::kBarrier);
   context_.answer(pending, error_reply(404, "there is no such playlist"));
 }
 
-void PlaylistHandler::serve_from(const timeline::Event& event, PendingRequest& pending, Instant now) {
+// For a request away from home that would wait for its floor to settle: that floor, once its home has it too.
+const timeline::State* PlaylistHandler::reached_at_home(const PendingRequest& pending, Instant now) {
+  if (pending.locality != Locality::kAway || pending.options.block_until) return nullptr;
+  const timeline::State* least = context_.barrier.floor(0s, pending.arrived);
+  if (least == nullptr) return nullptr;
+  OtherHome& home = homes_[pending.home];
+  if (home.position >= least->position()) return least;
+  if (now >= home.next_question) {
+    home.next_question = now + kBetweenQuestions;
+    ask_home_(pending.home);
+  }
+  return nullptr;
+}
+
+void PlaylistHandler::serve_from(const timeline::Event& event, bool is_early, PendingRequest& pending,
+                                 Instant now) {
   const timeline::PlaylistVersion version = *timeline::playlist_version(event, pending.where.view());
   Versions& versions = playlists_[pending.where];
   versions.asked_at = now;
-  Playlist& playlist = versions.playlists[pending.locality == Locality::kAtHome ? 1 : 0];
+  Playlist& playlist = versions.playlists[is_early ? 1 : 0];
   if (playlist.version != version) {
     playlist.version = version;
     playlist.replies = {};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -11,12 +12,16 @@
 
 namespace tidewave::edge {
 
+using AskHome = std::function<void(HomeId)>;
+
 class PlaylistHandler {
  public:
-  explicit PlaylistHandler(WorkerContext& context) : context_(context) {}
+  PlaylistHandler(WorkerContext& context, AskHome ask_home)
+      : context_(context), ask_home_(std::move(ask_home)) {}
 
   // Answers, holds or keeps the request.
   void serve(PendingRequest& pending, Instant now);
+  void home_reached(HomeId home, timeline::Position position) { homes_[home].position = position; }
   // Hands the blocking reloads that can now be answered back to the context.
   void release(Instant now);
   // Reports what was asked for, and forgets the playlists that nobody wants.
@@ -32,17 +37,25 @@ class PlaylistHandler {
     Instant unblock_at;
   };
   struct Versions {
-    std::array<Playlist, 2> playlists;  // Elsewhere, and at home.
+    std::array<Playlist, 2> playlists;  // Settled, and early.
     Instant asked_at;
     std::uint32_t requests = 0;
   };
 
-  void serve_from(const timeline::Event& event, PendingRequest& pending, Instant now);
+  struct OtherHome {
+    timeline::Position position = 0;
+    Instant next_question = Instant::min();
+  };
+
+  const timeline::State* reached_at_home(const PendingRequest& pending, Instant now);
+  void serve_from(const timeline::Event& event, bool is_early, PendingRequest& pending, Instant now);
   void block(Playlist& playlist, PendingRequest& pending, Wait reason, Instant deadline);
   TextReplies& replies(Playlist& playlist, const timeline::Event& event, const PendingRequest& pending) const;
   std::string server_data_header(std::string_view site) const;
 
   WorkerContext& context_;
+  AskHome ask_home_;
+  std::map<HomeId, OtherHome> homes_;
   // Sessions at home get a version sooner than the others, so each playlist is kept for both.
   std::map<PlaylistId, Versions> playlists_;
 };

@@ -9,7 +9,8 @@
 // A session may have a home, the edge that admitted it. Then only its requests elsewhere wait:
 //   At home.     The floor holds, but no settling: it gets the HomeTimeline, raised to the floor.
 //   Away.        The floor is a refresh that began after the request arrived, and so holds all that home has
-//                served. The settling holds, so home's next floor holds all that was served away.
+//                served. The settling holds, so home's next floor holds all that was served away. It may be
+//                skipped once home has said that it has reached the floor.
 //
 // Belongs to one loop. Does no I/O and reads no clock.
 #pragma once

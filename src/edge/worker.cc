@@ -24,7 +24,7 @@ Worker::Worker(Scheduler& loop, metrics::Registry& registry,
       home_id_(home_id(context_.configuration->name)),
       redirector_(loop, links.balancer, registry, context_.configuration),
       masters_(context_, tokens_, redirector_),
-      playlists_(context_),
+      playlists_(context_, std::move(links.ask_home)),
       objects_(context_, std::move(links.fetch)),
       observe_(std::move(links.observe)),
       read_totals_(std::move(links.read_totals)),
@@ -84,6 +84,7 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) cons
   }
   pending.session = session->id;
   if (session->home) pending.locality = session->home == home_id_ ? Locality::kAtHome : Locality::kAway;
+  pending.home = session->home.value_or(0);
   pending.subject = std::move(session->subject);
   pending.where.site = std::move(session->site);
   return {};
@@ -169,6 +170,11 @@ void Worker::retry_waiting() {
   for (const ParkedRequest& parked : newcomers) {
     if (const auto pending = parked.get()) dispatch(*pending, now);
   }
+}
+
+void Worker::home_reached(HomeId home, timeline::Position position) {
+  playlists_.home_reached(home, position);
+  if (context_.held() != 0) retry_waiting();
 }
 
 void Worker::apply_actions(const OverloadActions& actions) {

@@ -26,6 +26,7 @@ class Worker final : public http::Handler {
     HomeTimeline& home;
     Balancer& balancer;
     Fetch fetch;
+    AskHome ask_home;
     std::function<void(Observation)> observe;
     std::function<overload::LoopTotals()> read_totals;
   };
@@ -39,6 +40,8 @@ class Worker final : public http::Handler {
   void refresh(const cache::Refresh& refresh);
   // Call when the home timeline has been raised.
   void retry_waiting();
+  // Call when another edge has said how far its home timeline has come.
+  void home_reached(HomeId home, timeline::Position position);
   void apply_actions(const OverloadActions& actions);
   void apply_rates(const overload::Rates& rates) { context_.control.apply(rates); }
   void reconfigure(std::shared_ptr<const Configuration> configuration);

@@ -30,6 +30,7 @@ struct PendingRequest {
   timeline::ObjectName object;
   SessionId session = 0;
   Locality locality = Locality::kNoHome;
+  HomeId home = 0;  // Unless it has none.
   RequestOptions options;
   std::string subject;       // The "sub" of the viewer's access token.
   std::string cors_headers;  // In place of the usual ones, on a channel with web_origins.
