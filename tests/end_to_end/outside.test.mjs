@@ -226,8 +226,8 @@ const SPOILS = [
   ["admission", "no Retry-After", (run) => (gets(run, "viewer", "master")[2].status = 503)],
   [
     "admission",
-    "a 404 after an end marker",
-    (run) => repeat(run, gets(run, "viewer", "master")[9], { status: 404 }),
+    "a 404 after an end marker that was withdrawn",
+    (run) => [(run.put[9].ends = true), (gets(run, "viewer", "master")[3].status = 404)],
   ],
   ["admission", "a long Retry-After with no crowd", (run) => refuse(run, 16)],
   [

@@ -351,14 +351,20 @@ function longestRetries(history) {
   return limits;
 }
 
-/** A refusal is a 503 with a `Retry-After` in the stated range. A 404 needs a channel that has not begun. @type {Check} */
+/** A refusal is a 503 with a `Retry-After` in the stated range. A 404 needs a channel that has not begun, or is between two events. @type {Check} */
 export function admission(history, expect) {
   const longest = longestRetries(history);
-  const channels = groupBy(history.versions, ({ get }) => get.channel);
+  const events = [...groupBy(history.versions, ({ get }) => eventOf(get)).values()];
+  /** @param {import("./types.js").Get} get */
+  const offAir = ({ channel, t }) => {
+    const latest = events.findLast(([{ get }]) => get.channel === channel && get.end < t);
+    const over = latest?.find(({ list }) => list.ended)?.list.entries.at(-1);
+    return !latest || Number(over && history.segment(over.checksum)?.t) < t;
+  };
   for (const get of history.masters) {
     const told =
       get.status === 503 && Number(get.retryAfter) >= 2 && Number(get.retryAfter) <= longest.get(get);
-    const early = get.status === 404 && get.t < (channels.get(get.channel)?.[0].get.end ?? Infinity);
+    const early = get.status === 404 && offAir(get);
     expect(
       get.status === 200 || Boolean(get.to) || told || early,
       get.t,
