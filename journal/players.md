@@ -175,3 +175,19 @@ for a second range from there with gaps open. So a gap under `maxBufferHole` *be
 
 As a control, the playlist and segments of 8 more failures were served by a plain file server. With the default none ended, and with `maxBufferHole` 0 all did.
 Closing the gap would mean changing the packager's bytes. So the watch page sets that value once the playlist has ended, and so does the test, which still demands `ended`.
+
+## Where each player's fault lies
+
+For the faults that `docs/players.md` lists.
+
+| Player | Fault | Place in its source |
+|---|---|---|
+| hls.js, on fMP4 | It plays to the end but does not fire `ended` while its buffer has a gap of under 0.1 s, as where an encoder stopped. | `_streamEnded` takes that gap for media still to load. |
+| Shaka Player, with dates | Once the dates have jumped by under a second, as at a quick restart, a longer outage may make it stall and skip for 5 to 20 s, or miss the end. | `HlsParser.createSegments_` closes a jump of over a second, and loses count of it if dates and durations have ever differed. |
+| Shaka Player, with dates | A rendition that it switches to after an outage has left the playlist is off by that outage. With an audio group that puts sound and picture apart. | The same function closes only the jumps that it sees. |
+| Chromium's own, on fMP4 with an audio group | If its buffer runs dry just where a frame of sound and a picture begin together, it jumps back to where it joined. With 48 kHz and 2 s segments that is every 8 s. | `HlsRenditionImpl::CheckState` takes a time at the buffer's very end for one before its start. |
+| Shaka Player | It stops with error 1011 at an `EXT-X-GAP` in its audio that nothing follows yet: one that the packager declares, or the fourth lost segment in a row. | `handleStreamingError_` steps over a gap only if it knows a later segment. |
+| ExoPlayer | It gives up on a playlist that stands still for 3.5 target durations, as before the target duration has risen. | `DefaultHlsPlaylistTracker` |
+| GStreamer, on fMP4 | When timestamps begin again it waits until they pass the old ones. | `qtdemux_parse_moof` prefers a segment's own time to the playlist's, and neither HLS demuxer shifts it at a discontinuity. |
+| GStreamer's old `playbin`, on fMP4 | It starts late by as much as has slid out of the playlist, so it can join only a young event. | `gst_m3u8_update` counts from 0 at the first entry, whatever the segments' own times. |
+| GStreamer's old `playbin`, on fMP4 | Up to 1 start in 70 hangs, if it switches rendition before its first picture. | Not found. |
