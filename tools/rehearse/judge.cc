@@ -28,7 +28,7 @@ State held_if(bool condition) {
   return condition ? State::kHeld : State::kBroken;
 }
 
-// A promise has not held if nothing tested it.
+// A promise or a guard has not held if nothing tested it.
 State held_if(bool condition, std::uint64_t evidence) {
   return condition && evidence == 0 ? State::kUnjudged : held_if(condition);
 }
@@ -116,7 +116,7 @@ Check no_stalls(const Findings& findings) {
       fmt::format("{} stalls, {} refusals", findings.judged.stalls, findings.total.refusals);
   if (excused > 0) measured += fmt::format(" ({} more stalls beyond the promises)", excused);
   if (!bounded) measured += fmt::format("; {} origin fetches of one segment", findings.fetches.most);
-  return {.name = "5. Overload refuses or steers, and never stalls a viewer",
+  return {.name = "5. Overload redirects, lowers or refuses, and never stalls a viewer",
           .state = held_if(findings.judged.stalls == 0 && bounded, findings.judged.segments),
           .measured = measured,
           .examples = examples(findings, "stalls")};
@@ -151,7 +151,7 @@ Check admission(const Findings& findings) {
     check.examples.push_back(fmt::format("{} refused {} of {}", name, site.turned_away, site.arrivals));
   }
   const double admitted = 1 - ratio(std::max(calm.turned_away, refused_elsewhere), calm.arrivals);
-  check.state = held_if(admitted >= kLeastAdmitted);
+  check.state = held_if(admitted >= kLeastAdmitted, findings.total.arrivals);
   check.measured = fmt::format("{:.2f}% of {}{}", 100 * admitted, calm.arrivals,
                                crowded.empty() ? "" : ", extra crowds aside");
   return check;
@@ -168,19 +168,20 @@ Check segment_wait(const Findings& findings, const std::vector<StepReport>& step
   if (const auto& apart = findings.judged.stopped_edge_wait; apart.count() > 0) {
     measured += fmt::format("; {} on stopped edges, at most {}", apart.count(), text_of(apart.max()));
   }
-  return {"Segment wait", held_if(std::max(overall, worst) < kSegmentWaitP999), measured,
-          "p99.9 under 500 ms"};
+  return {"Segment wait",
+          held_if(std::max(overall, worst) < kSegmentWaitP999, findings.judged.segment_wait.count()),
+          measured, "p99.9 under 500 ms"};
 }
 
 std::vector<Check> viewers_guards(const Findings& findings, const std::vector<StepReport>& steps) {
   const double bitrate = ratio(findings.judged.received_kbit, findings.judged.wanted_kbit);
   const Duration start_up = findings.judged.start_up.quantile(0.99);
-  std::vector<Check> guards{
-      admission(findings),
-      {"Bitrate delivered", held_if(bitrate >= kLeastBitrate),
-       fmt::format("{:.1f}% of the mix's", 100 * bitrate), "95%"},
-      {"Start-up", held_if(start_up < kStartUpP99), "p99 " + text_of(start_up), "p99 under 2 s"},
-      segment_wait(findings, steps)};
+  std::vector<Check> guards{admission(findings),
+                            {"Bitrate delivered", held_if(bitrate >= kLeastBitrate),
+                             fmt::format("{:.1f}% of the mix's", 100 * bitrate), "95%"},
+                            {"Start-up", held_if(start_up < kStartUpP99, findings.judged.start_up.count()),
+                             "p99 " + text_of(start_up), "p99 under 2 s"},
+                            segment_wait(findings, steps)};
   if (findings.run.scenario.overload) {
     for (Check& guard : guards) guard.state = State::kUnjudged;
   }
@@ -211,7 +212,7 @@ std::vector<Check> guards(const Findings& findings, const std::vector<StepReport
   std::vector<Check> all = viewers_guards(findings, steps);
   const audience::Histogram& delay = findings.judged_publish_delay;
   all.push_back(
-      {"Publish to listed and fetched", held_if(delay.quantile(0.99) < kPublishDelayP99),
+      {"Publish to listed and fetched", held_if(delay.quantile(0.99) < kPublishDelayP99, delay.count()),
        fmt::format("median {}, p99 {}", text_of(delay.quantile(0.5)), text_of(delay.quantile(0.99))),
        "p99 under 1 s"});
   all.push_back(publishing(findings));
@@ -222,7 +223,7 @@ std::vector<Check> guards(const Findings& findings, const std::vector<StepReport
   }
   if (!findings.records.runners.empty()) {
     all.push_back({"Crashes and failed commands", held_if(findings.errors.empty()),
-                   std::to_string(findings.errors.size()), "none", findings.errors});
+                   std::to_string(findings.errors.size()), "0", findings.errors});
   }
   return all;
 }
@@ -230,7 +231,7 @@ std::vector<Check> guards(const Findings& findings, const std::vector<StepReport
 // What the scenario's [at_least] and [at_most] ask of the figures.
 void add_expectations(const Scenario& scenario, Report& report) {
   if (scenario.at_least.empty() && scenario.at_most.empty()) return;
-  Check check{.name = "The scenario's own limits", .limit = "none missed"};
+  Check check{.name = "The scenario's own limits", .limit = "0 missed"};
   for (const auto& [bounds, sign] : {std::pair{&scenario.at_least, 1}, {&scenario.at_most, -1}}) {
     for (const auto& [name, bound] : *bounds) {
       const auto figure = report.figures.find(name);

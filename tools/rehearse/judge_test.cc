@@ -68,6 +68,13 @@ TEST_F(Judge, GivesNoVerdictOnAPromiseThatNothingTested) {
   EXPECT_THAT(report().summary, HasSubstr("nothing tested promise 2."));
 }
 
+TEST_F(Judge, GivesNoVerdictOnAGuardThatNothingMeasured) {
+  records_.audience.spreads.clear();
+  const std::vector<Check> guards = report().guards;
+  for (const char* name : {"Start-up", "Publish to listed and fetched"})
+    EXPECT_EQ(std::ranges::find(guards, name, &Check::name)->state, Check::State::kUnjudged) << name;
+}
+
 TEST_F(Judge, NamesTheGuardThatWasMissed) {
   at(10).start_up.add(3s, 10);
   EXPECT_EQ(report().summary, "All five promises held, and one guard was missed: \"Start-up\".");
