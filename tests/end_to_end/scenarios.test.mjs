@@ -8,8 +8,8 @@ import { test } from "node:test";
 import { TIDEWAVE, Workspace } from "./support/process.mjs";
 import { brokenPromises, rehearse } from "./support/rehearse.mjs";
 
-// A small run mostly waits for the clock.
-const AT_ONCE = Math.min(4 * availableParallelism(), 16);
+// A small run takes half a core to a whole one.
+const AT_ONCE = Math.min(availableParallelism(), 16);
 const UNTIMED_GUARDS = [
   "A returned origin has full copies",
   "Crashes and failed commands",
