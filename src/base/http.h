@@ -76,7 +76,7 @@ struct SocketCounters {
   Duration held_by_receiver{};      // The part of that in which the client's window was full.
   Duration input_age{};             // Since the client's last bytes reached this machine.
   Duration output_age{};            // Since bytes were last sent to it, or else since it connected.
-  std::uint32_t retransmitted = 0;  // Packets.
+  std::uint32_t retransmitted = 0;  // Bytes. Wraps around.
   bool peer_closed = false;
 };
 

@@ -150,7 +150,7 @@ http::SocketCounters Socket::counters() const {
           .held_by_receiver = Duration(info.tcpi_rwnd_limited),
           .input_age = std::chrono::milliseconds(info.tcpi_last_data_recv),
           .output_age = std::chrono::milliseconds(info.tcpi_last_data_sent),
-          .retransmitted = info.tcpi_total_retrans,
+          .retransmitted = static_cast<std::uint32_t>(info.tcpi_bytes_retrans),
           .peer_closed = info.tcpi_state != kEstablished};
 }
 

@@ -20,8 +20,6 @@ struct Connection final : http::ConnectionState {
   bool is_alone = false;        // One player has kept it to itself from one segment to a later one.
   bool awaits_playing = false;  // It has carried a master, and no segment since.
 
-  bool was_late = false;  // Its last sampled segment was.
-
   // Its last few segments: how many, and the socket's counters before them.
   double segments = 0;
   double acknowledged_before = 0;

@@ -104,33 +104,38 @@ double Controller::processor_places(const Vitals& vitals, const Cost& cost) cons
 }
 
 // Newcomers would get in at each peak of the estimate, and just below a quota that cannot be read the whole
-// core seems free. So once the processor has been busy, the estimate rises only slowly. While a crowd outruns
-// the processor, sending it away is all that there is time for.
+// core seems free. So once the processor has been busy, the estimate rises only slowly. A dip in it that left
+// time to spare is soon forgotten, because a machine's speed varies.
 double Controller::places_for_admission(const Situation& situation, const Cost& cost, Instant now) {
   const auto is_busy = [&](const Loop& loop) { return loop.use(situation.vitals) >= kAdmissionShare; };
+  const auto is_full = [&](const Loop& loop) { return loop.use(situation.vitals) >= kReliefShare; };
   const auto has_queue = [&](const Loop& loop) { return loop.waits.queued_share(now) == 1; };
+  const bool any_full = std::ranges::any_of(loops_, is_full);
+  const bool any_queue = std::ranges::any_of(loops_, has_queue);
   const double fewest = kFewestViewers * static_cast<double>(loops_.size());
   const double places = processor_places(situation.vitals, cost);
   if (std::ranges::any_of(loops_, is_busy)) busy_at_ = now;
-  if (busy_at_ == now && std::ranges::any_of(loops_, has_queue)) behind_at_ = now;
+  if (busy_at_ == now && any_queue) behind_at_ = now;
   const bool remembers = is_within(kPatience, busy_at_, now) && situation.viewers >= fewest;
-  if (!remembers || places <= low_places_ || low_places_ == kUnlimited) {
+  if (!remembers || (any_full && places <= low_places_) || low_places_ == kUnlimited) {
     low_places_ = places;
   } else {
     // A loop that is behind works in large batches, and so seems larger than it is when it keeps up.
-    const auto is_full = [&](const Loop& loop) { return loop.use(situation.vitals) >= kReliefShare; };
-    const Duration window = std::ranges::any_of(loops_, is_full) ? 2 * kPatience : kTrendWindow;
+    const Duration window = any_full ? 2 * kPatience : kTrendWindow;
     const double most_rise = kPaceSwing * low_places_ + fewest;
     low_places_ += std::min(places - low_places_, most_rise) * (1 - fading(kTick, window));
   }
   // A small edge that only waits for its core, and keeps up, is not full.
   const double left = 1 - std::max(situation.vitals.quota, situation.vitals.interrupts);
-  if (std::ranges::none_of(loops_, has_queue)) low_places_ = std::max(low_places_, left * fewest);
+  const double least = any_queue ? 0 : left * fewest;
+  low_places_ = std::max(low_places_, least);
   const auto is_mobbed = [&](const Loop& loop) {
     return is_busy(loop) && loop.connecting_share > kLateShare;
   };
   if (situation.newcomers_queue && std::ranges::any_of(loops_, is_mobbed)) mobbed_at_ = now;
-  return is_within(kReaction, mobbed_at_, now) ? 0 : low_places_;
+  // Sending away a crowd that outruns the processor takes a reserve of its own.
+  const double share = is_within(kReaction, mobbed_at_, now) ? kAdmissionShare : 1;
+  return share * std::min(low_places_, std::max(places, least));
 }
 
 // Connections beyond two for each viewer are somebody's excess, which the server closes when it must.
@@ -145,7 +150,7 @@ std::optional<Limit> Controller::standing_queue(const Vitals& vitals, Instant no
     if (loop.waits.queued_share(now) == 1 && loop.use(vitals) >= kAdmissionShare) return Limit::kProcessor;
     // A queue that excess has left behind says nothing about the room for players.
     if (is_within(kReaction, loop.excess_at, now)) continue;
-    if (link_.is_full() || loop.waits_for_link()) return Limit::kLink;
+    if (link_.is_late() || loop.waits_for_link()) return Limit::kLink;
   }
   return std::nullopt;
 }
@@ -194,7 +199,7 @@ Decision Controller::decide(const Situation& situation, Instant now) {
 
   const std::optional<Limit> queue = standing_queue(situation.vitals, now);
   const bool has_queue_on_link = link_.is_full() || std::ranges::any_of(loops_, &Loop::waits_for_link);
-  const bool has_queue = queue || has_queue_on_link;
+  const bool has_queue = queue || has_queue_on_link || link_.is_late();
   if (queue == Limit::kProcessor) processor_queued_at_ = now;
   if (has_queue_on_link) link_queued_at_ = now;
   allowance.has_queue = has_queue;
@@ -202,7 +207,7 @@ Decision Controller::decide(const Situation& situation, Instant now) {
     allowance.places_while_joining = 0;
     allowance.joining_limit = *queue;
   }
-  decision.is_delayed = link_.is_suspect(now);
+  decision.is_delayed = link_.is_suspect();
   // A rush can overfill a small link before there are enough votes to be sure of it.
   if (decision.is_delayed) delayed_at_ = now;
   const double cautious = (1 + kLateShare) * viewers + kFewestVotes / 2;

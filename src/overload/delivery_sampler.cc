@@ -42,7 +42,7 @@ void DeliverySampler::sending(const http::Responder& responder, double bytes, co
                               bool is_queued, Duration held, Instant now) {
   Connection& connection = Connection::of(responder);
   ++sent_;
-  if (++unsampled_ * kSamplesPerTick >= std::max(sent_, sent_per_tick_)) {
+  if (++unsampled_ * kFewestVotes >= std::max(sent_, sent_per_tick_)) {
     const http::SocketCounters counters = responder.socket_counters();
     Sample sample{responder, counters, now};
     sample.end = static_cast<double>(counters.acknowledged + counters.backlog) + (is_queued ? 0 : bytes);
@@ -54,8 +54,9 @@ void DeliverySampler::sending(const http::Responder& responder, double bytes, co
       sample.played_after = grant.duration;
       if (const auto usual = usual_time(connection, counters, bytes))
         sample.late_after = from_seconds(kSlowdown * to_seconds(*usual + kQueueDelay));
-      // A full link drops at random. A connection that is late again and again has a bad path of its own.
-      if (!connection.was_late) sample.lossy_after = sample.late_after;
+      // Some paths always lose packets, and most do at a connection's start.
+      if (sample.late_after)
+        sample.usual_loss = counters.retransmitted / static_cast<double>(1 + counters.acknowledged);
     }
     samples_.push_back(std::move(sample));
   }
@@ -87,16 +88,20 @@ bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
     return true;
   }
   const double left = std::clamp(sample.end - static_cast<double>(counters.acknowledged), 0.0, sample.left);
-  usage.delivered_bytes += sample.weight * (std::exchange(sample.left, left) - left);
+  const double arrived = std::exchange(sample.left, left) - left;
+  usage.delivered_bytes += sample.weight * arrived;
 
   // Once the next reply is on its way, the socket's time is no longer this one's alone.
   const Duration taken = time_on_link(counters) - time_on_link(sample.at_start) -
                          (left == 0 && counters.backlog != 0 ? kTick : 0s);
   sample.is_held_by_link = 2 * taken > now - sample.began;
-  const bool has_lost = counters.retransmitted != sample.at_start.retransmitted;
-  if (has_lost || left == 0) vote(sample.lossy_after, has_lost ? taken : 0s, left == 0, usage.lossy);
-  if (sample.late_after)
-    Connection::of(sample.responder).was_late = sample.is_late = taken > *sample.late_after;
+  if (sample.late_after) sample.is_late = taken > *sample.late_after;
+  if (sample.usual_loss) {  // One vote in all, divided as its bytes were lost and not.
+    const double resent = (counters.retransmitted - sample.at_start.retransmitted) / sample.bytes;
+    const double lost = std::clamp(resent - 2 * *sample.usual_loss, 0.0, 1.0);
+    usage.lossy.queued += lost - std::exchange(sample.lost, lost);
+    usage.lossy.clear += arrived / sample.bytes;
+  }
   if (sample.is_late && left == 0) {
     const double rate = sample.bytes / to_seconds(counters.sending - sample.at_start.sending);
     usage.quickest_late = std::max(usage.quickest_late, rate);

@@ -31,9 +31,10 @@ class DeliverySampler {
     double bytes = 0;
     double left = 0;
     double weight = 1;                   // How many segments it stands for.
-    std::optional<Duration> late_after;  // Until it has voted, as for the next two.
-    std::optional<Duration> lossy_after;
+    std::optional<Duration> late_after;  // Until it has voted, as for the next.
     std::optional<Duration> played_after;
+    std::optional<double> usual_loss;  // Of its connection, as a share of the bytes.
+    double lost = 0;                   // The share of it that has been counted as sent again.
     bool is_late = false;
     bool is_held_by_link = false;
   };

@@ -9,6 +9,7 @@ void LinkEstimator::add(const Usage& usage, Instant now) {
   totals_.delivered += usage.delivered_bytes;
   totals_.released += usage.released_bytes;
   totals_.quickest_late = std::max(totals_.quickest_late, usage.quickest_late);
+  if (usage.paced_for > 2 * kRecent) waited_at_ = now;
   late_.add(usage.on_link, now);
   lossy_.add(usage.lossy, now);
   slower_than_real_time_.add(usage.real_time, now);
@@ -34,64 +35,72 @@ void LinkEstimator::update(double demand, double unlowered_demand, Instant now) 
   if (now - marks_.front().at < kRecent) return;
   window_ = std::clamp(slower_than_real_time_.span(now), kRecent, kLongestSilence);
 
-  // A shallow queue drops packets before it makes many segments late.
-  if (lossy_.queued_share(now) >= kLossyShare) dropped_at_ = now;
-  const bool is_late =
-      late_.queued_share(now) >= kLateShare || lossy_.queued_share(now, 2 * kFewestVotes) >= kLossyShare;
-  // Pacing empties a link's queue within moments. If lateness outlasts it, either the link does not
-  // carry the pace, or the lateness has another cause.
-  if (!is_late) prompt_at_ = now;
-  const Duration late_for = is_full() ? now - prompt_at_ : 0s;
-  const double carried = rate_since(marks_.front());
-  const double offered = std::min(demand, (1 - kPaceSwing) * capacity_);
-  if (late_for >= 2 * kLongestSilence && carried < (1 - kPaceSwing / 4) * offered) {
-    capacity_ = std::max(carried, demand / 2);
-    prompt_at_ = now;
-  } else if (late_for >= kReaction) {
-    doubted_until_ = now + kSettling;
-    probe_at_ = now;
-  }
-  if ((is_late && now >= doubted_until_) || slower_than_real_time_.queued_share(now) > 0.5) {
+  if (lossy_.is_on()) dropped_at_ = now;
+  is_late_ = late_.is_on() && now >= doubted_until_;
+  if (!is_suspect()) usual_backlog_ = std::lerp(usual_backlog_, marks_.front().backlog(), 1 / kFewestVotes);
+  // At first a passing delay looks just like a link that has narrowed. Without loss, waiting for a second
+  // look does little harm. Nor does believing a capacity that is well above the demand.
+  const bool stays_late = is_late_ && (is_full_ || now - late_.began() >= kSecondLook ||
+                                       rate_since(mark_before(window_)) > kSlowdown * demand);
+  const bool was_full =
+      std::exchange(is_full_, stays_late || lossy_.is_on() || slower_than_real_time_.queued_share(now) > 0.5);
+  if (is_full_) {
+    if (!was_full) full_since_ = now;
+    measure(demand, !was_full, now);
     relieve(demand, now);
-    return;
+  } else if (capacity_ != kUnlimited) {
+    test_capacity(demand, now);
   }
-  state_ = State::kClear;
-  if (capacity_ != kUnlimited) test_capacity(demand, now);
 }
 
-// First nothing more is sent, so that the queue empties and what was dropped gets through.
-void LinkEstimator::relieve(double demand, Instant now) {
-  if (state_ == State::kClear) {
-    state_ = State::kEmptying;
-    since_ = mark_before(std::max(kRecent, window_ / 2));
-    capacity_ *= 1 - kPaceSwing / 2;
-    usual_backlog_ = mark_before(2 * window_).backlog();
-  }
+void LinkEstimator::measure(double demand, bool has_just_filled, Instant now) {
+  const Mark& from = mark_before(has_just_filled ? std::min(window_, kSecondLook - 2 * kTick) : 2 * window_);
   // A link that delivers next to nothing is down, and will come back as wide as it was.
-  double shown = std::max(rate_since(since_), demand / 2);
+  double shown = std::max(rate_since(from), demand / 2);
   // A narrow link makes segments late while it is still idle half the time. It is as wide as any of them
   // showed.
   for (const Mark& mark : marks_) {
     if (now - mark.at <= window_) shown = std::max(shown, mark.quickest_late);
   }
-  const double released = totals_.released - since_.released;
-  // The link's limit shows only while it is given more than it delivers.
-  const bool is_limited = totals_.backlog() - since_.backlog() > kLateShare * released &&
-                          released > capacity_ / 2 * to_seconds(now - since_.at);
-  if (state_ == State::kEmptying) {
-    if (capacity_ == kUnlimited || is_limited || shown > capacity_) capacity_ = shown;
-    if (totals_.backlog() <= usual_backlog_ || now - since_.at >= kLongestSilence + window_ ||
-        rate_since(mark_before(window_ / 2)) < shown / 2) {
-      state_ = State::kFull;
-      since_ = totals_;
-    }
-  } else if (now - since_.at >= 2 * window_ && (shown > capacity_ || is_limited)) {
+  // The link's limit shows only while it is given more than it delivers, and is never left idle.
+  const double released = totals_.released - from.released;
+  const bool is_fed = capacity_ == kUnlimited || released > capacity_ / 2 * to_seconds(now - from.at);
+  if ((is_fed && totals_.delivered - from.delivered < kAdmissionShare * released) ||
+      (has_just_filled && lossy_.is_on())) {
+    behind_at_ = now;
     capacity_ = shown;
+  } else if (capacity_ == kUnlimited) {
+    capacity_ = std::max(demand, shown);
+  } else {
+    capacity_ = std::max(capacity_ * (has_just_filled ? 1 - kPaceSwing / 2 : 1), shown);
   }
-  pace_ = state_ == State::kEmptying ? 0 : (1 - kPaceSwing) * capacity_;
+}
+
+void LinkEstimator::relieve(double demand, Instant now) {
+  // The link's queue is emptied gently, so that the link never idles. But what it has just dropped comes
+  // again in a moment, and must find room.
+  const double queued = std::max(0.0, totals_.backlog() - usual_backlog_) / capacity_;
+  double cut = 0;
+  if (drops_packets(now) && now - full_since_ < kLoadWindow) {
+    cut = std::min(queued / to_seconds(2 * kTick), 1 - kLoadAfterCut);
+  } else if (now < behind_at_ + 2 * kLongestSilence) {
+    cut = std::clamp(queued / to_seconds(kLongestSilence) - kPaceSwing, 0.0, 0.5);
+  }
+  pace_ = (1 - kPaceSwing - cut) * capacity_;
+
+  // If lateness outlasts that, either the link does not carry the pace, or the lateness has another cause.
+  if (now - full_since_ >= kReaction) {
+    const double carried = rate_since(marks_.front());
+    if (carried < (1 - kPaceSwing / 4) * std::min(demand, pace_)) {
+      capacity_ = std::max(carried, demand / 2);
+    } else if (!lossy_.is_on()) {
+      doubted_until_ = now + kSettling;
+    }
+    full_since_ = now;
+  }
   capacity_when_full_ = capacity_;
   limiting_at_ = now;
-  probe_at_ = now + kSettling;
+  probe_at_ = now + (now < doubted_until_ ? 0s : kSettling);
   has_grown_ = false;
 }
 
@@ -107,7 +116,8 @@ void LinkEstimator::test_capacity(double demand, Instant now) {
   } else {
     probe_at_ = std::max(probe_at_, now + kTick);
   }
-  const bool holds = now - probe_at_ < (window_ + kRecent) / 2 && now >= doubted_until_;
+  const bool holds =
+      now - probe_at_ < (window_ + kRecent) / 2 && now >= doubted_until_ && now > waited_at_ + kLoadWindow;
   const double probing = holds ? 0 : kSlowdown * (1 + kPaceSwing);
   // What was dropped is sent again only after a timeout, and must find room then. Otherwise a capacity that
   // is too small for the viewers is tested hard, before lowering takes away the traffic to test it with.
@@ -115,6 +125,7 @@ void LinkEstimator::test_capacity(double demand, Instant now) {
                         : capacity_ < demand ? kSlowdown
                                              : 1 + kPaceSwing;
   pace_ = capacity_ * (now < probe_at_ ? steady : probing);
+  if (is_late_) pace_ = std::min(pace_, capacity_);
   const bool is_disproved =
       capacity_ > std::max(unlowered_demand_, (1 + 2 * kPaceSwing) * capacity_when_full_) &&
       !drops_packets(now);

@@ -78,7 +78,7 @@ struct Usage {
 
   Votes in_loop;    // The request lay unread.
   Votes on_link;    // The segment took longer than is usual for its connection.
-  Votes lossy;      // Likewise, and some of it had to be sent again.
+  Votes lossy;      // Its bytes had to be sent again, more than is usual for its connection.
   Votes real_time;  // The segment took longer to deliver than to play.
 };
 

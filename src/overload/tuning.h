@@ -26,10 +26,13 @@ inline constexpr Duration kQueueDelay = 40ms;
 inline constexpr double kSlowdown = 1.3;
 // A link that drops packets lets some segments through at once. It is full when this share is late.
 inline constexpr double kLateShare = 0.25;
-inline constexpr double kLossyShare = 0.1;  // Or when this share is late and has lost packets.
-// A queue is believed only on the word of this many deliveries. The usual time is a mean of as many.
+// Without loss, that must last this long.
+inline constexpr Duration kSecondLook = 700ms;
+// Or when connections lose this much more of their bytes than they usually do.
+inline constexpr double kLossyShare = 0.06;
+// A queue is believed only on the word of this many deliveries. A loop samples as many in a tick, and the
+// usual time is a mean of as many.
 inline constexpr double kFewestVotes = 20;
-inline constexpr double kSamplesPerTick = 25;
 
 // A request takes the processor about as long as sending this many bytes.
 inline constexpr double kRequestBytes = 32e3;

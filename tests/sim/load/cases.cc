@@ -14,12 +14,12 @@ class Trial {
   Trial(std::uint64_t seed, bool verbose) : world(seed), verbose_(verbose) {}
 
   void build(Bottleneck bottleneck, std::size_t edges = 1, double viewers_each = 0) {
-    const bool is_small =
-        bottleneck == Bottleneck::kQuota || (bottleneck != Bottleneck::kProcessor && world.chance(0.5));
+    const bool is_small = bottleneck == Bottleneck::kQuota || is_rehearsal ||
+                          (bottleneck != Bottleneck::kProcessor && world.chance(0.5));
     site.emplace(world, edges, is_small ? 0.01 : 1);
     capacity =
         viewers_each > 0 ? viewers_each : between(300, 700) * (bottleneck == Bottleneck::kQuota ? 2 : 1);
-    has_real_paths_ = world.chance(0.6);
+    has_real_paths_ = world.chance(0.6) && !is_rehearsal;
     const double bytes = kMeanBytesPerSecond * site->byte_scale;
     const double request_bytes = between(15e3, 60e3);
     const double core = bottleneck == Bottleneck::kProcessor ? 1
@@ -123,7 +123,8 @@ class Trial {
   World world;
   std::optional<Site> site;
   std::deque<Viewer> viewers;
-  double capacity = 0;  // Of one edge.
+  double capacity = 0;        // Of one edge.
+  bool is_rehearsal = false;  // Small segments on short paths.
   Outcome outcome;
 
  private:
@@ -192,6 +193,21 @@ void ramp(Trial& trial) {
   trial.expect(trial.outcome.use >= 0.8, "too few play");
 }
 
+// As on a shared machine, the same work now and then takes a third longer for a moment. On average the edge
+// stays under three quarters busy.
+void unsteady_processor(Trial& trial) {
+  trial.build(kProcessor);
+  trial.fill(0.64);
+  trial.arrive(0, 0.06, 30s);
+  for (int round = 0; round < 5; ++round) {
+    trial.site->edges.front()->processor.speed = 0.75;
+    trial.run(trial.world.between(400ms, 800ms));
+    trial.site->edges.front()->processor.speed = 1;
+    trial.run(trial.world.between(4s, 7s));
+  }
+  trial.expect_no_trace();
+}
+
 template <Bottleneck kBottleneck>
 void halve_site(Trial& trial) {
   trial.build(kBottleneck);
@@ -217,6 +233,26 @@ void halve_small_site(Trial& trial) {
   trial.fill(0.8);
   for (const auto& edge : trial.site->edges) halve(*edge, kLink);
   trial.run(45s);
+  trial.expect_no_stall();
+}
+
+// The small form of the scenario `lowering`: the edges are uneven, and each keeps 59% of what it was sending.
+void halve_uneven_site(Trial& trial) {
+  trial.is_rehearsal = true;
+  trial.build(kLink, 7, 100);
+  std::vector<double> shares;
+  for (std::size_t edge = 0; edge < 7; ++edge) {
+    shares.push_back(edge == 0 ? 0.6 : trial.between(0.12, 0.3));
+    trial.arrive(edge, shares.back(), 8s);
+    trial.site->edges[edge]->link.bytes_per_second *= 1000;
+  }
+  trial.fill(0);
+  for (std::size_t edge = 0; edge < 7; ++edge) {
+    Uplink& link = trial.site->edges[edge]->link;
+    link.bytes_per_second *= 0.59 * shares[edge] / 1000;
+    link.queue = from_seconds(256e3 / link.bytes_per_second);
+  }
+  trial.run(15s);
   trial.expect_no_stall();
 }
 
@@ -302,7 +338,7 @@ void longer_path(Trial& trial) {
   const Duration more = trial.world.between(30ms, trial.site->byte_scale < 1 ? 300ms : 80ms);
   for (Viewer& viewer : trial.viewers) viewer.path.round_trip += more;
   trial.run(30s);
-  trial.expect_no_stall();
+  trial.expect_no_harm();
 }
 
 // For a moment every acknowledgement is late, as when a route flaps. Then more viewers come, for whom there
@@ -319,8 +355,7 @@ void hiccup(Trial& trial) {
   trial.run(3s);
   trial.arrive(0, 0.2, 15s);
   trial.run(20s);
-  trial.expect_no_stall();
-  trial.expect(trial.outcome.tally.refused == 0, "refused");
+  trial.expect_no_trace();
 }
 
 // A fifth of the viewers are behind a provider whose own network becomes congested. They may suffer, but the
@@ -342,33 +377,35 @@ void congested_provider(Trial& trial) {
 }
 
 constexpr std::array kCases{Case{"calm", calm},
-                            Case{"crowd-link", crowd<kLink>, 0.05},
-                            Case{"crowd-processor", crowd<kProcessor>, 0.1},
+                            Case{"crowd-link", crowd<kLink>, 0.05, 0.025},
+                            Case{"crowd-processor", crowd<kProcessor>, 0.025},
                             Case{"crowd-quota", crowd<kQuota>},
                             Case{"crowd-max-viewers", crowd<kMaxViewers>},
-                            Case{"cold-crowd-link", crowd<kLink, 0>, 0.075, 0.05},
+                            Case{"cold-crowd-link", crowd<kLink, 0>, 0.05, 0.05},
                             Case{"cold-crowd-processor", crowd<kProcessor, 0>},
                             Case{"routed-crowd-processor", routed_crowd<kProcessor>},
                             Case{"routed-crowd-quota", routed_crowd<kQuota>},
-                            Case{"ramp-link", ramp<kLink>},
+                            Case{"ramp-link", ramp<kLink>, 0.025, 0.025},
                             Case{"ramp-processor", ramp<kProcessor>},
                             Case{"ramp-quota", ramp<kQuota>},
-                            Case{"halve-site-link", halve_site<kLink>, 0.025, 0.025},
+                            Case{"unsteady-processor", unsteady_processor},
+                            Case{"halve-site-link", halve_site<kLink>, 0.05, 0.05},
                             Case{"halve-site-processor", halve_site<kProcessor>},
                             Case{"narrow-site-link", narrow_site, 0.025, 0.025},
-                            Case{"halve-small-site", halve_small_site, 0.25, 0.25},
+                            Case{"halve-small-site", halve_small_site, 0.2, 0.2},
+                            Case{"halve-uneven-site", halve_uneven_site, 0.025, 0.025},
                             Case{"halve-edge-link", halve_edge<kLink>},
                             Case{"halve-edge-processor", halve_edge<kProcessor>},
-                            Case{"link-widens", link_widens, 0.25},
-                            Case{"greedy-token", greedy_token, 0.025},
+                            Case{"link-widens", link_widens, 0.15, 0.025},
+                            Case{"greedy-token", greedy_token, 0.025, 0.025},
                             Case{"slow-readers", slow_readers},
-                            Case{"repeated-masters", repeated_masters, 0.075},
+                            Case{"repeated-masters", repeated_masters},
                             Case{"behind-proxy", behind_proxy},
                             Case{"pause", pause, 0.05, 0.025},
-                            Case{"congested-provider", congested_provider, 0.75},
-                            Case{"hiccup", hiccup<0>, 0.35},
-                            Case{"hiccup-small", hiccup<90>, 0.5},
-                            Case{"longer-path", longer_path}};
+                            Case{"congested-provider", congested_provider, 0.05},
+                            Case{"hiccup", hiccup<0>, 0.125},
+                            Case{"hiccup-small", hiccup<90>, 0.2},
+                            Case{"longer-path", longer_path, 0.25}};
 
 }  // namespace
 

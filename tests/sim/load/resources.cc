@@ -133,15 +133,15 @@ void Socket::transmit() {
 void Socket::send_burst(double bytes) {
   const Duration now = world_.elapsed();
   const Duration queued = std::max(link_.free_at, now) - now;
-  // A small packet often finds room where a burst does not.
+  // A small packet often finds room where a burst does not. An empty queue takes any.
   const Duration length = from_seconds(bytes / link_.bytes_per_second);
-  if (queued + length > link_.queue + 1ms || (path_.loss > 0 && world_.chance(path_.loss))) {
+  if ((queued > 0s && queued + length > link_.queue + 1ms) || (path_.loss > 0 && world_.chance(path_.loss))) {
     window_ = std::max(1.0, window_ / 2);
     const bool is_noticed = in_flight_ > 1 && timeouts_ == 0;
     const Duration wait =
         path_.round_trip + (is_noticed ? queued : kLeastTimeout * (1 << std::min(timeouts_++, 6)));
     return world_.schedule(wait + world_.between(0s, 4ms), [this, self = shared_from_this(), bytes] {
-      ++retransmitted_;
+      retransmitted_ += static_cast<std::uint32_t>(bytes);
       if (!closed) send_burst(bytes);
     });
   }
