@@ -73,8 +73,9 @@ void check_folder(const std::filesystem::path& file) {
   const auto cluster = check(config::load(file));
   check(config::check_secrets(cluster));
   check(config::check_listen_addresses(cluster));
-  fmt::print("{} is valid: 3 origins, {} shields, {} edges.\n", file.string(),
-             cluster.with_role(config::Role::kShield).size(), cluster.with_role(config::Role::kEdge).size());
+  const auto count = [&](config::Role role) { return cluster.with_role(role).size(); };
+  fmt::print("{} is valid: origins 3, shields {}, edges {}, routers {}.\n", file.string(),
+             count(config::Role::kShield), count(config::Role::kEdge), count(config::Role::kRouter));
   for (const std::string& what : net::missing_tuning())
     fmt::print("An edge on this host would carry more viewers with {}\n", what);
 }

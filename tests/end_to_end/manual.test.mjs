@@ -8,7 +8,7 @@ import { test } from "node:test";
 import { Operator, printed } from "./support/operator.mjs";
 import { ROOT, until } from "./support/process.mjs";
 
-const WRITTEN_BY_HAND = ["data-folder", "http", "ingest", "scenarios"].map(
+const WRITTEN_BY_HAND = ["data-folder", "http", "ingest", "scenarios", "terms"].map(
   (name) => `docs/reference/${name}.md`,
 );
 const PAGES = [
