@@ -65,15 +65,20 @@ test("the client's address comes through trusted proxies, and cannot be forged",
     rejectUnauthorized: false,
     headers: { "X-Forwarded-For": "192.0.2.66" },
   };
-  const doors = [edge.url, `http://127.0.0.1:${nginx}`, `http://127.0.0.1:${v1}`, `https://127.0.0.1:${v2}`];
-  for (const door of doors) {
-    const master = await until(door, () => ask(`${door}/live/match/master.m3u8`, options));
-    assert.equal(master.status, 200, door);
-    assert.deepEqual((await ask(segment.replace(edge.url, door), options)).body, bytes);
+  const entryPoints = [
+    edge.url,
+    `http://127.0.0.1:${nginx}`,
+    `http://127.0.0.1:${v1}`,
+    `https://127.0.0.1:${v2}`,
+  ];
+  for (const entryPoint of entryPoints) {
+    const master = await until(entryPoint, () => ask(`${entryPoint}/live/match/master.m3u8`, options));
+    assert.equal(master.status, 200, entryPoint);
+    assert.deepEqual((await ask(segment.replace(edge.url, entryPoint), options)).body, bytes);
   }
   const clients = () => accessLog(edge).flatMap(({ client }) => (client === "127.0.0.1" ? [] : client));
-  await until("the access log", () => clients().length >= 2 * doors.length);
-  assert.deepEqual(clients(), Array(2 * doors.length).fill("127.0.0.7"));
+  await until("the access log", () => clients().length >= 2 * entryPoints.length);
+  assert.deepEqual(clients(), Array(2 * entryPoints.length).fill("127.0.0.7"));
   assert.equal(await edge.metric("tidewave_edge_malformed_requests_total"), 0);
 });
 
@@ -83,7 +88,8 @@ test("viewers who share nginx's connections to an edge each take a place", async
   const port = await freePort();
   await startNginx(cluster, port);
   const url = `http://127.0.0.1:${port}/live/match/master.m3u8`;
-  await until("nginx", () => listed(url));
+  // A GET would book a place and never play, after which a booking counts as less than a whole viewer.
+  await until("nginx", async () => (await ask(url, { method: "HEAD" })).status === 200);
 
   /** @type {string[]} */
   const playlists = [];
