@@ -51,8 +51,8 @@ TEST_F(Home, WaitsForASlowFillOnlyAsLongAsTheStalenessBoundAllows) {
   const std::string playlist = join_by("a");
   shield.gives_segments = false;
   const Duration waited = time_to_list(playlist);
-  EXPECT_GT(waited, 200ms);
-  EXPECT_LT(waited, 400ms);
+  EXPECT_GT(waited, 100ms);
+  EXPECT_LT(waited, 300ms);
 }
 
 TEST_F(Home, AnswersABlockingReloadAsSoon) {
@@ -89,7 +89,7 @@ TEST_F(Home, AnotherEdgeOfItsSiteWaitsOnlyUntilHomeSaysThatItHasTheVersion) {
     world.run_for(1s);
     return waited;
   };
-  EXPECT_GT(wait_away(), 360ms);
+  EXPECT_THAT(wait_away(), testing::AllOf(testing::Gt(240ms), testing::Lt(360ms)));
 
   edges[1]->host.identity = Caller{"b", Role::kEdge, "north"};
   edges[0]->host.serve(81, edges[0]->edge->peer_handler());
@@ -97,6 +97,24 @@ TEST_F(Home, AnotherEdgeOfItsSiteWaitsOnlyUntilHomeSaysThatItHasTheVersion) {
   current = 1;
   reconfigure([](Configuration&) {});
   EXPECT_LT(wait_away(), 150ms);
+}
+
+TEST_F(Home, GivesTheShortBoundOnlyWhileItsRefreshesComeQuickly) {
+  const auto gets_short_bound = [&] {
+    const std::string playlist = join_by("a");
+    return SessionTokens(here().configuration.keys.session)
+        .read("match", parse_route(playlist).token)
+        .value()
+        .has_short_bound;
+  };
+  EXPECT_TRUE(gets_short_bound());
+  shield_host.pause();
+  world.run_for(250ms);
+  shield_host.resume();
+  world.run_for(1s);
+  EXPECT_FALSE(gets_short_bound());
+  world.run_for(10s);
+  EXPECT_TRUE(gets_short_bound());
 }
 
 TEST_F(Home, IsNotGivenUnderANameThatOtherEdgesShareNorBeforeAllKnowTheRule) {

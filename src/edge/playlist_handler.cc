@@ -22,26 +22,35 @@ std::optional<timeline::PlaylistVersion> version_in(const timeline::State& state
   return event == nullptr ? std::nullopt : timeline::playlist_version(*event, id.view());
 }
 
+// Whether it may get a version before sessions with no home do. A blocking reload away from home is woken
+// with theirs.
+bool is_early(const PendingRequest& pending) {
+  return pending.locality == Locality::kAtHome ||
+         (pending.locality == Locality::kAway && !pending.options.block_until);
+}
+
 }  // namespace
 
 void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
   const PlaylistId& id = pending.where;
   const auto version_of = [&](const timeline::State& state) { return version_in(state, id); };
+  const bool is_short = pending.has_short_bound && is_early(pending);
+  const Duration delta = context_.delta(id.channel);
+  const Duration bound = is_short ? ReadBarrier::short_bound(delta) : delta;
   const timeline::State* state =
-      context_.barrier.pass(context_.delta(id.channel), pending.arrived, now, version_of, pending.locality);
-  const bool is_early = state == nullptr || pending.locality == Locality::kAtHome;
+      context_.barrier.pass(bound, pending.arrived, now, version_of, pending.locality);
   if (state == nullptr) state = reached_at_home(pending, now);
   if (state == nullptr) return context_.hold(pending, Wait::kBarrier);
 
   const timeline::Event* event = settled_event(*state, id);
-  if (event != nullptr && id.track < event->tracks.size()) return serve_from(*event, is_early, pending, now);
+  if (event != nullptr && id.track < event->tracks.size()) return serve_from(*event, pending, now);
   if (version_of(context_.barrier.newest())) return context_.hold(pending, Wait::kBarrier);
   context_.answer(pending, error_reply(404, "there is no such playlist"));
 }
 
 // For a request away from home that would wait for its floor to settle: that floor, once its home has it too.
 const timeline::State* PlaylistHandler::reached_at_home(const PendingRequest& pending, Instant now) {
-  if (pending.locality != Locality::kAway || pending.options.block_until) return nullptr;
+  if (pending.locality != Locality::kAway || !is_early(pending)) return nullptr;
   const timeline::State* least = context_.barrier.floor(0s, pending.arrived);
   if (least == nullptr) return nullptr;
   OtherHome& home = homes_[pending.home];
@@ -53,12 +62,11 @@ const timeline::State* PlaylistHandler::reached_at_home(const PendingRequest& pe
   return nullptr;
 }
 
-void PlaylistHandler::serve_from(const timeline::Event& event, bool is_early, PendingRequest& pending,
-                                 Instant now) {
+void PlaylistHandler::serve_from(const timeline::Event& event, PendingRequest& pending, Instant now) {
   const timeline::PlaylistVersion version = *timeline::playlist_version(event, pending.where.view());
   Versions& versions = playlists_[pending.where];
   versions.asked_at = now;
-  Playlist& playlist = versions.playlists[is_early ? 1 : 0];
+  Playlist& playlist = versions.playlists[is_early(pending) ? 1 : 0];
   if (playlist.version != version) {
     playlist.version = version;
     playlist.replies = {};

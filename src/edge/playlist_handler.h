@@ -48,7 +48,7 @@ class PlaylistHandler {
   };
 
   const timeline::State* reached_at_home(const PendingRequest& pending, Instant now);
-  void serve_from(const timeline::Event& event, bool is_early, PendingRequest& pending, Instant now);
+  void serve_from(const timeline::Event& event, PendingRequest& pending, Instant now);
   void block(Playlist& playlist, PendingRequest& pending, Wait reason, Instant deadline);
   TextReplies& replies(Playlist& playlist, const timeline::Event& event, const PendingRequest& pending) const;
   std::string server_data_header(std::string_view site) const;
@@ -56,7 +56,7 @@ class PlaylistHandler {
   WorkerContext& context_;
   AskHome ask_home_;
   std::map<HomeId, OtherHome> homes_;
-  // Sessions at home get a version sooner than the others, so each playlist is kept for both.
+  // Sessions with a home get a version sooner than the others, so each playlist is kept for both.
   std::map<PlaylistId, Versions> playlists_;
 };
 

@@ -5,6 +5,7 @@
 namespace tidewave::edge {
 
 void ReadBarrier::add(const timeline::State& state, Instant began, Instant received) {
+  note_age(began, received);
   add_floor(state, began);
   if (receipts_.empty() || state.position() > newest_.position()) {
     newest_ = state;
@@ -24,9 +25,20 @@ void ReadBarrier::add_floor(const timeline::State& state, Instant began) {
   floors_.insert(std::ranges::lower_bound(floors_, began, {}, &Stamped::at), {state, began});
 }
 
+void ReadBarrier::note_age(Instant began, Instant received) {
+  constexpr Duration kLately = 10s;
+  const Duration age = received - (floors_.empty() ? began : floors_.back().at);
+  if (age < peak_age_ && received - peak_at_ < kLately) return;
+  peak_age_ = age;
+  peak_at_ = received;
+}
+
 void ReadBarrier::note_deltas() {
   deltas_.clear();
-  for (const auto& [name, channel] : newest_.channels()) deltas_.insert(channel->newest().policy.delta);
+  for (const auto& [name, channel] : newest_.channels()) {
+    const Duration delta = channel->newest().policy.delta;
+    deltas_.insert({delta, short_bound(delta)});
+  }
 }
 
 // Drops what a later state, settled for every channel, makes needless. That can delay no request, and

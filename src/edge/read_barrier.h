@@ -11,6 +11,8 @@
 //   Away.        The floor is a refresh that began after the request arrived, and so holds all that home has
 //                served. The settling holds, so home's next floor holds all that was served away. It may be
 //                skipped once home has said that it has reached the floor.
+// A home whose refreshes come quickly gives its sessions a shorter bound in place of delta. That costs them
+// nothing at home, and shortens their wait for the settling once home is dead.
 //
 // Belongs to one loop. Does no I/O and reads no clock.
 #pragma once
@@ -64,6 +66,10 @@ class ReadBarrier {
   // When settled() will next change for some channel.
   std::optional<Instant> next_settling(Instant now) const;
 
+  // Whether no request at home would lately have waited under the short bound.
+  bool keeps_short_bound(Duration delta) const { return peak_age_ <= short_bound(delta); }
+
+  static constexpr Duration short_bound(Duration delta) { return delta * 2 / 3; }
   static constexpr Duration settling_time(Duration delta) { return allowing_for_slew(delta); }
 
  private:
@@ -75,6 +81,7 @@ class ReadBarrier {
   const timeline::State* floor_for(Locality locality, Duration delta, Instant arrived) const;
   const timeline::State* pass_at_home(Duration delta, Instant arrived);
   void add_floor(const timeline::State& state, Instant began);
+  void note_age(Instant began, Instant received);
   void note_deltas();
   void forget(Instant now);
 
@@ -84,7 +91,9 @@ class ReadBarrier {
   std::deque<Stamped> floors_;    // By when the refresh began.
   std::deque<Stamped> receipts_;  // By when the state was first received.
   timeline::State newest_;
-  std::set<Duration> deltas_;  // Of the channels.
+  std::set<Duration> deltas_;  // Of the channels, and their short bounds.
+  Duration peak_age_{};        // The oldest that the freshest refresh has lately become.
+  Instant peak_at_;
 };
 
 }  // namespace tidewave::edge

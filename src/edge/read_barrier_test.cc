@@ -40,7 +40,8 @@ TEST(ReadBarrier, ServesAVersionOnlyOnceItHasSettled) {
   ReadBarrier barrier(home);
   barrier.add(state_at(1), at(990), at(1000));
   EXPECT_EQ(served(barrier, 1000, 1359), 0);
-  EXPECT_EQ(barrier.next_settling(at(1100)), at(1360));
+  EXPECT_EQ(barrier.next_settling(at(1100)), at(1240));  // Under the short bound.
+  EXPECT_EQ(barrier.next_settling(at(1240)), at(1360));
   EXPECT_EQ(served(barrier, 1000, 1360), 1);
 }
 

@@ -17,6 +17,7 @@ constexpr std::int64_t kLatestExpiry = (std::int64_t{1} << (4 * kExpirySize)) - 
 constexpr std::size_t kHomeSize = 16;
 constexpr int kHasAccess = 1;
 constexpr int kHasHome = 2;
+constexpr int kHasShortBound = 4;
 
 }  // namespace
 
@@ -27,7 +28,8 @@ HomeId home_id(std::string_view edge_name) {
 std::string SessionTokens::write(std::string_view channel, const Session& session) const {
   const auto expiry = std::clamp<std::int64_t>(session.expires.time_since_epoch().count(), 0, kLatestExpiry);
   const std::string home = session.home ? fmt::format(FMT_COMPILE("{:016x}"), *session.home) : "";
-  const int flags = (session.has_access ? kHasAccess : 0) | (session.home ? kHasHome : 0);
+  const int flags = (session.has_access ? kHasAccess : 0) | (session.home ? kHasHome : 0) |
+                    (session.has_short_bound ? kHasShortBound : 0);
   std::string claims =
       fmt::format(FMT_COMPILE("{}.{}{:016x}{:09x}{:d}"), session.site, home, session.id, expiry, flags);
   if (!session.subject.empty())
@@ -59,7 +61,8 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
                  .expires = std::chrono::sys_seconds(std::chrono::seconds(*expiry)),
                  .has_access = (flags & kHasAccess) != 0,
                  .subject = std::move(subject),
-                 .home = home};
+                 .home = home,
+                 .has_short_bound = (flags & kHasShortBound) != 0};
 }
 
 std::string without_secrets(std::string_view target) {

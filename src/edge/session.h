@@ -27,9 +27,10 @@ struct Session {
   SessionId id = 0;
   std::string site;  // Whose ceilings lower it. Empty: it is never lowered.
   std::chrono::sys_seconds expires;
-  bool has_access = false;     // It began with an access token.
-  std::string subject;         // That token's "sub", where access logs need it.
-  std::optional<HomeId> home;  // See read_barrier.h.
+  bool has_access = false;       // It began with an access token.
+  std::string subject;           // That token's "sub", where access logs need it.
+  std::optional<HomeId> home;    // See read_barrier.h.
+  bool has_short_bound = false;  // Likewise.
 
   bool operator==(const Session&) const = default;
 };

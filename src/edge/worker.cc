@@ -85,6 +85,7 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) cons
   pending.session = session->id;
   if (session->home) pending.locality = session->home == home_id_ ? Locality::kAtHome : Locality::kAway;
   pending.home = session->home.value_or(0);
+  pending.has_short_bound = session->has_short_bound;
   pending.subject = std::move(session->subject);
   pending.where.site = std::move(session->site);
   return {};

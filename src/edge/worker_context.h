@@ -30,6 +30,7 @@ struct PendingRequest {
   timeline::ObjectName object;
   SessionId session = 0;
   Locality locality = Locality::kNoHome;
+  bool has_short_bound = false;
   HomeId home = 0;  // Unless it has none.
   RequestOptions options;
   std::string subject;       // The "sub" of the viewer's access token.

@@ -38,8 +38,10 @@ plant(home_has_no_floor edge/read_barrier.cc "least == nullptr ? nullptr : &at_h
 plant(home_trusts_refreshes_before_its_start edge/read_barrier.cc
   "std::min(delta, arrived - home_.process_started())" delta backwards)
 plant(away_floor_is_stale edge/read_barrier.cc "return floor(0s, arrived)" "return floor(delta, arrived)" backwards)
-plant(away_is_not_settled edge/playlist_handler.cc "pass(context_.delta(id.channel),"
-  "pass(pending.locality == Locality::kAway ? 0s : context_.delta(id.channel)," backwards)
+plant(away_is_not_settled edge/playlist_handler.cc "pass(bound,"
+  "pass(pending.locality == Locality::kAway ? 0s : bound," backwards)
+plant(home_ignores_its_short_bound edge/playlist_handler.cc "pass(bound,"
+  "pass(pending.locality == Locality::kAtHome ? delta : bound," backwards)
 plant(away_does_not_await_home edge/playlist_handler.cc "home.position >= least->position()" true backwards)
 plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published" "false" "wrong bytes")
 
