@@ -56,10 +56,10 @@ TEST_P(Broadcasts, ComeOutInOrderOnceEachAndAligned) {
 
 INSTANTIATE_TEST_SUITE_P(Rough, Broadcasts,
                          testing::Values("named_ordinary", "named_frozen", "named_badlink", "named_stall",
-                                         "named_diverged", "named_backup", "named_proxy", "derived_ordinary",
-                                         "derived_frozen", "derived_badlink", "derived_stall",
-                                         "derived_diverged", "derived_backup", "derived_rivals",
-                                         "derived_proxy"),
+                                         "named_outage", "named_diverged", "named_backup", "named_proxy",
+                                         "derived_ordinary", "derived_frozen", "derived_badlink",
+                                         "derived_stall", "derived_outage", "derived_diverged",
+                                         "derived_backup", "derived_rivals", "derived_proxy"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

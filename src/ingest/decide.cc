@@ -63,10 +63,10 @@ void settle(ChannelDraft& channel) {
   if (!note.taken_down && channel.reached(note.active + kChannelMemory)) channel.forget();
 }
 
-// An origin's estimate of the stream clock may be a little ahead of the leader's.
-Arrival arrival_of(const Fact& fact, StreamClock now) {
+// An origin's count of the upload clock may be a little ahead of the leader's.
+Arrival arrival_of(const Fact& fact, UploadTime now) {
   Times times = fact.sender.times.value_or(Times{now, now, now, now});
-  for (StreamClock* time : {&times.opened, &times.sent, &times.latest, &times.done})
+  for (UploadTime* time : {&times.opened, &times.sent, &times.latest, &times.done})
     *time = std::clamp(*time, kLongAgo, now + kSlack);
   return {fact.sender.label, route_of(fact.stamp.origin, fact.sender.address), times};
 }
@@ -78,7 +78,7 @@ class FactTaker {
       : channel_(channel),
         note_(channel.note),
         stamp_(fact.stamp),
-        arrival_(arrival_of(fact, channel.now())) {}
+        arrival_(arrival_of(fact, channel.upload_time())) {}
 
   Verdict operator()(const Uploaded& uploaded) {
     if (channel_.now() >= note_.counting_since + kFileMemory) {
@@ -128,7 +128,7 @@ class FactTaker {
       channel_.emit(timeline::TakeDown{});
       clear_event(channel_);
     } else {
-      note_.operator_ended = order == Order::kEnd ? channel_.now() : kLongAgo;
+      note_.operator_ended = order == Order::kEnd ? channel_.upload_time() : kLongAgo;
       for (auto& [id, run] : channel_.runs) run.barred = order == Order::kEnd;
     }
     note_.taken_down = order == Order::kTakeDown;
@@ -228,8 +228,9 @@ void meet_deadline(Draft& draft, const std::string& name) {
 
 }  // namespace
 
-Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock clock, WallTime wall_time) {
-  Draft draft{ledger.notes(), clock, ledger.state()};
+Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock clock, WallTime wall_time,
+                const ClockNote& clocks) {
+  Draft draft{ledger.notes(), clock, ledger.state(), clocks};
   draft.edits = ledger.upgraded_notes();
   Decision decision;
   for (const Fact& fact : facts) decision.verdicts.push_back(take_fact(draft, fact));
@@ -244,7 +245,7 @@ Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock c
   const auto deadline = ledger.next_deadline();
   if (!draft.changes.empty() || !is_empty(draft.edits) || (deadline && *deadline <= clock)) {
     decision.record = {ledger.state().next_entry(clock, wall_time, std::move(draft.changes)),
-                       encode_notes(draft.edits)};
+                       encode_notes(draft.edits), clocks};
   }
   decision.notices = std::move(draft.notices);
   return decision;

@@ -30,7 +30,7 @@ struct Decision {
 
 // `clock` must not be below the ledger's. Gives a record whenever the ledger's deadline has come.
 Decision decide(const Ledger& ledger, std::span<const Fact> facts, timeline::StreamClock clock,
-                WallTime wall_time);
+                WallTime wall_time, const ClockNote& clocks);
 
 // A record that only moves the clock on.
 Record empty_record(const Ledger& ledger, timeline::StreamClock clock, WallTime wall_time);

@@ -54,14 +54,13 @@ class Sorter {
     return all;
   }
 
-  // A discontinuity may be a restart with append_list, unless the segment after it came right on time.
+  // No restart makes what it lists in less than that media's time. A discontinuity may be one with
+  // append_list, unless the segment after it came right on time.
   bool overlaps(const Run& run) const {
     const Feed* feed = find_note(run.feeds, playlist_.path);
-    const bool goes_on = feed != nullptr && tag_ == feed->high + feed->shift + 1;
-    const bool slides_on = feed != nullptr && !tag_ && playlist_.first == feed->high + feed->shift + 1;
-    const Duration leeway = goes_on ? kSlack : segment_ / 4;
-    return run.born <= sent_ &&
-           (born_ <= run.last || ((goes_on || slides_on) && began_ <= run.last + leeway));
+    const bool goes_on = feed != nullptr && from_ == feed->high + feed->shift + 1;
+    const Duration leeway = !goes_on ? -2 * kSlack : tag_ ? kSlack : segment_ / 4;
+    return run.born <= sent_ && (born_ <= run.last || began_ <= run.last + leeway);
   }
 
   // After a pause: another process with the same names could not have got so far since the run was last
@@ -77,17 +76,24 @@ class Sorter {
     return arrival_.times.latest - age + segment_ / 2 <= run.last;
   }
 
+  // The run on air, unless this route has shown a restart since.
+  bool is_preferred(const Run& run, const Run& earlier) const {
+    return run.id == channel_.note.air || (run.id == route_.run && has_restarted(channel_, run, earlier));
+  }
+
   Run& find_or_add_run() {
     Run* found = nullptr;
-    StreamClock born = born_;
+    UploadTime born = born_;
     for (Run& run : runs()) {
       if (!overlaps(run)) continue;
       const Match match = compare(run);
-      if (run.source != route_.source && !rejoins(run, match)) continue;
-      if (found != nullptr && found->source != run.source) found = nullptr;
+      if (run.source != route_.source) {
+        if (match == Match::kContradicts) route_.differed = channel_.now();
+        continue;
+      }
       if (match == Match::kContradicts) born = std::max(born, after(run));
       if (match == Match::kSameBytes && run.routes.contains(arrival_.route)) continued_ = &run;
-      if (match != Match::kContradicts && (found == nullptr || run.id == channel_.note.air)) {
+      if (match != Match::kContradicts && (found == nullptr || is_preferred(run, *found))) {
         found = &run;
         is_copy_ = match == Match::kSameBytes;
       }
@@ -99,6 +105,7 @@ class Sorter {
       if (match == Match::kSameBytes || (match == Match::kUnknown && outlasts_pause(run))) found = &run;
     }
     if (found != nullptr) return *found;
+    if (rejoins()) return find_or_add_run();
     Run& run = add_run(channel_, arrival_, route_.source);
     run.born = born;
     run.hasty = born > born_;
@@ -109,7 +116,7 @@ class Sorter {
   // A packager that is faster than real time, or than a stream clock that stood still, reaches back into the
   // run that it contradicts. Its life begins after that run's last playlist, or its last that listed anything
   // new: later ones may be its own.
-  StreamClock after(Run& run) const {
+  UploadTime after(Run& run) const {
     const bool is_routes = run.id == route_.run && route_.listed < sent_;
     const auto was_level = [&](const auto& each) {
       const Glimpse* newest = find_note(each.second.newest, arrival_.route);
@@ -125,20 +132,17 @@ class Sorter {
            1us;
   }
 
-  StreamClock first_file_sent() const {
+  UploadTime first_file_sent() const {
     const NameNote* name = channel_.name(arrival_.label, playlist_.at(from_).path);
-    const StreamClock sent =
-        name == nullptr || name->files.empty() ? kLongAgo : name->files.back().times.sent;
+    const UploadTime sent = name == nullptr || name->files.empty() ? kLongAgo : name->files.back().times.sent;
     return sent <= sent_ ? sent : kLongAgo;
   }
 
-  // A route that had diverged is the run's source again once it brings the bytes of a later run.
-  bool rejoins(const Run& run, Match match) {
-    if (match == Match::kContradicts) route_.differed = channel_.now();
-    if (match != Match::kSameBytes || run.born <= route_.forked || route_.source == arrival_.label.source)
-      return false;
-    route_.source = run.source;
-    route_.parent = run.parent;
+  // A copy stays diverged only as long as its process lives.
+  bool rejoins() {
+    const Run* parent = find_note(channel_.runs, route_.parent);
+    if (parent == nullptr || began_ <= parent->last + kSlack) return false;
+    std::tie(route_.source, route_.parent) = std::tuple(parent->source, parent->parent);
     return true;
   }
 
@@ -192,7 +196,7 @@ class Sorter {
 
   // The span reaches too far back if the stream clock has stood still, or the packager is faster than real
   // time. What was sent while the run before was alive says nothing about this one.
-  StreamClock since(const Run& run) const {
+  UploadTime since(const Run& run) const {
     const Run* before = run_before(channel_, run);
     const bool is_restart = before != nullptr && before->source == run.source && before->last < run.born;
     return std::max({born_, run.born - segment_ / 2, is_restart ? before->last + 1us : kLongAgo});
@@ -279,16 +283,16 @@ class Sorter {
   const std::optional<Sequence> tag_;
   const Sequence from_;  // What comes before may be an earlier process's.
   const Duration segment_;
-  const StreamClock sent_;
-  const StreamClock began_;  // When the media from `from_` on began, if it is live.
-  const StreamClock born_;   // The span is from here to `sent_`.
+  const UploadTime sent_;
+  const UploadTime began_;  // When the media from `from_` on began, if it is live.
+  const UploadTime born_;   // The span is from here to `sent_`.
   bool is_copy_ = false;
   const Run* continued_ = nullptr;  // One whose very bytes this route has brought.
 };
 
 }  // namespace
 
-bool is_within(const File& file, StreamClock from, StreamClock to, Duration segment) {
+bool is_within(const File& file, UploadTime from, UploadTime to, Duration segment) {
   return file.times.sent >= from && (file.times.opened <= to + kSlack || file.times.done <= to + segment / 2);
 }
 
@@ -311,15 +315,14 @@ bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string&
 bool may_be_joining(const ChannelDraft& channel, const Run& run) {
   const Run* before = run.is_named() || run.turn > 0 ? nullptr : run_before(channel, run);
   if (before == nullptr || before->source != run.source || before->barred) return false;
-  const auto is_new = [&](const auto& feed) {
-    return std::ranges::none_of(channel.runs, [&](const auto& other) {
-      return other.first != run.id && is_same_source(other.second, run) &&
-             other.second.feeds.contains(feed.first);
-    });
+  const auto is_new = [&](const auto& feed) { return !before->feeds.contains(feed.first); };
+  const auto fits = [&](const auto& named) {
+    const Feed* theirs = find_note(before->feeds, named.first);
+    const Sequence newest = named.second.high + named.second.shift;
+    return theirs == nullptr || (theirs->low <= newest && newest <= theirs->high + theirs->shift);
   };
-  const auto is_not_its = [&](const auto& feed) { return !before->feeds.contains(feed.first); };
-  // The run before has gone on, without these renditions.
-  if (before->last > run.first && std::ranges::all_of(run.feeds, is_not_its))
+  // The run before has gone on, so this one is a rendition of it that is new, or lags.
+  if (before->last > run.first && std::ranges::all_of(run.feeds, fits))
     return !is_fenced(channel, run, before->born, kLongAgo, [](const Fence& /*fence*/) { return true; });
   // No restart is done within a segment's time.
   return run.first <= before->last + before->segment() + kSlack && std::ranges::all_of(run.feeds, is_new) &&
@@ -333,7 +336,9 @@ void adopt_joiners(ChannelDraft& channel) {
     Run& before = channel.runs.at(run_before(channel, run)->id);
     before.last = std::max(before.last, run.last);
     before.routes.merge(run.routes);
-    for (auto& [path, feed] : run.feeds) move_feed(channel, run, path, before);
+    for (auto& [path, feed] : run.feeds) {
+      if (!before.feeds.contains(path)) move_feed(channel, run, path, before);
+    }
     channel.runs.erase(run.id);
   }
 }

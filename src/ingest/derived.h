@@ -24,6 +24,6 @@ void adopt_joiners(ChannelDraft& channel);
 
 // Whether the file was sent between these times. The next process cannot have opened a connection by `to`,
 // nor have finished a segment just after it.
-bool is_within(const File& file, StreamClock from, StreamClock to, Duration segment);
+bool is_within(const File& file, UploadTime from, UploadTime to, Duration segment);
 
 }  // namespace tidewave::ingest::derived

@@ -24,8 +24,8 @@ class Binder {
 
   void bind(const NameNote& name) {
     Table<File> shared;
-    StreamClock from = std::min(run_.first_file, run_.born);
-    StreamClock own_since = kNever;
+    UploadTime from = std::min(run_.first_file, run_.born);
+    UploadTime own_since = kNever;
     bool is_proved = true;
     for (const std::string_view path : shared_paths(place_.cell.segment)) {
       const File* file = shared_file(path);
@@ -44,6 +44,7 @@ class Binder {
     // A later init segment may be on its way.
     if (file == nullptr || (!is_proved && !channel_.reached(run_.heard.value_or(kLongAgo) + kDoubt))) return;
     if (is_repeat(name, *file) && !repeats(name, *file)) return;
+    if (!is_in_life && is_in_listed_time(*file)) run_.born = file->times.sent;
     if (place_.feed.first_file == kLongAgo) place_.feed.first_file = file->times.sent;
     run_.first_file = std::min({run_.first_file, is_in_life ? file->times.sent : kNever, own_since});
     fill(channel_, place_, *file, shared);
@@ -60,11 +61,22 @@ class Binder {
     return feed == nullptr ? nullptr : find_note(feed->shared, path);
   }
 
+  // Whether another run has published these bytes, or has a row for them and so is going to.
+  bool is_taken(const Use& use, const File& file) const {
+    if (use.run == run_.id || use.checksum != file.checksum()) return false;
+    const Run* other = find_note(channel_.runs, use.run);
+    const Feed* feed = other == nullptr ? nullptr : find_note(other->feeds, place_.path);
+    if (use.published || feed == nullptr) return use.published;
+    const auto is_its = [&](const Row& row) {
+      return row.run == use.run && row.position == use.sequence - feed->shift;
+    };
+    return feed->cells.contains(use.sequence - feed->shift) &&
+           std::ranges::any_of(channel_.families.at(channel_.tracks.at(place_.path).family).rows, is_its);
+  }
+
   bool is_repeat(const NameNote& name, const File& file) const {
-    return std::ranges::any_of(name.uses, [&](const Use& use) {
-      return use.published && use.run != run_.id && use.sequence == place_.sequence() &&
-             use.checksum == file.checksum();
-    });
+    return std::ranges::any_of(
+        name.uses, [&](const Use& use) { return use.sequence == place_.sequence() && is_taken(use, file); });
   }
 
   bool is_redated(const Use& use) const {
@@ -72,18 +84,18 @@ class Binder {
   }
 
   // Whether a run that has published its bytes was alive when it was sent, or it may be that run's copy,
-  // which lags on another route.
+  // which lags.
   bool is_publishers_upload(const NameNote& name, const File& file) const {
     return std::ranges::any_of(name.uses, [&](const Use& use) {
       const Run* other = find_note(channel_.runs, use.run);
-      if (!use.published || use.checksum != file.checksum() || other == nullptr) return false;
+      if (other == nullptr || !is_taken(use, file)) return false;
       if (file.times.sent <= other->last) return true;
       const auto first = std::ranges::find(name.files, file.object, &File::object);
-      const auto came_this_way = [&](const File& each) {
-        return each.object == file.object && each.route == file.route && each.times.sent <= other->last;
-      };
-      return file.times.sent <= first->times.sent + kMostLag && !is_redated(use) &&
-             std::ranges::none_of(name.files, came_this_way);
+      const Feed* feed = find_note(other->feeds, place_.path);
+      const Glimpse* newest = feed == nullptr ? nullptr : find_note(feed->newest, file.route);
+      const bool had_listed_it =
+          newest != nullptr && newest->next > use.sequence && newest->times.latest < file.times.sent;
+      return file.times.sent <= first->times.sent + kMostLag && !is_redated(use) && !had_listed_it;
     });
   }
 
@@ -110,7 +122,7 @@ class Binder {
   }
 
   // The first that was sent. Later bytes under the name are a diverged copy's, or the next process's.
-  const File* file_in_life(const NameNote& name, StreamClock from) const {
+  const File* file_in_life(const NameNote& name, UploadTime from) const {
     if (run_.hasty) from = std::max(from, place_.feed.first_file);
     const File* best = nullptr;
     for (const File& file : name.files) {
@@ -137,16 +149,21 @@ class Binder {
                                                                                                   : nullptr;
   }
 
+  // A live packager was alive when the media that it lists began, so no other has sent anything since.
+  bool is_in_listed_time(const File& file) const {
+    const UploadTime sent = file.times.sent;
+    return !is_earlier_runs(file) && sent < run_.born && sent >= run_.born - place_.feed.segment / 2;
+  }
+
   bool may_be_ours(const NameNote& name, const File& file) const {
-    const StreamClock sent = file.times.sent;
+    const UploadTime sent = file.times.sent;
     const Duration segment = place_.feed.segment;
-    // A live packager was alive when the media that it lists began, so no other has sent anything since.
-    const bool is_after_earlier_run = before_ == nullptr || sent > before_->last;
-    if (is_after_earlier_run && sent < run_.born && file.times.latest >= run_.born - segment / 2) return true;
+    if (is_in_listed_time(file)) return true;
     // One that was held up may be a dead process's. But a channel's first upload may also take long.
-    if (file.came > file.times.latest + segment + kDoubt && channel_.note.air != 0) return false;
-    const StreamClock from = std::min(sent, run_.born);
-    const StreamClock to = std::max(sent, run_.last);
+    if (file.came > channel_.on_stream_clock(file.times.latest) + segment + kDoubt && channel_.note.air != 0)
+      return false;
+    const UploadTime from = std::min(sent, run_.born);
+    const UploadTime to = std::max(sent, run_.last);
     const auto is_between = [&](const Fence& fence) {
       return fence.later.sent >= from && fence.later.sent <= to + segment / 2;
     };
@@ -156,7 +173,10 @@ class Binder {
         return each.second.label == run_.label && each.second.last > run_.last;
       });
     }
-    if (before_ == nullptr) return channel_.runs.size() == 1;
+    // If other renditions came in time, only a slow reply explains why this one's playlist did not follow it.
+    if (before_ == nullptr)
+      return channel_.runs.size() == 1 &&
+             (run_.first_file == kNever || file.came >= channel_.on_stream_clock(run_.born));
     // A slate is uploaded ahead of its time, under a name that no other run has listed.
     const auto is_ours = [&](const Use& use) { return use.run == run_.id; };
     return place_.cell.tag && sent < before_->born && std::ranges::all_of(name.uses, is_ours);
@@ -167,7 +187,7 @@ class Binder {
     const File* used = last_used(&run_, path);
     const File* parents = last_used(find_note(channel_.runs, run_.parent), path);
     const bool has_own = used != nullptr && !is_earlier_runs(*used);
-    const StreamClock limit = (used == nullptr ? run_.last : place_.cell.sent) + kSlack;
+    const UploadTime limit = (used == nullptr ? run_.last : place_.cell.sent) + kSlack;
     const File* best = nullptr;
     const auto consider = [&](const File* file) {
       if (file != nullptr && file->times.sent <= limit &&
@@ -191,10 +211,10 @@ class Binder {
   }
 
   bool is_other_runs(const File& file, std::string_view path) {
-    const StreamClock sent = file.times.sent;
+    const UploadTime sent = file.times.sent;
     if (sent >= run_.born) return false;
     if (sent <= place_.feed.fenced) return true;
-    StreamClock since = sent;
+    UploadTime since = sent;
     for (const auto& [id, run] : channel_.runs) {
       if (run.label == run_.label && run.born <= sent && sent <= run.last)
         since = std::min(since, run.first_file);
@@ -212,7 +232,7 @@ class Binder {
     };
     if (!is_fenced(channel_, run_, since, was_in_use ? before_->last : kLongAgo, counts)) return false;
     // Fences are forgotten, and the answer must outlast them.
-    if (run_.born + kMostLag < channel_.now()) place_.feed.fenced = sent;
+    if (run_.born + kMostLag < channel_.upload_time()) place_.feed.fenced = sent;
     return true;
   }
 

@@ -68,7 +68,7 @@ void ChannelDraft::save(Table<Note> notes) {
 
 ChannelDraft::ChannelDraft(Draft& parent, std::string name)
     : parent_(parent),
-      own_{parent.committed, parent.clock, parent.state},
+      own_{parent.committed, parent.clock, parent.state, parent.clocks},
       name_(std::move(name)),
       prefix_(name_ + '/') {
   if (const auto* before = find<ChannelNote>(name_)) {
@@ -150,7 +150,7 @@ Result<> ChannelDraft::commit() {
   }
   for_each_stored<MasterNote>([&](std::string_view key, const MasterNote& master) {
     const auto is_its = [&](const auto& run) { return run.second.label.source == master.label.source; };
-    if (forgotten_ || (master.sent + kChannelMemory < now() && std::ranges::none_of(runs, is_its)))
+    if (forgotten_ || (master.sent + kChannelMemory < upload_time() && std::ranges::none_of(runs, is_its)))
       own_.edits.masters.try_emplace(prefix_ + std::string(key));
   });
   save_notes();

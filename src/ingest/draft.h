@@ -13,6 +13,7 @@ struct Draft {
   const Notes& committed;
   StreamClock clock{};
   timeline::State state;  // With `changes` made.
+  ClockNote clocks;
   std::vector<timeline::Change> changes;
   NoteEdits edits;
   std::vector<Notice> notices;
@@ -29,6 +30,8 @@ class ChannelDraft {
   ChannelDraft(Draft& parent, std::string name);
 
   StreamClock now() const { return own_.clock; }
+  UploadTime upload_time() const { return now() + own_.clocks.lost; }
+  StreamClock on_stream_clock(UploadTime time) const { return own_.clocks.on_stream_clock(time); }
   // Whether that time has come. If not, the channel is looked at again when it does.
   bool reached(StreamClock time);
   // Whether the ledger knew the channel before.

@@ -14,7 +14,7 @@ namespace tidewave::ingest {
 namespace {
 
 // When an upload last came that may be from the process after this run's.
-StreamClock resumed_at(const ChannelDraft& channel, const Run& run, StreamClock ended) {
+StreamClock resumed_at(const ChannelDraft& channel, const Run& run, UploadTime ended) {
   StreamClock resumed = kLongAgo;
   for (const auto& [id, later] : channel.runs) {
     if (run.is_named() && follows(later, run)) resumed = std::max(resumed, later.active);
@@ -29,8 +29,8 @@ StreamClock resumed_at(const ChannelDraft& channel, const Run& run, StreamClock 
 
 std::optional<StreamClock> end_due(const ChannelDraft& channel, const Run& run) {
   StreamClock came = kNever;
-  StreamClock sent = kLongAgo;
-  StreamClock due = channel.note.made + kEndHold;
+  UploadTime sent = kLongAgo;
+  StreamClock due = channel.note.advanced + kEndHold;
   for (const auto& [path, feed] : run.feeds) {
     // A rendition that has not ended keeps the event alive, until it is plain that its marker was lost.
     if (!feed.ended) due = std::max(due, feed.fed + feed.target + kSilence);

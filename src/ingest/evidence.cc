@@ -131,7 +131,7 @@ const std::vector<Fence>& fences_of(const ChannelDraft& channel, const Run& run)
   return all == nullptr ? none : *all;
 }
 
-bool is_fenced(const ChannelDraft& channel, const Run& run, StreamClock since, StreamClock after,
+bool is_fenced(const ChannelDraft& channel, const Run& run, UploadTime since, UploadTime after,
                const std::function<bool(const Fence&)>& counts) {
   return std::ranges::any_of(fences_of(channel, run), [&](const Fence& fence) {
     return fence.earlier.sent >= since - kSlack && fence.later.sent > after &&
@@ -161,8 +161,15 @@ bool has_restarted(const ChannelDraft& channel, const Run& run, const Run& befor
     const Feed* old = find_note(before.feeds, named.first);
     return old != nullptr && (feed.shift != old->shift || feed.high + feed.shift < old->low);
   };
+  // The process before may have paused too.
+  const Run* first = &before;
+  while (first->resumed_at > 0) {
+    const Run* earlier = run_before(channel, *first);
+    if (earlier == nullptr || earlier->first >= first->first) break;
+    first = earlier;
+  }
   return std::ranges::any_of(run.feeds, has_other_numbers) ||
-         is_fenced(channel, run, std::min(before.first_file, before.born), before.last,
+         is_fenced(channel, run, std::min(first->first_file, first->born), before.last,
                    [](const Fence& /*fence*/) { return true; });
 }
 

@@ -19,7 +19,7 @@ bool feeds(const ChannelDraft& channel, RouteId route, const Run& run);
 void add_fence(ChannelDraft& channel, const Label& label, Fence fence);
 const std::vector<Fence>& fences_of(const ChannelDraft& channel, const Run& run);
 // Whether a restart is proved between `since` and the run's end, by something that was sent after `after`.
-bool is_fenced(const ChannelDraft& channel, const Run& run, StreamClock since, StreamClock after,
+bool is_fenced(const ChannelDraft& channel, const Run& run, UploadTime since, UploadTime after,
                const std::function<bool(const Fence&)>& counts);
 bool has_bytes(const ChannelDraft& channel, const Run& run, const Fence& fence, const Fence::Post& post);
 

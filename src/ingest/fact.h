@@ -24,6 +24,8 @@ inline constexpr std::array<OriginIndex, kOrigins> kEveryOrigin{0, 1, 2};
 using Sequence = std::int64_t;
 // Unique within a channel. Zero: none.
 using RunId = std::uint32_t;
+// On the upload clock: see clocks.h.
+using UploadTime = Duration;
 
 // Which gateway made a fact, and in what order.
 struct Stamp {
@@ -36,12 +38,12 @@ struct Stamp {
   bool operator==(const Stamp&) const = default;
 };
 
-// When a request was made, on the stream clock. A request that was held up keeps the times of its sending.
+// When a request was made. A request that was held up keeps the times of its sending.
 struct Times {
-  timeline::StreamClock opened{};  // Its connection was established.
-  timeline::StreamClock sent{};    // Its sender was alive then, and had begun it or the one before.
-  timeline::StreamClock latest{};  // It was begun no later.
-  timeline::StreamClock done{};    // Its last byte came.
+  UploadTime opened{};  // Its connection was established.
+  UploadTime sent{};    // Its sender was alive then, and had begun it or the one before.
+  UploadTime latest{};  // It was begun no later.
+  UploadTime done{};    // Its last byte came.
 
   bool operator==(const Times&) const = default;
 };

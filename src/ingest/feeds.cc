@@ -25,7 +25,7 @@ Use& use_of(ChannelDraft& channel, const Place& place) {
 
 // Where the first playlist of a feed ends in its run's media time. Feeds that begin together begin at zero.
 Duration first_end(const ChannelDraft& channel, const Run& run, Sequence first, Duration listed,
-                   StreamClock sent) {
+                   UploadTime sent) {
   const Feed* newest = nullptr;
   for (const auto& [path, feed] : run.feeds) {
     if (feed.high != kNoPosition && (newest == nullptr || feed.made > newest->made)) newest = &feed;
@@ -37,7 +37,7 @@ Duration first_end(const ChannelDraft& channel, const Run& run, Sequence first, 
 
 // Where the playlist ends in its run's media time.
 Duration end_of(const ChannelDraft& channel, const Run& run, Feed& feed, const MediaPlaylist& playlist,
-                StreamClock sent) {
+                UploadTime sent) {
   if (feed.high == kNoPosition)
     return first_end(channel, run, playlist.first, duration_from(playlist, playlist.first), sent);
   const Sequence unlisted = feed.high + feed.shift + 1;
@@ -134,7 +134,7 @@ void add_cells(ChannelDraft& channel, Run& run, const MediaPlaylist& playlist, c
 
 Run& add_run(ChannelDraft& channel, const Arrival& arrival, std::string source) {
   const RunId id = ++channel.note.last_run;
-  const StreamClock sent = arrival.times.sent;
+  const UploadTime sent = arrival.times.sent;
   return channel.runs[id] = {.id = id,
                              .label = arrival.label,
                              .source = std::move(source),
@@ -156,14 +156,14 @@ bool note_file(ChannelDraft& channel, const Label& label, const std::string& pat
 
 void describe(ChannelDraft& channel, Run& run, const MediaPlaylist& playlist, const Arrival& arrival) {
   Feed& feed = run.feeds.at(playlist.path);
-  const StreamClock sent = arrival.times.sent;
+  const UploadTime sent = arrival.times.sent;
   const bool is_first = feed.high == kNoPosition;
   const Duration end = end_of(channel, run, feed, playlist, sent);
   add_cells(channel, run, playlist, arrival, end);
   if (!run.heard) {
     run.heard = channel.now();
     run.first_sequence = playlist.first;
-    const StreamClock alive_since =
+    const UploadTime alive_since =
         sent - duration_from(playlist, last_tag(playlist).value_or(playlist.first));
     run.barred |= alive_since + longest_segment(playlist) * 3 / 2 < channel.note.operator_ended;
   }

@@ -12,6 +12,7 @@ namespace {
 struct Snapshot {
   std::string state;
   std::string notes;
+  ClockNote clocks;
 };
 
 struct VersionedNotes {
@@ -71,7 +72,10 @@ NoteEdits Ledger::upgraded_notes() const {
 Result<> Ledger::apply(const Record& record) {
   auto next = state_.apply(record.entry);
   if (!next) return fail(next.error());
-  return apply_notes(record.notes, next->clock()).map([&] { state_ = std::move(*next); });
+  return apply_notes(record.notes, next->clock()).map([&] {
+    state_ = std::move(*next);
+    clocks_ = record.clocks.value_or(clocks_);
+  });
 }
 
 Result<> Ledger::apply_notes(std::string_view encoded, StreamClock clock) {
@@ -114,7 +118,7 @@ void Ledger::for_each_object(const ObjectVisitor& visit) const {
 std::string Ledger::snapshot() const {
   const NoteEdits notes = notes_.all();
   return seal(codec::encode(
-      Snapshot{state_.snapshot(), is_empty(notes) ? old_notes_.encoded() : encode_notes(notes)}));
+      Snapshot{state_.snapshot(), is_empty(notes) ? old_notes_.encoded() : encode_notes(notes), clocks_}));
 }
 
 Result<Ledger> Ledger::from_snapshot(std::string_view snapshot) {
@@ -125,6 +129,7 @@ Result<Ledger> Ledger::from_snapshot(std::string_view snapshot) {
   return timeline::State::from_snapshot(decoded->state).and_then([&](timeline::State state) {
     Ledger ledger;
     ledger.state_ = std::move(state);
+    ledger.clocks_ = decoded->clocks;
     return ledger.apply_notes(decoded->notes, ledger.state_.clock()).map([&] { return std::move(ledger); });
   });
 }

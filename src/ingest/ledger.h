@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "ingest/clocks.h"
 #include "ingest/notes.h"
 #include "ingest/upgrade.h"
 #include "timeline/state.h"
@@ -19,8 +20,9 @@ namespace tidewave::ingest {
 
 // One step of the origins' log.
 struct Record {
-  std::string entry;  // An encoded timeline::Entry, for the caches.
-  std::string notes;  // The notes that change with it. They never leave the origins.
+  std::string entry;                // An encoded timeline::Entry, for the caches.
+  std::string notes;                // The notes that change with it. They never leave the origins.
+  std::optional<ClockNote> clocks;  // None: from an earlier release.
 
   bool operator==(const Record&) const = default;
 };
@@ -34,6 +36,8 @@ class Ledger {
 
   const timeline::State& state() const { return state_; }
   const Notes& notes() const { return notes_; }
+  const ClockNote& clocks() const { return clocks_; }
+  UploadTime upload_time() const { return state_.clock() + clocks_.lost; }
   // While the notes are an earlier release's: the edits that replace them. Else none.
   NoteEdits upgraded_notes() const;
 
@@ -59,6 +63,7 @@ class Ledger {
 
   timeline::State state_;
   Notes notes_;
+  ClockNote clocks_;
   OldNotes old_notes_;
 };
 

@@ -86,10 +86,10 @@ struct Cell {
   ListedSegment segment;
   Duration start{};  // In its run's media time.
   // When the packager finished it: its playlist's `sent`, or `latest`, less the media listed after it.
-  StreamClock made{};
-  StreamClock made_by{};
+  UploadTime made{};
+  UploadTime made_by{};
   StreamClock listed{};         // When its first playlist was decided on.
-  StreamClock sent{};           // That playlist's.
+  UploadTime sent{};            // That playlist's.
   RouteId route = 0;            // That playlist's.
   std::optional<Sequence> tag;  // The last segment up to this one that was listed after a discontinuity.
   bool last = false;            // Before an end marker.
@@ -113,7 +113,7 @@ struct Glimpse {
 };
 
 struct EndMarker {
-  StreamClock sent{};
+  UploadTime sent{};
   StreamClock came{};
 
   bool operator==(const EndMarker&) const = default;
@@ -125,7 +125,7 @@ struct Feed {
   Position floor = kNoPosition;    // Those below are published or passed.
   Position high = kNoPosition;     // The newest that was listed.
   Duration end{};                  // Of `high`, in the run's media time.
-  StreamClock made{};              // Of `high`.
+  UploadTime made{};               // Of `high`.
   StreamClock fed{};               // When `high` last rose.
   Duration segment{};              // The longest that it lists.
   Duration target{};
@@ -142,8 +142,8 @@ struct Feed {
   Sequence unbroken_from = 0;         // Every one from here to `high` has been listed.
   std::optional<Sequence> tag;        // The newest that followed a discontinuity.
   std::map<RouteId, Glimpse> newest;  // The playlist that was sent last.
-  StreamClock first_file = kLongAgo;  // When the first file that was given to a cell was sent.
-  StreamClock fenced = kLongAgo;      // An init segment or key that was sent by then is another run's.
+  UploadTime first_file = kLongAgo;   // When the first file that was given to a cell was sent.
+  UploadTime fenced = kLongAgo;       // An init segment or key that was sent by then is another run's.
 
   Position aired_from = kNoPosition;  // When its run last took over from another source.
 
@@ -157,10 +157,10 @@ struct Run {
   RunId parent = 0;    // The run from which its copy diverged.
 
   // Its life is from `born` to `last`. `first` and `last` are the `sent` of playlists.
-  StreamClock born{};
-  StreamClock first{};
-  StreamClock last{};
-  StreamClock first_file = kNever;
+  UploadTime born{};
+  UploadTime first{};
+  UploadTime last{};
+  UploadTime first_file = kNever;
   // When the origins decided on its first playlist, on its last upload, and that a cell was whole.
   std::optional<StreamClock> heard;
   StreamClock active{};
@@ -245,12 +245,12 @@ struct Route {
   RouteId id = 0;
   std::string source;
   RunId parent = 0;  // As in Run.
-  StreamClock forked = kLongAgo;
+  UploadTime forked = kLongAgo;
   StreamClock differed = kLongAgo;  // When it last showed that it is not the label's own source.
   RunId run = 0;                    // Of the playlist that was sent last.
-  StreamClock listed = kLongAgo;    // When that was.
+  UploadTime listed = kLongAgo;     // When that was.
   // Of its last upload of any kind.
-  StreamClock sent = kLongAgo;
+  UploadTime sent = kLongAgo;
   StreamClock came{};
   std::set<RunId> supplied;  // The runs whose bytes it has brought.
 
@@ -261,7 +261,7 @@ struct Route {
 struct Fence {
   struct Post {
     RouteId route = 0;
-    StreamClock sent{};
+    UploadTime sent{};
     std::uint64_t checksum = 0;
 
     bool operator==(const Post&) const = default;
@@ -278,7 +278,7 @@ struct Fence {
 struct MasterNote {
   MasterPlaylist playlist;
   Stamp stamp;
-  StreamClock sent{};
+  UploadTime sent{};
   Label label;
   StreamClock resized{};  // Since when this origin's masters have had so many renditions.
 
@@ -295,11 +295,11 @@ struct ChannelNote {
   FamilyId last_family = 0;
   RunId air = 0;                // It stays when its event has ended.
   std::vector<Period> periods;  // The live event's, from the oldest that a family is still in.
-  StreamClock made = kLongAgo;  // Of the newest row's cell.
-  StreamClock made_by = kLongAgo;
+  UploadTime made = kLongAgo;   // Of the newest row's cell.
+  UploadTime made_by = kLongAgo;
   StreamClock silent_at = kLongAgo;   // When the run on air counts as silent, unless it goes on.
   std::optional<std::string> wanted;  // The source that an operator has asked for.
-  StreamClock operator_ended = kLongAgo;
+  UploadTime operator_ended = kLongAgo;
   std::optional<std::string> reuses_names;  // The source that was last seen to, after a restart.
 
   StreamClock opened{};
@@ -307,7 +307,8 @@ struct ChannelNote {
   StreamClock active{};  // When a packager last sent anything.
   StreamClock counting_since{};
   std::uint32_t uploads_counted = 0;
-  std::optional<StreamClock> due;  // When time alone will change something.
+  std::optional<StreamClock> due;   // When time alone will change something.
+  StreamClock advanced = kLongAgo;  // `made`, on the stream clock.
 
   bool operator==(const ChannelNote&) const = default;
 };

@@ -38,6 +38,14 @@ TEST_F(Numbering, ACeilingHoldsFromTheStartOfAnEventWhoseMasterWaitedForARenditi
   for (const Number number : {0, 1}) EXPECT_EQ(event().lowered("north", 1, number), 0);
 }
 
+TEST_F(Numbering, ARenditionThatIsAheadOfAllVariantsMakesNoneOverdue) {
+  put("master.m3u8", kMaster, 0, "@main.1");
+  broadcast({lo.as("@main.1"), en.as("@main.1")}, 0, 3);
+  EXPECT_TRUE(broadcast({en.as("@main.2")}, 0, 3));
+  EXPECT_EQ(lo.as("@main.2").holding("new").push(0), 200);
+  EXPECT_EQ(listed(0), "lo0 lo1 lo2 | new0");
+}
+
 TEST_F(Numbering, NoRenditionWaitsForAnother) {
   for (const Encoder& encoder : all) {
     for (int number = 0; number < 100; ++number) ASSERT_EQ(encoder.push(number), 200);

@@ -141,6 +141,15 @@ void Outbox::attempt(Id id) {
     monitor_.note_abandoned(job.parcel.where);
     return finish(id);
   }
+  // Only the playlists of derived runs are taken for proof that their sender was alive.
+  if (const auto doubt = job.parcel.times.doubt;
+      doubt && job.responder && !job.parcel.body && !job.parcel.where.label.start) {
+    if (scheduler_.now() < doubt->until) {
+      job.retry = scheduler_.after(doubt->until - scheduler_.now(), [this, id] { attempt(id); });
+      return;
+    }
+    end_doubt(job.parcel.times, *job.responder);
+  }
   const bool is_stored = job.stored && scheduler_.now() < *job.stored + kStoredFor;
   if (job.parcel.body && !is_stored) return store(id, *job.parcel.body);
   if (!date(job.parcel)) return retry(id, "this origin has no contact with another");
@@ -157,9 +166,9 @@ void Outbox::attempt(Id id) {
 bool Outbox::date(Parcel& parcel) const {
   std::optional<Times>& times = parcel.fact.sender.times;
   if (times) return true;
-  const auto done = publisher_.stream_time(parcel.times.done);
+  const auto done = publisher_.upload_time(parcel.times.done);
   if (!done) return false;
-  const auto at = [&](Instant instant) { return publisher_.stream_time(instant).value_or(*done); };
+  const auto at = [&](Instant instant) { return publisher_.upload_time(instant).value_or(*done); };
   times = {at(parcel.times.opened), at(parcel.times.sent), at(parcel.times.latest), *done};
   return true;
 }

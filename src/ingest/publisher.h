@@ -21,8 +21,8 @@ class Publisher {
   virtual void store(VerifiedBody body, std::function<void(Result<std::uint8_t>)> done) = 0;
   // Succeeds once the fact has been decided on, and the verdict holds.
   virtual void submit(Fact fact, std::function<void(Result<Verdict>)> done) = 0;
-  // What the stream clock showed at a past instant. None until this origin has been in touch since then.
-  virtual std::optional<timeline::StreamClock> stream_time(Instant instant) const = 0;
+  // What the upload clock showed at a past instant. None until this origin has been in touch since then.
+  virtual std::optional<UploadTime> upload_time(Instant instant) const = 0;
   // What this origin knows to be committed. It may be behind.
   virtual const Ledger& ledger() const = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ingest/derived.h"
 #include "ingest/evidence.h"
 #include "ingest/limits.h"
 #include "ingest/sources.h"
@@ -50,23 +51,18 @@ class Reading {
     const Position position = sequence - feed_.shift;
     const Cell* cell = find_note(feed_.cells, position);
     const NameNote* name = channel_.name(run_.label, segment.path);
-    // Names are forgotten, and what append_list has read back is an earlier process's.
-    if (segment.gap || name == nullptr ||
-        (run_.tagged && position < 0 && last_tag(playlist_) > sequence && !name->uses.empty()))
-      return {};
+    // What append_list has read back is an earlier process's.
+    if (segment.gap || (run_.tagged && position < 0 && last_tag(playlist_) > sequence)) return {};
+    if (name == nullptr)
+      return duration_from(playlist_, sequence) > kFileMemory ? Verdict{} : missing(segment.path, cell);
     const auto is_in = [&](const Use& use) { return use.published && use.sequence == sequence; };
-    const bool is_published =
-        std::ranges::any_of(name->uses, [&](const Use& use) { return is_in(use) && use.run == run_.id; });
+    const auto is_its = [&](const Use& use) { return is_in(use) && use.run == run_.id; };
+    const bool is_proved =
+        std::ranges::any_of(name->uses, [&](const Use& use) { return is_in(use) && has_sent(*name, use); });
+    const bool is_published = std::ranges::any_of(name->uses, is_its);
     if (!has_unpublished_file(*name, sequence, is_published) &&
-        (is_published || !is_listed_twice(*name, sequence))) {
-      // An earlier run has it if the packager only paused, or has sent it once more.
-      const bool is_earlier = position < run_.resumed_at ||
-                              std::ranges::count(name->uses, run_.id, &Use::run) == 0 ||
-                              (!name->files.empty() && name->files.back().times.sent >= run_.born);
-      return is_published || (is_earlier && std::ranges::any_of(name->uses, is_in))
-                 ? Verdict{}
-                 : missing(segment.path, cell);
-    }
+        (is_published || !is_listed_twice(*name, sequence)))
+      return is_proved ? Verdict{} : missing(segment.path, cell);
     if (const auto refusal = refusal_of_run()) return *refusal;
     if (cell == nullptr && position < feed_.aired_from && !is_published) {
       return {run_.label.source.empty() ? Kind::kUnnamedStandby : Kind::kStandby,
@@ -79,6 +75,21 @@ class Reading {
     if (is_listed_twice(*name, sequence))
       return {Kind::kLate, fmt::format("{} is listed twice, with no discontinuity between", segment.path)};
     return {Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", segment.path)};
+  }
+
+  // Whether the published bytes came while this playlist's sender is known to have been alive. Another run
+  // may have published them, if this is a copy that lags or a packager that sends its window again.
+  bool has_sent(const NameNote& name, const Use& use) const {
+    const bool is_own = use.run == run_.id;
+    if (run_.is_named()) return is_own || name.was_given_to(run_.parent, use.checksum);
+    if (is_own && (run_.hasty || name.reusable)) return true;
+    const UploadTime from = run_.hasty ? run_.born : std::min(run_.born, began_ + feed_.segment / 2);
+    return std::ranges::any_of(name.files, [&](const File& file) {
+      if (file.checksum() != use.checksum) return false;
+      if (!is_own) return derived::is_within(file, from, sent_, feed_.segment);
+      return file.times.sent + feed_.segment / 2 + kSlack >= from &&
+             derived::is_within(file, kLongAgo, run_.last, feed_.segment);
+    });
   }
 
   // Once this route has brought the published bytes, only its own others are left in doubt.
@@ -140,20 +151,21 @@ class Reading {
                 path)};
   }
 
+  // Such a run is answered at once, as the segments with which it could take over wait behind the reply.
   bool ran_beside(const Run& air) const {
-    // Its reply must not be held: the segments with which it can take over are behind it on its connection.
-    if (!run_.is_named() && !is_same_source(run_, air)) return true;
     // No restart gets as far as the run on air at once.
     const Feed* theirs = find_note(air.feeds, playlist_.path);
     const bool is_level = theirs != nullptr && feed_.high + feed_.shift >= theirs->high + theirs->shift &&
                           run_.first < air.last + feed_.segment / 2;
-    if (!run_.is_named() && is_level && !std::ranges::includes(run_.routes, air.routes)) return true;
-    return !follows(run_, air) && (air.last > run_.first + feed_.segment / 2 || run_.turn > 0);
+    return !is_same_source(run_, air) ||
+           (!run_.is_named() && is_level && !std::ranges::includes(run_.routes, air.routes)) ||
+           (!follows(run_, air) && (air.last > run_.first + feed_.segment / 2 || run_.turn > 0));
   }
 
   std::optional<Verdict> refusal_of_run() const {
     const Run* air = channel_.air();
-    if (air == nullptr || air == &run_ || is_superseded(channel_, run_) || !ran_beside(*air))
+    if (air == nullptr || air == &run_ || is_superseded(channel_, run_) ||
+        derived::may_be_joining(channel_, run_) || !ran_beside(*air))
       return std::nullopt;
     if (run_.parent != 0 || air->parent == run_.id || is_same_source(run_, *air))
       return Verdict{Kind::kDiverged, "these segments differ from those already published for this playlist"};
@@ -163,9 +175,9 @@ class Reading {
   const ChannelDraft& channel_;
   const MediaPlaylist& playlist_;
   const RouteId route_;
-  const StreamClock sent_;
-  const Duration listed_;    // Since its last discontinuity.
-  const StreamClock began_;  // A live packager that sent this playlist has been alive since then.
+  const UploadTime sent_;
+  const Duration listed_;   // Since its last discontinuity.
+  const UploadTime began_;  // A live packager that sent this playlist has been alive since then.
   const Run& run_;
   const Feed& feed_;
   const StreamClock came_;
@@ -174,35 +186,21 @@ class Reading {
 
 // The run that the playlist's own has become a part of.
 const Run* adopter(const ChannelDraft& channel, const Fact& fact) {
-  const StreamClock sent = fact.sender.times.value_or(Times{}).sent;
+  const UploadTime sent = fact.sender.times.value_or(Times{}).sent;
   for (const auto& [id, run] : channel.runs) {
     if (run.label == fact.sender.label && run.born <= sent && sent <= run.last + kSlack) return &run;
   }
   return nullptr;
 }
 
-// A lagging rendition's playlist that is sent again spans too little to overlap its run, and so begins
-// another. That is no other stream while nothing shows a restart, and the run on air has listed as much and
-// goes on.
-bool only_repeats(const ChannelDraft& channel, const Run& run, const Run& air) {
-  if (run.is_named() || run.turn > 0 || !is_same_source(run, air) || air.last <= run.first) return false;
-  const auto is_known = [&](const auto& named) {
-    const Feed* theirs = find_note(air.feeds, named.first);
-    return theirs != nullptr && theirs->high + theirs->shift >= named.second.high + named.second.shift;
-  };
-  return run.first > air.first && std::ranges::all_of(run.feeds, is_known) &&
-         !derived::is_fenced(channel, run, air.born, kLongAgo, [](const Fence& /*fence*/) { return true; });
-}
-
 }  // namespace
 
 Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, Duration waited) {
-  Draft draft{ledger.notes(), ledger.state().clock(), ledger.state()};
+  Draft draft{ledger.notes(), ledger.state().clock(), ledger.state(), ledger.clocks()};
   const ChannelDraft channel(draft, fact.channel);
   const Run* run = find_note(channel.runs, placed.run);
   if (run == nullptr) run = adopter(channel, fact);
   const Run* air = channel.air();
-  if (run != nullptr && air != nullptr && only_repeats(channel, *run, *air)) run = air;
   const Feed* feed =
       run == nullptr ? nullptr : find_note(run->feeds, std::get<MediaPlaylist>(fact.what).path);
   if (feed == nullptr) return {Kind::kLate, "this run has been forgotten"};

@@ -7,11 +7,22 @@ namespace {
 
 // The kernel counts in ticks of up to this, which must not reorder requests that were read at once.
 constexpr Duration kTick = 10ms;
+// A request that is later than this can reach into the life of the next process.
+constexpr Duration kOverdue = 1s;
+// A delayed acknowledgement and a round trip.
+constexpr Duration kCloseTime = 250ms;
 
 struct Connection : http::ConnectionState {
   Instant opened;
   Instant alive;  // The client was, at least until then.
+  Instant last;   // When its last request came.
+  Duration usual_pause = 2s;
+  Instant in_doubt_until;
 };
+
+bool has_closed(const http::SocketCounters& socket) {
+  return socket.peer_closed || socket.is_closed;
+}
 
 }  // namespace
 
@@ -27,13 +38,25 @@ LocalTimes times_of(const http::Request& request, const http::Responder& respond
     // Nothing has been sent on it since it opened, or since a handshake that the client then went on from.
     auto connection = std::make_unique<Connection>();
     const Instant opened = connection->opened = connection->alive = std::min(ago(socket.output_age), done);
+    connection->last = done;
     state = std::move(connection);
     return {opened, opened, opened, done};
   }
-  // The kernel of a client that has died still delivers what it had written.
   auto& connection = static_cast<Connection&>(*state);
-  if (!socket.peer_closed && !socket.is_closed) connection.alive = done;
-  return {connection.opened, connection.alive, done, done};
+  const Duration pause = done - std::exchange(connection.last, done);
+  if (pause > connection.usual_pause + kOverdue) connection.in_doubt_until = done + kCloseTime;
+  if (pause > kOverdue) connection.usual_pause = pause;
+  // The kernel of a client that has died still delivers what it had written.
+  if (has_closed(socket)) return {connection.opened, connection.alive, done, done};
+  if (now < connection.in_doubt_until)
+    return {connection.opened, done, done, done, {{connection.in_doubt_until, connection.alive}}};
+  connection.alive = done;
+  return {connection.opened, done, done, done};
+}
+
+void end_doubt(LocalTimes& times, const http::Responder& responder) {
+  if (times.doubt && has_closed(responder.socket_counters())) times.sent = times.doubt->sent;
+  times.doubt.reset();
 }
 
 }  // namespace tidewave::ingest

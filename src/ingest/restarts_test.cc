@@ -73,6 +73,48 @@ TEST_F(Restarts, ARenditionThatIsLateInARunOfOneSegmentStaysInIt) {
   EXPECT_THAT(listed(1), EndsWith("A4 | B0 | C0"));
 }
 
+TEST_F(Restarts, ARenditionThatIsSentLateInARunOfOneSegmentStaysInIt) {
+  broadcast(both('a'), 0, 5);
+  broadcast({lo('b')}, 0, 1);
+  wait(1550ms);
+  EXPECT_EQ(hi('b').push(0), 200);
+  wait(1s);
+  EXPECT_TRUE(broadcast(both('c'), 0, 1));
+  EXPECT_THAT(listed(1), EndsWith("A4 | B0 | C0"));
+}
+
+TEST_F(Restarts, ARestartDuringAnOutageIsNotTakenForTheRunBefore) {
+  broadcast({lo('a')}, 0, 1);
+  publisher.stand_still(9s);
+  EXPECT_EQ(lo('b').list(0), 202);
+  lo('b').upload(0);
+  EXPECT_TRUE(broadcast({lo('b')}, 1, 3));
+  EXPECT_EQ(listed(0), "a0 | b0 b1 b2");
+}
+
+// The kernel sends it again after its process has died, and the close comes a round trip later.
+TEST_F(Restarts, APlaylistThatOutlivesItsProcessOnAnOpenConnectionBeginsNoRun) {
+  lo('a').upload(0);
+  const auto connection = start_put("lo.m3u8", lo('a').playlist(0));
+  wait(9s);
+  next_connection = connection;
+  start_put("lo.m3u8", lo('a').playlist(1));
+  wait(50ms);
+  connection->has_closed = true;
+  wait(750ms);
+  EXPECT_EQ(lo('b').push(0), 200);
+  EXPECT_TRUE(broadcast({lo('b')}, 1, 3));
+  EXPECT_EQ(listed(0), "a0 | b0 b1 b2");
+  EXPECT_EQ(publisher.ledger().notes().tables().runs.size(), 2);
+}
+
+TEST_F(Restarts, APlaylistDoesNotGet200ForASegmentThatOnlyAnEarlierRunSent) {
+  broadcast({lo('a')}, 0, 1);
+  wait(2s);
+  broadcast({lo('b')}, 1, 2);
+  EXPECT_EQ(lo('b').list(1), 202);
+}
+
 TEST_F(Restarts, ARestartWhoseFirstPlaylistIsLostLosesNothing) {
   broadcast({lo('a')}, 0, 5);
   wait(2s);
@@ -170,7 +212,10 @@ TEST_F(Restarts, ARestartThatLostAllItsFirstSegmentsIsKnownByItsDates) {
   second.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:02Z";
   broadcast({first}, 0, 1);
   wait(2s);
-  EXPECT_TRUE(broadcast({second}, 1, 3));
+  for (const int number : {1, 2}) {
+    wait(2s);
+    EXPECT_EQ(second.push(number), 202);
+  }
   EXPECT_EQ(listed(0), "a0 | b1 b2");
 }
 

@@ -164,7 +164,8 @@ class RowMaker {
     ChannelNote& note = channel_.note;
     note.made = cell.made;
     note.made_by = cell.made_by;
-    note.silent_at = cell.made + ready.feed->target + kSilence;
+    note.advanced = channel_.on_stream_clock(cell.made);
+    note.silent_at = note.advanced + ready.feed->target + kSilence;
     return true;
   }
 

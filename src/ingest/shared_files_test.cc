@@ -72,7 +72,6 @@ TEST_F(SharedFiles, AKeyMayComeBetweenItsSegmentAndThePlaylist) {
   EXPECT_EQ(used(), "a b c");
 }
 
-// As it seems when a new leader has resumed the stream clock from the last record.
 TEST_F(SharedFiles, ARestartMayComeAtOnceToAnotherOriginWithItsPlaylistFirst) {
   put("init.mp4", "x");
   broadcast({mp4}, 0, 5);
@@ -82,7 +81,8 @@ TEST_F(SharedFiles, ARestartMayComeAtOnceToAnotherOriginWithItsPlaylistFirst) {
   moved.list(0);
   moved.upload(0);
   moved.list(0);
-  EXPECT_TRUE(broadcast({moved}, 1, 3));
+  broadcast({moved}, 1, 3);
+  EXPECT_EQ(metrics.total("tidewave_origin_uploads_refused_total"), 0);
   EXPECT_EQ(used(), "x x x x x x x x");
 }
 

@@ -8,7 +8,7 @@ namespace tidewave::ingest {
 
 SourceStatus source_status(const Ledger& ledger, const std::string& name) {
   using State = SourceStatus::State;
-  Draft draft{ledger.notes(), ledger.state().clock(), ledger.state()};
+  Draft draft{ledger.notes(), ledger.state().clock(), ledger.state(), ledger.clocks()};
   const ChannelDraft channel(draft, name);
   SourceStatus status;
   if (channel.event() == nullptr) return status;

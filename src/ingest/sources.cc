@@ -246,7 +246,8 @@ bool splice(ChannelDraft& channel) {
   }
   channel.note.air = run.id;
   channel.note.master_stale = true;
-  channel.note.silent_at = best->ready.cell->made + best->ready.feed->target + kSilence;
+  channel.note.silent_at =
+      channel.on_stream_clock(best->ready.cell->made) + best->ready.feed->target + kSilence;
   begin_period(channel, run, best->family, best->ready);
   return true;
 }
@@ -268,7 +269,8 @@ void forget_stale(ChannelDraft& channel) {
   for (const RunId id : spare) channel.runs.erase(id);
   std::erase_if(channel.routes, [&](const Route& route) { return route.came + kFileMemory < now; });
   for (auto& [label, all] : channel.fences)
-    std::erase_if(all, [&](const Fence& fence) { return fence.later.sent + kFileMemory < now; });
+    std::erase_if(all,
+                  [&](const Fence& fence) { return fence.later.sent + kFileMemory < channel.upload_time(); });
   std::erase_if(channel.fences, [](const auto& each) { return each.second.empty(); });
 }
 

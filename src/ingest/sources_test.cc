@@ -91,6 +91,23 @@ TEST(UnnamedBackup, TakesOverFromAMainThatEndsHoweverItsFirstRequestsCame) {
   }
 }
 
+// Its next segments wait behind each reply, so a reply that is held lets the main's end come due.
+TEST(UnnamedBackup, IsAnsweredAtOnceWhileTheMainsEndIsHeld) {
+  Rig rig;
+  const Encoder main{.rig = &rig, .content = "m"};
+  broadcast({main, main.holding("b").at(1)}, 0, 6);
+  rig.wait(2200ms);
+  const Encoder restarted = main.holding("c").at(1);
+  main.push(6);
+  main.end(6);
+  const Duration sent = rig.world.elapsed();
+  EXPECT_EQ(restarted.push(0), 409);
+  EXPECT_LT(rig.world.elapsed() - sent, 100ms);
+  broadcast({restarted}, 1, 4);
+  EXPECT_FALSE(rig.event().ended);
+  EXPECT_EQ(rig.listed(0), "m0 m1 m2 m3 m4 m5 m6 | c1 c2 c3");
+}
+
 enum class Naming : std::uint8_t { kRuns, kSources, kNothing, kNothingAndEpochNumbers };
 
 // How the URLs are named, the segments' length in seconds, and how long after the main the backup starts.

@@ -170,15 +170,28 @@ class Step {
     }
     if (!track_.id && cell_ == nullptr && feed_ != nullptr && feed_->high > *row_.position) return kLongAgo;
     StreamClock expected = cell_ == nullptr ? row_.at : cell_->listed;
-    if (cell_ == nullptr && feed_ != nullptr && feed_->high < *row_.position) {
-      expected = feed_->fed + feed_->target;
-      // With no stand-in a variant has nothing to gain, and its segment may only be longer than the row.
-      const bool is_live = row_.run == channel_.note.air && !feed_->ended;
-      if (is_live && track_.id && !track_.is_alternative && !substitute()) expected = kNever;
+    if (cell_ == nullptr && (feed_ == nullptr || feed_->high < *row_.position)) {
+      if (feed_ != nullptr) expected = feed_->fed + feed_->target;
+      const bool is_live = row_.run == channel_.note.air && (feed_ == nullptr || !feed_->ended);
+      if (is_live && track_.id) expected = std::max(expected, needed_since());
       // The event may be ending.
-      if (feed_->ended && !substitute()) expected = feed_->ended->came + kEndHold;
+      if (feed_ != nullptr && feed_->ended && !substitute()) expected = feed_->ended->came + kEndHold;
     }
     return std::min(std::max(row_.at, expected) + kPatience, row_.at + kMostLag);
+  }
+
+  // Viewers wait for this row only once a variant has it. Subtitles may be far ahead of all the rest.
+  StreamClock needed_since() const {
+    // With no stand-in a variant has nothing to gain, and its segment may only be longer than the row.
+    if (!track_.is_alternative && feed_ != nullptr && !substitute()) return kNever;
+    StreamClock since = has_variants(channel_, track_.family) ? kNever : row_.at;
+    const timeline::Event* event = channel_.event();
+    for (const auto& [path, other] : channel_.tracks) {
+      if (event == nullptr || !other.id || other.is_alternative || other.family != track_.family) continue;
+      const timeline::Track& slots = *event->tracks.at(*other.id);
+      if (slots.has(track_.number)) since = std::min(since, slots.at(track_.number).added);
+    }
+    return since;
   }
 
   void enter_event() {

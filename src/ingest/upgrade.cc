@@ -170,7 +170,7 @@ void add_run(ChannelDraft& channel, const std::vector<old::Track>& tracks) {
   ChannelNote& note = channel.note;
   note.air = note.last_run = kRun;
   note.last_family = 1;
-  note.made = note.made_by = run.last;
+  note.made = note.made_by = note.advanced = run.last;
   note.silent_at = run.last + family.usual + kSilence;
   if (event != nullptr) note.periods = {{.run = kRun, .reach = family.reach, .opened = note.opened}};
 }

@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "ingest/fact.h"
 #include "ingest/ledger.h"
+#include "origin/upload_clock.h"
 #include "origin/vote.h"
 
 namespace tidewave::origin {
@@ -74,6 +75,7 @@ struct Message {
       clock_gain{};  // How far the sender's stream clock has run since the entry at `peer_state.committed`.
 
   bool has_runs = false;  // The sender's release can read today's ingest notes (ingest/upgrade.h).
+  std::optional<UploadClock::Reading> upload_clock;
 };
 
 }  // namespace tidewave::origin

@@ -128,8 +128,8 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
     if (!replica_) return fail_later(std::move(done));
     replica_->submit(std::move(fact), std::move(done));
   }
-  std::optional<timeline::StreamClock> stream_time(Instant instant) const override {
-    return replica_ ? replica_->clock_history().at(instant) : std::nullopt;
+  std::optional<ingest::UploadTime> upload_time(Instant instant) const override {
+    return replica_ ? replica_->upload_clock().at(instant) : std::nullopt;
   }
   const ingest::Ledger& ledger() const override { return log_.ledger(); }
 

@@ -44,12 +44,14 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, boo
   }
   if (entry.receipts.empty() && !forced) return std::nullopt;
 
-  ingest::Decision decision = ingest::decide(ledger_, facts, clock(now), wall_time);
+  const ingest::ClockNote clocks = upload_clock_.note(clock(now), now, wall_time);
+  ingest::Decision decision = ingest::decide(ledger_, facts, clock(now), wall_time, clocks);
   for (std::size_t fact = 0; fact < facts.size(); ++fact) {
     entry.receipts[receipt_of_fact[fact]].verdict = std::move(decision.verdicts[fact]);
   }
   entry.record =
       decision.record ? std::move(*decision.record) : ingest::empty_record(ledger_, clock(now), wall_time);
+  entry.record.clocks = clocks;
   made_ = Made{entry.record.entry, now, std::move(decision.notices)};
   std::string encoded = codec::encode(entry);
   encoded.shrink_to_fit();  // The history keeps it, and counts only its size.

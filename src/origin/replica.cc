@@ -36,7 +36,8 @@ Replica::Replica(const Context& context, const std::optional<HardState>& stored)
       agreement_(context.self, peers_.incarnation(context.self),
                  {stored ? Phase::kStarting : Phase::kBlank, log_.position(), stored.value_or(HardState{})}),
       submissions_(scheduler_),
-      proposer_(log_.ledger(), scheduler_.now()),
+      upload_clock_(log_.ledger(), context.self, scheduler_.now(), scheduler_.wall_time()),
+      proposer_(log_.ledger(), upload_clock_, scheduler_.now()),
       snapshot_fetch_(scheduler_, context.transport, peers_,
                       [this](std::string_view journal) { install_snapshot(journal); }),
       started_at_(scheduler_.now()),
@@ -100,7 +101,8 @@ Message Replica::compose(std::size_t peer) {
                   .chain = log_.state().chain(),
                   .leaderless = election_.leaderless(),
                   .clock_gain = proposer_.clock_gain(scheduler_.now()),
-                  .has_runs = true};
+                  .has_runs = true,
+                  .upload_clock = upload_clock_.read(scheduler_.now(), scheduler_.wall_time())};
   if (peers_.contact(peer)) add_missing_entries(peer, message);
   if (election_.leader() == peer) message.submissions = submissions_.batch();
   return message;
@@ -133,8 +135,10 @@ void Replica::deliver(std::size_t peer, Message message) {
   if (is_partner) proposer_.in_touch(now);
   if (!heard.forked && message.peer_state.committed == log_.position())
     proposer_.hear_clock_gain(message.clock_gain, now);
+  if (peers_.contact(peer) && !heard.forked && message.upload_clock)
+    upload_clock_.hear(peer, *message.upload_clock, now);
   if (is_partner && !heard.forked && message.peer_state.committed <= log_.position())
-    clock_history_.note(now, proposer_.clock(now));
+    upload_clock_.in_touch(now);
   const bool first_word = !agreement_.peer_states()[peer];
   agreement_.hear(peer, std::move(message.peer_state));
   // An older release could not follow this one's lead, so it is left to take the lead itself.

@@ -4,7 +4,6 @@
 
 #include "base/metrics.h"
 #include "base/node.h"
-#include "origin/clock_history.h"
 #include "origin/committed_log.h"
 #include "origin/election.h"
 #include "origin/journal.h"
@@ -53,7 +52,7 @@ class Replica : private Peers::Listener {
   bool leads() const { return agreement_.owns_ballot(); }
   Position accepted_position() const { return agreement_.accepted_position(); }
   const Peers& peers() const { return peers_; }
-  const ClockHistory& clock_history() const { return clock_history_; }
+  const UploadClock& upload_clock() const { return upload_clock_; }
   void add_status(NodeStatus& status) const;
 
  private:
@@ -93,8 +92,8 @@ class Replica : private Peers::Listener {
   Agreement agreement_;
   Election election_{agreement_, peers_};
   Submissions submissions_;
+  UploadClock upload_clock_;
   Proposer proposer_;
-  ClockHistory clock_history_;
   SnapshotFetch snapshot_fetch_;
   std::array<Heard, kOrigins> heard_;
 

@@ -39,14 +39,15 @@ class LocalPublisher : public Publisher {
     });
   }
 
-  std::optional<StreamClock> stream_time(Instant instant) const override {
+  std::optional<UploadTime> upload_time(Instant instant) const override {
     return world_.elapsed() - (host_.now() - instant);
   }
 
   const Ledger& ledger() const override { return ledger_; }
 
   std::vector<Verdict> commit(std::span<const Fact> batch) {
-    Decision decision = decide(ledger_, batch, world_.elapsed(), {});
+    Decision decision =
+        decide(ledger_, batch, clock(), {}, ledger_.clocks().moved_on(clock(), world_.elapsed()));
     if (decision.record) {
       last_record_size = decision.record->entry.size() + decision.record->notes.size();
       if (const auto applied = ledger_.apply(*decision.record); !applied)
@@ -61,6 +62,24 @@ class LocalPublisher : public Publisher {
     }
     watch_deadline();
     return decision.verdicts;
+  }
+
+  // No two origins are in touch for this long, so the stream clock stands still.
+  void stand_still(Duration span) {
+    ++turn_;
+    outages_.emplace_back(clock(), span);
+    lost_ += span;
+    world_.run_for(span);
+    commit({});
+  }
+  StreamClock clock() const {
+    return std::max(world_.elapsed() - lost_, outages_.empty() ? 0s : outages_.back().first);
+  }
+  // When the stream clock last showed that.
+  Duration real_time(StreamClock clock) const {
+    Duration time = clock;
+    for (const auto& [stopped, span] : outages_) time += stopped <= clock ? span : 0s;
+    return time;
   }
 
   // What an origin does when it starts.
@@ -79,8 +98,8 @@ class LocalPublisher : public Publisher {
   void watch_deadline() {
     const auto deadline = ledger_.next_deadline();
     if (!deadline) return;
-    if (*deadline <= world_.elapsed()) throw std::logic_error("the deadline did not move on");
-    world_.schedule(*deadline - world_.elapsed(), [this, turn = ++turn_] {
+    if (*deadline <= clock()) throw std::logic_error("the deadline did not move on");
+    world_.schedule(*deadline - clock(), [this, turn = ++turn_] {
       if (turn == turn_) commit({});
     });
   }
@@ -89,6 +108,8 @@ class LocalPublisher : public Publisher {
   sim::Host& host_;
   Ledger ledger_;
   std::uint64_t turn_ = 0;
+  std::vector<std::pair<StreamClock, Duration>> outages_;
+  Duration lost_{};
 };
 
 class Rig {
@@ -100,9 +121,12 @@ class Rig {
       if (on_reply) on_reply(response);
     }
     bool wants(std::uint64_t /*ticket*/) const override { return true; }
-    http::SocketCounters socket_counters() const override { return {.input_age = age, .output_age = age}; }
+    http::SocketCounters socket_counters() const override {
+      return {.input_age = age, .output_age = age, .peer_closed = has_closed};
+    }
 
     Duration age{};
+    bool has_closed = false;
     http::Response response{.status = 0};
     std::function<void(const http::Response&)> on_reply;
   };
@@ -126,7 +150,7 @@ class Rig {
                               OriginIndex origin = 0, std::vector<http::Header> headers = {}) {
     const std::string bearer = fmt::format("Bearer {}", kToken);
     headers.insert(headers.end(), {{"Authorization", bearer}, {"Host", "origin.test:8000"}});
-    auto reply = std::make_shared<Reply>();
+    auto reply = next_connection ? std::move(next_connection) : std::make_shared<Reply>();
     reply->age = std::exchange(next_age, {});
     gateways[origin]->handle({method, target, headers, Bytes(std::move(body))}, {reply, 0});
     return reply;
@@ -191,7 +215,8 @@ class Rig {
   Settings settings{.token = {Digest::of(kToken)}};
   std::array<std::unique_ptr<Gateway>, kOrigins> gateways;
   std::string channel = "match";
-  Duration next_age{};  // How long the next request has been held up.
+  Duration next_age{};                     // How long the next request has been held up.
+  std::shared_ptr<Reply> next_connection;  // An earlier request's, for the next to use again.
 };
 
 // One media playlist of a packager. Its segment 7 is "<name>7.ts", and holds "<content>7".

@@ -100,6 +100,7 @@ class Broadcast {
   };
 
   Duration now() const { return rig_.world.elapsed() - kStart; }
+  Duration time_of(timeline::StreamClock clock) const { return rig_.publisher.real_time(clock) - kStart; }
   bool is_strict() const { return setting_.fault == Setting::Fault::kNone; }
 
   std::string root_of(const Process& process) const {
@@ -120,7 +121,13 @@ class Broadcast {
     std::map<int, std::shared_ptr<Connection>> connections;
     const std::string bearer = fmt::format("Bearer {}", ingest::Rig::kToken);
     const std::vector<http::Header> headers{{"Authorization", bearer}};
+    std::deque outages(packager_.faults.begin(), packager_.faults.end());
+    if (setting_.fault != Setting::Fault::kOutage) outages.clear();
     for (const Request& request : packager_.requests) {
+      for (; !outages.empty() && outages.front().second <= request.came; outages.pop_front()) {
+        rig_.wait(std::max(outages.front().first + 2 * kStoring, now() + kStoring) - now());
+        if (now() < outages.front().second) rig_.publisher.stand_still(outages.front().second - now());
+      }
       rig_.wait(request.came - now());
       auto& connection = connections[request.connection];
       if (!connection) connection = std::make_shared<Connection>();
@@ -165,12 +172,12 @@ class Broadcast {
           const auto& contents = rig_.publisher.contents;
           const std::string init =
               slot.decoding && slot.decoding->init ? contents.at(slot.decoding->init->digest) : "";
-          row.slots.push_back({by_bytes.at(contents.at(slot.object.digest)), init, slot.added - kStart});
+          row.slots.push_back({by_bytes.at(contents.at(slot.object.digest)), init, time_of(slot.added)});
         }
         if (placements.size() > 1) findings.wrong.insert("out of step");
         std::ranges::stable_sort(row.slots, {}, &Slot::at);
       }
-      if (event->ended) ends_.push_back({*event->ended - kStart, rows_.size()});
+      if (event->ended) ends_.push_back({time_of(*event->ended), rows_.size()});
     }
   }
 
@@ -274,11 +281,15 @@ class Broadcast {
       }
       for (const Media* media : playlist.means) {
         const auto file = first_file_.find(media);
-        if (media->process->root() != playlist.process || file == first_file_.end()) continue;
+        if (media->process->root() != playlist.process) continue;
         const bool came_before =
+            file != first_file_.end() &&
             file->second->came + (file->second->origin == playlist.origin ? 0s : kStoring) < playlist.came;
-        if (came_before && !(published_.contains(media) && published_.at(media) <= reply.at))
-          findings.wrong.insert(fmt::format("untrue reply for {} at {}", media->bytes, playlist.came / 1ms));
+        // Until a copy's own bytes come, nothing tells whether they are the published ones.
+        const bool is_vouched_for = came_before || (reply.status == 200 && !setting_.diverges);
+        if (is_vouched_for && !(published_.contains(media) && published_.at(media) <= reply.at))
+          findings.wrong.insert(fmt::format("untrue {} for {} at {}", came_before ? "reply" : "200",
+                                            media->bytes, playlist.came / 1ms));
       }
     }
   }

@@ -25,9 +25,9 @@ inline constexpr int kTracks = 3;
 inline constexpr Duration kNever = Duration::max() / 4;
 
 struct Setting {
-  enum class Fault : std::uint8_t { kNone, kFreeze, kLink, kStall };
+  enum class Fault : std::uint8_t { kNone, kFreeze, kLink, kStall, kOutage };
 
-  Fault fault = Fault::kNone;  // Of one origin, but a stall is of all.
+  Fault fault = Fault::kNone;  // Of one origin, but a stall and an outage are of all.
   double loss = 0;
   double hold = 0;        // The share of requests that are held up for seconds.
   bool lags = false;      // One copy may be sent seconds late.
@@ -42,6 +42,7 @@ inline const std::map<std::string, Setting, std::less<>> kSettings = {
     {"frozen", {.fault = Setting::Fault::kFreeze, .loss = 0.05, .lags = true}},
     {"badlink", {.fault = Setting::Fault::kLink, .loss = 0.05, .hold = 0.04, .lags = true}},
     {"stall", {.fault = Setting::Fault::kStall, .loss = 0.02, .hold = 0.02}},
+    {"outage", {.fault = Setting::Fault::kOutage, .loss = 0.02}},
     {"diverged", {.fault = Setting::Fault::kFreeze, .loss = 0.02, .hold = 0.02, .diverges = true}},
     {"backup", {.fault = Setting::Fault::kFreeze, .loss = 0.02, .hold = 0.02, .has_backup = true}},
     {"rivals",
@@ -108,7 +109,7 @@ class Packager {
          at += between(2s, 20s)) {
       const Duration from = at;
       at = std::min(kTrouble, at + between(500ms, 15s));
-      faults_.emplace_back(from, at);
+      faults.emplace_back(from, at);
     }
     if (setting.diverges) std::tie(route, numbers) = std::tuple(Route::kTee, Numbers::kFromZero);
     if (is_named && numbers == Numbers::kAppend) numbers = Numbers::kFromZero;  // It reads back nothing.
@@ -153,6 +154,7 @@ class Packager {
   std::deque<Process> processes;
   std::deque<Media> media;
   std::vector<Request> requests;  // As origins read them.
+  std::vector<std::pair<Duration, Duration>> faults;
 
  private:
   static constexpr Duration kTrouble = 15 * kSegment;  // Faults and restarts stop then.
@@ -185,17 +187,29 @@ class Packager {
   std::optional<Trip> travel(int origin, Duration at) {
     using Fault = Setting::Fault;
     const auto fault =
-        std::ranges::find_if(faults_, [&](const auto& each) { return each.first <= at && at < each.second; });
+        std::ranges::find_if(faults, [&](const auto& each) { return each.first <= at && at < each.second; });
     Duration done = at + between(1ms, 30ms);
     if (at < kTrouble && chance(setting_.loss)) return std::nullopt;
     if (at < kTrouble && chance(setting_.hold)) done += between(200ms, 8s);
-    if (fault == faults_.end() || (origin != weak_ && setting_.fault != Fault::kStall))
+    if (setting_.fault == Fault::kOutage) return through_outages(origin, done);
+    if (fault == faults.end() || (origin != weak_ && setting_.fault != Fault::kStall))
       return Trip{done, done};
     if (setting_.fault == Fault::kFreeze)
       return Trip{done, std::max(done, fault->second + between(0s, 50ms))};
     if (chance(0.55)) return std::nullopt;
     if (setting_.fault == Fault::kStall || chance(0.5))
       done = fault->second + between(0s, setting_.fault == Fault::kLink ? 6000ms : 50ms);
+    return Trip{done, done};
+  }
+
+  // In each, one origin is down, and the others take requests that they can act on only afterwards.
+  std::optional<Trip> through_outages(int origin, Duration done) {
+    for (std::size_t index = 0; index < faults.size(); ++index) {
+      const auto [from, to] = faults[index];
+      if (done < from || done >= to) continue;
+      if (static_cast<int>(weak_ + index) % 3 == origin) return std::nullopt;
+      return Trip{done, to + between(0s, 50ms)};
+    }
     return Trip{done, done};
   }
 
@@ -234,7 +248,8 @@ class Packager {
       request.opened = before->opened;
       request.sent = request.is_connected ? trip.done : before->sent;
       request.latest = trip.done;
-    } else if (request.file != nullptr && chance(0.3) && trip.done == trip.came) {
+    } else if (request.file != nullptr && chance(0.3) && trip.done == trip.came &&
+               setting_.fault != Setting::Fault::kOutage) {
       trip.came = trip.done += between(0s, 250ms);  // A long body.
     }
     request.done = trip.done;
@@ -367,7 +382,6 @@ class Packager {
   const bool has_same_init_ = chance(0.3);
   bool is_persistent_ = chance(0.4);
   std::array<Duration, 3> skews_{};  // The errors of the origins' clocks.
-  std::vector<std::pair<Duration, Duration>> faults_;
   std::deque<Process> copies_;
   int connections_ = 0;
 };

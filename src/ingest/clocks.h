@@ -1,0 +1,30 @@
+// Ingest has two clocks. Its own deadlines are on the stream clock, which stands still while the origins are
+// down, so that their outage is not taken for a packager's silence. When a packager sent a request is on the
+// upload clock (origin/upload_clock.h), which never stands still.
+#pragma once
+
+#include <algorithm>
+
+#include "ingest/fact.h"
+
+namespace tidewave::ingest {
+
+// How the two stand at one entry of the log. Stored, so fields are only ever added at the end.
+struct ClockNote {
+  Duration lost{};                  // The upload clock is ahead by this.
+  timeline::StreamClock resumed{};  // When the last outage ended.
+  // The upload clock less each origin's wall clock.
+  std::array<std::optional<Duration>, kOrigins> wall_offsets;
+
+  // What was sent before the last outage ended counts as sent at its end.
+  timeline::StreamClock on_stream_clock(UploadTime time) const { return std::max(time - lost, resumed); }
+
+  ClockNote moved_on(timeline::StreamClock clock, UploadTime time) const {
+    constexpr Duration kShortestOutage = 200ms;
+    return {time - clock, time - clock > lost + kShortestOutage ? clock : resumed, wall_offsets};
+  }
+
+  bool operator==(const ClockNote&) const = default;
+};
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,69 @@
+#include "origin/upload_clock.h"
+
+#include <algorithm>
+
+namespace tidewave::origin {
+namespace {
+
+constexpr Duration kInterval = 50ms;
+constexpr std::size_t kLongestHistory = 4096;
+// An instant this soon after the last contact is dated without waiting for the next.
+constexpr Duration kRunsOn = 500ms;
+// Real clocks drift apart by less than ingest's slack in this time.
+constexpr Duration kSureFor = 5min;
+
+}  // namespace
+
+UploadClock::UploadClock(const ingest::Ledger& ledger, ingest::OriginIndex self, Instant now,
+                         WallTime wall_time)
+    : ledger_(ledger), self_(self), zero_(now - ledger.upload_time()) {
+  if (const auto offset = ledger.clocks().wall_offsets.at(self))
+    zero_ = std::min(zero_, now - (wall_time.time_since_epoch() + *offset));
+}
+
+ingest::UploadTime UploadClock::count(Instant now) const {
+  return std::max(now - zero_, ledger_.upload_time());
+}
+
+bool UploadClock::is_sure(Instant now) const {
+  return !history_.empty() && now < history_.back().at + kSureFor;
+}
+
+void UploadClock::hear(ingest::OriginIndex peer, const Reading& reading, Instant now) {
+  if (reading.is_sure) wall_offsets_.at(peer) = reading.time - reading.wall_time.time_since_epoch();
+  if (reading.is_sure == is_sure(now)) {
+    zero_ = std::min(zero_, now - reading.time);
+  } else if (reading.is_sure) {
+    zero_ = now - reading.time;
+    history_.clear();
+  }
+}
+
+void UploadClock::in_touch(Instant now) {
+  zero_ = now - count(now);
+  if (!history_.empty() && now < history_.back().at + kInterval) return;
+  if (history_.size() == kLongestHistory) history_.pop_front();
+  history_.push_back({now, now - zero_});
+}
+
+// Between two contacts, what this origin's own clock lost is spread evenly.
+std::optional<ingest::UploadTime> UploadClock::at(Instant instant) const {
+  if (history_.empty() || instant > history_.back().at + kRunsOn) return std::nullopt;
+  const auto after = std::ranges::upper_bound(history_, instant, {}, &Past::at);
+  if (after == history_.begin()) return after->time - (after->at - instant);
+  const Past& before = *std::prev(after);
+  if (after == history_.end()) return before.time + (instant - before.at);
+  const double share = to_seconds(instant - before.at) / to_seconds(after->at - before.at);
+  return before.time + from_seconds(share * to_seconds(after->time - before.time));
+}
+
+ingest::ClockNote UploadClock::note(timeline::StreamClock clock, Instant now, WallTime wall_time) const {
+  ingest::ClockNote note = ledger_.clocks().moved_on(clock, count(now));
+  for (const ingest::OriginIndex origin : ingest::kEveryOrigin) {
+    if (wall_offsets_.at(origin)) note.wall_offsets.at(origin) = wall_offsets_.at(origin);
+  }
+  note.wall_offsets.at(self_) = count(now) - wall_time.time_since_epoch();
+  return note;
+}
+
+}  // namespace tidewave::origin

@@ -1,0 +1,53 @@
+// The clock by which the origins date uploads. Unlike the stream clock it runs on through their outages, so
+// the time between two uploads is the time that passed for their packager.
+//
+// Each origin counts on its own monotonic clock, and takes over a peer's higher count. One that has just
+// started, or has long been alone, takes the count of a peer that has not. If there is no such peer, its own
+// wall clock tells how long it was down. Does no I/O and reads no clock.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "ingest/ledger.h"
+
+namespace tidewave::origin {
+
+class UploadClock {
+ public:
+  struct Reading {
+    ingest::UploadTime time{};
+    WallTime wall_time{};
+    bool is_sure = false;
+  };
+
+  // `ledger` must outlive this.
+  UploadClock(const ingest::Ledger& ledger, ingest::OriginIndex self, Instant now, WallTime wall_time);
+
+  Reading read(Instant now, WallTime wall_time) const { return {count(now), wall_time, is_sure(now)}; }
+  void hear(ingest::OriginIndex peer, const Reading& reading, Instant now);
+  // Call whenever a peer is heard with which this origin could commit.
+  void in_touch(Instant now);
+
+  // What the clock showed at a past instant. None until this origin has been in touch since about then.
+  std::optional<ingest::UploadTime> at(Instant instant) const;
+  // For the entry that is made now, at `clock` on the stream clock.
+  ingest::ClockNote note(timeline::StreamClock clock, Instant now, WallTime wall_time) const;
+
+ private:
+  struct Past {
+    Instant at;
+    ingest::UploadTime time{};
+  };
+
+  ingest::UploadTime count(Instant now) const;
+  bool is_sure(Instant now) const;
+
+  const ingest::Ledger& ledger_;
+  const ingest::OriginIndex self_;
+  Instant zero_;
+  std::deque<Past> history_;  // Of the moments when it was in touch.
+  std::array<std::optional<Duration>, ingest::kOrigins> wall_offsets_;
+};
+
+}  // namespace tidewave::origin
