@@ -12,7 +12,7 @@ namespace {
 enum class Match : std::uint8_t { kContradicts, kUnknown, kSameBytes };
 
 // The requests of one connection come in order.
-bool went_back(const Glimpse& from, const Glimpse& to) {
+bool went_back(const PlaylistSummary& from, const PlaylistSummary& to) {
   const bool share_a_connection =
       std::chrono::abs(from.times.opened - to.times.opened) < 100us && to.times.latest > to.times.opened;
   return from.next > to.next && from.times.latest < (share_a_connection ? to.times.latest : to.times.opened);
@@ -108,7 +108,7 @@ class Sorter {
     if (rejoins()) return find_or_add_run();
     Run& run = add_run(channel_, arrival_, route_.source);
     run.born = born;
-    run.hasty = born > born_;
+    run.ahead_of_real_time = born > born_;
     run.parent = route_.parent;
     return run;
   }
@@ -119,7 +119,7 @@ class Sorter {
   UploadTime after(Run& run) const {
     const bool is_routes = run.id == route_.run && route_.listed < sent_;
     const auto was_level = [&](const auto& each) {
-      const Glimpse* newest = find_note(each.second.newest, arrival_.route);
+      const PlaylistSummary* newest = find_note(each.second.newest, arrival_.route);
       return newest != nullptr && newest->next > each.second.high + each.second.shift;
     };
     if (is_routes && (run.routes.size() == 1 || std::ranges::none_of(run.feeds, was_level))) {
@@ -151,7 +151,7 @@ class Sorter {
     if (is_stranger && has_other_bytes(run)) return Match::kContradicts;
     const Feed* feed = find_note(run.feeds, playlist_.path);
     if (feed == nullptr) return Match::kUnknown;
-    const Glimpse* newest = find_note(feed->newest, arrival_.route);
+    const PlaylistSummary* newest = find_note(feed->newest, arrival_.route);
     if (newest != nullptr && went_back(*newest, glimpse_)) return Match::kContradicts;
     if (is_stranger && shares_no_position(run, *feed)) return Match::kContradicts;
     Match match = Match::kUnknown;
@@ -255,10 +255,10 @@ class Sorter {
   }
 
   void note_playlist(const Run& run, Feed& feed) {
-    const Glimpse* known = find_note(feed.newest, arrival_.route);
+    const PlaylistSummary* known = find_note(feed.newest, arrival_.route);
     for (const Run& each : runs()) {
       const Feed* theirs = each.id == run.id ? nullptr : find_note(each.feeds, playlist_.path);
-      const Glimpse* other = theirs == nullptr ? nullptr : find_note(theirs->newest, arrival_.route);
+      const PlaylistSummary* other = theirs == nullptr ? nullptr : find_note(theirs->newest, arrival_.route);
       if (other == nullptr || (known != nullptr && other->times.sent < sent_)) continue;
       const auto [earlier, later] =
           other->times.sent < sent_ ? std::pair(*other, glimpse_) : std::pair(glimpse_, *other);
@@ -279,7 +279,7 @@ class Sorter {
   const Arrival& arrival_;
   const MediaPlaylist& playlist_;
   Route& route_;
-  const Glimpse glimpse_;
+  const PlaylistSummary glimpse_;
   const std::optional<Sequence> tag_;
   const Sequence from_;  // What comes before may be an earlier process's.
   const Duration segment_;

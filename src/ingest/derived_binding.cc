@@ -40,7 +40,7 @@ class Binder {
     const File* file = file_in_life(name, from);
     if (file == nullptr) file = reused_file(channel_, place_, name);
     const bool is_in_life = file != nullptr && file->times.sent >= from;
-    if (file == nullptr && !run_.hasty) file = file_beside_life(name);
+    if (file == nullptr && !run_.ahead_of_real_time) file = file_beside_life(name);
     // A later init segment may be on its way.
     if (file == nullptr || (!is_proved && !channel_.reached(run_.heard.value_or(kLongAgo) + kDoubt))) return;
     if (is_repeat(name, *file) && !repeats(name, *file)) return;
@@ -92,7 +92,7 @@ class Binder {
       if (file.times.sent <= other->last) return true;
       const auto first = std::ranges::find(name.files, file.object, &File::object);
       const Feed* feed = find_note(other->feeds, place_.path);
-      const Glimpse* newest = feed == nullptr ? nullptr : find_note(feed->newest, file.route);
+      const PlaylistSummary* newest = feed == nullptr ? nullptr : find_note(feed->newest, file.route);
       const bool had_listed_it =
           newest != nullptr && newest->next > use.sequence && newest->times.latest < file.times.sent;
       return file.times.sent <= first->times.sent + kMostLag && !is_redated(use) && !had_listed_it;
@@ -123,7 +123,7 @@ class Binder {
 
   // The first that was sent. Later bytes under the name are a diverged copy's, or the next process's.
   const File* file_in_life(const NameNote& name, UploadTime from) const {
-    if (run_.hasty) from = std::max(from, place_.feed.first_file);
+    if (run_.ahead_of_real_time) from = std::max(from, place_.feed.first_file);
     const File* best = nullptr;
     for (const File& file : name.files) {
       const bool fits = is_within(file, from, run_.last, place_.feed.segment) && file.times.done >= run_.born;

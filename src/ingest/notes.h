@@ -105,11 +105,11 @@ struct Cell {
 };
 
 // Enough of a media playlist to tell whether another went back from it.
-struct Glimpse {
+struct PlaylistSummary {
   Times times;
   Sequence next = 0;
 
-  bool operator==(const Glimpse&) const = default;
+  bool operator==(const PlaylistSummary&) const = default;
 };
 
 struct EndMarker {
@@ -138,12 +138,12 @@ struct Feed {
   Table<File> shared;                     // The init segments and keys last given to a cell, by path.
 
   // Derived runs only.
-  Sequence low = 0;                   // The lowest whose name may still be known.
-  Sequence unbroken_from = 0;         // Every one from here to `high` has been listed.
-  std::optional<Sequence> tag;        // The newest that followed a discontinuity.
-  std::map<RouteId, Glimpse> newest;  // The playlist that was sent last.
-  UploadTime first_file = kLongAgo;   // When the first file that was given to a cell was sent.
-  UploadTime fenced = kLongAgo;       // An init segment or key that was sent by then is another run's.
+  Sequence low = 0;                           // The lowest whose name may still be known.
+  Sequence unbroken_from = 0;                 // Every one from here to `high` has been listed.
+  std::optional<Sequence> tag;                // The newest that followed a discontinuity.
+  std::map<RouteId, PlaylistSummary> newest;  // The playlist that was sent last.
+  UploadTime first_file = kLongAgo;           // When the first file that was given to a cell was sent.
+  UploadTime fenced = kLongAgo;  // An init segment or key that was sent by then is another run's.
 
   Position aired_from = kNoPosition;  // When its run last took over from another source.
 
@@ -169,7 +169,7 @@ struct Run {
   std::set<RouteId> routes;  // Of its playlists.
   Sequence first_sequence = 0;
   bool tagged = false;                // It began at a discontinuity in its playlists, as with append_list.
-  bool hasty = false;                 // It is younger than the media that it lists.
+  bool ahead_of_real_time = false;    // It is younger than the media that it lists.
   bool repeats = false;               // It is known to make an earlier run's bytes again.
   bool barred = false;                // It was alive when its event was ended.
   std::map<FamilyId, Position> next;  // No row is made below this.

@@ -82,8 +82,9 @@ class Reading {
   bool has_sent(const NameNote& name, const Use& use) const {
     const bool is_own = use.run == run_.id;
     if (run_.is_named()) return is_own || name.was_given_to(run_.parent, use.checksum);
-    if (is_own && (run_.hasty || name.reusable)) return true;
-    const UploadTime from = run_.hasty ? run_.born : std::min(run_.born, began_ + feed_.segment / 2);
+    if (is_own && (run_.ahead_of_real_time || name.reusable)) return true;
+    const UploadTime from =
+        run_.ahead_of_real_time ? run_.born : std::min(run_.born, began_ + feed_.segment / 2);
     return std::ranges::any_of(name.files, [&](const File& file) {
       if (file.checksum() != use.checksum) return false;
       if (!is_own) return derived::is_within(file, from, sent_, feed_.segment);
@@ -102,7 +103,8 @@ class Reading {
       if (file.came > came_ || name.was_published(file.checksum())) return false;
       if (!is_published) return !is_earlier_process(file, sequence);
       const bool is_own = run_.is_named() ? file.run == run_.id : file.route == route_;
-      const bool is_recent = file.times.done >= run_.born || (!run_.hasty && file.times.latest >= began_);
+      const bool is_recent =
+          file.times.done >= run_.born || (!run_.ahead_of_real_time && file.times.latest >= began_);
       return (is_own || !has_brought_them) && (run_.is_named() || is_recent);
     });
   }
@@ -110,7 +112,7 @@ class Reading {
   // Whether one route has shown a restart, and the file came sooner than the new process could have made it.
   // Until the run has gone on air, it may as well be a copy that has diverged.
   bool is_earlier_process(const File& file, Sequence sequence) const {
-    if (run_.is_named() || run_.turn == 0 || run_.parent != 0 || run_.hasty) return false;
+    if (run_.is_named() || run_.turn == 0 || run_.parent != 0 || run_.ahead_of_real_time) return false;
     const Run* before = derived::run_before(channel_, run_);
     if (before == nullptr || !follows(run_, *before)) return false;
     const Duration making = listed_ - duration_from(playlist_, sequence + 1);

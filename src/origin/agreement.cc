@@ -26,13 +26,13 @@ Agreement::Agreement(std::size_t self, Incarnation incarnation, PeerState stored
 }
 
 Position Agreement::accepted_position() const {
-  return std::max(mine().committed, mine().standing.vote.accepted);
+  return std::max(mine().committed, mine().hard_state.vote.accepted);
 }
 
 void Agreement::hear(std::size_t peer, PeerState peer_state) {
   for (std::size_t other = 0; other < kOrigins; ++other) {
-    std::uint64_t& known = own().standing.generations[other];
-    const std::uint64_t told = peer_state.standing.generations[other];
+    std::uint64_t& known = own().hard_state.generations[other];
+    const std::uint64_t told = peer_state.hard_state.generations[other];
     if (other != self_) {
       known = std::max(known, told);
     } else if (!voting() && told > known) {
@@ -46,7 +46,7 @@ void Agreement::hear(std::size_t peer, PeerState peer_state) {
 
 void Agreement::learn(Position position) {
   own().committed = position;
-  if (mine().standing.vote.accepted <= position) own().standing.proposal = {};
+  if (mine().hard_state.vote.accepted <= position) own().hard_state.proposal = {};
   follow_peers();
 }
 
@@ -66,7 +66,7 @@ std::optional<Bytes> Agreement::chosen() const {
 }
 
 void Agreement::rejoin() {
-  Ballot& promised = own().standing.vote.promised = highest_promise();
+  Ballot& promised = own().hard_state.vote.promised = highest_promise();
   if (const HardState* best = best_proposal()) accept(best->vote.accepted_in, best->proposal);
   // A silent peer may hold a promise that this disk has lost. Outbid it.
   if (!std::ranges::all_of(peer_states_, &std::optional<PeerState>::has_value))
@@ -76,20 +76,20 @@ void Agreement::rejoin() {
 
 HardState Agreement::to_store() const {
   assert(voting());
-  HardState standing = mine().standing;
-  ++standing.generations[self_];
-  return standing;
+  HardState hard_state = mine().hard_state;
+  ++hard_state.generations[self_];
+  return hard_state;
 }
 
-void Agreement::synced(const HardState& standing) {
-  own().synced = standing.vote;
-  own().standing.generations[self_] = standing.generations[self_];
+void Agreement::synced(const HardState& hard_state) {
+  own().synced = hard_state.vote;
+  own().hard_state.generations[self_] = hard_state.generations[self_];
   follow_peers();
 }
 
 void Agreement::campaign() {
   assert(voting());
-  Ballot& promised = own().standing.vote.promised;
+  Ballot& promised = own().hard_state.vote.promised;
   promised = {promised.round + 1, incarnation_};
 }
 
@@ -99,13 +99,13 @@ bool Agreement::may_propose() const {
 
 void Agreement::propose(Bytes entry) {
   assert(may_propose() && !entry.empty());
-  accept(mine().standing.vote.promised, std::move(entry));
+  accept(mine().hard_state.vote.promised, std::move(entry));
 }
 
 Ballot Agreement::highest_promise() const {
   Ballot highest;
   for (const auto& peer_state : peer_states_) {
-    if (peer_state) highest = std::max(highest, peer_state->standing.vote.promised);
+    if (peer_state) highest = std::max(highest, peer_state->hard_state.vote.promised);
   }
   return highest;
 }
@@ -113,10 +113,10 @@ Ballot Agreement::highest_promise() const {
 const HardState* Agreement::best_proposal() const {
   const HardState* best = nullptr;
   for (const auto& peer_state : peer_states_) {
-    if (!peer_state || peer_state->standing.proposal.empty()) continue;
-    const Vote& vote = peer_state->standing.vote;
+    if (!peer_state || peer_state->hard_state.proposal.empty()) continue;
+    const Vote& vote = peer_state->hard_state.vote;
     if (vote.accepted != mine().committed + 1) continue;
-    if (best == nullptr || vote.accepted_in > best->vote.accepted_in) best = &peer_state->standing;
+    if (best == nullptr || vote.accepted_in > best->vote.accepted_in) best = &peer_state->hard_state;
   }
   return best;
 }
@@ -125,21 +125,21 @@ const HardState* Agreement::best_proposal() const {
 // proposal.
 bool Agreement::promised_by_quorum() const {
   return quorum(peer_states_, [&](const PeerState& peer_state) {
-    return peer_state.synced.promised == mine().standing.vote.promised &&
+    return peer_state.synced.promised == mine().hard_state.vote.promised &&
            peer_state.committed <= mine().committed;
   });
 }
 
 void Agreement::accept(Ballot ballot, Bytes entry) {
-  HardState& standing = own().standing;
-  standing.vote.accepted_in = ballot;
-  standing.vote.accepted = mine().committed + 1;
-  standing.proposal = std::move(entry);
+  HardState& hard_state = own().hard_state;
+  hard_state.vote.accepted_in = ballot;
+  hard_state.vote.accepted = mine().committed + 1;
+  hard_state.proposal = std::move(entry);
 }
 
 void Agreement::follow_peers() {
   if (!voting()) return;
-  const Ballot promised = own().standing.vote.promised = highest_promise();
+  const Ballot promised = own().hard_state.vote.promised = highest_promise();
   const HardState* best = best_proposal();
   if (best == nullptr) return;
   // A follower accepts what was proposed in this ballot. Its leader first finishes what an earlier one began.

@@ -44,9 +44,9 @@ class Agreement {
   void rejoin();
   // What to write to the disk next. Call synced() with it once that is durable.
   HardState to_store() const;
-  void synced(const HardState& standing);
+  void synced(const HardState& hard_state);
 
-  bool owns_ballot() const { return mine().standing.vote.promised.owner == incarnation_; }
+  bool owns_ballot() const { return mine().hard_state.vote.promised.owner == incarnation_; }
   void campaign();
   // Whether this origin leads, and no entry is under way.
   bool may_propose() const;

@@ -39,7 +39,7 @@ class Model {
  private:
   struct Image {
     bool whole = false;
-    HardState standing;
+    HardState hard_state;
     Log log;
   };
   struct Word {
@@ -82,7 +82,7 @@ class Model {
     member.log = disk.log;
     member.agreement = std::make_unique<Agreement>(
         at, member.incarnation,
-        PeerState{disk.whole ? Phase::kStarting : Phase::kBlank, disk.log.size(), disk.standing});
+        PeerState{disk.whole ? Phase::kStarting : Phase::kBlank, disk.log.size(), disk.hard_state});
   }
 
   void lose_disk(std::size_t at) {
@@ -124,7 +124,7 @@ class Model {
     if (const auto written = std::exchange(member.writing, std::nullopt)) {
       member.disks.push_back(*written);
       member.lost_disk = false;
-      member.agreement->synced(written->standing);
+      member.agreement->synced(written->hard_state);
     } else if (member.agreement->voting()) {
       member.writing = Image{true, member.agreement->to_store(), member.log};
     }
@@ -169,14 +169,14 @@ TEST(Agreement, ChoosesOneEntryAPositionThroughDuelsRestartsAndLostDisks) {
 
 PeerState voter(Vote vote, std::string proposal = {}) {
   return {.phase = Phase::kVoting,
-          .standing = {.vote = vote, .proposal = Bytes(std::move(proposal))},
+          .hard_state = {.vote = vote, .proposal = Bytes(std::move(proposal))},
           .synced = vote};
 }
 
 TEST(Agreement, DoesNotCountAnEntryTakenOverAgainstAPromise) {
   const Ballot old{1, 11};
   const Ballot newer{2, 22};
-  Agreement agreement(0, 7, {.phase = Phase::kStarting, .standing = {.vote = {.promised = newer}}});
+  Agreement agreement(0, 7, {.phase = Phase::kStarting, .hard_state = {.vote = {.promised = newer}}});
   agreement.hear(1, voter({old, old, 1}, "entry"));
   agreement.hear(2, voter({}));
   agreement.rejoin();
@@ -189,19 +189,19 @@ TEST(Agreement, OutbidsWhatItMayHavePromisedToASilentPeer) {
   Agreement agreement(0, 7, {.phase = Phase::kStarting});
   agreement.hear(1, voter({.promised = {3, 11}}));
   agreement.rejoin();
-  EXPECT_GT(agreement.mine().standing.vote.promised.round, 1000U);
+  EXPECT_GT(agreement.mine().hard_state.vote.promised.round, 1000U);
 }
 
 TEST(Rejoin, AnOldDiskNeedsBothPeers) {
-  Agreement agreement(0, 7, {.phase = Phase::kStarting, .standing = {.generations = {5, 0, 0}}});
+  Agreement agreement(0, 7, {.phase = Phase::kStarting, .hard_state = {.generations = {5, 0, 0}}});
   PeerState witness = voter({});
-  witness.standing.generations = {5, 9, 0};
+  witness.hard_state.generations = {5, 9, 0};
   agreement.hear(1, witness);
   EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 10ms}));
   EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min, .shields_know_more = true}));
   EXPECT_TRUE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min}));
 
-  witness.standing.generations[0] = 6;
+  witness.hard_state.generations[0] = 6;
   agreement.hear(1, witness);
   EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min}));
   agreement.hear(2, voter({}));

@@ -46,7 +46,7 @@ Result<Bytes> compacted(std::string_view journal, const JournalHeader& header) {
   CommittedLog log(0);
   if (!content || !content->whole || !log.load(*content).value_or(false))
     return fail("the journal does not replay");
-  return Bytes(encode_journal(header, {Bytes(log.ledger().snapshot()), content->standing}));
+  return Bytes(encode_journal(header, {Bytes(log.ledger().snapshot()), content->hard_state}));
 }
 
 Result<Digest> chain_after(std::string_view entry) {

@@ -14,7 +14,7 @@ constexpr Duration kMuchSlower = 100ms;
 
 std::optional<std::size_t> Election::leader() const {
   if (agreement_.owns_ballot()) return peers_.self();
-  const Incarnation owner = agreement_.mine().standing.vote.promised.owner;
+  const Incarnation owner = agreement_.mine().hard_state.vote.promised.owner;
   for (const std::size_t peer : peers_.others()) {
     if (peers_.incarnation(peer) == owner && peers_.contact(peer)) return peer;
   }
@@ -36,7 +36,7 @@ bool Election::should_campaign() const {
   const auto complains = [&](std::size_t peer) {
     const auto& theirs = agreement_.peer_states()[peer];
     return complaints_[peer] && theirs && peers_.contact(peer) && theirs->committed <= mine.committed &&
-           theirs->standing.vote.promised == mine.standing.vote.promised;
+           theirs->hard_state.vote.promised == mine.hard_state.vote.promised;
   };
   return agreement_.voting() && !agreement_.owns_ballot() && std::ranges::any_of(peers_.others(), complains);
 }

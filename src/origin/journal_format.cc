@@ -99,10 +99,10 @@ Result<JournalContent> decode_journal(std::string_view file, const JournalHeader
   auto checkpoint = take_record<Checkpoint>(file);
   if (!checkpoint) return JournalContent{};
 
-  JournalContent content{.snapshot = checkpoint->snapshot, .standing = checkpoint->standing};
+  JournalContent content{.snapshot = checkpoint->snapshot, .hard_state = checkpoint->hard_state};
   while (auto update = take_record<Update>(file)) {
     content.committed.insert(content.committed.end(), update->committed.begin(), update->committed.end());
-    content.standing = std::move(update->standing);
+    content.hard_state = std::move(update->hard_state);
   }
   // A copy of another origin's folder has good entries, but says nothing about this origin's votes.
   content.whole = is_torn_write(file) && header->origin == expected.origin;

@@ -21,12 +21,12 @@ struct JournalHeader {
 
 struct Checkpoint {
   Bytes snapshot;
-  HardState standing;
+  HardState hard_state;
 };
 
 struct Update {
   std::vector<Bytes> committed;  // The entries learned since the last frame.
-  HardState standing;
+  HardState hard_state;
 };
 
 // What could be read. A torn last frame is an ordinary crash, and leaves the rest whole.
@@ -34,7 +34,7 @@ struct JournalContent {
   bool whole = false;  // False: votes may be missing.
   Bytes snapshot;      // Empty if there is no checkpoint.
   std::vector<Bytes> committed;
-  HardState standing;
+  HardState hard_state;
   bool torn = false;  // Nothing can be appended to it.
 };
 

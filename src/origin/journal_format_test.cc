@@ -36,7 +36,7 @@ RC_GTEST_PROP(JournalFormat, ACutFileKeepsEveryWholeFrame, ()) {
 
   const JournalContent content = decode_journal(written.file.substr(0, cut), kHeader).value();
   RC_ASSERT(content.whole);
-  RC_ASSERT(content.standing.vote.accepted == kept);
+  RC_ASSERT(content.hard_state.vote.accepted == kept);
   RC_ASSERT(content.committed.size() == kept);
   for (std::size_t at = 0; at < kept; ++at)
     RC_ASSERT(std::string(content.committed[at].view()) == entries[at]);

@@ -26,16 +26,16 @@ class Writer {
   void write_next() {
     const Bytes entry(codec::encode(LogEntry{ingest::empty_record(log_.ledger(), {}, {})}));
     ASSERT_TRUE(log_.append(entry));
-    const HardState standing{.vote = {.accepted = log_.position()},
-                             .proposal = Bytes(std::string(30'000, 'p'))};
+    const HardState hard_state{.vote = {.accepted = log_.position()},
+                               .proposal = Bytes(std::string(30'000, 'p'))};
     const auto written = [this](const Result<>& result) {
       if (result) acknowledged = log_.position();
       host_.disk().full = host_.world().chance(0.01);
       write_next();
     };
     if (journal_.needs_checkpoint())
-      return journal_.write(Checkpoint{Bytes(log_.ledger().snapshot()), standing}, written);
-    journal_.write(Update{{entry}, standing}, written);
+      return journal_.write(Checkpoint{Bytes(log_.ledger().snapshot()), hard_state}, written);
+    journal_.write(Update{{entry}, hard_state}, written);
   }
 
   sim::Host& host_;
@@ -59,7 +59,7 @@ TEST(Journal, KeepsEveryAcknowledgedWriteThroughCompactionsFullDisksAndAPowerCut
     CommittedLog log(0);
     ASSERT_TRUE(content.whole && log.load(content).value());
     ASSERT_GE(log.position(), writer.acknowledged);
-    ASSERT_EQ(content.standing.vote.accepted, log.position());
+    ASSERT_EQ(content.hard_state.vote.accepted, log.position());
     ASSERT_LT(file.size(), 2'000'000U);
   }
   EXPECT_GT(checkpoints, 2 * 500);

@@ -53,7 +53,7 @@ struct Envelope {
   std::uint8_t from = 0;
   Stamp stamp;
   Stamp echo;          // The last message from the run of the addressee that the sender listens to.
-  Stamp stranger;      // The last from any other run, which needs to see it echoed before it is listened to.
+  Stamp other_run;     // The last from any other run, which needs to see it echoed before it is listened to.
   bool hears = false;  // Whether the run that is listened to has been heard lately.
 };
 

@@ -36,7 +36,7 @@ void ObjectStore::soon(Callback callback, Value value) {
 }
 
 void ObjectStore::open(Disk::Done done) {
-  const auto take_stock = [this, done = std::move(done)](const Result<std::vector<Disk::File>>& files) {
+  const auto on_listed = [this, done = std::move(done)](const Result<std::vector<Disk::File>>& files) {
     if (!files) return done(fail("the data folder cannot be read: {}", files.error().message));
     const Instant now = scheduler_.now();
     for (const Disk::File& file : *files) {
@@ -48,7 +48,7 @@ void ObjectStore::open(Disk::Done done) {
     unchecked_ = index_.size();
     done({});
   };
-  disk_.list(Disk::Lane::kPublish, kFolder, take_stock);
+  disk_.list(Disk::Lane::kPublish, kFolder, on_listed);
 }
 
 bool ObjectStore::holds(const Digest& digest) const {

@@ -23,10 +23,10 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
       : ports_(ports), fleet_(std::move(fleet)), index_(index), settings_(std::move(settings)) {
     journal_.load([this](Result<JournalContent> stored) {
       if (!stored) return refuse(stored.error());
-      const auto standing = replay(*stored);
-      if (!standing) return refuse(standing.error());
-      store_.open([this, standing = *standing](const Result<>& opened) {
-        opened ? open(standing) : refuse(opened.error());
+      const auto hard_state = replay(*stored);
+      if (!hard_state) return refuse(hard_state.error());
+      store_.open([this, hard_state = *hard_state](const Result<>& opened) {
+        opened ? open(hard_state) : refuse(opened.error());
       });
     });
   }
@@ -89,7 +89,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
       return fail("this release cannot read the journal ({}): run the one that wrote it",
                   complete.error().message);
     }
-    if (*complete && stored.whole) return stored.standing;
+    if (*complete && stored.whole) return stored.hard_state;
     journal_.demand_checkpoint();
     return std::nullopt;
   }

@@ -92,10 +92,10 @@ bool Peers::take_as_latest(std::size_t peer, const Envelope& envelope) {
   if (stamp.incarnation == link.current.incarnation) {
     if (stamp.sent <= link.current.sent) return false;
   } else {
-    const Stamp& proof = envelope.echo.incarnation == incarnation(self_) ? envelope.echo : envelope.stranger;
+    const Stamp& proof = envelope.echo.incarnation == incarnation(self_) ? envelope.echo : envelope.other_run;
     if (proof.incarnation != incarnation(self_) ||
         (link.current.incarnation != 0 && proof.sent <= link.adopted_at)) {
-      if (std::exchange(link.stranger, stamp).incarnation != stamp.incarnation) tell(peer);
+      if (std::exchange(link.other_run, stamp).incarnation != stamp.incarnation) tell(peer);
       return false;
     }
     link.adopted_at = std::max(scheduler_.now(), link.sent_at);
@@ -123,7 +123,7 @@ void Peers::send(std::size_t peer) {
   message.envelope = {.from = static_cast<std::uint8_t>(self_),
                       .stamp = {incarnation(self_), link.sent_at},
                       .echo = link.current,
-                      .stranger = link.stranger,
+                      .other_run = link.other_run,
                       .hears = link.told_heard};
   Call call{.method = http::Method::kPost,
             .target = std::string(kMessagePath),

@@ -51,8 +51,8 @@ class Peers {
 
  private:
   struct Link {
-    Stamp current;   // From the run that is listened to.
-    Stamp stranger;  // From any other.
+    Stamp current;    // From the run that is listened to.
+    Stamp other_run;  // From any other.
     Instant adopted_at;
     std::optional<Instant> heard_at;
     std::optional<Instant> answered_at;  // When it last said that it hears this origin.

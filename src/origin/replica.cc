@@ -231,7 +231,7 @@ void Replica::advance() {
   if (agreement_.may_propose()) propose();
 
   // A follower's vote is news only once it is stored.
-  const Vote& vote = agreement_.mine().standing.vote;
+  const Vote& vote = agreement_.mine().hard_state.vote;
   if (leads() && std::exchange(announced_, vote) != vote) peers_.tell_all();
   const bool leaderless = election_.leaderless();
   if (std::exchange(announced_leaderless_, leaderless) != leaderless) peers_.tell_all();
@@ -275,15 +275,15 @@ void Replica::propose() {
 void Replica::store() {
   if (journal_.busy()) return;
   const PeerState& mine = agreement_.mine();
-  const bool urgent = !disk_trouble_ && (mine.standing.vote != mine.synced || journal_.needs_checkpoint());
+  const bool urgent = !disk_trouble_ && (mine.hard_state.vote != mine.synced || journal_.needs_checkpoint());
   const bool wanted = disk_trouble_ || stored_position_ < log_.position();
   if (!urgent && !(wanted && scheduler_.now() - stored_at_ >= kLazyStore)) return;
 
-  const HardState standing = agreement_.to_store();
-  const auto finish = [this, standing](const Result<>& result) {
+  const HardState hard_state = agreement_.to_store();
+  const auto finish = [this, hard_state](const Result<>& result) {
     if (result) {
       disk_trouble_.reset();
-      agreement_.synced(standing);
+      agreement_.synced(hard_state);
       peers_.tell_all();
     } else {
       if (!disk_trouble_) log::error("the journal cannot be written", {{"cause", result.error().message}});
@@ -292,9 +292,9 @@ void Replica::store() {
     advance();
   };
   if (journal_.needs_checkpoint() || !log_.has_entries_after(stored_position_)) {
-    journal_.write(Checkpoint{Bytes(log_.ledger().snapshot()), standing}, finish);
+    journal_.write(Checkpoint{Bytes(log_.ledger().snapshot()), hard_state}, finish);
   } else {
-    journal_.write(Update{log_.entries_after(stored_position_, SIZE_MAX), standing}, finish);
+    journal_.write(Update{log_.entries_after(stored_position_, SIZE_MAX), hard_state}, finish);
   }
   stored_position_ = log_.position();
   stored_at_ = scheduler_.now();

@@ -9,7 +9,7 @@ constexpr Duration kTimeout = 10min;
 }  // namespace
 
 void SnapshotFetch::offered(std::size_t peer) {
-  if (active() || (peer == source_ && scheduler_.now() < source_shunned_until_)) return;
+  if (active() || (peer == source_ && scheduler_.now() < source_avoided_until_)) return;
   source_ = peer;
   begun_ = scheduler_.now();
   received_ = 0;
@@ -39,7 +39,7 @@ void SnapshotFetch::check_progress() {
 
 void SnapshotFetch::drop() {
   patience_ = std::min(2 * patience_, kTimeout);
-  source_shunned_until_ = scheduler_.now() + 2 * kHeartbeat;
+  source_avoided_until_ = scheduler_.now() + 2 * kHeartbeat;
   call_.reset();
 }
 

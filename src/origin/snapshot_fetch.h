@@ -37,7 +37,7 @@ class SnapshotFetch {
   std::size_t received_ = 0;
   // Doubles with each drop, so that any size and link succeed in the end.
   Duration patience_ = kFirstPatience;
-  Instant source_shunned_until_;
+  Instant source_avoided_until_;
 };
 
 }  // namespace tidewave::origin

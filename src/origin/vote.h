@@ -56,8 +56,8 @@ enum class Phase : std::uint8_t {
 struct PeerState {
   Phase phase = Phase::kBlank;
   Position committed = 0;
-  HardState standing;  // As it is in memory.
-  Vote synced;         // As this process has made it durable. Only this counts towards a quorum.
+  HardState hard_state;  // As it is in memory.
+  Vote synced;           // As this process has made it durable. Only this counts towards a quorum.
 };
 
 }  // namespace tidewave::origin
