@@ -92,4 +92,6 @@ It serves held playlists and masters, segments that await a fill or a fair share
 An upload is meant to outlive its connection, and counts against `max_buffered` until it is stored. Requests for a snapshot, an origin's disk or the machine's
 status keep only their responder, for as long as that one piece of work takes.
 
+A held newcomer is charged its head, but its copy of the URL had grown by doubling. With URLs of 15 KB an edge grew by 47 MiB under a limit of 24, and now by 26.
+
 The phantom 66 MiB had made the caps in the tests stricter than they looked. So those tests now also compare the growth of resident memory with the limit.

@@ -22,7 +22,9 @@ constexpr std::string_view kVia = "via";
 // The request's target without one parameter, and ending in "?" or "&".
 std::string target_without(const http::Request& request, std::string_view name) {
   std::string_view query = request.target;
-  std::string target(take_until(query, '?'));
+  std::string target;
+  target.reserve(query.size() + 1);  // Its connection is charged for this much, and growing would double it.
+  target = take_until(query, '?');
   target += '?';
   while (!query.empty()) {
     const std::string_view parameter = take_until(query, '&');

@@ -121,29 +121,49 @@ test("a session does not let its holder fill the memory, and viewers play on", {
   await assertWithinLimit();
 });
 
-test("blocking reloads that are held cannot fill the memory", { skip }, async (t) => {
+/**
+ * Sends requests that must wait, on more connections than the limit allows, beside a viewer.
+ * @param {import("node:test").TestContext} t
+ * @param {{connections: number, streams: number}} load
+ * @param {(cluster: Cluster, playlist: string) => Promise<string>} pathToHold
+ */
+async function holdRequests(t, { connections, streams }, pathToHold) {
   const cluster = await startCapped(t, "edge-0", 32 * MIB);
   const [edge] = cluster.edges;
   const { playlist, segment, bytes } = await (await RandomChannel.start(cluster)).join();
-  const text = await (await fetch(playlist)).text();
-  const next = Number(/MEDIA-SEQUENCE:(\d+)/.exec(text)?.[1]) + text.split("#EXTINF").length - 1;
-  const reload = { ":path": `${new URL(playlist).pathname}?_HLS_msn=${next}` };
 
   const viewer = connectHttp2(t, edge);
   const play = async () =>
     assert.deepEqual(await buffer(viewer.request({ ":path": new URL(segment).pathname })), bytes);
   await play();
+  const request = { ":path": await pathToHold(cluster, playlist) };
   const assertWithinLimit = watchMemory(edge);
-  for (let count = 0; count < 90; ++count) {
+  for (let count = 0; count < connections; ++count) {
     const client = connectHttp2(t, edge);
     await once(client, "remoteSettings");
-    for (let i = 0; i < 100; ++i) client.request(reload).on("error", () => {});
+    for (let i = 0; i < streams; ++i) client.request(request).on("error", () => {});
     await new Promise((resolve) => client.on("close", resolve).ping(resolve));
   }
   await play();
   assert.ok((await edge.metric("tidewave_connections_shed_total")) > 0);
   await assertWithinLimit();
-});
+}
+
+test("blocking reloads that are held cannot fill the memory", { skip }, (t) =>
+  holdRequests(t, { connections: 90, streams: 100 }, async (_cluster, playlist) => {
+    const text = await (await fetch(playlist)).text();
+    const next = Number(/MEDIA-SEQUENCE:(\d+)/.exec(text)?.[1]) + text.split("#EXTINF").length - 1;
+    return `${new URL(playlist).pathname}?_HLS_msn=${next}`;
+  }),
+);
+
+test("newcomers with long URLs that are held cannot fill the memory", { skip }, (t) =>
+  holdRequests(t, { connections: 90, streams: 25 }, async (cluster) => {
+    // Without a shield, the edge cannot say that a channel does not exist.
+    for (const shield of cluster.shields) shield.pause();
+    return `/live/other/master.m3u8?x=${"a".repeat(15_000)}`;
+  }),
+);
 
 test("unfinished uploads are shed, and a packager publishes on", { skip }, async (t) => {
   const cluster = await startCapped(t, "origin-0", 512 * MIB);
