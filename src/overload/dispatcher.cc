@@ -35,6 +35,10 @@ std::uint64_t rank(std::uint64_t channel, std::uint64_t site) {
   return (mixed ^ (mixed >> 32)) * 0xd6e8feb86659fd93;
 }
 
+bool has_missed_twice(const Newcomer& newcomer) {
+  return newcomer.constraints.passed.size() >= 2;
+}
+
 bool is_made(const Choice& choice) {
   return choice.destination || choice.wait > 0s;
 }
@@ -210,7 +214,7 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
 Choice Dispatcher::place_newcomer(const Newcomer& newcomer, Instant now) {
   const std::lock_guard lock(mutex_);
   // A site's last places are promised by all of its edges at once. Whoever has missed two tries elsewhere.
-  if (own_site_ != nullptr && newcomer.constraints.passed.size() >= 2) {
+  if (own_site_ != nullptr && has_missed_twice(newcomer)) {
     const double own_free = std::exchange(own_site_->free, 0);
     Choice choice = try_sites(newcomer, kShortWait, false, now);
     own_site_->free = own_free;
@@ -257,6 +261,8 @@ Choice Dispatcher::try_sites(const Newcomer& newcomer, Duration patience, bool l
 // Among the sites that could take this newcomer. Nobody can check a site's claim, so its share of the free
 // places counts only up to its share of the listed edges. What that leaves over is dealt by listed edges. A
 // site with the share f of the edges is thus drawn f * (2 - f) of the time at most, whatever it reports.
+// That favours sites that are nearly full, so a newcomer who is running out of hops goes by free places
+// alone.
 std::size_t Dispatcher::draw_site(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience,
                                   bool late, Instant now) {
   const auto edges_of = [](const Site* site) { return static_cast<double>(site->listing->edges.size()); };
@@ -271,7 +277,8 @@ std::size_t Dispatcher::draw_site(std::span<Site* const> sites, const Newcomer& 
   }
   double left_over = 1;
   for (Site* site : sites) {
-    if (site->weight > 0) site->weight = std::min(site->weight / free, edges_of(site) / edges);
+    if (site->weight == 0) continue;
+    site->weight = std::min(site->weight / free, has_missed_twice(newcomer) ? 1 : edges_of(site) / edges);
     left_over -= site->weight;
   }
   double rest = advance(cursor_);

@@ -100,6 +100,18 @@ TEST_F(Dispatching, ASiteThatOverstatesItsRoomDoesNotInheritTheShareOfAFullOne) 
   EXPECT_LT(send(400)["b0"], 400 * 0.75 + 3);
 }
 
+TEST_F(Dispatching, ANewcomerWhoHasMissedTwiceIsNotStakedOnASitesLastPlaces) {
+  start({"c0", "c"});
+  const EdgeId passed[] = {edge_id("router"), edge_id("c1")};
+  int to_last_places = 0;
+  for (int round = 0; round < 100; ++round) {
+    now_ += 1s;
+    tell({{"a0", 2}, {"b0", 2000}});
+    to_last_places += send(1, {.constraints = {passed}})["a0"];
+  }
+  EXPECT_LE(to_last_places, 1);
+}
+
 TEST_F(Dispatching, ACrowdGetsTheFreePlacesAndAsManyTurnsAndTheRestAreRefused) {
   start({"router"});
   tell({{"a0", 100}});
