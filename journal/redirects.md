@@ -83,7 +83,34 @@ Then none of 3,600 was refused, and about 1% took a second or third hop.
 An honest edge discounts its own room by the share of
 recent arrivals that it turned away. At first it subtracted their number and clamped that to its room, which erased the discount whenever it was full.
 
-A router that was cut off while the fleet was full went on refusing for good. It now supposes some room on every edge that it knew.
+**A router that is cut off** went on refusing for good if the fleet had been full, so it was made to suppose some room on every edge that it knew. It then sent
+newcomers to a dead edge for as long as the cut lasted. Now, once its figures are a lifetime old, it asks the edges themselves twice a second, on their viewers' port, with
+the signed question that a site's edges ask each other. It uses those that answer best: fresh, else merely alive. If none answers, it has learnt nothing about the edges, and keeps its old list.
+Fetching the places from a cell's relays would be more exact, but needs the peer ports open between sites. With its shields, a router passed over a killed or stopped edge after
+1.0 to 1.1 s in six trials, relays included. The 4 to 5 s that had been reported did not show; the lifetime is that long only at 20,000 edges.
+
+**A sudden crowd** was refused while there was room, because `free` is a rate: what an edge would admit in the next second, which starts at 200 and is zero while it has a queue.
+A router had no other figure, and took a turn more than 1 s away for a full fleet.
+
+| Option | Why not, or why |
+|---|---|
+| A larger first offer | That was the overshoot that stalled playing viewers (below) |
+| Longer turns | They would be reckoned at a rate that triples within a second |
+| Hold everybody for some seconds | A full fleet would hold a whole crowd, only to refuse it |
+| Edges also report `vacant` places, and that many may wait without a turn, for up to 6 s | Chosen |
+
+Three edges and two routers on a busy machine, with scaled bytes and only quitters, all in one second:
+
+| Crowd | Refused before | Refused now | Start-up now, p99 |
+|---|---|---|---|
+| 4,000 | 301 | 0 | 1.0 s |
+| 9,000 | 5,821 and 4,723 | 937 and 0 | 3.5 and 2.7 s |
+
+The 937 were not traced. Other work shared those cores, so the edges may have measured themselves as full.
+
+**The other sites are most of an edge's table,** and it needs them only when its own site overflows. While no edge of a site is redirecting, its edges ask for
+the others in one period of ten, and keep those figures meanwhile. At 600 edges in 20 sites that is 9.9 KB a second for each, where it was 36. Not asking at all would
+refuse the first newcomers of an overflow, for the three periods that the question and its answer take.
 
 ## Measured
 
@@ -124,7 +151,7 @@ the moves from 4,568 to none and halved the stalls, but the machine was so busy 
 
 The last two columns ran both scenarios side by side. We kept 85%, as neither stalled and 80% of the capacity must play. The slack is thin, though: the busiest edge
 stays at 100% with passing queues, and 76% is the next step if it stalls again. Taking the handshakes' time out of admission too left 77 to 87% playing in
-the simulator's crowds, and was dropped for that. The stepped offer has a price: a crowd that routers get all in one second can be refused while there is room.
+the simulator's crowds, and was dropped for that. The stepped offer makes a sudden crowd wait at the routers.
 
 On cf8d236, full size and side by side: `uneven-fleet` had no stall with 10,432 viewers, and `overload-processor-routers` none with 26,478. `pool-one-edge` and `pool-routers`
 played 85% of the places before the first refusal, twice each, with at most 0.3% redirected twice. `halve-edge-processor` stalled and lowered nobody, but moved 1,442 times
@@ -150,7 +177,9 @@ keepalived alone leaves two holes, both reasoned from the players' known behavio
 In `failover.test.mjs` no picture stood for over 0.2 s through a kill, a return, a move and a silent machine (ffmpeg, which has no
 buffer, shows 2 s throughout). A request under way is another matter. With the edge frozen for 2 s before its machine went silent, so that every player
 had one: hls.js 3.4 s, Shaka Player 8.1 s, playbin3 9.2 s, playbin 10.9 s; Chromium gave up after 44 s, and ffmpeg never went on. Such a
-client sends nothing, so the heir has nothing to reset. It would need the dead machine's list of connections, as CTDB keeps; we did not build that.
+client sends nothing, so the heir has nothing to reset. A reset needs the connection's ports and
+sequence number. CTDB keeps a list of ports, and provokes the client into telling the number with an acknowledgement that is out of its window. That works on a LAN, but viewers sit behind
+NATs that track windows and drop such a packet (reasoned, not tried). The number itself moves with every packet, so only a copy of all traffic at the heir would know it. We built neither.
 
 One heir gets all of a dead edge's viewers, and moves the excess on by 307 at their next reload. Several addresses for each edge would
 spread them at once, at several times the addresses and names.

@@ -21,6 +21,7 @@ struct Room {
   std::size_t excess = 0;  // Viewers of its own that must leave.
   bool late = false;       // Its fills are late.
   bool is_over_max_viewers = false;
+  std::size_t vacant = 0;  // Newcomers that it would admit in the end.
 };
 
 class Balancer {

@@ -203,8 +203,12 @@ class RunningEdge final : public Edge {
       return static_cast<std::size_t>(std::min<double>(places, overload::kMostFree));
     };
     const auto most = static_cast<std::size_t>(configuration_->settings.max_viewers);
-    return {count(sessions_.free_places()), count(decision_.spare), count(decision_.excess), late_fills_,
-            most != 0 && sessions_.viewers() > most};
+    return {count(sessions_.free_places()),
+            count(decision_.spare),
+            count(decision_.excess),
+            late_fills_,
+            most != 0 && sessions_.viewers() > most,
+            count(sessions_.vacant_places())};
   }
 
   overload::Situation situation() const {

@@ -18,6 +18,8 @@ const metrics::CounterDef kMoved{"tidewave_edge_moved_viewers_total",
 
 constexpr std::string_view kGrant = "grant";
 constexpr std::string_view kVia = "via";
+// A turn can add a second. ExoPlayer, the least patient, gives a master playlist 8 s.
+constexpr Duration kLongestWait = 6s;
 
 // The request's target without one parameter, and ending in "?" or "&".
 std::string target_without(const http::Request& request, std::string_view name) {
@@ -139,6 +141,7 @@ Result<Join> Redirector::read_join(const http::Request& request, std::string_vie
 std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now) {
   if (join.turn_at > now) return std::nullopt;
   const bool has_waited = std::exchange(join.turn_at, std::nullopt).has_value();
+  const Instant since = *(join.waiting_since = join.waiting_since.value_or(now));
   const bool is_router = configuration_->site.empty();
   if (!is_router && join.stays) return std::nullopt;
   if (!is_router && !has_waited) balancer_.note_turned_away(join.grant.is_valid);
@@ -149,9 +152,14 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
        .address = join.client,
        .channel = join.channel,
        .max_sites = static_cast<std::size_t>(configuration_->channel(join.channel).max_sites),
-       .has_waited = has_waited},
+       .has_waited = std::exchange(join.has_turn, false),
+       // An edge cannot afford to hold a crowd, but those who were sent to it are few.
+       .may_wait_long = (is_router || join.grant.is_valid) && now < since + kLongestWait},
       now);
-  if (choice.wait > 0s) join.turn_at = now + choice.wait;
+  if (choice.wait > 0s) {
+    join.turn_at = now + choice.wait;
+    join.has_turn = choice.is_turn;
+  }
   if (!choice.destination) return std::nullopt;
 
   newcomers_.Increment();

@@ -36,6 +36,8 @@ struct Join {
   Grant grant;  // What it brought, and what this node has checked.
   bool stays = false;
   std::optional<Instant> turn_at;  // Once it has been told to wait.
+  bool has_turn = false;           // At that time, and not only another try.
+  std::optional<Instant> waiting_since;
 };
 
 class Redirector {

@@ -63,17 +63,26 @@ CloseReason SiteWatch::update(CloseReason reason) {
 }
 
 void SiteWatch::ask(Peer& peer) {
-  const std::string nonce = fmt::format("{:016x}", loop_.random());
-  const Signer signer(keys_, kPurpose);
+  peer.call = ask_if_steady(loop_, transport_, peer.address, keys_, Call().timeout,
+                            [this, &peer](std::optional<bool> steady) {
+                              peer.steady_at = steady == true ? std::optional(loop_.now()) : std::nullopt;
+                            });
+}
+
+Handle ask_if_steady(Scheduler& loop, Transport& transport, const Address& edge,
+                     std::span<const std::string> keys, Duration timeout,
+                     std::function<void(std::optional<bool>)> done) {
+  const std::string nonce = fmt::format("{:016x}", loop.random());
+  const Signer signer(keys, kPurpose);
   Call call{
       .target = fmt::format("{}?nonce={}&signature={}", kStandingPath, nonce, signer.sign(kQuestion, nonce)),
+      .timeout = timeout,
       .max_reply_size = 1024};
-  peer.call = transport_.send(
-      peer.address, std::move(call), [this, &peer, signer, nonce](const Result<http::Response>& reply) {
-        const bool steady =
-            reply && reply->status == 200 && signer.verifies(kSteady, nonce, reply->body.view());
-        peer.steady_at = steady ? std::optional(loop_.now()) : std::nullopt;
-      });
+  return transport.send(edge, std::move(call),
+                        [signer, nonce, done = std::move(done)](const Result<http::Response>& reply) {
+                          if (!reply || reply->status != 200) return done(std::nullopt);
+                          done(signer.verifies(kSteady, nonce, reply->body.view()));
+                        });
 }
 
 http::Response standing_reply(const http::Request& request, std::span<const std::string> keys, bool steady) {

@@ -68,7 +68,11 @@ class SiteWatch {
   std::optional<Instant> asked_at_;
 };
 
-// Tells another edge of the site whether this one could take over its viewers.
+// Asks an edge whether it is fresh and staying. `done` gets no value if it does not answer.
+[[nodiscard]] Handle ask_if_steady(Scheduler& loop, Transport& transport, const Address& edge,
+                                   std::span<const std::string> keys, Duration timeout,
+                                   std::function<void(std::optional<bool>)> done);
+// The answer to that question.
 http::Response standing_reply(const http::Request& request, std::span<const std::string> keys, bool steady);
 
 }  // namespace tidewave::edge

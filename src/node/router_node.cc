@@ -2,6 +2,7 @@
 #include <deque>
 #include <thread>
 
+#include "net/transport.h"
 #include "node/viewer_ports.h"
 #include "router/router.h"
 
@@ -13,7 +14,8 @@ constexpr Duration kIdleTime = 3s;
 
 class RouterService final : public Service {
  public:
-  RouterService(Host& host, std::size_t loops) : other_loops_(loops - 1), loops_{&host.loop()} {
+  RouterService(Host& host, std::size_t loops)
+      : other_loops_(loops - 1), loops_{&host.loop()}, to_edges_(host.loop(), "") {
     for (net::Loop& loop : other_loops_) loops_.push_back(&loop);
   }
 
@@ -24,7 +26,7 @@ class RouterService final : public Service {
 
   Result<> start(Host& host, const Setup& setup, edge::Configuration configuration) {
     router_ = std::make_unique<router::Router>(std::vector<Scheduler*>(loops_.begin(), loops_.end()),
-                                               host.transport(), setup.cluster.fleet(),
+                                               host.transport(), to_edges_, setup.cluster.fleet(),
                                                std::move(configuration), host.metrics());
     if (Result<> listening = listen(setup, setup.self.port); !listening) return listening;
     if (setup.self.tls_port != 0) {
@@ -61,6 +63,7 @@ class RouterService final : public Service {
 
   std::deque<net::Loop> other_loops_;
   std::vector<net::Loop*> loops_;
+  net::PooledTransport to_edges_;
   std::shared_ptr<net::TlsServer> tls_;
   std::unique_ptr<router::Router> router_;
   std::vector<std::unique_ptr<net::Server>> servers_;

@@ -13,6 +13,8 @@ namespace {
 // A newcomer waits this long for a site that it prefers, and this long for any.
 constexpr Duration kShortWait = 250ms;
 constexpr Duration kLongWait = 1s;
+// As a patience: it takes no turn, and asks again after kShortWait.
+constexpr Duration kWithoutTurn = Duration::max();
 constexpr Duration kOldestForMoves = 1200ms;
 
 // Steps of the golden ratio cover [0, 1) more evenly than random numbers do. So edges fill in step, and the
@@ -138,7 +140,7 @@ void Dispatcher::apply_places(std::uint64_t random) {
   std::minstd_rand dice(random);
   const auto roll = [&] { return std::uniform_real_distribution<>()(dice); };
   for (Site* site : std::exchange(live_sites_, {})) {
-    site->free = 0;
+    site->free = site->vacant = 0;
     site->alive.clear();
   }
   for_viewers_ = {.cursor = for_viewers_.cursor};
@@ -157,6 +159,7 @@ void Dispatcher::apply_places(std::uint64_t random) {
     if (own_site_ == nullptr) sharing = static_cast<double>(routers_) / 2;
     if (own_site_ == nullptr || &site == own_site_) update_boost(site, told, now);
     site.budget.resize(site.boost * site.free / std::max(1.0, sharing), roll(), now);
+    site.vacant /= std::max(1.0, sharing);
     site.turns.resize(2 * site.boost * site.free, 0, now);
     live_sites_.push_back(&site);
     totals_ = {totals_.sites + 1, totals_.edges + told.edges.size(), totals_.free + told.free};
@@ -192,11 +195,15 @@ void Dispatcher::update_boost(Site& site, const SitePlaces& places, Instant now)
 
 void Dispatcher::update_site(Site& site, const SitePlaces& places) {
   site.for_newcomers = {.cursor = site.for_newcomers.cursor};
+  // The site's own name would lead a viewer back to the edge that it is at.
+  const bool by_site_name = &site != own_site_ && !site.listing->settings.url.empty();
   std::size_t late = 0;
   for (const EdgePlaces& edge : places.edges) {
     late += edge.late ? 1 : 0;
     const auto target = std::ranges::lower_bound(site.named, edge.id, {}, &Target::id);
-    if (target == site.named.end() || target->id != edge.id) continue;
+    const bool is_named = target != site.named.end() && target->id == edge.id;
+    if (is_named || by_site_name) site.vacant += edge.vacant;
+    if (!is_named) continue;
     site.for_newcomers.add(*target, edge.free);
     if (&site != own_site_) continue;
     site.alive.push_back(*target);
@@ -206,8 +213,6 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
   const std::size_t short_of_room = std::ranges::count(places.edges, 0U, &EdgePlaces::spare);
   if (&site == own_site_) half_is_short_ = short_of_room > 1 && 2 * short_of_room >= places.edges.size();
   site.late = 2 * late > places.edges.size();
-  // The site's own name would lead a viewer back to the edge that it is at.
-  const bool by_site_name = &site != own_site_ && !site.listing->settings.url.empty();
   site.free = by_site_name ? static_cast<double>(places.free) : site.for_newcomers.total();
 }
 
@@ -225,7 +230,7 @@ Choice Dispatcher::place_newcomer(const Newcomer& newcomer, Instant now) {
       if (Choice choice = try_sites(newcomer, patience, late, now); is_made(choice)) return choice;
     }
   }
-  return {};
+  return newcomer.may_wait_long ? try_sites(newcomer, kWithoutTurn, false, now) : Choice{};
 }
 
 // The home site first, and then those to which it overflows.
@@ -292,7 +297,8 @@ std::size_t Dispatcher::draw_site(std::span<Site* const> sites, const Newcomer& 
 Choice Dispatcher::try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience,
                                  bool late, Instant now) {
   if (sites.empty()) return {};
-  const std::size_t first = sites.size() == 1 ? 0 : draw_site(sites, newcomer, patience, late, now);
+  const std::size_t first =
+      sites.size() == 1 || patience == kWithoutTurn ? 0 : draw_site(sites, newcomer, patience, late, now);
   for (std::size_t i = 0; i < sites.size(); ++i) {
     Site& site = *sites[(first + i) % sites.size()];
     if (Choice choice = try_site(site, newcomer, patience, late, now); is_made(choice)) return choice;
@@ -301,6 +307,7 @@ Choice Dispatcher::try_by_weight(std::span<Site* const> sites, const Newcomer& n
 }
 
 Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patience, bool late, Instant now) {
+  if (patience == kWithoutTurn) return wait_without_turn(site, now);
   if (site.free == 0 || site.late != late) return {};
   const double cursor = site.for_newcomers.cursor;
   const Target* target = site.for_newcomers.deal(newcomer.constraints);
@@ -312,6 +319,17 @@ Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patie
   site.queued_since = site.queued_since.value_or(now);
   site.queued_at = now;
   return {.wait = wait.value_or(0s)};
+}
+
+// Each of those who wait asks once in a period.
+Choice Dispatcher::wait_without_turn(Site& site, Instant now) {
+  if (now >= site.counted_since + kShortWait) {
+    site.counted_since = now;
+    site.without_turn = 0;
+  }
+  if (site.without_turn + 1 > site.vacant) return {};
+  ++site.without_turn;
+  return {.wait = kShortWait, .is_turn = false};
 }
 
 std::optional<Destination> Dispatcher::place_viewer(const Constraints& constraints, Instant now,

@@ -3,8 +3,8 @@
 // Three things keep old figures from causing a herd. Viewers are dealt to edges in proportion to their free
 // places. A node sends a site no more in a second than its share of that site's free places. And those who
 // come faster wait their turn for up to a second, so a client that asks over and over only queues behind
-// itself; and redirects that nobody follows soon stop counting. The edge that a viewer reaches still has the
-// last word.
+// itself; and redirects that nobody follows soon stop counting. A crowd that the edges cannot take so fast
+// waits longer, as far as they have places for it. The edge that a viewer reaches still has the last word.
 //
 // Safe on any thread. Does no I/O and reads no clock.
 #pragma once
@@ -34,8 +34,9 @@ struct Newcomer {
   Constraints constraints;
   IpAddress address;
   std::string_view channel;
-  std::size_t max_sites = 0;  // The channel's setting.
-  bool has_waited = false;    // For the turn that it was given.
+  std::size_t max_sites = 0;   // The channel's setting.
+  bool has_waited = false;     // For the turn that it was given.
+  bool may_wait_long = false;  // For places that the edges cannot fill within a turn.
 };
 
 // Keeps its directory alive.
@@ -48,7 +49,8 @@ struct Destination {
 // With neither, there is no room.
 struct Choice {
   std::optional<Destination> destination;
-  Duration wait{};  // Ask again after this.
+  Duration wait{};      // Ask again after this.
+  bool is_turn = true;  // If not, it has yet to get one.
 };
 
 class Dispatcher {
@@ -124,6 +126,9 @@ class Dispatcher {
     std::vector<Target> alive;
     Deck for_newcomers;
     double free = 0;
+    double vacant = 0;        // This node's share.
+    double without_turn = 0;  // Newcomers that it told to wait for those, in the period that began at:
+    Instant counted_since;
     double weight = 0;  // In the draw that is under way.
     bool late = false;
     Budget budget;
@@ -142,6 +147,7 @@ class Dispatcher {
   Choice try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience, bool late,
                        Instant now);
   Choice try_site(Site& site, const Newcomer& newcomer, Duration patience, bool late, Instant now);
+  static Choice wait_without_turn(Site& site, Instant now);
   Destination destination(const Site& site, const Target* target) const;
 
   mutable std::mutex mutex_;

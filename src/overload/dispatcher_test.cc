@@ -33,7 +33,8 @@ class Dispatching : public testing::Test {
       SitePlaces& site = sites[edge.substr(0, 1)];
       site.site = edge.substr(0, 1);
       const auto places = static_cast<std::uint32_t>(count);
-      site.edges.push_back({edge_id(edge), places, places + 10, false, site.site == late_site, 0, arriving_});
+      site.edges.push_back(
+          {edge_id(edge), places, places + 10, false, site.site == late_site, 0, arriving_, vacant_});
       site.free += places;
       site.redirecting = redirecting;
     }
@@ -62,6 +63,7 @@ class Dispatching : public testing::Test {
   }
 
   std::uint32_t arriving_ = 0;
+  std::uint32_t vacant_ = 0;
   Directory directory_;
   Dispatcher dispatcher_;
   Instant now_{100s};
@@ -121,6 +123,17 @@ TEST_F(Dispatching, ACrowdGetsTheFreePlacesAndAsManyTurnsAndTheRestAreRefused) {
   EXPECT_THAT(send(1, {.has_waited = true}), ElementsAre(Pair("a0", 1)));
   tell({{"a0", 0}});
   EXPECT_THAT(send(1, {.has_waited = true}), ElementsAre(Pair("refused", 1)));
+}
+
+TEST_F(Dispatching, ACrowdThatTheEdgesCannotTakeSoFastWaitsAsFarAsTheyHavePlaces) {
+  start({"router"});
+  vacant_ = 1000;
+  for (int period = 0; period < 3; ++period, now_ += 250ms) {
+    tell({{"a0", 0}, {"b0", 0}});
+    EXPECT_THAT(send(1), ElementsAre(Pair("refused", 1)));
+    EXPECT_THAT(send(2500, {.may_wait_long = true}), ElementsAre(Pair("refused", 500), Pair("wait", 2000)));
+  }
+  EXPECT_FALSE(dispatcher_.place_newcomer({.may_wait_long = true}, now_).is_turn);
 }
 
 TEST_F(Dispatching, AClientThatAsksOverAndOverCostsOthersNoRefusal) {

@@ -16,6 +16,8 @@ constexpr int kLongestWay = 5;
 constexpr Duration kSlack = 600ms;
 // An edge is told of about this many edges outside its site, and of at least one in each site.
 constexpr std::size_t kSampleSize = 128;
+// The other sites are most of an edge's table. While its site redirects nobody, it asks for them this seldom.
+constexpr int kPeriodsForOtherSites = 10;
 
 struct Table {
   Places places;
@@ -73,10 +75,17 @@ void PlacesTable::report(const EdgePlaces& own, Instant now) {
   if (site != sites_.end()) site->second.edges[own.id] = {own, now, true};
 }
 
+bool PlacesTable::needs_other_sites(Instant now) const {
+  const auto own = sites_.find(own_site_);
+  if (own == sites_.end() || now >= heard_of_others_at_ + kPeriodsForOtherSites * period_) return true;
+  return std::ranges::any_of(own->second.edges,
+                             [](const auto& edge) { return edge.second.figures.redirecting; });
+}
+
 PlacesQuery PlacesTable::ask(Instant now) {
   if (now < asked_at_ + period_) return {};
   asked_at_ = now;
-  PlacesQuery query{.wants_table = true, .site = own_site_};
+  PlacesQuery query{.wants_table = true, .site = own_site_, .own_site_only = !needs_other_sites(now)};
   for (auto& [name, site] : sites_) {
     SitePlaces news{name};
     for (auto& [id, entry] : site.edges) {
@@ -93,6 +102,8 @@ void PlacesTable::hear(const Bytes& table, Instant now) {
   const auto decoded = codec::decode<Table>(table.view());
   if (!decoded || decoded->places.empty()) return;
   heard_at_ = now;
+  if (std::ranges::any_of(decoded->places, [&](const SitePlaces& told) { return told.site != own_site_; }))
+    heard_of_others_at_ = now;
   merge(decoded->places, false, now);
 }
 
@@ -104,13 +115,14 @@ Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
     selected_ = select(now);
     answers_made_at_ = now;
   }
-  const auto [answer, is_new] = answers_.try_emplace(query.site);
+  const auto [answer, is_new] = answers_.try_emplace({query.site, query.own_site_only});
   if (!is_new) return answer->second;
 
   Table table;
-  ++samples_drawn_;
+  samples_drawn_ += query.own_site_only ? 0 : 1;
   for (const SitePlaces& site : selected_) {
     const bool in_full = query.site.empty() || site.site == query.site;
+    if (!in_full && query.own_site_only) continue;
     const std::size_t size =
         in_full ? site.edges.size() : std::max<std::size_t>(1, kSampleSize / selected_.size());
     table.places.push_back(
@@ -137,6 +149,7 @@ void PlacesTable::merge(const Places& places, bool from_below, Instant now) {
       const auto listed = site.listed.find(figures.id);
       if (listed == site.listed.end()) continue;
       figures.free = std::min(figures.free, listed->second);
+      figures.vacant = std::min(figures.vacant, listed->second);
       figures.spare = std::min(figures.spare, listed->second);
       const Instant measured_at = now - std::chrono::milliseconds(figures.age_ms);
       const auto known = site.edges.find(figures.id);
@@ -155,14 +168,19 @@ Places PlacesTable::select(Instant now) const {
   Places places;
   for (const auto& [name, site] : sites_) {
     SitePlaces live{name};
+    const bool is_sampled = !own_site_.empty() && name != own_site_;
+    // Figures that were not asked for do not age.
+    const Instant at = is_sampled && heard_at_ != Instant::min()
+                           ? std::max(heard_of_others_at_, now - kPeriodsForOtherSites * period_)
+                           : now;
     for (const auto& [id, entry] : site.edges) {
-      if (entry.measured_at + lifetime() <= now) continue;
-      live.edges.emplace_back(entry.figures).age_ms = std::max<Duration>(now - entry.measured_at, 0s) / 1ms;
+      if (entry.measured_at + lifetime() <= at) continue;
+      live.edges.emplace_back(entry.figures).age_ms = std::max<Duration>(at - entry.measured_at, 0s) / 1ms;
       live.free += entry.figures.free;
       live.redirecting += entry.figures.redirecting ? 1 : 0;
     }
     if (live.edges.empty()) continue;
-    if (!own_site_.empty() && name != own_site_) {
+    if (is_sampled) {
       live.free = site.free;
       live.redirecting = site.redirecting;
     }

@@ -35,6 +35,7 @@ struct EdgePlaces {
   bool late = false;         // Its fills are late, so other sites are a better choice.
   std::uint32_t age_ms = 0;
   std::uint32_t arriving = 0;  // Newcomers a second that redirects bring to it.
+  std::uint32_t vacant = 0;    // Newcomers that it would admit in the end, at its own pace.
 };
 
 struct SitePlaces {
@@ -50,7 +51,8 @@ using Places = std::vector<SitePlaces>;
 struct PlacesQuery {
   Places heard;  // What the asker has measured or been told from below since it last said.
   bool wants_table = false;
-  std::string site;  // Whose edges it wants in full, with a sample of the others'. Empty: all.
+  std::string site;            // Whose edges it wants in full, with a sample of the others'. Empty: all.
+  bool own_site_only = false;  // It can do without the others for now.
 };
 
 // Belongs to one loop. Does no I/O and reads no clock.
@@ -75,6 +77,8 @@ class PlacesTable {
   Places live() const { return select(heard_at_); }
   // Changes when a table comes.
   Instant heard_at() const { return heard_at_; }
+  // For how long an edge's figures count.
+  Duration lifetime() const;
 
  private:
   struct Entry {
@@ -92,15 +96,16 @@ class PlacesTable {
 
   void merge(const Places& places, bool from_below, Instant now);
   Places select(Instant now) const;
-  Duration lifetime() const;
+  bool needs_other_sites(Instant now) const;
 
   std::string own_site_;
   Duration period_{};
   std::map<std::string, Site, std::less<>> sites_;
   Instant asked_at_ = Instant::min();
   Instant heard_at_ = Instant::min();
-  std::map<std::string, Bytes, std::less<>> answers_;  // By PlacesQuery::site.
-  Places selected_;                                    // What they are made from.
+  Instant heard_of_others_at_ = Instant::min();            // Of sites other than its own.
+  std::map<std::pair<std::string, bool>, Bytes> answers_;  // By the query's `site` and `own_site_only`.
+  Places selected_;                                        // What they are made from.
   Instant answers_made_at_ = Instant::min();
   std::size_t samples_drawn_ = 0;
 };

@@ -23,8 +23,10 @@ class Tables : public testing::Test {
     free_.assign(edges_.size(), 10);
   }
 
-  void poll(PlacesTable& asker, PlacesTable& parent) const {
-    asker.hear(parent.answer(asker.ask(now_), now_), now_);
+  void poll(PlacesTable& asker, PlacesTable& parent) {
+    const Bytes table = parent.answer(asker.ask(now_), now_);
+    if (&asker == edges_.data()) bytes_to_first_edge_ += table.size();
+    asker.hear(table, now_);
   }
 
   void run(Duration span, bool router_is_cut_off = false) {
@@ -33,7 +35,7 @@ class Tables : public testing::Test {
       for (PlacesTable& shield : shields_) poll(shield, origin_);
       for (std::size_t i = 0; i < edges_.size(); ++i) {
         if (!free_[i]) continue;
-        edges_[i].report({edge_id(fleet_.edges[i].name), free_[i].value_or(0)}, now_);
+        edges_[i].report({edge_id(fleet_.edges[i].name), free_[i].value_or(0), 0, redirecting_}, now_);
         poll(edges_[i], shields_[i % 2]);
       }
     }
@@ -51,11 +53,14 @@ class Tables : public testing::Test {
   PlacesTable router_;
   std::vector<PlacesTable> edges_;
   std::vector<std::optional<std::uint32_t>> free_;  // None: it is dead.
+  bool redirecting_ = false;
+  std::size_t bytes_to_first_edge_ = 0;
   Instant now_{100s};
 };
 
 TEST_F(Tables, NewsReachesEverybodyWithinHalfASecondAndADeadEdgeDropsOut) {
   build(2, 3);
+  redirecting_ = true;
   run(500ms);
   EXPECT_EQ(free_in(router_), 60);
   free_[1] = 3;
@@ -77,10 +82,25 @@ TEST_F(Tables, ANodeThatIsCutOffKeepsWhatItKnew) {
 
 TEST_F(Tables, AnEdgeHearsOfItsOwnSiteInFullAndOfTheOthersInSums) {
   build(20, 30);
+  redirecting_ = true;
   run(600ms);
   EXPECT_EQ(free_in(edges_[0]), 6000);
   EXPECT_EQ(edges_[0].live().front().edges.size(), 30);
   EXPECT_LT(shields_[0].answer({.wants_table = true, .site = "site-0"}, now_).size(), 4000);
+}
+
+TEST_F(Tables, ASiteThatRedirectsNobodySeldomHearsOfTheOthersYetAlwaysKnowsThem) {
+  build(20, 30);
+  run(2s);
+  bytes_to_first_edge_ = 0;
+  for (int step = 0; step < 60; ++step) {
+    run(50ms);
+    ASSERT_EQ(free_in(edges_[0]), 6000) << step;
+  }
+  const std::size_t calm = std::exchange(bytes_to_first_edge_, 0);
+  redirecting_ = true;
+  run(3s);
+  EXPECT_LT(3 * calm, bytes_to_first_edge_);
 }
 
 TEST_F(Tables, AReporterCannotMakeTheTableGrow) {

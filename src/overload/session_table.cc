@@ -140,6 +140,11 @@ double SessionTable::free_places() const {
   return std::max(0.0, std::min({allowance_.places - places_taken(), joining, proven}));
 }
 
+double SessionTable::vacant_places() const {
+  const std::lock_guard lock(mutex_);
+  return std::max(0.0, allowance_.places - places_taken());
+}
+
 std::map<std::uint32_t, std::size_t> SessionTable::viewers_by_channel() const {
   const std::lock_guard lock(mutex_);
   std::map<std::uint32_t, std::size_t> counts;

@@ -72,6 +72,8 @@ class SessionTable {
   // sent in vain costs a connection. So the offer starts small, and grows with the rate at which they are
   // admitted.
   double free_places() const;
+  // The places that are left, however long it would take to fill them.
+  double vacant_places() const;
   // By channel_mark().
   std::map<std::uint32_t, std::size_t> viewers_by_channel() const;
 

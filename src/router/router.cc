@@ -7,31 +7,19 @@ const metrics::GaugeDef kFreePlaces{"tidewave_router_free_places",
                                     "Newcomers that the edges would admit now, as far as this router knows."};
 
 constexpr Duration kCutOffAfter = 3s;
-
-// Until it has heard, and while it is cut off, a router takes every edge to have some room: a refusal would
-// be final, and a guess is not.
-constexpr std::uint32_t kFree = 100;
-
-overload::Places assumed_places(const overload::Directory& directory) {
-  overload::Places places;
-  for (const auto& [name, site] : directory) {
-    places.push_back({.site = name, .free = kFree * site.edges.size()});
-    for (const overload::EdgeListing& edge : site.edges)
-      places.back().edges.push_back({overload::edge_id(edge.name), kFree});
-  }
-  return places;
-}
+constexpr Duration kTick = 200ms;
 
 }  // namespace
 
-Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, const Fleet& fleet,
+Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, Transport& edges, const Fleet& fleet,
                edge::Configuration configuration, metrics::Registry& registry)
     : loop_(*loops.front()),
       registry_(registry),
       follower_(loop_, shields, registry, fleet, configuration.name,
-                [this](const cache::Refresh&) { follow_places(); }) {
+                [this](const cache::Refresh&) { follow_places(); }),
+      probe_(loop_, edges) {
   balancer_.reconfigure(configuration);
-  balancer_.dispatcher().update(assumed_places(*configuration.directory), loop_.random(), loop_.now());
+  probe_.reconfigure(fleet, configuration.keys.session);
   const auto shared = std::make_shared<const edge::Configuration>(std::move(configuration));
   for (Scheduler* loop : loops)
     workers_.push_back(std::make_unique<Worker>(*loop, balancer_, registry, shared));
@@ -39,14 +27,17 @@ Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, const F
 }
 
 void Router::guess_if_cut_off() {
-  timer_ = loop_.after(kCutOffAfter / 3, [this] { guess_if_cut_off(); });
-  if (ready() || follower_.places().heard_at() == Instant::min()) return;
-  overload::Places places = follower_.places().live();
-  for (overload::SitePlaces& site : places) {
-    site.free = std::max<std::uint64_t>(site.free, kFree * site.edges.size());
-    for (overload::EdgePlaces& edge : site.edges) edge.free = std::max(edge.free, kFree);
+  timer_ = loop_.after(kTick, [this] { guess_if_cut_off(); });
+  const overload::PlacesTable& places = follower_.places();
+  if (loop_.now() < places.heard_at() + places.lifetime()) {
+    if (std::exchange(is_guessing_, false)) probe_.forget();
+    return;
   }
-  balancer_.dispatcher().update(std::move(places), loop_.random(), loop_.now());
+  // A router that has only just started hears within a tick.
+  if (std::exchange(is_guessing_, true)) probe_.ask_some();
+  const bool has_heard = places.heard_at() != Instant::min();
+  balancer_.dispatcher().update(probe_.guess(has_heard ? places.live() : overload::Places()), loop_.random(),
+                                loop_.now());
 }
 
 void Router::follow_places() {
@@ -55,6 +46,7 @@ void Router::follow_places() {
 
 void Router::reconfigure(const Fleet& fleet, edge::Configuration configuration) {
   follower_.reconfigure(fleet);
+  probe_.reconfigure(fleet, configuration.keys.session);
   balancer_.reconfigure(configuration);
   const auto shared = std::make_shared<const edge::Configuration>(std::move(configuration));
   for (const auto& worker : workers_)

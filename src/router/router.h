@@ -2,8 +2,8 @@
 // site with room, by the same code as a full edge, and so keeps a crowd's handshakes away from the viewers
 // who are playing.
 //
-// It holds nothing that matters, so any number may run. One that is cut off goes by the places it last heard
-// of.
+// It holds nothing that matters, so any number may run. One that is cut off from the shields asks the edges
+// whether they are alive.
 #pragma once
 
 #include <memory>
@@ -12,6 +12,7 @@
 #include "base/node.h"
 #include "cache/follower.h"
 #include "edge/balancer.h"
+#include "router/edge_probe.h"
 #include "router/worker.h"
 
 namespace tidewave::router {
@@ -19,8 +20,8 @@ namespace tidewave::router {
 // Belongs to the first loop. Make it before the other loops run.
 class Router final : public Node {
  public:
-  // `shields` belongs to the first loop.
-  Router(const std::vector<Scheduler*>& loops, Transport& shields, const Fleet& fleet,
+  // The transports belong to the first loop. `edges` must present no token.
+  Router(const std::vector<Scheduler*>& loops, Transport& shields, Transport& edges, const Fleet& fleet,
          edge::Configuration configuration, metrics::Registry& registry);
 
   // For the servers of that loop.
@@ -40,6 +41,8 @@ class Router final : public Node {
   metrics::Registry& registry_;
   edge::Balancer balancer_;
   cache::Follower follower_;
+  EdgeProbe probe_;
+  bool is_guessing_ = false;
   std::vector<std::unique_ptr<Worker>> workers_;
   Handle timer_;
 };

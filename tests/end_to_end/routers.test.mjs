@@ -88,6 +88,11 @@ describe("redirects", { concurrency: true }, () => {
     await router.kill();
     router.start();
     assert.equal(await edgeFor("192.0.2.1"), west.url);
+    await until("the dead site to be found out", async () => (await edgeFor("2001:db8::1")) === west.url);
+    east.start();
+    await until("its return to be noticed", async () => (await edgeFor("2001:db8::1")) === east.url);
+    await west.kill();
+    await until("the other's death too", async () => (await edgeFor("192.0.2.1")) === east.url);
   });
 
   test("a router refuses when the fleet is full, but not on figures that it can no longer renew", async (t) => {

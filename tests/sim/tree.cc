@@ -153,7 +153,7 @@ void Tree::set_max_viewers(const std::string& edge, std::size_t max_viewers) {
 }
 
 void Tree::start_router(Host& host, Process& process) const {
-  auto router = std::make_unique<router::Router>(std::vector<Scheduler*>{&host}, host, fleet_,
+  auto router = std::make_unique<router::Router>(std::vector<Scheduler*>{&host}, host, host, fleet_,
                                                  configuration_of(host), process.metrics);
   host.serve(kViewerPort, router->worker(0));
   process.node = std::move(router);
