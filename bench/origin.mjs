@@ -2,14 +2,16 @@
 // of the whole window. That needs h2load, from nghttp2-client.
 //
 //   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20] [--unnamed] [--isolation]
+//                         [--priority] [--folder DIR]
 //
 // The first channel has segments of `scale` times the full size, and the others of a hundredth. Every channel
 // first gets `window` segments of each rendition as fast as they are taken. Then all publish at the same
 // instant every 2 s, which is the worst case. A further channel, which publishes ten times a second, shows what it
 // suffers from the others: while a shield restarts, while they are spread over the 2 s as independent encoders are,
-// and while four of them list 24 hours in each playlist. --isolation stops after that.
+// and while four of them list 24 hours in each playlist. --isolation stops after that, and --priority gives that
+// channel priority. --folder keeps the cluster there, so that the next run with that folder need not fill the window.
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, mkdtempSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -17,25 +19,40 @@ import { parseArgs } from "node:util";
 import { Worker } from "node:worker_threads";
 
 import { Cluster } from "../tests/end_to_end/support/cluster.mjs";
-import { Workspace, until } from "../tests/end_to_end/support/process.mjs";
-import { LADDER, Publisher } from "./publisher.mjs";
+import { TIDEWAVE, Workspace, until } from "../tests/end_to_end/support/process.mjs";
+import { LADDER, LISTED, Publisher } from "./publisher.mjs";
 
 const SEGMENTS_IN_A_DAY = 43_200;
 const CHANNELS_FILLED_AT_ONCE = 51;
 
 const text = /** @type {const} */ ({ type: "string" });
-const options = { channels: text, window: text, scale: text, seconds: text };
+const options = { channels: text, window: text, scale: text, seconds: text, folder: text };
 const flag = /** @type {const} */ ({ type: "boolean" });
-const { values } = parseArgs({ options: { ...options, unnamed: flag, isolation: flag } });
+const { values } = parseArgs({ options: { ...options, unnamed: flag, isolation: flag, priority: flag } });
 const channels = [...Array(Number(values.channels ?? 51)).keys()];
 const window = Number(values.window ?? 300);
 const scale = Number(values.scale ?? 1);
 const rounds = Number(values.seconds ?? 20) / 2;
 
-const workspace = new Workspace(mkdtempSync(join(tmpdir(), "tidewave-origin-bench-")));
-const cluster = await Cluster.create(workspace, { shields: 1, edges: 1 });
-const windows = `[channels]\nrewind_window = "${2 * window}s"\nretention = "${2 * window}s"\n`;
-writeFileSync(cluster.config, readFileSync(cluster.config, "utf8").replace("[channels]\n", windows));
+const workspace = new Workspace(values.folder ?? mkdtempSync(join(tmpdir(), "tidewave-origin-bench-")));
+const progress = workspace.path("next-number");
+const isFilled = existsSync(progress);
+/** A channel's name that no earlier run has used. @param {string} name */
+const probe = (name) => `${name}-${process.pid}`;
+
+async function makeCluster() {
+  mkdirSync(workspace.folder, { recursive: true });
+  const made = await Cluster.create(workspace, { shields: 1, edges: 1 });
+  const windows = `[channels]\nrewind_window = "${2 * window}s"\nretention = "${2 * window}s"\n`;
+  writeFileSync(`${made.config}.plain`, readFileSync(made.config, "utf8").replace("[channels]\n", windows));
+}
+
+if (!isFilled) await makeCluster();
+const cluster = new Cluster(workspace, JSON.parse(readFileSync(workspace.path("cluster/nodes.json"), "utf8")));
+for (const node of cluster.nodes) node.entry.command[0] = TIDEWAVE;
+const favoured = values.priority ? ["shield_restarts", "spread_shield_restarts", "long_playlists"] : [];
+const tables = favoured.map((name) => `\n[channels.${probe(name)}]\npriority = true\n`);
+writeFileSync(cluster.config, readFileSync(`${cluster.config}.plain`, "utf8") + tables.join(""));
 const { origins } = cluster;
 const publisher = new Publisher({
   url: origins[0].url,
@@ -43,16 +60,19 @@ const publisher = new Publisher({
   run: values.unnamed ? "" : "@main.1",
 });
 const call = publisher.call.bind(publisher);
-let next = window;
+let refused = 0;
+const countRefusal = () => (refused++, Infinity);
+let next = isFilled ? Number(readFileSync(progress, "utf8")) : window;
 
 /**
  * @param {number[]} some Channels.
  * @param {number} number
+ * @param {boolean} isListed Whether the playlists follow.
  */
-const publishRound = (some, number) =>
+const publishRound = (some, number, isListed = true) =>
   Promise.all(
     some.flatMap((channel) =>
-      LADDER.map((_, rung) => publisher.publish(`c${channel}`, rung, number, channel === 0 ? { scale } : {})),
+      LADDER.map((_, rung) => publisher.publish(`c${channel}`, rung, number, { isListed, ...(channel === 0 && { scale }) }).catch(countRefusal)),
     ),
   );
 
@@ -87,8 +107,9 @@ async function fillWindow() {
   for (const channel of channels) await publisher.master(`c${channel}`);
   const begun = performance.now();
   for (let number = 0; number < window; number++) {
+    const isListed = (window - 1 - number) % LISTED === 0;
     for (let at = 0; at < channels.length; at += CHANNELS_FILLED_AT_ONCE) {
-      await publishRound(channels.slice(at, at + CHANNELS_FILLED_AT_ONCE), number);
+      await publishRound(channels.slice(at, at + CHANNELS_FILLED_AT_ONCE), number, isListed);
     }
   }
   show("segments_per_second_at_most", (window * channels.length * LADDER.length) / secondsSince(begun));
@@ -121,7 +142,7 @@ async function timeIngest() {
  */
 async function timeBeside(name, disturb) {
   const worker = new Worker(new URL("publisher.mjs", import.meta.url), {
-    workerData: { target: publisher.target, channel: name },
+    workerData: { target: publisher.target, channel: probe(name) },
   });
   for (let round = 0; round < rounds; round++) await Promise.all([disturb(round), sleep(2000)]);
   worker.postMessage("stop");
@@ -141,7 +162,7 @@ async function timeIsolation() {
     Promise.all([publishSpread(next++), round % 2 === 1 && restartShield()]),
   );
 
-  const long = [0, 1, 2, 3].map((index) => `day${index}`);
+  const long = [0, 1, 2, 3].map((index) => probe(`day${index}`));
   await Promise.all(long.map((channel) => publisher.master(channel)));
   const shape = { listed: SEGMENTS_IN_A_DAY };
   await timeBeside("long_playlists", (round) =>
@@ -200,9 +221,10 @@ async function timeReturn(empty) {
 
 try {
   await Promise.all(origins.map((origin) => origin.restart()));
-  await fillWindow();
+  if (!isFilled) await fillWindow();
   await timeIngest();
   await timeIsolation();
+  show("uploads_refused", refused);
   if (!values.isolation) {
     await timePlaylist();
     await timeReturn(false);
@@ -211,5 +233,6 @@ try {
 } finally {
   publisher.agent.destroy();
   await Promise.all(cluster.nodes.map((node) => node.kill()));
-  rmSync(workspace.folder, { recursive: true });
+  writeFileSync(progress, `${next}`);
+  if (!values.folder) rmSync(workspace.folder, { recursive: true });
 }

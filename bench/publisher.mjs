@@ -8,6 +8,7 @@ import { parentPort, workerData } from "node:worker_threads";
 import { Packager } from "../tests/end_to_end/support/packager.mjs";
 
 export const LADDER = [0.4, 0.8, 1.6, 3, 5, 8];
+export const LISTED = 6;
 const noise = randomBytes(2_000_000);
 
 /** @typedef {{url: string, token: string, run: string}} Target `run` follows each channel's name in its URLs. */
@@ -39,7 +40,7 @@ export class Publisher {
   }
 
   /** @param {string} channel */
-  #packager(channel, listed = 6) {
+  #packager(channel, listed = LISTED) {
     const folder = `${this.target.url}/ingest/${channel}${this.target.run}`;
     return new Packager((file, body) => this.call(`${folder}/${file}`, body), {
       listed,
@@ -57,14 +58,18 @@ export class Publisher {
    * @param {string} channel
    * @param {number} rung
    * @param {number} number
-   * @param {{scale?: number, listed?: number}} shape The segment's share of the full size; the playlist's length.
+   * @param {{scale?: number, listed?: number, isListed?: boolean}} shape The segment's share of the full size; the
+   *   playlist's length; whether it is sent.
    */
-  publish(channel, rung, number, { scale = 0.01, listed } = {}) {
+  async publish(channel, rung, number, { scale = 0.01, listed, isListed = true } = {}) {
     const segment = Buffer.concat(
       [Buffer.from(`${channel}/${rung}/${number} `), noise],
       LADDER[rung] * 250_000 * scale,
     );
-    return this.#packager(channel, listed).publish(`${rung}`, number, segment);
+    const packager = this.#packager(channel, listed);
+    if (isListed) return packager.publish(`${rung}`, number, segment);
+    await packager.putSegment(`${rung}`, number, segment);
+    return 0;
   }
 }
 

@@ -238,9 +238,13 @@ Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock c
     if (due > clock) break;
     meet_deadline(draft, name);
   }
-  if (clock >= next_sweep(ledger.state().clock())) {
-    for (timeline::Change& change : timeline::due_expiry(draft.state, clock)) draft.add(std::move(change));
-  }
+  // A sweep reads a channel's whole window, so channels take turns in groups.
+  const auto is_swept = [&](std::size_t nth_channel) {
+    const Duration offset = static_cast<int>(nth_channel / 32) * 150ms;
+    return clock + offset >= next_sweep(ledger.state().clock() + offset);
+  };
+  for (timeline::Change& change : timeline::due_expiry(draft.state, clock, is_swept))
+    draft.add(std::move(change));
 
   const auto deadline = ledger.next_deadline();
   if (!draft.changes.empty() || !is_empty(draft.edits) || (deadline && *deadline <= clock)) {

@@ -181,13 +181,14 @@ void Outbox::await_reply(Id id, const Verdict& placed, Instant since) {
 }
 
 void Outbox::store(Id id, VerifiedBody body) {
-  publisher_.store(std::move(body), [this, id, called = scheduler_.now()](Result<std::uint8_t> holders) {
-    if (!holders) return retry(id, holders.error().message);
-    Job& job = jobs_.at(id);
-    std::get<Uploaded>(job.parcel.fact.what).object.holders = *holders;
-    job.stored = called;
-    attempt(id);
-  });
+  publisher_.store(jobs_.at(id).parcel.where.channel, std::move(body),
+                   [this, id, called = scheduler_.now()](Result<std::uint8_t> holders) {
+                     if (!holders) return retry(id, holders.error().message);
+                     Job& job = jobs_.at(id);
+                     std::get<Uploaded>(job.parcel.fact.what).object.holders = *holders;
+                     job.stored = called;
+                     attempt(id);
+                   });
 }
 
 void Outbox::conclude(Id id, const Verdict& verdict) {

@@ -18,7 +18,8 @@ class Publisher {
   virtual ~Publisher() = default;
 
   // Succeeds once two origins have synced the bytes. Gives timeline::Object::holders.
-  virtual void store(VerifiedBody body, std::function<void(Result<std::uint8_t>)> done) = 0;
+  virtual void store(std::string_view channel, VerifiedBody body,
+                     std::function<void(Result<std::uint8_t>)> done) = 0;
   // Succeeds once the fact has been decided on, and the verdict holds.
   virtual void submit(Fact fact, std::function<void(Result<Verdict>)> done) = 0;
   // What the upload clock showed at a past instant. None until this origin has been in touch since then.

@@ -21,6 +21,10 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
       "splice_encrypted", splice_encrypted,
       "Lower variants, and let them stand in for each other, under METHOD=AES-128 with a key server. "
       "Set it only if they have the same PIDs and audio, which Tidewave cannot see.");
+  visitor.flag(
+      "priority", priority,
+      "Store and publish this channel's uploads ahead of those of channels without it. Set it for the "
+      "main event when hundreds of channels share the origins.");
   visitor.text(
       "ingest_key_sha256", ingest_key_sha256,
       "The SHA-256, in hex, of a key that uploads must present in place of the cluster's ingest token. "

@@ -10,7 +10,7 @@
 
 namespace tidewave::ingest {
 
-// All but the last three take effect when an event begins.
+// All but the last four take effect when an event begins.
 struct ChannelSettings {
   std::uint32_t format = kNewestFormat;  // The cluster's, so it is not described.
   Duration delta = 300ms;
@@ -21,6 +21,7 @@ struct ChannelSettings {
   Duration target_duration{};
   bool operator_ends = false;
   bool splice_encrypted = false;
+  bool priority = false;
   std::string ingest_key_sha256;
 
   void describe(SettingVisitor& visitor);

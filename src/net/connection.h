@@ -37,6 +37,7 @@ class Connection final : private Protocol::Carrier {
 
   const Socket& socket() const { return socket_; }
   bool handshaking() const { return !protocol_; }
+  bool is_urgent() const { return protocol_ && protocol_->is_urgent(); }
   bool handshake_begun() const { return handshake_begun_; }
   bool output_ended() const { return output_ended_; }
 
@@ -55,7 +56,7 @@ class Connection final : private Protocol::Carrier {
   std::size_t charged = 0;
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> queue_hook;
   std::size_t index = 0;
-  enum class Turn : std::uint8_t { kUnknown, kAfterOthers, kUsual } turn = Turn::kUsual;
+  enum class Turn : std::uint8_t { kUnknown, kAfterOthers, kUsual, kFirst } turn = Turn::kUsual;
   bool watched = false;
 
  private:

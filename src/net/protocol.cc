@@ -49,6 +49,7 @@ Protocol::Exchange Protocol::begin_exchange(http::Request& request) {
   request.secure = service_.options.tls != nullptr;
   request.via_proxy = proxies.contains(request.client);
   if (request.via_proxy) request.client = forwarded_client(request.client, request.headers, proxies);
+  is_urgent_ = service_.options.is_urgent && service_.options.is_urgent(request.path());
   ++service_.stats.requests;
   note_progress();
   Exchange exchange{.method = request.method};

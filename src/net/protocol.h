@@ -72,6 +72,7 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
     if (attached()) carrier_->limit_output(bytes);
   }
 
+  bool is_urgent() const { return is_urgent_; }
   SendQueue& output() { return output_; }
   // Whether a request or a body has moved on since the last call. Mere traffic does not count.
   bool take_progress() { return std::exchange(progress_, false); }
@@ -123,6 +124,7 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
   Carrier* carrier_;
   SendQueue output_;
   bool progress_ = false;
+  bool is_urgent_ = false;
 };
 
 std::shared_ptr<Protocol> make_http1(Service& service, Protocol::Carrier& carrier);

@@ -112,6 +112,8 @@ class EpollServer final : public Server, private Connection::Owner {
     if (connection.turn == Turn::kAfterOthers) {
       // A handshake is wasted on a client that is about to give up, so of those the latest goes first.
       connection.handshaking() ? newcomers_.push_front(connection) : newcomers_.push_back(connection);
+    } else if (connection.turn == Turn::kFirst || connection.is_urgent()) {
+      urgent_.push_back(connection);
     } else if (!connection.handshaking()) {
       ready_.push_back(connection);
     } else if (connection.handshake_begun()) {
@@ -126,8 +128,9 @@ class EpollServer final : public Server, private Connection::Owner {
   void serve() {
     round_due_ = true;
     const bool more_events = collect_events();
-    const Instant end = loop_.now() + kSlice;
     const std::uint64_t requests_before = service_.stats.requests;
+    serve_urgent();
+    const Instant end = loop_.now() + kSlice;
     while (!ready_.empty() && loop_.now() < end) advance_first(ready_);
     if (connections_.size() >= kCrowdToGather && service_.stats.requests > requests_before + 1)
       loop_.gather_work();
@@ -151,11 +154,19 @@ class EpollServer final : public Server, private Connection::Owner {
     if (is_connecting) service_.stats.connecting += loop_.now() - served;
     if (memory_.must_shed()) shed();
     round_due_ = false;
-    if (more_to_accept || !ready_.empty() || !handshakes_.empty() || !newcomers_.empty()) {
+    if (more_to_accept || !urgent_.empty() || !ready_.empty() || !handshakes_.empty() ||
+        !newcomers_.empty()) {
       serve_soon();
     } else {
       await_events();
     }
+  }
+
+  // Each gets one turn in a round, so the others cannot starve.
+  void serve_urgent() {
+    Queue due;
+    due.swap(urgent_);
+    while (!due.empty()) advance_first(due);
   }
 
   // A newcomer that hears nothing soon connects again, so answering it is less work than letting it wait.
@@ -204,6 +215,8 @@ class EpollServer final : public Server, private Connection::Owner {
     std::array<char, kLongestHello> buffer;
     const std::string_view bytes = peek(connection.socket(), buffer);
     if (bytes.empty()) return Turn::kUnknown;
+    if (!service_.options.is_newcomer)
+      return service_.options.is_urgent(first_path(bytes)) ? Turn::kFirst : Turn::kUsual;
     if (!service_.options.tls)
       return service_.options.is_newcomer(first_path(bytes)) ? Turn::kAfterOthers : Turn::kUsual;
     const std::optional<bool> resumes = offers_ticket(bytes);
@@ -214,7 +227,8 @@ class EpollServer final : public Server, private Connection::Owner {
   void advance_first(Queue& queue) {
     Connection& connection = queue.front();
     queue.pop_front();
-    connection.turn = Turn::kUsual;
+    // A first request may take several turns to arrive.
+    if (connection.turn != Turn::kFirst || connection.is_urgent()) connection.turn = Turn::kUsual;
     if (!connection.advance() || !charge(connection)) remove(connection);
     if (memory_.must_shed()) shed();
   }
@@ -348,7 +362,7 @@ class EpollServer final : public Server, private Connection::Owner {
     ++connections_in_process;
     ++service_.stats.connections;
     ++service_.stats.accepted;
-    if (service_.options.is_newcomer) {
+    if (service_.options.is_newcomer || (service_.options.is_urgent && !service_.options.tls)) {
       connection.turn = Turn::kUnknown;
       if (!connection.awaits_proxy_header()) on_events(connection, EPOLLIN);
     }
@@ -401,6 +415,7 @@ class EpollServer final : public Server, private Connection::Owner {
   ListenQueue listen_queue_;
   std::optional<std::size_t> short_queue_;  // The length that the kernel was last given.
   std::vector<std::unique_ptr<Connection>> connections_;
+  Queue urgent_;
   Queue ready_;
   Queue handshakes_;
   Queue newcomers_;

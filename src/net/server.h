@@ -60,6 +60,9 @@ struct ServerOptions {
   // Whether a connection that begins by asking for this path is a newcomer's. Newcomers get the time that the
   // others leave over. With TLS the path is hidden, and whoever has no session ticket counts as one.
   std::function<bool(std::string_view path)> is_newcomer;
+  // Whether a connection is served before the others, by the path of its last request or, without TLS, its
+  // first.
+  std::function<bool(std::string_view path)> is_urgent;
   std::function<void(const Access&)> on_access;
   // Told of each request that the server refuses by itself, or that ends before its body does (status 400).
   std::function<void(int status, std::string_view reason)> on_refusal;

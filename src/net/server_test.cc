@@ -348,5 +348,19 @@ TEST_F(ServerTest, AnIdleConnectionCostsUnderAKilobyte) {
   EXPECT_LT(before - mallinfo2().uordblks, kClients * 1024);
 }
 
+TEST_F(ServerTest, AnUrgentRequestPassesThoseThatCameBeforeIt) {
+  options.is_urgent = [](std::string_view path) { return path == "/urgent"; };
+  start();
+  std::list<RawClient> clients;
+  for (int i = 0; i < 20; ++i) clients.emplace_back(loop, server->port());
+  // First on new connections, and then on kept ones.
+  for (int round = 0; round < 2; ++round) {
+    handler.seen.clear();
+    for (RawClient& client : clients) client.send(get(&client == &clients.back() ? "/urgent" : "/other"));
+    for (RawClient& client : clients) EXPECT_EQ(client.reply().status, 200);
+    EXPECT_EQ(handler.seen.front(), "/urgent ");
+  }
+}
+
 }  // namespace
 }  // namespace tidewave::net

@@ -108,7 +108,10 @@ class OriginService final : public Service {
 
   Result<> serve_packagers(const Address& address, std::shared_ptr<const net::TlsServer> tls) {
     net::ServerOptions options{
-        .address = address, .tls = std::move(tls), .limits = {.body_size = kLargestUpload}};
+        .address = address,
+        .tls = std::move(tls),
+        .limits = {.body_size = kLargestUpload},
+        .is_urgent = [this](std::string_view path) { return origin_->has_priority(path); }};
     auto server = net::Server::listen(host_.loop(), origin_->ingest_handler(), std::move(options));
     if (!server) return fail(server.error());
     servers_.push_back(std::move(*server));

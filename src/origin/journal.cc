@@ -131,17 +131,26 @@ void Journal::write_draft(const Result<Bytes>& draft) {
 
 void Journal::read_back(std::function<void(std::optional<Bytes>)> done) {
   if (!appendable_ || size_ == 0) return done(std::nullopt);
-  const auto check = [this, size = size_, rewrites = rewrites_,
-                      done = std::move(done)](Result<std::optional<Bytes>> file) {
+  const auto conclude = [this, rewrites = rewrites_, done = std::move(done)](std::optional<Bytes> intact) {
     if (rewrites != rewrites_) return done(std::nullopt);
-    const Bytes found = file.value_or(std::nullopt).value_or(Bytes()).slice(0, size);
-    if (found.size() == size && frames_intact(found.view())) return done(found);
+    if (intact) return done(std::move(intact));
     log::error("the journal is damaged, and will be rewritten from memory");
     damage_.Increment();
     demand_checkpoint();
     done(std::nullopt);
   };
-  disk_.read(kBackground, kPath, check);
+  // The file can have hundreds of megabytes.
+  disk_.read(kBackground, kPath, [this, size = size_, conclude](const Result<std::optional<Bytes>>& file) {
+    Bytes found = file.value_or(std::nullopt).value_or(Bytes()).slice(0, size);
+    scheduler_.offload(Scheduler::Lane::kLong, [this, found = std::move(found), size, conclude]() mutable {
+      const bool is_intact = found.size() == size && frames_intact(found.view());
+      return [this, found = std::move(found), is_intact, conclude]() mutable {
+        conclude(is_intact ? std::optional(found) : std::nullopt);
+        // Even freeing it takes tens of milliseconds.
+        scheduler_.offload(Scheduler::Lane::kLong, [found = std::move(found)] { return [] {}; });
+      };
+    });
+  });
 }
 
 }  // namespace tidewave::origin

@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/text.h"
 #include "cache/feed.h"
 #include "ingest/gateway.h"
 #include "origin/ceiling_keeper.h"
 #include "origin/channel_status.h"
 #include "origin/fetch_counts.h"
+#include "origin/intake_window.h"
 #include "origin/object_server.h"
 #include "origin/replicator.h"
 #include "origin/scrubber.h"
@@ -16,6 +18,11 @@
 
 namespace tidewave::origin {
 namespace {
+
+bool uses_priority(const ingest::Settings& settings) {
+  return settings.defaults.priority ||
+         std::ranges::any_of(settings.channels, [](const auto& channel) { return channel.second.priority; });
+}
 
 class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Replica::Observer {
  public:
@@ -33,6 +40,10 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
 
   http::Handler& ingest_handler() override { return gateway_; }
   http::Handler& peer_handler() override { return *this; }
+  bool has_priority(std::string_view path) const override {
+    return uses_priority_ && take_prefix(path, ingest::kPathPrefix) &&
+           settings_.ingest.of(path.substr(0, path.find_first_of("@/"))).priority;
+  }
   const std::optional<Result<>>& opened() const override { return opened_; }
   const timeline::State& state() const override { return log_.state(); }
 
@@ -47,6 +58,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
     sites_ = SiteDirectory(fleet_);
     places_.reconfigure(fleet_);
     settings_ = std::move(settings);
+    uses_priority_ = uses_priority(settings_.ingest);
     gateway_.reconfigure(settings_.ingest);
     return {};
   }
@@ -120,18 +132,30 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   }
 
   // ingest::Publisher
-  void store(VerifiedBody body, std::function<void(Result<std::uint8_t>)> done) override {
+  void store(std::string_view channel, VerifiedBody body,
+             std::function<void(Result<std::uint8_t>)> done) override {
     if (!replica_) return fail_later(std::move(done));
-    replicator_.replicate(std::move(body), std::move(done));
+    if (!gives_way(channel)) return replicator_.replicate(std::move(body), uses_priority_, std::move(done));
+    storing_.run<std::uint8_t>(
+        [this, body](auto stored) { replicator_.replicate(body, false, std::move(stored)); },
+        std::move(done));
   }
   void submit(ingest::Fact fact, std::function<void(Result<ingest::Verdict>)> done) override {
     if (!replica_) return fail_later(std::move(done));
-    replica_->submit(std::move(fact), std::move(done));
+    if (!gives_way(fact.channel)) return replica_->submit(std::move(fact), std::move(done));
+    committing_.run<ingest::Verdict>(
+        [this, fact = std::move(fact)](auto decided) { replica_->submit(fact, std::move(decided)); },
+        std::move(done));
   }
   std::optional<ingest::UploadTime> upload_time(Instant instant) const override {
     return replica_ ? replica_->upload_clock().at(instant) : std::nullopt;
   }
   const ingest::Ledger& ledger() const override { return log_.ledger(); }
+
+  // An operator's ceiling has no channel.
+  bool gives_way(std::string_view channel) const {
+    return uses_priority_ && !channel.empty() && !settings_.ingest.of(channel).priority;
+  }
 
   template <class Done>
   void fail_later(Done done) {
@@ -197,6 +221,7 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   overload::PlacesTable places_{fleet_};
   std::size_t index_;
   Settings settings_;
+  bool uses_priority_ = uses_priority(settings_.ingest);
   std::optional<Result<>> opened_;
 
   Journal journal_{ports_.scheduler,
@@ -207,6 +232,8 @@ class RunningOrigin final : public Origin, ingest::Publisher, http::Handler, Rep
   cache::Feed feed_;
   ObjectStore store_{ports_.scheduler, ports_.disk, ports_.metrics};
   Replicator replicator_{ports_.scheduler, ports_.transport, fleet_, index_, store_};
+  IntakeWindow storing_{ports_.scheduler};
+  IntakeWindow committing_{ports_.scheduler};
   FetchCounts fetch_counts_{ports_.metrics};
   ingest::Gateway gateway_{static_cast<ingest::OriginIndex>(index_), settings_.ingest, ports_.scheduler,
                            *this, ports_.metrics};

@@ -34,6 +34,8 @@ class Origin : public Node {
   virtual http::Handler& ingest_handler() = 0;
   // For its address in the fleet, which origins and shields call.
   virtual http::Handler& peer_handler() = 0;
+  // Whether a packager's request for this path should be read before the others'.
+  virtual bool has_priority(std::string_view path) const = 0;
 
   // The origins must keep their names and order, but may move.
   virtual Result<> reconfigure(Fleet fleet, Settings settings) = 0;

@@ -49,6 +49,36 @@ TEST_F(Origins, AllLosingPowerLosesNothingAndAnyTwoResume) {
   }
 }
 
+TEST_F(Origins, AChannelWithPriorityPassesABurstOfOthersWhichIsPublishedToo) {
+  world.usual_link.delay = 5ms;
+  const auto publish_in_burst = [&](std::size_t at, int round) {
+    std::vector<Handle> burst;
+    int stored = 0;
+    for (int upload = 0; upload < 1500; ++upload) {
+      const std::string path = fmt::format("/ingest/side-{}@main.1/{}-{}.ts", upload / 6, round, upload);
+      burst.push_back(client.send({host(at).name(), kIngestPort},
+                                  {http::Method::kPut, path, bearer_header("ingest"), Bytes(path)},
+                                  [&](const auto& reply) { stored += http::body_of(reply) ? 1 : 0; }));
+    }
+    world.run_for(20ms);
+    const Duration took = keep_publishing(at, 1ms);
+    EXPECT_TRUE(world.run_until([&] { return stored == 1500; }, 2s)) << stored;
+    return took;
+  };
+  EXPECT_GT(publish_in_burst(leader(), 0), 250ms);
+  settings.ingest.channels["match"].priority = true;
+  for (std::size_t at = 0; at < kOrigins; ++at) ASSERT_TRUE(origin(at).reconfigure(fleet, settings));
+  EXPECT_LT(publish_in_burst(leader(), 1), 150ms);
+  EXPECT_LT(publish_in_burst((leader() + 1) % kOrigins, 2), 150ms);
+  EXPECT_TRUE(origin(0).has_priority("/ingest/match@main.1/0.ts"));
+  EXPECT_FALSE(origin(0).has_priority("/ingest/matches/0.ts"));
+
+  host(1).kill();
+  host(2).kill();
+  EXPECT_EQ(call(0, kIngestPort, "ingest", {http::Method::kPut, "/ingest/side/0.ts", "", Bytes("a")}).status,
+            503);
+}
+
 TEST_F(Origins, OneAloneRefusesUploadsByNameAndResumes) {
   host(1).kill();
   host(2).kill();

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kRetry = 200ms;
 constexpr std::size_t kCallsPerPeer = 64;
+constexpr std::size_t kCallsWithPriority = 2 * kCallsPerPeer;
 
 // For a usual segment this ends before the gateway must reply, so that the packager is told the cause.
 Duration time_allowed(std::size_t size) {
@@ -18,10 +19,10 @@ Duration time_allowed(std::size_t size) {
 
 }  // namespace
 
-void Replicator::replicate(VerifiedBody body, Done done) {
+void Replicator::replicate(VerifiedBody body, bool has_priority, Done done) {
   const Duration allowed = time_allowed(body.bytes().size());
   const auto upload = std::make_shared<Upload>(
-      Upload{++uploads_, std::move(body), scheduler_.now() + allowed, std::move(done)});
+      Upload{++uploads_, std::move(body), has_priority, scheduler_.now() + allowed, std::move(done)});
   unfinished_[upload->number] = upload;
   upload->timeout =
       scheduler_.after(allowed, [this, weak = std::weak_ptr(upload)] { time_out(weak.lock()); });
@@ -31,7 +32,7 @@ void Replicator::replicate(VerifiedBody body, Done done) {
 void Replicator::resend(std::size_t peer) {
   Outbox& outbox = outboxes_[peer];
   for (const auto& [number, call] : std::exchange(outbox.calls, {})) {
-    if (call.first->done) outbox.waiting.push_front(call.first);
+    if (call.first->done) outbox.waiting[call.first->has_priority ? 1 : 0].push_front(call.first);
   }
   pump(peer);
 }
@@ -41,30 +42,36 @@ void Replicator::copy_to(std::size_t origin, const Shared& upload) {
     store_.put(upload->body, Disk::Lane::kPublish,
                [this, upload](const Result<>& result) { copied(self_, upload, result); });
   } else {
-    outboxes_[origin].waiting.push_back(upload);
+    outboxes_[origin].waiting[upload->has_priority ? 1 : 0].push_back(upload);
     pump(origin);
   }
 }
 
 void Replicator::pump(std::size_t peer) {
   Outbox& outbox = outboxes_[peer];
-  while (!outbox.waiting.empty() && outbox.calls.size() < kCallsPerPeer) {
-    const Shared upload = std::move(outbox.waiting.front());
-    outbox.waiting.pop_front();
-    const Duration left = upload->deadline - scheduler_.now();
-    if (left <= 0s) continue;  // Repair makes this copy.
-    Call call{.method = http::Method::kPut,
-              .target = std::string(kCopyPath) + upload->body.digest().hex(),
-              .body = upload->body.bytes(),
-              .timeout = left};
-    const auto answered = [this, peer, upload](const Result<http::Response>& reply) {
-      const auto finished_call = outboxes_[peer].calls.extract(upload->number);
-      copied(peer, upload, http::body_of(reply).map([](const Bytes&) {}));
-      pump(peer);
-    };
-    outbox.calls[upload->number] = {upload,
-                                    transport_.send(fleet_.origins[peer].address, std::move(call), answered)};
+  for (const bool has_priority : {true, false}) {
+    std::deque<Shared>& waiting = outbox.waiting[has_priority ? 1 : 0];
+    for (; !waiting.empty() && outbox.calls.size() < (has_priority ? kCallsWithPriority : kCallsPerPeer);
+         waiting.pop_front()) {
+      call(peer, waiting.front());
+    }
   }
+}
+
+void Replicator::call(std::size_t peer, const Shared& upload) {
+  const Duration left = upload->deadline - scheduler_.now();
+  if (left <= 0s) return;  // Repair makes this copy.
+  Call put{.method = http::Method::kPut,
+           .target = std::string(kCopyPath) + upload->body.digest().hex(),
+           .body = upload->body.bytes(),
+           .timeout = left};
+  const auto answered = [this, peer, upload](const Result<http::Response>& reply) {
+    const auto finished_call = outboxes_[peer].calls.extract(upload->number);
+    copied(peer, upload, http::body_of(reply).map([](const Bytes&) {}));
+    pump(peer);
+  };
+  outboxes_[peer].calls[upload->number] = {
+      upload, transport_.send(fleet_.origins[peer].address, std::move(put), answered)};
 }
 
 void Replicator::copied(std::size_t origin, const Shared& upload, const Result<>& result) {

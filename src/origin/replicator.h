@@ -20,8 +20,9 @@ class Replicator {
              ObjectStore& store)
       : scheduler_(scheduler), transport_(transport), fleet_(fleet), self_(self), store_(store) {}
 
-  // Calls back once, later, within a few seconds. The third copy goes on after that.
-  void replicate(VerifiedBody body, Done done);
+  // Calls back once, later, within a few seconds. The third copy goes on after that. One with priority never
+  // waits for the others' calls.
+  void replicate(VerifiedBody body, bool has_priority, Done done);
   // Drops the calls to `peer`, and makes those anew that an upload still waits for.
   void resend(std::size_t peer);
 
@@ -29,6 +30,7 @@ class Replicator {
   struct Upload {
     std::uint64_t number = 0;
     VerifiedBody body;
+    bool has_priority = false;
     Instant deadline;
     Done done;  // Empty once called.
     std::uint8_t holders = 0;
@@ -38,12 +40,13 @@ class Replicator {
   };
   using Shared = std::shared_ptr<Upload>;
   struct Outbox {
-    std::deque<Shared> waiting;
+    std::array<std::deque<Shared>, 2> waiting;                 // Without priority, and with.
     std::map<std::uint64_t, std::pair<Shared, Handle>> calls;  // By upload.
   };
 
   void copy_to(std::size_t origin, const Shared& upload);
   void pump(std::size_t peer);
+  void call(std::size_t peer, const Shared& upload);
   void copied(std::size_t origin, const Shared& upload, const Result<>& result);
   void time_out(const Shared& upload);
   void finish(Upload& upload, Result<std::uint8_t> result);

@@ -102,9 +102,12 @@ std::vector<Trim> due_trims(const Event& event, StreamClock clock) {
 
 }  // namespace
 
-std::vector<Change> due_expiry(const State& state, StreamClock clock) {
+std::vector<Change> due_expiry(const State& state, StreamClock clock,
+                               const std::function<bool(std::size_t)>& is_swept) {
   std::vector<Change> due;
+  std::size_t nth = 0;
   for (const auto& [name, channel] : state.channels()) {
+    if (is_swept && !is_swept(nth++)) continue;
     for (const auto& event : channel->events) {
       const Duration afterlife = std::max(retention(event->policy), grace(event->policy));
       if (event->ended && clock - *event->ended >= afterlife) {

@@ -20,7 +20,8 @@ class LocalPublisher : public Publisher {
  public:
   LocalPublisher(sim::World& world, sim::Host& host) : world_(world), host_(host) {}
 
-  void store(VerifiedBody body, std::function<void(Result<std::uint8_t>)> done) override {
+  void store(std::string_view /*channel*/, VerifiedBody body,
+             std::function<void(Result<std::uint8_t>)> done) override {
     world_.schedule(store_time, [this, body = std::move(body), done = std::move(done)] {
       if (down) return done(fail("only one origin answers"));
       contents[body.digest()] = body.bytes().view();
