@@ -78,7 +78,8 @@ It does not cover an `overflow` list, whose order is the operator's word.
 The price turned out higher for an honest fleet with uneven sites. A site with its last few places is drawn by its edges, and those places are often gone.
 With a router, four sites of two small edges and one edge with over 1,000 places free, 10 of 2,400 newcomers went from one small site to the next and were
 refused at their fourth hop. Before the bound none was. So a newcomer who has been redirected twice already is dealt by free places alone, and the bound does not cover it.
-Then none of 3,600 was refused, and about 1% took a second or third hop.
+Then none of 3,600 was refused, and about 1% took a second or third hop. A later run still refused 1 of 800, so two more things changed: such a newcomer waits
+longer for its turn, and a site counts as one edge for each 30 free places at most, so that its share tapers off before it is full. Then 1 of 3,600 took a second hop, and none was refused.
 
 An honest edge discounts its own room by the share of
 recent arrivals that it turned away. At first it subtracted their number and clamped that to its room, which erased the discount whenever it was full.

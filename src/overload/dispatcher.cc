@@ -15,6 +15,7 @@ constexpr Duration kShortWait = 250ms;
 constexpr Duration kLongWait = 1s;
 // As a patience: it takes no turn, and asks again after kShortWait.
 constexpr Duration kWithoutTurn = Duration::max();
+constexpr double kPlacesOfEdgeWithRoom = 30;
 constexpr Duration kOldestForMoves = 1200ms;
 
 // Steps of the golden ratio cover [0, 1) more evenly than random numbers do. So edges fill in step, and the
@@ -221,7 +222,7 @@ Choice Dispatcher::place_newcomer(const Newcomer& newcomer, Instant now) {
   // A site's last places are promised by all of its edges at once. Whoever has missed two tries elsewhere.
   if (own_site_ != nullptr && has_missed_twice(newcomer)) {
     const double own_free = std::exchange(own_site_->free, 0);
-    Choice choice = try_sites(newcomer, kShortWait, false, now);
+    Choice choice = try_sites(newcomer, kLongWait, false, now);
     own_site_->free = own_free;
     if (is_made(choice)) return choice;
   }
@@ -270,7 +271,10 @@ Choice Dispatcher::try_sites(const Newcomer& newcomer, Duration patience, bool l
 // alone.
 std::size_t Dispatcher::draw_site(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience,
                                   bool late, Instant now) {
-  const auto edges_of = [](const Site* site) { return static_cast<double>(site->listing->edges.size()); };
+  // A site's last places are often gone by the time that a newcomer comes, so they count as fewer edges.
+  const auto edges_of = [](const Site* site) {
+    return std::min(static_cast<double>(site->listing->edges.size()), site->free / kPlacesOfEdgeWithRoom);
+  };
   double free = 0;
   double edges = 0;
   for (Site* site : sites) {
