@@ -114,8 +114,8 @@ double Controller::places_for_admission(const Situation& situation, const Cost& 
   const bool any_queue = std::ranges::any_of(loops_, has_queue);
   const double fewest = kFewestViewers * static_cast<double>(loops_.size());
   const double places = processor_places(situation.vitals, cost);
-  if (std::ranges::any_of(loops_, is_busy)) busy_at_ = now;
-  if (busy_at_ == now && any_queue) behind_at_ = now;
+  if (any_queue && std::ranges::any_of(loops_, is_busy)) behind_at_ = now;
+  if (any_full || behind_at_ == now) busy_at_ = now;
   const bool remembers = is_within(kPatience, busy_at_, now) && situation.viewers >= fewest;
   if (!remembers || (any_full && places <= low_places_) || low_places_ == kUnlimited) {
     low_places_ = places;
