@@ -54,6 +54,10 @@ Run prepare(const Arguments& arguments) {
 
   const bool named = !arguments.scenario.empty();
   Scenario scenario = or_no_verdict(load_scenario(named ? arguments.scenario : kKickOff));
+  if (arguments.size.small && named) {
+    // Where shrinking a built-in scenario would leave nothing to show, it has a small form of its own.
+    scenario = load_scenario("small/" + arguments.scenario).value_or(scenario);
+  }
   if (!named)
     scenario = resized(scenario, size_for_cores(static_cast<unsigned>(node::Allotment::read().cores)));
   // The other servers have no routers.

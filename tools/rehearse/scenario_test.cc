@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include "rehearse/assets.h"
 #include "rehearse/step_nodes.h"
 #include "rehearse/test_run.h"
 
@@ -97,6 +98,14 @@ TEST(Scenario, EveryBuiltInOneFindsItsNodesAtBothSizes) {
       const auto nodes_by_step = find_step_nodes(test_run(resized(*scenario, {.small = small})));
       EXPECT_TRUE(nodes_by_step) << nodes_by_step.error().message;
     }
+  }
+}
+
+TEST(Scenario, EverySmallFormOfItsOwnIsValid) {
+  for (const auto& [path, text] : assets()) {
+    if (!std::string_view(path).starts_with("scenarios/small/")) continue;
+    const Result<Scenario> scenario = parse_scenario(text, path);
+    EXPECT_TRUE(scenario) << scenario.error().message;
   }
 }
 
