@@ -144,10 +144,16 @@ double Controller::descriptor_places(const Situation& situation) const {
   return situation.vitals.most_connections / each;
 }
 
-// As in CoDel, a loop has a queue only if even the luckiest request waited.
-std::optional<Limit> Controller::standing_queue(const Vitals& vitals, Instant now) const {
+// As in CoDel, a loop has a queue if even the luckiest request waited. But a request that follows a reply at
+// once can be read in the same turn, however far behind the loop is. So when it serves clearly fewer viewers
+// than it has, it is enough that many waited.
+std::optional<Limit> Controller::standing_queue(const Situation& situation, const Cost& cost,
+                                                Instant now) const {
+  const bool serves_too_few = processor_places(situation.vitals, cost) < kAdmissionShare * situation.viewers;
   for (const Loop& loop : loops_) {
-    if (loop.waits.queued_share(now) == 1 && loop.use(vitals) >= kAdmissionShare) return Limit::kProcessor;
+    if (loop.waits.queued_share(now) >= (serves_too_few ? kLateShare : 1) &&
+        loop.use(situation.vitals) >= kAdmissionShare)
+      return Limit::kProcessor;
     // A queue that excess has left behind says nothing about the room for players.
     if (is_within(kReaction, loop.excess_at, now)) continue;
     if (link_.is_late() || loop.waits_for_link()) return Limit::kLink;
@@ -161,7 +167,7 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   // The room that lowering makes is owed to those who were lowered.
   if (!situation.lowered) bytes_before_lowering_ = cost.bytes;
   const Cost full_cost{std::max(cost.bytes, bytes_before_lowering_), cost.requests};
-  link_.update(viewers * cost.bytes, viewers * full_cost.bytes, now);
+  link_.update(viewers * cost.bytes, now);
 
   Decision decision;
   Allowance& allowance = decision.allowance;
@@ -197,7 +203,7 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   const double most = std::min(least, for_viewers * low_places_);
   decision.spare = was_just_lowered || is_behind ? 0 : std::max(0.0, kReliefShare * most - viewers);
 
-  const std::optional<Limit> queue = standing_queue(situation.vitals, now);
+  const std::optional<Limit> queue = standing_queue(situation, cost, now);
   const bool has_queue_on_link = link_.is_full() || std::ranges::any_of(loops_, &Loop::waits_for_link);
   const bool has_queue = queue || has_queue_on_link || link_.is_late();
   if (queue == Limit::kProcessor) processor_queued_at_ = now;

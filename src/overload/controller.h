@@ -83,7 +83,7 @@ class Controller {
   double processor_places(const Vitals& vitals, const Cost& cost) const;
   double places_for_admission(const Situation& situation, const Cost& cost, Instant now);
   double descriptor_places(const Situation& situation) const;
-  std::optional<Limit> standing_queue(const Vitals& vitals, Instant now) const;
+  std::optional<Limit> standing_queue(const Situation& situation, const Cost& cost, Instant now) const;
   void relieve(const Situation& situation, const Cost& cost, Decision& decision, Instant now);
   Rates rates(const Loop& loop, const Vitals& vitals, bool has_queue, Instant now) const;
 

@@ -24,8 +24,7 @@ const LinkEstimator::Mark& LinkEstimator::mark_before(Duration span) const {
   return later == marks_.begin() ? *later : *std::prev(later);
 }
 
-void LinkEstimator::update(double demand, double unlowered_demand, Instant now) {
-  unlowered_demand_ = unlowered_demand;
+void LinkEstimator::update(double demand, Instant now) {
   // What was delivered across a pause of this process says nothing about the link.
   if (now - totals_.at > kRecent) marks_.clear();
   totals_.at = now;
@@ -36,12 +35,12 @@ void LinkEstimator::update(double demand, double unlowered_demand, Instant now) 
   window_ = std::clamp(slower_than_real_time_.span(now), kRecent, kLongestSilence);
 
   if (lossy_.is_on()) dropped_at_ = now;
-  is_late_ = late_.is_on() && now >= doubted_until_;
-  if (!is_suspect()) usual_backlog_ = std::lerp(usual_backlog_, marks_.front().backlog(), 1 / kFewestVotes);
   // At first a passing delay looks just like a link that has narrowed. Without loss, waiting for a second
-  // look does little harm. Nor does believing a capacity that is well above the demand.
-  const bool stays_late = is_late_ && (is_full_ || now - late_.began() >= kSecondLook ||
-                                       rate_since(mark_before(window_)) > kSlowdown * demand);
+  // look does little harm. But a rush of joins cannot wait, and shows a capacity that is safe to believe.
+  const bool is_rush = rate_since(mark_before(window_)) > kSlowdown * demand;
+  is_late_ = (late_.is_on() || (is_rush && late_.is_rising())) && now >= doubted_until_;
+  if (!is_suspect()) usual_backlog_ = std::lerp(usual_backlog_, marks_.front().backlog(), 1 / kFewestVotes);
+  const bool stays_late = is_late_ && (is_full_ || is_rush || now - late_.began() >= kSecondLook);
   const bool was_full =
       std::exchange(is_full_, stays_late || lossy_.is_on() || slower_than_real_time_.queued_share(now) > 0.5);
   if (is_full_) {
@@ -98,7 +97,6 @@ void LinkEstimator::relieve(double demand, Instant now) {
     }
     full_since_ = now;
   }
-  capacity_when_full_ = capacity_;
   limiting_at_ = now;
   probe_at_ = now + (now < doubted_until_ ? 0s : kSettling);
   has_grown_ = false;
@@ -119,17 +117,11 @@ void LinkEstimator::test_capacity(double demand, Instant now) {
   const bool holds =
       now - probe_at_ < (window_ + kRecent) / 2 && now >= doubted_until_ && now > waited_at_ + kLoadWindow;
   const double probing = holds ? 0 : kSlowdown * (1 + kPaceSwing);
-  // What was dropped is sent again only after a timeout, and must find room then. Otherwise a capacity that
-  // is too small for the viewers is tested hard, before lowering takes away the traffic to test it with.
-  const double steady = drops_packets(now)   ? 1 - kPaceSwing / 2
-                        : capacity_ < demand ? kSlowdown
-                                             : 1 + kPaceSwing;
+  // What was dropped is sent again only after a timeout, and must find room then.
+  const double steady = drops_packets(now) ? 1 - kPaceSwing / 2 : 1 + kPaceSwing;
   pace_ = capacity_ * (now < probe_at_ ? steady : probing);
-  if (is_late_) pace_ = std::min(pace_, capacity_);
-  const bool is_disproved =
-      capacity_ > std::max(unlowered_demand_, (1 + 2 * kPaceSwing) * capacity_when_full_) &&
-      !drops_packets(now);
-  if (is_disproved || now - limiting_at_ >= kLinkMemory) capacity_ = pace_ = kUnlimited;
+  if (late_.is_rising() && now >= doubted_until_) pace_ = std::min(pace_, capacity_);
+  if (now - limiting_at_ >= kLinkMemory) capacity_ = pace_ = kUnlimited;
 }
 
 }  // namespace tidewave::overload

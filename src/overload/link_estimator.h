@@ -17,9 +17,8 @@ namespace tidewave::overload {
 class LinkEstimator {
  public:
   void add(const Usage& usage, Instant now);
-  // Call every tick. `demand` is what the viewers need, in bytes a second, and the next what they would
-  // need without a ceiling.
-  void update(double demand, double unlowered_demand, Instant now);
+  // Call every tick. `demand` is what the viewers need, in bytes a second.
+  void update(double demand, Instant now);
 
   // Three degrees of certainty, each of which includes the next.
   bool is_suspect() const { return is_late() || late_.is_rising(); }
@@ -65,8 +64,6 @@ class LinkEstimator {
   Instant probe_at_;
   bool has_grown_ = false;  // Since the last probe.
   double capacity_ = kUnlimited;
-  double capacity_when_full_ = 0;
-  double unlowered_demand_ = 0;
   double pace_ = kUnlimited;
 };
 

@@ -29,7 +29,7 @@ class ShareAlarm {
 
   bool is_on() const { return score_ >= 1 && count_ >= kFewestVotes; }
   // The votes lean that way, though they may be too few to tell.
-  bool is_rising() const { return score_ >= 0.5; }
+  bool is_rising() const { return score_ >= 0.5 && count_ >= kFewestVotes / 2; }
   // When they began to.
   Instant began() const { return began_; }
 

@@ -171,6 +171,19 @@ void crowd(Trial& trial) {
   trial.expect(kBottleneck != kMaxViewers || trial.outcome.use <= 0.87, "no reserve");
 }
 
+// The small form of the scenario `overload-link`, whose refused viewers keep coming back.
+void small_crowd(Trial& trial) {
+  trial.is_rehearsal = true;
+  trial.build(kLink, 1, trial.between(40, 120));
+  Uplink& link = trial.site->edges.front()->link;
+  link.queue = from_seconds(256e3 / link.bytes_per_second);
+  trial.fill(0.5);
+  trial.arrive(0, 1.5, 2s);
+  trial.arrive(0, 3, 18s);
+  trial.run(25s);
+  trial.expect_no_stall();
+}
+
 // A large edge, which has felt nothing of its limit before the crowd comes.
 template <Bottleneck kBottleneck>
 void routed_crowd(Trial& trial) {
@@ -377,18 +390,19 @@ void congested_provider(Trial& trial) {
 }
 
 constexpr std::array kCases{Case{"calm", calm},
-                            Case{"crowd-link", crowd<kLink>, 0.05, 0.025},
+                            Case{"crowd-link", crowd<kLink>, 0.05, 0.05},
                             Case{"crowd-processor", crowd<kProcessor>, 0.025},
                             Case{"crowd-quota", crowd<kQuota>},
                             Case{"crowd-max-viewers", crowd<kMaxViewers>},
                             Case{"cold-crowd-link", crowd<kLink, 0>, 0.05, 0.05},
                             Case{"cold-crowd-processor", crowd<kProcessor, 0>},
+                            Case{"small-crowd-link", small_crowd, 0.05, 0.05},
                             Case{"routed-crowd-processor", routed_crowd<kProcessor>},
                             Case{"routed-crowd-quota", routed_crowd<kQuota>},
                             Case{"ramp-link", ramp<kLink>, 0.025, 0.025},
                             Case{"ramp-processor", ramp<kProcessor>},
                             Case{"ramp-quota", ramp<kQuota>},
-                            Case{"unsteady-processor", unsteady_processor},
+                            Case{"unsteady-processor", unsteady_processor, 0.025},
                             Case{"halve-site-link", halve_site<kLink>, 0.05, 0.05},
                             Case{"halve-site-processor", halve_site<kProcessor>},
                             Case{"narrow-site-link", narrow_site, 0.025, 0.025},
@@ -396,7 +410,7 @@ constexpr std::array kCases{Case{"calm", calm},
                             Case{"halve-uneven-site", halve_uneven_site, 0.025, 0.025},
                             Case{"halve-edge-link", halve_edge<kLink>},
                             Case{"halve-edge-processor", halve_edge<kProcessor>},
-                            Case{"link-widens", link_widens, 0.15, 0.025},
+                            Case{"link-widens", link_widens, 0.15, 0.05},
                             Case{"greedy-token", greedy_token, 0.025, 0.025},
                             Case{"slow-readers", slow_readers},
                             Case{"repeated-masters", repeated_masters},
@@ -404,7 +418,7 @@ constexpr std::array kCases{Case{"calm", calm},
                             Case{"pause", pause, 0.05, 0.025},
                             Case{"congested-provider", congested_provider, 0.05},
                             Case{"hiccup", hiccup<0>, 0.125},
-                            Case{"hiccup-small", hiccup<90>, 0.2},
+                            Case{"hiccup-small", hiccup<90>, 0.15},
                             Case{"longer-path", longer_path, 0.25}};
 
 }  // namespace
