@@ -13,7 +13,12 @@ CellServer::CellServer(Scheduler& scheduler, metrics::Registry& metrics, const F
       follower_(follower),
       fills_(scheduler, metrics, segments.filler(),
              {.state = [this]() -> const timeline::State& { return follower_.feed().state(); },
-              .cut_off = [this] { return follower_.age().value_or(Duration::max()) > kCutOffAge; }}) {
+              // Behind a full link it is stale but still fetching, and the others would only swamp that link.
+              .cut_off =
+                  [this] {
+                    return follower_.age().value_or(Duration::max()) > kCutOffAge &&
+                           follower_.uplink() != Uplink::kCongested && follower_.uplink() != Uplink::kLate;
+                  }}) {
   reconfigure(fleet);
 }
 
@@ -45,8 +50,6 @@ http::Response CellServer::answer_refresh(const http::Request& request) {
   if (!query) return http::text_response(400, query.error().message);
   overload::check_reports(query->reports, *request.caller, own_site_);
   for (overload::Report& report : query->reports) follower_.report(std::move(report));
-  if (query->from_relay)
-    follower_.note_relay(request.caller->name.empty() ? query->from : request.caller->name);
   const std::optional<Duration> age = follower_.age();
   if (!age) return cut_off_response();
   Reply reply{.update = follower_.feed().since(query->known), .age = *age};

@@ -39,6 +39,10 @@ std::size_t WindowUse::room(const Address& shield) const {
   return used == 0 ? kLeastPiece : 0;
 }
 
+void WindowUse::keep_for_next_piece(const Address& shield) {
+  open_at[shield] = std::max(open_at[shield], share - share / 4);
+}
+
 FetchContext::FetchContext(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics)
     : scheduler(scheduler),
       transport(transport),
@@ -63,8 +67,10 @@ void FetchContext::share_window() {
     share_timer_ = scheduler.after(0us, [this] { share_window_now(); });
 }
 
-void FetchContext::note_poll(Instant sent) {
+void FetchContext::note_poll(const Address& shield, Instant sent) {
   const Instant now = scheduler.now();
+  links.transferred(shield, now - sent, now);
+  if (now - sent > *links.round_trip(shield) + ParentLinks::kQueueTarget / 2) poll_queued_at[shield] = now;
   const auto busy = [now](const HedgedFetch* fetch) { return fetch->outstanding(now) > 0; };
   window.polled(now - sent, busy_at_ < sent && std::ranges::none_of(fetches, busy), now);
 }
@@ -73,19 +79,19 @@ void FetchContext::share_window_now() {
   share_is_due_ = false;
   const Instant now = scheduler.now();
   WindowUse use;
-  std::vector<HedgedFetch*> waiting;
-  for (HedgedFetch* fetch : fetches) {
-    if (fetch->count_in(use, now)) waiting.push_back(fetch);
-  }
+  for (const HedgedFetch* fetch : fetches) fetch->count_in(use, now);
   if (use.open == 0 && busy_at_ < now - kBurstGap && !links.congested(now))
     window.restart(links.usual_round_trip());
   busy_at_ = now;
+  use.is_full = links.congested(now) || window.has_met_queue();
   use.size = window.size(use.demand);
   use.share = use.size / (links.has_one_shield() ? 1 : links.congested(now) ? 4 : 2);
 
-  std::ranges::stable_sort(waiting, {}, [&](const HedgedFetch* fetch) { return fetch->priority(now); });
+  std::vector<HedgedFetch*> in_order(fetches.begin(), fetches.end());
+  std::ranges::stable_sort(in_order, {},
+                           [&](const HedgedFetch* fetch) { return fetch->priority(use.demand); });
   bool left_waiting = false;
-  for (HedgedFetch* fetch : waiting) left_waiting |= fetch->ask_for_pieces(use, now);
+  for (HedgedFetch* fetch : in_order) left_waiting |= fetch->ask_for_pieces(use, now);
   if (left_waiting) share_timer_ = scheduler.after(kLookAgain, [this] { share_window_now(); });
 }
 

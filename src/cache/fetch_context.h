@@ -23,8 +23,7 @@ struct Source {
   Address address;
   Tier tier = Tier::kShield;
   When when = When::kSlow;
-  bool peek = false;  // This and the next are as in FillOptions.
-  bool from_relay = false;
+  bool peek = false;  // As in FillOptions.
   // For a route's first source: the least patience while the cache does not know how long such fetches take.
   Duration first_patience{};
   // While an earlier source may still deliver, this one is not asked before the fetch is this old.
@@ -38,10 +37,14 @@ class HedgedFetch;
 struct WindowUse {
   // For a further piece from this shield.
   std::size_t room(const Address& shield) const;
+  // For a fetch that has a piece under way there, so that less urgent ones cannot take its turn.
+  void keep_for_next_piece(const Address& shield);
 
   std::size_t demand = 0;  // As in FillWindow.
   std::size_t size = 0;
   std::size_t share = 0;  // The most for one shield, so that a narrow or silent one holds up no other.
+  bool is_full = false;   // The links, and not the window, limit the rate.
+  bool keeps_out_the_rest = false;  // Rewinds, and what goes last, since the live end needs a full link.
   std::size_t open = 0;
   std::map<Address, std::size_t> open_at;
 };
@@ -52,16 +55,21 @@ struct FetchContext {
   // Of objects about as large. The live end is kept apart, because the whole fleet fetches it at once.
   UsualTime& usual_time(const ObjectRef& wanted);
   bool congested(Instant now) const { return now < told_congested_until || links.congested(now); }
+  // For a shield: both it and a cache below have met queues at several.
+  bool shields_links_are_full(Instant now) const {
+    return now < silence_excused_until && links.congested(now);
+  }
   // Soon gives the room in the window to the fetches that wait for it, the most urgent first.
   void share_window();
   // A shield has just answered a poll that left at `sent`.
-  void note_poll(Instant sent);
+  void note_poll(const Address& shield, Instant sent);
 
   Scheduler& scheduler;
   Transport& transport;
   HedgeBudget budget;
   ParentLinks links;
   Instant told_congested_until = Instant::min();  // By a neighbour that fetches for this cache.
+  std::map<Address, Instant> poll_queued_at;      // By shield.
   Instant silence_excused_until = Instant::min();
   std::map<std::pair<bool, int>, UsualTime> usual_times;
   FillWindow window;

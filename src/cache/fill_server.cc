@@ -74,8 +74,6 @@ void FillServer::fetch(HeldId id) {
   const FillOptions options = request->fill.options;
   const auto wanted = find(request->fill);
   if (!wanted) return answer(id, http::text_response(404, "the timeline does not list this object"));
-  if (options.from_relay && !filler_.stored(*wanted) && filler_.depends_on_neighbour(*wanted))
-    return answer(id, http::text_response(kStatusCutOff, "this edge leaves the object to another"));
   const auto done = [this, id, options, wanted = *wanted](const Result<VerifiedBody>& body, Lookup) {
     if (!held_.contains(id)) return;
     if (!body)

@@ -9,6 +9,7 @@ namespace tidewave::cache {
 void FillWindow::restart(std::optional<Duration> round_trip) {
   // A distant parent is asked for what a fast link holds, as every doubling costs a round trip.
   constexpr double kBytesPerSecond = 64e6;
+  has_met_queue_ = false;
   size_ =
       round_trip ? kLeast + static_cast<std::size_t>(to_seconds(*round_trip) * kBytesPerSecond) : kUnlimited;
 }
@@ -23,9 +24,11 @@ void FillWindow::polled(Duration time, bool idle, Instant now) {
   quickest_poll_[0] = std::min(quickest_poll_[0], time);
 }
 
-void FillWindow::transferred(std::size_t length, Duration time, Duration round_trip) {
+void FillWindow::transferred(std::size_t length, Duration time, Duration round_trip, Instant now) {
   const Duration queued = time - std::max(round_trip, std::ranges::min(quickest_poll_));
-  if (queued <= ParentLinks::kQueueTarget / 2) size_ += length;
+  has_met_queue_ = queued > ParentLinks::kQueueTarget / 2;
+  if (!has_met_queue_) size_ += length;
+  growing_until_ = has_met_queue_ ? Instant::min() : now + 2 * time;
   // A window of far more than this many pieces was never in use, so shrinking starts from here.
   constexpr std::size_t kMostPieces = 16;
   if (queued > ParentLinks::kQueueTarget)

@@ -23,7 +23,11 @@ class FillWindow {
   // A poll of a shield took `time`. `idle` says that no piece was under way meanwhile.
   void polled(Duration time, bool idle, Instant now);
   // A piece took `time`, from a shield whose quickest has taken `round_trip`.
-  void transferred(std::size_t length, Duration time, Duration round_trip);
+  void transferred(std::size_t length, Duration time, Duration round_trip, Instant now);
+  // Whether it is still finding the width of a long path. The rate so far then says nothing about the link.
+  bool growing(Instant now) const { return now < growing_until_; }
+  // Whether the last piece did.
+  bool has_met_queue() const { return has_met_queue_; }
   // `demand` is the size of the live objects being fetched.
   std::size_t size(std::size_t demand) const;
 
@@ -33,6 +37,8 @@ class FillWindow {
 
   std::size_t size_ = kUnlimited;
   std::array<Duration, 2> quickest_poll_{};  // In this period and the last.
+  bool has_met_queue_ = false;
+  Instant growing_until_ = Instant::min();
   Instant period_ends_ = Instant::min();
 };
 

@@ -71,12 +71,6 @@ std::optional<VerifiedBody> Filler::stored(const ObjectRef& wanted) {
   return store_.find(wanted.digest(), {wanted.live(), context_.scheduler.now()});
 }
 
-bool Filler::depends_on_neighbour(const ObjectRef& wanted) const {
-  const auto fetch = fetches_.find(wanted.digest());
-  if (fetch != fetches_.end() && fetch->second.running) return fetch->second.running->waits_for_neighbour();
-  return std::ranges::count(planner_(wanted).route, Source::Tier::kNeighbour, &Source::tier) > 0;
-}
-
 void Filler::reroute() {
   for (auto& [digest, fetch] : fetches_) {
     if (fetch.running) start_fetch(fetch);
@@ -110,7 +104,8 @@ const Filler::Fetch* Filler::oldest_live_fetch() const {
 
 // A link that is narrow but keeps up with the stream lowers nobody.
 bool Filler::is_late(const Fetch& fetch, Instant now) const {
-  return congested() && fetch.wanted.live() && now - fetch.began > kJudgedAfter &&
+  const Duration judged_after = context_.window.growing(now) ? kLongestRound : kJudgedAfter;
+  return congested() && fetch.wanted.live() && now - fetch.began > judged_after &&
          round_takes_longer(kLongestRound, fetch, now);
 }
 
@@ -123,6 +118,13 @@ bool Filler::round_takes_longer(Duration limit, const Fetch& fetch, Instant now)
   }
   const auto received = static_cast<double>(context_.bytes_from_shields - fetch.bytes_before);
   return to_seconds(now - fetch.began) * (received + outstanding) > to_seconds(limit) * received;
+}
+
+bool Filler::polls_have_queued(Duration within) const {
+  const Instant since = context_.scheduler.now() - within;
+  return std::ranges::count_if(context_.poll_queued_at, [since](const auto& one) {
+           return one.second > since;
+         }) > (context_.links.has_one_shield() ? 0 : 1);
 }
 
 void Filler::excuse_silence() {
@@ -172,6 +174,7 @@ void Filler::join(const ObjectRef& wanted, Waiter waiter, bool awaited) {
 void Filler::start_fetch(Fetch& fetch) {
   fetch.queued = false;
   Plan plan = planner_(fetch.wanted);
+  fetch.last = fetch.last.value_or(plan.last);
   fetch.running = std::make_unique<HedgedFetch>(
       context_, fetch.wanted, std::move(plan.route), urgency_of(fetch),
       [this, &fetch, spare = plan.spare](const Result<VerifiedBody>& body) {
@@ -237,7 +240,8 @@ void Filler::on_failure(Fetch& fetch, const Error& error) {
 }
 
 HedgedFetch::Urgency Filler::urgency_of(const Fetch& fetch) const {
-  return {fetch.awaited ? policy_.patience : policy_.prefetch_patience, fetch.awaited};
+  return {fetch.awaited ? policy_.patience : policy_.prefetch_patience, fetch.awaited,
+          fetch.last.value_or(false), fetch.began};
 }
 
 }  // namespace tidewave::cache

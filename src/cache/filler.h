@@ -36,6 +36,7 @@ class Filler {
   struct Plan {
     Route route;
     bool spare = false;  // As in Store::put.
+    bool last = false;   // Of the live objects, as the first plan for a fetch says.
   };
   using Planner = std::function<Plan(const ObjectRef&)>;
 
@@ -51,8 +52,6 @@ class Filler {
   // Calls `done`, if given, as get() does. It does not count as a lookup.
   void prefetch(const ObjectRef& wanted, Done done = nullptr);
   std::optional<VerifiedBody> stored(const ObjectRef& wanted);
-  // Whether its fetch, under way or yet to begin, waits for a neighbour.
-  bool depends_on_neighbour(const ObjectRef& wanted) const;
   // Begins each fetch that is under way again, on a new route.
   void reroute();
 
@@ -63,11 +62,13 @@ class Filler {
 
   // Whether transfers from the shields are queueing.
   bool congested() const { return context_.links.congested(context_.scheduler.now()); }
+  // Whether polls have met queues within that time, and not only at one shield of several.
+  bool polls_have_queued(Duration within) const;
   // Whether that holds up the live end for so long that lower renditions are needed.
   bool late() const;
   // Whether it has lately been getting so little that another edge's link is worth a try.
   bool starved() const { return context_.scheduler.now() < starved_until_; }
-  void note_poll(Instant sent) { context_.note_poll(sent); }
+  void note_poll(const Address& shield, Instant sent) { context_.note_poll(shield, sent); }
   // A neighbour that fetches for this cache has said that it is congested().
   void hear_of_congestion();
   // A cache below has said so. For a while, a parent that is silent is then not taken for gone.
@@ -90,6 +91,7 @@ class Filler {
     Duration pause{};
     std::vector<Waiter> waiters;
     bool awaited = false;
+    std::optional<bool> last;
     bool queued = false;
     bool has_rewind_place = false;
     std::optional<Error> failure;  // Set while it is kept only to refuse requests.

@@ -41,7 +41,6 @@ void Follower::reconfigure(const Fleet& fleet) {
   const auto self = std::ranges::find(fleet.edges, name_, &Member::name);
   places_.reconfigure(fleet, self == fleet.edges.end() ? "" : self->site);
   cell_ = Cell::of(fleet, name_);
-  relay_until_.assign(cell_.candidates.size(), Instant::min());
   std::vector<const Member*> ahead;
   for (std::size_t i = 0; i < std::min(cell_.rank, cell_.candidates.size()); ++i)
     ahead.push_back(&cell_.candidates[i]);
@@ -73,27 +72,13 @@ std::optional<Duration> Follower::age() const {
   return scheduler_.now() - newest_began_;
 }
 
-void Follower::note_relay(std::string_view name) {
-  const std::size_t rank =
-      std::ranges::find(cell_.candidates, name, &Member::name) - cell_.candidates.begin();
-  if (cell_.rank < rank && rank < relay_until_.size()) relay_until_[rank] = scheduler_.now() + kUsefulFor;
-}
-
-bool Follower::fills_from_shields() const {
-  const auto useful = [now = scheduler_.now()](const auto& neighbour) { return neighbour->useful(now); };
-  if (!is_relay_ || std::ranges::none_of(ahead_, useful)) return is_relay_;
-  const Uplink own = uplink();
-  return own != Uplink::kSilent && own != Uplink::kStarved;
-}
-
 std::vector<const Member*> Follower::relays() const {
   const Instant now = scheduler_.now();
   std::vector<const Member*> relays;
-  for (std::size_t rank = 0; rank < cell_.candidates.size(); ++rank) {
-    if (rank < ahead_.size() ? ahead_[rank]->useful(now) : is_relay_ && now < relay_until_[rank])
-      relays.push_back(&cell_.candidates[rank]);
+  for (const auto& neighbour : ahead_) {
+    if (neighbour->useful(now) && relays.size() < Cell::kRelays)
+      relays.push_back(&neighbour->poller.parent());
   }
-  relays.resize(std::min(relays.size(), Cell::kRelays - (is_relay_ ? 1 : 0)));
   return relays;
 }
 
@@ -109,8 +94,7 @@ std::pair<Uplink, Uplink> Follower::relays_uplinks() const {
   const Instant now = scheduler_.now();
   std::vector<Uplink> reported;
   for (const auto& neighbour : ahead_) {
-    if (!is_relay_ && neighbour->useful(now) && reported.size() < Cell::kRelays)
-      reported.push_back(neighbour->uplink);
+    if (neighbour->useful(now) && reported.size() < Cell::kRelays) reported.push_back(neighbour->uplink);
   }
   if (reported.empty()) return {};
   return {std::ranges::min(reported), std::ranges::max(reported)};
@@ -122,26 +106,33 @@ void Follower::tick() {
   const NeighbourChoice neighbours = NeighbourChoice::of(ahead_, now);
   is_relay_ = neighbours.is_relay();
   relay_gauge_.Set(is_relay_ ? 1 : 0);
-  const std::vector<PolledParent*> shields = choose_shields(now);
-  const bool hears_shield = std::ranges::any_of(shields, [&](const auto* one) { return one->useful(now); });
+  std::vector<PolledParent*> shields = choose_shields(now);
 
   Query query{cluster_id_, name_, replica_.state().position(), replica_.state().chain()};
-  query.from_relay = hears_shield;
   for (const auto& [edge, report] : reports_) query.reports.push_back(report);
   if (auto news = places_.ask(now); news.wants_table) places_query_ = std::move(news);
   query.places = places_query_;
-  const Call call = to_call(query);
-  const auto ask = [&](const std::vector<PolledParent*>& parents, bool is_shield) {
-    bool sent = false;
-    for (PolledParent* parent : parents)
-      sent |=
-          parent->poller.ask(call, std::bind_front(&Follower::on_reply, this, std::ref(*parent), is_shield));
-    return sent;
+  const auto ask = [this](PolledParent* parent, const Call& call, bool is_shield) {
+    return parent->poller.ask(call, std::bind_front(&Follower::on_reply, this, std::ref(*parent), is_shield));
   };
-  ask(neighbours.retried, false);
-  const bool to_neighbour = ask(neighbours.followed, false);
+  bool sent = false;
+  const Call to_neighbours = to_call(query);
+  for (PolledParent* neighbour : neighbours.retried) ask(neighbour, to_neighbours, false);
+  for (PolledParent* neighbour : neighbours.followed) sent |= ask(neighbour, to_neighbours, false);
+
+  // The table of places is most of what polls cost the shields, so a cell takes one copy, from each in turn.
+  bool wants_table =
+      query.places.wants_table && !shields.empty() && relays().empty() && places_.take_turn_at_shield(now);
+  if (wants_table)
+    std::rotate(shields.begin(), shields.begin() + ++tables_asked_ % shields.size(), shields.end());
+  for (PolledParent* shield : shields) {
+    query.places.wants_table = wants_table;
+    if (!ask(shield, to_call(query), true)) continue;
+    sent = true;
+    wants_table &= !shield->useful(now);
+  }
   // On a full link most ticks send nothing, and the reports matter most.
-  if (ask(shields, true) || to_neighbour) {
+  if (sent) {
     reports_.clear();
     places_query_ = {};
   }
@@ -170,8 +161,9 @@ void Follower::on_reply(PolledParent& parent, bool is_shield, const Result<Reply
     failures_.Increment();
     return;
   }
-  if (is_shield) shield_answered_(sent);
+  if (is_shield) shield_answered_(member.address, sent);
   parent.uplink = reply->uplink;
+  parent.slow = received - sent > kUsefulFor;
   if (reply->age < kUsefulFor || (!is_shield && reply->uplink != Uplink::kSilent))
     parent.useful_until = received + kUsefulFor;
   if (reply->uplink == Uplink::kStarved) parent.useful_until = Instant::min();

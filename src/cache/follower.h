@@ -45,25 +45,20 @@ class Follower {
   // What this edge offers its neighbours: the feed holds everything committed longer ago than age().
   Feed& feed() { return feed_; }
   std::optional<Duration> age() const;
-  // A neighbour behind this edge has polled it, and says that it polls the shields too.
-  void note_relay(std::string_view name);
 
   const Cell& cell() const { return cell_; }
   bool is_relay() const { return is_relay_; }
-  // A relay that gets nothing from the shields, but stays fresh through a neighbour, must fill from that one
-  // too.
-  bool fills_from_shields() const;
-  // The relays that are known to work, apart from this edge.
+  // The relays ahead of this edge that are known to work.
   std::vector<const Member*> relays() const;
   // What the fills say of the links from the shields. While those are congested, a shield that is slow to
   // answer is kept: a search would only add connections.
   void judge_uplink_by(std::function<Uplink()> fills) { uplink_by_fills_ = std::move(fills); }
   Uplink uplink() const;
   // `answered` is told when each poll left, as a shield's reply to it comes.
-  void time_shields_with(std::function<void(Instant sent)> answered) {
+  void time_shields_with(std::function<void(const Address& shield, Instant sent)> answered) {
     shield_answered_ = std::move(answered);
   }
-  // The best and the worst that its relays report. Both are kSilent if this edge is one itself.
+  // The best and the worst that its relays report. Both are kSilent if it follows none.
   std::pair<Uplink, Uplink> relays_uplinks() const;
 
   // The name of the shield that last gave the newest refresh, or empty.
@@ -90,16 +85,16 @@ class Follower {
   Cell cell_;
   PolledParents ahead_;
   bool is_relay_ = true;
-  std::vector<Instant> relay_until_;  // For each of the cell's candidates that stands behind this edge.
   PolledParents shields_;
   ShieldChoice shield_choice_;
   std::function<Uplink()> uplink_by_fills_ = [] { return Uplink::kClear; };
-  std::function<void(Instant)> shield_answered_ = [](Instant) {};
+  std::function<void(const Address&, Instant)> shield_answered_ = [](const Address&, Instant) {};
 
   std::map<std::string, overload::Report> reports_;  // By edge.
   Instant newest_began_ = Instant::min();
   overload::PlacesTable places_;
   overload::PlacesQuery places_query_;  // Not yet sent.
+  std::size_t tables_asked_ = 0;
   Instant newest_shield_began_ = Instant::min();
   std::string last_heard_;
   std::string last_error_;

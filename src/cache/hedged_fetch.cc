@@ -14,7 +14,8 @@ constexpr Duration kLongestSilence = 3s;
 constexpr Duration kLongestCacheSilence = kLongestHold + 1s;
 constexpr Duration kLongestTransfer = 30s;
 constexpr Duration kBudgetRetry = 20ms;
-constexpr Duration kPlayersBuffer = 4500ms;
+// A fetch that is all of the demand lets those go first that begin this much later.
+constexpr Duration kLongestYield = 1s;
 constexpr Duration kLeastOriginPatience = 30ms;
 // On congested links a piece is repeated only when none of it has come for this long, which is more than
 // a shield holds a request.
@@ -42,7 +43,7 @@ HedgedFetch::HedgedFetch(FetchContext& context, const ObjectRef& wanted, Route r
       done_(std::move(done)),
       assembly_(wanted.located.object.size) {
   const Instant now = context_.scheduler.now();
-  if (!context_.congested(now)) first_in_line_until_ = now + kPlayersBuffer;
+  skip_to_origin(now);
   if (!route_.empty()) ask_next_source(now);
   set_timer(now);
 }
@@ -51,11 +52,12 @@ void HedgedFetch::set_urgency(Urgency urgency) {
   if (std::exchange(urgency_, urgency) != urgency) set_timer(context_.scheduler.now());
 }
 
-// The live end goes before rewinds, what a player waits for before prefetches, and low renditions before
-// high. But the segments that the congestion caught come too late to be lowered, and their players run dry
-// first.
-std::tuple<bool, bool, bool, std::uint32_t> HedgedFetch::priority(Instant now) const {
-  return {!wanted_.live(), !urgency_.awaited, now >= first_in_line_until_, wanted_.located.object.size};
+// The live end goes before rewinds, sessions that can be lowered before the others, and what a player waits
+// for before prefetches. Then the oldest goes first, as its players run dry first, and within a round the
+// smallest.
+std::tuple<bool, bool, bool, Instant> HedgedFetch::priority(std::size_t demand) const {
+  const Duration yield = from_seconds(to_seconds(kLongestYield) * share(wanted_.located.object.size, demand));
+  return {!wanted_.live(), urgency_.last, !urgency_.awaited, urgency_.wanted_since + yield};
 }
 
 bool HedgedFetch::is_from_shields(Instant now) const {
@@ -68,12 +70,10 @@ std::size_t HedgedFetch::outstanding(Instant now) const {
   return is_from_shields(now) ? assembly_.missing() : 0;
 }
 
-bool HedgedFetch::count_in(WindowUse& use, Instant now) const {
+void HedgedFetch::count_in(WindowUse& use, Instant now) const {
   const Instant overdue =
       now - (context_.links.congested(now) ? 2 * kCongestedPatience : ParentLinks::kQueueTarget);
-  bool waiting = false;
   for (const Attempt& attempt : attempts_) {
-    waiting |= next_piece_due(attempt, now) <= now;
     const std::optional<Request>& request = attempt.request;
     if (!request || !request->range || request->held) continue;
     // An overdue piece that a later one has overtaken is in no queue that they share.
@@ -82,15 +82,19 @@ bool HedgedFetch::count_in(WindowUse& use, Instant now) const {
     if (recent || request->sent > context_.last_answered) use.open += request->range->length;
   }
   if (wanted_.live() && is_from_shields(now)) use.demand += wanted_.located.object.size;
-  return waiting;
 }
 
 bool HedgedFetch::ask_for_pieces(WindowUse& use, Instant now) {
   bool waiting = false;
   bool asked = false;
   for (Attempt& attempt : attempts_) {
+    const bool urgent = wanted_.live() && !urgency_.last;
+    if (use.is_full && attempt.delivered > 0 && !attempt.failed && assembly_.has_unclaimed()) {
+      use.keeps_out_the_rest |= urgent && is_from_shields(now);
+      if (attempt.request) use.keep_for_next_piece(attempt.source.address);
+    }
     if (now < next_piece_due(attempt, now)) continue;
-    const std::size_t room = use.room(attempt.source.address);
+    const std::size_t room = use.keeps_out_the_rest && !urgent ? 0 : use.room(attempt.source.address);
     waiting |= room == 0;
     if (room == 0) continue;
     const ByteRange range = assembly_.has_unclaimed()
@@ -122,8 +126,7 @@ void HedgedFetch::ask(Attempt& attempt, std::optional<ByteRange> range, Instant 
 void HedgedFetch::send(Attempt& attempt) {
   Request& request = *attempt.request;
   const std::uint32_t size = wanted_.located.object.size;
-  FillOptions options{
-      .peek = attempt.source.peek, .prefetch = !urgency_.awaited, .from_relay = attempt.source.from_relay};
+  FillOptions options{.peek = attempt.source.peek, .prefetch = !urgency_.awaited};
   if (request.range && request.range->length < size) options.range = request.range;
   request.sent = context_.scheduler.now();
   options.congested = context_.links.congested(request.sent);
@@ -179,7 +182,7 @@ void HedgedFetch::time_transfer(const Attempt& attempt, const http::Response& re
   context_.last_answered = std::max(context_.last_answered, attempt.request->sent);
   context_.links.transferred(parent, time, now);
   context_.links.note_delay(parent, time, now);
-  context_.window.transferred(response.body.size(), time, *context_.links.round_trip(parent));
+  context_.window.transferred(response.body.size(), time, *context_.links.round_trip(parent), now);
 }
 
 void HedgedFetch::take_piece(Attempt& attempt, const Bytes& bytes) {
@@ -250,9 +253,19 @@ void HedgedFetch::advance() {
   }
   const auto wants_piece = [&](const Attempt& attempt) { return next_piece_due(attempt, now) <= now; };
   if (std::ranges::any_of(attempts_, wants_piece)) context_.share_window();
+  skip_to_origin(now);
   consider_next_source(now);
   if (!running()) return std::exchange(done_, {})(fail(last_error_));
   set_timer(now);
+}
+
+// A copy from another shield would take a full link from the edges, so those that may ask an origin do.
+void HedgedFetch::skip_to_origin(Instant now) {
+  if (!wanted_.live() || !context_.shields_links_are_full(now)) return;
+  const auto origin = std::ranges::find(route_, Tier::kOrigin, &Source::tier);
+  if (origin == route_.end() || origin->when == Source::When::kUnreachable) return;
+  while (std::ssize(attempts_) < origin - route_.begin())
+    attempts_.push_back({.source = route_[attempts_.size()], .progress = {now, now}, .failed = true});
 }
 
 void HedgedFetch::consider_next_source(Instant now) {
@@ -317,7 +330,12 @@ std::optional<std::pair<Instant, ByteRange>> HedgedFetch::first_stuck(Instant no
   for (const Attempt& attempt : attempts_) {
     const std::optional<Request>& request = attempt.request;
     if (!request || !request->range || assembly_.has(*request->range)) continue;
-    Instant at = request->progress.slow_at(patience_with(attempt));
+    // A source that another has overtaken gets little time.
+    const bool rival =
+        attempt.delivered < std::ranges::max_element(attempts_, {}, &Attempt::delivered)->delivered;
+    Instant at =
+        request->progress.slow_at(rival ? context_.usual_time(wanted_).patience(ParentLinks::kQueueTarget / 2)
+                                        : patience_with(attempt));
     if (context_.congested(now)) at = std::max(at, request->moved_at + kCongestedPatience);
     Instant& latest = stuck_at.try_emplace(*request->range, at).first->second;
     latest = std::max(latest, at);
@@ -352,7 +370,8 @@ std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
     if (next.when == Source::When::kFailed) return std::nullopt;
     // A copy from an origin spares a full link, however steadily that delivers.
     const bool spares_link = congested && next.tier == Tier::kOrigin && attempt.source.tier == Tier::kShield;
-    const Instant slow_at = spares_link ? attempts_.front().progress.began + urgency_.patience
+    const Instant slow_at = spares_link ? attempts_.front().progress.began +
+                                              (context_.shields_links_are_full(now) ? 0s : urgency_.patience)
                                         : attempt.progress.slow_at(patience_with(attempt));
     due = std::max({due, slow_at, budget_retry_at_, attempts_.front().progress.began + next.not_before});
   }
@@ -364,20 +383,21 @@ std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
 bool HedgedFetch::has_enough_shields(Instant now) const {
   std::size_t asked = 0;
   bool heard = context_.congested(now);
+  const auto delivers = [](const Attempt& attempt) { return !attempt.failed && attempt.delivered > 0; };
+  const bool replaces_failed = !heard || std::ranges::none_of(attempts_, delivers);
   for (const Attempt& attempt : attempts_) {
-    if (attempt.failed || attempt.source.tier != Tier::kShield) continue;
-    ++asked;
-    heard |= context_.links.last_heard(attempt.source.address) > now - kHeardCountsFor;
+    if (attempt.failed && replaces_failed) continue;
+    asked += attempt.source.tier == Tier::kShield ? 1 : 0;
+    heard |= attempt.source.tier == Tier::kNeighbour && !attempt.failed;
+    heard |= attempt.source.tier == Tier::kShield &&
+             context_.links.last_heard(attempt.source.address) > now - kHeardCountsFor;
   }
   return heard && asked >= kUsefulShields;
 }
 
 // When the links above are full, a second copy for the same cell would only slow the first.
 bool HedgedFetch::leaves_it_to_a_neighbour(const Source& source, Instant now) const {
-  return source.tier == Tier::kShield && context_.congested(now) && waits_for_neighbour();
-}
-
-bool HedgedFetch::waits_for_neighbour() const {
+  if (source.tier != Tier::kShield || !context_.congested(now)) return false;
   return std::ranges::any_of(attempts_, [](const Attempt& attempt) {
     return !attempt.failed && attempt.source.tier == Tier::kNeighbour;
   });

@@ -25,6 +25,8 @@ class HedgedFetch {
   struct Urgency {
     Duration patience{};  // How long a source may keep us waiting on a quick network.
     bool awaited = false;
+    bool last = false;  // As in Filler::Plan.
+    Instant wanted_since;
 
     bool operator==(const Urgency&) const = default;
   };
@@ -38,13 +40,12 @@ class HedgedFetch {
   void set_urgency(Urgency urgency);
   // The bytes that it has yet to get from the shields.
   std::size_t outstanding(Instant now) const;
-  bool waits_for_neighbour() const;
 
-  // For FetchContext::share_window(). The first two say whether a piece is (still) waiting for room.
-  bool count_in(WindowUse& use, Instant now) const;
+  // For FetchContext::share_window(). The second says whether a piece is still waiting for room.
+  void count_in(WindowUse& use, Instant now) const;
   bool ask_for_pieces(WindowUse& use, Instant now);
   // The least goes first.
-  std::tuple<bool, bool, bool, std::uint32_t> priority(Instant now) const;
+  std::tuple<bool, bool, bool, Instant> priority(std::size_t demand) const;
 
  private:
   struct Request {
@@ -79,6 +80,7 @@ class HedgedFetch {
   void give_up(Attempt& attempt, Error error);
 
   void advance();
+  void skip_to_origin(Instant now);
   void consider_next_source(Instant now);
   void set_timer(Instant now);
 
@@ -100,7 +102,6 @@ class HedgedFetch {
   Done done_;
   Assembly assembly_;
   bool in_one_piece_ = false;
-  Instant first_in_line_until_ = Instant::min();
   std::deque<Attempt> attempts_;  // One for each source asked so far.
   int spent_ = 0;
   Instant budget_retry_at_ = Instant::min();

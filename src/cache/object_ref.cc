@@ -26,7 +26,6 @@ std::string ShieldFill::target(const ObjectRef& wanted, const FillOptions& optio
   if (options.peek) target += "&peek=1";
   if (options.prefetch) target += "&prefetch=1";
   if (options.congested) target += "&congested=1";
-  if (options.from_relay) target += "&relay=1";
   return target;
 }
 
@@ -40,8 +39,7 @@ std::optional<ShieldFill> ShieldFill::parse(const http::Request& request) {
   if (!event || !name || !position) return std::nullopt;
   FillOptions options{.peek = request.query("peek").has_value(),
                       .prefetch = request.query("prefetch").has_value(),
-                      .congested = request.query("congested").has_value(),
-                      .from_relay = request.query("relay").has_value()};
+                      .congested = request.query("congested").has_value()};
   const auto offset = parse_number<std::uint32_t>(request.query("offset").value_or(""));
   const auto length = parse_number<std::uint32_t>(request.query("length").value_or(""));
   if (offset && length) options.range = ByteRange{*offset, *length};

@@ -42,7 +42,6 @@ struct FillOptions {
   bool peek = false;               // Answer at once, from memory or with 404.
   bool prefetch = false;           // No player is waiting yet.
   bool congested = false;          // The asker finds the shields' links full.
-  bool from_relay = false;         // Refuse it, rather than wait for a further neighbour.
 };
 
 // A GET to a shield, or to an edge that stands in for one, names the object's place in the timeline. The

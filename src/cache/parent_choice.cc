@@ -30,6 +30,9 @@ std::vector<PolledParent*> ShieldChoice::choose(const PolledParents& shields, bo
     if (std::ranges::find(chosen, shield) == chosen.end()) chosen.push_back(shield);
   };
   for (std::size_t i = 0; i < shields.size() && chosen.size() < places; ++i) {
+    if (shields[i]->useful(now) && !shields[i]->slow) add(i);
+  }
+  for (std::size_t i = 0; i < shields.size() && chosen.empty(); ++i) {
     if (shields[i]->useful(now)) add(i);
   }
   const double pace = search_pace(shields.size(), served_by_neighbour || !chosen.empty());

@@ -19,6 +19,7 @@ struct PolledParent {
 
   Poller poller;
   Instant useful_until = Instant::min();  // Its last reply was a young refresh, and not long ago.
+  bool slow = false;                      // That reply was long on its way.
   // The rest is for neighbours.
   Uplink uplink = Uplink::kSilent;     // As its last reply said.
   std::optional<Instant> trial_until;  // Set once it has been asked.
@@ -27,7 +28,8 @@ struct PolledParent {
 // In order of preference.
 using PolledParents = std::vector<std::unique_ptr<PolledParent>>;
 
-// The two most preferred shields that are useful, and a search for any place left open.
+// The two most preferred shields that are useful, and a search for any place left open. One that is slow is
+// kept only while there is no other.
 class ShieldChoice {
  public:
   // With `leaves_search_to_others`, it tries only its own two.

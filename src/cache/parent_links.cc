@@ -7,8 +7,6 @@ namespace tidewave::cache {
 namespace {
 
 constexpr Duration kRoundTripWindow = 30s;
-// Longer than a usual segment, so that a link still counts as congested when the next one is fetched.
-constexpr Duration kQueueCountsFor = 3s;
 
 }  // namespace
 

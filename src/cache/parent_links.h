@@ -17,6 +17,8 @@ class ParentLinks {
  public:
   // A transfer that takes this much longer than a round trip has met a queue.
   static constexpr Duration kQueueTarget = 100ms;
+  // Longer than a usual segment, so that a verdict carries over to the next one's burst.
+  static constexpr Duration kQueueCountsFor = 3s;
 
   void set_shield_count(std::size_t count) { shield_count_ = count; }
   bool has_one_shield() const { return shield_count_ == 1; }

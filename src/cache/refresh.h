@@ -27,7 +27,6 @@ struct Query {
   timeline::Position known = 0;  // It has seen this much committed.
   Digest chain;                  // Its chain at that position.
   std::vector<overload::Report> reports;
-  bool from_relay = false;  // From an edge that hears a shield itself.
   overload::PlacesQuery places;
 };
 

@@ -26,6 +26,15 @@ constexpr std::size_t kLongestRoute = 6;
 
 }  // namespace
 
+bool exceeds_ceiling(const timeline::Event& event, timeline::TrackId track, std::uint64_t ceiling) {
+  if (ceiling == 0 || !event.master) return false;
+  const auto& variants = event.master->variants;
+  const auto variant = std::ranges::find(variants, track, &timeline::Variant::track);
+  if (variant == variants.end()) return false;
+  return variant->bandwidth >
+         std::max(ceiling, std::ranges::min(variants, {}, &timeline::Variant::bandwidth).bandwidth);
+}
+
 SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics,
                            const Fleet& fleet, std::string_view edge_name, Follower& follower,
                            std::uint64_t memory_limit)
@@ -34,20 +43,28 @@ SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::
       shields_(fleet.shields),
       filler_(
           scheduler, transport, metrics, kPolicy,
-          [this](const ObjectRef& wanted) { return Filler::Plan{route(wanted)}; }, memory_limit),
+          [this](const ObjectRef& wanted) {
+            return Filler::Plan{.route = route(wanted), .last = is_above_ceiling(wanted)};
+          },
+          memory_limit),
       warmer_(scheduler, transport, fleet, name_,
               // When the origins are down every edge turns to the shields, but only for the timeline.
               [this] { return follower_.is_relay() && follower_.cell().rank < Cell::kCandidates; }) {
   reconfigure(fleet, memory_limit);
-  follower.time_shields_with([this](Instant sent) { filler_.note_poll(sent); });
+  follower.time_shields_with(
+      [this](const Address& shield, Instant sent) { filler_.note_poll(shield, sent); });
   follower.judge_uplink_by([this] {
     // Only the first two stand aside, or a whole cell would try an uplink that is too narrow for all.
     if (filler_.starved() && follower_.cell().rank < Cell::kRelays) return Uplink::kStarved;
-    return filler_.late() ? Uplink::kLate : filler_.congested() ? Uplink::kCongested : Uplink::kClear;
+    if (filler_.late()) return Uplink::kLate;
+    return filler_.congested() || (follower_.is_relay() && shares_full_link()) ? Uplink::kCongested
+                                                                               : Uplink::kClear;
   });
 }
 
 void SegmentCache::reconfigure(const Fleet& fleet, std::uint64_t memory_limit) {
+  const auto self = std::ranges::find(fleet.edges, name_, &Member::name);
+  site_ = self == fleet.edges.end() ? "" : self->site;
   shields_ = Ranking(fleet.shields);
   filler_.set_shield_count(fleet.shields.size());
   warmer_.reconfigure(fleet);
@@ -55,34 +72,49 @@ void SegmentCache::reconfigure(const Fleet& fleet, std::uint64_t memory_limit) {
 }
 
 void SegmentCache::follow(const timeline::State& state) {
+  state_ = state;
   filler_.follow(state);
-  // A relay that has lost the shields would otherwise wait for each of them in turn.
-  const bool did = std::exchange(fills_from_shields_, follower_.fills_from_shields());
-  if (did && !fills_from_shields_ && follower_.is_relay()) filler_.reroute();
-  if (follower_.relays_uplinks().second >= Uplink::kCongested) filler_.hear_of_congestion();
+  // The second relay may be waiting for a first that it no longer counts on.
+  const bool had_neighbour = std::exchange(has_neighbour_, !follower_.relays().empty());
+  if (had_neighbour && !has_neighbour_) filler_.reroute();
+  if (shares_full_link()) filler_.hear_of_congestion();
+}
+
+// The second relay does the fetching if only the first one's own link is narrow. Its polls tell, and sooner
+// than the first does.
+bool SegmentCache::shares_full_link() const {
+  const Uplink worst = follower_.relays_uplinks().second;
+  if (!follower_.is_relay()) return worst >= Uplink::kCongested;
+  const Duration lately = worst == Uplink::kClear ? 2 * kRefreshInterval : ParentLinks::kQueueCountsFor;
+  return worst != Uplink::kSilent && filler_.polls_have_queued(lately);
 }
 
 bool SegmentCache::late() const {
   // One relay with a narrow link of its own is worked around.
   const auto [best, worst] = follower_.relays_uplinks();
-  return filler_.late() || (worst == Uplink::kLate && best >= Uplink::kCongested);
+  const bool all_congested =
+      follower_.is_relay() ? follower_.uplink() >= Uplink::kCongested : best >= Uplink::kCongested;
+  return filler_.late() || (worst == Uplink::kLate && all_congested);
 }
 
-// The checksum says which relay fetches an object for the cell. A relay waits only on one that scores higher,
-// so two never wait on each other, and never for a rewind, which may be queued behind one that it waits for.
-// Edges can disagree about who is a relay, so one that a relay asks refuses rather than wait for a third.
+// Then it is for sessions that cannot be lowered.
+bool SegmentCache::is_above_ceiling(const ObjectRef& wanted) const {
+  const auto ceiling = state_.ceilings().find(site_);
+  const timeline::Event* event = state_.event(wanted.channel, wanted.event);
+  return ceiling != state_.ceilings().end() && event != nullptr &&
+         exceeds_ceiling(*event, wanted.name.track, ceiling->second.in_force());
+}
+
+// The first relay fetches everything for its cell, so that one window and one order govern the link above.
+// The second fills from it, and the checksum says which of the two a member asks. An edge asks only those
+// ahead of it, so no two wait for each other.
 Route SegmentCache::route(const ObjectRef& wanted) const {
-  const auto score_of = [&](std::string_view name) {
-    return score(hash_name(name), wanted.digest().prefix());
-  };
   std::vector<const Member*> relays = follower_.relays();
-  std::ranges::sort(relays, std::greater(), [&](const Member* relay) { return score_of(relay->name); });
-  const bool as_relay = follower_.fills_from_shields();
+  std::ranges::sort(relays, std::greater(), [&](const Member* relay) {
+    return score(hash_name(relay->name), wanted.digest().prefix());
+  });
   Route route;
-  for (const Member* relay : relays) {
-    if (!as_relay || (wanted.live() && score_of(relay->name) > score_of(name_)))
-      route.push_back({.address = relay->address, .tier = Source::Tier::kNeighbour, .from_relay = as_relay});
-  }
+  for (const Member* relay : relays) route.push_back({relay->address, Source::Tier::kNeighbour});
   for (Source& shield : route_to_shields(wanted)) {
     if (route.size() == Cell::kRelays && !follower_.is_relay()) shield.not_before = kPatienceWithRelays;
     route.push_back(std::move(shield));

@@ -12,6 +12,9 @@
 
 namespace tidewave::cache {
 
+// Whether the track is a variant above the ceiling, and not the lowest. Zero is no ceiling.
+bool exceeds_ceiling(const timeline::Event& event, timeline::TrackId track, std::uint64_t ceiling);
+
 class SegmentCache {
  public:
   using Done = std::function<void(Result<VerifiedBody>, Lookup)>;
@@ -37,15 +40,19 @@ class SegmentCache {
   Filler& filler() { return filler_; }
 
  private:
+  bool shares_full_link() const;
+  bool is_above_ceiling(const ObjectRef& wanted) const;
   Route route(const ObjectRef& wanted) const;
   Route route_to_shields(const ObjectRef& wanted) const;
 
   const Follower& follower_;
   std::string name_;
+  std::string site_;
+  timeline::State state_;
   Ranking shields_;
   Filler filler_;
   LinkWarmer warmer_;
-  bool fills_from_shields_ = false;
+  bool has_neighbour_ = false;
 };
 
 }  // namespace tidewave::cache

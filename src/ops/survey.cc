@@ -10,6 +10,7 @@ using config::NodeConfig;
 using config::NodeList;
 
 constexpr std::size_t kFewOnAMachine = 4;
+constexpr std::size_t kLargeFleet = 200;
 // Beyond kMachineSurveyTime, for the handshake and the way there and back.
 constexpr Duration kGatheringSlack = 400ms;
 
@@ -40,12 +41,28 @@ Gathered gather(AdminClient& client, const NodeList& gatherers) {
   return gathered;
 }
 
+// Thousands of silent edges would use up the time, and the nodes that matter most would seem to be down too.
+Gathered ask_all_but_edges(AdminClient& client, AdminClient::Nodes nodes, Duration timeout) {
+  NodeList asked;
+  std::ranges::copy_if(nodes, std::back_inserter(asked),
+                       [](const NodeConfig* node) { return node->role != config::Role::kEdge; });
+  Gathered gathered;
+  const auto replies = client.get(asked, kStatusPath, timeout);
+  for (std::size_t i = 0; i < replies.size(); ++i) {
+    if (auto report = replies[i].and_then(decode_report))
+      gathered.try_emplace({asked[i]->host, asked[i]->name}, *std::move(report));
+  }
+  return gathered;
+}
+
 }  // namespace
 
 std::vector<Result<NodeReport>> ask_reports(AdminClient& client, const config::Cluster& cluster,
                                             AdminClient::Nodes nodes, Duration timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
-  Gathered gathered = timeout >= kSurveyTimeout ? gather(client, choose_gatherers(nodes)) : Gathered();
+  Gathered gathered;
+  if (nodes.size() > kLargeFleet) gathered = ask_all_but_edges(client, nodes, timeout / 8);
+  if (timeout >= kSurveyTimeout) gathered.merge(gather(client, choose_gatherers(nodes)));
 
   NodeList rest;
   std::ranges::copy_if(nodes, std::back_inserter(rest), [&](const NodeConfig* node) {

@@ -11,6 +11,7 @@ namespace {
 // How often figures travel each way. A large fleet's table is large, so it travels less often.
 constexpr Duration kShortestPeriod = 90ms;
 constexpr Duration kPeriodPerEdge = 50us;
+constexpr Duration kLongestCalmPeriod = 290ms;
 // Figures wait for a period at each of the nodes that they pass. They count for that long and this much more.
 constexpr int kLongestWay = 5;
 constexpr Duration kSlack = 600ms;
@@ -47,6 +48,7 @@ EdgeId edge_id(std::string_view name) {
 void PlacesTable::reconfigure(const Fleet& fleet, std::string site) {
   own_site_ = std::move(site);
   period_ = std::max<Duration>(kShortestPeriod, kPeriodPerEdge * fleet.edges.size());
+  calm_period_ = std::min<Duration>(kLongestCalmPeriod, 3 * kPeriodPerEdge * fleet.edges.size());
   for (auto& [name, site] : sites_) {
     site.listed.clear();
     site.most_free = 0;
@@ -95,6 +97,16 @@ PlacesQuery PlacesTable::ask(Instant now) {
     if (!news.edges.empty()) query.heard.push_back(std::move(news));
   }
   return query;
+}
+
+bool PlacesTable::take_turn_at_shield(Instant now) {
+  const auto site = sites_.find(own_site_);
+  const bool calm = site != sites_.end() && std::ranges::none_of(site->second.edges, [](const auto& edge) {
+                      return edge.second.figures.redirecting || edge.second.figures.free == 0;
+                    });
+  if (calm && now < shield_asked_at_ + calm_period_) return false;
+  shield_asked_at_ = now;
+  return true;
 }
 
 void PlacesTable::hear(const Bytes& table, Instant now) {

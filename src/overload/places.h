@@ -69,6 +69,8 @@ class PlacesTable {
 
   // Call it for every poll. Most give an empty query.
   PlacesQuery ask(Instant now);
+  // Whether a shield is to be asked for the table this time. A calm cell of a large fleet skips some turns.
+  bool take_turn_at_shield(Instant now);
   void hear(const Bytes& table, Instant now);
   // The caller must have dropped what the asker may not say. Empty if no table was wanted.
   Bytes answer(const PlacesQuery& query, Instant now);
@@ -100,6 +102,8 @@ class PlacesTable {
 
   std::string own_site_;
   Duration period_{};
+  Duration calm_period_{};
+  Instant shield_asked_at_ = Instant::min();
   std::map<std::string, Site, std::less<>> sites_;
   Instant asked_at_ = Instant::min();
   Instant heard_at_ = Instant::min();

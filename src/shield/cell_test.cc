@@ -241,6 +241,10 @@ std::vector<ObjectRef> publish_round(Tree& tree) {
   return round;
 }
 
+bool any_late(const Tree& tree) {
+  return std::ranges::any_of(tree.edges, [](const auto& edge) { return edge.cache.late(); });
+}
+
 TEST(FullLinks, EveryEdgeSaysSoBeforeTheNextSegmentAndFewBytesAreWasted) {
   for (const bool cells : {true, false}) {
     SCOPED_TRACE(cells);
@@ -275,14 +279,62 @@ TEST(FullLinks, LinksThatAreNarrowButKeepUpLowerNobody) {
   Tree tree(1, 1, 1, 6);
   tree.serve_everywhere(publish_round(tree), 1s);
   for (Tree::ShieldNode& shield : tree.shields) shield.host.egress_bytes_per_second = 3e6;
-  const auto late = [&] {
-    return std::ranges::any_of(tree.edges, [](const auto& edge) { return edge.cache.late(); });
-  };
+  const auto late = [&] { return any_late(tree); };
   for (int i = 0; i < 10; ++i) {
     const std::vector<ObjectRef> round = publish_round(tree);
     EXPECT_FALSE(tree.world.run_until(late, 2s));
     EXPECT_THAT(tree.serve_everywhere(round), Optional(0us));
   }
+}
+
+TEST(FullLinks, ACellIsNotLoweredWhileItsLinkKeepsUpOrItsPathIsLong) {
+  for (const bool narrow : {true, false}) {
+    SCOPED_TRACE(narrow);
+    Tree tree(1, 1, 8, 6, true);
+    tree.serve_everywhere(publish_round(tree), 1s);
+    if (narrow) tree.shields[0].host.egress_bytes_per_second = 1.3 * 4.7e6 / 2;
+    for (Tree::EdgeNode& edge : tree.edges) {
+      if (!narrow) tree.world.link(tree.shields[0].host, edge.host).delay = 150ms;
+    }
+    for (int i = 0; i < 6; ++i) {
+      publish_round(tree);
+      EXPECT_FALSE(tree.world.run_until([&] { return any_late(tree); }, 2s));
+    }
+  }
+}
+
+TEST(FullLinks, SmallerAndNewerSegmentsDoNotStarveAnOlderOne) {
+  Tree tree(1, 1, 3, 6, true);
+  tree.serve_everywhere(publish_round(tree), 1s);
+  tree.shields[0].host.egress_bytes_per_second = 1e6;
+  tree.serve_everywhere({tree.broadcast.publish(0, kLarge)}, 1s);
+  const ObjectRef older = tree.broadcast.publish(0, kLarge);
+  for (int i = 0; i < 20; ++i) {
+    tree.broadcast.publish(1 + i % 5, 100'000);
+    tree.world.run_for(100ms);
+  }
+  for (Tree::EdgeNode& edge : tree.edges) EXPECT_TRUE(edge.cache.filler().stored(older));
+}
+
+TEST(FullLinks, WhatIsAboveTheCeilingComesLast) {
+  Tree tree(1, 1, 3, 6, true);
+  tree.serve_everywhere(publish_round(tree), 1s);
+  for (Member& edge : tree.fleet.edges) edge.site = "north";
+  for (Tree::EdgeNode& edge : tree.edges) edge.cache.reconfigure(tree.fleet, 64 << 20);
+  const timeline::Master master{
+      .variants = {{0, 400'000, "BANDWIDTH=400000"}, {1, 800'000, "BANDWIDTH=800000"}}};
+  tree.broadcast.commit({{std::string(Broadcast::kChannel), timeline::SetMaster{master}}});
+  tree.broadcast.commit({{"", timeline::SetCeiling{.site = "north", .bandwidth = 400'000}}});
+  tree.shields[0].host.egress_bytes_per_second = 1e6;
+  tree.world.run_for(1s);
+
+  const ObjectRef above = tree.broadcast.publish(1, 1'000'000);
+  tree.world.run_for(400ms);
+  const ObjectRef lowered = tree.broadcast.publish(0, 1'200'000);
+  Filler& filler = ranked_edge(tree, 2).cache.filler();
+  EXPECT_TRUE(tree.world.run_until([&] { return filler.stored(lowered).has_value(); }, 2s));
+  EXPECT_FALSE(filler.stored(above));
+  EXPECT_TRUE(tree.world.run_until([&] { return filler.stored(above).has_value(); }, 2s));
 }
 
 TEST(FullLinks, ACellBehindALinkThatKeepsUpFetchesLittleTwice) {
@@ -343,12 +395,11 @@ TEST(FullLinks, TheNextTwoStepInForRelaysWhoseOwnLinksCrawl) {
   }
 }
 
-// Rank 2 has just stepped back, but the first relay still takes it for the second.
+// The first relay has been told that the second is gone.
 TEST(FullLinks, EdgesThatDisagreeAboutTheRelaysDoNotWaitForEachOther) {
   Tree tree(1, 4, 6, 6, true);
   tree.serve_everywhere(publish_round(tree), 1s);
   Tree::EdgeNode& first = ranked_edge(tree, 0);
-  const std::string third = ranked_edge(tree, 2).host.name();
   Fleet without_second = tree.fleet;
   std::erase_if(without_second.edges,
                 [&](const Member& edge) { return edge.name == ranked_edge(tree, 1).host.name(); });
@@ -356,7 +407,6 @@ TEST(FullLinks, EdgesThatDisagreeAboutTheRelaysDoNotWaitForEachOther) {
   for (int i = 0; i < 4; ++i) {
     const std::vector<ObjectRef> round = publish_round(tree);
     const auto everywhere = [&] {
-      first.follower.note_relay(third);
       for (Tree::EdgeNode& edge : tree.edges) edge.cache.filler().hear_of_congestion();
       return std::ranges::all_of(
           round, [&](const ObjectRef& one) { return first.cache.filler().stored(one).has_value(); });
@@ -384,9 +434,7 @@ TEST(FullLinks, OneNarrowShieldOrASlowOriginLowersNobody) {
   for (int i = 0; i < 10; ++i) {
     for (Parent& origin : tree.origins) origin.read_time = i < 5 ? 0s : 1500ms;
     publish_round(tree);
-    const auto late = [&] {
-      return std::ranges::any_of(tree.edges, [](const auto& edge) { return edge.cache.late(); });
-    };
+    const auto late = [&] { return any_late(tree); };
     EXPECT_FALSE(tree.world.run_until(late, 2s));
   }
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "cache/cell.h"
 #include "overload/check_reports.h"
 
 namespace tidewave::shield {
@@ -13,6 +14,9 @@ constexpr cache::FillPolicy kPolicy{
     .patience = 300ms, .prefetch_patience = 300ms, .pause = 500ms, .rewind_places = 8};
 // A shield that catches up does not prefetch what the edges have long had.
 constexpr Duration kPrefetchHorizon = 2s;
+// The edges go first. If a link has just become narrow, the second copy then meets their queue, and stays
+// small.
+constexpr Duration kSecondCopyDelay = cache::kRefreshInterval;
 constexpr Duration kSecondCopyPause = 10s;
 
 const metrics::CounterDef kRefreshes{"tidewave_shield_refreshes_served_total", "Polls by edges answered."};
@@ -47,6 +51,8 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
 void Shield::reconfigure(const Fleet& fleet, const Settings& settings) {
   cluster_id_ = fleet.cluster_id;
   sites_ = SiteDirectory(fleet);
+  cells_ = cache::Cell::of(fleet, name_).cells_in_fleet;
+  shields_ = fleet.shields.size();
   refresher_.reconfigure(fleet);
   warmer_.reconfigure(fleet);
   routes_ = Routes(fleet, name_, refresher_);
@@ -104,13 +110,21 @@ void Shield::prefetch_new_segments(const timeline::Entry& entry) {
   for (const timeline::Change& change : entry.changes) {
     const auto* added = std::get_if<timeline::AddSegment>(&change.what);
     const timeline::Channel* channel = state.channel(change.channel);
-    if (added == nullptr || channel == nullptr ||
-        routes_.rank(added->object.digest).value_or(copies) >= copies)
-      continue;
+    if (added == nullptr || channel == nullptr) continue;
+    const std::size_t rank = routes_.rank(added->object.digest).value_or(copies);
+    if (rank >= copies) continue;
     const auto name = timeline::ObjectName::of(added->track, added->number, added->object);
-    if (const auto wanted = cache::ObjectRef::find(state, change.channel, channel->newest().id, name)) {
+    const auto wanted = cache::ObjectRef::find(state, change.channel, channel->newest().id, name);
+    if (!wanted) continue;
+    // In a spread, others wait for the second copy.
+    if (rank == 0 || cache::Spread::of(cells_, shields_, added->object.size).width > 1) {
       filler_.prefetch(*wanted);
+      continue;
     }
+    second_copies_[wanted->digest()] = scheduler_.after(kSecondCopyDelay, [this, wanted = *wanted] {
+      filler_.prefetch(wanted);
+      second_copies_.erase(wanted.digest());
+    });
   }
 }
 

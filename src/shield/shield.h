@@ -50,6 +50,9 @@ class Shield final : public http::Handler, public Node {
   cache::Filler filler_;
   cache::FillServer fills_;
   cache::LinkWarmer warmer_;
+  std::size_t cells_ = 0;
+  std::size_t shields_ = 0;
+  std::map<Digest, Handle> second_copies_;  // Timers.
   Instant no_second_copies_until_ = Instant::min();
 };
 

@@ -26,6 +26,7 @@ void shrink(Scenario& scenario, Size& size) {
   if (scenario.length > kSmallLength) {
     compress_time(scenario, to_seconds(kSmallLength) / to_seconds(scenario.length));
   }
+  for (Step& step : scenario.steps) step.share = step.small_share > 0 ? step.small_share : step.share;
   scenario.sites = std::min(scenario.sites, 2);
   scenario.side_channels = std::min(scenario.side_channels, 2);
   if (size.shields == 0) size.shields = std::min(scenario.shields, 4);

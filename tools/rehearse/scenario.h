@@ -77,6 +77,7 @@ struct Step {
   DiskState disk = DiskState::kKept;
   Duration amount{};
   double share = 0;
+  double small_share = 0;     // Of a cap, in the small form. Zero: the same.
   bool share_of_use = false;  // Of the processor time that a node was using, and not of a core.
   double bits_per_second = 0;
   std::uint64_t viewers = 0;

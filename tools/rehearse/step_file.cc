@@ -118,6 +118,7 @@ void read_details(TableReader& table, Step& step) {
       break;
     case Action::kCap:
       step.share = table.real("share", {0.01, 10}, 0);
+      step.small_share = table.real("small_share", {0.01, 10}, 0);
       if (step.share == 0) step.bits_per_second = read_rate(table);
       step.direction =
           read_choice<bool>(table, "direction", {"out", "in"}) ? Direction::kIn : Direction::kOut;
