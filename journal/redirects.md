@@ -179,8 +179,9 @@ In `failover.test.mjs` no picture stood for over 0.2 s through a kill, a return,
 buffer, shows 2 s throughout). A request under way is another matter. With the edge frozen for 2 s before its machine went silent, so that every player
 had one: hls.js 3.4 s, Shaka Player 8.1 s, playbin3 9.2 s, playbin 10.9 s; Chromium gave up after 44 s, and ffmpeg never went on. Such a
 client sends nothing, so the heir has nothing to reset. A reset needs the connection's ports and
-sequence number. CTDB keeps a list of ports, and provokes the client into telling the number with an acknowledgement that is out of its window. That works on a LAN, but viewers sit behind
-NATs that track windows and drop such a packet (reasoned, not tried). The number itself moves with every packet, so only a copy of all traffic at the heir would know it. We built neither.
+sequence number. CTDB keeps a list of ports, and provokes the client into telling the number with an acknowledgement that is out of its window. Tried in network namespaces, that reset a waiting client at
+once through a router, and never through Linux's NAT, which tracks windows. Nearly all viewers sit behind a NAT.
+The number itself moves with every packet, so only a copy of all traffic at the heir would know it. We built neither.
 
 One heir gets all of a dead edge's viewers, and moves the excess on by 307 at their next reload. Several addresses for each edge would
 spread them at once, at several times the addresses and names.
