@@ -13,6 +13,7 @@ constexpr int kStepsPerTurn = 8;
 // Closing over unread input sends a reset, which can destroy the last reply. So the client gets to close
 // first.
 constexpr Duration kLingerTime = 2s;
+constexpr std::size_t kSmallReply = 1200;
 // Players come back every segment, so this spares them.
 constexpr Duration kCrowdedPatience = 4s;
 // A connection's own objects.
@@ -152,6 +153,9 @@ bool Connection::write() {
 
   if (!output_ended_) {
     if (unsent_is_limited_ && blocked_) trust_quick_reader();
+    // A connection's last reply then shares a packet with its end.
+    if (before <= kSmallReply && !output_limit_ && protocol_ && protocol_->phase() == Phase::kClose)
+      socket_.cork(true);
     const Stream::Sent sent = output_limit_ ? send_within_limit(queue) : stream_->send(socket_, queue);
     service_.stats.bytes_sent += queued - queue.size();
     sent_since_ += static_cast<std::int64_t>(queued - queue.size());
