@@ -84,6 +84,7 @@ class Sorter {
   Run& find_or_add_run() {
     Run* found = nullptr;
     UploadTime born = born_;
+    bool contradicts = false;
     for (Run& run : runs()) {
       if (!overlaps(run)) continue;
       const Match match = compare(run);
@@ -92,6 +93,7 @@ class Sorter {
         continue;
       }
       if (match == Match::kContradicts) born = std::max(born, after(run));
+      contradicts |= match == Match::kContradicts;
       if (match == Match::kSameBytes && run.routes.contains(arrival_.route)) continued_ = &run;
       if (match != Match::kContradicts && (found == nullptr || is_preferred(run, *found))) {
         found = &run;
@@ -109,6 +111,7 @@ class Sorter {
     Run& run = add_run(channel_, arrival_, route_.source);
     run.born = born;
     run.ahead_of_real_time = born > born_;
+    run.contradicts = contradicts;
     run.parent = route_.parent;
     return run;
   }
@@ -118,18 +121,12 @@ class Sorter {
   // new: later ones may be its own.
   UploadTime after(Run& run) const {
     const bool is_routes = run.id == route_.run && route_.listed < sent_;
-    const auto was_level = [&](const auto& each) {
-      const PlaylistSummary* newest = find_note(each.second.newest, arrival_.route);
-      return newest != nullptr && newest->next > each.second.high + each.second.shift;
-    };
-    if (is_routes && (run.routes.size() == 1 || std::ranges::none_of(run.feeds, was_level))) {
+    if (is_routes) {
       run.last = run.first;
       for (const auto& [path, feed] : run.feeds) run.last = std::max(run.last, feed.made);
       return run.last + 1us;
     }
-    return std::max(is_routes ? route_.listed : kLongAgo,
-                    run.last < first_file_sent() ? run.last : kLongAgo) +
-           1us;
+    return run.last < first_file_sent() ? run.last + 1us : kLongAgo;
   }
 
   UploadTime first_file_sent() const {
@@ -170,7 +167,7 @@ class Sorter {
     if (name == nullptr) return Match::kUnknown;
     const File* own = nullptr;
     for (const File& file : name->files) {
-      if (file.route == arrival_.route && is_within(file, since(run), sent_, segment_)) own = &file;
+      if (file.route == arrival_.route && is_within(file, born_, sent_, segment_)) own = &file;
     }
     // A packager that roams may have sent it anywhere.
     const bool is_behind = playlist_.next() <= feed.high + feed.shift && !run.routes.contains(arrival_.route);
@@ -194,18 +191,10 @@ class Sorter {
     return name->was_given_to(run.id, own->checksum()) ? Match::kUnknown : Match::kContradicts;
   }
 
-  // The span reaches too far back if the stream clock has stood still, or the packager is faster than real
-  // time. What was sent while the run before was alive says nothing about this one.
-  UploadTime since(const Run& run) const {
-    const Run* before = run_before(channel_, run);
-    const bool is_restart = before != nullptr && before->source == run.source && before->last < run.born;
-    return std::max({born_, run.born - segment_ / 2, is_restart ? before->last + 1us : kLongAgo});
-  }
-
   bool has_other_bytes(const Run& run) const {
     return std::ranges::any_of(fences_of(channel_, run), [&](const Fence& fence) {
       const auto differs = [&](const Fence::Post& own, const Fence::Post& other) {
-        return own.route == arrival_.route && own.sent >= since(run) && own.sent <= sent_ &&
+        return own.route == arrival_.route && own.sent >= born_ && own.sent <= sent_ &&
                has_bytes(channel_, run, fence, other);
       };
       return differs(fence.earlier, fence.later) || differs(fence.later, fence.earlier);
@@ -243,7 +232,7 @@ class Sorter {
     Feed feed{.low = playlist_.first, .unbroken_from = playlist_.first};
     const auto counts_from_tag = [](const auto& each) { return each.second.tag == each.second.shift; };
     const bool is_new_tag = before != nullptr && (old == nullptr || tag_ != old->tag);
-    if (tag_ && (run.feeds.empty() ? is_new_tag : std::ranges::any_of(run.feeds, counts_from_tag))) {
+    if (tag_ && ((is_new_tag && run.turn == 0) || std::ranges::any_of(run.feeds, counts_from_tag))) {
       feed.shift = *tag_;
       run.tagged |= is_new_tag;
     } else if (!run.feeds.empty() && (run.tagged || old == nullptr || (tag_ && is_new_tag))) {
@@ -318,8 +307,9 @@ bool may_be_joining(const ChannelDraft& channel, const Run& run) {
   const auto is_new = [&](const auto& feed) { return !before->feeds.contains(feed.first); };
   const auto fits = [&](const auto& named) {
     const Feed* theirs = find_note(before->feeds, named.first);
-    const Sequence newest = named.second.high + named.second.shift;
-    return theirs == nullptr || (theirs->low <= newest && newest <= theirs->high + theirs->shift);
+    const Feed& feed = named.second;
+    return theirs == nullptr || (!run.contradicts && theirs->low <= feed.high + feed.shift &&
+                                 feed.unbroken_from <= theirs->high + theirs->shift + 1);
   };
   // The run before has gone on, so this one is a rendition of it that is new, or lags.
   if (before->last > run.first && std::ranges::all_of(run.feeds, fits))
@@ -336,9 +326,8 @@ void adopt_joiners(ChannelDraft& channel) {
     Run& before = channel.runs.at(run_before(channel, run)->id);
     before.last = std::max(before.last, run.last);
     before.routes.merge(run.routes);
-    for (auto& [path, feed] : run.feeds) {
-      if (!before.feeds.contains(path)) move_feed(channel, run, path, before);
-    }
+    for (auto& [path, feed] : run.feeds)
+      (before.feeds.contains(path) ? merge_feed : move_feed)(channel, run, path, before);
     channel.runs.erase(run.id);
   }
 }

@@ -24,7 +24,6 @@ class Binder {
 
   void bind(const NameNote& name) {
     Table<File> shared;
-    UploadTime from = std::min(run_.first_file, run_.born);
     UploadTime own_since = kNever;
     bool is_proved = true;
     for (const std::string_view path : shared_paths(place_.cell.segment)) {
@@ -36,8 +35,8 @@ class Binder {
       // The dash muxer opens its first upload before there is any media, so a life begins with its own init.
       if (!is_earlier_runs(*file)) own_since = std::min(own_since, file->times.sent);
     }
-    from = std::min(from, own_since - kSlack);
-    const File* file = file_in_life(name, from);
+    const UploadTime from = std::min({run_.first_file, run_.born, own_since - kSlack});
+    const File* file = file_in_life(name, from, own_since);
     if (file == nullptr) file = reused_file(channel_, place_, name);
     const bool is_in_life = file != nullptr && file->times.sent >= from;
     if (file == nullptr && !run_.ahead_of_real_time) file = file_beside_life(name);
@@ -83,12 +82,14 @@ class Binder {
     return use.date && place_.cell.segment.date > *use.date + place_.feed.segment / 2;
   }
 
-  // Whether a run that has published its bytes was alive when it was sent, or it may be that run's copy,
-  // which lags.
+  // Bytes that a run has taken are listed again only from an upload that was begun afterwards, when that run
+  // was over. Even that may be its copy, which lags.
   bool is_publishers_upload(const NameNote& name, const File& file) const {
     return std::ranges::any_of(name.uses, [&](const Use& use) {
+      if (!is_taken(use, file)) return false;
       const Run* other = find_note(channel_.runs, use.run);
-      if (other == nullptr || !is_taken(use, file)) return false;
+      if (file.times.sent <= use.given) return true;
+      if (other == nullptr) return false;
       if (file.times.sent <= other->last) return true;
       const auto first = std::ranges::find(name.files, file.object, &File::object);
       const Feed* feed = find_note(other->feeds, place_.path);
@@ -122,12 +123,16 @@ class Binder {
   }
 
   // The first that was sent. Later bytes under the name are a diverged copy's, or the next process's.
-  const File* file_in_life(const NameNote& name, UploadTime from) const {
+  const File* file_in_life(const NameNote& name, UploadTime from, UploadTime init_sent) const {
     if (run_.ahead_of_real_time) from = std::max(from, place_.feed.first_file);
     const File* best = nullptr;
     for (const File& file : name.files) {
       const bool fits = is_within(file, from, run_.last, place_.feed.segment) && file.times.done >= run_.born;
-      if (fits && feeds(channel_, file.route, run_) && !is_spent(place_, name, file) &&
+      // Before its media began, a packager opens no upload but the one that goes with its init segment.
+      const Duration half = place_.feed.segment / 2;
+      const bool is_early =
+          file.times.sent < run_.born - half - kSlack && std::chrono::abs(file.times.sent - init_sent) > half;
+      if (fits && !is_early && feeds(channel_, file.route, run_) && !is_spent(place_, name, file) &&
           (best == nullptr || file.times.sent < best->times.sent)) {
         best = &file;
       }
@@ -159,9 +164,11 @@ class Binder {
     const UploadTime sent = file.times.sent;
     const Duration segment = place_.feed.segment;
     if (is_in_listed_time(file)) return true;
-    // One that was held up may be a dead process's. But a channel's first upload may also take long.
-    if (file.came > channel_.on_stream_clock(file.times.latest) + segment + kDoubt && channel_.note.air != 0)
-      return false;
+    // A packager that waits sends the second of the two only when the first is answered.
+    const Cell& cell = place_.cell;
+    const auto [answered, next] =
+        sent < run_.born ? std::pair(file.came, cell.sent) : std::pair(cell.listed, sent);
+    if (answered > channel_.on_stream_clock(next) + kSlack) return false;
     const UploadTime from = std::min(sent, run_.born);
     const UploadTime to = std::max(sent, run_.last);
     const auto is_between = [&](const Fence& fence) {
@@ -169,6 +176,8 @@ class Binder {
     };
     if (std::ranges::any_of(fences_of(channel_, run_), is_between)) return false;
     if (sent > run_.last) {
+      // A restart begins with names that this run has long gone past.
+      if (place_.position < place_.feed.high && sent > run_.last + kPatience) return false;
       return std::ranges::none_of(channel_.runs, [&](const auto& each) {
         return each.second.label == run_.label && each.second.last > run_.last;
       });

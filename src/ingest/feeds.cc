@@ -209,6 +209,21 @@ void move_feed(ChannelDraft& channel, Run& from, const std::string& path, Run& t
   choose_family(channel, to, path);
 }
 
+void merge_feed(ChannelDraft& channel, Run& from, const std::string& path, Run& to) {
+  const Feed& feed = from.feeds.at(path);
+  MediaPlaylist playlist{.path = path, .ended = feed.ended.has_value(), .policy = channel.note.policy};
+  Arrival arrival{from.label, 0, {feed.made, feed.made, feed.made, feed.made}};
+  for (const auto& [position, cell] : feed.cells) {
+    if (position + feed.shift != playlist.next()) playlist.segments.clear();
+    if (playlist.segments.empty()) playlist.first = position + feed.shift;
+    playlist.segments.push_back(cell.segment);
+    arrival.route = cell.route;
+    std::erase_if(channel.edit_name(from.label, cell.segment.path).uses,
+                  [&](const Use& use) { return use.run == from.id; });
+  }
+  if (!playlist.segments.empty()) describe(channel, to, playlist, arrival);
+}
+
 void move_in_time(Feed& feed, Duration by) {
   feed.end += by;
   for (auto& [position, cell] : feed.cells) cell.start += by;
@@ -268,7 +283,9 @@ void fill(ChannelDraft& channel, const Place& place, std::optional<File> file, c
   Cell& cell = place.cell;
   cell.bytes.reset();
   cell.shared.clear();
-  use_of(channel, place).checksum = file ? file->checksum() : 0;
+  Use& use = use_of(channel, place);
+  use.checksum = file ? file->checksum() : 0;
+  use.given = channel.upload_time();
   if (!file) return;
   NameNote& name = channel.edit_name(place.run.label, cell.segment.path);
   if (is_spent(place, name, *file)) {

@@ -23,6 +23,8 @@ void describe(ChannelDraft& channel, Run& run, const MediaPlaylist& playlist, co
 
 // Gives a feed that has published nothing to another run.
 void move_feed(ChannelDraft& channel, Run& from, const std::string& path, Run& to);
+// The same, where that run has the rendition too.
+void merge_feed(ChannelDraft& channel, Run& from, const std::string& path, Run& to);
 void move_in_time(Feed& feed, Duration by);
 
 // The newest segment that follows a discontinuity.

@@ -65,6 +65,7 @@ struct Use {
   std::optional<WallTime> date;
   std::uint64_t checksum = 0;  // Of the bytes that it was given. Zero: none.
   bool published = false;
+  UploadTime given{};  // When it got those bytes.
 
   bool operator==(const Use&) const = default;
 };
@@ -177,7 +178,8 @@ struct Run {
   std::uint64_t turn = 0;             // Rises each time that a run goes on air. Zero: never.
   std::map<RouteId, RunId> forks;     // Named runs only: where a route's uploads go since they diverged.
 
-  Table<Feed> feeds;  // By path. Stored as notes of their own.
+  Table<Feed> feeds;         // By path. Stored as notes of their own.
+  bool contradicts = false;  // It began during the life of a run that it could not be.
 
   bool is_named() const { return label.start.has_value(); }
   Position next_of(FamilyId family) const;

@@ -108,6 +108,18 @@ TEST_F(Restarts, APlaylistThatOutlivesItsProcessOnAnOpenConnectionBeginsNoRun) {
   EXPECT_EQ(publisher.ledger().notes().tables().runs.size(), 2);
 }
 
+TEST_F(Restarts, ARenditionThatIsFirstAfterAnOutageStaysInItsRun) {
+  broadcast(both('a'), 0, 1);
+  broadcast({lo('a')}, 1, 2);
+  publisher.stand_still(4500ms);
+  const auto late = hi('a').start_push(1);
+  wait(2ms);
+  lo('a').upload(2);
+  lo('a').start_push(3);
+  EXPECT_EQ(await(late).status, 200);
+  EXPECT_EQ(listed(1), "A0 A1");
+}
+
 TEST_F(Restarts, APlaylistDoesNotGet200ForASegmentThatOnlyAnEarlierRunSent) {
   broadcast({lo('a')}, 0, 1);
   wait(2s);
