@@ -56,10 +56,10 @@ FetchContext::FetchContext(Scheduler& scheduler, Transport& transport, metrics::
       over_budget(metrics.counter(kOverBudget)),
       corrupt(metrics.counter(kCorrupt)) {}
 
-UsualTime& FetchContext::usual_time(const ObjectRef& wanted) {
+UsualTime& FetchContext::usual_time(const ObjectRef& ref) {
   // Below 32 KiB, size makes no difference. Each class above is four times the last.
-  const auto size_class = static_cast<int>(std::bit_width(wanted.located.object.size >> 15) + 1) / 2;
-  return usual_times[{wanted.live(), size_class}];
+  const auto size_class = static_cast<int>(std::bit_width(ref.located.object.size >> 15) + 1) / 2;
+  return usual_times[{ref.live(), size_class}];
 }
 
 void FetchContext::share_window() {

@@ -53,7 +53,7 @@ struct FetchContext {
   FetchContext(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics);
   metrics::Counter& requests_to(Source::Tier tier) const { return *requests[static_cast<std::size_t>(tier)]; }
   // Of objects about as large. The live end is kept apart, because the whole fleet fetches it at once.
-  UsualTime& usual_time(const ObjectRef& wanted);
+  UsualTime& usual_time(const ObjectRef& ref);
   bool congested(Instant now) const { return now < told_congested_until || links.congested(now); }
   // For a shield: both it and a cache below have met queues at several.
   bool shields_links_are_full(Instant now) const {

@@ -27,8 +27,8 @@ void FillServer::serve(ShieldFill fill, http::Responder responder) {
   if (options.congested) filler_.excuse_silence();
   const bool later_piece = options.range && options.range->offset > 0;
   if (options.peek || later_piece) {
-    const auto wanted = find(fill);
-    if (const auto body = wanted ? filler_.stored(*wanted) : std::nullopt)
+    const auto ref = find(fill);
+    if (const auto body = ref ? filler_.stored(*ref) : std::nullopt)
       return responder.send(with_body(body->bytes(), options.range));
     if (options.peek) return responder.send(http::text_response(404, "the object is not in memory"));
   }
@@ -72,17 +72,17 @@ void FillServer::fetch(HeldId id) {
   const auto request = request_of(id);
   if (!request) return;
   const FillOptions options = request->fill.options;
-  const auto wanted = find(request->fill);
-  if (!wanted) return answer(id, http::text_response(404, "the timeline does not list this object"));
-  const auto done = [this, id, options, wanted = *wanted](const Result<VerifiedBody>& body, Lookup) {
+  const auto ref = find(request->fill);
+  if (!ref) return answer(id, http::text_response(404, "the timeline does not list this object"));
+  const auto done = [this, id, options, ref = *ref](const Result<VerifiedBody>& body, Lookup) {
     if (!held_.contains(id)) return;
     if (!body)
       return answer(id,
                     owner_.cut_off() ? cut_off_response() : http::text_response(503, body.error().message));
     // What does not fit in memory goes whole, or each piece would cost a fetch.
-    answer(id, with_body(body->bytes(), filler_.stored(wanted) ? options.range : std::nullopt));
+    answer(id, with_body(body->bytes(), filler_.stored(ref) ? options.range : std::nullopt));
   };
-  filler_.get(*wanted, done, !options.prefetch, [this, id] { return request_of(id) != nullptr; });
+  filler_.get(*ref, done, !options.prefetch, [this, id] { return request_of(id) != nullptr; });
 }
 
 void FillServer::answer(HeldId id, http::Response response) {

@@ -49,26 +49,26 @@ Filler::Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       fill_time_(metrics.histogram(kFillTime)),
       next_sweep_(scheduler.now() + kSweepInterval) {}
 
-void Filler::get(const ObjectRef& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done,
-                 bool awaited, std::function<bool()> is_wanted) {
-  auto held = stored(wanted);
-  const Lookup lookup = held                                 ? Lookup::kHit
-                        : fetches_.contains(wanted.digest()) ? Lookup::kCollapsed
-                                                             : Lookup::kMiss;
+void Filler::get(const ObjectRef& ref, std::function<void(Result<VerifiedBody>, Lookup)> done, bool awaited,
+                 std::function<bool()> is_wanted) {
+  auto held = stored(ref);
+  const Lookup lookup = held                              ? Lookup::kHit
+                        : fetches_.contains(ref.digest()) ? Lookup::kCollapsed
+                                                          : Lookup::kMiss;
   lookups_[static_cast<std::size_t>(lookup)]->Increment();
   if (held) return done(*std::move(held), lookup);
   auto tell = [lookup, done = std::move(done)](Result<VerifiedBody> body) { done(std::move(body), lookup); };
-  join(wanted, {std::move(tell), std::move(is_wanted)}, awaited);
+  join(ref, {std::move(tell), std::move(is_wanted)}, awaited);
 }
 
-void Filler::prefetch(const ObjectRef& wanted, Done done) {
-  auto held = stored(wanted);
-  if (!held) return join(wanted, {std::move(done)}, false);
+void Filler::prefetch(const ObjectRef& ref, Done done) {
+  auto held = stored(ref);
+  if (!held) return join(ref, {std::move(done)}, false);
   if (done) done(*std::move(held));
 }
 
-std::optional<VerifiedBody> Filler::stored(const ObjectRef& wanted) {
-  return store_.find(wanted.digest(), {wanted.live(), context_.scheduler.now()});
+std::optional<VerifiedBody> Filler::stored(const ObjectRef& ref) {
+  return store_.find(ref.digest(), {ref.live(), context_.scheduler.now()});
 }
 
 void Filler::reroute() {
@@ -97,7 +97,7 @@ bool Filler::late() const {
 const Filler::Fetch* Filler::oldest_live_fetch() const {
   const Fetch* oldest = nullptr;
   for (const auto& [digest, fetch] : fetches_) {
-    if (fetch.wanted.live() && (oldest == nullptr || fetch.began < oldest->began)) oldest = &fetch;
+    if (fetch.ref.live() && (oldest == nullptr || fetch.began < oldest->began)) oldest = &fetch;
   }
   return oldest;
 }
@@ -105,7 +105,7 @@ const Filler::Fetch* Filler::oldest_live_fetch() const {
 // A link that is narrow but keeps up with the stream lowers nobody.
 bool Filler::is_late(const Fetch& fetch, Instant now) const {
   const Duration judged_after = context_.window.growing(now) ? kLongestRound : kJudgedAfter;
-  return congested() && fetch.wanted.live() && now - fetch.began > judged_after &&
+  return congested() && fetch.ref.live() && now - fetch.began > judged_after &&
          round_takes_longer(kLongestRound, fetch, now);
 }
 
@@ -113,7 +113,7 @@ bool Filler::is_late(const Fetch& fetch, Instant now) const {
 bool Filler::round_takes_longer(Duration limit, const Fetch& fetch, Instant now) const {
   double outstanding = 0;
   for (const auto& [digest, other] : fetches_) {
-    if (other.running && other.wanted.live())
+    if (other.running && other.ref.live())
       outstanding += static_cast<double>(other.running->outstanding(now));
   }
   const auto received = static_cast<double>(context_.bytes_from_shields - fetch.bytes_before);
@@ -135,16 +135,16 @@ void Filler::hear_of_congestion() {
   context_.told_congested_until = context_.scheduler.now() + kLateCountsFor;
 }
 
-void Filler::join(const ObjectRef& wanted, Waiter waiter, bool awaited) {
+void Filler::join(const ObjectRef& ref, Waiter waiter, bool awaited) {
   const auto refuse = [&](const Error& error) {
     if (waiter.done) waiter.done(fail(error));
   };
-  const bool is_new = !fetches_.contains(wanted.digest());
-  if (is_new && !wanted.live() && rewind_queue_.size() >= kMaxQueuedRewinds) {
+  const bool is_new = !fetches_.contains(ref.digest());
+  if (is_new && !ref.live() && rewind_queue_.size() >= kMaxQueuedRewinds) {
     rewinds_refused_.Increment();
     return refuse({"too many old segments are being fetched"});
   }
-  Fetch& fetch = fetches_[wanted.digest()];
+  Fetch& fetch = fetches_[ref.digest()];
   if (fetch.failure) return refuse(*fetch.failure);
   if (fetch.waiters.size() == fetch.waiters.capacity()) {
     std::erase_if(fetch.waiters, [](const Waiter& other) { return other.is_wanted && !other.is_wanted(); });
@@ -154,17 +154,17 @@ void Filler::join(const ObjectRef& wanted, Waiter waiter, bool awaited) {
   fetch.awaited |= awaited;
 
   if (is_new) {
-    fetch.wanted = wanted;
+    fetch.ref = ref;
     fetch.began = context_.scheduler.now();
     fetch.bytes_before = context_.bytes_from_shields;
     fetch.pause = policy_.pause;
     fetch.queued = true;
     fills_.Increment();
     context_.budget.count_fetch();
-    if (!wanted.live()) rewind_queue_.push_back(wanted.digest());
+    if (!ref.live()) rewind_queue_.push_back(ref.digest());
   }
-  if (wanted.live()) {
-    fetch.wanted = wanted;
+  if (ref.live()) {
+    fetch.ref = ref;
     if (fetch.queued) start_fetch(fetch);
   }
   if (fetch.running) fetch.running->set_urgency(urgency_of(fetch));
@@ -173,10 +173,10 @@ void Filler::join(const ObjectRef& wanted, Waiter waiter, bool awaited) {
 
 void Filler::start_fetch(Fetch& fetch) {
   fetch.queued = false;
-  Plan plan = planner_(fetch.wanted);
+  Plan plan = planner_(fetch.ref);
   fetch.last = fetch.last.value_or(plan.last);
   fetch.running = std::make_unique<HedgedFetch>(
-      context_, fetch.wanted, std::move(plan.route), urgency_of(fetch),
+      context_, fetch.ref, std::move(plan.route), urgency_of(fetch),
       [this, &fetch, spare = plan.spare](const Result<VerifiedBody>& body) {
         fetch.running.reset();
         leave_rewind_place(fetch);
@@ -194,7 +194,7 @@ void Filler::start_queued_rewinds() {
     Fetch& fetch = found->second;
     fetch.has_rewind_place = true;
     ++rewinds_running_;
-    rewind_bytes_running_ += fetch.wanted.located.object.size;
+    rewind_bytes_running_ += fetch.ref.located.object.size;
     start_fetch(fetch);
   }
 }
@@ -202,13 +202,13 @@ void Filler::start_queued_rewinds() {
 void Filler::leave_rewind_place(Fetch& fetch) {
   if (!std::exchange(fetch.has_rewind_place, false)) return;
   --rewinds_running_;
-  rewind_bytes_running_ -= fetch.wanted.located.object.size;
+  rewind_bytes_running_ -= fetch.ref.located.object.size;
 }
 
 void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) {
   const Instant now = context_.scheduler.now();
   const VerifiedBody body = verified.for_sending();
-  store_.put(body, {fetch.wanted.live(), now}, spare);
+  store_.put(body, {fetch.ref.live(), now}, spare);
   if (is_late(fetch, now)) late_until_ = now + kLateCountsFor;
   fill_time_.Observe(to_seconds(now - fetch.began));
   const std::vector<Waiter> waiters = std::move(fetch.waiters);
@@ -222,20 +222,19 @@ void Filler::on_failure(Fetch& fetch, const Error& error) {
     // Jittered, so that a fleet which failed together does not come back together.
     const Duration jitter(context_.scheduler.random() % (pause.count() / 2 + 1));
     fetch.timer = context_.scheduler.after(pause + jitter, [this, &fetch] {
-      if (fetch.wanted.live()) return start_fetch(fetch);
+      if (fetch.ref.live()) return start_fetch(fetch);
       fetch.queued = true;
-      rewind_queue_.push_back(fetch.wanted.digest());
+      rewind_queue_.push_back(fetch.ref.digest());
       start_queued_rewinds();
     });
     return;
   }
   failures_.Increment();
-  log::warn(
-      "a segment could not be fetched",
-      {{"channel", fetch.wanted.channel}, {"name", fetch.wanted.name.text()}, {"reason", error.message}});
+  log::warn("a segment could not be fetched",
+            {{"channel", fetch.ref.channel}, {"name", fetch.ref.name.text()}, {"reason", error.message}});
   fetch.failure = error;
   fetch.timer =
-      context_.scheduler.after(pause, [this, digest = fetch.wanted.digest()] { fetches_.erase(digest); });
+      context_.scheduler.after(pause, [this, digest = fetch.ref.digest()] { fetches_.erase(digest); });
   for (const Waiter& waiter : std::exchange(fetch.waiters, {})) waiter.done(fail(error));
 }
 

@@ -47,11 +47,11 @@ class Filler {
 
   // Calls `done` before it returns on a hit, and on a refusal. Otherwise later. `awaited` says whether a
   // player is waiting, here or further down. Once `is_wanted` gives false, `done` may be dropped.
-  void get(const ObjectRef& wanted, std::function<void(Result<VerifiedBody>, Lookup)> done,
-           bool awaited = true, std::function<bool()> is_wanted = nullptr);
+  void get(const ObjectRef& ref, std::function<void(Result<VerifiedBody>, Lookup)> done, bool awaited = true,
+           std::function<bool()> is_wanted = nullptr);
   // Calls `done`, if given, as get() does. It does not count as a lookup.
-  void prefetch(const ObjectRef& wanted, Done done = nullptr);
-  std::optional<VerifiedBody> stored(const ObjectRef& wanted);
+  void prefetch(const ObjectRef& ref, Done done = nullptr);
+  std::optional<VerifiedBody> stored(const ObjectRef& ref);
   // Begins each fetch that is under way again, on a new route.
   void reroute();
 
@@ -85,7 +85,7 @@ class Filler {
     std::function<bool()> is_wanted;
   };
   struct Fetch {
-    ObjectRef wanted;
+    ObjectRef ref;
     Instant began;
     std::uint64_t bytes_before = 0;  // FetchContext::bytes_from_shields at that time.
     Duration pause{};
@@ -99,7 +99,7 @@ class Filler {
     Handle timer;
   };
 
-  void join(const ObjectRef& wanted, Waiter waiter, bool awaited);
+  void join(const ObjectRef& ref, Waiter waiter, bool awaited);
   void start_fetch(Fetch& fetch);
   const Fetch* oldest_live_fetch() const;
   bool is_late(const Fetch& fetch, Instant now) const;

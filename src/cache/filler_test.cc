@@ -20,16 +20,16 @@ class FillerTest : public testing::Test {
   }
   void SetUp() override { make_filler(kPolicy); }
 
-  void ask(const ObjectRef& wanted) {
-    filler->get(wanted, [this, wanted](const Result<VerifiedBody>& body, Lookup) {
-      ++(body && body->bytes().view() == broadcast.body(wanted).bytes().view() ? served : refused);
+  void ask(const ObjectRef& ref) {
+    filler->get(ref, [this, ref](const Result<VerifiedBody>& body, Lookup) {
+      ++(body && body->bytes().view() == broadcast.body(ref).bytes().view() ? served : refused);
     });
   }
 
-  Duration time_to_get(const ObjectRef& wanted) {
+  Duration time_to_get(const ObjectRef& ref) {
     const Duration start = world.elapsed();
     const int before = served;
-    ask(wanted);
+    ask(ref);
     EXPECT_TRUE(world.run_until([&] { return served > before; }, 30s));
     return world.elapsed() - start;
   }
@@ -48,29 +48,29 @@ class FillerTest : public testing::Test {
 };
 
 TEST_F(FillerTest, AHerdCostsOneFetch) {
-  const ObjectRef wanted = broadcast.publish();
-  for (int i = 0; i < 1000; ++i) ask(wanted);
+  const ObjectRef ref = broadcast.publish();
+  for (int i = 0; i < 1000; ++i) ask(ref);
   world.run_for(1s);
-  ask(wanted);
+  ask(ref);
   EXPECT_EQ(served, 1001);
-  EXPECT_EQ(first.fetches[wanted.digest()], 1);
+  EXPECT_EQ(first.fetches[ref.digest()], 1);
   EXPECT_TRUE(second.fetches.empty());
   EXPECT_EQ(filler->lookups(Lookup::kCollapsed), 999);
 }
 
 TEST_F(FillerTest, AFailureIsSharedAndRemembered) {
   first.status = second.status = 500;
-  const ObjectRef wanted = broadcast.publish();
+  const ObjectRef ref = broadcast.publish();
   for (int i = 0; i < 90; ++i) {
-    ask(wanted);
+    ask(ref);
     world.run_for(1ms);
   }
   EXPECT_EQ(refused, 90);
-  EXPECT_EQ(first.fetches[wanted.digest()], 1);
+  EXPECT_EQ(first.fetches[ref.digest()], 1);
 
   first.status = 200;
   world.run_for(kPolicy.pause);
-  EXPECT_LT(time_to_get(wanted), 5ms);
+  EXPECT_LT(time_to_get(ref), 5ms);
 }
 
 TEST_F(FillerTest, WaitersCanSitThroughAnOutage) {
@@ -78,10 +78,10 @@ TEST_F(FillerTest, WaitersCanSitThroughAnOutage) {
   policy.keep_trying = 15s;
   make_filler(policy);
   first.status = second.status = 500;
-  const ObjectRef wanted = broadcast.publish();
-  ask(wanted);
+  const ObjectRef ref = broadcast.publish();
+  ask(ref);
   world.run_for(5s);
-  EXPECT_LT(first.fetches[wanted.digest()], 10);
+  EXPECT_LT(first.fetches[ref.digest()], 10);
   first.status = 200;
   world.run_for(2s);
   EXPECT_EQ(served, 1);
@@ -112,11 +112,11 @@ TEST_F(FillerTest, ATricklingParentIsBypassed) {
 
 TEST_F(FillerTest, APrefetchGrowsImpatientWhenSomebodyWaits) {
   first.host.pause();
-  const ObjectRef wanted = broadcast.publish();
-  filler->prefetch(wanted);
+  const ObjectRef ref = broadcast.publish();
+  filler->prefetch(ref);
   world.run_for(100ms);
   EXPECT_EQ(hedges(), 0);
-  EXPECT_LT(time_to_get(wanted), 5ms);
+  EXPECT_LT(time_to_get(ref), 5ms);
 }
 
 TEST_F(FillerTest, PatienceGrowsWithDistance) {
@@ -151,7 +151,7 @@ TEST_F(FillerTest, ItsOwnPauseIsNotBlamedOnTheParent) {
 TEST_F(FillerTest, RewindsQueueAndTheLiveEndDoesNot) {
   first.read_time = 20ms;
   for (int i = 0; i < 110; ++i) broadcast.publish();
-  for (timeline::Number number = 0; number < 100; ++number) ask(broadcast.wanted(0, number));
+  for (timeline::Number number = 0; number < 100; ++number) ask(broadcast.ref(0, number));
   EXPECT_LT(time_to_get(broadcast.publish()), 25ms);
   world.run_for(10ms);
   EXPECT_EQ(served, 1 + kPolicy.rewind_places);

@@ -33,15 +33,14 @@ double share(std::size_t part, std::size_t whole) {
 
 }  // namespace
 
-HedgedFetch::HedgedFetch(FetchContext& context, const ObjectRef& wanted, Route route, Urgency urgency,
-                         Done done)
+HedgedFetch::HedgedFetch(FetchContext& context, const ObjectRef& ref, Route route, Urgency urgency, Done done)
     : context_(context),
       place_(context.fetches.insert(context.fetches.end(), this)),
-      wanted_(wanted),
+      ref_(ref),
       route_(std::move(route)),
       urgency_(urgency),
       done_(std::move(done)),
-      assembly_(wanted.located.object.size) {
+      assembly_(ref.located.object.size) {
   const Instant now = context_.scheduler.now();
   skip_to_origin(now);
   if (!route_.empty()) ask_next_source(now);
@@ -56,8 +55,8 @@ void HedgedFetch::set_urgency(Urgency urgency) {
 // for before prefetches. Then the oldest goes first, as its players run dry first, and within a round the
 // smallest.
 std::tuple<bool, bool, bool, Instant> HedgedFetch::priority(std::size_t demand) const {
-  const Duration yield = from_seconds(to_seconds(kLongestYield) * share(wanted_.located.object.size, demand));
-  return {!wanted_.live(), urgency_.last, !urgency_.awaited, urgency_.wanted_since + yield};
+  const Duration yield = from_seconds(to_seconds(kLongestYield) * share(ref_.located.object.size, demand));
+  return {!ref_.live(), urgency_.last, !urgency_.awaited, urgency_.wanted_since + yield};
 }
 
 bool HedgedFetch::is_from_shields(Instant now) const {
@@ -81,14 +80,14 @@ void HedgedFetch::count_in(WindowUse& use, Instant now) const {
     if (recent) use.open_at[attempt.source.address] += request->range->length;
     if (recent || request->sent > context_.last_answered) use.open += request->range->length;
   }
-  if (wanted_.live() && is_from_shields(now)) use.demand += wanted_.located.object.size;
+  if (ref_.live() && is_from_shields(now)) use.demand += ref_.located.object.size;
 }
 
 bool HedgedFetch::ask_for_pieces(WindowUse& use, Instant now) {
   bool waiting = false;
   bool asked = false;
   for (Attempt& attempt : attempts_) {
-    const bool urgent = wanted_.live() && !urgency_.last;
+    const bool urgent = ref_.live() && !urgency_.last;
     if (use.is_full && attempt.delivered > 0 && !attempt.failed && assembly_.has_unclaimed()) {
       use.keeps_out_the_rest |= urgent && is_from_shields(now);
       if (attempt.request) use.keep_for_next_piece(attempt.source.address);
@@ -125,7 +124,7 @@ void HedgedFetch::ask(Attempt& attempt, std::optional<ByteRange> range, Instant 
 
 void HedgedFetch::send(Attempt& attempt) {
   Request& request = *attempt.request;
-  const std::uint32_t size = wanted_.located.object.size;
+  const std::uint32_t size = ref_.located.object.size;
   FillOptions options{.peek = attempt.source.peek, .prefetch = !urgency_.awaited};
   if (request.range && request.range->length < size) options.range = request.range;
   request.sent = context_.scheduler.now();
@@ -134,8 +133,8 @@ void HedgedFetch::send(Attempt& attempt) {
   request.progress.share_received = 0;
   request.call = context_.transport.send(
       attempt.source.address,
-      {.target = attempt.source.tier == Tier::kOrigin ? OriginFill::target(wanted_)
-                                                      : ShieldFill::target(wanted_, options),
+      {.target = attempt.source.tier == Tier::kOrigin ? OriginFill::target(ref_)
+                                                      : ShieldFill::target(ref_, options),
        .timeout = kLongestTransfer,
        .max_reply_size = std::max<std::size_t>(size, kLongestErrorBody),
        .on_progress = std::bind_front(&HedgedFetch::on_progress, this, std::ref(attempt))},
@@ -144,7 +143,7 @@ void HedgedFetch::send(Attempt& attempt) {
 
 void HedgedFetch::on_progress(Attempt& attempt, std::size_t received) {
   const Instant now = context_.scheduler.now();
-  const std::uint32_t size = wanted_.located.object.size;
+  const std::uint32_t size = ref_.located.object.size;
   Request& request = *attempt.request;
   request.progress.last_heard = attempt.progress.last_heard = now;
   request.progress.share_received = share(received, request.range ? request.range->length : size);
@@ -189,19 +188,19 @@ void HedgedFetch::take_piece(Attempt& attempt, const Bytes& bytes) {
   const ByteRange range = *attempt.request->range;
   assembly_.add(range, bytes);
   attempt.delivered += range.length;
-  attempt.progress.share_received = share(attempt.delivered, wanted_.located.object.size);
+  attempt.progress.share_received = share(attempt.delivered, ref_.located.object.size);
   attempt.request.reset();
   // Another source that was asked for the same piece is left to finish it, since a further request would
   // only queue behind that.
   if (!assembly_.complete()) return advance();
-  if (const auto body = VerifiedBody::check(assembly_.joined(), wanted_.digest())) return win(attempt, *body);
+  if (const auto body = VerifiedBody::check(assembly_.joined(), ref_.digest())) return win(attempt, *body);
   start_again_after_wrong_piece();
 }
 
 // If several sources gave pieces, nothing tells whose was wrong. So each is then asked for the whole.
 void HedgedFetch::start_again_after_wrong_piece() {
   context_.corrupt.Increment();
-  assembly_ = Assembly(wanted_.located.object.size);
+  assembly_ = Assembly(ref_.located.object.size);
   in_one_piece_ = true;
   const bool one_source = std::ranges::count(attempts_, 0, &Attempt::delivered) + 1 == std::ssize(attempts_);
   for (Attempt& attempt : attempts_) {
@@ -213,14 +212,14 @@ void HedgedFetch::start_again_after_wrong_piece() {
 }
 
 void HedgedFetch::take_whole(Attempt& attempt, const Bytes& bytes) {
-  if (const auto body = VerifiedBody::check(bytes, wanted_.digest())) return win(attempt, *body);
+  if (const auto body = VerifiedBody::check(bytes, ref_.digest())) return win(attempt, *body);
   context_.corrupt.Increment();
   give_up(attempt, {"the bytes do not match the published checksum"});
   advance();
 }
 
 void HedgedFetch::win(const Attempt& attempt, const VerifiedBody& body) {
-  context_.usual_time(wanted_).add(context_.scheduler.now() - attempt.progress.began);
+  context_.usual_time(ref_).add(context_.scheduler.now() - attempt.progress.began);
   const auto helped = [&](const Attempt& one) { return &one == &attempt || one.delivered > 0; };
   if (std::any_of(attempts_.begin() + 1, attempts_.end(), helped)) {
     context_.budget.credit(spent_);
@@ -261,7 +260,7 @@ void HedgedFetch::advance() {
 
 // A copy from another shield would take a full link from the edges, so those that may ask an origin do.
 void HedgedFetch::skip_to_origin(Instant now) {
-  if (!wanted_.live() || !context_.shields_links_are_full(now)) return;
+  if (!ref_.live() || !context_.shields_links_are_full(now)) return;
   const auto origin = std::ranges::find(route_, Tier::kOrigin, &Source::tier);
   if (origin == route_.end() || origin->when == Source::When::kUnreachable) return;
   while (std::ssize(attempts_) < origin - route_.begin())
@@ -273,7 +272,7 @@ void HedgedFetch::consider_next_source(Instant now) {
   // Going on from a source that could not be reached, or was only peeked at, adds to nobody's load.
   const Attempt& last = attempts_.back();
   const bool free = last.unreachable || last.source.peek;
-  if (!free && !context_.budget.spend(wanted_.live(), now)) {
+  if (!free && !context_.budget.spend(ref_.live(), now)) {
     if (budget_retry_at_ == Instant::min()) context_.over_budget.Increment();
     budget_retry_at_ = now + kBudgetRetry;
     return;
@@ -302,7 +301,7 @@ bool HedgedFetch::running() const {
 }
 
 Duration HedgedFetch::patience_with(const Attempt& attempt) const {
-  const UsualTime& usual = context_.usual_time(wanted_);
+  const UsualTime& usual = context_.usual_time(ref_);
   if (attempt.source.tier == Tier::kOrigin) {
     // A shield's patience is the time until edges list the segment, so an origin gets what is left of it.
     // On full links that time is lost anyway, and three shields may be asking.
@@ -333,9 +332,8 @@ std::optional<std::pair<Instant, ByteRange>> HedgedFetch::first_stuck(Instant no
     // A source that another has overtaken gets little time.
     const bool rival =
         attempt.delivered < std::ranges::max_element(attempts_, {}, &Attempt::delivered)->delivered;
-    Instant at =
-        request->progress.slow_at(rival ? context_.usual_time(wanted_).patience(ParentLinks::kQueueTarget / 2)
-                                        : patience_with(attempt));
+    Instant at = request->progress.slow_at(
+        rival ? context_.usual_time(ref_).patience(ParentLinks::kQueueTarget / 2) : patience_with(attempt));
     if (context_.congested(now)) at = std::max(at, request->moved_at + kCongestedPatience);
     Instant& latest = stuck_at.try_emplace(*request->range, at).first->second;
     latest = std::max(latest, at);

@@ -31,8 +31,8 @@ class HedgedFetch {
     bool operator==(const Urgency&) const = default;
   };
 
-  // `wanted` must outlive the fetch.
-  HedgedFetch(FetchContext& context, const ObjectRef& wanted, Route route, Urgency urgency, Done done);
+  // `ref` must outlive the fetch.
+  HedgedFetch(FetchContext& context, const ObjectRef& ref, Route route, Urgency urgency, Done done);
   ~HedgedFetch() { context_.fetches.erase(place_); }
   HedgedFetch(const HedgedFetch&) = delete;
   HedgedFetch& operator=(const HedgedFetch&) = delete;
@@ -96,7 +96,7 @@ class HedgedFetch {
 
   FetchContext& context_;
   std::list<HedgedFetch*>::iterator place_;
-  const ObjectRef& wanted_;
+  const ObjectRef& ref_;
   Route route_;
   Urgency urgency_;
   Done done_;

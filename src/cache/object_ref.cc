@@ -18,9 +18,9 @@ std::optional<ObjectRef> ObjectRef::find(const timeline::State& state, std::stri
   return ObjectRef{std::string(channel), event, name, *located};
 }
 
-std::string ShieldFill::target(const ObjectRef& wanted, const FillOptions& options) {
-  std::string target = fmt::format("{}{}/{}/{}?at={}", kShieldPrefix, wanted.channel, wanted.event,
-                                   wanted.name.text(), wanted.located.position);
+std::string ShieldFill::target(const ObjectRef& ref, const FillOptions& options) {
+  std::string target = fmt::format("{}{}/{}/{}?at={}", kShieldPrefix, ref.channel, ref.event, ref.name.text(),
+                                   ref.located.position);
   if (options.range)
     target += fmt::format("&offset={}&length={}", options.range->offset, options.range->length);
   if (options.peek) target += "&peek=1";
@@ -46,8 +46,8 @@ std::optional<ShieldFill> ShieldFill::parse(const http::Request& request) {
   return ShieldFill{std::string(channel), *event, *name, *position, options};
 }
 
-std::string OriginFill::target(const ObjectRef& wanted) {
-  return fmt::format("{}{}{}", kOriginPrefix, wanted.digest().hex(), wanted.live() ? "" : "?rewind=1");
+std::string OriginFill::target(const ObjectRef& ref) {
+  return fmt::format("{}{}{}", kOriginPrefix, ref.digest().hex(), ref.live() ? "" : "?rewind=1");
 }
 
 std::optional<OriginFill> OriginFill::parse(const http::Request& request) {

@@ -53,7 +53,7 @@ struct ShieldFill {
   timeline::Position position = 0;  // A shield that has not reached this waits until it has.
   FillOptions options;
 
-  static std::string target(const ObjectRef& wanted, const FillOptions& options = {});
+  static std::string target(const ObjectRef& ref, const FillOptions& options = {});
   static std::optional<ShieldFill> parse(const http::Request& request);
 };
 
@@ -72,7 +72,7 @@ struct OriginFill {
   Digest digest;
   bool rewind = false;
 
-  static std::string target(const ObjectRef& wanted);
+  static std::string target(const ObjectRef& ref);
   static std::optional<OriginFill> parse(const http::Request& request);
 };
 

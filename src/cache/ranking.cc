@@ -39,8 +39,8 @@ Spread Spread::of(std::size_t edges, std::size_t shields, std::uint64_t segment_
   // Two keepers need k / 2 transfers each to fill k shields, and those need edges / k each. This k minimises
   // the sum.
   const double best = std::sqrt(kKeepers * fleet);
-  const auto wanted = static_cast<std::size_t>(std::ceil(std::min(needed, best)));
-  const std::size_t width = std::max<std::size_t>(1, std::min(wanted, shields));
+  const auto ideal = static_cast<std::size_t>(std::ceil(std::min(needed, best)));
+  const std::size_t width = std::max<std::size_t>(1, std::min(ideal, shields));
   // In a wide spread everybody waits for the keepers' copies, so they serve no edges if others can.
   return {width > 2 * kKeepers ? std::min(kKeepers, shields - width) : 0, width};
 }

@@ -43,8 +43,8 @@ SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::
       shields_(fleet.shields),
       filler_(
           scheduler, transport, metrics, kPolicy,
-          [this](const ObjectRef& wanted) {
-            return Filler::Plan{.route = route(wanted), .last = is_above_ceiling(wanted)};
+          [this](const ObjectRef& ref) {
+            return Filler::Plan{.route = route(ref), .last = is_above_ceiling(ref)};
           },
           memory_limit),
       warmer_(scheduler, transport, fleet, name_,
@@ -98,41 +98,41 @@ bool SegmentCache::late() const {
 }
 
 // Then it is for sessions that cannot be lowered.
-bool SegmentCache::is_above_ceiling(const ObjectRef& wanted) const {
+bool SegmentCache::is_above_ceiling(const ObjectRef& ref) const {
   const auto ceiling = state_.ceilings().find(site_);
-  const timeline::Event* event = state_.event(wanted.channel, wanted.event);
+  const timeline::Event* event = state_.event(ref.channel, ref.event);
   return ceiling != state_.ceilings().end() && event != nullptr &&
-         exceeds_ceiling(*event, wanted.name.track, ceiling->second.in_force());
+         exceeds_ceiling(*event, ref.name.track, ceiling->second.in_force());
 }
 
 // The first relay fetches everything for its cell, so that one window and one order govern the link above.
 // The second fills from it, and the checksum says which of the two a member asks. An edge asks only those
 // ahead of it, so no two wait for each other.
-Route SegmentCache::route(const ObjectRef& wanted) const {
+Route SegmentCache::route(const ObjectRef& ref) const {
   std::vector<const Member*> relays = follower_.relays();
   std::ranges::sort(relays, std::greater(), [&](const Member* relay) {
-    return score(hash_name(relay->name), wanted.digest().prefix());
+    return score(hash_name(relay->name), ref.digest().prefix());
   });
   Route route;
   for (const Member* relay : relays) route.push_back({relay->address, Source::Tier::kNeighbour});
-  for (Source& shield : route_to_shields(wanted)) {
+  for (Source& shield : route_to_shields(ref)) {
     if (route.size() == Cell::kRelays && !follower_.is_relay()) shield.not_before = kPatienceWithRelays;
     route.push_back(std::move(shield));
   }
   return route;
 }
 
-Route SegmentCache::route_to_shields(const ObjectRef& wanted) const {
-  const std::uint64_t key = wanted.digest().prefix();
+Route SegmentCache::route_to_shields(const ObjectRef& ref) const {
+  const std::uint64_t key = ref.digest().prefix();
   std::vector<const Member*> order = shields_.order(key);
   if (order.empty()) return {};
 
   // Only the live end is wanted by every cell at once. The cells are dealt to the top shields in turn, since
   // the largest group decides when the burst is over, and hashing would make it half as large again.
   bool burst = false;
-  if (wanted.live()) {
+  if (ref.live()) {
     const Cell& cell = follower_.cell();
-    const Spread spread = Spread::of(cell.cells_in_fleet, order.size(), wanted.located.object.size);
+    const Spread spread = Spread::of(cell.cells_in_fleet, order.size(), ref.located.object.size);
     burst = spread.width > 1;
     const auto top = order.begin();
     std::rotate(top, top + spread.first, top + spread.first + spread.width);

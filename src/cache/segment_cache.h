@@ -31,19 +31,17 @@ class SegmentCache {
   void follow(const timeline::State& state);
 
   // Calls `done` before it returns on a hit, and on a refusal. ObjectRef::live() decides the priority.
-  void get(const ObjectRef& wanted, Done done) { filler_.get(wanted, std::move(done)); }
-  void prefetch(const ObjectRef& wanted, Filler::Done done = nullptr) {
-    filler_.prefetch(wanted, std::move(done));
-  }
+  void get(const ObjectRef& ref, Done done) { filler_.get(ref, std::move(done)); }
+  void prefetch(const ObjectRef& ref, Filler::Done done = nullptr) { filler_.prefetch(ref, std::move(done)); }
   // Whether a full link above this edge makes the live end late, so that its site must be lowered.
   bool late() const;
   Filler& filler() { return filler_; }
 
  private:
   bool shares_full_link() const;
-  bool is_above_ceiling(const ObjectRef& wanted) const;
-  Route route(const ObjectRef& wanted) const;
-  Route route_to_shields(const ObjectRef& wanted) const;
+  bool is_above_ceiling(const ObjectRef& ref) const;
+  Route route(const ObjectRef& ref) const;
+  Route route_to_shields(const ObjectRef& ref) const;
 
   const Follower& follower_;
   std::string name_;

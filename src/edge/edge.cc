@@ -89,9 +89,9 @@ class RunningEdge final : public Edge {
  private:
   void add_worker(std::size_t index) {
     Scheduler& home = *ports_.loops[index];
-    const auto fetch = [this, &home](const cache::ObjectRef& wanted, const cache::SegmentCache::Done& done) {
-      run_on_first_loop(home, [this, &home, wanted, done] {
-        segments_.get(wanted, [&home, done](const Result<VerifiedBody>& body, cache::Lookup lookup) {
+    const auto fetch = [this, &home](const cache::ObjectRef& ref, const cache::SegmentCache::Done& done) {
+      run_on_first_loop(home, [this, &home, ref, done] {
+        segments_.get(ref, [&home, done](const Result<VerifiedBody>& body, cache::Lookup lookup) {
           home.post([done, body, lookup] { done(body, lookup); });
         });
       });

@@ -69,11 +69,11 @@ overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timel
 }
 
 void ObjectHandler::await(PendingRequest& pending, const timeline::Located& located) {
-  const cache::ObjectRef wanted{pending.where.channel, pending.where.event, pending.object, located};
-  const auto [entry, is_new] = awaited_.try_emplace(wanted.digest());
+  const cache::ObjectRef ref{pending.where.channel, pending.where.event, pending.object, located};
+  const auto [entry, is_new] = awaited_.try_emplace(ref.digest());
   entry->second.emplace_back(std::move(pending));
   if (!is_new) return;
-  fetch_(wanted, [this, located](const Result<VerifiedBody>& body, cache::Lookup lookup) {
+  fetch_(ref, [this, located](const Result<VerifiedBody>& body, cache::Lookup lookup) {
     on_fetched(located, body, lookup);
   });
 }

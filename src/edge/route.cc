@@ -53,8 +53,8 @@ Route parse_route(std::string_view path) {
     if (timeline::is_channel_name(path)) route = {.resource = Resource::kWatchPage, .channel = path};
   } else if (take_prefix(path, "/assets/")) {
     route = {.resource = Resource::kAsset, .asset = path};
-  } else if (path == kStandingPath) {
-    route.resource = Resource::kStanding;
+  } else if (path == kSiteHealthPath) {
+    route.resource = Resource::kSiteHealth;
   }
   return route;
 }

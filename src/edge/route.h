@@ -20,7 +20,7 @@
 
 namespace tidewave::edge {
 
-inline constexpr std::string_view kStandingPath = "/site/standing";
+inline constexpr std::string_view kSiteHealthPath = "/site/standing";
 
 enum class Resource : std::uint8_t {
   kUnknown,
@@ -30,7 +30,7 @@ enum class Resource : std::uint8_t {
   kSteering,
   kWatchPage,
   kAsset,
-  kStanding
+  kSiteHealth
 };
 
 // The event id that previous.m3u8 asks for.

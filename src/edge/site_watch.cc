@@ -74,10 +74,10 @@ Handle ask_if_steady(Scheduler& loop, Transport& transport, const Address& edge,
                      std::function<void(std::optional<bool>)> done) {
   const std::string nonce = fmt::format("{:016x}", loop.random());
   const Signer signer(keys, kPurpose);
-  Call call{
-      .target = fmt::format("{}?nonce={}&signature={}", kStandingPath, nonce, signer.sign(kQuestion, nonce)),
-      .timeout = timeout,
-      .max_reply_size = 1024};
+  Call call{.target = fmt::format("{}?nonce={}&signature={}", kSiteHealthPath, nonce,
+                                  signer.sign(kQuestion, nonce)),
+            .timeout = timeout,
+            .max_reply_size = 1024};
   return transport.send(edge, std::move(call),
                         [signer, nonce, done = std::move(done)](const Result<http::Response>& reply) {
                           if (!reply || reply->status != 200) return done(std::nullopt);
@@ -85,7 +85,8 @@ Handle ask_if_steady(Scheduler& loop, Transport& transport, const Address& edge,
                         });
 }
 
-http::Response standing_reply(const http::Request& request, std::span<const std::string> keys, bool steady) {
+http::Response site_health_reply(const http::Request& request, std::span<const std::string> keys,
+                                 bool steady) {
   const Signer signer(keys, kPurpose);
   const std::string_view nonce = request.query("nonce").value_or("");
   if (!signer.verifies(kQuestion, nonce, request.query("signature").value_or(""))) {

@@ -73,6 +73,7 @@ class SiteWatch {
                                    std::span<const std::string> keys, Duration timeout,
                                    std::function<void(std::optional<bool>)> done);
 // The answer to that question.
-http::Response standing_reply(const http::Request& request, std::span<const std::string> keys, bool steady);
+http::Response site_health_reply(const http::Request& request, std::span<const std::string> keys,
+                                 bool steady);
 
 }  // namespace tidewave::edge

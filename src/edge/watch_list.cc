@@ -11,11 +11,11 @@ constexpr std::uint32_t kWatchedForTargetDurations = 5;
 constexpr timeline::Number kMostNewSegments = 3;
 
 void add_objects(const timeline::State& state, const PlaylistId& id, const timeline::Slot& slot,
-                 timeline::Number number, std::vector<cache::ObjectRef>& wanted) {
+                 timeline::Number number, std::vector<cache::ObjectRef>& objects) {
   const auto add = [&](std::optional<timeline::Number> own_number, const timeline::Object& object) {
     const auto name = timeline::ObjectName::of(slot.source, own_number, object);
     if (auto found = cache::ObjectRef::find(state, id.channel, id.event, name))
-      wanted.push_back(std::move(*found));
+      objects.push_back(std::move(*found));
   };
   if (slot.kind != timeline::Slot::Kind::kSegment) return;
   add(number, slot.object);
@@ -40,7 +40,7 @@ bool WatchList::note(const Observation::Demand& demand, Instant now) {
 }
 
 std::vector<cache::ObjectRef> WatchList::news(const timeline::State& state, Instant now) {
-  std::vector<cache::ObjectRef> wanted;
+  std::vector<cache::ObjectRef> objects;
   for (auto entry = watches_.begin(); entry != watches_.end();) {
     auto& [id, watch] = *entry;
     const timeline::Event* event = state.event(id.channel, id.event);
@@ -56,13 +56,13 @@ std::vector<cache::ObjectRef> WatchList::news(const timeline::State& state, Inst
       const timeline::Number first =
           std::max({watch.next.value_or(0), recent, timeline::first_listed(*event, id.view())});
       for (timeline::Number number = first; number < end; ++number) {
-        add_objects(state, id, timeline::listed_slot(*event, id.view(), number), number, wanted);
+        add_objects(state, id, timeline::listed_slot(*event, id.view(), number), number, objects);
       }
       watch.next = end;
     }
     ++entry;
   }
-  return wanted;
+  return objects;
 }
 
 std::vector<overload::Rung> WatchList::ladder(const timeline::State& state, Instant now) const {

@@ -98,8 +98,8 @@ http::Response Worker::fixed_reply(const http::Request& request, const Route& ro
       return watch_page_.page(options);
     case Resource::kAsset:
       return watch_page_.script(route.asset, options);
-    case Resource::kStanding:
-      return standing_reply(request, context_.configuration->keys.session, context_.actions.steady);
+    case Resource::kSiteHealth:
+      return site_health_reply(request, context_.configuration->keys.session, context_.actions.steady);
     default:
       return error_reply(404, "there is nothing here: a stream starts at /live/<channel>/master.m3u8");
   }

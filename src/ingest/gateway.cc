@@ -155,10 +155,10 @@ class Gateway::Parts {
     if (!body) return responder.send(monitor.refuse(*where, body.error()));
     const std::size_t size = request.body.size();
     const Sender sender{where->label, short_checksum(request.client.text())};
-    Parcel parcel{
+    PendingUpload upload{
         *where, {.channel = where->channel, .stamp = next_stamp(), .sender = sender}, {}, size, times};
-    if (!is_playlist(where->path)) parcel.body = *body;
-    const Outbox::Id id = outbox_.reserve(std::move(parcel), responder);
+    if (!is_playlist(where->path)) upload.body = *body;
+    const Outbox::Id id = outbox_.reserve(std::move(upload), responder);
     if (is_playlist(where->path)) {
       return read(id, {*where, request.body, std::string(request.header("Host")),
                        credential_of(request).value_or(""), settings.of(where->channel)});

@@ -41,10 +41,10 @@ bool may_name(const MediaPlaylist& playlist, std::string_view path) {
 }
 
 // A packager sends these once, and nothing plays without them.
-bool is_sent_once(const Parcel& parcel) {
+bool is_sent_once(const PendingUpload& upload) {
   constexpr std::size_t kKeySize = 16;
-  if (!parcel.body) return std::holds_alternative<MasterPlaylist>(parcel.fact.what);
-  const std::string_view bytes = parcel.body->bytes().view();
+  if (!upload.body) return std::holds_alternative<MasterPlaylist>(upload.fact.what);
+  const std::string_view bytes = upload.body->bytes().view();
   return bytes.size() == kKeySize || bytes.substr(0, 8).ends_with("ftyp");
 }
 
@@ -74,40 +74,40 @@ bool Outbox::has_room(const std::string& channel, std::size_t size, std::size_t 
   return bytes_ + size <= limit && (lanes == channels_.end() || lanes->second.bytes + size <= limit / 2);
 }
 
-Outbox::Id Outbox::reserve(Parcel parcel, http::Responder responder) {
-  const Id id = parcel.fact.stamp.serial;
-  Job& job = jobs_[id] = {std::move(parcel), std::move(responder), scheduler_.now()};
-  channels_[job.parcel.where.channel].jobs[std::string(name_of(job.parcel.where.path))].insert(id);
-  set_size(job.parcel, std::exchange(job.parcel.size, 0));
+Outbox::Id Outbox::reserve(PendingUpload upload, http::Responder responder) {
+  const Id id = upload.fact.stamp.serial;
+  Job& job = jobs_[id] = {std::move(upload), std::move(responder), scheduler_.now()};
+  channels_[job.upload.where.channel].jobs[std::string(name_of(job.upload.where.path))].insert(id);
+  set_size(job.upload, std::exchange(job.upload.size, 0));
   answer_by(id, kReplyDeadline);
   return id;
 }
 
 void Outbox::send(Id id, decltype(Fact::what) what, std::size_t size) {
   Job& job = jobs_.at(id);
-  job.parcel.fact.what = std::move(what);
+  job.upload.fact.what = std::move(what);
   job.obstacle = "an earlier upload is still being stored";
-  set_size(job.parcel, size);
+  set_size(job.upload, size);
   wait_for_earlier(id, job);
   if (job.blockers.empty()) begin(id);
 }
 
 void Outbox::dismiss(Id id, const std::optional<Refusal>& refusal) {
   Job& job = jobs_.at(id);
-  answer(job, refusal ? monitor_.refuse(job.parcel.where, *refusal) : http::Response{});
+  answer(job, refusal ? monitor_.refuse(job.upload.where, *refusal) : http::Response{});
   finish(id);
 }
 
-void Outbox::set_size(Parcel& parcel, std::size_t size) {
-  const std::size_t before = std::exchange(parcel.size, size + kJobOverhead);
-  std::size_t& of_channel = channels_.at(parcel.where.channel).bytes;
-  of_channel = of_channel - before + parcel.size;
-  monitor_.note_buffered(bytes_ = bytes_ - before + parcel.size);
+void Outbox::set_size(PendingUpload& upload, std::size_t size) {
+  const std::size_t before = std::exchange(upload.size, size + kJobOverhead);
+  std::size_t& of_channel = channels_.at(upload.where.channel).bytes;
+  of_channel = of_channel - before + upload.size;
+  monitor_.note_buffered(bytes_ = bytes_ - before + upload.size);
 }
 
 void Outbox::wait_for_earlier(Id id, Job& job) {
-  const Location& where = job.parcel.where;
-  const auto* playlist = std::get_if<MediaPlaylist>(&job.parcel.fact.what);
+  const Location& where = job.upload.where;
+  const auto* playlist = std::get_if<MediaPlaylist>(&job.upload.fact.what);
   std::set<std::string_view> names = playlist == nullptr ? std::set<std::string_view>() : names_in(*playlist);
   names.insert(name_of(where.path));
   const auto& lanes = channels_[where.channel].jobs;
@@ -117,8 +117,8 @@ void Outbox::wait_for_earlier(Id id, Job& job) {
     for (const Id earlier : lane->second) {
       if (earlier >= id) break;
       Job& other = jobs_.at(earlier);
-      const std::string& path = other.parcel.where.path;
-      if (other.is_released || other.parcel.where.label != where.label) continue;
+      const std::string& path = other.upload.where.path;
+      if (other.is_released || other.upload.where.label != where.label) continue;
       if (path != where.path && !(playlist != nullptr && may_name(*playlist, path))) continue;
       job.blockers.insert(earlier);
       other.blocked.push_back(id);
@@ -127,7 +127,7 @@ void Outbox::wait_for_earlier(Id id, Job& job) {
 }
 
 void Outbox::begin(Id id) {
-  Fact& fact = jobs_.at(id).parcel.fact;
+  Fact& fact = jobs_.at(id).upload.fact;
   if (auto* playlist = std::get_if<MediaPlaylist>(&fact.what)) {
     find_in_subfolders(*playlist, fact, publisher_.ledger().notes());
     drop_settled(*playlist, fact, publisher_.ledger().notes());
@@ -138,22 +138,22 @@ void Outbox::begin(Id id) {
 void Outbox::attempt(Id id) {
   Job& job = jobs_.at(id);
   if (!worth_keeping(id, job)) {
-    monitor_.note_abandoned(job.parcel.where);
+    monitor_.note_abandoned(job.upload.where);
     return finish(id);
   }
   // Only the playlists of derived runs are taken for proof that their sender was alive.
-  if (const auto doubt = job.parcel.times.doubt;
-      doubt && job.responder && !job.parcel.body && !job.parcel.where.label.start) {
+  if (const auto doubt = job.upload.times.doubt;
+      doubt && job.responder && !job.upload.body && !job.upload.where.label.start) {
     if (scheduler_.now() < doubt->until) {
       job.retry = scheduler_.after(doubt->until - scheduler_.now(), [this, id] { attempt(id); });
       return;
     }
-    end_doubt(job.parcel.times, *job.responder);
+    end_doubt(job.upload.times, *job.responder);
   }
   const bool is_stored = job.stored && scheduler_.now() < *job.stored + kStoredFor;
-  if (job.parcel.body && !is_stored) return store(id, *job.parcel.body);
-  if (!date(job.parcel)) return retry(id, "this origin has no contact with another");
-  publisher_.submit(job.parcel.fact, [this, id](Result<Verdict> verdict) {
+  if (job.upload.body && !is_stored) return store(id, *job.upload.body);
+  if (!date(job.upload)) return retry(id, "this origin has no contact with another");
+  publisher_.submit(job.upload.fact, [this, id](Result<Verdict> verdict) {
     if (!verdict) return retry(id, verdict.error().message);
     if (verdict->kind != Verdict::Kind::kPlaced) return conclude(id, *verdict);
     release(id);
@@ -163,29 +163,29 @@ void Outbox::attempt(Id id) {
 }
 
 // Once only, so that a fact is the same each time that it is submitted.
-bool Outbox::date(Parcel& parcel) const {
-  std::optional<Times>& times = parcel.fact.sender.times;
+bool Outbox::date(PendingUpload& upload) const {
+  std::optional<Times>& times = upload.fact.sender.times;
   if (times) return true;
-  const auto done = publisher_.upload_time(parcel.times.done);
+  const auto done = publisher_.upload_time(upload.times.done);
   if (!done) return false;
   const auto at = [&](Instant instant) { return publisher_.upload_time(instant).value_or(*done); };
-  times = {at(parcel.times.opened), at(parcel.times.sent), at(parcel.times.latest), *done};
+  times = {at(upload.times.opened), at(upload.times.sent), at(upload.times.latest), *done};
   return true;
 }
 
 void Outbox::await_reply(Id id, const Verdict& placed, Instant since) {
   Job& job = jobs_.at(id);
-  const Verdict reply = reply_to(publisher_.ledger(), job.parcel.fact, placed, scheduler_.now() - since);
+  const Verdict reply = reply_to(publisher_.ledger(), job.upload.fact, placed, scheduler_.now() - since);
   if (reply.kind != Verdict::Kind::kUndecided) return conclude(id, reply);
   job.retry = scheduler_.after(kReplyPoll, [this, id, placed, since] { await_reply(id, placed, since); });
 }
 
 void Outbox::store(Id id, VerifiedBody body) {
-  publisher_.store(jobs_.at(id).parcel.where.channel, std::move(body),
+  publisher_.store(jobs_.at(id).upload.where.channel, std::move(body),
                    [this, id, called = scheduler_.now()](Result<std::uint8_t> holders) {
                      if (!holders) return retry(id, holders.error().message);
                      Job& job = jobs_.at(id);
-                     std::get<Uploaded>(job.parcel.fact.what).object.holders = *holders;
+                     std::get<Uploaded>(job.upload.fact.what).object.holders = *holders;
                      job.stored = called;
                      attempt(id);
                    });
@@ -198,7 +198,7 @@ void Outbox::conclude(Id id, const Verdict& verdict) {
     return retry(id, verdict.message);
   }
   if (const auto reason = reason_for(verdict.kind)) {
-    answer(job, monitor_.refuse(job.parcel.where, {*reason, verdict.message}));
+    answer(job, monitor_.refuse(job.upload.where, {*reason, verdict.message}));
   } else if (verdict.kind == Verdict::Kind::kUnnamedStandby) {
     // Not counted: a backup is no fault. But a 2xx would tell an encoder that names no source that it is on
     // air.
@@ -206,7 +206,7 @@ void Outbox::conclude(Id id, const Verdict& verdict) {
   } else if (verdict.kind == Verdict::Kind::kAwaitingBytes || verdict.kind == Verdict::Kind::kStandby) {
     answer(job, http::text_response(202, verdict.message));
   } else {
-    if (job.parcel.body) monitor_.note_stored(job.parcel.body->bytes().size());
+    if (job.upload.body) monitor_.note_stored(job.upload.body->bytes().size());
     answer(job, {});
   }
   finish(id);
@@ -224,7 +224,7 @@ void Outbox::answer_by(Id id, Duration wait) {
     Job& job = jobs_.at(id);
     if (!job.responder) return;
     const std::string message = fmt::format("not yet stored on two origins: {}", job.obstacle);
-    answer(job, monitor_.refuse(job.parcel.where, {Reason::kUnavailable, message}));
+    answer(job, monitor_.refuse(job.upload.where, {Reason::kUnavailable, message}));
   });
 }
 
@@ -239,11 +239,11 @@ bool Outbox::worth_keeping(Id id, const Job& job) const {
   const Duration age = scheduler_.now() - job.received;
   if (age < kRetryFor || job.responder) return true;
   const auto& namesakes =
-      channels_.at(job.parcel.where.channel).jobs.find(name_of(job.parcel.where.path))->second;
+      channels_.at(job.upload.where.channel).jobs.find(name_of(job.upload.where.path))->second;
   const bool replaced = std::any_of(namesakes.upper_bound(id), namesakes.end(), [&](Id later) {
-    return jobs_.at(later).parcel.where == job.parcel.where;
+    return jobs_.at(later).upload.where == job.upload.where;
   });
-  return age < kFileMemory && !replaced && is_sent_once(job.parcel);
+  return age < kFileMemory && !replaced && is_sent_once(job.upload);
 }
 
 void Outbox::release(Id id) {
@@ -259,14 +259,14 @@ void Outbox::release(Id id) {
 void Outbox::finish(Id id) {
   release(id);
   const auto finished = jobs_.extract(id);
-  const Parcel& parcel = finished.mapped().parcel;
-  Lanes& lanes = channels_.at(parcel.where.channel);
-  const auto lane = lanes.jobs.find(name_of(parcel.where.path));
+  const PendingUpload& upload = finished.mapped().upload;
+  Lanes& lanes = channels_.at(upload.where.channel);
+  const auto lane = lanes.jobs.find(name_of(upload.where.path));
   lane->second.erase(id);
   if (lane->second.empty()) lanes.jobs.erase(lane);
-  lanes.bytes -= parcel.size;
-  if (lanes.jobs.empty()) channels_.erase(parcel.where.channel);
-  monitor_.note_buffered(bytes_ -= parcel.size);
+  lanes.bytes -= upload.size;
+  if (lanes.jobs.empty()) channels_.erase(upload.where.channel);
+  monitor_.note_buffered(bytes_ -= upload.size);
 }
 
 }  // namespace tidewave::ingest

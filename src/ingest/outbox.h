@@ -15,7 +15,7 @@
 
 namespace tidewave::ingest {
 
-struct Parcel {
+struct PendingUpload {
   Location where;
   Fact fact;
   std::optional<VerifiedBody> body;  // To store before the fact is submitted.
@@ -33,7 +33,7 @@ class Outbox {
   // Whether `size` more bytes fit under `limit`, of which one channel may have half.
   bool has_room(const std::string& channel, std::size_t size, std::size_t limit) const;
   // Gives an upload its place in line, in the order of the stamps. One of the next two calls must follow.
-  Id reserve(Parcel parcel, http::Responder responder);
+  Id reserve(PendingUpload upload, http::Responder responder);
   // `size` is the memory that the upload holds from now on.
   void send(Id id, decltype(Fact::what) what, std::size_t size);
   // Ends it with no fact: refused, or with nothing to publish.
@@ -41,7 +41,7 @@ class Outbox {
 
  private:
   struct Job {
-    Parcel parcel;
+    PendingUpload upload;
     std::optional<http::Responder> responder;  // Until it is answered.
     Instant received;
     std::optional<Instant> stored;  // When the call that last stored its body was made.
@@ -59,12 +59,12 @@ class Outbox {
     std::size_t bytes = 0;
   };
 
-  void set_size(Parcel& parcel, std::size_t size);
+  void set_size(PendingUpload& upload, std::size_t size);
   void wait_for_earlier(Id id, Job& job);
   void begin(Id id);
   void attempt(Id id);
   void store(Id id, VerifiedBody body);
-  bool date(Parcel& parcel) const;
+  bool date(PendingUpload& upload) const;
   void await_reply(Id id, const Verdict& placed, Instant since);
   void conclude(Id id, const Verdict& verdict);
   void release(Id id);

@@ -81,13 +81,13 @@ std::optional<Duration> Dispatcher::Budget::take(Duration patience, Instant now)
   return wait;
 }
 
-void Dispatcher::Deck::add(const Target& target, double weight) {
+void Dispatcher::WeightedEdges::add(const Target& target, double weight) {
   if (weight == 0) return;
   targets.push_back(target);
   sums.push_back(total() + weight);
 }
 
-const Dispatcher::Target* Dispatcher::Deck::deal(const Constraints& constraints) {
+const Dispatcher::Target* Dispatcher::WeightedEdges::pick(const Constraints& constraints) {
   constexpr std::size_t kMostTries = 16;
   const std::size_t first = std::ranges::upper_bound(sums, advance(cursor) * total()) - sums.begin();
   for (std::size_t i = 0; i < std::min(targets.size(), kMostTries); ++i) {
@@ -314,7 +314,7 @@ Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patie
   if (patience == kWithoutTurn) return wait_without_turn(site, now);
   if (site.free == 0 || site.late != late) return {};
   const double cursor = site.for_newcomers.cursor;
-  const Target* target = site.for_newcomers.deal(newcomer.constraints);
+  const Target* target = site.for_newcomers.pick(newcomer.constraints);
   if (target == nullptr && (&site == own_site_ || site.listing->settings.url.empty())) return {};
   const std::optional<Duration> wait =
       newcomer.has_waited ? site.turns.take(0s, now) : site.budget.take(patience, now);
@@ -342,7 +342,7 @@ std::optional<Destination> Dispatcher::place_viewer(const Constraints& constrain
   // A playing viewer is not staked on old figures, as the edge may have died since.
   if (now - updated_at_ > kOldestForMoves) return std::nullopt;
   if (half_is_short_ && !is_over_max_viewers) return std::nullopt;
-  const Target* target = for_viewers_.deal(constraints);
+  const Target* target = for_viewers_.pick(constraints);
   if (target == nullptr || !moves_.take(0s, now)) return std::nullopt;
   return destination(*own_site_, target);
 }

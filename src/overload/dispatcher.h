@@ -108,13 +108,13 @@ class Dispatcher {
     EdgeId id = 0;
   };
   // Edges, with the running sum of their weights.
-  struct Deck {
+  struct WeightedEdges {
     std::vector<Target> targets;
     std::vector<double> sums;
     double cursor = 0;
 
     void add(const Target& target, double weight);
-    const Target* deal(const Constraints& constraints);
+    const Target* pick(const Constraints& constraints);
     double total() const { return sums.empty() ? 0 : sums.back(); }
   };
   struct Site {
@@ -124,7 +124,7 @@ class Dispatcher {
     std::optional<std::vector<Site*>> overflow;
 
     std::vector<Target> alive;
-    Deck for_newcomers;
+    WeightedEdges for_newcomers;
     double free = 0;
     double vacant = 0;        // This node's share.
     double without_turn = 0;  // Newcomers that it told to wait for those, in the period that began at:
@@ -162,7 +162,7 @@ class Dispatcher {
   std::vector<Site*> live_sites_;
   Totals totals_;
   double cursor_ = 0;
-  Deck for_viewers_;
+  WeightedEdges for_viewers_;
   bool half_is_short_ = false;  // Of its own site.
   Budget moves_;
 };

@@ -75,9 +75,9 @@ TEST(Cell, ASiteOfAHundredEdgesAsksATenthOfTheShields) {
     Tree tree(1, 8, 100, 1, cells);
     const ShieldLoad load(tree);
     for (int i = 0; i < 5; ++i) {
-      const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
-      EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(0us));
-      EXPECT_EQ(tree.origin_fetches(wanted), 1);
+      const ObjectRef ref = tree.broadcast.publish(0, kLarge);
+      EXPECT_THAT(tree.serve_everywhere({ref}, kListedAfter), Optional(0us));
+      EXPECT_EQ(tree.origin_fetches(ref), 1);
       tree.world.run_for(1s);
     }
     EXPECT_EQ(total(tree, "tidewave_cache_hedges_total"), 0);
@@ -120,9 +120,9 @@ TEST(Cell, AFaultyRelayDelaysNobodyAndBringsNoHerdToTheShields) {
     const ShieldLoad load(tree);
     strike(tree, victim, static_cast<Fault>(seed % 7));
     for (int i = 0; i < 8; ++i) {
-      const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
-      EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter, &victim), Optional(Lt(100ms)));
-      EXPECT_EQ(tree.origin_fetches(wanted), 1);
+      const ObjectRef ref = tree.broadcast.publish(0, kLarge);
+      EXPECT_THAT(tree.serve_everywhere({ref}, kListedAfter, &victim), Optional(Lt(100ms)));
+      EXPECT_EQ(tree.origin_fetches(ref), 1);
     }
     EXPECT_LE(load.callers.size(), 3);
     for (const Tree::EdgeNode& edge : tree.edges) EXPECT_TRUE(&edge == &victim || !edge.cache.late());
@@ -137,14 +137,14 @@ TEST(Cell, AnyTwoFaultsOfTheRelaysLeaveTheOthersServed) {
     strike(tree, ranked_edge(tree, 0), static_cast<Fault>(seed % 7));
     strike(tree, ranked_edge(tree, 1), static_cast<Fault>(seed / 7));
     for (int i = 0; i < 4; ++i) {
-      const ObjectRef wanted = tree.broadcast.publish(0, kLarge + seed);
+      const ObjectRef ref = tree.broadcast.publish(0, kLarge + seed);
       const auto served = [&] {
         return std::ranges::all_of(tree.edges, [&](Tree::EdgeNode& edge) {
-          return edge.follower.cell().rank < Cell::kRelays || edge.cache.filler().stored(wanted);
+          return edge.follower.cell().rank < Cell::kRelays || edge.cache.filler().stored(ref);
         });
       };
       EXPECT_TRUE(tree.world.run_until(served, 2s));
-      EXPECT_EQ(tree.origin_fetches(wanted), 1);
+      EXPECT_EQ(tree.origin_fetches(ref), 1);
     }
   }
 }
@@ -168,10 +168,10 @@ TEST(Cell, AnEdgeThatReachesNoNeighbourIsServedByTheShields) {
   Tree tree(1, 4, 30, 1, true);
   Tree::EdgeNode& last = ranked_edge(tree, 29);
   strike(tree, last, Fault::kCutFromCell);
-  const ObjectRef wanted = tree.broadcast.publish();
+  const ObjectRef ref = tree.broadcast.publish();
   tree.world.run_for(2s);
-  EXPECT_EQ(last.position, wanted.located.position);
-  EXPECT_THAT(tree.serve_everywhere({wanted}), Optional(0us));
+  EXPECT_EQ(last.position, ref.located.position);
+  EXPECT_THAT(tree.serve_everywhere({ref}), Optional(0us));
 }
 
 // It stays fresh through the first relay, so it keeps its viewers, and must have segments for them.
@@ -182,8 +182,8 @@ TEST(Cell, ARelayThatIsCutOffFromTheShieldsFillsFromTheOther) {
     tree.serve_everywhere({tree.broadcast.publish(0, kLarge + seed)}, 1s);
     strike(tree, ranked_edge(tree, 1), Fault::kCutFromShields);
     for (int i = 0; i < 8; ++i) {
-      const ObjectRef wanted = tree.broadcast.publish(0, kLarge + seed);
-      EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(Lt(i < 5 ? 1500ms : 1ms)));
+      const ObjectRef ref = tree.broadcast.publish(0, kLarge + seed);
+      EXPECT_THAT(tree.serve_everywhere({ref}, kListedAfter), Optional(Lt(i < 5 ? 1500ms : 1ms)));
     }
   }
 }
@@ -210,7 +210,7 @@ TEST(Cell, RewindsByEveryEdgeCostTheShieldsTwoCopiesAtMost) {
   for (Tree::EdgeNode& edge : tree.edges) edge.host.resume();
   tree.world.run_for(3s);
   std::vector<ObjectRef> old;
-  for (timeline::Number number = 0; number < 100; ++number) old.push_back(tree.broadcast.wanted(0, number));
+  for (timeline::Number number = 0; number < 100; ++number) old.push_back(tree.broadcast.ref(0, number));
   const ShieldLoad load(tree);
   EXPECT_THAT(tree.serve_everywhere(old), Optional(Lt(1s)));
   EXPECT_LE(load.bytes, 2 * old.size() * kLarge);
@@ -266,7 +266,7 @@ TEST(FullLinks, EveryEdgeSaysSoBeforeTheNextSegmentAndFewBytesAreWasted) {
     EXPECT_THAT(tree.serve_everywhere(round), Optional(Lt(4s)));
     EXPECT_LT(load.bytes, 1.25 * needed);
     EXPECT_EQ(total(tree, "tidewave_cache_served_bytes_total") > before, cells);
-    for (const ObjectRef& wanted : round) EXPECT_LE(tree.origin_fetches(wanted), 3);
+    for (const ObjectRef& ref : round) EXPECT_LE(tree.origin_fetches(ref), 3);
 
     for (Tree::ShieldNode& shield : tree.shields) shield.host.egress_bytes_per_second = 0;
     EXPECT_THAT(tree.serve_everywhere(publish_round(tree), kListedAfter), Optional(0us));
@@ -390,7 +390,7 @@ TEST(FullLinks, TheNextTwoStepInForRelaysWhoseOwnLinksCrawl) {
   for (int i = 0; i < 5; ++i) {
     const std::vector<ObjectRef> round = publish_round(tree);
     tree.world.run_for(i == 0 ? 3s : 1s);
-    for (const ObjectRef& wanted : round) EXPECT_TRUE(ranked_edge(tree, 7).cache.filler().stored(wanted));
+    for (const ObjectRef& ref : round) EXPECT_TRUE(ranked_edge(tree, 7).cache.filler().stored(ref));
     EXPECT_EQ(relays(tree), 4);
   }
 }
@@ -423,7 +423,7 @@ TEST(FullLinks, TheOriginsBoundHoldsWithASlowOriginToo) {
   for (int i = 0; i < 6; ++i) {
     const std::vector<ObjectRef> round = publish_round(tree);
     EXPECT_TRUE(tree.serve_everywhere(round, kListedAfter));
-    for (const ObjectRef& wanted : round) EXPECT_LE(tree.origin_fetches(wanted), 4);
+    for (const ObjectRef& ref : round) EXPECT_LE(tree.origin_fetches(ref), 4);
   }
 }
 

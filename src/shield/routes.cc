@@ -22,8 +22,8 @@ std::optional<std::size_t> Routes::rank(const Digest& digest) const {
   return shields_above(digest).size();
 }
 
-cache::Filler::Plan Routes::plan(const cache::ObjectRef& wanted) const {
-  std::vector<const Member*> above = shields_above(wanted.digest());
+cache::Filler::Plan Routes::plan(const cache::ObjectRef& ref) const {
+  std::vector<const Member*> above = shields_above(ref.digest());
   const std::size_t rank = above.size();
   const bool keeper = rank < kKeepers;
   // The two keepers share the work of filling the others.
@@ -31,7 +31,7 @@ cache::Filler::Plan Routes::plan(const cache::ObjectRef& wanted) const {
 
   cache::Route route;
   if (const Member* second =
-          rank == 0 && wanted.located.behind_live > 0 ? second_keeper(wanted.digest()) : nullptr) {
+          rank == 0 && ref.located.behind_live > 0 ? second_keeper(ref.digest()) : nullptr) {
     route.push_back({.address = second->address, .peek = true});
   }
   for (const Member* shield : above) {
@@ -44,7 +44,7 @@ cache::Filler::Plan Routes::plan(const cache::ObjectRef& wanted) const {
                                          : Source::When::kUnreachable;
   // While a keeper may be asking two origins, the third shield has only one fetch to spend.
   const Source::When then = keeper ? Source::When::kSlow : Source::When::kUnreachable;
-  for (const std::size_t origin : origins_to_ask(wanted.located.object, rank == 1)) {
+  for (const std::size_t origin : origins_to_ask(ref.located.object, rank == 1)) {
     route.push_back({origins_[origin].address, Source::Tier::kOrigin, std::exchange(when, then)});
   }
   return {std::move(route), !keeper};

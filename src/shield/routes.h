@@ -23,7 +23,7 @@ class Routes {
 
   // None while this shield is drained.
   std::optional<std::size_t> rank(const Digest& digest) const;
-  cache::Filler::Plan plan(const cache::ObjectRef& wanted) const;
+  cache::Filler::Plan plan(const cache::ObjectRef& ref) const;
 
  private:
   const Member* second_keeper(const Digest& digest) const;

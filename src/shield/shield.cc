@@ -38,8 +38,7 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       routes_(fleet, name_, refresher_),
       filler_(
           scheduler, transport, metrics, kPolicy,
-          [this](const cache::ObjectRef& wanted) { return routes_.plan(wanted); },
-          settings.cache_memory.bytes),
+          [this](const cache::ObjectRef& ref) { return routes_.plan(ref); }, settings.cache_memory.bytes),
       fills_(scheduler, metrics, filler_,
              {.state = [this]() -> const timeline::State& { return refresher_.state(); },
               .cut_off = [this] { return refresher_.cut_off(); },
@@ -114,16 +113,16 @@ void Shield::prefetch_new_segments(const timeline::Entry& entry) {
     const std::size_t rank = routes_.rank(added->object.digest).value_or(copies);
     if (rank >= copies) continue;
     const auto name = timeline::ObjectName::of(added->track, added->number, added->object);
-    const auto wanted = cache::ObjectRef::find(state, change.channel, channel->newest().id, name);
-    if (!wanted) continue;
+    const auto ref = cache::ObjectRef::find(state, change.channel, channel->newest().id, name);
+    if (!ref) continue;
     // In a spread, others wait for the second copy.
     if (rank == 0 || cache::Spread::of(cells_, shields_, added->object.size).width > 1) {
-      filler_.prefetch(*wanted);
+      filler_.prefetch(*ref);
       continue;
     }
-    second_copies_[wanted->digest()] = scheduler_.after(kSecondCopyDelay, [this, wanted = *wanted] {
-      filler_.prefetch(wanted);
-      second_copies_.erase(wanted.digest());
+    second_copies_[ref->digest()] = scheduler_.after(kSecondCopyDelay, [this, ref = *ref] {
+      filler_.prefetch(ref);
+      second_copies_.erase(ref.digest());
     });
   }
 }

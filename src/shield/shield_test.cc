@@ -42,9 +42,9 @@ int status_of(Tree& tree, const std::optional<Caller>& identity, const std::stri
 TEST(Shield, AHealthyTreeFetchesEachSegmentOnce) {
   Tree tree(1, 40, 250);
   for (const std::size_t size : {std::size_t{1000}, std::size_t{20'000}, kLarge}) {
-    const ObjectRef wanted = tree.broadcast.publish(0, size);
-    EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(0us));
-    EXPECT_EQ(tree.origin_fetches(wanted), 1);
+    const ObjectRef ref = tree.broadcast.publish(0, size);
+    EXPECT_THAT(tree.serve_everywhere({ref}, kListedAfter), Optional(0us));
+    EXPECT_EQ(tree.origin_fetches(ref), 1);
   }
   for (const Tree::EdgeNode& edge : tree.edges)
     EXPECT_EQ(edge.metrics.total("tidewave_cache_hedges_total"), 0);
@@ -52,10 +52,10 @@ TEST(Shield, AHealthyTreeFetchesEachSegmentOnce) {
 
 TEST(Shield, EdgesThatHedgeCostTheOriginsNothing) {
   Tree tree(1, 8, 30);
-  const ObjectRef wanted = tree.broadcast.publish();
-  for (Tree::EdgeNode& edge : tree.edges) tree.world.cut_both_ways(edge.host, tree.ranked(wanted, 0).host);
-  EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(0us));
-  EXPECT_EQ(tree.origin_fetches(wanted), 1);
+  const ObjectRef ref = tree.broadcast.publish();
+  for (Tree::EdgeNode& edge : tree.edges) tree.world.cut_both_ways(edge.host, tree.ranked(ref, 0).host);
+  EXPECT_THAT(tree.serve_everywhere({ref}, kListedAfter), Optional(0us));
+  EXPECT_EQ(tree.origin_fetches(ref), 1);
 }
 
 TEST(Shield, TheBoundHoldsWithAnyShieldAndAnyOriginFaulty) {
@@ -66,51 +66,51 @@ TEST(Shield, TheBoundHoldsWithAnyShieldAndAnyOriginFaulty) {
     const Fault shield_fault = kShieldFaults[seed % 6];
     const Fault origin_fault = kShieldFaults[seed / 6 % 5];
     Tree tree(seed, 8, seed % 7 < 3 ? 10 : 40);
-    const ObjectRef wanted = tree.broadcast.publish(0, kLarge + seed);
-    sim::Host& shield = tree.ranked(wanted, seed / 30 % 3).host;
+    const ObjectRef ref = tree.broadcast.publish(0, kLarge + seed);
+    sim::Host& shield = tree.ranked(ref, seed / 30 % 3).host;
     strike(tree, shield, shield_fault);
     strike(tree, tree.origins[tree.world.below(2)].host, origin_fault);
 
-    EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(Lt(100ms)));
+    EXPECT_THAT(tree.serve_everywhere({ref}, kListedAfter), Optional(Lt(100ms)));
     if (shield.paused()) shield.resume();
     tree.world.run_for(4s);
-    EXPECT_LE(tree.origin_fetches(wanted), 4);
+    EXPECT_LE(tree.origin_fetches(ref), 4);
   }
 }
 
 TEST(Shield, OneThatIsHeardButHearsNoOriginAsksThemOnlyTwice) {
   Tree tree(1, 4, 1);
-  const ObjectRef wanted = tree.broadcast.publish();
-  sim::Host& top = tree.ranked(wanted, 0).host;
+  const ObjectRef ref = tree.broadcast.publish();
+  sim::Host& top = tree.ranked(ref, 0).host;
   tree.world.on_request = [&](const sim::Host& from, const sim::Host&, const http::Request& request) {
     if (&from != &top || !cache::OriginFill::parse(request)) return;
     for (cache::Parent& origin : tree.origins) tree.world.link(origin.host, top).cut = true;
   };
   Handle call;
   for (int second = 0; second < 20; ++second) {
-    call = tree.edges[0].host.send({top.name(), 80}, {.target = cache::ShieldFill::target(wanted)},
+    call = tree.edges[0].host.send({top.name(), 80}, {.target = cache::ShieldFill::target(ref)},
                                    [](const auto&) {});
     tree.world.run_for(1s);
   }
-  EXPECT_EQ(tree.origin_fetches(wanted), 2 + 1);
+  EXPECT_EQ(tree.origin_fetches(ref), 2 + 1);
 }
 
 TEST(Shield, SlowOriginsDoNotBringTheOtherShieldsToThem) {
   Tree tree(1, 16, 100);
   for (cache::Parent& origin : tree.origins) origin.read_time = 2800ms;
-  const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
-  EXPECT_THAT(tree.serve_everywhere({wanted}), Optional(Lt(4s)));
-  EXPECT_LE(tree.origin_fetches(wanted), 4);
+  const ObjectRef ref = tree.broadcast.publish(0, kLarge);
+  EXPECT_THAT(tree.serve_everywhere({ref}), Optional(Lt(4s)));
+  EXPECT_LE(tree.origin_fetches(ref), 4);
 }
 
 TEST(Shield, TheNextInRankStepsInWhenBothKeepersAreGone) {
   for (const Fault fault : {Fault::kKilled, Fault::kPowerCut, Fault::kCutFromOrigins}) {
     Tree tree(1, 8, 40);
-    const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
-    strike(tree, tree.ranked(wanted, 0).host, fault);
-    strike(tree, tree.ranked(wanted, 1).host, fault);
-    EXPECT_THAT(tree.serve_everywhere({wanted}), Optional(Lt(4s)));
-    EXPECT_LE(tree.origin_fetches(wanted), 2);
+    const ObjectRef ref = tree.broadcast.publish(0, kLarge);
+    strike(tree, tree.ranked(ref, 0).host, fault);
+    strike(tree, tree.ranked(ref, 1).host, fault);
+    EXPECT_THAT(tree.serve_everywhere({ref}), Optional(Lt(4s)));
+    EXPECT_LE(tree.origin_fetches(ref), 2);
   }
 }
 
@@ -122,17 +122,17 @@ TEST(Shield, AShieldsDeathAndColdReturnSendNoRewindToAnOrigin) {
     tree.broadcast.publish();
     tree.world.run_for(100ms);
   }
-  for (timeline::Number number = 0; number < 80; ++number) old.push_back(tree.broadcast.wanted(0, number));
+  for (timeline::Number number = 0; number < 80; ++number) old.push_back(tree.broadcast.ref(0, number));
   for (Tree::EdgeNode& edge : tree.edges) edge.host.resume();
   const std::vector<ObjectRef> while_dead(old.begin(), old.begin() + 40);
 
   tree.shields[0].host.kill();
   EXPECT_THAT(tree.serve_everywhere(while_dead), Optional(Lt(20ms)));
-  for (const ObjectRef& wanted : old) EXPECT_EQ(tree.origin_fetches(wanted), 1);
+  for (const ObjectRef& ref : old) EXPECT_EQ(tree.origin_fetches(ref), 1);
 
   tree.restart(tree.shields[0]);
   EXPECT_THAT(tree.serve_everywhere(old), Optional(Lt(50ms)));
-  for (const ObjectRef& wanted : old) EXPECT_EQ(tree.origin_fetches(wanted), 1);
+  for (const ObjectRef& ref : old) EXPECT_EQ(tree.origin_fetches(ref), 1);
 }
 
 TEST(Shield, EdgesWhoseListsDisagreeCostNoExtraFetch) {
@@ -145,9 +145,9 @@ TEST(Shield, EdgesWhoseListsDisagreeCostNoExtraFetch) {
     edge.cache.reconfigure(own, 64 << 20);
   }
   for (int i = 0; i < 10; ++i) {
-    const ObjectRef wanted = tree.broadcast.publish();
-    EXPECT_THAT(tree.serve_everywhere({wanted}, kListedAfter), Optional(0us));
-    EXPECT_EQ(tree.origin_fetches(wanted), 1);
+    const ObjectRef ref = tree.broadcast.publish();
+    EXPECT_THAT(tree.serve_everywhere({ref}, kListedAfter), Optional(0us));
+    EXPECT_EQ(tree.origin_fetches(ref), 1);
   }
 }
 
@@ -159,9 +159,9 @@ TEST(Shield, ShieldsWhoseListsDisagreeMakeNoLoop) {
     node.shield->reconfigure(own, {});
   }
   for (int i = 0; i < 20; ++i) {
-    const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
-    EXPECT_THAT(tree.serve_everywhere({wanted}, 100ms), Optional(0us));
-    EXPECT_LE(tree.origin_fetches(wanted), 2);
+    const ObjectRef ref = tree.broadcast.publish(0, kLarge);
+    EXPECT_THAT(tree.serve_everywhere({ref}, 100ms), Optional(0us));
+    EXPECT_LE(tree.origin_fetches(ref), 2);
   }
 }
 
@@ -181,9 +181,9 @@ TEST(Shield, SpreadingAHotSegmentBeatsOneShieldsLink) {
   constexpr double kLink = 12.5e6;
   for (Tree::ShieldNode& node : tree.shields) node.host.egress_bytes_per_second = kLink;
   for (int i = 0; i < 3; ++i) {
-    const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
-    EXPECT_THAT(tree.serve_everywhere({wanted}, 50ms), Optional(Lt(from_seconds(100 * kLarge / kLink / 4))));
-    EXPECT_EQ(tree.origin_fetches(wanted), 1);
+    const ObjectRef ref = tree.broadcast.publish(0, kLarge);
+    EXPECT_THAT(tree.serve_everywhere({ref}, 50ms), Optional(Lt(from_seconds(100 * kLarge / kLink / 4))));
+    EXPECT_EQ(tree.origin_fetches(ref), 1);
   }
 }
 
@@ -214,23 +214,23 @@ TEST(Shield, ASegmentLargerThanItsMemoryIsNotFetchedForEachPiece) {
   Tree tree(1, 1, 1);
   tree.serve_everywhere({tree.broadcast.publish()}, 1s);
   tree.shields[0].shield->reconfigure(tree.fleet, {.cache_memory = {kLarge / 2}});
-  const ObjectRef wanted = tree.broadcast.publish(0, kLarge);
-  EXPECT_THAT(tree.serve_everywhere({wanted}), Optional(Lt(200ms)));
+  const ObjectRef ref = tree.broadcast.publish(0, kLarge);
+  EXPECT_THAT(tree.serve_everywhere({ref}), Optional(Lt(200ms)));
   // The prefetch may have been over, and dropped, before the edge asked.
-  EXPECT_LE(tree.origin_fetches(wanted), 2);
+  EXPECT_LE(tree.origin_fetches(ref), 2);
 }
 
 TEST(Shield, FetchesNothingThatTheTimelineDoesNotList) {
   Tree tree(1, 1, 1);
-  ObjectRef wanted = tree.broadcast.publish();
-  EXPECT_EQ(status_of(tree, Caller{"edge-0", Role::kEdge}, cache::ShieldFill::target(wanted)), 200);
-  ++wanted.name.checksum_prefix;
-  EXPECT_EQ(status_of(tree, Caller{"edge-0", Role::kEdge}, cache::ShieldFill::target(wanted)), 404);
-  ++wanted.located.position;
-  EXPECT_EQ(status_of(tree, Caller{"edge-0", Role::kEdge}, cache::ShieldFill::target(wanted)),
+  ObjectRef ref = tree.broadcast.publish();
+  EXPECT_EQ(status_of(tree, Caller{"edge-0", Role::kEdge}, cache::ShieldFill::target(ref)), 200);
+  ++ref.name.checksum_prefix;
+  EXPECT_EQ(status_of(tree, Caller{"edge-0", Role::kEdge}, cache::ShieldFill::target(ref)), 404);
+  ++ref.located.position;
+  EXPECT_EQ(status_of(tree, Caller{"edge-0", Role::kEdge}, cache::ShieldFill::target(ref)),
             cache::kStatusAskAgain);
   EXPECT_EQ(status_of(tree, Caller{"edge-0", Role::kEdge}, "/fill/match/1"), 404);
-  EXPECT_EQ(tree.origin_fetches(wanted), 1);
+  EXPECT_EQ(tree.origin_fetches(ref), 1);
 }
 
 TEST(Shield, EveryCacheHasMetEveryShieldBeforeItNeedsOne) {

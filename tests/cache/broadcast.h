@@ -39,17 +39,17 @@ class Broadcast {
     const timeline::Object object{Digest::of(content), static_cast<std::uint32_t>(size), {}, 0b011};
     bodies[object.digest] = Bytes(std::move(content));
     commit({{std::string(kChannel), timeline::AddSegment{track, number, object, 2s}}}, track == 0 ? 2s : 0s);
-    return wanted(track, number);
+    return ref(track, number);
   }
 
-  ObjectRef wanted(timeline::TrackId track, timeline::Number number) const {
+  ObjectRef ref(timeline::TrackId track, timeline::Number number) const {
     const timeline::Object& object = state().event(kChannel, kEvent)->tracks[track]->at(number).object;
     return ObjectRef::find(state(), kChannel, kEvent, timeline::ObjectName::of(track, number, object))
         .value();
   }
 
-  VerifiedBody body(const ObjectRef& wanted) const {
-    return VerifiedBody::check(bodies.at(wanted.digest()), wanted.digest()).value();
+  VerifiedBody body(const ObjectRef& ref) const {
+    return VerifiedBody::check(bodies.at(ref.digest()), ref.digest()).value();
   }
 
   Feed feed;

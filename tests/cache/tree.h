@@ -80,8 +80,8 @@ class Tree {
     start(node);
   }
 
-  ShieldNode& ranked(const ObjectRef& wanted, std::size_t rank) {
-    const std::string name = Ranking(fleet.shields).order(wanted.digest().prefix())[rank]->name;
+  ShieldNode& ranked(const ObjectRef& ref, std::size_t rank) {
+    const std::string name = Ranking(fleet.shields).order(ref.digest().prefix())[rank]->name;
     return *std::ranges::find(shields, name, [](const ShieldNode& node) { return node.host.name(); });
   }
 
@@ -94,8 +94,8 @@ class Tree {
         std::make_shared<std::size_t>(all.size() * (edges.size() - (except != nullptr ? 1 : 0)));
     for (EdgeNode& edge : edges) {
       if (&edge == except) continue;
-      for (const ObjectRef& wanted : all) {
-        edge.cache.get(wanted,
+      for (const ObjectRef& ref : all) {
+        edge.cache.get(ref,
                        [missing](const Result<VerifiedBody>& body, Lookup) { *missing -= body ? 1 : 0; });
       }
     }
@@ -103,9 +103,9 @@ class Tree {
     return world.elapsed() - start;
   }
 
-  int origin_fetches(const ObjectRef& wanted) {
+  int origin_fetches(const ObjectRef& ref) {
     int total = 0;
-    for (Parent& origin : origins) total += origin.fetches[wanted.digest()];
+    for (Parent& origin : origins) total += origin.fetches[ref.digest()];
     return total;
   }
 
