@@ -71,8 +71,8 @@ class ConnectionState {
 struct SocketCounters {
   bool is_closed = false;
   std::uint64_t acknowledged = 0;   // Bytes.
-  std::uint64_t backlog = 0;        // Bytes of replies that are not, in the process or the kernel.
-  Duration sending{};               // With bytes in the kernel that were not acknowledged.
+  std::uint64_t backlog = 0;        // Unacknowledged bytes, in the process or the kernel.
+  Duration sending{};               // Time with unacknowledged bytes in the kernel.
   Duration held_by_receiver{};      // The part of that in which the client's window was full.
   Duration input_age{};             // Since the client's last bytes reached this machine.
   Duration output_age{};            // Since bytes were last sent to it, or else since it connected.
@@ -94,7 +94,7 @@ class ReplySink {
   virtual void limit_output(std::optional<std::size_t> /*bytes*/) {}
 
   std::unique_ptr<ConnectionState> state;
-  bool favoured = false;  // When the server must close connections, it spares this one while it keeps pace.
+  bool favoured = false;  // Closed last under memory pressure, as long as it reads its replies.
 };
 
 // The right to answer one request, at once or later, on the loop that received it.

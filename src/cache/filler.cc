@@ -12,7 +12,7 @@ constexpr Duration kSweepInterval = 10s;
 // Soon enough for the site to be lowered before the next segment is published.
 constexpr Duration kJudgedAfter = 800ms;
 constexpr Duration kLongestRound = 2s;
-// Far beyond what lowering is meant for, because a further relay costs a full uplink a second copy.
+// Far later than the threshold for lowering, because a further relay puts a second copy on a full uplink.
 constexpr Duration kStarvedRound = 16s;
 constexpr Duration kStarvedAfter = 1500ms;
 constexpr Duration kStarvedCountsFor = 5s;

@@ -10,7 +10,7 @@ namespace {
 using Tier = Source::Tier;
 
 constexpr Duration kLongestSilence = 3s;
-// A cache begins some reply within kLongestHold, so its silence tells sooner.
+// A cache begins some reply within kLongestHold, so it can be timed out sooner than an origin.
 constexpr Duration kLongestCacheSilence = kLongestHold + 1s;
 constexpr Duration kLongestTransfer = 30s;
 constexpr Duration kBudgetRetry = 20ms;
@@ -75,7 +75,7 @@ void HedgedFetch::count_in(WindowUse& use, Instant now) const {
   for (const Attempt& attempt : attempts_) {
     const std::optional<Request>& request = attempt.request;
     if (!request || !request->range || request->held) continue;
-    // An overdue piece that a later one has overtaken is in no queue that they share.
+    // If a later piece has overtaken an overdue one, the delay is not a queue on a link that they share.
     const bool recent = request->moved_at > overdue;
     if (recent) use.open_at[attempt.source.address] += request->range->length;
     if (recent || request->sent > context_.last_answered) use.open += request->range->length;
@@ -244,7 +244,8 @@ void HedgedFetch::advance() {
         now - attempt.request->progress.last_heard > kCongestedPatience)
       context_.links.note_silence(attempt.source.address);
     if (now < gone_at(attempt, now)) continue;
-    // Taken for gone, a shield behind a full link would be replaced at the origins, by one after another.
+    // If a shield behind a full link counted as down, one shield after another would fetch from the origins
+    // in its place.
     const bool excused = now < context_.silence_excused_until || context_.links.congested(now) ||
                          context_.links.last_heard(attempt.source.address) > now - kLongestCacheSilence;
     attempt.unreachable = attempt.source.tier == Tier::kOrigin || !excused;

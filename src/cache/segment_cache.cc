@@ -54,7 +54,8 @@ SegmentCache::SegmentCache(Scheduler& scheduler, Transport& transport, metrics::
   follower.time_shields_with(
       [this](const Address& shield, Instant sent) { filler_.note_poll(shield, sent); });
   follower.judge_uplink_by([this] {
-    // Only the first two stand aside, or a whole cell would try an uplink that is too narrow for all.
+    // Only the first two relays hand their role on, or a whole cell would try an uplink that is too narrow
+    // for all.
     if (filler_.starved() && follower_.cell().rank < Cell::kRelays) return Uplink::kStarved;
     if (filler_.late()) return Uplink::kLate;
     return filler_.congested() || (follower_.is_relay() && shares_full_link()) ? Uplink::kCongested

@@ -114,7 +114,7 @@ void ObjectHandler::on_fetched(const timeline::Located& located, const Result<Ve
 
 void ObjectHandler::send(PendingRequest& pending, http::Response response, const timeline::Located& located,
                          Instant now) {
-  // A look at a segment is not playing it.
+  // A HEAD, a 304 or a small range does not count as playing.
   if (pending.object.number && !pending.options.head_only && 2 * response.body.size() > located.object.size) {
     if (const timeline::Event* event =
             context_.barrier.newest().event(pending.where.channel, pending.where.event))

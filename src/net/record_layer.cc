@@ -6,7 +6,7 @@ namespace tidewave::net {
 namespace {
 
 constexpr std::size_t kLargestSealed = kRecordContentSize + 256;
-// Key updates, warnings and empty records cost us work, and bring no request any nearer.
+// Key updates, warnings and empty records cost us work and carry no data, so their number is limited.
 constexpr int kMostRecordsWithoutData = 32;
 
 // A segment is seldom in the processor's cache, and the cipher alone would fetch it a few lines at a time.

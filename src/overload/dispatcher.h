@@ -4,7 +4,8 @@
 // places. A node sends a site no more in a second than its share of that site's free places. And those who
 // come faster wait their turn for up to a second, so a client that asks over and over only queues behind
 // itself; and redirects that nobody follows soon stop counting. A crowd that the edges cannot take so fast
-// waits longer, as far as they have places for it. The edge that a viewer reaches still has the last word.
+// waits longer, as far as they have places for it. The edge that a viewer reaches still decides whether to
+// admit it.
 //
 // Safe on any thread. Does no I/O and reads no clock.
 #pragma once

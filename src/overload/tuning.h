@@ -30,8 +30,8 @@ inline constexpr double kLateShare = 0.25;
 inline constexpr Duration kSecondLook = 700ms;
 // Or when connections lose this much more of their bytes than they usually do.
 inline constexpr double kLossyShare = 0.06;
-// A queue is believed only on the word of this many deliveries. A loop samples as many in a tick, and the
-// usual time is a mean of as many.
+// It takes this many sampled deliveries to show a queue. A loop samples as many in a tick, and the usual time
+// is a mean of as many.
 inline constexpr double kFewestVotes = 20;
 
 // A request takes the processor about as long as sending this many bytes.
@@ -68,11 +68,12 @@ inline constexpr Duration kShareBurst = 8s;
 
 // A ceiling touches new segments only, so a change needs this long to show its effect.
 inline constexpr Duration kSettling = 8s;
-// The calm before a ceiling is first raised. Strain within this time of a raise is blamed on it.
+// The time without overload before a ceiling is first raised. Overload within this time of a raise undoes it.
 inline constexpr Duration kPatience = 20s;
 // A cut leaves at most this share of the load, so that a link that has halved can also clear its backlog.
 inline constexpr double kLoadAfterCut = 0.3;
-// In a large site some machine is always having a bad moment, so lowering takes one edge in this many.
+// In a large site some edge is always briefly overloaded, so lowering needs reports from one edge in this
+// many.
 inline constexpr unsigned kQuorumOneIn = 3;
 
 }  // namespace tidewave::overload

@@ -1,4 +1,5 @@
-// Counts the latest votes: those of kRecent, or of as much longer as it takes to have enough.
+// Counts the latest votes, which are samples of whether a delivery met a queue: those of kRecent, or of as
+// much longer as it takes to have enough.
 #pragma once
 
 #include <deque>
