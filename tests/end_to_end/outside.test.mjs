@@ -229,9 +229,10 @@ const SPOILS = [
     "a 404 after an end marker that was withdrawn",
     (run) => [(run.put[9].ends = true), (gets(run, "viewer", "master")[3].status = 404)],
   ],
-  ["admission", "a long Retry-After with no crowd", (run) => refuse(run, 16)],
+  ["admission", "a Retry-After of over a minute", (run) => refuse(run, 61)],
+  ["retriesAreShort", "a long Retry-After with no crowd", (run) => refuse(run, 16)],
   [
-    "admission",
+    "retriesAreShort",
     "a long Retry-After from a faulty edge with no crowd",
     (run) => [refuse(run, 16), run.fault.push({ t: 8000, end: 10_000, kind: "drain", nodes: ["edge-0"] })],
   ],
@@ -310,7 +311,8 @@ test("the faultless record passes every check, and every check has a record that
   order(paired);
   assert.equal(findings(paired, "backupTakesOver"), 0);
   assert.equal(exitCode, 0);
-  for (const { name, judged } of results) assert.ok(judged > 0 || name === "backupTakesOver", name);
+  for (const { name, judged } of results)
+    assert.ok(judged > 0 || /backupTakesOver|retriesAreShort/.test(name), name);
   assert.deepEqual(new Set(SPOILS.map(([check]) => check)), new Set(Object.keys(CHECKS)));
 });
 

@@ -1,7 +1,6 @@
 // Checks for wrong answers and losses. No fault and no slow machine excuses these.
 import { MOST_HOPS } from "./client.mjs";
 import { eventOf, groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
-import { leastTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
 import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
 
@@ -318,42 +317,8 @@ export function endsAreReal({ versions, made, run, lastTakes }, expect) {
   }
 }
 
-/**
- * The longest `Retry-After` that each refusal may have, in seconds. Refusals beyond 20 a second, and beyond 3% of the
- * viewers, add up to 10 s' worth, and the limit is six times that sum. The edge gets a second's worth for timing.
- * @param {import("./history.mjs").History} history
- */
-function longestRetries(history) {
-  const taken = leastTaken(history.direct);
-  const limits = new Map();
-  // A request that its client gave up may have been refused too, and much later if the edge was faulty.
-  const refused = history.run.get.filter(
-    ({ what, status }) => what === "master" && [0, 503].includes(status),
-  );
-  for (const [edge, gets] of groupBy(refused, (get) => get.edge)) {
-    const faults = history.faulty.filter(({ node }) => node === edge);
-    const timeOf = (/** @type {import("./types.js").Get} */ get) => (get.status ? get.end : get.t);
-    let [sum, last] = [0, 0];
-    for (const get of gets.sort((a, b) => timeOf(a) - timeOf(b))) {
-      const t = timeOf(get);
-      const known = history.covered(get.t - 5000, t) && history.sound(edge, get.t - 8000, t);
-      const rate = Math.max(20, known ? 0.03 * taken(get) : 0);
-      // A faulty edge may refuse at once all that came during its fault.
-      const lost = faults.reduce(
-        (ms, one) => ms + Math.max(0, Math.min(one.end, t) - Math.max(one.t, last)),
-        0,
-      );
-      sum = Math.min(10, Math.max(0, sum - Math.max(0, t - last - lost) / 1000) + 1 / rate);
-      last = t;
-      limits.set(get, Math.min(60, Math.max(15, 6 * (sum + 1))));
-    }
-  }
-  return limits;
-}
-
 /** A refusal is a 503 with a `Retry-After` in the stated range. A 404 needs a channel that has not begun, or is between two events. @type {Check} */
 export function admission(history, expect) {
-  const longest = longestRetries(history);
   const events = [...groupBy(history.versions, ({ get }) => eventOf(get)).values()];
   /** @param {import("./types.js").Get} get */
   const offAir = ({ channel, t }) => {
@@ -362,8 +327,7 @@ export function admission(history, expect) {
     return !latest || Number(over && history.segment(over.checksum)?.t) < t;
   };
   for (const get of history.masters) {
-    const told =
-      get.status === 503 && Number(get.retryAfter) >= 2 && Number(get.retryAfter) <= longest.get(get);
+    const told = get.status === 503 && Number(get.retryAfter) >= 2 && Number(get.retryAfter) <= 60;
     const early = get.status === 404 && offAir(get);
     expect(
       get.status === 200 || Boolean(get.to) || told || early,

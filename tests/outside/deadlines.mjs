@@ -1,7 +1,7 @@
 // Checks that depend on time. They count only within the promises, and if the clients and machine kept up.
 import { eventOf, groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
 import { DIED } from "./packager.mjs";
-import { justAdmitted, leastTaken, mostTaken } from "./places.mjs";
+import { justAdmitted, leastTaken, longestRetries, mostTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
 import { PROBE_MS } from "./probes.mjs";
 import { FIRST_SITE, SEGMENT_MS } from "./stage.mjs";
@@ -251,6 +251,18 @@ export function reserveIsKept(history, expect) {
     // Beyond the promises players give up requests, which closes their connections and frees their places.
     const others = Math.max(admitted(get) - 1, history.covered(from, get.end) ? taken(get) : 0);
     expect(others < room, get.t, () => `${others} of ${room} places were taken: ${replyOf(get)}`);
+  }
+}
+
+/** A `Retry-After` above 15 s needs many refusals just before it. @type {Check} */
+export function retriesAreShort(history, expect) {
+  for (const [get, longest] of longestRetries(history)) {
+    if (get.status)
+      expect(
+        !(Number(get.retryAfter) > longest),
+        get.t,
+        () => `${replyOf(get)}, Retry-After ${get.retryAfter}`,
+      );
   }
 }
 

@@ -1,4 +1,5 @@
 // How many of an edge's places were taken at a time, as far as clients can tell: at least, and at most.
+// From that follows how long it may tell the refused to wait.
 import { countBefore, eventOf, groupBy } from "./history.mjs";
 
 /** @import { Get, Span } from "./types.js" */
@@ -73,4 +74,37 @@ export function mostTaken(gets) {
   );
   return (/** @type {Get} */ { edge, t, end }) =>
     countBefore(on(edge).starts, end) - countBefore(on(edge).ends, t);
+}
+
+/**
+ * The longest `Retry-After` that each refusal may have, in seconds. Refusals beyond 20 a second, and beyond 3% of the
+ * viewers, add up to 10 s' worth, and the limit is six times that sum. The edge gets a second's worth for timing.
+ * @param {import("./history.mjs").History} history
+ */
+export function longestRetries(history) {
+  const taken = leastTaken(history.direct);
+  const limits = new Map();
+  // A request that its client gave up may have been refused too, and much later if the edge was faulty.
+  const refused = history.run.get.filter(
+    ({ what, status }) => what === "master" && [0, 503].includes(status),
+  );
+  for (const [edge, gets] of groupBy(refused, (get) => get.edge)) {
+    const faults = history.faulty.filter(({ node }) => node === edge);
+    const timeOf = (/** @type {Get} */ get) => (get.status ? get.end : get.t);
+    let [sum, last] = [0, 0];
+    for (const get of gets.sort((a, b) => timeOf(a) - timeOf(b))) {
+      const t = timeOf(get);
+      const known = history.covered(get.t - 5000, t) && history.sound(edge, get.t - 8000, t);
+      const rate = Math.max(20, known ? 0.03 * taken(get) : 0);
+      // A faulty edge may refuse at once all that came during its fault.
+      const lost = faults.reduce(
+        (ms, one) => ms + Math.max(0, Math.min(one.end, t) - Math.max(one.t, last)),
+        0,
+      );
+      sum = Math.min(10, Math.max(0, sum - Math.max(0, t - last - lost) / 1000) + 1 / rate);
+      last = t;
+      limits.set(get, Math.min(60, Math.max(15, 6 * (sum + 1))));
+    }
+  }
+  return limits;
 }

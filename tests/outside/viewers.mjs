@@ -71,6 +71,7 @@ async function play(stage, random, client, until, addresses) {
       list = got ?? list;
       if (got && reloadAt === asked) at = edges.indexOf(got.edge);
       if (got && remembers) [reloadAt, variant] = [at, { ...variant, path: got.path }];
+      if (!got && client.reached === edges[at]) at = (at + 1) % edges.length;
       onNews();
       await (got ? stage.rest(began + (got.last === before ? 1000 : 2000) - now()) : move(asked));
     }
