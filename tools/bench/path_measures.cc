@@ -13,7 +13,8 @@ using Figures = std::vector<Figure>;
 
 constexpr Duration kTick = from_seconds(kSecondsPerTick);
 constexpr double kFirstViewersPerCore = 300;
-constexpr double kMostJoinsPerCore = 600;         // In one tick's time.
+// In one tick's time. A rush that fills the core would make an edge cautious for the whole measurement.
+constexpr double kMostJoinsPerCore = 150;
 constexpr std::size_t kMostConnections = 19'000;  // Fits a limit of 20,000 descriptors.
 
 double milliseconds(Duration span) {
@@ -65,8 +66,10 @@ class Audience {
     double wanted = kFirstViewersPerCore * cores();
     for (int step = 1;; ++step) {
       Result<Window> window = grow_to(wanted).and_then([&] { return play(kTick); });
-      if (is_close(window) || (window && step == kMostSteps)) window = play(length);
-      if (!window || is_close(window) || step == kMostSteps) return window;
+      // An edge that refuses viewers looks less busy than it would be.
+      const bool is_last = step == kMostSteps || (window && window->sample.failures > 0);
+      if (is_close(window) || (window && is_last)) window = play(length);
+      if (!window || is_close(window) || is_last) return window;
       wanted *= room_in(*window);
     }
   }
