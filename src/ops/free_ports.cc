@@ -33,9 +33,11 @@ bool is_free(int port) {
 }
 
 // A port looks free until its node starts, and again while that is down. So this user's processes share a
-// cursor, which hands a run out again only after all the others.
+// cursor, which hands a run out again only after all the others. Each range has its own, because a network
+// namespace may have another.
 int next_run(PortRange range, int count) {
-  const int cursor = shm_open(fmt::format("/tidewave-ports-{}", getuid()).c_str(), O_RDWR | O_CREAT, 0600);
+  const std::string name = fmt::format("/tidewave-ports-{}-{}", getuid(), range.first);
+  const int cursor = shm_open(name.c_str(), O_RDWR | O_CREAT, 0600);
   flock(cursor, LOCK_EX);
   std::random_device random;
   int first = std::uniform_int_distribution(range.first, range.end)(random);
