@@ -195,9 +195,10 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   // Just after a cut, the site as a whole is short, whether or not this edge has noticed.
   if (!situation.lowered) unlowered_at_ = now;
   const bool was_just_lowered = situation.lowered && is_within(kSettling, unlowered_at_, now);
-  // A viewer who is moved to a loop with a queue may wait too long for its handshake. Nor is the time
-  // that newcomers take spare: the server gives them a step of every round.
-  const bool is_behind = is_within(kSettling, mobbed_at_, now) || is_within(kReaction, behind_at_, now);
+  // A viewer who is moved to a loop or a link with a queue may wait too long for its handshake. Nor is the
+  // time that newcomers take spare: the server gives them a step of every round.
+  const bool is_behind = is_within(kSettling, mobbed_at_, now) || is_within(kReaction, behind_at_, now) ||
+                         is_within(kSettling, link_queued_at_, now);
   const auto connecting = [](const Loop& loop) { return loop.rate(loop.connecting); };
   const double for_viewers = 1 - connecting(*std::ranges::max_element(loops_, {}, connecting));
   const double most = std::min(least, for_viewers * low_places_);

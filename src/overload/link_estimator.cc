@@ -67,11 +67,13 @@ void LinkEstimator::measure(double demand, bool has_just_filled, Instant now) {
   if ((is_fed && totals_.delivered - from.delivered < kAdmissionShare * released) ||
       (has_just_filled && lossy_.is_on())) {
     behind_at_ = now;
-    capacity_ = shown;
+    capacity_ = std::min(shown, std::max(capacity_, rate_since(from)));
   } else if (capacity_ == kUnlimited) {
     capacity_ = std::max(demand, shown);
   } else {
-    capacity_ = std::max(capacity_ * (has_just_filled ? 1 - kPaceSwing / 2 : 1), shown);
+    // Newcomers get in at each peak, so only a long measurement may raise it.
+    capacity_ = std::max(capacity_ * (has_just_filled ? 1 - kPaceSwing / 2 : 1),
+                         rate_since(mark_before(std::max(kLongestSilence, 2 * window_))));
   }
 }
 

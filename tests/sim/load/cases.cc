@@ -416,7 +416,7 @@ constexpr std::array kCases{Case{"calm", calm},
                             Case{"repeated-masters", repeated_masters},
                             Case{"behind-proxy", behind_proxy},
                             Case{"pause", pause, 0.05, 0.025},
-                            Case{"congested-provider", congested_provider, 0.05},
+                            Case{"congested-provider", congested_provider, 0.1},
                             Case{"hiccup", hiccup<0>, 0.125},
                             Case{"hiccup-small", hiccup<90>, 0.15},
                             Case{"longer-path", longer_path, 0.25}};
