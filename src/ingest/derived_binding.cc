@@ -96,7 +96,11 @@ class Binder {
       const PlaylistSummary* newest = feed == nullptr ? nullptr : find_note(feed->newest, file.route);
       const bool had_listed_it =
           newest != nullptr && newest->next > use.sequence && newest->times.latest < file.times.sent;
-      return file.times.sent <= first->times.sent + kMostLag && !is_redated(use) && !had_listed_it;
+      const auto came_this_way = [&](const File& each) {
+        return each.object == file.object && each.route == file.route && each.times.sent <= other->last;
+      };
+      const bool begins_again = had_listed_it && std::ranges::any_of(name.files, came_this_way);
+      return file.times.sent <= first->times.sent + kMostLag && !is_redated(use) && !begins_again;
     });
   }
 
@@ -131,7 +135,7 @@ class Binder {
       // Before its media began, a packager opens no upload but the one that goes with its init segment.
       const Duration half = place_.feed.segment / 2;
       const bool is_early =
-          file.times.sent < run_.born - half - kSlack && std::chrono::abs(file.times.sent - init_sent) > half;
+          file.times.sent < run_.born - 2 * half && std::chrono::abs(file.times.sent - init_sent) > half;
       if (fits && !is_early && feeds(channel_, file.route, run_) && !is_spent(place_, name, file) &&
           (best == nullptr || file.times.sent < best->times.sent)) {
         best = &file;
