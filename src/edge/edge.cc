@@ -253,16 +253,18 @@ class RunningEdge final : public Edge {
   }
 
   EdgeStatus edge_status() const {
-    EdgeStatus status{.decision = decision_,
-                      .viewers = sessions_.viewers(),
-                      .max_viewers = configuration_->settings.max_viewers,
-                      .position = state_.position(),
-                      .refresh_error = follower_.last_error(),
-                      .publish_delay = last_publish_delay_,
-                      .ceiling = ceiling().in_force(),
-                      .refusing = sessions_.refuses(loop_.now()),
-                      .draining = draining_since_.has_value(),
-                      .close_reason = close_reason_};
+    EdgeStatus status{
+        .decision = decision_,
+        .viewers = sessions_.viewers(),
+        .max_viewers = configuration_->settings.max_viewers,
+        .position = state_.position(),
+        .refresh_error = follower_.last_error(),
+        .publish_delay = last_publish_delay_,
+        .ceiling = ceiling().in_force(),
+        .viewers_above_ceiling = watched_.viewers_above(ceiling().in_force(), state_, loop_.now()),
+        .refusing = sessions_.refuses(loop_.now()),
+        .draining = draining_since_.has_value(),
+        .close_reason = close_reason_};
     if (const auto began = freshness_.newest_began()) status.refresh_age = loop_.now() - *began;
     for (const std::size_t waiting : waiting_) status.waiting += waiting;
     return status;

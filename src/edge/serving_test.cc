@@ -142,6 +142,9 @@ TEST_F(Serving, APlayerThatWouldMissANewInitSegmentIsNotLowered) {
   publish(1, with_init);
   EXPECT_THAT(uris(get(on_ts)).back(), StartsWith("0-"));
   EXPECT_THAT(uris(get(on_fmp4)).back(), StartsWith("2-"));
+  world.run_for(200ms);
+  here().edge->collect_metrics();
+  EXPECT_EQ(here().metrics.total("tidewave_edge_viewers_above_ceiling"), 1);
 }
 
 TEST_F(Serving, ATakenDownChannelIsGoneEvenFromReadyReplies) {

@@ -1,6 +1,7 @@
 #include "edge/status.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "overload/places.h"
@@ -18,6 +19,9 @@ const metrics::GaugeDef kStrained{"tidewave_edge_strained",
 const metrics::GaugeDef kCeiling{
     "tidewave_edge_ceiling_bandwidth",
     "The highest bandwidth that this site's playlists list, in bit/s. 0 is no ceiling."};
+const metrics::GaugeDef kAboveCeiling{"tidewave_edge_viewers_above_ceiling",
+                                      "An estimate of the viewers that the site's ceiling has not lowered. "
+                                      "On a full link their segments come last."};
 const metrics::GaugeDef kWaiting{"tidewave_edge_waiting_requests", "Requests that are being held."};
 const metrics::GaugeDef kRefreshAge{
     "tidewave_edge_refresh_age_seconds",
@@ -84,6 +88,7 @@ void set_gauges(const EdgeStatus& edge, metrics::Registry& registry) {
   set(kViewers, edge.viewers);
   set(kStrained, edge.decision.strained);
   set(kCeiling, edge.ceiling);
+  set(kAboveCeiling, std::ceil(edge.viewers_above_ceiling));
   set(kWaiting, edge.waiting);
   set(kRefreshAge,
       edge.refresh_age ? to_seconds(*edge.refresh_age) : std::numeric_limits<double>::infinity());

@@ -22,6 +22,7 @@ struct EdgeStatus {
   std::string refresh_error;
   std::optional<Duration> publish_delay;
   std::uint64_t ceiling = 0;
+  double viewers_above_ceiling = 0;
   bool refusing = false;
   bool draining = false;
   CloseReason close_reason = CloseReason::kNone;

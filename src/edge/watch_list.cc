@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cache/segment_cache.h"
+
 namespace tidewave::edge {
 namespace {
 
@@ -30,6 +32,11 @@ void add_objects(const timeline::State& state, const PlaylistId& id, const timel
 
 double WatchList::Watch::requests_at(Instant now) const {
   return requests == 0 ? 0 : requests * std::exp(-to_seconds(now - asked_at) / to_seconds(kFadeTime));
+}
+
+// A player reloads once in a target duration.
+double WatchList::Watch::viewers_at(const timeline::Event& event, Instant now) const {
+  return requests_at(now) * event.policy.target_duration / to_seconds(kFadeTime);
 }
 
 bool WatchList::note(const Observation::Demand& demand, Instant now) {
@@ -70,8 +77,7 @@ std::vector<overload::Rung> WatchList::ladder(const timeline::State& state, Inst
   for (const auto& [id, watch] : watches_) {
     const timeline::Event* event = state.event(id.channel, id.event);
     if (event == nullptr || !event->master || id.site.empty()) continue;
-    // A player reloads once in a target duration.
-    const double watching = watch.requests_at(now) * event->policy.target_duration / to_seconds(kFadeTime);
+    const double watching = watch.viewers_at(*event, now);
     for (const timeline::Variant& variant : event->master->variants) {
       viewers[variant.bandwidth] += variant.track == id.track ? watching : 0;
     }
@@ -81,6 +87,18 @@ std::vector<overload::Rung> WatchList::ladder(const timeline::State& state, Inst
   for (const auto& [bandwidth, count] : viewers)
     ladder.push_back({bandwidth, static_cast<std::uint32_t>(std::ceil(count))});
   return ladder;
+}
+
+double WatchList::viewers_above(std::uint64_t ceiling, const timeline::State& state, Instant now) const {
+  double viewers = 0;
+  for (const auto& [id, watch] : watches_) {
+    const timeline::Event* event = state.event(id.channel, id.event);
+    const auto version = event == nullptr ? std::nullopt : timeline::playlist_version(*event, id.view());
+    if (!version || version->next <= timeline::first_listed(*event, id.view())) continue;
+    const timeline::TrackId source = timeline::listed_slot(*event, id.view(), version->next - 1).source;
+    if (cache::exceeds_ceiling(*event, source, ceiling)) viewers += watch.viewers_at(*event, now);
+  }
+  return viewers;
 }
 
 }  // namespace tidewave::edge

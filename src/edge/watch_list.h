@@ -19,6 +19,8 @@ class WatchList {
   std::vector<cache::ObjectRef> news(const timeline::State& state, Instant now);
   // The variants of the watched events, with an estimate of the viewers who ask for each.
   std::vector<overload::Rung> ladder(const timeline::State& state, Instant now) const;
+  // An estimate of the viewers whose playlists still list what is above the ceiling.
+  double viewers_above(std::uint64_t ceiling, const timeline::State& state, Instant now) const;
 
  private:
   struct Watch {
@@ -27,6 +29,7 @@ class WatchList {
     std::optional<timeline::Number> next;
 
     double requests_at(Instant now) const;
+    double viewers_at(const timeline::Event& event, Instant now) const;
   };
 
   std::map<PlaylistId, Watch> watches_;
