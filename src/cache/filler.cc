@@ -120,11 +120,11 @@ bool Filler::round_takes_longer(Duration limit, const Fetch& fetch, Instant now)
   return to_seconds(now - fetch.began) * (received + outstanding) > to_seconds(limit) * received;
 }
 
-bool Filler::polls_have_queued(Duration within) const {
+bool Filler::polls_have_queued(Duration within, int shields) const {
   const Instant since = context_.scheduler.now() - within;
   return std::ranges::count_if(context_.poll_queued_at, [since](const auto& one) {
            return one.second > since;
-         }) > (context_.links.has_one_shield() ? 0 : 1);
+         }) >= (context_.links.has_one_shield() ? 1 : shields);
 }
 
 void Filler::excuse_silence() {

@@ -62,8 +62,8 @@ class Filler {
 
   // Whether transfers from the shields are queueing.
   bool congested() const { return context_.links.congested(context_.scheduler.now()); }
-  // Whether polls have met queues within that time, and not only at one shield of several.
-  bool polls_have_queued(Duration within) const;
+  // Whether polls have met queues within that time at so many shields, or at the only one.
+  bool polls_have_queued(Duration within, int shields) const;
   // Whether that holds up the live end for so long that lower renditions are needed.
   bool late() const;
   // Whether it has lately been getting so little that another edge's link is worth a try.

@@ -87,7 +87,8 @@ bool SegmentCache::shares_full_link() const {
   const Uplink worst = follower_.relays_uplinks().second;
   if (!follower_.is_relay()) return worst >= Uplink::kCongested;
   const Duration lately = worst == Uplink::kClear ? 2 * kRefreshInterval : ParentLinks::kQueueCountsFor;
-  return worst != Uplink::kSilent && filler_.polls_have_queued(lately);
+  // One slow shield is reason enough only until the first relay is late, as that may reach no other.
+  return worst != Uplink::kSilent && filler_.polls_have_queued(lately, worst == Uplink::kCongested ? 1 : 2);
 }
 
 bool SegmentCache::late() const {
