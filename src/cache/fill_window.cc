@@ -10,7 +10,8 @@ void FillWindow::restart(std::optional<Duration> round_trip) {
   // A distant parent is asked for what a fast link holds, as every doubling costs a round trip.
   constexpr double kBytesPerSecond = 64e6;
   has_met_queue_ = false;
-  size_ =
+  delivered_.clear();
+  first_size_ = size_ =
       round_trip ? kLeast + static_cast<std::size_t>(to_seconds(*round_trip) * kBytesPerSecond) : kUnlimited;
 }
 
@@ -24,7 +25,9 @@ void FillWindow::polled(Duration time, bool idle, Instant now) {
   quickest_poll_[0] = std::min(quickest_poll_[0], time);
 }
 
-void FillWindow::transferred(std::size_t length, Duration time, Duration round_trip, Instant now) {
+void FillWindow::transferred(const Address& shield, std::size_t length, Duration time, Duration round_trip,
+                             Instant now) {
+  delivered_[shield] += length;
   const Duration queued = time - std::max(round_trip, std::ranges::min(quickest_poll_));
   has_met_queue_ = queued > ParentLinks::kQueueTarget / 2;
   if (!has_met_queue_) size_ += length;
@@ -40,6 +43,11 @@ void FillWindow::transferred(std::size_t length, Duration time, Duration round_t
 std::size_t FillWindow::size(std::size_t demand) const {
   constexpr std::size_t kMostRoundTrips = 16;
   return std::max(size_, demand / kMostRoundTrips);
+}
+
+std::size_t FillWindow::largest_piece(const Address& shield) const {
+  const auto delivered = delivered_.find(shield);
+  return std::max(first_size_, delivered == delivered_.end() ? 0 : delivered->second) / 2;
 }
 
 }  // namespace tidewave::cache

@@ -10,8 +10,10 @@
 
 #include <array>
 #include <cstddef>
+#include <map>
 #include <optional>
 
+#include "base/fleet.h"
 #include "base/time.h"
 
 namespace tidewave::cache {
@@ -23,20 +25,25 @@ class FillWindow {
   // A poll of a shield took `time`. `idle` says that no piece was under way meanwhile.
   void polled(Duration time, bool idle, Instant now);
   // A piece took `time`, from a shield whose quickest has taken `round_trip`.
-  void transferred(std::size_t length, Duration time, Duration round_trip, Instant now);
+  void transferred(const Address& shield, std::size_t length, Duration time, Duration round_trip,
+                   Instant now);
   // Whether it is still finding the width of a long path. The rate so far then says nothing about the link.
   bool growing(Instant now) const { return now < growing_until_; }
   // Whether the last piece did.
   bool has_met_queue() const { return has_met_queue_; }
   // `demand` is the size of the live objects being fetched.
   std::size_t size(std::size_t demand) const;
+  // One shield's link may be narrow while the others make the window grow, so each earns its own pieces.
+  std::size_t largest_piece(const Address& shield) const;
 
  private:
   static constexpr std::size_t kLeast = 16 << 10;
   static constexpr std::size_t kUnlimited = std::size_t{1} << 40;
 
   std::size_t size_ = kUnlimited;
-  std::array<Duration, 2> quickest_poll_{};  // In this period and the last.
+  std::size_t first_size_ = kUnlimited;
+  std::map<Address, std::size_t> delivered_;  // In this burst.
+  std::array<Duration, 2> quickest_poll_{};   // In this period and the last.
   bool has_met_queue_ = false;
   Instant growing_until_ = Instant::min();
   Instant period_ends_ = Instant::min();

@@ -96,9 +96,12 @@ bool HedgedFetch::ask_for_pieces(WindowUse& use, Instant now) {
     const std::size_t room = use.keeps_out_the_rest && !urgent ? 0 : use.room(attempt.source.address);
     waiting |= room == 0;
     if (room == 0) continue;
-    const ByteRange range = assembly_.has_unclaimed()
-                                ? assembly_.claim(in_one_piece_ ? assembly_.missing() : room)
-                                : first_stuck(now)->second;
+    const ByteRange range =
+        assembly_.has_unclaimed()
+            ? assembly_.claim(in_one_piece_
+                                  ? assembly_.missing()
+                                  : std::min(room, context_.window.largest_piece(attempt.source.address)))
+            : first_stuck(now)->second;
     use.open += range.length;
     use.open_at[attempt.source.address] += range.length;
     ask(attempt, range, now);
@@ -181,7 +184,7 @@ void HedgedFetch::time_transfer(const Attempt& attempt, const http::Response& re
   context_.last_answered = std::max(context_.last_answered, attempt.request->sent);
   context_.links.transferred(parent, time, now);
   context_.links.note_delay(parent, time, now);
-  context_.window.transferred(response.body.size(), time, *context_.links.round_trip(parent), now);
+  context_.window.transferred(parent, response.body.size(), time, *context_.links.round_trip(parent), now);
 }
 
 void HedgedFetch::take_piece(Attempt& attempt, const Bytes& bytes) {
