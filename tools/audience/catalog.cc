@@ -9,7 +9,7 @@ namespace tidewave::audience {
 namespace {
 
 // Sites whose viewers are lowered each have texts of their own.
-constexpr std::size_t kListingsKept = 64;
+constexpr std::size_t kPlaylistsKept = 64;
 constexpr std::size_t kChecksumDigits = 8;
 // Allows for the error in Entry::published.
 constexpr Duration kOldestRewind = kWindow - 15s;
@@ -21,7 +21,7 @@ bool same_segment(const Entry& a, const Entry& b) {
 
 }  // namespace
 
-Result<> check_order(const Listing& earlier, const Listing& later) {
+Result<> check_order(const MediaPlaylist& earlier, const MediaPlaylist& later) {
   if (later.first < earlier.first || later.next() < earlier.next()) {
     return fail("the playlist went back from {} entries at number {} to {} at number {}",
                 earlier.entries.size(), earlier.first, later.entries.size(), later.first);
@@ -41,28 +41,28 @@ Result<> check_order(const Listing& earlier, const Listing& later) {
 Catalog::Catalog(std::string_view channel, std::size_t rendition, bool urls_hold_checksums)
     : channel_(channel_id(channel)), rendition_(rendition), urls_hold_checksums_(urls_hold_checksums) {}
 
-Result<std::shared_ptr<const Listing>> Catalog::read(std::string_view text, Duration now) {
+Result<std::shared_ptr<const MediaPlaylist>> Catalog::read(std::string_view text, Duration now) {
   for (const auto& known : recent_) {
     if (known->text == text) return known;
   }
-  const auto playlist = hls::parse_media(text);
-  if (!playlist) return fail("the playlist is unreadable: {}", playlist.error().message);
+  const auto parsed = hls::parse_media(text);
+  if (!parsed) return fail("the playlist is unreadable: {}", parsed.error().message);
 
-  auto listing = std::make_shared<Listing>();
-  listing->text = text;
-  listing->first = playlist->media_sequence;
-  listing->ended = playlist->ended;
+  auto playlist = std::make_shared<MediaPlaylist>();
+  playlist->text = text;
+  playlist->first = parsed->media_sequence;
+  playlist->ended = parsed->ended;
   Duration published = now;
-  for (const hls::Segment& segment : playlist->segments) published -= segment.duration;
-  for (const hls::Segment& segment : playlist->segments) {
+  for (const hls::Segment& segment : parsed->segments) published -= segment.duration;
+  for (const hls::Segment& segment : parsed->segments) {
     published += segment.duration;
-    listing->entries.push_back(intern(
+    playlist->entries.push_back(intern(
         {std::string(segment.uri), segment.number, segment.discontinuity_number, segment.duration, published},
-        listing->entries.empty() ? nullptr : listing->entries.back().get()));
+        playlist->entries.empty() ? nullptr : playlist->entries.back().get()));
   }
   forget_before(now - kOldestRewind);
-  if (recent_.size() == kListingsKept) recent_.pop_back();
-  return recent_.emplace_front(std::move(listing));
+  if (recent_.size() == kPlaylistsKept) recent_.pop_back();
+  return recent_.emplace_front(std::move(playlist));
 }
 
 std::shared_ptr<Entry> Catalog::intern(Entry entry, const Entry* previous) {
@@ -101,7 +101,8 @@ Result<> Catalog::accept(Entry& entry, const Label& label) {
   return {};
 }
 
-std::shared_ptr<Entry> Catalog::old_entry(const Listing& current, std::uint64_t lot, Duration now) const {
+std::shared_ptr<Entry> Catalog::old_entry(const MediaPlaylist& current, std::uint64_t lot,
+                                          Duration now) const {
   if (history_.empty() || current.entries.empty()) return nullptr;
   const auto& entry = history_[lot % history_.size()];
   const Entry& newest = *current.entries.back();

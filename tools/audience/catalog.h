@@ -30,7 +30,7 @@ struct Entry {
 };
 
 // One version of a media playlist.
-struct Listing {
+struct MediaPlaylist {
   std::string text;
   std::uint64_t first = 0;
   std::vector<std::shared_ptr<Entry>> entries;
@@ -41,21 +41,21 @@ struct Listing {
 };
 
 // Fails, and says how, if a session that was given `earlier` must not be given `later`.
-Result<> check_order(const Listing& earlier, const Listing& later);
+Result<> check_order(const MediaPlaylist& earlier, const MediaPlaylist& later);
 
 class Catalog {
  public:
   // See Plan::urls_hold_checksums.
   Catalog(std::string_view channel, std::size_t rendition, bool urls_hold_checksums);
 
-  // Equal texts give the same listing.
-  Result<std::shared_ptr<const Listing>> read(std::string_view text, Duration now);
+  // Equal texts give the same playlist.
+  Result<std::shared_ptr<const MediaPlaylist>> read(std::string_view text, Duration now);
 
   // Fails, and says why, if the intact segment with this label is not the one that `entry` lists.
   Result<> accept(Entry& entry, const Label& label);
 
   // An entry from before `current` that must still be fetchable, chosen by `lot`. There may be none.
-  std::shared_ptr<Entry> old_entry(const Listing& current, std::uint64_t lot, Duration now) const;
+  std::shared_ptr<Entry> old_entry(const MediaPlaylist& current, std::uint64_t lot, Duration now) const;
 
  private:
   std::shared_ptr<Entry> intern(Entry entry, const Entry* previous);
@@ -65,8 +65,8 @@ class Catalog {
   std::size_t rendition_;
   bool urls_hold_checksums_;
 
-  std::deque<std::shared_ptr<const Listing>> recent_;  // Newest first.
-  std::deque<std::shared_ptr<Entry>> history_;         // Oldest first.
+  std::deque<std::shared_ptr<const MediaPlaylist>> recent_;  // Newest first.
+  std::deque<std::shared_ptr<Entry>> history_;               // Oldest first.
   std::unordered_map<std::string, std::shared_ptr<Entry>> by_uri_;
   std::uint64_t lineages_ = 0;
   // The packager's number less the playlist's, by lineage and discontinuity: only a discontinuity changes it.

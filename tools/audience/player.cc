@@ -79,14 +79,14 @@ void Player::ask_what_is_due(Duration now) {
   } else if (now >= segment_due() && !reload_first) {
     const double pace =
         habit_ == Habit::kSlowReader ? std::max(1.0, kSlowBytesPerSecond * shared_.plan.byte_scale) : 0;
-    session_.ask_for_segment(now, session_.listing()->at(state_.next), static_cast<std::size_t>(pace));
+    session_.ask_for_segment(now, session_.playlist()->at(state_.next), static_cast<std::size_t>(pace));
   } else if (now >= state_.reload_at) {
-    if (habit_ == Habit::kHopper && session_.listing() && state_.failures_in_a_row == 0) {
+    if (habit_ == Habit::kHopper && session_.playlist() && state_.failures_in_a_row == 0) {
       hop();
     }
     session_.ask_for_playlist(now);
   } else if (std::exchange(state_.rewind_owed, false)) {
-    auto old = session_.catalog().old_entry(*session_.listing(), shared_.random(), now);
+    auto old = session_.catalog().old_entry(*session_.playlist(), shared_.random(), now);
     state_.rewinding = old != nullptr;
     if (old) session_.ask_for_segment(now, std::move(old));
   }
@@ -110,10 +110,10 @@ void Player::hop() {
 
 // When the next segment is both listed and has room in the buffer.
 Duration Player::segment_due() const {
-  if (!state_.positioned || state_.next >= session_.listing()->next()) return kNever;
+  if (!state_.positioned || state_.next >= session_.playlist()->next()) return kNever;
   if (!state_.playing) return state_.listed_at;
   // A segment that is too long for the buffer is fetched when one of the usual length is left.
-  const Duration length = std::min(session_.listing()->at(state_.next)->duration, kBuffer - kReload);
+  const Duration length = std::min(session_.playlist()->at(state_.next)->duration, kBuffer - kReload);
   return std::max(state_.listed_at, state_.buffer_end + length - kBuffer);
 }
 
@@ -161,8 +161,8 @@ void Player::settle(Duration now, Outcome outcome) {
       return on_failure(now, outcome);
   }
   state_.errors_in_a_row = state_.failures_in_a_row = 0;
-  const Listing* listing = session_.listing();
-  if (state_.positioned && listing->ended && state_.next >= listing->next()) {
+  const MediaPlaylist* playlist = session_.playlist();
+  if (state_.positioned && playlist->ended && state_.next >= playlist->next()) {
     ++shared_.tally.at(now).ends;
     state_.ended = true;
     session_.reset();
@@ -191,20 +191,20 @@ void Player::on_refused(Duration now) {
 
 void Player::on_listed(Duration now) {
   shared_.tally.at(now).playlist_wait.add(now - session_.asked_at());
-  const Listing& listing = *session_.listing();
-  const std::uint64_t known = std::exchange(state_.known, listing.next());
-  const Duration pause = listing.next() > known ? kReload : kReloadIfUnchanged;
+  const MediaPlaylist& playlist = *session_.playlist();
+  const std::uint64_t known = std::exchange(state_.known, playlist.next());
+  const Duration pause = playlist.next() > known ? kReload : kReloadIfUnchanged;
   state_.reload_at = session_.asked_at() + (habit_ == Habit::kHopper ? kHop : pause);
   if (state_.next >= known) state_.listed_at = now;
 
-  if (state_.positioned && state_.next >= listing.first) return;
+  if (state_.positioned && state_.next >= playlist.first) return;
   if (state_.positioned) {
     stall(now, fmt::format("number {} left the playlist before it was fetched", state_.next));
-  } else if (listing.entries.size() < kSegmentsBehindLive && !listing.ended) {
+  } else if (playlist.entries.size() < kSegmentsBehindLive && !playlist.ended) {
     return;
   }
   state_.positioned = true;
-  state_.next = listing.next() - std::min(listing.entries.size(), kSegmentsBehindLive);
+  state_.next = playlist.next() - std::min(playlist.entries.size(), kSegmentsBehindLive);
   state_.listed_at = now;
 }
 

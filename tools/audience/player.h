@@ -51,7 +51,7 @@ class Player final : public Client {
     Duration buffer_end{};  // When playback will run out.
     Duration edge_lost_at = Duration::min();
     std::uint64_t next = 0;   // The number to fetch, once `positioned`.
-    std::uint64_t known = 0;  // Listing::next() at the last reload.
+    std::uint64_t known = 0;  // MediaPlaylist::next() at the last reload.
     int errors_in_a_row = 0;
     int failures_in_a_row = 0;
     bool positioned = false;

@@ -23,8 +23,8 @@ Duration Probe::step(Duration now) {
 
   if (!session_.admitted()) {
     session_.ask_for_master(now);
-  } else if (positioned_ && next_ < session_.listing()->next()) {
-    session_.ask_for_segment(now, session_.listing()->at(next_));
+  } else if (positioned_ && next_ < session_.playlist()->next()) {
+    session_.ask_for_segment(now, session_.playlist()->at(next_));
   } else {
     session_.ask_for_playlist(now);
   }
@@ -44,9 +44,9 @@ void Probe::settle(Duration now, Outcome outcome) {
     poll_at_ = now + (outcome == Outcome::kRefused ? kRejoin : kPoll);
     return;
   }
-  if (next_ < session_.listing()->next()) return;
+  if (next_ < session_.playlist()->next()) return;
   poll_at_ = session_.asked_at() + kPoll;
-  if (session_.listing()->ended) {
+  if (session_.playlist()->ended) {
     // The channel may begin a new event, which needs a new session.
     session_.reset();
     positioned_ = false;
@@ -56,13 +56,13 @@ void Probe::settle(Duration now, Outcome outcome) {
 }
 
 void Probe::on_listed() {
-  const Listing& listing = *session_.listing();
+  const MediaPlaylist& playlist = *session_.playlist();
   if (!positioned_) {
     positioned_ = true;
-    first_timed_ = listing.next();
-    next_ = listing.next() - std::min<std::size_t>(listing.entries.size(), 1);
+    first_timed_ = playlist.next();
+    next_ = playlist.next() - std::min<std::size_t>(playlist.entries.size(), 1);
   }
-  next_ = std::max(next_, listing.first);
+  next_ = std::max(next_, playlist.first);
 }
 
 void Probe::on_fetched(Duration now) {

@@ -183,15 +183,15 @@ Result<> Session::take_playlist(Duration now, std::string_view text) {
   const bool changed_edge = std::exchange(served_by_, edge_) != edge_;
   if (changed_edge && redirects_in_a_row_ > 0) ++shared_.tally.at(now).moves;
   if (reloads_at_ == edge_) reloads_at_.reset();
-  auto listing = catalog_->read(text, now);
-  if (!listing) return fail(listing.error());
-  if (listing_ && listing_ != *listing) {
-    if (const Result<> order = check_order(*listing_, **listing); !order) {
+  auto playlist = catalog_->read(text, now);
+  if (!playlist) return fail(playlist.error());
+  if (playlist_ && playlist_ != *playlist) {
+    if (const Result<> order = check_order(*playlist_, **playlist); !order) {
       report(&Figures::bad_playlists, now, order.error().message);
-      if ((*listing)->next() < listing_->next()) return {};
+      if ((*playlist)->next() < playlist_->next()) return {};
     }
   }
-  listing_ = std::move(*listing);
+  playlist_ = std::move(*playlist);
   return {};
 }
 
@@ -214,7 +214,7 @@ void Session::hang_up() {
 void Session::reset() {
   hang_up();
   catalog_ = nullptr;
-  listing_.reset();
+  playlist_.reset();
   master_target_.clear();
   reloads_at_.reset();
   join_redirects_ = 0;

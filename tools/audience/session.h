@@ -81,7 +81,7 @@ class Session {
 
   bool admitted() const { return catalog_ != nullptr; }
   // The furthest playlist so far, if any: one that goes backwards is reported and not followed.
-  const Listing* listing() const { return listing_.get(); }
+  const MediaPlaylist* playlist() const { return playlist_.get(); }
   // Of the last segment fetched.
   const Entry& entry() const { return *entry_; }
   Catalog& catalog() const { return *catalog_; }
@@ -125,7 +125,7 @@ class Session {
   Catalog* catalog_ = nullptr;
   std::size_t rendition_ = 0;
   std::string playlist_path_;
-  std::shared_ptr<const Listing> listing_;
+  std::shared_ptr<const MediaPlaylist> playlist_;
 
   Asked asked_ = Asked::kNothing;
   int status_ = 0;

@@ -53,7 +53,7 @@ class Ticker final : public audience::Client {
   }
 
   void settle(Duration now, Outcome outcome) override {
-    listed_ = outcome == Outcome::kListed && !session_.listing()->entries.empty();
+    listed_ = outcome == Outcome::kListed && !session_.playlist()->entries.empty();
     sample_.joins += outcome == Outcome::kAdmitted ? 1 : 0;
     if (listed_) return sample_.playlist_times.add(now - session_.asked_at());
     if (outcome == Outcome::kAdmitted && joining_ != Load::Joining::kFirstTickAlone) return;
@@ -83,7 +83,7 @@ class Ticker final : public audience::Client {
       if (record_targets_) playlist_target_ = session_.target();
       return;
     }
-    const auto& entries = session_.listing()->entries;
+    const auto& entries = session_.playlist()->entries;
     session_.ask_for_segment(now,
                              entries.rbegin()[shared_.random() % std::min(kHotSegments, entries.size())]);
     if (record_targets_) sample_.targets.insert(sample_.targets.end(), {playlist_target_, session_.target()});
