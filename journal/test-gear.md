@@ -35,13 +35,18 @@ The benchmark starts its servers with `ops::Process` and restarts none: a proces
 
 ## Load generators
 
-None was merged.
+None was merged. A second reading compared them line by line, and found one piece written more than once: three end-to-end tests picked URLs
+out of a playlist by themselves, and now use `urlsIn`. `bench::Load` adds only its schedule to the audience's `Session`, `ClientDriver` and
+`Dialer`. The pool's viewer and `sim::Watchers` have only the calls of the playlist parser in common, and opposite rules: a redirect is normal
+for one and a violation for the other.
 
 | Where | The one | Beside it, and why |
 |---|---|---|
 | C++, real time | `tools/audience` | `bench::Load` is an open-loop schedule for the same sessions, connections and checks |
 | JavaScript, real time | `support/viewer.mjs` | `bench/idle-viewers.mjs` is built into `tidewave-tools`, and speaks HTTP/2 and TLS 1.2, which our client cannot |
 | C++, virtual time | `sim::load::Viewer`, which drives overload control with no HTTP | `sim::Watchers` and the pool's viewer are checks and no load: one asks every edge at once, and the other follows redirects |
+
+`audience/rude_clients` follows playlists without `Session`, which would give up on a reply that is not being read, and has only one connection.
 
 hls.js, h2load and wrk are other people's clients, and are run for that reason.
 

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
+import { urlsIn } from "./support/edge.mjs";
 import { Operator, printed } from "./support/operator.mjs";
 import { until } from "./support/process.mjs";
 
@@ -17,8 +18,7 @@ test("the demo plays on when an origin or its encoder is killed", async (t) => {
   const operator = await Operator.begin(t);
   const demo = await operator.up("--demo");
   const [, master] = await printed(demo, /player: +(\S+)/);
-  const variant = (await (await fetch(master)).text()).split("\n").find((line) => /^[^#]/.test(line)) ?? "";
-  const url = new URL(variant, master);
+  const [url] = urlsIn(await (await fetch(master)).text(), master);
 
   // The URL stays the same, so a viewer would have played on too.
   async function newest() {

@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { describe, test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
-import { RandomChannel, ask, editAndReload, listed } from "./support/edge.mjs";
+import { RandomChannel, ask, editAndReload, listed, urlsIn } from "./support/edge.mjs";
 import { ROOT, until } from "./support/process.mjs";
 import { readPlaylist } from "./support/viewer.mjs";
 
@@ -124,8 +124,7 @@ describe("sessions", { concurrency: true }, () => {
     const play = async () => {
       const url = `${cluster.masterUrl("match")}?stay`;
       const reply = await ask(url);
-      const playlist = reply.status === 200 ? reply.text.match(/^[^#\n].*/m)?.[0] : undefined;
-      if (playlist) await ask((await listed(new URL(playlist, url).href))[0]);
+      if (reply.status === 200) await ask((await listed(urlsIn(reply.text, url)[0]))[0]);
       return reply;
     };
     const replies = await Promise.all(Array.from({ length: 40 }, play));

@@ -6,7 +6,7 @@ import { createServer } from "node:net";
 import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
-import { RandomChannel, accessLog, ask, listed } from "./support/edge.mjs";
+import { RandomChannel, accessLog, ask, listed, urlsIn } from "./support/edge.mjs";
 import { until } from "./support/process.mjs";
 
 async function freePort() {
@@ -96,7 +96,7 @@ test("viewers who share nginx's connections to an edge each take a place", async
   const play = async (/** @type {string} */ playlist) => ask((await listed(playlist)).at(-1) ?? "");
   for (let viewer = 0; viewer < 100; viewer++) {
     const master = await ask(url);
-    if (master.status === 200) playlists.push(new URL(master.text.match(/^[^#\n].*/m)?.[0] ?? "", url).href);
+    if (master.status === 200) playlists.push(urlsIn(master.text, url)[0]);
     await Promise.all(playlists.map(play));
   }
   assert.equal(playlists.length, 17);

@@ -28,13 +28,22 @@ export async function ask(url, options = {}) {
 }
 
 /**
- * The URLs that a playlist lists.
+ * The URLs in the text of a playlist that came from `url`.
+ * @param {string} text
+ * @param {string} url
+ */
+export function urlsIn(text, url) {
+  return text.split("\n").flatMap((line) => (/^[^#]/.test(line) ? new URL(line, url).href : []));
+}
+
+/**
+ * Fetches a playlist, and gives the URLs that it lists.
  * @param {string} url
  */
 export async function listed(url) {
   const { status, text } = await ask(url);
   assert.equal(status, 200, text);
-  return text.split("\n").flatMap((line) => (/^[^#]/.test(line) ? new URL(line, url).href : []));
+  return urlsIn(text, url);
 }
 
 /**
