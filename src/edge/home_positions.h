@@ -1,4 +1,5 @@
-// Asks the other edges of a site how far their home timelines have come, and answers them in turn.
+// Asks a session's home (the edge of this site that admitted it) for its timeline position, and answers such
+// questions.
 //
 // A home timeline never goes back, not even in a restart, so an answer stays true. With it, a viewer who is
 // away from home need not wait for a version to settle: see read_barrier.h.
@@ -20,13 +21,13 @@ class HomePositions final : public http::Handler {
  public:
   using Reached = std::function<void(HomeId, timeline::Position)>;
 
-  // `peer_port` screens every request, and gets those that are not this one's.
+  // `peer_port` authenticates every request, and handles all but these questions.
   HomePositions(Scheduler& loop, Transport& peers, const HomeTimeline& own, http::Handler& peer_port,
                 Reached reached)
       : loop_(loop), peers_(peers), own_(own), peer_port_(peer_port), reached_(std::move(reached)) {}
 
   void reconfigure(const Fleet& fleet, std::string_view name, std::string_view site);
-  // Calls `reached` if that home turns out to have come further. One of another site is not asked.
+  // Calls `reached` if that home's position has risen. Homes in other sites are not asked.
   void ask(HomeId id);
 
   std::optional<http::Response> screen(const http::Request& head) override { return peer_port_.screen(head); }

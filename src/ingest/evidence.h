@@ -1,5 +1,5 @@
-// What shows that two uploads under one label came from different processes, and which routes are one source.
-// For derived runs only.
+// For packagers that do not name their runs: the evidence that one has restarted between two uploads, and for
+// which senders are the same encoder. notes.h defines the terms.
 #pragma once
 
 #include <functional>
@@ -8,14 +8,14 @@
 
 namespace tidewave::ingest::derived {
 
-// The note of the arrival's route, which now counts the arrival. Valid until the next call.
+// Records an upload against its route, and gives that route's note. Valid until the next call.
 Route& hear(ChannelDraft& channel, const Arrival& arrival);
 // Notes which routes have brought the bytes that runs were given under this name.
 void note_suppliers(ChannelDraft& channel, const Label& label, const NameNote& name);
 // Whether what comes by this route belongs to the run's source.
 bool feeds(const ChannelDraft& channel, RouteId route, const Run& run);
 
-// New evidence counts for every cell that is not yet published.
+// A fence is proof of a restart. A new one applies to every segment that is not yet published.
 void add_fence(ChannelDraft& channel, const Label& label, Fence fence);
 const std::vector<Fence>& fences_of(const ChannelDraft& channel, const Run& run);
 // Whether a restart is proved between `since` and the run's end, by something that was sent after `after`.

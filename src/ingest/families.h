@@ -1,4 +1,5 @@
-// Sorts tracks into families. A track stays in a family while its segments begin and end with the rows.
+// Groups renditions whose segments are cut at the same times into families. One that drifts from its family's
+// cuts is moved out. notes.h defines the terms.
 #pragma once
 
 #include "ingest/draft.h"

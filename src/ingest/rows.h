@@ -1,4 +1,4 @@
-// Makes each family's rows from the run on air.
+// Gives viewers' sequence numbers (rows) to the segments of the encoder on air. notes.h defines the terms.
 //
 // A row is one position of one run, so the tracks of a family cannot slip against each other. Families share
 // only the periods: each fills every period to about the same media time, and has at least one row in it.
@@ -8,7 +8,7 @@
 
 namespace tidewave::ingest {
 
-// The lowest position that some track of a family has whole.
+// The earliest segment that some track of a family has complete, with its init segment and keys.
 struct Ready {
   Position position = 0;
   const Cell* cell = nullptr;

@@ -1,4 +1,4 @@
-// The journal file, as docs/storage.md describes it: a header, a checkpoint, then updates, one frame each.
+// The journal file: a header, a checkpoint, then updates, one frame each. See docs/reference/data-folder.md.
 #pragma once
 
 #include <string>

@@ -1,5 +1,5 @@
-// When a starting origin may vote and answer refreshes. It cannot tell from its own disk that the disk is
-// old.
+// Decides when a starting origin may vote and answer refreshes. Its disk may be an old copy that lacks
+// entries which it once acknowledged, and only its peers and the shields can tell.
 #pragma once
 
 #include "base/result.h"

@@ -1,4 +1,4 @@
-// Tells what a player needs from what a session takes beyond that, by whatever connections or streams.
+// Splits a session's requests, over all its connections, into what a player needs and the excess.
 //
 // A session's next live segment is always within its share. Everything else draws on an allowance of about
 // twice the top rendition. Belongs to one loop, does no I/O and reads no clock.
@@ -22,7 +22,7 @@ struct Grant {
   bool is_excess = false;
   bool advances = false;   // The session has not had a segment of this number, or a later one.
   bool is_needed = false;  // It is a part of what a player needs for that number.
-  bool votes = false;      // It advances a session that behaves like a player.
+  bool votes = false;      // Its delivery may be sampled for queueing: it advances a real player.
   Instant needed_by;       // When the player's buffer would run empty without it.
   Duration duration{};
 };

@@ -1,5 +1,5 @@
-// Counts the latest votes, which are samples of whether a delivery met a queue: those of kRecent, or of as
-// much longer as it takes to have enough.
+// A sliding window of votes, which are samples of whether a delivery met a queue. It covers kRecent, and
+// reaches further back while that holds too few.
 #pragma once
 
 #include <deque>
@@ -21,7 +21,7 @@ class VoteWindow {
     const Votes votes = latest(now, fewest).votes;
     return votes.count() >= fewest ? votes.queued / votes.count() : 0;
   }
-  // How far back the votes go that count.
+  // The window's present length.
   Duration span(Instant now) const { return now - latest(now, kFewestVotes).at; }
 
  private:
