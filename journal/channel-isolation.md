@@ -1,9 +1,10 @@
 # One channel must not delay another
 
 The goal: a channel publishes a segment and its playlist within 200 ms, beside channels with 24-hour playlists, and
-beside 500 channels while a shield restarts. The first holds. The second does not.
+beside 500 channels while a shield restarts. The first holds. The second holds for channels that are spread over the segment's 2 s, and in a
+burst at one instant only for a channel with `priority`. The last section has the current figures.
 
-`bench/origin.mjs --channels 500 --window 25 --seconds 8 --isolation`, on a quiet 32-core EPYC with tmpfs, old (10175d5)
+The first attempt: `bench/origin.mjs --channels 500 --window 25 --seconds 8 --isolation`, on a quiet 32-core EPYC with tmpfs, old (10175d5)
 and new (7a07e49) alternately. Each figure is one run's slowest publish, in ms.
 
 | Beside | Old | New |
@@ -35,7 +36,7 @@ profile with the window partly full, and grows with it. It now lists whole chann
 channel's notes and timeline are read in the same step, so an object that moves between them is never missed. The
 25-segment window above is too small to show the gain.
 
-## 3,000 uploads at one instant: not solved
+## 3,000 uploads at one instant
 
 The guess was that `State::preview`, which copies the channel map, was the cost. That copy is 2% of the leader's loop.
 The profile is flat: a third in libc (string comparison and malloc), a quarter in the kernel. So the burst is about a
@@ -49,3 +50,36 @@ loop for receiving and copying. A window in the outbox is the cheap way to the f
 distant origins.
 
 Snapshots for shields still share a thread with journal compaction. That can delay a shield's start, not a publish.
+
+## Priority
+
+No order serves all 500 within 200 ms, so the origin must know which channel matters. It cannot tell by itself: shields prefetch every
+channel, so it sees no audience, and a side channel has the match's shape. Hence a setting. Audiences could ride up on refreshes and make it automatic; that is not built.
+
+| Way to honour it | Verdict |
+|---|---|
+| A priority queue at each stage | The disk's pool, the peers' disks, the submissions' serials and the leader's batches would each need one, and the messages a flag |
+| A fixed window for the other channels | Distant origins commit one batch a round trip, so 48 facts at 80 ms is a tenth of what 500 channels need |
+| A window of what the loop can process in the quickest recent step, from 48 to 512 | Chosen, once for storing and once for committing. Every queue behind it stays short, on the peers too |
+
+Two queues lie outside the windows. The server reads a priority channel's connections first, known by their last path, or without TLS their first.
+And its copies may use calls to a peer beyond the others' 64. With no priority set anywhere, there is no window.
+
+A profile of full windows (930,000 objects, a journal of 350 MB) showed two stalls of the loop that the 25-segment window had hidden:
+
+| Stall | Change |
+|---|---|
+| The journal's scrub checksummed the whole file every 10 s, and merely freeing the buffer took up to 64 ms | Both are done on the long lane |
+| Expiry read every channel's window in one entry, for up to 76 ms | Channels are swept in groups of 32, 150 ms apart. An idle cluster still does all in one entry |
+
+The same benchmark with full windows, on 4e446c1, without and with `--priority` alternately. Slowest publish in ms:
+
+| Beside | Without | With |
+|---|---|---|
+| 24 long playlists | 25; 42; 29 | 30; 40; 30 |
+| 500 channels spread, shield restarting | 104; 114; 69 | 89; 44; 44 |
+| 500 channels at one instant, shield restarting | 691; 914; 1,070 | 83; 86; 150 |
+| The 500 themselves at one instant, p99 | 1,870; 1,820; 2,040 | 1,910; 1,470; 1,480 |
+
+So the windows cost the others nothing, and the 550 ms did not come back. But their burst takes nearly all of the 2 s, client included: on a busy machine it ran over,
+and some renditions were refused as late. The windows were filled in 5 minutes, so segments had hardly begun to expire. The disks were tmpfs.

@@ -158,13 +158,16 @@ On cf8d236, full size and side by side: `uneven-fleet` had no stall with 10,432 
 played 85% of the places before the first refusal, twice each, with at most 0.3% redirected twice. `halve-edge-processor` stalled and lowered nobody, but moved 1,442 times
 for 2,000 viewers. `overload-processor`, with the crowd straight at the edges, had 203 stalls of 28,668.
 
-**A router's core,** beside nginx with `return 302` (`bench/router.mjs`, on a busy machine, three runs each). Four fifths of the time is the kernel's.
+**A router's core,** beside nginx with `return 302` (`bench/router.mjs` on 4e446c1, a quiet EPYC, three runs each). Over four fifths of the time is the kernel's.
 
 | Redirects a second | nginx | Router |
 |---|---|---|
-| Kept connections | 72,000 to 87,000 | 81,000 to 89,000 |
-| New connections | 31,000 to 37,000 | 31,000 to 35,000 |
-| New TLS connections | 390 to 490 | 320 to 500 |
+| New connections, as joins are | 24,100 to 24,500 | 31,200 to 33,800 |
+| New TLS connections | 342 to 358 | 310 to 360 |
+| Kept connections | 74,800 to 79,100 | 60,500 to 69,300 |
+
+On new connections the router had been a little behind, on a busy machine: the separate packet that ended each took 14% of its time. Now the reply carries the end.
+On kept ones it is still 7 to 24% behind. Its profile there is flat, with 16% outside the kernel against nginx's 11%, for parsing, choosing and signing a grant.
 
 ## Surviving the edge
 
