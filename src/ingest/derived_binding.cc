@@ -150,8 +150,8 @@ class Binder {
     const File* best = nullptr;
     for (const File& file : name.files) {
       const auto has_it = [&](const Use& use) { return use.checksum == file.checksum(); };
-      if (feeds(channel_, file.route, run_) && std::ranges::none_of(name.uses, has_it) &&
-          may_be_ours(name, file))
+      if (feeds(channel_, file.route, run_) && !is_spent(place_, name, file) &&
+          (is_in_listed_time(file) || (std::ranges::none_of(name.uses, has_it) && may_be_ours(name, file))))
         best = &file;
     }
     return best != nullptr && channel_.reached(std::max(best->came, place_.cell.listed) + kDoubt) ? best
@@ -167,7 +167,6 @@ class Binder {
   bool may_be_ours(const NameNote& name, const File& file) const {
     const UploadTime sent = file.times.sent;
     const Duration segment = place_.feed.segment;
-    if (is_in_listed_time(file)) return true;
     // A packager that waits sends the second of the two only when the first is answered.
     const Cell& cell = place_.cell;
     const auto [answered, next] =

@@ -160,7 +160,7 @@ class Reading {
     const bool is_level = theirs != nullptr && feed_.high + feed_.shift >= theirs->high + theirs->shift &&
                           run_.first < air.last + feed_.segment / 2;
     return !is_same_source(run_, air) ||
-           (!run_.is_named() && is_level && !std::ranges::includes(run_.routes, air.routes)) ||
+           (run_.contradicts && is_level && !std::ranges::includes(run_.routes, air.routes)) ||
            (!follows(run_, air) && (air.last > run_.first + feed_.segment / 2 || run_.turn > 0));
   }
 
