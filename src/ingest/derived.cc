@@ -150,6 +150,8 @@ class Sorter {
     if (feed == nullptr) return Match::kUnknown;
     const PlaylistSummary* newest = find_note(feed->newest, arrival_.route);
     if (newest != nullptr && went_back(*newest, glimpse_)) return Match::kContradicts;
+    // The run has got past this discontinuity without listing it.
+    if (tag_ > feed->tag && tag_ <= feed->high + feed->shift) return Match::kContradicts;
     if (is_stranger && shares_no_position(run, *feed)) return Match::kContradicts;
     Match match = Match::kUnknown;
     const Sequence end = std::min(playlist_.next(), feed->high + feed->shift + 1);

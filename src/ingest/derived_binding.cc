@@ -191,7 +191,7 @@ class Binder {
              (run_.first_file == kNever || file.came >= channel_.on_stream_clock(run_.born));
     // A slate is uploaded ahead of its time, under a name that no other run has listed.
     const auto is_ours = [&](const Use& use) { return use.run == run_.id; };
-    return place_.cell.tag && sent < before_->born && std::ranges::all_of(name.uses, is_ours);
+    return place_.cell.tag && file.times.done < before_->born && std::ranges::all_of(name.uses, is_ours);
   }
 
   // The last that was sent before the playlist, unless a restart is proved between it and the run.

@@ -30,7 +30,8 @@ class LocalPublisher : public Publisher {
   }
 
   void submit(Fact fact, std::function<void(Result<Verdict>)> done) override {
-    world_.schedule(1ms, [this, encoded = codec::encode(fact), done = std::move(done)] {
+    const Duration outage = clock() + lost_ - world_.elapsed();
+    world_.schedule(outage + 1ms, [this, encoded = codec::encode(fact), done = std::move(done)] {
       if (down) return done(fail("only one origin answers"));
       facts.push_back(codec::decode<Fact>(encoded).value());
       const Verdict first = commit({&facts.back(), 1}).front();
