@@ -388,6 +388,23 @@ test("a packager's downtime excuses a stall no longer than itself, and none if i
   }
 });
 
+test("a short fMP4 rendition may repeat its last segment before any other take, and not within one", () => {
+  for (const { take, wrong } of [
+    { take: 0, wrong: false },
+    { take: 1, wrong: true },
+  ]) {
+    const run = specimen();
+    run.made[17].init = shaOf(9, 9);
+    run.made[19].take = take;
+    edit(run, 19, uriOf(0, 18), uriOf(0, 17));
+    const found = judge(run).results.flatMap((result) => result.findings);
+    assert.equal(
+      found.some(({ text }) => /repeated with no restart/.test(text)),
+      wrong,
+    );
+  }
+});
+
 test("a silent edge excuses a stall of a player with one segment, and of no other", () => {
   for (const { segments = 1, kind = "pause", length = 50, exitCode = 1 } of [
     { exitCode: 0 },

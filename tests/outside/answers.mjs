@@ -227,7 +227,7 @@ export function faithful({ versions, made, firstSent, handedIn, setup }, expect)
       // A rendition that a restart left short, and that nothing can stand in for, lists its last segment again.
       if (segment.init && numbers.get(slot) === event + (entry.number - 1)) {
         const next = made.get(list.entries[i + 1]?.checksum);
-        return demand(!next || next.take > segment.take, "is repeated with no restart");
+        return demand(!next || next.take !== segment.take, "is repeated with no restart");
       }
       const [place, key] = [`slot ${segment.slot}, period ${entry.period}`, event + entry.number];
       if (!places.has(key)) places.set(key, place);
