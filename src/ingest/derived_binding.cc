@@ -45,7 +45,7 @@ class Binder {
     if (is_repeat(name, *file) && !repeats(name, *file)) return;
     if (!is_in_life && is_in_listed_time(*file)) run_.born = file->times.sent;
     if (place_.feed.first_file == kLongAgo) place_.feed.first_file = file->times.sent;
-    run_.first_file = std::min({run_.first_file, is_in_life ? file->times.sent : kNever, own_since});
+    run_.first_file = std::min({run_.first_file, file->times.sent, own_since});
     fill(channel_, place_, *file, shared);
     note_suppliers(channel_, run_.label, *channel_.name(run_.label, place_.cell.segment.path));
   }
@@ -164,6 +164,15 @@ class Binder {
     return !is_earlier_runs(file) && sent < run_.born && sent >= run_.born - place_.feed.segment / 2;
   }
 
+  bool has_sibling_in_life() const {
+    return std::ranges::any_of(run_.feeds, [&](const auto& each) {
+      const Cell* cell = find_note(each.second.cells, place_.position);
+      const NameNote* name = cell == nullptr ? nullptr : channel_.name(run_.label, cell->segment.path);
+      return each.second.first_file >= run_.born - place_.feed.segment ||
+             (name != nullptr && !name->files.empty() && name->files.back().times.done >= run_.born);
+    });
+  }
+
   bool may_be_ours(const NameNote& name, const File& file) const {
     const UploadTime sent = file.times.sent;
     const Duration segment = place_.feed.segment;
@@ -188,7 +197,7 @@ class Binder {
     // If other renditions came in time, only a slow reply explains why this one's playlist did not follow it.
     if (before_ == nullptr)
       return channel_.runs.size() == 1 &&
-             (run_.first_file == kNever || file.came >= channel_.on_stream_clock(run_.born));
+             (!has_sibling_in_life() || file.came >= channel_.on_stream_clock(run_.born));
     // A slate is uploaded ahead of its time, under a name that no other run has listed.
     const auto is_ours = [&](const Use& use) { return use.run == run_.id; };
     return place_.cell.tag && file.times.done < before_->born && std::ranges::all_of(name.uses, is_ours);
