@@ -274,8 +274,9 @@ void HedgedFetch::skip_to_origin(Instant now) {
 void HedgedFetch::consider_next_source(Instant now) {
   if (now < next_source_due(now).value_or(Instant::max())) return;
   // Going on from a source that could not be reached, or was only peeked at, adds to nobody's load.
+  // Nor is the other relay rationed: while the first is slow, half of those hedges are bound to lose.
   const Attempt& last = attempts_.back();
-  const bool free = last.unreachable || last.source.peek;
+  const bool free = last.unreachable || last.source.peek || route_[attempts_.size()].tier == Tier::kNeighbour;
   if (!free && !context_.budget.spend(ref_.live(), now)) {
     if (budget_retry_at_ == Instant::min()) context_.over_budget.Increment();
     budget_retry_at_ = now + kBudgetRetry;
@@ -401,7 +402,8 @@ bool HedgedFetch::has_enough_shields(Instant now) const {
 bool HedgedFetch::leaves_it_to_a_neighbour(const Source& source, Instant now) const {
   if (source.tier != Tier::kShield || !context_.congested(now)) return false;
   return std::ranges::any_of(attempts_, [](const Attempt& attempt) {
-    return !attempt.failed && attempt.source.tier == Tier::kNeighbour;
+    // One that has begun to send has the object, so the links above are not what it waits for.
+    return !attempt.failed && attempt.source.tier == Tier::kNeighbour && attempt.progress.share_received == 0;
   });
 }
 
