@@ -1,6 +1,6 @@
 # The fleet's figures before cells
 
-All are of 919eca0 or earlier, when every edge called the shields itself.
+All are of 919eca0 or earlier, when every edge called the shields itself. [A later night](full-count.md#the-harder-night) had cells.
 
 Rehearsals [on many machines](../docs/rehearsal.md#on-many-machines), one run each: AMD EPYC virtual machines, mutual TLS between
 them, and segments at 1/100 size unless stated. Traffic between the machines went through tunnels that use their cores, and

@@ -64,6 +64,53 @@ patience would hide it, but the prefetch must be done within the 360 ms before a
 How a crowd shares a round with playing viewers was changed after this run ([a crowd](crowd.md)), and has not been played at full count. The reports of
 the first two runs are in efa6436.
 
+## Why the mass failover stalled
+
+A night on 919eca0 had 101,597 stalls when the 100 busiest edges were killed. I played a tenth of it: 400,000 viewers, a third of them stormers, on 200 edges on eight machines,
+with the busiest edge at 2.5 times the mean, and killed the ten busiest. Nobody stalled. But the one thread that tunnels each machine's traffic was three quarters busy, so I
+varied the share of viewers who begin on another machine. One run each:
+
+| Program | Viewers across machines | A site spans | Edges killed | Tunnel busy, median | Packets dropped a second, at most | Stalls |
+|---|---|---|---|---|---|---|
+| 919eca0 | 5% | 4 machines | 10 | 75% | 0 | 0 |
+| 919eca0 | 14% | 4 | 10 | 85% | 3,200 | 0 |
+| 919eca0 | 25% | 4 | 10 | 95% | 49,000 | 14,612 |
+| Control: failover stays on the machine | 25% | 1 | 10 | 85% | 0 | 0 |
+| Control: no fault | 24% | 4 | 0 | 89% | 8,500 | 423 |
+| With cells | 5%; 14% | 4 | 10 | 75%; 87% | 10; 1,200 | 0; 0 |
+| With cells | 25% | 4 | 10 | 97% | 58,000 | 62,317 |
+
+So the cause is the rig's. A tunnel carries about 55,000 packets a second. A failover sends an eighth of the viewers to other machines, and the drops are in the tunnel's own queue. The same
+kill stalls nobody when its viewers stay on their machine, and a full tunnel stalls viewers with no kill. Edges rightly saw a full link. But lowering saves bytes and
+not packets when a segment is one packet, as it is at 1% of its size.
+
+**Open:** on a saturated tunnel the newer build stalled four times as many, and held 1.3 million replies for the link where the release held 161,000. Its cells also poll
+across the tunnels. I did not separate the two.
+
+## The harder night
+
+It was meant for 4 million viewers, which takes about 115 machines of 8 cores. A request for 110 more was refused, and of 76 only 52 started. So this is half the size, on bfef450, with
+the full 660 s and all faults of `night.toml`. All viewers were quitters over TLS, and a third were stormers. Each of 50 machines was a site of 20 edges and 40,000 viewers,
+with `max_viewers = 2667`. Four routers chose the site by the viewer's address, so only joins, overflow and the tiers' own traffic crossed machines. The crowd came to a 51st site of five
+edges. The 40 shields had five machines. The edges' machines were 63% busy, and the worst 95%.
+
+| | Measured |
+|---|---|
+| Most viewers; most requests a second; places in use | 2,026,056; 3.1 million; 76% |
+| Wrong segments; backwards playlists; lost through cold caches | 0 of 562 million; 0 of 622 million; 0 of 89,808 |
+| Stalls; refusals; bitrate | 0; 0; 100% |
+| Start-up p99 | 53 ms |
+| Publish to listed and fetched, p99; the slowest of 660,040 probes | 410 ms; 529 ms |
+| Segment wait p99.9; in the worst step, when 50 edges died | 295 ms; 434 ms |
+| Origin fetches for a segment: healthy; at most | 1; 2 |
+| Longest upload; the emptied origin was whole in | 537 ms; 12.9 s |
+
+Every promise and guard was judged as held, but the run has **no verdict**. A probe fetched a segment before it was sent, by their two clocks. Segments now reach an edge in
+about as long as those clocks may differ, so the publish delays are uncertain by some tens of milliseconds. Waits and stalls use one clock.
+
+Two tries at a seventh of that size failed through the rig. With the one router beside the origins and the packager on four cores, uploads came late and joins timed out. And three
+audience processes could not make a crowd's handshakes in time.
+
 ## Distance
 
 With 80 ms and 1% loss between the tiers nothing needed tuning. 13% of playlist requests were held, for 279 ms at p99, so δ stays

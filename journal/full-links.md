@@ -48,21 +48,53 @@ A shield stepped in for those above it when they had been silent for 1.5 s, and 
 congested. A shield that has heard so takes silence for slowness, and gives an origin its full patience. Only the top three then ask the origins. Before
 that, one run in two of 12 shields with one killed reached five fetches, and afterwards three runs reached at most four.
 
+## One fetcher, and no waste
+
+All of the above still stalled viewers at one half. With each of four shields' links capped at half of what it had sent, they carried 370 KB/s together, which is a round in
+1.4 s, and the round took over 4 s. So this was waste and not arithmetic. A log of every piece showed where it went. These are runs of 24 s with 700 viewers, at 10% of the bytes.
+
+| Change, each added to the last | Slowest publish to edge | Runs with a stall |
+|---|---|---|
+| None (45434a1) | 3.5 to 9.9 s | 7 of 12 |
+| The first relay fetches everything. The oldest round goes first. Shields that find the links full ask an origin, not each other | 3.0 to 5.3 s | 1 of 4 |
+| A stale relay that is still fetching does not call itself cut off. Polls leave a slow shield | 3.1 to 5.7 s | 4 of 8 |
+| The second relay does not go on to a fourth shield, which had copied the top rendition over the full links | 3.4 to 3.8 s | 0 of 8 |
+| The second keeper's copy starts one poll later, and the second relay holds back when its polls queue | 2.4 to 4.1 s | 1 of 8 |
+| A fetch keeps its turn at a shield between two pieces | 2.5 to 3.1 s | 0 of 5 |
+| One queueing poll holds the second relay back only until the first is late | 2.6 to 4.6 s | 4 of 16 were over 4 s |
+| **Each link earns the size of its own pieces** | 2.6 to 3.9 s | None of 8 was over 4 s |
+
+The order had been weaker than it looked. A fetch has one piece open at a shield, so while it was busy any other took the free room, and the two shared the link
+evenly. Ordering by size also starved an older, larger segment for as long as the link stayed full. What is above the site's ceiling now waits altogether.
+
+The step back in the last row but one was needed. In simulation a first relay could reach only one shield, which trickled. It reported a full link, the second
+relay's poll of that shield agreed, and nobody fetched.
+
+I also built a second keeper that fetched 1 KB at once and the rest a second later. It helped, but a keeper that then trickled was noticed 290 ms too late, and a shorter
+patience would have cost origin fetches on a healthy fleet. A delay of one poll slowed a [spread](hot-segment.md) by 150 ms, so a spread has none.
+
 ## What cannot be done
 
-A round of 2 s on a link with a share s of its bitrate takes 2 s / s. At exactly one half that is the whole 4 s, before polls and the next
-round, so promise 4 cannot hold. The limit seen is about 59%.
+A round of 2 s on a link with a share s of its bitrate takes 2 s / s. At one half that is the whole 4 s of promise 4, with nothing for polls. An entry is listed
+before anybody can know that the link has shrunk, since the link is idle between rounds and may shrink as one begins. Promise 3 then fixes the entry, and promise 1 its bytes. So no
+design that lists first can hold at or under half of what one copy needs. Fetching less in good times does not help, as that shrinks the half too.
+Shields' links can be halved because half of what they carry is second copies.
+
+The way out is to list an entry for a site only once its bytes have crossed. Any edge may serve any session, so the origins would have to commit that, for every site and
+round. That is two more trips through the tree before every segment is listed, about 200 ms on the 120 ms of today, and a dead site would need a timeout. I rejected it without building it:
+an uplink that meets the 1 s guard has at least twice the bitrate, so halving it lowers nobody or only just, and the bound needs a fall to a quarter.
+
+Below the bound the product fails safely: the caught round comes late, nobody gets a wrong answer, and the next round is lowered.
 
 A shield may send only what it has checked whole, and at most four may fetch from the origins. So a segment cannot use more than four links without
 first crossing them. With four cells on 12 shields, each capped at half of the mean, the top rendition needs over 5 s on its three links while others
-idle. Such runs had 509 to 879 stalls among 800 viewers, and the top renditions of the caught round came only after the repair. Nobody got a wrong answer.
-Halving each link from its own last 4 s is harsher still with cells: a shield that happened to own no large segment is left less than its polls need.
+idle. Such runs had 509 to 879 stalls among 800 viewers, and were not repeated after the changes above.
 
 ## Narrow but enough
 
 At first any live fill that took 800 ms on congested links was late. An uplink with 150% of the bitrate needs 1.3 s for a round, and was lowered for
-nothing. A relay now works out when the round will be complete, and is late only beyond 2 s. It sees only its own share of the link, which grows once
-the other relay is done. So it errs towards lowering: one of two such runs was still lowered, and neither had a stall.
+nothing. A relay now works out when the round will be complete, and is late only beyond 2 s. With two fetchers each saw half of the link, and most
+such sites were still lowered. One fetcher sees all of it.
 
 ## A longer path is not a queue
 
@@ -77,7 +109,8 @@ quickest poll of the last 3 to 6 s.
 | 400 ms | 3.5 to 13.8 s | 1.3 to 3.0 s |
 | 150 ms, on real processes, one run each: longest wait; bitrate | 3.9 s; 61% | 1.2 s; 86% |
 
-The verdict "congested" keeps the old baseline, or a queue made by other cells could hide a full link. So such a site may still be lowered for a while. I rejected
+The verdict "congested" keeps the old baseline, or a queue made by other cells could hide a full link. But a fill is not called late
+before 2 s while the window is still growing. I rejected
 looking for a delay that stays level: a steady window on a full link gives one too. Shields poll no shields, so their copies do not gain from this. The rehearsal
 delays bytes in a proxy, so TCP's slow start on a long path is untested.
 
@@ -89,14 +122,21 @@ delays bytes in a proxy, so TCP's slow start on a long path is untested.
 
 ## Present figures
 
-The timeline goes first, then what players wait for (the segments already listed, and then low renditions before high), then prefetches, then rewinds.
-All runs were on one busy machine.
+At 10% of the bytes with five side channels, several runs at a time on five cores.
 
-| Fault, at 10% of the bytes with five side channels | Stalls | Slowest publish to edge |
+| Fault | Stalls | Slowest publish to edge |
 |---|---|---|
-| An uplink that was 85% used is halved, in two runs | 0 | 3.5, 3.8 s |
-| Four shields' links get half of their mean load, in four runs | 0, 0, 0, 3 | 3.6 to 4.5 s |
-| The shields get half of the processor time that they used | 0 | 1.5 s |
-| `shield-links`, at 60% of the mean load, in two runs after the changes above | 0 | 3.4 s |
-| `site-uplink`, likewise, in one run | 0 | 2.6 s |
-| At full size on three edges, an uplink with 150% of the channel's bitrate. It was still lowered, to 84% of the bitrate over the run | 0 | 1.0 s |
+| `shield-links`: each link is halved, in seven runs | 0 | 2.7 to 3.3 s |
+| `site-uplink`: it gets 55% of its use, in two runs | 0 | 3.5 s |
+| `shield-processors`, in one run | 0 | 1.6 s |
+| One cell's uplink gets 50% of its use, in two short runs | 0 | 3.9, 4.003 s |
+| Three cells share an uplink that gets 50%, in one short run | 13 of 700 | 4.7 s |
+| It gets 125% or 150%, in four short runs. Nobody was lowered | 0 | 1.1 to 1.5 s |
+| The round trip grows by 150 ms or 300 ms, in three short runs. Nobody was lowered | 0 | 0.9 to 2.0 s |
+
+In the three scenarios a segment cost three origin fetches at most, and from a second after the repair none took over 170 ms to the last edge. In four runs of `shield-links` the shields' sockets rose once, by
+12 to 23%, and about 30 to 50 were opened in all. Some of those go to the origins.
+
+**Open:** [the outside check](outside-check.md) caps an uplink at 65% at full size, while its probes go on asking for every rendition. On 0d1119a three of its
+seeds still missed the 4 s, two by up to 0.5 s. In seed 224 one edge got a side channel's small segments 5 s after another of its cell, and viewers stalled for up to 1 s
+in a second spell. My guess is a second relay that had lost the first for a moment and went on alone over the full link. I did not confirm it.
