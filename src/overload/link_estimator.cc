@@ -78,14 +78,14 @@ void LinkEstimator::measure(double demand, bool has_just_filled, Instant now) {
 }
 
 void LinkEstimator::relieve(double demand, Instant now) {
-  // The link's queue is emptied gently, so that the link never idles. But what it has just dropped comes
+  // Only a long queue is cut short, so that the link never idles. But what it has just dropped comes
   // again in a moment, and must find room.
   const double queued = std::max(0.0, totals_.backlog() - usual_backlog_) / capacity_;
   double cut = 0;
   if (drops_packets(now) && now - full_since_ < kLoadWindow) {
     cut = std::min(queued / to_seconds(2 * kTick), 1 - kLoadAfterCut);
   } else if (now < behind_at_ + 2 * kLongestSilence) {
-    cut = std::clamp(queued / to_seconds(kLongestSilence) - kPaceSwing, 0.0, 0.5);
+    cut = std::clamp((queued - to_seconds(kLoadWindow)) / to_seconds(kLongestSilence), 0.0, 0.5);
   }
   pace_ = (1 - kPaceSwing - cut) * capacity_;
 
