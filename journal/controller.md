@@ -110,5 +110,72 @@ At full size it played 1,101 of 1,200 with no stall, and 694 in a run that was s
 
 The small form of `halve-site-processor` had 35 viewers on two edges, and stalled in 4 of 10 runs. A trace showed why. The quota was a few percent of a core, and the edge stood
 still for half a second at a time. Its 13 viewers sent too few requests for a queue to show: at most 55% of them had waited, and the estimate of its places swung between 2 and 26.
-The site was lowered after 3 s or more, or never. With 300 viewers 3 of 8 runs stalled, and with 600 none of 7, all on a busy machine. The small form now has 600. The fault of
-small edges is not mended, and is listed with the known ones.
+The site was lowered after 3 s or more, or never. With 300 viewers 3 of 8 runs stalled, and with 600 none of 7, all on a busy machine. The small form now has 600. The cause is in the
+next section.
+
+## A second look
+
+The sections above describe the rules before this one. They had four faults: a brief delay for all lowered the site in 185 seeds of 200, a congested fifth did in 63,
+the small `lowering` stalled in 2 runs of 14, and on a realistic path the edge refused with its core 55 to 73% busy.
+
+**Wrong guess:** that a halved link leaves no time for a second look. If the link serves a share *s* of the demand and is never idle, the last full segment is late by
+(*d* + 2.4 s)(1/*s* - 1), where *d* is the time to lower. Within the player's 4 s that allows 1.6 s at *s* = 0.5. A trace of `lowering` showed where the time went. The pacer
+paused, measured its own pause as the link's capacity, and then used three quarters of the link. It also took 1.8 s to lower.
+
+| Question | Options, and seeds that missed | Chosen |
+|---|---|---|
+| How to count late deliveries | A quarter of the last 20 is reached by chance over a third of the time when a fifth are late (calculated), and says nothing of when it began | A cumulative sum |
+| How to count loss | By deliveries, the congested fifth lowered 24 of 60. By bytes, and with that sum, none | Bytes, beyond twice the connection's own rate |
+| How long must lateness without loss last? | A brief delay lowered 36 of 60 at 0.4 s, 2 at 0.7 s and none at 1 s. Small halved edges stalled in 11, 12 and 18 | 0.7 s |
+| Wait in a rush of joins too? | A cold crowd missed 10 of 100 if so, and 4 if not | No |
+| Pace during the look? | At the demand, it hid the lateness and gained nothing | No |
+| Hold newcomers during the look? | A slow ramp lowered 20 of 100 without, and 7 with | Yes |
+| Empty the link's queue? | Never: halved links stalled in 17 of 60. Always at once: uneven small sites stalled in 19 of 100. From 0.1 s of queue they stalled in 27 of 1,000, and from 0.5 s in 6 | At once after loss, and otherwise from 0.5 s |
+| Should every edge pace once its site is lowered, as 919eca0's did? | Uneven small sites stalled in 134 of 1,000, against 27 | No |
+| Lower at once and take it back | Reasoned only. About two brief delays in five would still cost a lowered segment | No |
+
+Two rules went, since no case needed them: forgetting a capacity that is beaten by a fifth, and pacing at 130% when it is below the demand. On real processes the first had
+let a waiting crowd onto a full link. The model of a link also had a fault: a queue shorter than one segment dropped it for ever.
+
+| Case, 200 seeds | Before | After |
+|---|---|---|
+| A brief delay for all | 185 lowered | 12 lowered, 10 refused |
+| A congested fifth | 63 lowered, 51 more missed | None lowered, 8 refused |
+| A longer path for all | 137 lowered | 38 |
+| A greedy token; slow readers; repeated masters | 2; 2; 6 | None |
+| A site's links halved | 3 stalled | 4 |
+| Seven small edges halved | 33 stalled | 40 |
+| A crowd on a link; a ramp on one | 5 missed, with no stall; 1 in 60 lowered | 12, of which 5 stalled; 17 lowered |
+
+The last three rows are the price. The column "after" is from just before the threshold of 0.5 s.
+
+| Seen on real processes | Cause | Change |
+|---|---|---|
+| Refusals at 55% busy | The estimate kept its lowest reading for 20 s, and a machine's speed varied by half from second to second | It is kept only after 95% or a queue |
+| The small `halve-site-processor` noticed after 3.4 s, and stalled | A third of the requests follow a reply and are read at once, so never did *all* of them wait | A quarter is enough while it serves under 85% of its viewers |
+| The small `overload-link` stalled in 3 runs of 75 | Probably viewers moved onto other full links. The run that was traced had 23 moves | A link that was full in the last 8 s offers no room |
+| Clients that only reconnect closed a half-empty edge | A crowd at the door meant no places at all | It means 15% fewer |
+
+**Not solved.** The benchmark's viewers skip segments, so each seems to cost about 1.4 times what it does, and the edge can still refuse them at 60 to 70% busy. Dividing by the
+share of real time that viewers play did not cure that, and was dropped. A TLS crowd at a whole core still gets its site lowered. In a small run its handshakes took a third of the
+edge's time, which is the likely reason.
+
+### Small forms
+
+Five small scenarios passed with their mechanism taken out, as 35 viewers cost less than an idle edge. `scenarios/small` now has forms that fill a quota, or have more stopped readers than
+viewers. With the processor's limit, the receiver's time or the rule that a place is held by playing taken out, `overload-core`, both `overload-processor`, `share-slow-readers` and `share-masters` failed.
+`halve-site-spinner` has none: to overload an edge it needs thousands of viewers, or a number of spinning threads that depends on the machine.
+
+### Full size
+
+Three runs each, on virtual machines of 8 cores.
+
+| Scenarios | Stalls |
+|---|---|
+| The four `halve-` links and processors, `halve-site-spinner`, `overload-core`, `overload-link-tls`, the three `share-`, both `pool-`, `overload-processor-routers` | None |
+| `lowering` | 0, 1 and 1 of 50,000 |
+| `overload-processor` | 158, 505 and 546. On one other machine 258, against 243 for 919eca0 |
+| `overload-link` | Void, with the audience over a second late and 7,000 to 132,000 stalls. At a tenth of the size none, as for 919eca0 |
+
+**A fixed fleet.** Five edges with `max_viewers = 600`, full size over TLS, 55 joins a second, the busiest edge asked three times the mean. In three runs each, 919eca0 first refused between 872 and
+901 viewers, and the new code at 2,545: 2.8 times as many, with no stall. Where whole cores are the limit it was not measured again; see [redirects](redirects.md).
