@@ -114,8 +114,7 @@ double Controller::places_for_admission(const Situation& situation, const Cost& 
   const bool any_queue = std::ranges::any_of(loops_, has_queue);
   const double fewest = kFewestViewers * static_cast<double>(loops_.size());
   const double places = processor_places(situation.vitals, cost);
-  if (any_queue && std::ranges::any_of(loops_, is_busy)) behind_at_ = now;
-  if (any_full || behind_at_ == now) busy_at_ = now;
+  if (any_full || (any_queue && std::ranges::any_of(loops_, is_busy))) busy_at_ = now;
   const bool remembers = is_within(kPatience, busy_at_, now) && situation.viewers >= fewest;
   if (!remembers || (any_full && places <= low_places_) || low_places_ == kUnlimited) {
     low_places_ = places;
@@ -197,8 +196,12 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   const bool was_just_lowered = situation.lowered && is_within(kSettling, unlowered_at_, now);
   // A viewer who is moved to a loop or a link with a queue may wait too long for its handshake. Nor is the
   // time that newcomers take spare: the server gives them a step of every round.
-  const bool is_behind = is_within(kSettling, mobbed_at_, now) || is_within(kReaction, behind_at_, now) ||
-                         is_within(kSettling, link_queued_at_, now);
+  const auto begins_to_queue = [&](const Loop& loop) {
+    return loop.use(situation.vitals) >= kAdmissionShare && loop.waits.queued_share(now) > 0;
+  };
+  const bool is_behind = is_within(kSettling, mobbed_at_, now) || is_within(kReaction, busy_at_, now) ||
+                         is_within(kSettling, link_queued_at_, now) ||
+                         std::ranges::any_of(loops_, begins_to_queue);
   const auto connecting = [](const Loop& loop) { return loop.rate(loop.connecting); };
   const double for_viewers = 1 - connecting(*std::ranges::max_element(loops_, {}, connecting));
   const double most = std::min(least, for_viewers * low_places_);

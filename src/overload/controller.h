@@ -100,7 +100,6 @@ class Controller {
   double bytes_before_lowering_ = 0;
   double low_places_ = kUnlimited;
   std::optional<Instant> busy_at_;
-  std::optional<Instant> behind_at_;
   std::optional<Instant> mobbed_at_;
   std::optional<Instant> unlowered_at_;
   std::optional<Instant> delayed_at_;
