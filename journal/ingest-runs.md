@@ -25,7 +25,7 @@ run in all tracks of a family, so nothing is levelled afterwards. A small execut
 |---|---|---|
 | Where a playlist's reply is decided | By the leader, asked again every 100 ms; or by the gateway, from its own committed ledger | The gateway. A held reply costs no log entries, and no longer holds up the next playlist. |
 | What a record holds | One note per channel; or one per run, feed, track, family and name | The second. A playlist's record stays under 1,000 bytes whatever its length. |
-| An upload's time on the stream clock | Its age, subtracted by the leader; or the gateway's own history of readings | The history. The clock stands still in an outage, and ages would then reach back into the run before. |
+| An upload's time on the stream clock | Its age, subtracted by the leader; or the gateway's own history of readings | The history, at first. Both were wrong: [uploads now have their own clock](ingest-clock-and-replies.md). |
 | Renditions that are cut differently | One leading family that the others follow; or families as equals | Equals. Audio of 2 s comes before video of 10 s, and would have led. |
 | When a track leaves its family | By its segments' lengths; or by where they end | Where they end, 100 ms off. Audio jitters by a frame for ever, and 1.92 s is only 80 ms short. |
 | The upgrade | Refuse old origins' votes, and take a snapshot after upgrading; or make the new notes unreadable to them | Unreadable. A new origin does not lead an old one, so in a rolling restart the notes change only when the last old origin goes down. Agreement needed one line. |
@@ -68,7 +68,9 @@ gave untrue replies to a diverged copy in 9 of 8,000 broadcasts, so it now needs
 
 One thing failed. Letting sources merge sooner, by not counting names reused 30 s apart, broke two unnamed encoders.
 
-## Figures
+## Figures at that point
+
+[Later work](ingest-clock-and-replies.md) replaced these, and the fixes of the last two sections.
 
 `TIDEWAVE_FIRST_SEED=N TIDEWAVE_SEEDS=5000 build/ingest_test --gtest_filter='Rough*'` runs the real gateways and ledger. The target `planted`
 shows that its oracle catches eight bugs. A ninth, which lets an earlier named run come back, changed no result in 100 seeds of each setting.
@@ -114,4 +116,4 @@ playlist's reply is now read against the run on air.
 `backup.test.mjs` failed in two of three whole test runs, always unnamed with fMP4. We first suspected the init segments, which are equal in both encoders, and then the
 offset between the two starts: 48 cases with offsets of 0 to 2.2 s all passed. It took a starved processor. The backup's playlists were held for 3.5 s each as undecided, its next
 segments waited behind them on the same connection, and the main's end came due meanwhile. A run of another source than the one on air is now answered at once. With 24 channels on
-two busy cores, 7 of 144 takeovers failed before, and none of 192 after. No unit test has this case yet.
+two busy cores, 7 of 144 takeovers failed before, and none of 192 after.
