@@ -201,6 +201,7 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   };
   const bool is_behind = is_within(kSettling, mobbed_at_, now) || is_within(kReaction, busy_at_, now) ||
                          is_within(kSettling, link_queued_at_, now) ||
+                         is_within(kLoadWindow, delayed_at_, now) ||
                          std::ranges::any_of(loops_, begins_to_queue);
   const auto connecting = [](const Loop& loop) { return loop.rate(loop.connecting); };
   const double for_viewers = 1 - connecting(*std::ranges::max_element(loops_, {}, connecting));
@@ -226,6 +227,8 @@ Decision Controller::decide(const Situation& situation, Instant now) {
     allowance.joining_limit = Limit::kLink;
   }
   relieve(situation, cost, decision, now);
+  // What the others said of their room is older than the cut.
+  if (was_just_lowered) decision.excess = std::max(0.0, viewers - situation.max_viewers);
   for (const Loop& loop : loops_) decision.rates.push_back(rates(loop, situation.vitals, has_queue, now));
   return decision;
 }
