@@ -7,7 +7,6 @@
 
 #include "net/certificates.h"
 #include "net/openssl.h"
-#include "net/tls13_kdf.h"
 #include "net/tls_engine.h"
 
 namespace tidewave::net {
@@ -85,8 +84,7 @@ Result<Context> make_context(const SSL_METHOD* method, const TlsFiles& files, bo
   ERR_clear_error();
   // The context's deleter keeps this alive.
   const auto is_revoked = std::make_shared<decltype(files.is_revoked)>(files.is_revoked);
-  const Context context(SSL_CTX_new_ex(nullptr, tls13_kdf_properties(), method),
-                        [is_revoked](SSL_CTX* done) { SSL_CTX_free(done); });
+  const Context context(SSL_CTX_new(method), [is_revoked](SSL_CTX* done) { SSL_CTX_free(done); });
   if (!context) return fail("cannot start TLS: {}", take_openssl_error());
   if (const Result<> narrowed = narrow_policy(context.get()); !narrowed) return fail(narrowed.error());
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);

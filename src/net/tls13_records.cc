@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <cassert>
 
-#include "net/openssl.h"
-#include "net/tls13_kdf.h"
+#include "net/key_derivation.h"
 
 namespace tidewave::net {
 namespace {
@@ -45,8 +44,15 @@ void TrafficKeys::derive_key() {
   OPENSSL_cleanse(key.data(), key.size());
 }
 
+// HKDF-Expand-Label, with no context.
 void TrafficKeys::expand(std::string_view label, std::span<char> out) const {
-  expand_label({secret_.data(), secret_size_}, label, {}, out);
+  static EVP_KDF* const kdf = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_3_KDF, nullptr);
+  int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
+  derive(kdf, cipher_,
+         {OSSL_PARAM_construct_int(OSSL_KDF_PARAM_MODE, &mode),
+          octets(OSSL_KDF_PARAM_KEY, {secret_.data(), secret_size_}), octets(OSSL_KDF_PARAM_PREFIX, "tls13 "),
+          octets(OSSL_KDF_PARAM_LABEL, label)},
+         out);
 }
 
 TlsEngine::State Tls13Records::open_record(std::string_view header, std::string_view sealed, Buffer& plain,

@@ -4,9 +4,9 @@
 
 #include <array>
 
+#include "base/text.h"
 #include "net/openssl.h"
 #include "net/tls12_records.h"
-#include "net/tls13_kdf.h"
 #include "net/tls13_records.h"
 
 namespace tidewave::net {
@@ -52,10 +52,26 @@ std::unique_ptr<TlsEngine> tls12_records(const SSL* ssl, Cipher cipher, std::uin
 }  // namespace
 
 void OpenSslEngine::prepare(SSL_CTX* context) {
+  SSL_CTX_set_keylog_callback(context, on_secret);
   // Tickets are sent under the server's traffic secret, so its sequence does not start at zero for us.
   SSL_CTX_set_msg_callback(context, [](int sent, int, int type, const void*, std::size_t, SSL* ssl, void*) {
     if (sent == 1 && type == SSL3_RT_HEADER) ++engine_of(ssl).records_under_server_secret_;
   });
+}
+
+// The key log is the only way in which OpenSSL gives out the secrets. A line is: label, client random,
+// secret.
+void OpenSslEngine::on_secret(const SSL* ssl, const char* line) {
+  OpenSslEngine& engine = engine_of(ssl);
+  std::string_view rest = line;
+  const std::string_view label = take_until(rest, ' ');
+  take_until(rest, ' ');
+  if (label == "CLIENT_TRAFFIC_SECRET_0") {
+    engine.client_secret_ = from_hex(rest).value_or("");
+  } else if (label == "SERVER_TRAFFIC_SECRET_0") {
+    engine.server_secret_ = from_hex(rest).value_or("");
+    engine.records_under_server_secret_ = 0;
+  }
 }
 
 const BIO_METHOD* OpenSslEngine::buffer_method() {
@@ -108,10 +124,6 @@ TlsEngine::State OpenSslEngine::open(std::string_view& input, Buffer& plain, Buf
     }
   } else {
     handshake_input_ += input.size();
-    const SecretWatch watch([this](bool is_servers, std::string_view secret) {
-      (is_servers ? server_secret_ : client_secret_) = secret;
-      if (is_servers) records_under_server_secret_ = 0;
-    });
     status = SSL_do_handshake(ssl_.get());
     established_ = status == 1;
   }

@@ -57,6 +57,7 @@ class OpenSslEngine final : public TlsEngine {
 
  private:
   static const bio_method_st* buffer_method();
+  static void on_secret(const ssl_st* ssl, const char* line);
   State state_after(int status);
 
   Ssl ssl_;
