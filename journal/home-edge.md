@@ -55,3 +55,38 @@ It is a trade. Segments arrive 120 to 320 ms sooner, and start-up hardly waits. 
 - The segment wait, probably because the symmetric rule left each fill 0.4 s to finish before anybody asked.
 
 A first comparison, on a machine at a load of 200, was void in most runs of both designs. It showed only that a starved machine is no place to compare them.
+
+## Waiting less away from home
+
+A request away from home waited for a fresh refresh and then, for a fifth of each segment's period, for the settling: up to 0.46 s. Players keep their phase, so the
+same viewers paid in every cycle. On home links that broke the guard on segment waits, because the reference player has one request open at a time. A log of every
+wait over 370 ms in `home-links` showed it: most were of viewers who had failed over, and were a 340 ms hold and then a 50 ms download.
+
+| Option | |
+|---|---|
+| **Ask home for its position** (8af61d6) | The settling only makes sure that home will not serve less. Home's timeline never goes back, so its word does as well, and stays true. Only a request that would wait asks, and only within its site. A dead home cannot answer |
+| **A bound of ⅔ δ, in the token** (4ef6f1d) | The settling falls from 360 to 240 ms. Home gives it only if its own refreshes have kept that bound for 10 s, so far-flung fleets keep δ. A slow fill is then hidden for 200 ms and not 300 |
+| Take a refused connection as proof that home is dead | Wrong: a firewall or an heir to its address refuses too |
+| A lease that home must renew with two neighbours | Would end the wait. But edges whose lists differ would ask the wrong neighbours. Not built |
+| Revoke a dead home in the timeline | Would end it too, with a new kind of entry and a rule for the return. Not built |
+
+Each of the two has a planted bug, and both were caught within 40 seeds. The restarted home's is now caught at seed 2,174.
+
+| ms | Before | Asking | Both |
+|---|---|---|---|
+| `kick-off`: playlist wait, p99 (125 with the symmetric rule) | 213 | 117 | 115, 102 and 100 |
+| `kick-off`: segment wait, p99.9 | 38 | 54 | 54, 41 and 47 |
+| `slow-shield`: playlist wait, p99; segment wait, p99.9 | 229; 70 | | 98 to 131; 139 to 193 |
+| `slow-everything`: the same | 360; 270 | | 328; 238 |
+| `home-links`: segment wait while an edge is dead, p99.9 | | 451, 557 and 451 | 393 to 459, in six runs |
+
+These runs were on two machines, one of them busy. The segment wait in `slow-shield` rose, as the shorter bound hides less of a slow fill. That in `kick-off` did not fall. A hopper still waits for one refresh at each reload, and a segment that falls due meanwhile waits with it.
+
+One run of `halve-edge-processor`, with 3,000 viewers on three busy cores, moved 933 of them with no stall. Its segment wait was 934 ms and publishing took 1,159 ms at p99.
+That includes the starved edge, and the moved viewers were not counted apart.
+
+**The 590 ms of `home-links` had another cause.** Those waits were all of newcomers. A newcomer's second segment was timed from the first playlist, so it held two downloads on
+a new connection. At 8 Mbit/s, on 100 Mbit/s and 30 ms, that is five round trips of slow start, 282 ms on the link and two round trips for the requests: 492 ms with no loss,
+from any server that starts with ten segments. With no loss nginx took 700 ms, without TLS, and Tidewave 606. Our filter was a part of that, and passing a new connection's
+acknowledgements brought it to 516. On home links the rehearsal now times that segment from the end of the first, as it already did the third.
+What is left near the limit is a download that takes 230 ms longer than usual, about once in 500. That fits BBR's pause to measure the round trip, but was not traced.

@@ -34,13 +34,43 @@ lost 1.5% of packets against nginx's 0.2%. The kernel now gets whole replies whi
 drops the last of a flight, and the kernel allows that only to a program whose licence string is GPL-compatible. That one program declares
 `Dual MIT/GPL`; nothing else has a licence. The helper that needs no such string is for programs on a cgroup or a device, not on our own sockets.
 
+## Further attempts
+
+Viewers per core with 600 viewers on Zen 3, four rounds side by side on one machine. Seven of the 28 trials failed a guard, mostly by a few refusals, and are counted here.
+
+| Design | Viewers per core | A segment's mean, ms |
+|---|---|---|
+| **BBR and the filter** | 982 to 1,068 | 172 to 176 |
+| The same without prefetching the cipher's input | 1,024 to 1,108 | 167 to 175 |
+| A filter that passes half as many | 1,027 to 1,259 | 172 to 178 |
+| Reno and the filter | 1,148 to 1,291 | 234 to 240 |
+| BBR at first, and Reno once a link has carried 300 KB | 808 to 902 | 239 to 244 |
+| nginx with BBR | 778 to 889 | 167 to 206 |
+| nginx with Reno | 921 to 1,105 | 229 to 232 |
+
+- **Choosing by link** was to give clean links Reno's saving while the core is busy, and bad links BBR. It cost more than either, presumably because a socket that BBR has
+  once had stays paced. The other order makes every newcomer on a lossy link find that out under Reno, for a gain of 15% at best.
+- **The coarser filter** gained 8%, within the noise. On shared links even ours costs hls.js a few percent of its download rate, which just leaves it level with nginx. We left it.
+- **Prefetching** cut the sealing of 1 MB that is not in the cache from 305 to 182 µs on Zen 5, and the cipher's share of a profile by a quarter. It does nothing on Zen 3. Prefetching only some lines was worse than none.
+- **The filter slowed slow start**, by about 60 ms for a newcomer's first segment. It now passes all until 1,024 segments have been sent. Passing all while the window is three quarters full won back only a third of that.
+
 ## What stands in the way
 
-From profiles on Zen 5, in µs for each tick, roughly: 150 to bring 160 acknowledgements as far as the filter, 130 for receive interrupts, 130 for the
-cipher (39 when its input is in the cache), 155 for sending, of which half is taking and zeroing pages, and 100 for the acknowledgements that pass. nginx pays
-all of these too. Dropping acknowledgements in the driver (XDP) and `MSG_ZEROCOPY` need a real card to be judged, and were not tried.
+The edge's core at 500 viewers, by a profile on Zen 5:
 
-Handshakes were not made faster. Four fifths of the edge's own part is inside OpenSSL 3.0's handshake, and nginx 1.31 has 3.6.
+| Share | Work | nginx |
+|---|---|---|
+| 23% | Entering and leaving interrupts | The same |
+| 19% | Bringing 163 acknowledgements a tick as far as the filter, and freeing them | The same |
+| 19% | System calls, mostly sending; half of it takes and zeroes pages | More: it also reads a file |
+| 10% | The acknowledgements that pass | All pass |
+| 6% | Sending from BBR's timers | The same |
+| 13% | The cipher | The same |
+| 10% | Everything else in Tidewave | |
+
+Over three quarters is the kernel, and the rows that nginx shares add up to 61%. If Tidewave's own code and the cipher cost nothing, it would gain a factor of 1.3,
+and still be short of twice nginx. The viewer's TCP decides how many acknowledgements there are. XDP would drop them sooner, but on this path it runs on the forwarder's core, so its gain would be false.
+That and `MSG_ZEROCOPY` need a real card to be judged.
 
 ## Why paced writes were removed
 
@@ -66,13 +96,38 @@ work, but gives back timers, and would have been the third rule to hide the paci
 By reading, the filter cannot hold a connection up: it passes the acknowledgement that ends a flight and any that acknowledges nothing new, so also one that opens a window.
 It was lost in every restart, though, since the exec closed its descriptor and the capabilities were gone.
 
-## Not settled
+## Refusals in the benchmark
 
-- On a quiet Zen 3, 144ccb7 gave 1,256 viewers a core in one round, against 955 for nginx with Reno, 874 with BBR and 1,006 for 919eca0. It failed the other two rounds with 503s:
-  44 ticks at 73% busy, while 12% of the forwarder's packets were late, and 3,934 ticks (2,400 were served) at 74% busy. In that last round the three others served all, at 61 to 64% busy.
-  nginx too was about a third below its earlier quiet figures, on another virtual machine, so only ratios compare.
-- On an overloaded machine, with 750 viewers offered, Tidewave refused newcomers in three rounds of three, and served 531 to 690
-  at 80 to 88% busy. nginx served all at 73 to 78%. The benchmark's refused viewers return with a new handshake at their next tick, which may keep the edge refusing.
-- With 300 viewers beside them and paced writes, 18 hls.js players had no stall, and a mean of 8.0 Mbit/s against nginx's 8.3. With 600 to 1,300 they often did not start. In a run that
-  counted their errors, 17 of 18 were refused with 503 while the core was 34% busy, and none got a 404. The forwarder was late then, which can look like a full link.
-- The 404s in the edge's metrics came at the start: 30 in a run with no players, and none later. The benchmark asks for the master playlist until the channel is on the air.
+For a long time Tidewave failed most rounds by refusing viewers with its core 45 to 75% busy. Its metrics, read each second, showed two causes. The benchmark added 600 viewers in 2 s, whose
+handshakes filled the core, and the edge kept that low estimate for 20 s. With 150 its reading follows the meter. And a forwarder that cannot keep up is a full link, on which the
+edge rightly refuses. The benchmark then saw an idle core and added still more. It now stops at a refusal. On Zen 3 the path needs a core for each 250 viewers.
+
+## Where it ended
+
+3080af8 on Zen 3, with three benchmarks side by side, each in its own order. `docs/performance.md` has the medians. The other links were 5, 45 and 70 ms at 40, 150 and 600 Mbit/s, with 600 viewers
+of 0.5, 1.2, 2.5, 4.5 and 7 Mbit/s. Nothing was tuned on those.
+
+| Viewers per core | Tidewave | 919eca0 | `baseline` (6e578b2) | nginx, BBR | nginx, Reno |
+|---|---|---|---|---|---|
+| The path | 1,270, 1,211, 1,209 | 1,061, 1,052, 1,636 | 1,452, 1,271, 1,193 | 802, 1,004, 910 | 1,057, 922, 1,309 |
+| Other links | 1,707, 1,573, 1,863 | 1,511, 1,571, 1,492 | 1,242, a stall, 1,589 | 1,377, 1,242, 1,353 | 1,557, 1,602, 1,386 |
+| The most with no stall or refusal | Under 1,257; 1,257; 1,086 | | | 1,276, 1,252, 875 | 1,315, 1,353, 1,313 |
+| Loopback, TLS | 2,501 to 3,442 | 2,567 to 2,895 | 2,297 to 2,338 | 1,720 to 2,018 | |
+| Loopback, plain | 9,244 to 9,803 | 7,727 to 8,344 | 7,175 to 8,463 | 5,229 to 6,124 | |
+| Loopback, 1/100 size | 51,796 to 55,940 | 50,216 to 60,056 | 40,771 to 50,581 | 34,845 to 38,248 | |
+
+Given the sysctls, the older programs are within the noise of this one on the path. So the sysctl is nearly all of the gain, and the filter's part is not proven on Zen 3.
+Tidewave never stalled in the search for the most viewers: it refused first, with its core 74 to 88% busy, while nginx ran to 100%.
+
+**Eight cores**, with 450 viewers on each, gave 1,107, 1,071 and 1,177 a core, and one core 1,500, 1,347 and 1,463: 5.9 to 6.4 times, against the goal of 7. One-core edges side by side on the same machine
+gave about 1,200, so much of the loss may be the shared caches and memory.
+
+**The viewer**, against nginx with BBR at round trips of 10, 40 and 100 ms:
+
+| | Clean | 1% loss | Shared |
+|---|---|---|---|
+| A segment's mean in ms, 300 viewers, four rounds | 198 to 210 against 205 to 218 | 250 to 262 against 252 to 255 | 389 to 412 against 397 to 416 |
+| hls.js in Mbit/s, 18 players each, the core 53 to 62% busy (nginx's 67 to 75%) | 8.8 on both | 8.8 on both | 7.56 against 8.02 |
+| The same with 54 players each and 300 viewers | | | 7.85 against 7.84 |
+
+Players stalled once on nginx in each series, and never on Tidewave. Half of a shared link is just what hls.js demands for the top rendition, so players there go back and forth on both servers.

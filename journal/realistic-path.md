@@ -13,7 +13,7 @@ network namespaces.
 | Option | |
 |---|---|
 | Deliver data at once; delay, split and space the acknowledgements | The rough rig. Cheap, but it makes up acknowledgements, and the viewer has a segment before the link has carried it. That understates download times by the queue, and most for the sender that bursts most |
-| **Hold data until the link has carried it, and deliver it four segments at a time** | Both ends are the kernel's TCP, so loss and SACK are real. It costs about a core for each 1,000 full-size viewers |
+| **Hold data until the link has carried it, and deliver it four segments at a time** | Both ends are the kernel's TCP, so loss and SACK are real. It needs a core for each 250 to 500 full-size viewers |
 
 The two agree on what the sender sees. With default sysctls nginx sent 144 packets and got 211 acknowledgements a tick here, against 140 and 215 there,
 and carried 504 viewers a core against 502.

@@ -155,6 +155,28 @@ of TLS and HTTP/2 pass on that too. The ranges overlap, so this is a hint.
 refusal, as the processor was full. With half of the core taken away, all were answered in 11 s. `h2load` counts a refusal as a
 failed request, which may be what was seen. The benchmark now counts the two apart.
 
+**Deriving secrets.** By profile, the key exchange and the signature are under half of a handshake on OpenSSL 3.0. Most of the rest looks up algorithms by name, and allocates.
+The server's side of one, in memory, on a busy Zen 5, alternated 1,000 times:
+
+| | µs |
+|---|---|
+| As it was | 355 |
+| A provider of our own for TLS 1.3's key derivation, with one HMAC kept ready | 326 |
+| That, and no key log (5d1b6ed): the provider sees the secrets | 301 |
+| The provider, and no ticket. Viewers who fail over need one | 292 |
+| The provider, and one group, one signature algorithm, or kept buffers | 321 to 336 |
+
+**159d399 took it out again:** 15% of a handshake does not justify a key schedule of our own, and the provider leaked under ASan. A handshake of our own is out for the same reason.
+Joins per core second on Zen 3 **with the provider**, four alternated rounds each:
+
+| | Tidewave | On OpenSSL 3.6 | nginx 1.31, OpenSSL 3.6 | nginx 1.22, OpenSSL 3.0 |
+|---|---|---|---|---|
+| Small segments | 1,943 (1,786 to 2,020) | 1,964 (1,575 to 2,105) | 1,907 (1,587 to 2,105) | 1,837 (1,600 to 2,000) |
+| Full-size, on another machine | 1,999 (1,818 to 2,222) | | 2,427 (1,905 to 2,532) | 1,855 (1,626 to 2,020) |
+
+So it was level in one series, and 0.82 in the other, where Tidewave's edge is also charged for fetching and checking the stream. 919eca0 refuses most of such a burst, so its figure does not compare.
+Without it, three rounds on a busy Zen 5 gave 1,786 (1,709 to 2,041) against 2,326 (2,326 to 3,030) for nginx 1.31: **0.74** (0.67 to 0.77), so the goal is missed.
+
 ## Other processors
 
 Commit 20efd2d's code was built for arm64 with Debian 12's cross compiler and arm64 packages, with no change, and run under `qemu-aarch64` 7.2.
