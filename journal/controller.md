@@ -155,9 +155,14 @@ The last three rows are the price. The column "after" is from just before the th
 | The small `halve-site-processor` noticed after 3.4 s, and stalled | A third of the requests follow a reply and are read at once, so never did *all* of them wait | A quarter is enough while it serves under 85% of its viewers |
 | The small `overload-link` stalled in 3 runs of 75 | Probably viewers moved onto other full links. The run that was traced had 23 moves | A link that was full in the last 8 s offers no room |
 | The small `halve-site-processor` still stalled in 3 runs of 36 | Two of them had moved 20 viewers to the other halved edge | A loop that was full in the last 3 s, or is busy and begins to queue, offers no room |
+| The small `lowering` still stalled in 3 runs of 48 | Moves to small edges that had not yet noticed. In the model, 6 of 1,000 uneven sites stalled, and then none | No room on a link that looks late, and no moves just after a cut |
 | Clients that only reconnect closed a half-empty edge | A crowd at the door meant no places at all | It means 15% fewer |
 
-**Not solved.** The small `lowering`, whose edges have 13 to 60 viewers, still stalled in 3 runs of 48 with nine rehearsals on eight cores. The benchmark's viewers skip segments, so each seems to cost about 1.4 times what it does, and the edge can still refuse them at 60 to 70% busy. Dividing by the
+**Not solved.** With nine rehearsals on eight cores, the small `lowering` still stalled one viewer in 2 runs of 54. Its edges have 13 to 60 viewers, and their links' queues hold
+several seconds. With 1,400 viewers it stalled in none of 66. The small `halve-site-processor` stalled in 4 runs of 54 at a share of 0.59. About a fifth of such an edge's time is fixed, so it now gets 0.66,
+and stalled in none of 42.
+
+The benchmark's viewers skip segments, so each seems to cost about 1.4 times what it does, and the edge can still refuse them at 60 to 70% busy. Dividing by the
 share of real time that viewers play did not cure that, and was dropped. A TLS crowd at a whole core still gets its site lowered. In a small run its handshakes took a third of the
 edge's time, which is the likely reason.
 
