@@ -2,7 +2,6 @@
 import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
-import net from "node:net";
 import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { now } from "./record.mjs";
@@ -10,20 +9,8 @@ import { request } from "./request.mjs";
 
 /** @typedef {import("./types.js").Node & { command: string[], data_dir: string, group?: number, env?: NodeJS.ProcessEnv, small?: boolean }} LocalNode */
 
-const PORTS = 64;
 /** All faked clocks run ahead by this, because libfaketime delays timers when a clock is set behind the real one. */
 const CLOCKS_AHEAD_S = 4000 * 86_400;
-
-/** The first of a range of free ports, below those that the kernel gives to clients. */
-async function freePorts() {
-  for (;;) {
-    const base = 10_000 + PORTS * Math.floor(Math.random() * 300);
-    const servers = Array.from({ length: PORTS }, (_, i) => net.createServer().listen(base + i, "127.0.0.1"));
-    const results = await Promise.allSettled(servers.map((server) => once(server, "listening")));
-    await Promise.all(servers.map((server) => new Promise((closed) => server.close(closed))));
-    if (results.every((result) => result.status === "fulfilled")) return base;
-  }
-}
 
 /**
  * Reads the `cluster.toml` that `tidewave init` wrote, or a file in the form of `nodes.json`.
@@ -78,9 +65,8 @@ export class LocalCluster {
    * @param {string} program @param {string} dir @param {import("./record.mjs").RecordWriter} record
    * @param {{ shields: number, edges: number, routers?: number, sites: number, maxViewers: number, retention: number }} shape
    */
-  static async create(program, dir, record, { maxViewers, retention, ...counts }) {
-    const base = await freePorts();
-    const options = { dir, origins: 3, ...counts, "base-port": base, "edge-max-viewers": maxViewers };
+  static create(program, dir, record, { maxViewers, retention, ...counts }) {
+    const options = { dir, origins: 3, ...counts, "base-port": 0, "edge-max-viewers": maxViewers };
     execFileSync(program, [
       "init",
       "--tls",

@@ -107,7 +107,7 @@ export async function recordLocal(options) {
   const installed = upgradeFrom ? join(out, "tidewave") : program;
   if (upgradeFrom) install(upgradeFrom, installed);
   const counts = { ...shape, sites, ...(upgradeFrom ? {} : { routers: 2 }) };
-  const cluster = await LocalCluster.create(installed, join(out, "cluster"), record, counts);
+  const cluster = LocalCluster.create(installed, join(out, "cluster"), record, counts);
   const network = cuts ? new Network(cluster) : undefined;
   try {
     await network?.prepare();
