@@ -210,3 +210,39 @@ backwards, and none of 54,073 probes was late. Two upgrades from 919eca0 held. T
 | 201 | An unnamed fMP4 packager, after faults at all three origins: renditions out of step, 11 playlists refused as "another encoder is on air", and one acknowledged segment never listed. |
 | 209 | An unnamed fMP4 packager, after two origins failed: two playlists got 200 before their segments were uploaded, and one segment was never listed. |
 | 212 | One viewer of 226 stalled for 191 ms while the uplink had 65% of the bitrate. |
+
+## A reading of the third form
+
+A reader who had written none of it compared each excuse with the guarantees. Each change in the first table has a spoilt record that fails it.
+
+| It excused | Now |
+|---|---|
+| Any ceiling during a thin link, also one of 150% of the bitrate, and in the other site. The guarantees called that a fault | The uplink must be below the bitrate, and the session's own. This at once broke 6 of 15 full-size runs, and the lowering was fixed |
+| A cut body at any edge that was not live, and for any greedy client | Only when the edge itself is stopped or out of the clients' reach |
+| Any redirect by a router that was cut off | It is judged |
+| A 404 for a master within 20 s of any end marker, also one that was withdrawn | Only before a channel's first event, or between two |
+| 4.5 s of stall when one of two encoders died in an upload | Nothing: the other has the segment |
+
+We first allowed no 404 between events. Seeds 225 and 230 showed one of up to 2 s, while a rendition of the new event was late, and the manual allows that.
+
+| False alarm | Cause |
+|---|---|
+| A stall of 185 ms (261) | A 307 had sent the player to a silent edge. It moved on from the edge that it had asked, to that same silent one |
+| A `Retry-After` of 29 s "with no crowd" (soak) | The clients saw the refusals late. The limit rests on time, so it is now the deadline `retriesAreShort` |
+| "Repeated with no restart" (276, 278) | A change from backup to main leads to a take with a lower number |
+
+The judge scanned all faults for each request, and kept a key for each entry of each session. With an index and shared texts it reads and
+judges 8 million requests in under 3 minutes and 5 GB.
+
+### Before the last fixes
+
+On virtual machines of 8 cores, two or three runs at a time. Each run was made once. The false alarms above are left out.
+
+| Commit | Runs | Held | What broke |
+|---|---|---|---|
+| 45434a1 | Seeds 217 to 256 | 29 of 40 | An unnamed run lost a segment (217), and after all origins were cut off also got a wrong init segment (250). At 65% of the bitrate segments were up to 8.8 s late (220, 224, 248). At 150% the site went to its lowest rendition (six seeds) |
+| 45434a1 | Separate machines | | 9 of 4,368 sessions stalled for up to 55 ms, long after a power cut of all nodes. They had run dry in it, and went on with no margin |
+| 45434a1 | 200,000 simulator seeds from 70,000,000 | All but 43 | 30 refused uploads, 10 pauses of 1.3 to 4.0 s, 2 segments fetched five times, and 1 late repair |
+| 63df3a1 | Seeds 257 to 280 | 16 of 24 | The lowering at 150% (seven seeds), and one stall at 65% (271). No fault in ingest |
+| 63df3a1 | 40,000 simulator seeds | All but 7 | 6 refused uploads and a pause. Five were then fixed |
+| 0d1119a | 12 full-size seeds, six of them again | 8, and 1 void | No lowering at 150%. At 65%, segments up to 2.8 s late (220, 224, 248) and 23 stalls (224) |
