@@ -166,6 +166,33 @@ The benchmark's viewers skip segments, so each seems to cost about 1.4 times wha
 share of real time that viewers play did not cure that, and was dropped. A TLS crowd at a whole core still gets its site lowered. In a small run its handshakes took a third of the
 edge's time, which is the likely reason.
 
+### What the second look cost, on 400 seeds
+
+A review played the same cases and the same model of a link with both controllers. CI plays seeds 1 to 40, and its allowances fit those: the first and the fourth to sixth rows exceed them here.
+
+| Seeds with a stall | 45434a1 | 0145a2a | Allowed, before and after |
+|---|---|---|---|
+| `crowd-link` | 0 | 11, and 24 missed in all against 8 | 0 and 5%, with 5% of misses |
+| `small-crowd-link` | 5 | 12 | New, 5% |
+| `halve-site-link` | 12 | 18 | 2.5 and 5% |
+| `halve-small-site` | 68 | 103 | 25 and 20% |
+| `link-widens`, which begins as `crowd-link` | 0 | 11, and 73 missed in all against 44 | 0 and 5%, with 25 and 15% of misses |
+| `ramp-link` | 0 | 1 | 0 |
+| `cold-crowd-link`; `greedy-token` | 10; 1 | 7; 0 | 5%; 0 |
+
+So three allowances were raised because the controller got worse. The repair of the model hides none of it: with the old queue, 6 and 53 of 200 stalled in the first and fourth rows. No change that was tried was a clear gain:
+
+| Change | Result |
+|---|---|
+| A deeper, longer or quicker cut after loss | `crowd-link` still stalled in 5 to 7 of 200 |
+| A rush from 110% of the demand, in which rising loss is believed | It stalled in none of 400, but 51 were lowered, against 4 |
+| Empty the queue from 0.1 s | The second to fourth rows fell to 5, 12 and 70, and uneven sites rose from 0 to 8 |
+| From 0.25 s | 6, 18 and 90, with uneven sites at 0. Worth trying on real processes |
+
+**The share of 0.66.** An idle edge took 1.3 to 1.9% of a core. With 300 viewers it took 9 to 12%, and with 1,500 it took 49%, on a busy machine. So a sixth of the small edge's time is fixed, and
+3% of the large one's. Viewers keep 0.60 of their time at 0.66, and 0.58 at full size; at 0.59 they kept 0.51. The small form is still much the milder. With the processor's limit and queue
+both ignored, the full size had 8,140 stalls and the small form none, at either share. At 0.66 it failed because nobody was lowered, and at 0.59 it passed (one run each).
+
 ### Small forms
 
 Five small scenarios passed with their mechanism taken out, as 35 viewers cost less than an idle edge. `scenarios/small` now has forms that fill a quota, or have more stopped readers than

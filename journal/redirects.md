@@ -186,5 +186,10 @@ sequence number. CTDB keeps a list of ports, and provokes the client into tellin
 once through a router, and never through Linux's NAT, which tracks windows. Nearly all viewers sit behind a NAT.
 The number itself moves with every packet, so only a copy of all traffic at the heir would know it. We built neither.
 
+**A dead edge can come back for a second.** Two seeded runs redirected viewers to an edge 4 to 5 s after it had died, each just after a cut between a shield and an origin had healed.
+An age leaves out the time in transit. TCP delivers the query that was under way at the cut, and the origin takes its figures for new. Dropping an origin's packets for 4.7 s, and killing an edge 0.2 s into that,
+showed it in 2 runs of 4: a router sent a third of its newcomers there for 0.9 s, from 6.6 s after the kill. Resetting connections on close did not help (3 of 12), since the pool keeps an abandoned call
+for 15 s to save a handshake. Not fixed. Figures need a serial number from their edge, which every node remembers after the edge has dropped out.
+
 One heir gets all of a dead edge's viewers, and moves the excess on by 307 at their next reload. Several addresses for each edge would
 spread them at once, at several times the addresses and names.
