@@ -54,6 +54,21 @@ TEST_P(Broadcasts, ComeOutInOrderOnceEachAndAligned) {
       all.waits[all.waits.size() * 99 / 100] / 1ms);
 }
 
+// Each kind is too rare for the sweep above to meet it.
+TEST(RareBroadcasts, ComeOutRight) {
+  for (const auto& [kind, setting, seed] : {
+           std::tuple{"proof of a restart comes while a rendition waits", "badlink", 70052317},
+           {"it comes after the run before has used the init segment", "badlink", 70001723},
+           {"it is a segment whose playlist is lost", "stall", 70025876},
+           {"it is the new run's first playlist, which is late", "badlink", 70014529},
+           {"it is the old run's last playlist, which is late", "stall", 70063794},
+           {"three copies make more fences than are kept", "stall", 70044162},
+           {"a copy sends other bytes under a published name", "diverged", 70019945},
+       }) {
+    EXPECT_EQ(Broadcast(seed, kSettings.at(setting), false).findings.wrong, std::set<std::string>()) << kind;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Rough, Broadcasts,
                          testing::Values("named_ordinary", "named_frozen", "named_badlink", "named_stall",
                                          "named_outage", "named_diverged", "named_backup", "named_proxy",

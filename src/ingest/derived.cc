@@ -245,20 +245,30 @@ class Sorter {
     return run.feeds[playlist_.path] = std::move(feed);
   }
 
+  void fence_if_back(const PlaylistSummary& earlier, const PlaylistSummary& later) {
+    if (!went_back(earlier, later)) return;
+    add_fence(channel_, arrival_.label,
+              {"", {arrival_.route, earlier.times.sent}, {arrival_.route, later.times.sent}});
+  }
+
+  // Playlists come in any order. Going back shows best from one run's last playlist to the next one's first.
   void note_playlist(const Run& run, Feed& feed) {
-    const PlaylistSummary* known = find_note(feed.newest, arrival_.route);
+    const PlaylistSummary* newest = find_note(feed.newest, arrival_.route);
+    const PlaylistSummary* oldest = find_note(feed.oldest, arrival_.route);
+    const bool is_oldest = oldest == nullptr || sent_ < oldest->times.sent;
     for (const Run& each : runs()) {
       const Feed* theirs = each.id == run.id ? nullptr : find_note(each.feeds, playlist_.path);
-      const PlaylistSummary* other = theirs == nullptr ? nullptr : find_note(theirs->newest, arrival_.route);
-      if (other == nullptr || (known != nullptr && other->times.sent < sent_)) continue;
-      const auto [earlier, later] =
-          other->times.sent < sent_ ? std::pair(*other, glimpse_) : std::pair(glimpse_, *other);
-      if (!went_back(earlier, later)) continue;
-      add_fence(channel_, arrival_.label,
-                {"", {arrival_.route, earlier.times.sent}, {arrival_.route, later.times.sent}});
+      if (theirs == nullptr) continue;
+      const PlaylistSummary* last = find_note(theirs->newest, arrival_.route);
+      const PlaylistSummary* first = find_note(theirs->oldest, arrival_.route);
+      if (last != nullptr && last->times.sent >= sent_) fence_if_back(glimpse_, *last);
+      if (last != nullptr && last->times.sent < sent_ && is_oldest) fence_if_back(*last, glimpse_);
+      if (first != nullptr && first->times.sent >= sent_) fence_if_back(glimpse_, *first);
     }
-    if (known == nullptr ? feed.newest.size() < kMostRoutes : known->times.sent <= sent_)
-      feed.newest[arrival_.route] = glimpse_;
+    if (newest != nullptr || feed.newest.size() < kMostRoutes) {
+      if (newest == nullptr || newest->times.sent <= sent_) feed.newest[arrival_.route] = glimpse_;
+      if (is_oldest) feed.oldest[arrival_.route] = glimpse_;
+    }
     if (feed.high != kNoPosition && playlist_.first > feed.high + feed.shift + 1)
       feed.unbroken_from = playlist_.first;
     feed.low = std::max(std::min(feed.low, playlist_.first), feed.high + feed.shift - kFileMemory / segment_);

@@ -200,7 +200,14 @@ class Binder {
              (!has_sibling_in_life() || file.came >= channel_.on_stream_clock(run_.born));
     // A slate is uploaded ahead of its time, under a name that no other run has listed.
     const auto is_ours = [&](const Use& use) { return use.run == run_.id; };
-    return place_.cell.tag && file.times.done < before_->born && std::ranges::all_of(name.uses, is_ours);
+    // One that came as an earlier run went silent is more likely a segment whose playlist was lost.
+    const auto is_its_last = [&](const auto& each) {
+      const Run& other = each.second;
+      return other.label == run_.label && other.last - kSlack < file.times.done &&
+             file.times.done <= other.last + segment * 3 / 2;
+    };
+    return place_.cell.tag && file.times.done < before_->born && std::ranges::all_of(name.uses, is_ours) &&
+           std::ranges::none_of(channel_.runs, is_its_last);
   }
 
   // The last that was sent before the playlist, unless a restart is proved between it and the run.
@@ -235,26 +242,39 @@ class Binder {
     const UploadTime sent = file.times.sent;
     if (sent >= run_.born) return false;
     if (sent <= place_.feed.fenced) return true;
-    UploadTime since = sent;
-    for (const auto& [id, run] : channel_.runs) {
-      if (run.label == run_.label && run.born <= sent && sent <= run.last)
-        since = std::min(since, run.first_file);
-    }
-    const File* inherited = last_used(before_, path);
-    const bool was_in_use = inherited != nullptr && inherited->checksum() == file.checksum();
-    const auto counts = [&](const Fence& fence) {
-      const NameNote* name = fence.path.empty() ? nullptr : channel_.name(run_.label, fence.path);
-      // One origin's own order needs no slack.
-      const bool is_after_fence = fence.earlier.route == file.route && before_ != nullptr &&
-                                  fence.earlier.sent <= before_->last && before_->last < sent;
-      return !is_after_fence && fence.earlier.sent < run_.born &&
-             !has_bytes(channel_, run_, fence, fence.earlier) &&
-             (name == nullptr || !name->shared || fence.later.sent <= run_.first + kSlack);
-    };
-    if (!is_fenced(channel_, run_, since, was_in_use ? before_->last : kLongAgo, counts)) return false;
+    if (!has_restarted_since(file, path, run_)) return false;
     // Fences are forgotten, and the answer must outlast them.
     if (run_.born + kMostLag < channel_.upload_time()) place_.feed.fenced = sent;
     return true;
+  }
+
+  bool has_restarted_since(const File& file, std::string_view path, const Run& run) const {
+    const UploadTime sent = file.times.sent;
+    UploadTime since = sent;
+    for (const auto& [id, each] : channel_.runs) {
+      if (each.label == run.label && each.born <= sent && sent <= each.last)
+        since = std::min(since, each.first_file);
+    }
+    const Run* before = run_before(channel_, run);
+    const bool is_borrowed = before != nullptr && sent <= before->last;
+    const File* inherited = last_used(before, path);
+    const bool was_in_use = inherited != nullptr && inherited->checksum() == file.checksum();
+    const auto counts = [&](const Fence& fence) {
+      const NameNote* name = fence.path.empty() ? nullptr : channel_.name(run.label, fence.path);
+      // One origin's own order needs no slack.
+      const bool is_after_fence = fence.earlier.route == file.route && before != nullptr && !is_borrowed &&
+                                  fence.earlier.sent <= before->last;
+      return !is_after_fence && fence.earlier.sent < run.born &&
+             !has_bytes(channel_, run, fence, fence.earlier) &&
+             (name == nullptr || !name->shared || fence.later.sent <= run.first + kSlack);
+    };
+    // A segment comes before its playlist, so one that follows the last playlist may be this run's too.
+    const Duration beyond = is_borrowed ? place_.feed.segment * 3 / 2 : kSlack;
+    if (is_fenced(channel_, run, since, was_in_use ? before->last : kLongAgo, counts, beyond)) return true;
+    // The proof that it was not the run before's own may have come after that run had used it.
+    if (!was_in_use || before->first >= run.first) return false;
+    const Run* older = run_before(channel_, *before);
+    return older != nullptr && sent <= older->last && has_restarted_since(file, path, *before);
   }
 
   ChannelDraft& channel_;

@@ -51,6 +51,19 @@ bool is_old_news(const ChannelDraft& channel, const Label& label, const Fence& f
          fence.later.sent < run->last + run->segment() + kSlack;
 }
 
+// Three copies of a stream make nine fences of one name, so those go first. Of the rest, the one that reaches
+// furthest back says least, as a fence proves a restart only since its earlier upload.
+void forget_one(std::vector<Fence>& all) {
+  const auto worth = [&](const Fence& fence) {
+    const bool is_copy = !fence.path.empty() && std::ranges::any_of(all, [&](const Fence& other) {
+      return &other != &fence && other.earlier.checksum == fence.earlier.checksum &&
+             other.later.checksum == fence.later.checksum && other.path == fence.path;
+    });
+    return std::pair(!is_copy, fence.earlier.sent);
+  };
+  all.erase(std::ranges::min_element(all, {}, worth));
+}
+
 bool share_a_route(const Run& one, const Run& other) {
   return std::ranges::any_of(one.routes, [&](RouteId route) { return other.routes.contains(route); });
 }
@@ -118,9 +131,7 @@ void add_fence(ChannelDraft& channel, const Label& label, Fence fence) {
   if (is_old_news(channel, label, fence)) return;
   std::vector<Fence>& all = channel.fences[label.source];
   if (std::ranges::count(all, fence) > 0) return;
-  // A fence proves a restart only since its earlier upload, so the one that reaches furthest back says least.
-  if (all.size() >= kMostFences)
-    all.erase(std::ranges::min_element(all, {}, [](const Fence& each) { return each.earlier.sent; }));
+  if (all.size() >= kMostFences) forget_one(all);
   all.push_back(std::move(fence));
   reopen(channel, label);
 }
@@ -132,10 +143,10 @@ const std::vector<Fence>& fences_of(const ChannelDraft& channel, const Run& run)
 }
 
 bool is_fenced(const ChannelDraft& channel, const Run& run, UploadTime since, UploadTime after,
-               const std::function<bool(const Fence&)>& counts) {
+               const std::function<bool(const Fence&)>& counts, Duration beyond) {
   return std::ranges::any_of(fences_of(channel, run), [&](const Fence& fence) {
     return fence.earlier.sent >= since - kSlack && fence.later.sent > after &&
-           fence.later.sent <= run.last + kSlack && feeds(channel, fence.earlier.route, run) &&
+           fence.later.sent <= run.last + beyond && feeds(channel, fence.earlier.route, run) &&
            feeds(channel, fence.later.route, run) && counts(fence);
   });
 }
@@ -152,6 +163,14 @@ const Run* run_before(const ChannelDraft& channel, const Run& run) {
     if (is_earlier && (best == nullptr || each.last >= best->last)) best = &each;
   }
   return best == nullptr ? find_note(channel.runs, run.parent) : best;
+}
+
+bool is_init_in_doubt(const ChannelDraft& channel, const Run& run, const Feed& feed) {
+  if (run.is_named() || run.born + kMostLag < channel.upload_time()) return false;
+  const Run* before = run_before(channel, run);
+  return before != nullptr && std::ranges::any_of(feed.shared, [&](const auto& each) {
+           return each.second.times.sent <= std::min(before->last, run.born);
+         });
 }
 
 bool has_restarted(const ChannelDraft& channel, const Run& run, const Run& before) {

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "ingest/feeds.h"
+#include "ingest/limits.h"
 
 namespace tidewave::ingest::derived {
 
@@ -19,12 +20,16 @@ bool feeds(const ChannelDraft& channel, RouteId route, const Run& run);
 void add_fence(ChannelDraft& channel, const Label& label, Fence fence);
 const std::vector<Fence>& fences_of(const ChannelDraft& channel, const Run& run);
 // Whether a restart is proved between `since` and the run's end, by something that was sent after `after`.
+// The run may have lived for `beyond` after its last playlist.
 bool is_fenced(const ChannelDraft& channel, const Run& run, UploadTime since, UploadTime after,
-               const std::function<bool(const Fence&)>& counts);
+               const std::function<bool(const Fence&)>& counts, Duration beyond = kSlack);
 bool has_bytes(const ChannelDraft& channel, const Run& run, const Fence& fence, const Fence::Post& post);
 
 // The run of the same source that was alive last before this one, or else the one that it diverged from.
 const Run* run_before(const ChannelDraft& channel, const Run& run);
+
+// Whether the feed has an init segment or key of the run before, and proof of a restart may be on its way.
+bool is_init_in_doubt(const ChannelDraft& channel, const Run& run, const Feed& feed);
 
 // Whether `run` is surely another process than `before`. If not, the packager may only have paused.
 bool has_restarted(const ChannelDraft& channel, const Run& run, const Run& before);

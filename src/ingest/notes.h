@@ -146,7 +146,8 @@ struct Feed {
   UploadTime first_file = kLongAgo;           // When the first file that was given to a cell was sent.
   UploadTime fenced = kLongAgo;  // An init segment or key that was sent by then is another run's.
 
-  Position aired_from = kNoPosition;  // When its run last took over from another source.
+  Position aired_from = kNoPosition;          // When its run last took over from another source.
+  std::map<RouteId, PlaylistSummary> oldest;  // Derived runs only: the playlist that was sent first.
 
   bool operator==(const Feed&) const = default;
 };

@@ -89,7 +89,16 @@ class Reading {
       if (file.checksum() != use.checksum) return false;
       if (!is_own) return derived::is_within(file, from, sent_, feed_.segment);
       return file.times.sent + feed_.segment / 2 + kSlack >= from &&
-             derived::is_within(file, kLongAgo, run_.last, feed_.segment);
+             derived::is_within(file, kLongAgo, run_.last, feed_.segment) && !has_restarted_since(file);
+    });
+  }
+
+  // What was taken for a pause of one run may prove to have been a restart.
+  bool has_restarted_since(const File& file) const {
+    if (file.times.done + feed_.segment >= began_) return false;
+    return derived::is_fenced(channel_, run_, run_.first_file, file.times.sent, [&](const Fence& fence) {
+      return fence.earlier.route == fence.later.route && fence.earlier.sent <= file.times.sent &&
+             fence.later.sent <= sent_;
     });
   }
 
@@ -101,7 +110,7 @@ class Reading {
     });
     return std::ranges::any_of(name.files, [&](const File& file) {
       if (file.came > came_ || name.was_published(file.checksum())) return false;
-      if (!is_published) return !is_earlier_process(file, sequence);
+      if (!is_published) return !is_earlier_process(name, file, sequence);
       const bool is_own = run_.is_named() ? file.run == run_.id : file.route == route_;
       const bool is_recent =
           file.times.done >= run_.born || (!run_.ahead_of_real_time && file.times.latest >= began_);
@@ -111,10 +120,16 @@ class Reading {
 
   // Whether one route has shown a restart, and the file came sooner than the new process could have made it.
   // Until the run has gone on air, it may as well be a copy that has diverged.
-  bool is_earlier_process(const File& file, Sequence sequence) const {
+  bool is_earlier_process(const NameNote& name, const File& file, Sequence sequence) const {
     if (run_.is_named() || run_.turn == 0 || run_.parent != 0 || run_.ahead_of_real_time) return false;
     const Run* before = derived::run_before(channel_, run_);
     if (before == nullptr || !follows(run_, *before)) return false;
+    // One process sends one file under a name.
+    const auto is_its_own = [&](const File& other) {
+      return other.checksum() != file.checksum() && other.times.sent < file.times.sent &&
+             name.was_given_to(before->id, other.checksum());
+    };
+    if (std::ranges::any_of(name.files, is_its_own)) return false;
     const Duration making = listed_ - duration_from(playlist_, sequence + 1);
     return file.times.done < std::min(run_.born, before->last + making) &&
            derived::is_fenced(channel_, run_, before->born, before->last, [&](const Fence& fence) {

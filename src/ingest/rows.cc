@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ingest/evidence.h"
 #include "ingest/families.h"
 #include "ingest/limits.h"
 #include "ingest/sources.h"
@@ -60,6 +61,7 @@ class RowMaker {
     }
     if (index_ + 1 < channel_.note.periods.size()) return finish(ready, channel_.note.periods[index_ + 1]);
     if (!ready) return owed() >= family_.usual && has_begun() && fill_when_overdue(true);
+    if (last_ != nullptr && is_in_doubt(ready->position)) return false;
     if (is_next(*ready)) return (last_ == nullptr || !is_giving_way(channel_)) && add(*ready);
     return pass_hole(*ready);
   }
@@ -68,6 +70,17 @@ class RowMaker {
   bool reached(StreamClock time) { return at_once_ || channel_.reached(time); }
   Duration owed() const { return period_.reach - family_.reach; }
   bool has_begun() const { return !family_.rows.empty(); }
+
+  // A row cannot be taken back. So one that may yet be disproved is made only when a track can publish it.
+  // A period's first row needs no such care: it ends the tracks' wait for the run before.
+  bool is_in_doubt(Position position) const {
+    return !at_once_ && std::ranges::none_of(run_.feeds, [&](const auto& each) {
+      const Track& track = channel_.tracks.at(each.first);
+      const Cell* cell = find_note(each.second.cells, position);
+      return track.family == family_.id && cell != nullptr && cell->is_whole() &&
+             (track.number >= family_.next() || !derived::is_init_in_doubt(channel_, run_, each.second));
+    });
+  }
 
   bool is_next(const Ready& ready) const {
     if (last_ != nullptr) return last_->position == ready.position - 1;

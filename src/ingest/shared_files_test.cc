@@ -81,7 +81,10 @@ TEST_F(SharedFiles, ARestartMayComeAtOnceToAnotherOriginWithItsPlaylistFirst) {
   moved.list(0);
   moved.upload(0);
   moved.list(0);
-  broadcast({moved}, 1, 3);
+  // That reply was held for longer than the next segment took to make.
+  EXPECT_EQ(moved.push(1), 200);
+  EXPECT_TRUE(broadcast({moved}, 2, 3));
+  EXPECT_EQ(listed(0), "v0 v1 v2 v3 v4 | b0 b1 b2");
   EXPECT_EQ(metrics.total("tidewave_origin_uploads_refused_total"), 0);
   EXPECT_EQ(used(), "x x x x x x x x");
 }

@@ -285,8 +285,8 @@ class Broadcast {
         const bool came_before =
             file != first_file_.end() &&
             file->second->came + (file->second->origin == playlist.origin ? 0s : kStoring) < playlist.came;
-        // Until a copy's own bytes come, nothing tells whether they are the published ones.
-        const bool is_vouched_for = came_before || (reply.status == 200 && !setting_.diverges);
+        // Until a diverged copy's own bytes come, nothing tells whether they are the published ones.
+        const bool is_vouched_for = came_before || (reply.status == 200 && media->process->parent == nullptr);
         if (is_vouched_for && !(published_.contains(media) && published_.at(media) <= reply.at))
           findings.wrong.insert(fmt::format("untrue {} for {} at {}", came_before ? "reply" : "200",
                                             media->bytes, playlist.came / 1ms));
