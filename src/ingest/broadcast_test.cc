@@ -69,6 +69,10 @@ TEST(RareBroadcasts, ComeOutRight) {
   }
 }
 
+TEST(RareBroadcasts, AnEndWaitsForANamedRunThatALateOneHoldsUp) {
+  EXPECT_EQ(Broadcast(111501649, kSettings.at("badlink"), true).findings.wrong, std::set<std::string>());
+}
+
 INSTANTIATE_TEST_SUITE_P(Rough, Broadcasts,
                          testing::Values("named_ordinary", "named_frozen", "named_badlink", "named_stall",
                                          "named_outage", "named_diverged", "named_backup", "named_proxy",

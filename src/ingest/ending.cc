@@ -46,6 +46,20 @@ std::optional<StreamClock> end_due(const ChannelDraft& channel, const Run& run) 
   return std::max({due, came + kEndHold, resumed_at(channel, run, sent) + run.segment() + kEndHold});
 }
 
+// A named run's segments wait for those of the runs before it, which may each be waiting for a missing one.
+StreamClock its_turn_by(const ChannelDraft& channel, const Run& run) {
+  const auto has_segments = [&](const auto& family) {
+    return next_whole(channel, run, family.first, run.next_of(family.first)).has_value();
+  };
+  StreamClock turn = kLongAgo;
+  if (!run.is_named() || std::ranges::none_of(channel.families, has_segments)) return turn;
+  for (const auto& [id, earlier] : channel.runs) {
+    if (follows(run, earlier) && !is_superseded(channel, earlier))
+      turn = std::max(turn, earlier.supplied + kPatience + kSlack);
+  }
+  return turn;
+}
+
 // With the date ranges that were waiting for a next segment.
 timeline::EndEvent end_marker(const ChannelDraft& channel) {
   timeline::EndEvent end;
@@ -77,7 +91,8 @@ std::optional<StreamClock> end_due(const ChannelDraft& channel) {
       backed_until = std::max(backed_until, alive_until(channel, run));
     }
   }
-  return due ? std::optional(std::max(*due, backed_until)) : std::nullopt;
+  if (!due) return std::nullopt;
+  return std::max({*due, backed_until, ender == air ? kLongAgo : its_turn_by(channel, *ender)});
 }
 
 void end_event(ChannelDraft& channel, std::string reason) {
