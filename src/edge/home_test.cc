@@ -99,6 +99,32 @@ TEST_F(Home, AnotherEdgeOfItsSiteWaitsOnlyUntilHomeSaysThatItHasTheVersion) {
   EXPECT_LT(wait_away(), 150ms);
 }
 
+TEST_F(Home, AnotherEdgeForgetsAtAReloadWhatAStolenHomeSaid) {
+  struct Liar final : http::Handler {
+    void handle(const http::Request&, http::Responder responder) override {
+      responder.send(http::Response{.status = 200, .body = Bytes(std::string("1000000"))});
+    }
+  } liar;
+  const std::string playlist = join_by("a");
+  const auto wait_away = [&] {
+    shield.publish();
+    const Instant asked = here().host.now();
+    get(playlist);
+    const Duration waited = here().host.now() - asked;
+    world.run_for(1s);
+    return waited;
+  };
+  edges[0]->host.serve(81, liar);
+  fleet.edges[0].peer = {"a", 81};
+  current = 1;
+  reconfigure([](Configuration&) {});
+  EXPECT_LT(wait_away(), 150ms);
+
+  fleet.edges[0].peer = {"a", 82};
+  reconfigure([](Configuration&) {});
+  EXPECT_GT(wait_away(), 240ms);
+}
+
 TEST_F(Home, GivesTheShortBoundOnlyWhileItsRefreshesComeQuickly) {
   const auto gets_short_bound = [&] {
     const std::string playlist = join_by("a");

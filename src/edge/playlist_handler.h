@@ -22,6 +22,8 @@ class PlaylistHandler {
   // Answers, holds or keeps the request.
   void serve(PendingRequest& pending, Instant now);
   void home_reached(HomeId home, timeline::Position position) { homes_[home].position = position; }
+  // A reload may shut out a stolen edge, whose word must not outlast it.
+  void forget_homes() { homes_.clear(); }
   // Hands the blocking reloads that can now be answered back to the context.
   void release(Instant now);
   // Reports what was asked for, and forgets the playlists that nobody wants.

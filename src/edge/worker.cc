@@ -186,6 +186,7 @@ void Worker::apply_actions(const OverloadActions& actions) {
 void Worker::reconfigure(std::shared_ptr<const Configuration> configuration) {
   tokens_ = SessionTokens(configuration->keys.session);
   redirector_.reconfigure(configuration);
+  playlists_.forget_homes();
   context_.configuration = std::move(configuration);
 }
 
