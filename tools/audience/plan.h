@@ -90,7 +90,6 @@ struct Plan {
   Duration length{};
   std::uint64_t seed = 1;
   double byte_scale = 0.01;
-  bool has_home_links = false;                   // On which a download takes time of its own.
   std::vector<Rung> ladder = standard_ladder();  // Lowest first.
   std::vector<Edge> edges;
   std::vector<Channel> channels;  // The first is the match.

@@ -215,8 +215,6 @@ void Player::on_fetched(Duration now) {
   }
   if (habit_ != Habit::kSlowReader) record_segment(now);
   state_.buffer_end = std::max(state_.buffer_end, now) + session_.entry().duration;
-  // The first segment fills the viewer's link, so the second's wait begins where the start-up ends.
-  if (!state_.playing && shared_.plan.has_home_links) state_.listed_at = now;
   state_.playing = true;
   state_.stalled = false;
   ++state_.next;

@@ -147,7 +147,6 @@ audience::Plan audience_plan(const Run& run, const std::vector<StepNodes>& nodes
                       .urls_hold_checksums = run.software == Software::kTidewave,
                       .resumers = scenario.resumers,
                       .quitters = scenario.quitters};
-  plan.has_home_links = scenario.path.has_value();
   if (scenario.tls) plan.tls_authority = config::secret_path(run.cluster, config::secret::kAuthority);
 
   const auto add_crowd = [&](const audience::Crowd& whole) {
