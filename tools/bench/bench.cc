@@ -21,7 +21,7 @@ namespace fs = std::filesystem;
 using Kind = Contender::Kind;
 
 constexpr std::size_t kLoadCoresPerEdgeCore = 4;
-constexpr std::size_t kPathCoresPerEdgeCore = 2;
+constexpr std::size_t kPathCoresPerEdgeCore = 5;
 
 bool uses_path(const Options& options) {
   return std::ranges::any_of(options.cells, &Cell::on_path);

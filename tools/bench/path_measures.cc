@@ -15,6 +15,8 @@ constexpr Duration kTick = from_seconds(kSecondsPerTick);
 constexpr double kFirstViewersPerCore = 300;
 // In one tick's time. A rush that fills the core would make an edge cautious for the whole measurement.
 constexpr double kMostJoinsPerCore = 150;
+// A path that cannot keep up is a full link, on which an edge refuses viewers and lowers renditions.
+constexpr double kMostViewersPerPathCore = 250;
 constexpr std::size_t kMostConnections = 19'000;  // Fits a limit of 20,000 descriptors.
 
 double milliseconds(Duration span) {
@@ -46,8 +48,8 @@ class Audience {
     return {};
   }
 
-  // To the method's number, or until the edge is as busy as it asks or the load as busy as it can be. Gives
-  // the last window, which is `length` long.
+  // To the method's number, or until the edge is as busy as it asks or the load or the path as busy as it can
+  // be. Gives the last window, which is `length` long.
   Result<Window> grow_as_asked(Duration length = kTick) {
     constexpr int kMostSteps = 10;
     constexpr double kCloseEnough = 0.1;
@@ -57,13 +59,14 @@ class Audience {
           .and_then([&] { return play(kTick); })
           .and_then([&](auto) { return play(length); });
     }
+    const double most = kMostViewersPerPathCore * static_cast<double>(method.path_cores.size());
     const auto room_in = [&](const Window& window) {
-      return std::min(method.busy / window.busy, kBusiestLoadThread / window.load_busy);
+      return std::min({method.busy / window.busy, kBusiestLoadThread / window.load_busy, most / viewers_});
     };
     const auto is_close = [&](const Result<Window>& window) {
       return window && std::abs(room_in(*window) - 1) < kCloseEnough;
     };
-    double wanted = kFirstViewersPerCore * cores();
+    double wanted = std::min(most, kFirstViewersPerCore * cores());
     for (int step = 1;; ++step) {
       Result<Window> window = grow_to(wanted).and_then([&] { return play(kTick); });
       // An edge that refuses viewers looks less busy than it would be.

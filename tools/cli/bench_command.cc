@@ -163,7 +163,7 @@ void add_bench(CLI::App& app) {
   add("--load-cores", arguments->load_cores, "LIST",
       "For the viewers; up to four for each of the edge's unless told");
   add("--path-cores", arguments->path_cores, "LIST",
-      "For the path; up to two for each of the edge's unless told");
+      "For the path; up to five for each of the edge's unless told");
   add("--tree-cores", arguments->tree_cores, "LIST", "For the packager, origins and shields");
   command.callback([arguments] { run_bench(*arguments); });
 }
