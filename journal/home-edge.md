@@ -84,9 +84,15 @@ These runs were on two machines, one of them busy. The segment wait in `slow-shi
 
 One run of `halve-edge-processor`, with 3,000 viewers on three busy cores, moved 933 of them with no stall. Its segment wait was 934 ms and publishing took 1,159 ms at p99.
 That includes the starved edge, and the moved viewers were not counted apart.
+Three runs with 2,000 viewers on six cores kept every promise and the publish guard (273 to 287 ms), with 1,306 to 1,802 moves. Their segment waits were 639, 336 and 1,114 ms at p99.9,
+and 705, 385 and 1,409 in the worst step. An overload scenario does not judge that guard, and the moved viewers are still not counted apart.
+
+Review found that home's word outlived a reload. A stolen edge that claimed a far position would have switched off the settling for its successor's sessions, until its neighbours
+restarted. A reload, which is what shuts a thief out, now forgets every answer.
 
 **The 590 ms of `home-links` had another cause.** Those waits were all of newcomers. A newcomer's second segment was timed from the first playlist, so it held two downloads on
 a new connection. At 8 Mbit/s, on 100 Mbit/s and 30 ms, that is five round trips of slow start, 282 ms on the link and two round trips for the requests: 492 ms with no loss,
 from any server that starts with ten segments. With no loss nginx took 700 ms, without TLS, and Tidewave 606. Our filter was a part of that, and passing a new connection's
-acknowledgements brought it to 516. On home links the rehearsal now times that segment from the end of the first, as it already did the third.
+acknowledgements brought it to 516. 97bb9ff then timed that segment from the end of the first. That was reverted in review: the segment is listed and has room
+from the first playlist on, so the later start was less strict than the guard. **`home-links` therefore misses the guard,** at 516 to 540 ms. While its edge is dead the wait was 451 ms.
 What is left near the limit is a download that takes 230 ms longer than usual, about once in 500. That fits BBR's pause to measure the round trip, but was not traced.

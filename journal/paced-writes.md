@@ -102,6 +102,9 @@ For a long time Tidewave failed most rounds by refusing viewers with its core 45
 handshakes filled the core, and the edge kept that low estimate for 20 s. With 150 its reading follows the meter. And a forwarder that cannot keep up is a full link, on which the
 edge rightly refuses. The benchmark then saw an idle core and added still more. It now stops at a refusal. On Zen 3 the path needs a core for each 250 viewers.
 
+Stopping at a refusal came too late for the defaults, which gave the path two cores: a round grew to 1,375 viewers and failed with its renditions lowered, and the next had 26% of its packets late.
+The path now takes up to five cores, and gets no more than 250 viewers for each. On six cores of a busy Zen 5, three rounds then passed with 301 to 498 viewers, at 652 to 1,159 a core.
+
 ## Where it ended
 
 3080af8 on Zen 3, with three benchmarks side by side, each in its own order. `docs/performance.md` has the medians. The other links were 5, 45 and 70 ms at 40, 150 and 600 Mbit/s, with 600 viewers
