@@ -84,7 +84,7 @@ void FetchContext::share_window_now() {
     window.restart(links.usual_round_trip());
   busy_at_ = now;
   use.is_full = links.congested(now) || window.has_met_queue();
-  use.size = window.size(use.demand);
+  use.size = window.size(use.urgent_demand);
   use.share = use.size / (links.has_one_shield() ? 1 : links.congested(now) ? 4 : 2);
 
   std::vector<HedgedFetch*> in_order(fetches.begin(), fetches.end());

@@ -40,7 +40,8 @@ struct WindowUse {
   // For a fetch that has a piece under way there, so that less urgent ones cannot take its turn.
   void keep_for_next_piece(const Address& shield);
 
-  std::size_t demand = 0;  // As in FillWindow.
+  std::size_t demand = 0;         // The size of the live objects being fetched.
+  std::size_t urgent_demand = 0;  // Without what goes last, whose backlog must not widen the window.
   std::size_t size = 0;
   std::size_t share = 0;  // The most for one shield, so that a narrow or silent one holds up no other.
   bool is_full = false;   // The links, and not the window, limit the rate.

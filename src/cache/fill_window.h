@@ -31,7 +31,7 @@ class FillWindow {
   bool growing(Instant now) const { return now < growing_until_; }
   // Whether the last piece did.
   bool has_met_queue() const { return has_met_queue_; }
-  // `demand` is the size of the live objects being fetched.
+  // `demand` is the size of the urgent objects being fetched.
   std::size_t size(std::size_t demand) const;
   // One shield's link may be narrow while the others make the window grow, so each earns its own pieces.
   std::size_t largest_piece(const Address& shield) const;

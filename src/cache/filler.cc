@@ -79,9 +79,10 @@ void Filler::reroute() {
 
 void Filler::follow(const timeline::State& state) {
   const Instant now = context_.scheduler.now();
-  const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;
+  // What goes last waits by design. Its backlog does not show that this cache's own link is the narrow one.
+  const Fetch* oldest = congested() ? oldest_fetch(&Fetch::is_urgent) : nullptr;
   if (oldest != nullptr && now - oldest->began > kStarvedAfter &&
-      round_takes_longer(kStarvedRound, *oldest, now))
+      round_takes_longer(kStarvedRound, *oldest, &Fetch::is_urgent, now))
     starved_until_ = now + kStarvedCountsFor;
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepInterval;
@@ -90,14 +91,14 @@ void Filler::follow(const timeline::State& state) {
 
 bool Filler::late() const {
   const Instant now = context_.scheduler.now();
-  const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;
+  const Fetch* oldest = congested() ? oldest_fetch(&Fetch::is_live) : nullptr;
   return now < late_until_ || (oldest != nullptr && is_late(*oldest, now));
 }
 
-const Filler::Fetch* Filler::oldest_live_fetch() const {
+const Filler::Fetch* Filler::oldest_fetch(Counts counts) const {
   const Fetch* oldest = nullptr;
   for (const auto& [digest, fetch] : fetches_) {
-    if (fetch.ref.live() && (oldest == nullptr || fetch.began < oldest->began)) oldest = &fetch;
+    if ((fetch.*counts)() && (oldest == nullptr || fetch.began < oldest->began)) oldest = &fetch;
   }
   return oldest;
 }
@@ -106,14 +107,14 @@ const Filler::Fetch* Filler::oldest_live_fetch() const {
 bool Filler::is_late(const Fetch& fetch, Instant now) const {
   const Duration judged_after = context_.window.growing(now) ? kLongestRound : kJudgedAfter;
   return congested() && fetch.ref.live() && now - fetch.began > judged_after &&
-         round_takes_longer(kLongestRound, fetch, now);
+         round_takes_longer(kLongestRound, fetch, &Fetch::is_live, now);
 }
 
-// From the start of `fetch` until the live end is complete, at the rate seen since then.
-bool Filler::round_takes_longer(Duration limit, const Fetch& fetch, Instant now) const {
+// From the start of `fetch` until the fetches that count are complete, at the rate seen since then.
+bool Filler::round_takes_longer(Duration limit, const Fetch& fetch, Counts counts, Instant now) const {
   double outstanding = 0;
   for (const auto& [digest, other] : fetches_) {
-    if (other.running && other.ref.live())
+    if (other.running && (other.*counts)())
       outstanding += static_cast<double>(other.running->outstanding(now));
   }
   const auto received = static_cast<double>(context_.bytes_from_shields - fetch.bytes_before);

@@ -85,6 +85,9 @@ class Filler {
     std::function<bool()> is_wanted;
   };
   struct Fetch {
+    bool is_live() const { return ref.live(); }
+    bool is_urgent() const { return is_live() && !last.value_or(false); }
+
     ObjectRef ref;
     Instant began;
     std::uint64_t bytes_before = 0;  // FetchContext::bytes_from_shields at that time.
@@ -98,12 +101,13 @@ class Filler {
     std::unique_ptr<HedgedFetch> running;
     Handle timer;
   };
+  using Counts = bool (Fetch::*)() const;
 
   void join(const ObjectRef& ref, Waiter waiter, bool awaited);
   void start_fetch(Fetch& fetch);
-  const Fetch* oldest_live_fetch() const;
+  const Fetch* oldest_fetch(Counts counts) const;
   bool is_late(const Fetch& fetch, Instant now) const;
-  bool round_takes_longer(Duration limit, const Fetch& fetch, Instant now) const;
+  bool round_takes_longer(Duration limit, const Fetch& fetch, Counts counts, Instant now) const;
   void start_queued_rewinds();
   void leave_rewind_place(Fetch& fetch);
   void on_success(Fetch& fetch, const VerifiedBody& verified, bool spare);

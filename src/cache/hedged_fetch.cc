@@ -80,7 +80,9 @@ void HedgedFetch::count_in(WindowUse& use, Instant now) const {
     if (recent) use.open_at[attempt.source.address] += request->range->length;
     if (recent || request->sent > context_.last_answered) use.open += request->range->length;
   }
-  if (ref_.live() && is_from_shields(now)) use.demand += ref_.located.object.size;
+  if (!ref_.live() || !is_from_shields(now)) return;
+  use.demand += ref_.located.object.size;
+  if (!urgency_.last) use.urgent_demand += ref_.located.object.size;
 }
 
 bool HedgedFetch::ask_for_pieces(WindowUse& use, Instant now) {
@@ -398,9 +400,10 @@ bool HedgedFetch::has_enough_shields(Instant now) const {
   return heard && asked >= kUsefulShields;
 }
 
-// When the links above are full, a second copy for the same cell would only slow the first.
+// When the links above are full, a second copy for the same cell would only slow the first. What goes last
+// is expected to wait, so a moment without a queue does not send the whole cell after its backlog.
 bool HedgedFetch::leaves_it_to_a_neighbour(const Source& source, Instant now) const {
-  if (source.tier != Tier::kShield || !context_.congested(now)) return false;
+  if (source.tier != Tier::kShield || !(urgency_.last || context_.congested(now))) return false;
   return std::ranges::any_of(attempts_, [](const Attempt& attempt) {
     // One that has begun to send has the object, so the links above are not what it waits for.
     return !attempt.failed && attempt.source.tier == Tier::kNeighbour && attempt.progress.share_received == 0;

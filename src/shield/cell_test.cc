@@ -316,8 +316,8 @@ TEST(FullLinks, SmallerAndNewerSegmentsDoNotStarveAnOlderOne) {
   for (Tree::EdgeNode& edge : tree.edges) EXPECT_TRUE(edge.cache.filler().stored(older));
 }
 
-TEST(FullLinks, WhatIsAboveTheCeilingComesLast) {
-  Tree tree(1, 1, 3, 6, true);
+// Lowers the site to track 0, behind a link of 1 MB/s.
+void narrow_and_lower(Tree& tree) {
   tree.serve_everywhere(publish_round(tree), 1s);
   for (Member& edge : tree.fleet.edges) edge.site = "north";
   for (Tree::EdgeNode& edge : tree.edges) edge.cache.reconfigure(tree.fleet, 64 << 20);
@@ -327,7 +327,11 @@ TEST(FullLinks, WhatIsAboveTheCeilingComesLast) {
   tree.broadcast.commit({{"", timeline::SetCeiling{.site = "north", .bandwidth = 400'000}}});
   tree.shields[0].host.egress_bytes_per_second = 1e6;
   tree.world.run_for(1s);
+}
 
+TEST(FullLinks, WhatIsAboveTheCeilingComesLast) {
+  Tree tree(1, 1, 3, 6, true);
+  narrow_and_lower(tree);
   const ObjectRef above = tree.broadcast.publish(1, 1'000'000);
   tree.world.run_for(400ms);
   const ObjectRef lowered = tree.broadcast.publish(0, 1'200'000);
@@ -335,6 +339,17 @@ TEST(FullLinks, WhatIsAboveTheCeilingComesLast) {
   EXPECT_TRUE(tree.world.run_until([&] { return filler.stored(lowered).has_value(); }, 2s));
   EXPECT_FALSE(filler.stored(above));
   EXPECT_TRUE(tree.world.run_until([&] { return filler.stored(above).has_value(); }, 2s));
+}
+
+TEST(FullLinks, ABacklogAboveTheCeilingDoesNotDelayTheLoweredRendition) {
+  Tree tree(1, 1, 4, 6, true);
+  narrow_and_lower(tree);
+  for (int i = 0; i < 14; ++i) {
+    tree.broadcast.publish(1, 3'000'000);
+    const ObjectRef lowered = tree.broadcast.publish(0, 800'000);
+    EXPECT_FALSE(tree.world.run_until([&] { return relays(tree) > 2; }, 2s)) << i;
+    for (Tree::EdgeNode& edge : tree.edges) EXPECT_TRUE(edge.cache.filler().stored(lowered)) << i;
+  }
 }
 
 TEST(FullLinks, ACellBehindALinkThatKeepsUpFetchesLittleTwice) {
