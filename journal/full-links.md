@@ -79,6 +79,7 @@ A round of 2 s on a link with a share s of its bitrate takes 2 s / s. At one hal
 before anybody can know that the link has shrunk, since the link is idle between rounds and may shrink as one begins. Promise 3 then fixes the entry, and promise 1 its bytes. So no
 design that lists first can hold at or under half of what one copy needs. Fetching less in good times does not help, as that shrinks the half too.
 Shields' links can be halved because half of what they carry is second copies.
+This bounds promise 4, for one copy. Stalls depend on what players have in hand. Several cells on one uplink take a copy each, so their miss at one half is this design's own.
 
 The way out is to list an entry for a site only once its bytes have crossed. Any edge may serve any session, so the origins would have to commit that, for every site and
 round. That is two more trips through the tree before every segment is listed, about 200 ms on the 120 ms of today, and a dead site would need a timeout. I rejected it without building it:
@@ -137,6 +138,21 @@ At 10% of the bytes with five side channels, several runs at a time on five core
 In the three scenarios a segment cost three origin fetches at most, and from a second after the repair none took over 170 ms to the last edge. In four runs of `shield-links` the shields' sockets rose once, by
 12 to 23%, and about 30 to 50 were opened in all. Some of those go to the origins.
 
-**Open:** [the outside check](outside-check.md) caps an uplink at 65% at full size, while its probes go on asking for every rendition. On 0d1119a three of its
-seeds still missed the 4 s, two by up to 0.5 s. In seed 224 one edge got a side channel's small segments 5 s after another of its cell, and viewers stalled for up to 1 s
-in a second spell. My guess is a second relay that had lost the first for a moment and went on alone over the full link. I did not confirm it.
+## A backlog above the ceiling
+
+[The outside check](outside-check.md) caps an uplink at 65% at full size, while its probes go on asking for every rendition. Three of its seeds missed the 4 s.
+In seed 224 the lowest rendition came up to 4 s over, and 3 to 23 viewers stalled. The first guess was a second relay that had lost the first for a moment. In fact
+the first had handed its role on. A test in virtual time, with a backlog that grows for 28 s, showed three faults, one after the other:
+
+| Fault | Remedy |
+|---|---|
+| The backlog counted towards the 16 s by which a relay finds its own link too narrow. Three edges then fetched over the one uplink, until 5 s after the repair | Only what does not go last counts |
+| The window's floor, a sixteenth of the demand, grew with the backlog. A lowered segment took up to 2 s where the link needs 0.8 s | The same |
+| A moment without a queue sent every member to the shields for the whole backlog | What goes last is left to a relay for as long as that answers |
+
+Seeds 220, 224 and 248 then missed no deadline, in four runs each, the last two with all three remedies. In seven of the twelve the machine was too busy for a verdict. In one of those two viewers
+stalled, for up to 2.2 s: a segment that was under way as the link shrank took 8.6 s, and later ones passed it. **Open:** I did not find why. The check excuses higher renditions
+from the 4 s within 5 s of a ceiling, so only stalls judge the round that was caught.
+
+The small `shield-links` leaves 80%, which is more than one copy needs. It passed twice with lowering switched off, as it did with its earlier fixed rate, and failed twice
+without the window. The small `shield-processors` also passes without lowering. The small `site-uplink` does not: it stalled 172 and 173 of 350 viewers.

@@ -159,8 +159,8 @@ std::string describe(TableReader table, const Step& step) {
   if (!step.arguments.empty()) return fmt::format("tidewave {}", fmt::join(step.arguments, " "));
   std::string text = table.text("do");
   if (table.has("on")) text += " " + table.text("on");
-  for (const char* key :
-       {"how", "clients", "with", "direction", "disk", "by", "rate", "share", "viewers", "times_capacity"}) {
+  for (const char* key : {"how", "clients", "with", "direction", "disk", "by", "rate", "share", "small_share",
+                          "viewers", "times_capacity"}) {
     const toml::node* value = table.find(key);
     if (value == nullptr) continue;
     text += fmt::format(", {} {}", key, value->value_or(fmt::to_string(value->value_or(0.0))));
