@@ -192,6 +192,7 @@ So three allowances were raised because the controller got worse. The repair of 
 **The share of 0.66.** An idle edge took 1.3 to 1.9% of a core. With 300 viewers it took 9 to 12%, and with 1,500 it took 49%, on a busy machine. So a sixth of the small edge's time is fixed, and
 3% of the large one's. Viewers keep 0.60 of their time at 0.66, and 0.58 at full size; at 0.59 they kept 0.51. The small form is still much the milder. With the processor's limit and queue
 both ignored, the full size had 8,140 stalls and the small form none, at either share. At 0.66 it failed because nobody was lowered, and at 0.59 it passed (one run each).
+Nor has 0.66 cured it: 1 run of 24 had 8 stalls, with three other rehearsals on four cores. That site was lowered about 6 s after the cut.
 
 ### Small forms
 
