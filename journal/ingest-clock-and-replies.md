@@ -46,24 +46,47 @@ three. The rest were kept, as so few broadcasts cannot show a rate of 1 in 10,00
 Wrong guesses: that a file sent before its run's media began is never that run's, to within 50 ms (a playlist that waits behind a long body lost a segment in 1 of
 7,000 plain restarts); and that files could wait for the close as playlists do (another origin then answered for a file that it did not know of).
 
+## Another run's init segment
+
+At this point 100,000 broadcasts from seed 70,000,000 had 8 wrong with a frozen origin, 27 on a bad link, 12 with no origin reachable, 10 with outages and 5 with a backup.
+Of those 62, 34 had another run's init segment. We guessed that our choice of init segment was looser than the model's rule. It was nearly the same. Printing the fence by which the oracle
+convicted each one showed that the proof had come, and that we had not used it:
+
+| Cause | Change |
+|---|---|
+| The proof came after a row was made, while the only rendition with that segment still waited at an earlier row | For a run's first 30 s, a row that rests on the run before's init segment is made only when it can be published |
+| A playlist that went back counted only if the two came in order | A feed keeps its first playlist as well as its last |
+| The proof was a segment sent after the run's last playlist | Against the run before's init segment, it counts for a segment and a half longer |
+| The run before had used the init segment, so older fences were ignored | They count if that run had inherited it too |
+| Three copies make nine fences a name, which pushed the others out of the 96 that are kept | Copies are forgotten first |
+
+Holding back a period's first row too was a mistake. A period could then end with no row of its own, which is a gap in every rendition: 5 of 40,000 broadcasts with no origin reachable had one.
+
+Three smaller changes came with it. A file that came as an earlier run went silent is no longer taken for a slate. A file that replaced the run before's own is no longer taken for that run's,
+which had given a diverged copy 202. And a file from before a proved restart earns no 200, even if the restart was at first taken for a pause.
+
+Fresh seeds also found a loss with named runs (111501649). A late run waited for a missing segment, ahead of the next run, whose end marker came due meanwhile. The end now waits for that run's turn.
+That applies to named runs only: there was no time to measure it for derived ones.
+
 ## Figures
 
-100,000 broadcasts each, on seeds that no rule was tuned on: derived from 70,000,000, named from 40,000,000. The named ones ran before the last changes to derived runs.
+100,000 broadcasts each, on seeds that no rule was tuned on, in four blocks of 25,000. Derived: from 111,500,000, 111,600,000, 120,700,000 and 120,800,000. Named: 20,000,000 above those.
 
 | Setting | Named: wrong | Derived: wrong | The model | Twins | The model | Unlisted | The model |
 |---|---|---|---|---|---|---|---|
-| Restarts only | 0 | 4, all lost or refused segments | 9 | 0 | 0 | under 0.001% | under 0.001% |
-| A frozen origin | 0 | 8 | 0 | 162 | 162 | 0.03% | 0.20% |
-| A bad link | 0 | 27 | 8 | 533 | 504 | 0.03% | 0.26% |
-| No origin can be reached | 0 | 12 | 7 | 1,189 | 1,102 | 0.04% | 0.16% |
-| All origins fail | 0 | 10 | | 1,128 | | 0.07% | |
-| Main and backup | 0 | 5 | 3 | 140 | 135 | | |
-| A diverged copy | 2 | 93 | 241 | 11 | 1 | 0.007% | 0.36% |
+| Restarts only | 0 | 9, all lost or refused segments | 9 | 0 | 0 | under 0.001% | under 0.001% |
+| A frozen origin | 0 | 4 | 0 | 174 | 162 | 0.03% | 0.20% |
+| A bad link | 0 | 5 | 8 | 526 | 504 | 0.03% | 0.26% |
+| No origin can be reached | 0 | 11 | 7 | 1,169 | 1,102 | 0.04% | 0.16% |
+| All origins fail | 0 | 4 | | 1,092 | | 0.07% | |
+| Main and backup | 0 | 2 | 3 | 169 | 135 | | |
+| A diverged copy | 4 | 67 | 241 | 12 | 1 | 0.009% | 0.36% |
 | A bad link behind a proxy | 0 | | | | | | |
 
-No segment was listed twice. Two diverged copies got 202 where 409 was due (seeds 70009305 and 70019945, not traced). Earlier sweeps had a few untrue 200s where a
-restart looks exactly like a pause, such as seed 50013949 with no origin reachable, and those remain possible.
+The 9 with restarts only were 4 on the earlier seeds. That is chance: all 9 fail without these changes too.
 
-The model is still missed under faults. We list far more of the segments, and are wrong more often. Half of those cases are another run's init segment. In some the proof came after
-the cell had a row and before it was published, which our oracle counts and the model's does not. Most other traced cases come from using a file outside its run's life, which
-the model never does, and which packagers that pause or wait for replies need.
+No segment was listed twice. One broadcast with no origin reachable had an untrue 200 (seed 120710019). In the diverged setting the oracle used to judge no 200 whose file had not come, and now spares only
+the diverged copy's own. So it finds an untrue 200 in 9 derived broadcasts there, 8 of them also misaligned, and in 2 named ones (140716679, 140802928). None of these was traced. The other 2 named ones are out of order.
+
+The model is still missed with a frozen origin and with no origin reachable. Of the 26 wrong broadcasts under network faults, 6 have a wrong init segment, and the rest are of many kinds. Most that we traced come from using
+a file outside its run's life, which the model never does, and which packagers that pause or wait for replies need.
