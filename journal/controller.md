@@ -188,6 +188,7 @@ So three allowances were raised because the controller got worse. The repair of 
 | A rush from 110% of the demand, in which rising loss is believed | It stalled in none of 400, but 51 were lowered, against 4 |
 | Empty the queue from 0.1 s | The second to fourth rows fell to 5, 12 and 70, and uneven sites rose from 0 to 8 |
 | From 0.25 s | 6, 18 and 90, with uneven sites at 0. Worth trying on real processes |
+| Twelve more, on 400 other seeds: believing rising loss, a rush from 120%, sending nothing after loss, pacing at the delivered rate during the look | `crowd-link` stalled in 7 to 15, against 12, and `halve-site-link` in 18 to 25, against 22. So noticing sooner is probably not the cure; trace the stalled viewers next |
 
 **The share of 0.66.** An idle edge took 1.3 to 1.9% of a core. With 300 viewers it took 9 to 12%, and with 1,500 it took 49%, on a busy machine. So a sixth of the small edge's time is fixed, and
 3% of the large one's. Viewers keep 0.60 of their time at 0.66, and 0.58 at full size; at 0.59 they kept 0.51. The small form is still much the milder. With the processor's limit and queue
