@@ -75,6 +75,7 @@ Each of the two has a planted bug, and both were caught within 40 seeds. The res
 | ms | Before | Asking | Both |
 |---|---|---|---|
 | `kick-off`: playlist wait, p99 (125 with the symmetric rule) | 213 | 117 | 115, 102 and 100 |
+| Publish to listed and fetched, p99: `kick-off`; `slow-shield` | 143; 360 | | 147 and 139; 410 and 401 |
 | `kick-off`: segment wait, p99.9 | 38 | 54 | 54, 41 and 47 |
 | `slow-shield`: playlist wait, p99; segment wait, p99.9 | 229; 70 | | 98 to 131; 139 to 193 |
 | `slow-everything`: the same | 360; 270 | | 328; 238 |

@@ -69,7 +69,7 @@ class Dispatching : public testing::Test {
   Instant now_{100s};
 };
 
-TEST_F(Dispatching, DealsNewcomersInProportionToFreePlacesAndNoneToTheFullOrDead) {
+TEST_F(Dispatching, DealsASitesNewcomersByFreePlacesAndNoneToTheFullOrDead) {
   start({"router"});
   tell({{"a0", 100}, {"a1", 300}, {"a2", 0}, {"b0", 400}});
   Counts sent = send(240);
