@@ -156,7 +156,7 @@ changes to ingest and admission, nor a packager in a crash loop.
 
 ## A third form: fewer excuses, rougher clients
 
-The second form held on builds with faults that a reviewer then found by hand. Its clients were polite, its segments were a few kilobytes, and it
+The second form held on builds with faults that a review then found. Its clients were polite, its segments were a few kilobytes, and it
 excused too much. We kept the recorder and the judge, and changed what they do.
 
 | It | Now |
