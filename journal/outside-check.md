@@ -246,3 +246,56 @@ On virtual machines of 8 cores, two or three runs at a time. Each run was made o
 | 63df3a1 | Seeds 257 to 280 | 16 of 24 | The lowering at 150% (seven seeds), and one stall at 65% (271). No fault in ingest |
 | 63df3a1 | 40,000 simulator seeds | All but 7 | 6 refused uploads and a pause. Five were then fixed |
 | 0d1119a | 12 full-size seeds, six of them again | 8, and 1 void | No lowering at 150%. At 65%, segments up to 2.8 s late (220, 224, 248) and 23 stalls (224) |
+| 9147b37 | Seeds 305 to 328 | 22 of 24 | Two stalls of 0.1 s at 65% (311), and a newcomer sent to an edge that had been dead for 5 s (318) |
+
+The short form in CI failed 1 of 60 runs on two cores: its own search for free ports raced with another run's. It now leaves that to
+`tidewave init`, and then passed 84 of 84.
+
+## The check on d3708bf, and a soak
+
+- **Seeds** 401 to 463 by `seeds.sh`, three at a time on 8 cores, with 1,330 faults and 8 upgrades from 919eca0. 59 held, 4 broke, and none was void.
+- **Separate machines:** 3 origins, 2 shields with routers, and 4 edges, on one core each. 330 s with up to 779 viewers, five partitions, power cuts of
+  each origin, a shield and an edge, and two of all. One origin stayed down for the sweep.
+- **The soak ran on 45434a1, before the last fixes.** Two hours of 2,000 viewers, and 3,805 in crowds, with 856 faults and 20.8 million requests.
+  Its 8 cores were too few, so its verdict is void: wrong answers and deadlines that were met count, and the misses in brackets were near a lag.
+
+| Broken of judged | Seeds | Separate machines | Soak |
+|---|---|---|---|
+| 1. `bytes` | 0 of 8,012,740 | 0 of 699,182 | 0 of 39,880,190 |
+| 1. `wholeBodies` | 0 of 4,034,242 | 0 of 354,088 | 0 of 20,320,222 |
+| 2. `storedTwice` | 0 of 39,578 | | 0 of 33,846 |
+| 2. `nothingLost` | 0 of 85,168 | 0 of 6,353 | 0 of 41,829 |
+| 2. `noErrors` | 0 of 4,005,558 | 0 of 349,591 | 0 of 19,939,744 |
+| 2. `publishing` | 0 of 207,033 | 0 of 13,357 | 0 of 196,985 |
+| 2. `repairedInTime` | 0 of 480 | | 0 of 304 |
+| 3. `neverBackwards` | 0 of 3,045,432 | 0 of 229,027 | 0 of 11,639,383 |
+| 3. `entriesStay` | 0 of 838,522 | 0 of 53,642 | 0 of 109,310,722 |
+| 4. `fourSeconds` | 0 of 230,284 | 0 of 12,128 | 0 of 223,955 |
+| 5. `noStalls` | 0 of 23,934 | **4** of 4,347 | (4,528) of 377,704 |
+| 5. `answered` | **1** of 819,545 | 0 of 234,024 | (29,581) of 18,071,496 |
+| 5. `bitrateIsKept`, in seconds | **32** of 6,363 | 0 of 336 | 0 of 7,214 |
+| 5. `redirectsLeadToLife` | **48** of 17,598 | 3 of 2,159, false | (32) of 199,366 |
+| 5. `retriesAreShort` | 0 of 7,076 | 0 of 199 | (24) of 10,509 |
+| 5. `fleetIsUsed` | 0 of 38,203 | 0 of 5,610 | 0 of 525,602 |
+| `faithful` | 0 of 4,326,398 | 0 of 348,720 | 0 of 6,508,994 |
+| `endsShow` | 0 of 1,206 | 0 of 53 | 0 of 159 |
+| `originFetches` | 0 of 416 | 0 of 7 | 0 of 69 |
+| `flat` | | | 0 of 26 |
+
+Every other check held wherever it applied.
+
+| Run | What happened |
+|---|---|
+| 412 | With one shield losing a quarter of its packets, and one edge cut from a shield, edges took the uplink for full. The site was lowered to its lowest rendition, and a ceiling stood for 32 s |
+| 430 | A sound edge left one newcomer's master unanswered for 2 s, while a shield, an origin and a neighbour were silent. Others waited up to 0.9 s for their redirects |
+| 455, 461 | Edges redirected to a stopped or paused edge 4.2 to 5.4 s after its fault, up to 2 s after a shield's cut had healed |
+| Separate machines | Four viewers stalled for 0.2 to 1.1 s when their edge went silent. Their packager had died in an upload earlier in their sessions, which took 2 s of their margin. The check excuses a lost segment for only 8 s, so this may be its fault. The 3 redirects led to an edge that was already back: our list of faults ended 0.7 s late |
+| Soak | 4,398 of the stalls came while clients or nodes were short of a core, mostly in crowds. The other 130, and the 32 redirects, did not, and may be real. The few that we read had lost their margin earlier |
+
+The guards were missed in full-size runs, which have the thin links: segment wait in 19 runs (at worst 3.9 s at p99.9) and publish to fetched in 17 (5.8 s at p99).
+On separate machines start-up took 102 ms at p99, segment wait 184 ms at p99.9, and publish to fetched 405 ms at p99. The soak missed start-up (5.2 s) and segment wait (1.6 s).
+
+Of 200,000 simulator seeds from 80,000,000, with 2.2 million faults in 2,385 hours, 5 failed. Publishing paused for 1.9 to 3.0 s in 80057527, 80058718,
+80148494 and 80168440, and 80077122 had an upload refused as too late. They were not diagnosed.
+
+A soak of 2,000 viewers needs more than 8 cores, or its clients on another machine.
