@@ -88,6 +88,9 @@ That includes the starved edge, and the moved viewers were not counted apart.
 Three runs with 2,000 viewers on six cores kept every promise and the publish guard (273 to 287 ms), with 1,306 to 1,802 moves. Their segment waits were 639, 336 and 1,114 ms at p99.9,
 and 705, 385 and 1,409 in the worst step. An overload scenario does not judge that guard, and the moved viewers are still not counted apart.
 
+To see what moving costs apart from the starved edge, `bench/moved-viewers.toml` cuts one edge's `max_viewers`, which moves 901 of 1,200 viewers. Every guard held in three runs. Segment
+wait was 40, 100 and 47 ms at p99.9, and publishing 174, 155 and 147 ms at p99. On quiet cores `halve-edge-processor` still gave 819, 410 and 1,114 ms, longest in the 7 s after the cut.
+
 Review found that home's word outlived a reload. A stolen edge that claimed a far position would have switched off the settling for its successor's sessions, until its neighbours
 restarted. A reload, which is what shuts a thief out, now forgets every answer.
 

@@ -296,6 +296,7 @@ The guards were missed in full-size runs, which have the thin links: segment wai
 On separate machines start-up took 102 ms at p99, segment wait 184 ms at p99.9, and publish to fetched 405 ms at p99. The soak missed start-up (5.2 s) and segment wait (1.6 s).
 
 Of 200,000 simulator seeds from 80,000,000, with 2.2 million faults in 2,385 hours, 5 failed. Publishing paused for 1.9 to 3.0 s in 80057527, 80058718,
-80148494 and 80168440, and 80077122 had an upload refused as too late. They were not diagnosed.
+80148494 and 80168440, and 80077122 had an upload refused as too late. In the first and fourth, the packager restarted while an origin was paused. One rendition's first playlist timed out there,
+was held at the others, and then got 409. The rest were not read.
 
 A soak of 2,000 viewers needs more than 8 cores, or its clients on another machine.

@@ -125,6 +125,17 @@ Tidewave never stalled in the search for the most viewers: it refused first, wit
 **Eight cores**, with 450 viewers on each, gave 1,107, 1,071 and 1,177 a core, and one core 1,500, 1,347 and 1,463: 5.9 to 6.4 times, against the goal of 7. One-core edges side by side on the same machine
 gave about 1,200, so much of the loss may be the shared caches and memory.
 
+The other suspect was that a connection's interrupts and its loop run on different cores. Two cures were tried on Zen 5 with a preloaded library, alternately, with 450 viewers a core:
+
+| | Viewers per core | Times one core, by medians |
+|---|---|---|
+| One core, measured afterwards | 1,176, 1,491, 1,457 | |
+| Eight | 1,187, 1,204, 1,156 | 6.5 |
+| Each loop pinned to a core | 972, 1,047, 1,204 | 5.7 |
+| Pinned, and each connection given to the loop on its interrupts' core by `SO_ATTACH_REUSEPORT_CBPF` | 1,140, 1,135, 1,405 | 6.3 |
+
+Neither gained: one program gave 976 to 1,207 in six other rounds. Pinning also made the edge refuse viewers until it was told that it still had eight cores. Neither was built in.
+
 **The viewer**, against nginx with BBR at round trips of 10, 40 and 100 ms:
 
 | | Clean | 1% loss | Shared |
