@@ -145,3 +145,12 @@ Neither gained: one program gave 976 to 1,207 in six other rounds. Pinning also 
 | The same with 54 players each and 300 viewers | | | 7.85 against 7.84 |
 
 Players stalled once on nginx in each series, and never on Tidewave. Half of a shared link is just what hls.js demands for the top rendition, so players there go back and forth on both servers.
+
+I took the 7.56 for noise, and that was probably wrong. Two more alternated rounds on quiet Zen 5 cores, 54 to 61% busy, had no stall, and 8.8 on clean and lossy links. On shared links:
+
+| Mbit/s | 10 ms | 40 ms | 100 ms | Mean |
+|---|---|---|---|---|
+| Tidewave | 7.15, 7.15 | 8.04, 8.80 | 5.50, 7.01 | 6.90, 7.65 |
+| nginx | 8.80, 7.15 | 8.80, 8.80 | 8.57, 8.11 | 8.72, 8.02 |
+
+So under load Tidewave was lower in all three comparisons, most at 100 ms, and level only at light load. The cause was not traced. The filter is the first suspect, and its gain is unproven: run this without it next.
