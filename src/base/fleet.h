@@ -17,7 +17,7 @@ namespace tidewave {
 // format that its configuration names, and a release that does not know that format refuses the file.
 inline constexpr std::uint32_t kFirstFormat = 1;
 inline constexpr std::uint32_t kFirstFormatWithCells = 3;
-inline constexpr std::uint32_t kNewestFormat = 3;
+inline constexpr std::uint32_t kNewestFormat = 4;
 
 struct Address {
   std::string host;

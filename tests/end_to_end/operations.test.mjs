@@ -214,7 +214,7 @@ test("only events that begin after the format was raised take the new form", asy
     return new Set(session.all[0].entries.map(({ duration }) => duration));
   };
   const newest = await readFile(cluster.config, "utf8");
-  await writeFile(cluster.config, newest.replace("format = 3\n", ""));
+  await writeFile(cluster.config, newest.replace(/^format = \d+\n/m, ""));
   await operator.run("tidewave reload");
   assert.deepEqual(await listedDurations("early", 0, 4), new Set([2.005]));
 

@@ -19,7 +19,7 @@ const OLD = process.env.TIDEWAVE_OLD;
 async function shareTokens(config) {
   let text = (await readFile(config, "utf8"))
     .replace(/^public_key = .*\n/gm, "")
-    .replace("format = 3", "format = 2");
+    .replace(/^format = \d+/m, "format = 2");
   for (const role of ["origin", "shield", "edge"]) {
     const token = randomBytes(32).toString("hex");
     await writeFile(`${dirname(config)}/secrets/${role}.token`, token);

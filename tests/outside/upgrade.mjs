@@ -45,7 +45,7 @@ export async function upgrade(stage, cluster, program) {
   const restarted = await Promise.all(restarts);
   failed.push(...cluster.nodes.filter((_, i) => !restarted[i]).map(({ name }) => name));
   const config = join(cluster.dir, "cluster.toml");
-  fs.writeFileSync(config, fs.readFileSync(config, "utf8").replace(/^format = \d+/m, "format = 3"));
+  fs.writeFileSync(config, fs.readFileSync(config, "utf8").replace(/^format = \d+/m, "format = 4"));
   for (const step of ["reload", "rotate role-tokens"]) {
     if (!(await cluster.order(...step.split(" ")))) failed.push(step);
   }
