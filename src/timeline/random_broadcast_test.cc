@@ -183,26 +183,31 @@ RC_GTEST_PROP(MediaPlaylist, AnyDeltaMergedIntoAnyEarlierCopyGivesTheWholePlayli
   }
 }
 
+void expect_no_step_back(const Event& before, const Event& after, const View& view) {
+  const PlaylistVersion was = *playlist_version(before, view);
+  const PlaylistVersion is = *playlist_version(after, view);
+  RC_ASSERT(is >= was);
+  RC_ASSERT(first_listed(after, view) >= first_listed(before, view));
+  RC_ASSERT((is != was || write_media_playlist(after, view) == write_media_playlist(before, view)));
+  const Copy earlier_copy = read(write_media_playlist(before, view)).value_or(Copy());
+  for (const auto& [number, item] : read(write_media_playlist(after, view)).value_or(Copy()).items) {
+    RC_ASSERT((number >= was.next || earlier_copy.items.at(number) == item));
+    const ObjectName name = ObjectName::parse(item.lines.substr(item.lines.rfind('\n') + 1)).value();
+    RC_ASSERT((locate(after, name) || gap_body(after, name)));
+  }
+}
+
 RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ()) {
   RandomBroadcast match(
-      {.live_window = 6s, .rewind_window = 0s, .retention = 0s, .format = one_of(2U, kNewestFormat)});
+      {.live_window = 6s, .rewind_window = 0s, .retention = 0s, .format = one_of(2U, 3U, kNewestFormat)});
   const View view{2, "north"};
   for (int step = 0; step < 200; ++step) {
     const State earlier = match.state;
     const Event& before = earlier.channel("match")->newest();
     match.step();
-    const Event& after = match.event();
-    const PlaylistVersion was = *playlist_version(before, view);
-    const PlaylistVersion is = *playlist_version(after, view);
-    RC_ASSERT(is >= was);
-    RC_ASSERT(first_listed(after, view) >= first_listed(before, view));
-    RC_ASSERT((is != was || write_media_playlist(after, view) == write_media_playlist(before, view)));
-    const Copy earlier_copy = read(write_media_playlist(before, view)).value_or(Copy());
-    for (const auto& [number, item] : read(match.playlist(view)).value_or(Copy()).items) {
-      RC_ASSERT((number >= was.next || earlier_copy.items.at(number) == item));
-      const ObjectName name = ObjectName::parse(item.lines.substr(item.lines.rfind('\n') + 1)).value();
-      RC_ASSERT((locate(after, name) || gap_body(after, name)));
-    }
+    expect_no_step_back(before, match.event(), view);
+    const State ended = match.attempt({EndEvent{}}).value();
+    expect_no_step_back(match.event(), ended.channel("match")->newest(), view);
   }
   RC_ASSERT(State::from_snapshot(match.state.snapshot()).has_value());
 }

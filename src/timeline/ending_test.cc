@@ -1,0 +1,58 @@
+// What an end or a restart does to entries that a playlist has held back, or has listed.
+#include <gmock/gmock.h>
+
+#include "timeline/broadcast_fixture.h"
+
+namespace tidewave::timeline {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class ShortLastSegment : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  AddSegment closing() const {
+    AddSegment segment = match.next_segment(0, 500ms);
+    segment.placement.closing = true;
+    return segment;
+  }
+  AddStandIn gap() const { return {0, match.event().tracks[0]->next, std::nullopt, 2s}; }
+  AddSegment after_restart(Number number) const {
+    return {.number = number, .object = object_of("next run"), .duration = 2s, .placement = {0, 1}};
+  }
+  Number listed() const { return playlist_version(match.event(), {0})->next; }
+
+  Broadcast match{{.format = GetParam()}};
+};
+
+TEST_P(ShortLastSegment, TheEndKeepsTheGapsThatWereListedAfterIt) {
+  match.commit({closing()});
+  for (int count = 0; count < 3; ++count) match.commit({gap()});
+  ASSERT_EQ(listed(), 5);
+  const std::string before = match.playlist({0});
+  match.commit({EndEvent{}});
+  EXPECT_EQ(match.playlist({0}), before + "#EXT-X-ENDLIST\n");
+}
+
+TEST_P(ShortLastSegment, AListedGapAfterItStaysAGapAtARestart) {
+  for (int count = 0; count < 2; ++count) match.commit({gap()});
+  match.commit({closing()});
+  match.commit({gap()});
+  ASSERT_EQ(listed(), 5);
+  const std::string before = match.playlist({0});
+  match.commit({after_restart(5)});
+  EXPECT_THAT(match.playlist({0}), testing::StartsWith(before));
+}
+
+TEST_P(ShortLastSegment, AGapThatComesWithTheRestartRepeatsIt) {
+  for (int count = 0; count < 2; ++count) match.commit({gap()});
+  match.commit({closing()});
+  match.commit({gap(), after_restart(5)});
+  const std::string text = match.playlist({0});
+  EXPECT_THAT(text.substr(text.find(match.name(0, 3))), Not(HasSubstr("#EXT-X-GAP")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, ShortLastSegment, testing::Range(3U, kNewestFormat + 1));
+
+}  // namespace
+}  // namespace tidewave::timeline
