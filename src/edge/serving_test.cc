@@ -127,9 +127,11 @@ TEST_F(Serving, ACeilingLowersSessionsByWhereTheyBeganNotWhereTheyPlay) {
   shield.commit({timeline::SetCeiling{"north", 1'000'000}});
   publish();
   EXPECT_THAT(uris(get(playlist)), testing::ElementsAre(StartsWith("2-0-"), StartsWith("0-1-")));
-  EXPECT_THAT(get(playlist).header("CMSD-Dynamic"), HasSubstr("mb=1000"));
+  EXPECT_THAT(get(playlist).header("CMSD-Dynamic"), HasSubstr(";tidewave-ceiling=1000"));
+  // Shaka Player stops if no variant that it can play is under an `mb`.
+  EXPECT_THAT(get(playlist).header("CMSD-Dynamic"), Not(HasSubstr("mb=")));
   EXPECT_THAT(uris(get(southern)).back(), StartsWith("2-1-"));
-  EXPECT_THAT(get(southern).header("CMSD-Dynamic"), Not(HasSubstr("mb=")));
+  EXPECT_THAT(get(southern).header("CMSD-Dynamic"), Not(HasSubstr("ceiling=")));
 }
 
 TEST_F(Serving, APlayerThatWouldMissANewInitSegmentIsNotLowered) {

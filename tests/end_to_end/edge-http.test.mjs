@@ -70,7 +70,10 @@ test("an edge's HTTP", async (t) => {
 
   await t.test("playlists tell players the site's ceiling", async () => {
     await cluster.command("ceiling", "site-0", "800k");
-    await until("CMSD", async () => (await ask(playlist)).headers["cmsd-dynamic"] === '"tidewave";mb=800');
+    await until(
+      "CMSD",
+      async () => (await ask(playlist)).headers["cmsd-dynamic"] === '"tidewave";tidewave-ceiling=800',
+    );
   });
 
   const ca = await readFile(cluster.workspace.path("cluster/secrets/authority.pem"));

@@ -98,7 +98,9 @@ export class Client {
         cut: reply.cut || undefined,
         badDigest: (status === 200 && what !== "master" && headers["repr-digest"] !== digest) || undefined,
         retryAfter: Number(headers["retry-after"]) || undefined,
-        lowered: Number(/\bmb=(\d+)/.exec(`${headers["cmsd-dynamic"]}`)?.[1]) * 1000 || undefined,
+        lowered:
+          Number(/;(?:mb|tidewave-ceiling)=(\d+)/.exec(`${headers["cmsd-dynamic"]}`)?.[1]) * 1000 ||
+          undefined,
       });
       if (!next || hop === MOST_HOPS) return { ...reply, edge, path };
       [edge, path, query] = [next, location.pathname, location.search];
