@@ -3,31 +3,17 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <filesystem>
-#include <fstream>
-#include <sstream>
-
 #include "origin/journal_format.h"
+#include "support/data_folder.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
 namespace {
 
-sim::MemoryDisk::Image read_folder(const std::filesystem::path& folder) {
-  sim::MemoryDisk::Image image;
-  for (const auto& file : std::filesystem::recursive_directory_iterator(folder)) {
-    if (!file.is_regular_file()) continue;
-    std::ostringstream content;
-    content << std::ifstream(file.path(), std::ios::binary).rdbuf();
-    image[file.path().lexically_relative(folder)] = content.str();
-  }
-  return image;
-}
-
 // It holds a checkpoint and then updates: six segments of "match", an ended fMP4 channel, and a ceiling.
 TEST(StoredFormat, AVersion1FolderOpensAndItsStreamGoesOn) {
   Trio trio;
-  trio.host(0).disk().restore(read_folder(TIDEWAVE_TEST_DATA "/origin-v1"));
+  trio.host(0).disk().restore(read_data_folder("origin-v1"));
   trio.published = 6;
   ASSERT_TRUE(trio.form());
   EXPECT_EQ(trio.metric(0, "tidewave_origin_journal_damage_total"), 0);
@@ -52,7 +38,7 @@ TEST(StoredFormat, AVersion1FolderOpensAndItsStreamGoesOn) {
 // second run had been uploaded, and not yet listed.
 TEST(StoredFormat, AFolderWithTheOldIngestNotesOpensAndItsStreamGoesOn) {
   Trio trio;
-  trio.host(0).disk().restore(read_folder(TIDEWAVE_TEST_DATA "/origin-919eca0"));
+  trio.host(0).disk().restore(read_data_folder("origin-919eca0"));
   ASSERT_TRUE(trio.form());
   EXPECT_EQ(trio.metric(0, "tidewave_origin_journal_damage_total"), 0);
   const auto list = [&](int first, int last) {
@@ -84,7 +70,7 @@ TEST(StoredFormat, AFolderWithTheOldIngestNotesOpensAndItsStreamGoesOn) {
 }
 
 TEST(StoredFormat, AFolderOfALaterVersionIsRefusedUntouched) {
-  sim::MemoryDisk::Image folder = read_folder(TIDEWAVE_TEST_DATA "/origin-v1");
+  sim::MemoryDisk::Image folder = read_data_folder("origin-v1");
   folder["journal"] = encode_journal({.version = JournalHeader().version + 1}, {Bytes("a later ledger")});
   Trio trio;
   trio.host(0).disk().restore(folder);
