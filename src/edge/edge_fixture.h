@@ -108,10 +108,11 @@ class EdgeFixture : public testing::Test {
   }
 
   // Each edge has two workers, which share the clock and so the loop of its host.
-  void add_edge(const Member& member) {
+  void add_edge(const Member& member, const std::optional<std::string>& name = std::nullopt) {
     sim::Host& host = world.add_host(member.name);
     TestEdge& made = *edges.emplace_back(std::make_unique<TestEdge>(host));
-    made.configuration = {.name = member.name, .site = member.site, .keys = {{"session key"}, {"entry key"}}};
+    made.configuration = {
+        .name = name.value_or(member.name), .site = member.site, .keys = {{"session key"}, {"entry key"}}};
     made.edge = Edge::start(
         {.loops = {&host, &host},
          .shields = host,

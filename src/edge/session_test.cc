@@ -17,9 +17,7 @@ Session any_session() {
           .site = *rc::gen::container<std::string>(rc::gen::elementOf(std::string("ab09.-_"))),
           .expires = std::chrono::sys_seconds(std::chrono::seconds(*rc::gen::arbitrary<std::uint32_t>())),
           .has_access = *rc::gen::arbitrary<bool>(),
-          .subject = *rc::gen::arbitrary<std::string>(),
-          .home = *rc::gen::arbitrary<bool>() ? std::optional(*rc::gen::arbitrary<HomeId>()) : std::nullopt,
-          .has_short_bound = *rc::gen::arbitrary<bool>()};
+          .subject = *rc::gen::arbitrary<std::string>()};
 }
 
 RC_GTEST_PROP(SessionTokens, ASessionSurvivesItsUrlOnAnyEdgeThatHasTheKey,

@@ -286,9 +286,9 @@ void restart_on_news(Stage& stage, const std::string& victim, const std::shared_
   stage.world.schedule(1ms, [=, &stage] { restart_on_news(stage, victim, active, next); });
 }
 
-// The first edge is the watchers' home, if they have one. The shields that hear late answer it first.
-Undo restart_home_over_late_shields(Stage& stage, const std::string& /*victim*/) {
-  const std::string& home = stage.tree.edges().front();
+// The shields that hear late are the first to answer the edge that admitted the watchers.
+Undo restart_edge_over_late_shields(Stage& stage, const std::string& /*victim*/) {
+  const std::string& edge = stage.tree.edges().front();
   const auto active = std::make_shared<bool>(true);
   std::vector<Undo> undos{[active] { *active = false; }};
   const auto delay = [&](const std::string& from, const std::string& to, Duration extra) {
@@ -298,12 +298,12 @@ Undo restart_home_over_late_shields(Stage& stage, const std::string& /*victim*/)
   };
   for (const std::string& shield : stage.tree.shields()) {
     if (stage.world.chance(0.5)) {
-      delay(shield, home, 10ms);
+      delay(shield, edge, 10ms);
     } else {
       for (const std::string& origin : stage.tree.origins()) delay(origin, shield, 150ms);
     }
   }
-  restart_on_news(stage, home, active, stage.judge.progress(0).next);
+  restart_on_news(stage, edge, active, stage.judge.progress(0).next);
   return all_of(std::move(undos));
 }
 
@@ -364,7 +364,7 @@ constexpr std::array kDisasters{
     Fault{"misses commits that a shield cannot see", Harm::kTree, hide_commits},
     Fault{"and half of all nodes freeze", Harm::kTree, freeze_a_branch},
     Fault{"and its peers reach shields late, while an edge keeps restarting", Harm::kTree,
-          restart_home_over_late_shields},
+          restart_edge_over_late_shields},
 };
 
 }  // namespace

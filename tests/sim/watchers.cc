@@ -8,10 +8,7 @@
 namespace tidewave::sim {
 
 Watchers::Watchers(Tree& tree, Judge& judge)
-    : tree_(tree),
-      judge_(judge),
-      host_(tree.world().add_host("players")),
-      has_home_(tree.world().chance(0.5)) {
+    : tree_(tree), judge_(judge), host_(tree.world().add_host("players")) {
   join();
 }
 
@@ -103,9 +100,8 @@ void Watchers::get(const std::string& edge, const std::string& target, OnBody on
     }
     calls_.erase(call);
   };
-  *call = host_.send(
-      {edge, kViewerPort},
-      {.target = target, .headers = has_home_ ? fmt::format("Host: {}\r\n", edge) : "", .timeout = 2s}, done);
+  *call = host_.send({edge, kViewerPort},
+                     {.target = target, .headers = fmt::format("Host: {}\r\n", edge), .timeout = 2s}, done);
 }
 
 }  // namespace tidewave::sim

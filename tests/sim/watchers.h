@@ -40,7 +40,6 @@ class Watchers {
   Tree& tree_;
   Judge& judge_;
   Host& host_;
-  bool has_home_;  // They then call each edge by its own name, and the first becomes their home.
   std::vector<std::string> playlists_;  // Paths, by rendition.
   std::list<Watcher> watchers_;
   std::list<Handle> calls_;

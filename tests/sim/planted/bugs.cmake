@@ -34,15 +34,6 @@ plant(age_counted_from_receipt cache/follower.cc "began = sent -" "began = recei
 plant(relay_hides_its_age cache/cell_server.cc ".age = *age" ".age = 0us" backwards)
 plant(stale_playlist_served edge/read_barrier.cc "refresh.at >= arrived - delta" "true" backwards)
 plant(version_served_unsettled edge/read_barrier.cc "receipt.at + settling_time(delta) > now" "false" backwards)
-plant(home_has_no_floor edge/read_barrier.cc "least == nullptr ? nullptr : &at_home(least)" "&at_home(nullptr)" backwards)
-plant(home_trusts_refreshes_before_its_start edge/read_barrier.cc
-  "std::min(delta, arrived - home_.process_started())" delta backwards)
-plant(away_floor_is_stale edge/read_barrier.cc "return floor(0s, arrived)" "return floor(delta, arrived)" backwards)
-plant(away_is_not_settled edge/playlist_handler.cc "pass(bound,"
-  "pass(pending.locality == Locality::kAway ? 0s : bound," backwards)
-plant(home_ignores_its_short_bound edge/playlist_handler.cc "pass(bound,"
-  "pass(pending.locality == Locality::kAtHome ? delta : bound," backwards)
-plant(away_does_not_await_home edge/playlist_handler.cc "home.position >= least->position()" true backwards)
 plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published" "false" "wrong bytes")
 
 # Likewise for overload control: with one rule taken out, the case that needs it must fail.
