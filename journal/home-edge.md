@@ -1,5 +1,7 @@
 # The home edge
 
+**Taken out again:** see [bug-failover-is-held.md](bug-failover-is-held.md).
+
 ## The problem
 
 The symmetric rules of [stale-while-revalidate.md](stale-while-revalidate.md) list every segment 1.2 δ late and hold about one playlist request in twenty,

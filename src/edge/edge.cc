@@ -7,8 +7,6 @@
 #include "cache/cell_server.h"
 #include "cache/follower.h"
 #include "cache/segment_cache.h"
-#include "edge/home_positions.h"
-#include "edge/prefetcher.h"
 #include "edge/status.h"
 #include "edge/watch_list.h"
 #include "edge/worker.h"
@@ -18,7 +16,7 @@ namespace {
 
 const metrics::HistogramDef kPublishDelay{"tidewave_edge_publish_delay_seconds",
                                           "From the commit of a channel's newest segment until this edge "
-                                          "lists it for every session. Compares two machines' wall clocks."};
+                                          "lists it. Compares two machines' wall clocks."};
 
 constexpr Duration kSteadyAfter = 2s;
 constexpr Duration kCutOffAfter = 500ms;
@@ -41,20 +39,18 @@ class RunningEdge final : public Edge {
         site_(loop_, ports_.neighbours),
         waiting_(ports_.loops.size()) {
     site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
-    homes_.reconfigure(fleet, configuration_->name, configuration_->site);
     balancer_.reconfigure(*configuration_);
     for (std::size_t index = 0; index < ports_.loops.size(); ++index) add_worker(index);
   }
 
   http::Handler& worker(std::size_t loop) override { return *workers_.at(loop); }
-  http::Handler& peer_handler() override { return homes_; }
+  http::Handler& peer_handler() override { return cell_; }
 
   void reconfigure(const Fleet& fleet, Configuration configuration) override {
     configuration_ = std::make_shared<const Configuration>(std::move(configuration));
     follower_.reconfigure(fleet);
     segments_.reconfigure(fleet, configuration_->settings.cache_memory.bytes);
     cell_.reconfigure(fleet);
-    homes_.reconfigure(fleet, configuration_->name, configuration_->site);
     site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
     balancer_.reconfigure(*configuration_);
     balancer_.follow(follower_.places(), loop_.random(), loop_.now());
@@ -100,13 +96,10 @@ class RunningEdge final : public Edge {
       run_on_first_loop(
           home, [this, index, observation = std::move(observation)] { on_observation(index, observation); });
     };
-    const auto ask_home = [this, &home](HomeId id) {
-      run_on_first_loop(home, [this, id] { homes_.ask(id); });
-    };
-    workers_.push_back(
-        std::make_unique<Worker>(home, registry_, configuration_,
-                                 Worker::Links{sessions_, home_, balancer_, fetch, ask_home, observe,
-                                               [this, index] { return ports_.read_totals(index); }}));
+    workers_.push_back(std::make_unique<Worker>(
+        home, registry_, configuration_, Worker::Links{sessions_, balancer_, fetch, observe, [this, index] {
+                                                         return ports_.read_totals(index);
+                                                       }}));
   }
 
   template <class Task>
@@ -135,7 +128,9 @@ class RunningEdge final : public Edge {
     if (is_new) prefetch();
   }
 
-  void prefetch() { prefetcher_.fetch_and_list(state_, watched_.news(state_, loop_.now())); }
+  void prefetch() {
+    for (const cache::ObjectRef& object : watched_.news(state_, loop_.now())) segments_.prefetch(object);
+  }
 
   void time_publishing(const timeline::State& next) {
     for (const auto& [name, channel] : next.channels()) {
@@ -283,12 +278,6 @@ class RunningEdge final : public Edge {
   timeline::State state_;  // The newest.
   Freshness freshness_;
   WatchList watched_;
-  HomeTimeline home_{loop_.now()};
-  Prefetcher prefetcher_{segments_, home_,
-                         [this] { tell_workers([](Worker& worker) { worker.retry_waiting(); }); }};
-  HomePositions homes_{loop_, ports_.shields, home_, cell_, [this](HomeId id, timeline::Position position) {
-                         tell_workers([id, position](Worker& worker) { worker.home_reached(id, position); });
-                       }};
   std::optional<Duration> last_publish_delay_;
 
   overload::SessionTable sessions_;

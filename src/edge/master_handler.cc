@@ -102,16 +102,12 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
   const bool can_be_lowered = !(pending.keeps_its_init && has_init_segments(event));
   // Before format 3, other edges may take a subject for a part of the site's name.
   const bool logs_subject = configuration.settings.access_log && configuration.format >= 3;
-  // Nor do they know what a home is.
-  const bool has_home = configuration.format >= 3 && redirector_.is_own_name(pending.join->approach);
-  const std::string token = tokens_.write(
-      channel, {.id = pending.session,
-                .site = can_be_lowered ? configuration.site : "",
-                .expires = std::chrono::ceil<std::chrono::seconds>(expires),
-                .has_access = pending.has_access,
-                .subject = logs_subject ? pending.subject : "",
-                .home = has_home ? std::optional(home_id(configuration.name)) : std::nullopt,
-                .has_short_bound = has_home && context_.barrier.keeps_short_bound(context_.delta(channel))});
+  const std::string token =
+      tokens_.write(channel, {.id = pending.session,
+                              .site = can_be_lowered ? configuration.site : "",
+                              .expires = std::chrono::ceil<std::chrono::seconds>(expires),
+                              .has_access = pending.has_access,
+                              .subject = logs_subject ? pending.subject : ""});
 
   const Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};
   timeline::Offer offer{.pathways = {session_pathway(session)}};

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -12,18 +11,12 @@
 
 namespace tidewave::edge {
 
-using AskHome = std::function<void(HomeId)>;
-
 class PlaylistHandler {
  public:
-  PlaylistHandler(WorkerContext& context, AskHome ask_home)
-      : context_(context), ask_home_(std::move(ask_home)) {}
+  explicit PlaylistHandler(WorkerContext& context) : context_(context) {}
 
   // Answers, holds or keeps the request.
   void serve(PendingRequest& pending, Instant now);
-  void home_reached(HomeId home, timeline::Position position) { homes_[home].position = position; }
-  // A reload may shut out a stolen edge, whose word must not outlast it.
-  void forget_homes() { homes_.clear(); }
   // Hands the blocking reloads that can now be answered back to the context.
   void release(Instant now);
   // Reports what was asked for, and forgets the playlists that nobody wants.
@@ -37,29 +30,17 @@ class PlaylistHandler {
     std::array<std::optional<TextReplies>, 2> replies;  // Whole, and as a delta update.
     std::vector<ParkedRequest> blocked;
     Instant unblock_at;
-  };
-  struct Versions {
-    std::array<Playlist, 2> playlists;  // Settled, and early.
     Instant asked_at;
     std::uint32_t requests = 0;
   };
 
-  struct OtherHome {
-    timeline::Position position = 0;
-    Instant next_question = Instant::min();
-  };
-
-  const timeline::State* reached_at_home(const PendingRequest& pending, Instant now);
   void serve_from(const timeline::Event& event, PendingRequest& pending, Instant now);
   void block(Playlist& playlist, PendingRequest& pending, Wait reason, Instant deadline);
   TextReplies& replies(Playlist& playlist, const timeline::Event& event, const PendingRequest& pending) const;
   std::string server_data_header(std::string_view site) const;
 
   WorkerContext& context_;
-  AskHome ask_home_;
-  std::map<HomeId, OtherHome> homes_;
-  // Sessions with a home get a version sooner than the others, so each playlist is kept for both.
-  std::map<PlaylistId, Versions> playlists_;
+  std::map<PlaylistId, Playlist> playlists_;
 };
 
 }  // namespace tidewave::edge

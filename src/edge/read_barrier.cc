@@ -5,7 +5,6 @@
 namespace tidewave::edge {
 
 void ReadBarrier::add(const timeline::State& state, Instant began, Instant received) {
-  note_age(began, received);
   add_floor(state, began);
   if (receipts_.empty() || state.position() > newest_.position()) {
     newest_ = state;
@@ -25,20 +24,9 @@ void ReadBarrier::add_floor(const timeline::State& state, Instant began) {
   floors_.insert(std::ranges::lower_bound(floors_, began, {}, &Stamped::at), {state, began});
 }
 
-void ReadBarrier::note_age(Instant began, Instant received) {
-  constexpr Duration kLately = 10s;
-  const Duration age = received - (floors_.empty() ? began : floors_.back().at);
-  if (age < peak_age_ && received - peak_at_ < kLately) return;
-  peak_age_ = age;
-  peak_at_ = received;
-}
-
 void ReadBarrier::note_deltas() {
   deltas_.clear();
-  for (const auto& [name, channel] : newest_.channels()) {
-    const Duration delta = channel->newest().policy.delta;
-    deltas_.insert({delta, short_bound(delta)});
-  }
+  for (const auto& [name, channel] : newest_.channels()) deltas_.insert(channel->newest().policy.delta);
 }
 
 // Drops what a later state, settled for every channel, makes needless. That can delay no request, and
@@ -56,24 +44,6 @@ const timeline::State* ReadBarrier::floor(Duration delta, Instant arrived) const
   const auto lowest =
       std::ranges::find_if(floors_, [&](const Stamped& refresh) { return refresh.at >= arrived - delta; });
   return lowest == floors_.end() ? nullptr : &lowest->state;
-}
-
-const timeline::State* ReadBarrier::floor_for(Locality locality, Duration delta, Instant arrived) const {
-  if (locality == Locality::kAway) return floor(0s, arrived);
-  if (locality == Locality::kAtHome)
-    return floor(std::min(delta, arrived - home_.process_started()), arrived);
-  return floor(delta, arrived);
-}
-
-const timeline::State* ReadBarrier::pass_at_home(Duration delta, Instant arrived) {
-  const timeline::State* least = floor_for(Locality::kAtHome, delta, arrived);
-  return least == nullptr ? nullptr : &at_home(least);
-}
-
-const timeline::State& ReadBarrier::at_home(const timeline::State* least) {
-  if (least != nullptr) home_.raise_to(*least);
-  home_.update(at_home_);
-  return at_home_;
 }
 
 const timeline::State* ReadBarrier::settled(Duration delta, Instant now) const {

@@ -49,18 +49,6 @@ std::string bracketed(const std::string& host) {
   return host.find(':') == std::string::npos ? host : "[" + host + "]";
 }
 
-overload::EdgeListing own_listing(const Configuration& configuration) {
-  const auto site = configuration.directory->find(configuration.site);
-  if (site == configuration.directory->end()) return {};
-  const auto own = std::ranges::find(site->second.edges, configuration.name, &overload::EdgeListing::name);
-  return own == site->second.edges.end() ? overload::EdgeListing{} : *own;
-}
-
-bool is_host_of(std::string_view url, std::string_view host) {
-  url.remove_prefix(std::min(url.find("//") + 2, url.size()));
-  return take_prefix(url, host) && (url.empty() || url.front() == ':' || url.front() == '/');
-}
-
 http::Response redirect(int status, std::string_view base, std::string_view target, std::string_view name,
                         std::string_view value, std::string_view headers = "") {
   return {status, Bytes(fmt::format(FMT_COMPILE("Location: {}{}{}={}\r\nCache-Control: no-store\r\n{}{}"),
@@ -78,12 +66,10 @@ Redirector::Redirector(Scheduler& loop, Balancer& balancer, metrics::Registry& r
       configuration_(std::move(configuration)),
       grants_(configuration_->keys.session),
       access_tokens_(configuration_),
-      id_(overload::edge_id(configuration_->name)),
-      listing_(own_listing(*configuration_)) {}
+      id_(overload::edge_id(configuration_->name)) {}
 
 void Redirector::reconfigure(std::shared_ptr<const Configuration> configuration) {
   configuration_ = std::move(configuration);
-  listing_ = own_listing(*configuration_);
   grants_ = Grants(configuration_->keys.session);
   access_tokens_ = AccessTokens(configuration_);
 }
@@ -111,14 +97,6 @@ std::string Redirector::base_url(const overload::Destination& to, const Approach
   return fmt::format(FMT_COMPILE("{}://{}:{}"), secure ? "https" : "http",
                      same_name ? approach.host : bracketed(to.edge->host),
                      secure ? to.edge->tls_port : to.edge->port);
-}
-
-bool Redirector::is_own_name(const Approach& approach) const {
-  if (approach.host.empty()) return false;
-  if (is_host_of(listing_.url, approach.host)) return true;
-  // On one machine the port tells the edges apart, whatever the machine is called.
-  return approach.direct && (listing_.on_this_machine || approach.host == bracketed(listing_.host) ||
-                             approach.host == bracketed(configuration_->host));
 }
 
 Result<Join> Redirector::read_join(const http::Request& request, std::string_view channel) const {

@@ -54,10 +54,6 @@ class Redirector {
   // then. Otherwise there is no room, and it clears `join.turn_at`.
   std::optional<http::Response> send_elsewhere(Join& join, Instant now);
 
-  // Whether the viewer called this edge by a name that no other edge has, so that its requests will come
-  // here.
-  bool is_own_name(const Approach& approach) const;
-
   // For a media playlist: the redirect, if this session has been moved or must move now.
   std::optional<http::Response> move(const http::Request& request, SessionId session,
                                      overload::SessionTable& sessions, Instant now);
@@ -78,7 +74,6 @@ class Redirector {
   Grants grants_;
   AccessTokens access_tokens_;
   overload::EdgeId id_ = 0;
-  overload::EdgeListing listing_;  // This edge's.
 };
 
 // Sums over all loops.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/digest.h"
 #include "base/text.h"
 
 namespace tidewave::edge {
@@ -17,21 +16,13 @@ constexpr std::int64_t kLatestExpiry = (std::int64_t{1} << (4 * kExpirySize)) - 
 constexpr std::size_t kHomeSize = 16;
 constexpr int kHasAccess = 1;
 constexpr int kHasHome = 2;
-constexpr int kHasShortBound = 4;
 
 }  // namespace
 
-HomeId home_id(std::string_view edge_name) {
-  return Digest::of(edge_name).prefix();
-}
-
 std::string SessionTokens::write(std::string_view channel, const Session& session) const {
   const auto expiry = std::clamp<std::int64_t>(session.expires.time_since_epoch().count(), 0, kLatestExpiry);
-  const std::string home = session.home ? fmt::format(FMT_COMPILE("{:016x}"), *session.home) : "";
-  const int flags = (session.has_access ? kHasAccess : 0) | (session.home ? kHasHome : 0) |
-                    (session.has_short_bound ? kHasShortBound : 0);
-  std::string claims =
-      fmt::format(FMT_COMPILE("{}.{}{:016x}{:09x}{:d}"), session.site, home, session.id, expiry, flags);
+  std::string claims = fmt::format(FMT_COMPILE("{}.{:016x}{:09x}{:d}"), session.site, session.id, expiry,
+                                   session.has_access ? kHasAccess : 0);
   if (!session.subject.empty())
     claims = sealer_.seal(claims.substr(claims.size() - kFieldsSize), session.subject) + '~' + claims;
   return claims + signer_.sign(channel, claims);
@@ -50,7 +41,6 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
   const std::size_t home_size = (flags & kHasHome) != 0 ? kHomeSize : 0;
   if (claims.size() <= kFieldsSize + home_size) return std::nullopt;
   std::string_view site = claims.substr(0, claims.size() - kFieldsSize - home_size - 1);
-  const auto home = parse_number<HomeId>(claims.substr(site.size() + 1, home_size), 16);
   std::string subject;
   if (const std::size_t end = site.rfind('~'); end != std::string_view::npos) {
     subject = sealer_.open(fields, site.substr(0, end)).value_or("");
@@ -61,8 +51,7 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
                  .expires = std::chrono::sys_seconds(std::chrono::seconds(*expiry)),
                  .has_access = (flags & kHasAccess) != 0,
                  .subject = std::move(subject),
-                 .home = home,
-                 .has_short_bound = (flags & kHasShortBound) != 0};
+                 .has_home = home_size != 0};
 }
 
 std::string without_secrets(std::string_view target) {

@@ -18,19 +18,15 @@
 namespace tidewave::edge {
 
 using SessionId = std::uint64_t;
-// Stands for an edge's name. It is long enough that no two edges share one.
-using HomeId = std::uint64_t;
-
-HomeId home_id(std::string_view edge_name);
 
 struct Session {
   SessionId id = 0;
   std::string site;  // Whose ceilings lower it. Empty: it is never lowered.
   std::chrono::sys_seconds expires;
-  bool has_access = false;       // It began with an access token.
-  std::string subject;           // That token's "sub", where access logs need it.
-  std::optional<HomeId> home;    // See read_barrier.h.
-  bool has_short_bound = false;  // Likewise.
+  bool has_access = false;  // It began with an access token.
+  std::string subject;      // That token's "sub", where access logs need it.
+  // Only read. Release 5c03064 named the edge that admitted a session, and that edge listed segments at once.
+  bool has_home = false;
 
   bool operator==(const Session&) const = default;
 };

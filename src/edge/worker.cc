@@ -9,6 +9,8 @@
 namespace tidewave::edge {
 namespace {
 
+constexpr std::uint32_t kFirstFormatWithoutHomes = 4;
+
 bool same_ceilings(const timeline::State& a, const timeline::State& b) {
   return std::ranges::equal(a.ceilings(), b.ceilings(), [](const auto& one, const auto& other) {
     return one.first == other.first && one.second.in_force() == other.second.in_force();
@@ -19,12 +21,11 @@ bool same_ceilings(const timeline::State& a, const timeline::State& b) {
 
 Worker::Worker(Scheduler& loop, metrics::Registry& registry,
                std::shared_ptr<const Configuration> configuration, Links links)
-    : context_(loop, links.sessions, links.home, registry, std::move(configuration)),
+    : context_(loop, links.sessions, registry, std::move(configuration)),
       tokens_(context_.configuration->keys.session),
-      home_id_(home_id(context_.configuration->name)),
       redirector_(loop, links.balancer, registry, context_.configuration),
       masters_(context_, tokens_, redirector_),
-      playlists_(context_, std::move(links.ask_home)),
+      playlists_(context_),
       objects_(context_, std::move(links.fetch)),
       observe_(std::move(links.observe)),
       read_totals_(std::move(links.read_totals)),
@@ -83,9 +84,8 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) cons
     return fail("this channel needs an access token, and the session began without one");
   }
   pending.session = session->id;
-  if (session->home) pending.locality = session->home == home_id_ ? Locality::kAtHome : Locality::kAway;
-  pending.home = session->home.value_or(0);
-  pending.has_short_bound = session->has_short_bound;
+  pending.may_have_seen_unsettled =
+      session->has_home && context_.configuration->format < kFirstFormatWithoutHomes;
   pending.subject = std::move(session->subject);
   pending.where.site = std::move(session->site);
   return {};
@@ -173,11 +173,6 @@ void Worker::retry_waiting() {
   }
 }
 
-void Worker::home_reached(HomeId home, timeline::Position position) {
-  playlists_.home_reached(home, position);
-  if (context_.held() != 0) retry_waiting();
-}
-
 void Worker::apply_actions(const OverloadActions& actions) {
   context_.actions = actions;
   playlists_.forget_replies();
@@ -186,7 +181,6 @@ void Worker::apply_actions(const OverloadActions& actions) {
 void Worker::reconfigure(std::shared_ptr<const Configuration> configuration) {
   tokens_ = SessionTokens(configuration->keys.session);
   redirector_.reconfigure(configuration);
-  playlists_.forget_homes();
   context_.configuration = std::move(configuration);
 }
 

@@ -23,10 +23,8 @@ class Worker final : public http::Handler {
   // The worker's ways to the control part.
   struct Links {
     overload::SessionTable& sessions;
-    HomeTimeline& home;
     Balancer& balancer;
     Fetch fetch;
-    AskHome ask_home;
     std::function<void(Observation)> observe;
     std::function<overload::LoopTotals()> read_totals;
   };
@@ -38,10 +36,6 @@ class Worker final : public http::Handler {
   void on_closed(http::ConnectionState& state) override { context_.control.on_closed(state, loop().now()); }
 
   void refresh(const cache::Refresh& refresh);
-  // Call when the home timeline has been raised.
-  void retry_waiting();
-  // Call when another edge has said how far its home timeline has come.
-  void home_reached(HomeId home, timeline::Position position);
   void apply_actions(const OverloadActions& actions);
   void apply_rates(const overload::Rates& rates) { context_.control.apply(rates); }
   void reconfigure(std::shared_ptr<const Configuration> configuration);
@@ -56,11 +50,11 @@ class Worker final : public http::Handler {
   void send_fixed(PendingRequest& pending, http::Response response);
   void dispatch(PendingRequest& pending, Instant now);
   void watch_for_settling();
+  void retry_waiting();
   void tick();
 
   WorkerContext context_;
   SessionTokens tokens_;
-  const HomeId home_id_;
   Redirector redirector_;
   MasterHandler masters_;
   PlaylistHandler playlists_;

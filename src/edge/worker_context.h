@@ -29,9 +29,7 @@ struct PendingRequest {
   PlaylistId where;  // For an object, the channel and event. For a master, the channel and kind.
   timeline::ObjectName object;
   SessionId session = 0;
-  Locality locality = Locality::kNoHome;
-  bool has_short_bound = false;
-  HomeId home = 0;  // Unless it has none.
+  bool may_have_seen_unsettled = false;  // Its session may have, on an edge that is not yet upgraded.
   RequestOptions options;
   std::string subject;       // The "sub" of the viewer's access token.
   std::string cors_headers;  // In place of the usual ones, on a channel with web_origins.
@@ -49,13 +47,12 @@ using ParkedRequest = http::Parked<PendingRequest>;
 
 class WorkerContext {
  public:
-  WorkerContext(Scheduler& loop, overload::SessionTable& sessions, HomeTimeline& home,
-                metrics::Registry& registry, std::shared_ptr<const Configuration> configuration)
+  WorkerContext(Scheduler& loop, overload::SessionTable& sessions, metrics::Registry& registry,
+                std::shared_ptr<const Configuration> configuration)
       : loop(loop),
         sessions(sessions),
         control(loop, sessions),
         meters(registry),
-        barrier(home),
         configuration(std::move(configuration)) {}
 
   // May bring the connection's next request at once, so keep no reference into a container across it.

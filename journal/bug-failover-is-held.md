@@ -1,0 +1,22 @@
+# A viewer whose edge went silent was held at the next edge
+
+**How it showed.** 3,000 viewers on ten edges that were paused in turn: 6, 9 and 0 stalled. A player that has waited 2 s for its silent edge can have
+0.2 s left, and the neighbour then held its playlist for 0.2 to 0.3 s.
+
+**Cause.** The [home-edge rule](home-edge.md) moved the barrier's wait from the listing to the failover. A silent home cannot be asked for its
+position, so those with the least margin paid the most.
+
+**Fix.** Every session is back under the [symmetric rules](stale-while-revalidate.md), and the home rule's code is gone.
+
+Sessions that 5c03064 admitted still name a home, and during an upgrade that home may list a segment at once. So until `format` is 4, an upgraded edge gives
+such a session a floor with no staleness, and the full settling. That is safe beside an old edge in either role: the floor holds all that anybody has
+served, and the settling is at least as long as any old floor needs. At format 4 no old edge is left, and the mark in the token is ignored.
+
+**Tests.** `Failover.*` in `src/edge/failover_test.cc`. Before the fix the hold was up to 240 ms, and now it is under 120 ms at every phase. The barrier's
+property test plays an old home beside new edges. They replace `Home.*`, whose subject is gone: its demands on promise 3 are all in the new tests, and
+its demands on speed are the cost below. Six planted bugs went with the lines that they edited.
+
+**Cost.** A segment is listed 0.36 s after it is published, not at once: publish to fetched was 143 ms at p99 with homes and 467 ms without
+([measured earlier](home-edge.md#measured)). Sessions from before an upgrade wait up to 0.46 s for a playlist until `format` is raised.
+
+**Not done.** Giving a newcomer an older first playlist, for more margin. The floor forbids a version older than δ, so the gain is under 0.3 s.
