@@ -77,6 +77,7 @@ void MemoryDisk::remove(Lane /*lane*/, std::string path, Done done) {
 void MemoryDisk::read(Lane /*lane*/, std::string path,
                       std::function<void(Result<std::optional<Bytes>>)> done) {
   const auto effect = [=, this]() -> Result<std::optional<Bytes>> {
+    if (unreadable) return fail("{}: Too many open files", path);
     const auto found = names_.find(path);
     if (found == names_.end()) return std::nullopt;
     return Bytes(found->second->content);

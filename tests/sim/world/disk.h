@@ -39,7 +39,8 @@ class MemoryDisk : public Disk {
 
   Duration sync_time = 1ms;  // Each operation takes from half to all of its time.
   Duration other_time = 200us;
-  bool full = false;  // Writes store part of their content and fail.
+  bool full = false;        // Writes store part of their content and fail.
+  bool unreadable = false;  // Reads fail, though the files are sound.
 
  private:
   struct Inode {
