@@ -2,6 +2,8 @@
 //
 // Files in subfolders leave the last 512 MiB of the file system, or its last tenth if that is less, to those
 // at the top. An origin that is full of segments can thus still record the decision to delete some.
+//
+// Reads of the background lane bypass the page cache, so that they find what the device has lost.
 #pragma once
 
 #include <filesystem>

@@ -1,14 +1,14 @@
 #include "net/disk.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include "net/loop.h"
 
 namespace tidewave::net {
 namespace {
-
-constexpr auto kLane = Disk::Lane::kPublish;
 
 class DiskTest : public testing::Test {
  protected:
@@ -18,7 +18,7 @@ class DiskTest : public testing::Test {
   Result<Value> run(Operation operation, Arguments... arguments) {
     Result<Value> outcome = fail("no answer");
     bool done = false;
-    std::invoke(operation, *disk_, kLane, arguments..., [&](Result<Value> result) {
+    std::invoke(operation, *disk_, lane_, arguments..., [&](Result<Value> result) {
       outcome = std::move(result);
       done = true;
     });
@@ -28,6 +28,7 @@ class DiskTest : public testing::Test {
   std::optional<Bytes> read(const char* path) { return run<std::optional<Bytes>>(&Disk::read, path).value(); }
 
   std::filesystem::path folder_ = testing::TempDir() + fmt::format("tidewave-disk-{}", getpid());
+  Disk::Lane lane_ = Disk::Lane::kPublish;
   Loop loop_;
   std::unique_ptr<Disk> disk_ = open_disk(loop_, folder_ / "data").value();
 };
@@ -66,6 +67,27 @@ TEST_F(DiskTest, SegmentsLeaveAReserveInWhichTheJournalCanStillBeWritten) {
     EXPECT_TRUE(run(&Disk::append, "journal", Bytes("an update")));
     EXPECT_TRUE(run(&Disk::remove, "objects/fits"));
   }
+}
+
+TEST_F(DiskTest, ABackgroundReadGoesToTheDevice) {
+  constexpr long kBlocks = 2048;
+  const auto blocks_read_by = [](const auto& act) {
+    rusage before{};
+    rusage after{};
+    getrusage(RUSAGE_SELF, &before);
+    act();
+    getrusage(RUSAGE_SELF, &after);
+    return after.ru_inblock - before.ru_inblock;
+  };
+  ASSERT_TRUE(run(&Disk::write, "file", Bytes(std::string(kBlocks * 512, 'x'))));
+  ASSERT_TRUE(run(&Disk::sync, "file"));
+  const int file = ::open((folder_ / "data/file").c_str(), O_RDONLY | O_CLOEXEC);
+  ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+  ::close(file);
+  if (blocks_read_by([&] { read("file"); }) < kBlocks) GTEST_SKIP() << "this file system has no device";
+
+  lane_ = Disk::Lane::kBackground;
+  EXPECT_GE(blocks_read_by([&] { read("file"); }), kBlocks / 2);
 }
 
 TEST_F(DiskTest, RefusesAFolderInUse) {

@@ -5,16 +5,20 @@ namespace {
 
 constexpr Duration kTick = 250ms;
 constexpr std::size_t kTicksPerPass = 15s / kTick;
-constexpr std::size_t kMaxFilesPerTick = 250;
+// Small files cost more than their bytes. A pass reads this many in a tick, or more if the rate allows for
+// them.
+constexpr std::size_t kFilesPerTick = 250;
+constexpr std::size_t kCostOfAFile = 128 << 10;
 constexpr std::size_t kMaxSyncs = 4;
 
 }  // namespace
 
 void Scrubber::tick() {
   tick_ = scheduler_.after(kTick, [this] { tick(); });
-  bytes_allowed_ =
-      std::min<std::int64_t>(bytes_allowed_, 0) + static_cast<std::int64_t>(rate_.bytes / (1s / kTick));
-  files_allowed_ = std::min((store_.index().size() + kTicksPerPass - 1) / kTicksPerPass, kMaxFilesPerTick);
+  const std::size_t bytes = rate_.bytes / (1s / kTick);
+  bytes_allowed_ = std::min<std::int64_t>(bytes_allowed_, 0) + static_cast<std::int64_t>(bytes);
+  files_allowed_ = std::min((store_.index().size() + kTicksPerPass - 1) / kTicksPerPass,
+                            std::max(kFilesPerTick, bytes / kCostOfAFile));
   check_next();
 }
 
