@@ -50,7 +50,7 @@ void Journal::load(std::function<void(Result<JournalContent>)> done) {
     compact_at_ = worth_compacting_at(content->snapshot.size());
     // The peers will be told of the last frame, which a killed process may have left unsynced.
     disk_.sync(kLane, kPath, [this, done, content = std::move(*content)](const Result<>& synced) {
-      appendable_ = synced && content.whole && !content.torn;
+      appendable_ = synced && content.appendable;
       done(content);
     });
   });
@@ -136,7 +136,7 @@ void Journal::read_back(std::function<void(std::optional<Bytes>)> done) {
     if (intact) return done(std::move(intact));
     log::error("the journal is damaged, and will be rewritten from memory");
     damage_.Increment();
-    demand_checkpoint();
+    appendable_ = false;
     done(std::nullopt);
   };
   // The file can have hundreds of megabytes.

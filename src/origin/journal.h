@@ -23,7 +23,6 @@ class Journal {
   bool busy() const { return busy_; }
   // True unless the file is known to be whole.
   bool needs_checkpoint() const { return !appendable_; }
-  void demand_checkpoint() { appendable_ = false; }
 
   // Replaces the file.
   void write(const Checkpoint& checkpoint, Disk::Done done);

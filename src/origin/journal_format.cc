@@ -50,15 +50,30 @@ std::optional<std::string_view> take_frame(std::string_view& file) {
   return rest.substr(0, size);
 }
 
+// None if the frame is cut or damaged. One whose checksum is right is not damaged, so it must decode.
 template <class Record>
-std::optional<Record> take_record(std::string_view& file) {
-  std::string_view rest = file;
-  const auto payload = take_frame(rest);
+Result<std::optional<Record>> take_record(std::string_view& file) {
+  const auto payload = take_frame(file);
   if (!payload) return std::nullopt;
   auto record = codec::decode<Record>(*payload);
-  if (!record) return std::nullopt;
-  file = rest;
+  if (!record) return fail(unreadable_journal(record.error()));
   return std::move(*record);
+}
+
+Result<> check_header(const JournalHeader& header, const JournalHeader& expected) {
+  if (header.version < kFirstStorageVersion || header.version > kStorageVersion) {
+    return fail(
+        "the data folder has storage version {}, and this program reads up to version {}: run the release "
+        "that wrote it",
+        header.version, kStorageVersion);
+  }
+  if (header.cluster_id != expected.cluster_id) {
+    return fail(
+        "the data folder belongs to cluster \"{}\", not \"{}\": give this origin its own folder or an "
+        "empty one",
+        header.cluster_id, expected.cluster_id);
+  }
+  return {};
 }
 
 // A frame is written only after the one before it is synced, so a crash can tear only the last.
@@ -82,32 +97,33 @@ std::string encode_update(const Update& update) {
 }
 
 Result<JournalContent> decode_journal(std::string_view file, const JournalHeader& expected) {
-  const auto header = take_record<JournalHeader>(file);
+  const auto first = take_record<JournalHeader>(file);
+  if (!first) return fail(first.error());
+  const std::optional<JournalHeader>& header = *first;
   if (!header) return JournalContent{};
-  if (header->version != expected.version) {
-    return fail(
-        "the data folder has storage version {}, and this program reads version {}: run a release that "
-        "reads it, or give this origin an empty folder",
-        header->version, expected.version);
-  }
-  if (header->cluster_id != expected.cluster_id) {
-    return fail(
-        "the data folder belongs to cluster \"{}\", not \"{}\": give this origin its own folder or an "
-        "empty one",
-        header->cluster_id, expected.cluster_id);
-  }
-  auto checkpoint = take_record<Checkpoint>(file);
+  if (const auto fits = check_header(*header, expected); !fits) return fail(fits.error());
+  const auto second = take_record<Checkpoint>(file);
+  if (!second) return fail(second.error());
+  const std::optional<Checkpoint>& checkpoint = *second;
   if (!checkpoint) return JournalContent{};
 
   JournalContent content{.snapshot = checkpoint->snapshot, .hard_state = checkpoint->hard_state};
-  while (auto update = take_record<Update>(file)) {
+  for (;;) {
+    const auto next = take_record<Update>(file);
+    if (!next) return fail(next.error());
+    const std::optional<Update>& update = *next;
+    if (!update) break;
     content.committed.insert(content.committed.end(), update->committed.begin(), update->committed.end());
-    content.hard_state = std::move(update->hard_state);
+    content.hard_state = update->hard_state;
   }
   // A copy of another origin's folder has good entries, but says nothing about this origin's votes.
   content.whole = is_torn_write(file) && header->origin == expected.origin;
-  content.torn = !file.empty();
+  content.appendable = content.whole && file.empty() && header->version == kStorageVersion;
   return content;
+}
+
+Error unreadable_journal(const Error& cause) {
+  return {fmt::format("this release cannot read the journal ({}): run the one that wrote it", cause.message)};
 }
 
 bool frames_intact(std::string_view file) {

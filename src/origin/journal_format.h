@@ -10,7 +10,10 @@
 
 namespace tidewave::origin {
 
-inline constexpr std::uint32_t kStorageVersion = 1;
+// The frames of both versions are alike. But releases that read only the first take an entry that they cannot
+// apply for damage, and erase it with all that follows, so they must not open what a later one has written.
+inline constexpr std::uint32_t kFirstStorageVersion = 1;
+inline constexpr std::uint32_t kStorageVersion = 2;
 
 // Every version begins with this frame, so that it can be refused by name.
 struct JournalHeader {
@@ -35,14 +38,18 @@ struct JournalContent {
   Bytes snapshot;      // Empty if there is no checkpoint.
   std::vector<Bytes> committed;
   HardState hard_state;
-  bool torn = false;  // Nothing can be appended to it.
+  bool appendable = false;  // It is whole, not torn, and of today's version.
 };
 
 std::string encode_journal(const JournalHeader& header, const Checkpoint& checkpoint);
 std::string encode_update(const Update& update);
 
-// Fails only for a journal that must be left alone: another cluster's, or of an unknown version.
+// Fails only for a journal that must be left alone: another cluster's, of an unknown version, or with an
+// undamaged frame that cannot be decoded.
 Result<JournalContent> decode_journal(std::string_view file, const JournalHeader& expected);
+
+// For what has a right checksum, and so is no damage. Starting blank would let a bad upgrade empty all three.
+Error unreadable_journal(const Error& cause);
 
 // Whether `file` is nothing but undamaged frames.
 bool frames_intact(std::string_view file);

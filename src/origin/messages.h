@@ -15,9 +15,10 @@
 
 namespace tidewave::origin {
 
-inline constexpr std::string_view kMessagePath = "/peer/message";    // POST a Message.
-inline constexpr std::string_view kSnapshotPath = "/peer/snapshot";  // GET the ledger, as a journal file.
-inline constexpr std::string_view kCopyPath = "/peer/objects/";      // GET or PUT, with the SHA-256 in hex.
+inline constexpr std::string_view kMessagePath = "/peer/message";  // POST a Message.
+// GET the ledger, as a journal file of the storage `version` in the query, or else of the first.
+inline constexpr std::string_view kSnapshotPath = "/peer/snapshot";
+inline constexpr std::string_view kCopyPath = "/peer/objects/";  // GET or PUT, with the SHA-256 in hex.
 // POST a list of checksums, for a list of the objects' bytes. The reply ends early once it holds kBatchBytes,
 // and has nothing in the place of an object with no good copy.
 inline constexpr std::string_view kBatchPath = "/peer/batch";

@@ -1,5 +1,7 @@
 #include "origin/snapshot_fetch.h"
 
+#include "origin/journal_format.h"
+
 namespace tidewave::origin {
 namespace {
 
@@ -13,7 +15,7 @@ void SnapshotFetch::offered(std::size_t peer) {
   source_ = peer;
   begun_ = scheduler_.now();
   received_ = 0;
-  Call call{.target = std::string(kSnapshotPath),
+  Call call{.target = fmt::format("{}?version={}", kSnapshotPath, kStorageVersion),
             .timeout = kTimeout,
             .max_reply_size = std::size_t{2} << 30,
             .on_progress = [this](std::size_t received) { received_ = received; }};

@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "origin/journal_format.h"
+#include "origin/messages.h"
 #include "support/data_folder.h"
 #include "support/origin_trio.h"
 
@@ -79,8 +81,40 @@ TEST(StoredFormat, AFolderOfALaterVersionIsRefusedUntouched) {
 
   const Result<> opened = trio.origin(0).opened().value_or(Result<>());
   ASSERT_FALSE(opened);
-  EXPECT_THAT(opened.error().message, testing::HasSubstr("has storage version 2"));
+  EXPECT_THAT(opened.error().message, testing::HasSubstr("has storage version 3"));
   EXPECT_EQ(trio.host(0).disk().image(), folder);
+}
+
+// Earlier releases take an entry that they cannot apply for damage, and write the journal anew without it.
+// Only another version in the header stops them.
+TEST(StoredFormat, NothingIsWrittenUnderTheHeaderOfAnEarlierVersion) {
+  const sim::MemoryDisk::Image folder = read_data_folder("origin-5c03064");
+  const std::string header = folder.at("journal").substr(0, folder.at("journal").find("TWJ\n", 1));
+  Trio trio;
+  trio.host(0).disk().restore(folder);
+  ASSERT_TRUE(trio.form());
+  trio.world.run_for(1s);
+  for (std::size_t at = 0; at < kOrigins; ++at)
+    EXPECT_FALSE(trio.host(at).disk().synced_image().at("journal").starts_with(header));
+  // An origin of such a release must still be able to catch up.
+  const Bytes snapshot = trio.call_as(Role::kOrigin, 0, {.target = std::string(kSnapshotPath)}).body;
+  EXPECT_TRUE(snapshot.view().starts_with(header));
+}
+
+TEST(StoredFormat, AnUndamagedFrameOrEntryThatCannotBeReadIsRefusedUntouched) {
+  const Bytes later_entry(codec::encode(LogEntry{{.entry = "of a later release"}}));
+  const std::string header_frame_in_the_wrong_place = encode_journal({.cluster_id = "harbor"}, {});
+  for (const std::string& frames : {encode_update({{later_entry}}), header_frame_in_the_wrong_place}) {
+    sim::MemoryDisk::Image folder = read_data_folder("origin-5c03064");
+    folder["journal"] += frames;
+    Trio trio;
+    trio.host(0).disk().restore(folder);
+    EXPECT_FALSE(trio.form());
+    trio.world.run_for(2s);
+    const Result<> opened = trio.origin(0).opened().value_or(Result<>());
+    EXPECT_THAT(opened ? "" : opened.error().message, testing::HasSubstr("cannot read the journal"));
+    EXPECT_TRUE(trio.host(0).disk().image() == folder);
+  }
 }
 
 }  // namespace
