@@ -52,7 +52,7 @@ http::Response CellServer::answer_refresh(const http::Request& request) {
   for (overload::Report& report : query->reports) follower_.report(std::move(report));
   const std::optional<Duration> age = follower_.age();
   if (!age) return cut_off_response();
-  Reply reply{.update = follower_.feed().since(query->known), .age = *age};
+  Reply reply{.update = follower_.feed().since(*query), .age = *age};
   reply.uplink = follower_.uplink();
   overload::check_places(query->places, *request.caller, own_site_);
   reply.places = follower_.answer_places(query->places);

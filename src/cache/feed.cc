@@ -19,17 +19,16 @@ void Feed::append(Bytes encoded_entry, timeline::State after) {
     entry_bytes_ -= entries_.front().size();
     entries_.pop_front();
   }
-  // A snapshot is reused while it is within half of the kept entries. The rest covers the time for its
-  // download.
-  if (snapshot_ && state_.position() - snapshot_->position > entries_.size() / 2) snapshot_.reset();
+  if (snapshot_ && snapshot_->position < oldest_snapshot()) snapshot_.reset();
 }
 
-Update Feed::since(timeline::Position known) const {
+Update Feed::since(const Query& query) const {
   Update update{state_.position(), state_.chain()};
-  if (known < update.position && update.position - known <= entries_.size()) {
-    update.entries.assign(entries_.end() - static_cast<std::ptrdiff_t>(update.position - known),
-                          entries_.end());
-  }
+  const timeline::Position kept_after = update.position - entries_.size();
+  if (query.known < kept_after) update.oldest_snapshot = oldest_snapshot();
+  const timeline::Position after = query.known < kept_after ? query.collected : query.known;
+  if (kept_after <= after && after < update.position)
+    update.entries.assign(entries_.begin() + static_cast<std::ptrdiff_t>(after - kept_after), entries_.end());
   return update;
 }
 

@@ -24,7 +24,7 @@ class Feed {
   // `after` is what applying the encoded public entry to state() gave.
   void append(Bytes encoded_entry, timeline::State after);
 
-  Update since(timeline::Position known) const;
+  Update since(const Query& query) const;
   // Answers a GET of kSnapshotPath. The snapshot may be a little old: since() leads on from it. It is encoded
   // off the loop, as hundreds of channels take a second.
   void send_snapshot(Scheduler& scheduler, http::Responder responder);
@@ -35,6 +35,10 @@ class Feed {
     std::optional<Bytes> bytes;
     std::vector<http::Responder> waiting;  // Until there are bytes.
   };
+
+  // A snapshot is reused while it is within half of the kept entries. The rest covers the time until its
+  // receiver has asked for those that follow.
+  timeline::Position oldest_snapshot() const { return state_.position() - entries_.size() / 2; }
 
   timeline::State state_;
   std::deque<Bytes> entries_;  // The last is at state_'s position.

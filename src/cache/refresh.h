@@ -28,13 +28,19 @@ struct Query {
   Digest chain;                  // Its chain at that position.
   std::vector<overload::Report> reports;
   overload::PlacesQuery places;
+  // While it waits for a snapshot: it wants the entries after this one, if it cannot have those after
+  // `known`.
+  timeline::Position collected = 0;
 };
 
 // What is committed, as far as the answering node knows.
 struct Update {
   timeline::Position position = 0;
   Digest chain;
-  std::vector<Bytes> entries;  // Encoded, from `known` + 1 to `position`. None if they are no longer kept.
+  // Encoded, from `known` + 1 or else `collected` + 1, to `position`. None if they are no longer kept.
+  std::vector<Bytes> entries;
+  // If they do not reach back to `known`: a snapshot that is asked for now is no older than this.
+  timeline::Position oldest_snapshot = 0;
 };
 
 // How an edge finds its own way to the shields.

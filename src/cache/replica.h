@@ -6,11 +6,10 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 #include <optional>
 
 #include "base/metrics.h"
-#include "cache/refresh.h"
+#include "cache/catch_up.h"
 #include "timeline/state.h"
 
 namespace tidewave::cache {
@@ -26,15 +25,16 @@ class Replica {
   // The state at `position`, or null if that is not reached or no longer remembered.
   const timeline::State* at(timeline::Position position) const;
 
+  // The fields of a query that say what this copy has and lacks.
+  Query query(std::string cluster_id, std::string from) const;
   // Fails on a fork. If the update starts too far ahead, asks its sender for a snapshot instead.
   Result<> absorb(const Update& update, const Address& sender);
   // Counts a fork that `evidence` shows, and says what to do about it.
   Error refuse_fork(std::string_view evidence);
 
  private:
-  Result<> apply_entries(const Update& update);
-  void ask_for_snapshot(const Address& parent);
-  void take_snapshot(const Result<http::Response>& response);
+  Result<> apply(const Bytes& entry);
+  void take_snapshot(Result<timeline::State> snapshot, const std::deque<Bytes>& entries);
 
   Scheduler& scheduler_;
   Transport& transport_;
@@ -44,8 +44,7 @@ class Replica {
   metrics::Gauge& position_;
 
   std::deque<timeline::State> history_{1};  // Consecutive positions. Never empty.
-  std::map<Address, Handle> snapshot_calls_;
-  Instant next_snapshot_call_ = Instant::min();
+  std::optional<CatchUp> catch_up_;
 };
 
 }  // namespace tidewave::cache

@@ -63,7 +63,7 @@ class StandInShield : public http::Handler {
     }
     const cache::Query query = cache::read_query(request, "").value();
     reports.insert(reports.end(), query.reports.begin(), query.reports.end());
-    responder.send(cache::to_response({feed_.since(query.known)}));
+    responder.send(cache::to_response({feed_.since(query)}));
   }
 
   int fills = 0;

@@ -2,6 +2,7 @@
 #include "edge/edge_fixture.h"
 #include "edge/route.h"
 #include "edge/signer.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -34,6 +35,18 @@ class Failover : public EdgeFixture {
     const std::string_view token = parse_route(playlist).token;
     playlist.replace(token.data() - playlist.data(), token.size(),
                      claims + Signer(here().configuration.keys.session, "session").sign("match", claims));
+  }
+
+  // The session reads on the second edge while the first is frozen, and then on the first, at once.
+  void expect_no_less_after_a_freeze(bool calendar_catches_up) {
+    sim::Host& frozen = here().host;
+    frozen.pause();
+    publish(2);
+    const std::size_t listed = listed_at(1);
+    frozen.lose_time(1s);
+    if (!calendar_catches_up) frozen.wall_offset -= 1s;
+    frozen.resume();
+    EXPECT_GE(listed_at(0), listed);
   }
 
   std::string playlist;
@@ -77,6 +90,14 @@ TEST_F(Failover, TwoProcessesOfOneEdgeDoNotGoBackwards) {
     EXPECT_GE(listed_at(3), listed) << phase / 1ms;
     world.run_for(1s);
   }
+}
+
+TEST_F(Failover, AnEdgeWhoseMonotonicClockWasFrozenDoesNotGoBackwards) {
+  expect_no_less_after_a_freeze(true);
+}
+
+TEST_F(Failover, AnEdgeWithEveryClockFrozenDoesNotGoBackwards) {
+  KNOWN_ISSUE("frozen-machine", { expect_no_less_after_a_freeze(false); });
 }
 
 // Its home may still run the older release, and list a segment the moment that it is published.

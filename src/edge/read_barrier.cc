@@ -5,7 +5,11 @@
 namespace tidewave::edge {
 
 void ReadBarrier::add(const timeline::State& state, Instant began, Instant received) {
-  add_floor(state, began);
+  // A parent whose clock has stood still understates its age.
+  const bool is_disproved = std::ranges::any_of(receipts_, [&](const Stamped& receipt) {
+    return receipt.at < began && receipt.state.position() > state.position();
+  });
+  if (!is_disproved) add_floor(state, began);
   if (receipts_.empty() || state.position() > newest_.position()) {
     newest_ = state;
     receipts_.push_back({state, receipts_.empty() ? received : std::max(received, receipts_.back().at)});
@@ -41,8 +45,8 @@ void ReadBarrier::forget(Instant now) {
 }
 
 const timeline::State* ReadBarrier::floor(Duration delta, Instant arrived) const {
-  const auto lowest =
-      std::ranges::find_if(floors_, [&](const Stamped& refresh) { return refresh.at >= arrived - delta; });
+  const auto lowest = std::ranges::find_if(
+      floors_, [&](const Stamped& refresh) { return refresh.at >= arrived - delta && refresh.at > thaw_; });
   return lowest == floors_.end() ? nullptr : &lowest->state;
 }
 

@@ -23,6 +23,9 @@ class ReadBarrier {
   // `state` holds everything that was committed before `began`. Refreshes may come in any order.
   void add(const timeline::State& state, Instant began, Instant received);
 
+  // The clock may have stood still until then, so nobody knows how old earlier refreshes are.
+  void distrust_until(Instant thaw) { thaw_ = thaw; }
+
   // The state from which to answer a request, or null while it must wait. `version_of` gives the optional
   // version of the one playlist asked for, so that a change to another holds nothing up. If the playlist is
   // missing from the state returned, it does not exist. With `strict`, the floor allows no staleness.
@@ -64,6 +67,7 @@ class ReadBarrier {
   std::deque<Stamped> floors_;    // By when the refresh began.
   std::deque<Stamped> receipts_;  // By when the state was first received.
   timeline::State newest_;
+  Instant thaw_ = Instant::min();
   std::set<Duration> deltas_;  // Of the channels.
 };
 

@@ -51,6 +51,15 @@ TEST(ReadBarrier, NeedsARefreshThatBeganLateEnough) {
   EXPECT_EQ(served(barrier, 1301, 1301), 0);
 }
 
+// As from a parent whose clock stood still.
+TEST(ReadBarrier, ARefreshThatLacksWhatHadComeBeforeItBeganIsNoFloor) {
+  ReadBarrier barrier;
+  barrier.add(state_at(1), at(0), at(10));
+  barrier.add(state_at(2), at(900), at(910));
+  barrier.add(state_at(1), at(1000), at(1010));
+  EXPECT_EQ(served(barrier, 1100, 1100), 0);
+}
+
 TEST(ReadBarrier, AChangeToAnotherPlaylistHoldsNothingUp) {
   ReadBarrier barrier;
   barrier.add(state_at(2), at(0), at(10));

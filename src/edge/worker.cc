@@ -128,6 +128,7 @@ void Worker::charge_and_dispatch(PendingRequest& pending) {
 }
 
 void Worker::dispatch(PendingRequest& pending, Instant now) {
+  context_.barrier.distrust_until(freezes_.last_thaw());
   switch (pending.resource) {
     case Resource::kPlaylist:
       return playlists_.serve(pending, now);
@@ -188,6 +189,7 @@ void Worker::tick() {
   const Instant now = context_.loop.now();
   tick_timer_ = context_.loop.after(kTick, [this] { tick(); });
 
+  context_.barrier.distrust_until(freezes_.last_thaw());
   retry_waiting();
   Observation observation{.waiting = context_.held() + context_.control.waiting()};
   playlists_.tick(now, observation);

@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/freeze_watch.h"
 #include "edge/master_handler.h"
 #include "edge/object_handler.h"
 #include "edge/playlist_handler.h"
@@ -54,6 +55,7 @@ class Worker final : public http::Handler {
   void tick();
 
   WorkerContext context_;
+  FreezeWatch freezes_{context_.loop};
   SessionTokens tokens_;
   Redirector redirector_;
   MasterHandler masters_;

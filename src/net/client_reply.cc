@@ -57,7 +57,8 @@ ReplyKeeper::ReplyKeeper(Call call, ClientConnection::Done done, std::function<v
 void ReplyKeeper::on_head(const ReplyHead& head) {
   response_ = {head.status, Bytes(std::string(head.headers))};
   const std::uint64_t length = call_.method == http::Method::kHead ? 0 : head.content_length.value_or(0);
-  if (length <= call_.max_reply_size) body_.reserve(length);
+  // Beyond the usual limit, memory is taken only as bytes come.
+  if (length <= call_.max_reply_size) body_.reserve(std::min(length, Call().max_reply_size));
   report_progress(length);
 }
 

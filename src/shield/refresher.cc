@@ -46,7 +46,7 @@ void Refresher::reconfigure(const Fleet& fleet) {
 }
 
 std::optional<Duration> Refresher::age() const {
-  if (!began_) return std::nullopt;
+  if (!began_ || *began_ <= freezes_.last_thaw()) return std::nullopt;
   return scheduler_.now() - *began_;
 }
 
@@ -82,13 +82,14 @@ std::vector<std::string> Refresher::errors() const {
 
 void Refresher::start_round() {
   timer_ = scheduler_.after(cache::kRefreshInterval, [this] { start_round(); });
+  freezes_.last_thaw();  // So that a thaw is dated to within a round.
   last_start_ = scheduler_.now();
   note_laggards(last_start_);
   const std::uint64_t round = ++rounds_started_;
   open_rounds_[round] = {last_start_, state().position()};
   if (open_rounds_.size() > kMaxOpenRounds) open_rounds_.erase(open_rounds_.begin());
 
-  cache::Query query{cluster_id_, name_, state().position(), state().chain()};
+  cache::Query query = replica_.query(cluster_id_, name_);
   for (auto& [edge, report] : std::exchange(reports_, {})) query.reports.push_back(std::move(report));
   query.places = places_.ask(last_start_);
   const Call call = cache::to_call(query);

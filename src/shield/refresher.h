@@ -15,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "base/freeze_watch.h"
 #include "cache/feed.h"
 #include "cache/poller.h"
 #include "cache/replica.h"
@@ -34,7 +35,7 @@ class Refresher {
   overload::PlacesTable& places() { return places_; }
   cache::Feed& feed() { return feed_; }
   const timeline::State& state() const { return feed_.state(); }
-  // How long ago the newest complete round began. None before the first.
+  // How long ago the newest complete round began. None before the first, also after a freeze.
   std::optional<Duration> age() const;
   // Whether that is so long ago that this shield cannot do its job.
   bool cut_off() const;
@@ -83,6 +84,7 @@ class Refresher {
   std::map<std::uint64_t, Round> open_rounds_;
   std::uint64_t rounds_started_ = 0;
   Instant last_start_;
+  FreezeWatch freezes_{scheduler_};
   std::optional<Instant> began_;
   std::optional<Error> lost_history_;
   std::map<std::string, overload::Report> reports_;  // By edge.

@@ -85,7 +85,7 @@ http::Response Shield::answer_refresh(const http::Request& request) {
   if (!age) return cache::cut_off_response();
   refreshes_.Increment();
   overload::check_places(query->places, *request.caller, sites_);
-  return cache::to_response({.update = refresher_.feed().since(query->known),
+  return cache::to_response({.update = refresher_.feed().since(*query),
                              .age = *age,
                              .places = refresher_.places().answer(query->places, scheduler_.now())});
 }

@@ -26,7 +26,9 @@ class Parent : public http::Handler {
     if (request.path() == kRefreshPath) return responder.send(refresh(request));
     if (request.path() == kSnapshotPath) {
       ++snapshots;
-      return broadcast->feed.send_snapshot(host, responder);
+      if (snapshot_time == 0s) return broadcast->feed.send_snapshot(host, responder);
+      const Bytes body(broadcast->state().snapshot());
+      return host.world().schedule(snapshot_time, host.in_process([=] { responder.send({.body = body}); }));
     }
     const Digest digest = OriginFill::parse(request).value().digest;
     ++fetches[digest];
@@ -41,6 +43,7 @@ class Parent : public http::Handler {
   std::optional<timeline::Position> accepted;  // What is committed, if none.
   Duration age{};
   Duration read_time{};
+  Duration snapshot_time{};
   int status = 200;
   bool corrupt = false;
 
@@ -54,7 +57,7 @@ class Parent : public http::Handler {
     if (!query) return http::text_response(400, query.error().message);
     queries.push_back(*query);
     return to_response(
-        {broadcast->feed.since(query->known), accepted.value_or(broadcast->state().position()), age});
+        {broadcast->feed.since(*query), accepted.value_or(broadcast->state().position()), age});
   }
 };
 

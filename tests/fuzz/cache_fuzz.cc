@@ -10,7 +10,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Bytes input(std::string(reinterpret_cast<const char*>(data), size));
 
   if (const auto query = read_query({.body = input}, "")) {
-    if (!read_reply(to_response({Feed().since(query->known)}))) __builtin_trap();
+    if (!read_reply(to_response({Feed().since(*query)}))) __builtin_trap();
   }
   if (const auto reply = read_reply(http::Response{.body = input})) {
     if (!read_reply(to_response(*reply))) __builtin_trap();

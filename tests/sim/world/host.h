@@ -46,6 +46,8 @@ class Host : public Scheduler, public Transport {
   void pause() { paused_ = true; }
   void resume();
   bool paused() const { return paused_; }
+  // As when a virtual machine was frozen for this long, and its monotonic clock with it.
+  void lose_time(Duration span) { clock_base_ -= span; }
 
   // Binds `task` to the present process: the result waits out a pause, and does nothing after a kill.
   std::function<void()> in_process(std::function<void()> task);

@@ -1,0 +1,25 @@
+# A thawed machine sent playlists backwards
+
+**How it showed.** An edge was frozen for 4 s together with its monotonic clock. Its first reply afterwards was two numbers behind what the session had read
+elsewhere, 5 times of 5.
+
+**Cause.** The barrier trusts a refresh for δ, by that clock. A thawed shield or relay likewise tells its children that its timeline is fresh.
+
+**Fix, in part.**
+
+- `FreezeWatch` compares the calendar with the monotonic clock. Once the calendar has run ahead, no earlier refresh counts: not as a floor at an edge, and not for
+  the age that a shield or relay gives out. A calendar that is merely set forward costs one refresh.
+- An edge polls two parents. A refresh that lacks an entry which had come before it claims to have begun is disproved, and is no floor. That covers a thawed
+  parent whose calendar was frozen too, as long as the other parent was heard.
+
+Making the monotonic clock itself jump with the calendar was the first idea. It is wrong: versions would settle early whenever somebody sets the time.
+
+**What is left, and why it must be.** Take an edge whose every clock stood still. It has a refresh that is 10 ms old by all it can read, and a request. In
+one history 10 ms have passed, and in the other 4 s. Its state is the same in both, so a rule that answers at once in the first is wrong in the second. Only
+a round trip for every request tells them apart, which is `delta = "0s"`. As the default that would hold every playlist for a refresh, and all of them
+whenever a parent is slow, so it would trade this fault for stalls. A hypervisor's clock (`/dev/ptp*`) would do where there is one, and was not tried.
+
+**Tests.** `Failover.AnEdgeWhoseMonotonicClockWasFrozenDoesNotGoBackwards`, `FrozenClock.*` and `ReadBarrier.ARefreshThatLacksWhatHadComeBeforeItBeganIsNoFloor`
+all failed before. `Failover.AnEdgeWithEveryClockFrozenDoesNotGoBackwards` is expected to fail.
+
+**Cost.** Two more readings of a clock for each request.

@@ -1,0 +1,89 @@
+// Caches that are too far behind for entries, or whose clocks have stood still.
+#include <gmock/gmock.h>
+
+#include "cache/tree.h"
+
+namespace tidewave::cache {
+namespace {
+
+// A shield that has missed more entries than the origins keep.
+class CatchingUp : public testing::Test {
+ protected:
+  CatchingUp() {
+    tree.shields[0].host.kill();
+    for (std::size_t i = 0; i < Feed::kMaxEntries + 10; ++i) tree.broadcast.publish();
+  }
+
+  bool is_ready_within(Duration limit, Duration between_entries) {
+    tree.restart(tree.shields[0]);
+    for (Duration waited{}; waited < limit; waited += between_entries) {
+      tree.broadcast.commit({});
+      tree.world.run_for(between_entries);
+      if (tree.shields[0].shield.value().ready()) return true;
+    }
+    return false;
+  }
+
+  void pad_timeline(std::size_t bytes) {
+    const timeline::Master master{.variants = {{0, 1, std::string(bytes, 'x')}}};
+    tree.broadcast.commit({{std::string(Broadcast::kChannel), timeline::SetMaster{master}}});
+    tree.broadcast.commit({});
+  }
+
+  int snapshots() const {
+    int total = 0;
+    for (const Parent& origin : tree.origins) total += origin.snapshots;
+    return total;
+  }
+
+  Tree tree{1, 1, 0};
+};
+
+TEST_F(CatchingUp, ASnapshotMayTakeLongerThanTheParentKeepsEntries) {
+  for (Parent& origin : tree.origins) origin.snapshot_time = 20s;
+  EXPECT_TRUE(is_ready_within(21s, 10ms));
+}
+
+TEST_F(CatchingUp, ASnapshotMayTakeAsLongAsItMoves) {
+  pad_timeline(4'000'000);
+  for (std::size_t i = 0; i < Feed::kMaxEntries; ++i) tree.broadcast.commit({});
+  for (Parent& origin : tree.origins) origin.host.egress_bytes_per_second = 100'000;
+  EXPECT_TRUE(is_ready_within(50s, 20ms));
+  EXPECT_LE(snapshots(), 2);
+}
+
+TEST_F(CatchingUp, ASnapshotMayBeOfAnySize) {
+  pad_timeline(Call().max_reply_size);
+  EXPECT_TRUE(is_ready_within(300ms, 100ms));
+}
+
+TEST_F(CatchingUp, AParentThatHangsOverItsSnapshotIsPassedOver) {
+  for (std::size_t hung = 0; hung < 3; ++hung) {
+    for (std::size_t i = 0; i < 3; ++i) tree.origins[i].snapshot_time = i == hung ? 1h : 1ms;
+    EXPECT_TRUE(is_ready_within(700ms, 10ms)) << hung;
+  }
+}
+
+TEST(FrozenClock, AThawedShieldOrRelayDoesNotCallItsOldTimelineFresh) {
+  Tree tree(1, 1, 1, 1, true);
+  sim::Host& asker = tree.world.add_host("asker");
+  asker.identity = {"edge-1", Role::kEdge};
+  for (sim::Host* frozen : {&tree.shields[0].host, &tree.edges[0].host}) {
+    frozen->pause();
+    const ObjectRef ref = tree.broadcast.publish();
+    tree.world.run_for(1s);
+    std::optional<Result<Reply>> reply;
+    const Handle call = asker.send({frozen->name(), 80}, to_call({tree.fleet.cluster_id}),
+                                   [&](const auto& response) { reply = read_reply(response); });
+    tree.world.run_for(10ms);
+    frozen->lose_time(1010ms);
+    frozen->resume();
+    ASSERT_TRUE(tree.world.run_until([&] { return reply.has_value(); }, 1s));
+    const Result<Reply> got = reply.value_or(Reply{});
+    EXPECT_TRUE(!got || got->update.position >= ref.located.position || got->age >= 1s) << frozen->name();
+    tree.world.run_for(1s);
+  }
+}
+
+}  // namespace
+}  // namespace tidewave::cache
