@@ -1,0 +1,97 @@
+// Renditions of named runs that are cut, join, lag or restart differently from each other.
+#include <gmock/gmock.h>
+
+#include "support/scripted_runs.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+class Alignment : public testing::Test, public ScriptedRuns {
+ protected:
+  std::size_t breaks_in(std::string_view name) const { return std::ranges::count(listing(name), '|'); }
+};
+
+TEST_F(Alignment, ABackupMayCutItsAudioDifferently) {
+  for (const int length : {6, 4, 1}) {
+    channel = fmt::format("match{}", length);
+    play("main.1", 0, {{"a", "2*10"}, {"v", "2*10"}});
+    play("backup.1", 1.5, {{"a", fmt::format("{}*{}", length, 48 / length)}, {"v", "2*24"}});
+    finish();
+    EXPECT_THAT(listing("v"), HasSubstr("backup.1:v:25.5"));
+    EXPECT_THAT(listing("a"), HasSubstr("backup.1:a:25.5"));
+  }
+}
+
+TEST_F(Alignment, ASiblingsGapDoesNotHoldUpAVariantThatIsStoodInFor) {
+  play("main.1", 0, {{"v1", "2*3"}, {.name = "v2", .lengths = "2*15", .gaps = {5}}});
+  finish();
+  EXPECT_GE(entries("v1").size(), 13);
+}
+
+TEST_F(Alignment, TheShortPieceBeforeADiscontinuityIsAwaited) {
+  play("main.1", 0, {{"a", "1*6 0.8 |1*4"}, {.name = "v", .lengths = "2*3 0.8 |2*2", .delay = 1.3}});
+  finish();
+  EXPECT_THAT(listing("v"), HasSubstr("main.1:v:4 main.1:v:6 | main.1:v:6.8"));
+  EXPECT_THAT(refusals, IsEmpty());
+}
+
+TEST_F(Alignment, AJoinerThatIsAheadOrBehindHarmsNobodyAtLaterAds) {
+  for (const auto& [video, audio] : {std::pair(1.3, 0.0), std::pair(0.0, 2.2)}) {
+    channel = fmt::format("match{:.0f}", audio);
+    play("main.1", 0,
+         {{.name = "a", .lengths = "2*4 |2*3 |2*3", .from = 4, .first = 1000, .delay = audio},
+          {.name = "v", .lengths = "2*6 |2*3 |2*3", .delay = video}});
+    finish();
+    EXPECT_EQ(breaks_in("v"), 2) << listing("v");
+    EXPECT_EQ(breaks_in("a"), 2) << listing("a");
+    EXPECT_EQ(entries("v").size(), 12);
+    EXPECT_THAT(refusals, IsEmpty());
+  }
+}
+
+TEST_F(Alignment, VariantsStayTogetherWhenABackupHasLongerSegments) {
+  play("main.1", 0, {{"a", "2*4"}, {"v1", "2*4"}, {"v2", "2*4"}});
+  play("backup.1", 1.5, {{"a", "2*14"}, {"v1", "4*7"}, {.name = "v2", .lengths = "4*7", .lost = {5}}});
+  finish();
+  EXPECT_THAT(listing("v2"), HasSubstr("backup.1:v1:21.5"));
+}
+
+TEST_F(Alignment, ARestartedMainIsGivenTheTimeForItsFirstVideo) {
+  play("main.1", 0, {{"a", "2*6"}, {"v", "6*2"}});
+  play("backup.1", 1, {{"a", "2*15"}, {"v", "6*5"}});
+  play("main.2", 14, {{"a", "2*9"}, {"v", "6*3"}});
+  finish();
+  EXPECT_EQ(listing("v"), "main.1:v:0 main.1:v:6 | main.2:v:14 main.2:v:20 main.2:v:26");
+}
+
+TEST_F(Alignment, ARunsFirstSubtitlesAreAwaitedHoweverShortTheLastRunsWere) {
+  play("main.1", 0, {{.name = "s", .lengths = "6", .target = 10}, {"v", "2*3 |2"}});
+  play("main.2", 10, {{"s", "10*2"}, {"v", "2*10"}});
+  finish();
+  EXPECT_THAT(listing("s"), HasSubstr("| main.2:s:10 main.2:s:20"));
+  EXPECT_THAT(refusals, IsEmpty());
+}
+
+TEST_F(Alignment, ATakeoverIsOneDiscontinuityHoweverShortTheAudio) {
+  play("main.1", 0, {{"a", "1*12"}, {"v", "6*2"}});
+  play("backup.1", 0.85, {{"a", "1*24"}, {"v", "6*4"}});
+  finish();
+  EXPECT_EQ(breaks_in("v"), 1) << listing("v");
+  EXPECT_EQ(breaks_in("a"), 1) << listing("a");
+  EXPECT_THAT(listing("a"), Not(HasSubstr("gap")));
+}
+
+TEST_F(Alignment, AnAdMarkerThatAStandInBroughtIsNotListedAgain) {
+  play("main.1", 0, {{"v1", "2*3 |2*5"}, {.name = "v2", .lengths = "2*3 |2*5", .held = {7.9, 13.5}}});
+  finish();
+  std::size_t markers = 0;
+  for (const Entry& entry : entries("v2")) markers += entry.markers;
+  EXPECT_EQ(markers, 1);
+}
+
+}  // namespace
+}  // namespace tidewave::ingest
