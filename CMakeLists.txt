@@ -38,7 +38,7 @@ set_target_properties(shim PROPERTIES PREFIX "")
 # Each folder, then the folders that it may include.
 tidewave_folder(src/base)
 tidewave_folder(src/hls base)
-tidewave_folder(src/timeline base)
+tidewave_folder(src/timeline hls)
 tidewave_folder(src/overload timeline)
 tidewave_folder(src/cache overload)
 tidewave_folder(src/ingest hls timeline)

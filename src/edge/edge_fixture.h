@@ -21,7 +21,8 @@ class StandInShield : public http::Handler {
   static constexpr timeline::TrackId kTracks = 3;
 
   StandInShield() {
-    commit({timeline::OpenEvent{}, timeline::AddTrack{0}, timeline::AddTrack{1}, timeline::AddTrack{2}});
+    commit({timeline::OpenEvent{{.format = kNewestFormat}}, timeline::AddTrack{0}, timeline::AddTrack{1},
+            timeline::AddTrack{2}});
     publish();
     timeline::Master master;
     for (timeline::TrackId track = 0; track < kTracks; ++track) {

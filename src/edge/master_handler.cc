@@ -7,6 +7,7 @@
 
 #include "edge/replies.h"
 #include "edge/route.h"
+#include "timeline/offered_master.h"
 
 namespace tidewave::edge {
 namespace {
@@ -38,8 +39,11 @@ bool has_init_segments(const timeline::Event& event) {
 
 }  // namespace
 
-bool keeps_its_init(std::string_view user_agent) {
-  return user_agent.starts_with("Lavf/") || user_agent.starts_with("GStreamer");
+// Both libraries ask for Icecast metadata with every request, also under another name, as in mpv.
+bool keeps_its_init(const http::Request& request) {
+  const std::string_view name = request.header("User-Agent");
+  return name.starts_with("Lavf/") || name.starts_with("GStreamer") ||
+         !request.header("Icy-MetaData").empty();
 }
 
 void MasterHandler::serve(PendingRequest& pending, Instant now) {
@@ -117,7 +121,7 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
     offer.pathways.back().id = kBackupPathway;
     offer.steering_uri = steering_uri(token);
   }
-  return timeline::write_master_playlist(*event.master, offer);
+  return timeline::write_master_playlist(*timeline::offered_master(event, pending.where.rewind), offer);
 }
 
 http::Response MasterHandler::steering_manifest() const {

@@ -30,6 +30,6 @@ class MasterHandler {
 };
 
 // Whether this player goes on decoding fMP4 with its first init segment, whatever the playlist says.
-bool keeps_its_init(std::string_view user_agent);
+bool keeps_its_init(const http::Request& request);
 
 }  // namespace tidewave::edge

@@ -149,6 +149,24 @@ TEST_F(Serving, APlayerThatWouldMissANewInitSegmentIsNotLowered) {
   EXPECT_EQ(here().metrics.total("tidewave_edge_viewers_above_ceiling"), 1);
 }
 
+TEST_F(Serving, FfmpegUnderAnotherNameGetsNoOtherVariantsInitSegment) {
+  const auto with_init = [](std::string_view init) {
+    return timeline::Decoding{timeline::Object{Digest::of(init), 4, timeline::Format::kInit}};
+  };
+  publish(1, with_init("init"));
+  const std::string mpv = join(kMaster, {{"User-Agent", "libmpv"}, {"Icy-MetaData", "1"}});
+  shield.commit({timeline::SetCeiling{"north", 1'000'000}});
+  publish(1, with_init("init"));
+  EXPECT_THAT(uris(get(mpv)).back(), StartsWith("2-"));
+
+  shield.commit({timeline::AddSegment{1, 3, {Digest::of("lower"), 5}, 2s, {}, with_init("else")}});
+  shield.commit({timeline::AddStandIn{2, 3, 1}});
+  world.run_for(1s);
+  const std::string gap = newest_segment(mpv);
+  EXPECT_THAT(gap, HasSubstr("/2-3-"));
+  EXPECT_EQ(get(gap).status, 200);
+}
+
 TEST_F(Serving, ATakenDownChannelIsGoneEvenFromReadyReplies) {
   const std::string segment = newest_segment(playlist);
   for (int loop = 0; loop < 2; ++loop) EXPECT_EQ(get(segment).status, 200);

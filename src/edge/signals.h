@@ -24,9 +24,9 @@ struct PlaylistId {
   timeline::TrackId track = 0;
   bool rewind = false;
   std::string channel;
-  std::string site;
+  std::string site;  // Empty: the player keeps its first init segment, and so is never lowered.
 
-  timeline::View view() const { return {track, site, rewind}; }
+  timeline::View view() const { return {track, site, rewind, site.empty()}; }
   bool operator==(const PlaylistId&) const = default;
   bool operator<(const PlaylistId& other) const {
     return std::tie(event, track, rewind, channel, site) <

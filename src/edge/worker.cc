@@ -67,7 +67,7 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
 }
 
 Result<> Worker::check_access(const http::Request& request, PendingRequest& pending) const {
-  pending.keeps_its_init = keeps_its_init(request.header("User-Agent"));
+  pending.keeps_its_init = keeps_its_init(request);
   return redirector_.read_join(request, pending.where.channel).map([&](Join join) {
     pending.has_access = join.grant.has_access;
     pending.subject = join.grant.subject;

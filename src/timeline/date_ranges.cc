@@ -41,9 +41,31 @@ std::shared_ptr<const DateRanges> filtered(const DateRanges& ranges, const Keep&
   return kept;
 }
 
+// Drops the IDs that end first, each with all its markers.
+void make_room(DateRanges& ranges) {
+  struct Range {
+    std::optional<WallTime> until;
+    std::size_t markers = 0;
+  };
+  std::map<std::string_view, Range> by_id;
+  for (const DateRange& range : ranges) {
+    Range& its = by_id[range.marker.id];
+    its = {range.marker.until, its.markers + 1};
+  }
+  std::vector<std::pair<std::string_view, Range>> by_end(by_id.begin(), by_id.end());
+  std::ranges::stable_sort(by_end, {}, [](const auto& each) { return each.second.until; });
+  std::set<std::string> dropped;
+  for (std::size_t left = ranges.size(); const auto& [id, range] : by_end) {
+    if (left <= kMostOfTrack) break;
+    dropped.emplace(id);
+    left -= range.markers;
+  }
+  std::erase_if(ranges, [&](const DateRange& range) { return dropped.contains(range.marker.id); });
+}
+
 }  // namespace
 
-void note_date_ranges(Track& track, std::vector<Marker>& markers) {
+void note_date_ranges(const Policy& policy, Track& track, std::vector<Marker>& markers) {
   if (std::ranges::none_of(markers, [](const Marker& marker) { return marker.until.has_value(); })) return;
   auto ranges =
       track.date_ranges ? std::make_shared<DateRanges>(*track.date_ranges) : std::make_shared<DateRanges>();
@@ -54,6 +76,7 @@ void note_date_ranges(Track& track, std::vector<Marker>& markers) {
     if (marker.until) ranges->push_back({track.next, {is_new ? marker.line : "", marker.until, marker.id}});
     if (is_new) markers.push_back(std::move(marker));
   }
+  if (ranges->size() > kMostOfTrack && policy.guards_date_ranges()) make_room(*ranges);
   if (ranges->size() > kMostOfTrack) ranges->erase(ranges->begin(), ranges->end() - kMostOfTrack);
   track.date_ranges = std::move(ranges);
 }

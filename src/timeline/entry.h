@@ -116,6 +116,14 @@ struct Policy {
   // Slots have a Placement.
   bool has_placements() const { return format >= 3; }
   bool may_raise_target() const { return format >= 3; }
+  // A gap after a discontinuity has the date of the other tracks, and not of its own last slot.
+  bool dates_gaps_by_period() const { return format >= 4; }
+  // A stand-in with another init segment is a gap to players that keep their first.
+  bool hides_other_inits() const { return format >= 4; }
+  // A master stays true of the segments that an earlier one described (offered_master.h).
+  bool covers_earlier_masters() const { return format >= 4; }
+  // A date range in force is the last to make room, and an ID never has two values for one attribute.
+  bool guards_date_ranges() const { return format >= 4; }
 
   // How much a playlist lists: never less than players need in order to start.
   Duration listed_span(bool rewind) const;

@@ -31,7 +31,12 @@ struct Slot {
   bool declared = false;  // A gap that the packager marked.
   Placement placement;
   bool breaks = false;  // Its placement's discontinuity sequence is above the last slot's.
+  std::shared_ptr<const Decoding>
+      own_decoding;  // Its track's last, if it stands in with another init segment.
 
+  const std::shared_ptr<const Decoding>& tracks_decoding() const {
+    return own_decoding ? own_decoding : decoding;
+  }
   WallTime listed_date() const { return *date + Duration(date_rounding); }
   Duration listed_duration() const { return duration + Duration(duration_rounding); }
   // What it takes up of a playlist's window. Never nothing, or segments of no length would pile up for ever.
@@ -72,6 +77,12 @@ struct LoweringStep {
   std::map<TrackId, TrackId> sources;  // Only the tracks that are lowered.
 };
 
+// What earlier masters said of a variant's numbers below `until`.
+struct EarlierVariant {
+  Variant variant;
+  Number until = 0;
+};
+
 struct Event {
   EventId id = 0;
   Policy policy;
@@ -84,6 +95,7 @@ struct Event {
   std::optional<StreamClock> ended;
   WallTime last_published{};                // By the proposer's clock. For dashboards only.
   std::uint32_t first_target_duration = 0;  // Zero: it has not risen.
+  std::shared_ptr<const std::vector<EarlierVariant>> earlier_variants;  // Null: none.
 
   // The first number that no track has reached.
   Number frontier() const;

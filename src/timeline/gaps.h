@@ -26,6 +26,10 @@ struct Shown {
 // The track must have the number.
 Shown shown_at(const Event& event, TrackId track, Number number);
 
+// A stand-in with an `own_decoding`, as the gap that it is to players that keep their first init segment.
+Slot as_gap(Slot stand_in, TrackId track);
+Shown shown_as_gap(const Slot& gap);
+
 // None if the name is not that of a gap's filler.
 std::optional<std::string_view> gap_body(const Event& event, const ObjectName& name);
 

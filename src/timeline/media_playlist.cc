@@ -130,6 +130,12 @@ class MediaWriter {
     text_ += '\n';
   }
 
+  // The gap that this player gets in place of a stand-in that it could not decode.
+  std::optional<Slot> gap_for(const Slot& slot) const {
+    return view_.keeps_its_init && slot.own_decoding ? std::optional(as_gap(slot, view_.track))
+                                                     : std::nullopt;
+  }
+
   // Shaka Player does not count the discontinuities that a delta update skips, so none is skipped.
   Number first_unskipped(Number first) const {
     const Number recent = std::max(first, start_of_span(event_, view_, next_, skip_boundary(policy_)));
@@ -142,7 +148,8 @@ class MediaWriter {
   // ExoPlayer carries on the last skipped segment's keys. hls.js and Shaka Player begin with none.
   void skip(Number first, Number shown) {
     line("#EXT-X-SKIP:SKIPPED-SEGMENTS={}", shown - first);
-    const Slot& last = listed_slot(event_, view_, shown - 1);
+    const Slot& listed = listed_slot(event_, view_, shown - 1);
+    const Slot last = gap_for(listed).value_or(listed);
     if (policy_.has_exact_deltas() && last.decoding)
       skipped_keys_ = key_lines(last.decoding->keys, last.source);
   }
@@ -156,7 +163,9 @@ class MediaWriter {
   }
 
   void entry(Number number) {
-    const Slot& slot = listed_slot(event_, view_, number);
+    const Slot& listed = listed_slot(event_, view_, number);
+    const std::optional<Slot> gap = gap_for(listed);
+    const Slot& slot = gap ? *gap : listed;
     if (event_.breaks_before(view_.track, number)) line("#EXT-X-DISCONTINUITY");
     decoding(slot);
     if (slot.date) date(slot.listed_date());
@@ -164,7 +173,8 @@ class MediaWriter {
     if (marked.markers) {
       for (const Marker& marker : *marked.markers) line("{}", marker.line);
     }
-    const Shown shown = shown_at(event_, event_.lowered(view_.site, view_.track, number), number);
+    const Shown shown =
+        gap ? shown_as_gap(*gap) : shown_at(event_, event_.lowered(view_.site, view_.track, number), number);
     if (shown.marked) line("#EXT-X-GAP");
     line("#EXTINF:{:.3f},\n{}", to_seconds(slot.listed_duration()),
          ObjectName::of(slot.source, number, shown.object).text());

@@ -41,8 +41,9 @@ std::optional<Located> locate_shared(const Track& track, const ObjectName& name)
   const Decoding* searched = nullptr;
   for (Number number = track.next; number-- > track.first;) {
     const Slot& slot = track.at(number);
-    if (!slot.decoding || slot.decoding.get() == searched) continue;
-    searched = slot.decoding.get();
+    const Decoding* own = slot.tracks_decoding().get();
+    if (own == nullptr || own == searched) continue;
+    searched = own;
     std::optional<Located> found;
     searched->for_each_object([&](const Object& object) {
       if (ObjectName::of(name.track, {}, object) == name)

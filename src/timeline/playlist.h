@@ -14,8 +14,9 @@ namespace tidewave::timeline {
 // One media playlist of an event.
 struct View {
   TrackId track = 0;
-  std::string_view site;  // Where the session began. Empty: it is never lowered.
-  bool rewind = false;    // List the rewind window instead of the live one.
+  std::string_view site;        // Where the session began. Empty: it is never lowered.
+  bool rewind = false;          // List the rewind window instead of the live one.
+  bool keeps_its_init = false;  // The player decodes all segments with the first init segment that it got.
 };
 
 // How far a playlist has come. It never falls as the timeline grows, and equal versions have equal text.

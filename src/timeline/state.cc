@@ -78,6 +78,7 @@ void State::for_each_object(std::string_view name, const std::function<void(cons
           const Slot& slot = track->at(number);
           if (slot.kind == Slot::Kind::kSegment) visit(slot.object);
           if (slot.decoding && slot.decoding.get() != visited) slot.decoding->for_each_object(visit);
+          if (slot.own_decoding) slot.own_decoding->for_each_object(visit);
           visited = slot.decoding.get();
         }
       }
