@@ -13,7 +13,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, figures, channels, problems)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, name, arguments)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, version, revision, incarnation,
-                                                waiting_for, status, keys_revision)
+                                                waiting_for, status, keys_revision, ticket)
+
+void to_json(nlohmann::json& json, const SignedOrder& order) {
+  json = order.command;
+  json.update({{"incarnation", order.incarnation}, {"ticket", order.ticket}, {"waits_ms", order.waits_ms}});
+}
+
+void from_json(const nlohmann::json& json, SignedOrder& order) {
+  order = {json.get<Command>(), json.at("incarnation"), json.at("ticket"), json.at("waits_ms")};
+}
 
 namespace {
 
@@ -55,12 +64,16 @@ Result<std::vector<NodeReport>> decode_reports(std::string_view json) {
   return decode<std::vector<NodeReport>>(json, "a machine's status");
 }
 
-std::string encode_command(const Command& command) {
-  return dump(command);
+std::string order_message(std::string_view node, std::string_view encoded_order) {
+  return fmt::format("tidewave order to {}: {}", node, encoded_order);
 }
 
-Result<Command> decode_command(std::string_view json) {
-  return decode<Command>(json, "a command");
+std::string encode_order(const SignedOrder& order) {
+  return dump(order);
+}
+
+Result<SignedOrder> decode_order(std::string_view json) {
+  return decode<SignedOrder>(json, "a command");
 }
 
 }  // namespace tidewave

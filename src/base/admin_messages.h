@@ -25,7 +25,20 @@ struct NodeReport {
   std::string waiting_for;  // Empty once the node is ready.
   NodeStatus status;
   std::string keys_revision;  // Of the shared keys in force. Empty from a release that has no node keys.
+  std::int64_t ticket = 0;    // For a SignedOrder. Zero from a release that takes none.
 };
+
+// A command for one process, good once. A node answers with kOrderLapsed if it was overtaken or came late.
+struct SignedOrder {
+  Command command;
+  std::string incarnation;  // These two are from a report of the node.
+  std::int64_t ticket = 0;
+  std::int64_t waits_ms = 0;  // From the report until the operator gives up.
+};
+inline constexpr int kOrderLapsed = 412;
+
+// What the admin token signs.
+std::string order_message(std::string_view node, std::string_view encoded_order);
 
 std::string to_string(Problem::Severity severity);
 
@@ -33,7 +46,7 @@ std::string encode_report(NodeReport report);
 Result<NodeReport> decode_report(std::string_view json);
 Result<std::vector<NodeReport>> decode_reports(std::string_view json);
 
-std::string encode_command(const Command& command);
-Result<Command> decode_command(std::string_view json);
+std::string encode_order(const SignedOrder& order);
+Result<SignedOrder> decode_order(std::string_view json);
 
 }  // namespace tidewave

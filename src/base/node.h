@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace tidewave {
 
@@ -39,6 +40,7 @@ inline double figure(const NodeStatus::Figures& figures, const std::string& name
 struct Command {
   std::string name;
   std::map<std::string, std::string> arguments;
+  Duration time_left{};  // For how much longer the operator waits. The node that takes it sets this.
 };
 
 // Called on the node's first loop.

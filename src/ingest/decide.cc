@@ -11,6 +11,7 @@
 #include "ingest/limits.h"
 #include "ingest/master.h"
 #include "ingest/named.h"
+#include "ingest/orders.h"
 #include "ingest/rows.h"
 #include "ingest/sources.h"
 #include "ingest/tracks.h"
@@ -233,7 +234,10 @@ Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock c
   Draft draft{ledger.notes(), clock, ledger.state(), clocks};
   draft.edits = ledger.upgraded_notes();
   Decision decision;
-  for (const Fact& fact : facts) decision.verdicts.push_back(take_fact(draft, fact));
+  for (const Fact& fact : facts) {
+    const auto take = [&] { return take_fact(draft, fact); };
+    decision.verdicts.push_back(fact.order ? obey_once(draft, fact, take) : take());
+  }
   for (const auto& [due, name] : ledger.notes().channels_due()) {
     if (due > clock) break;
     meet_deadline(draft, name);

@@ -140,11 +140,19 @@ struct Switch {
   std::string source;
 };
 
+// What tells an operator's order from its copies, and from the orders after it. See orders.h.
+struct OrderMark {
+  std::string id;
+  timeline::Position seen = 0;  // The timeline had come this far when it was given.
+  UploadTime lapses{};
+};
+
 struct Fact {
   std::string channel;  // Empty for a ceiling.
   std::variant<Uploaded, MediaPlaylist, MasterPlaylist, Order, timeline::SetCeiling, Switch> what;
   Stamp stamp;  // A ceiling needs none.
   Sender sender;
+  std::optional<OrderMark> order;  // None for uploads, and from an earlier release.
 };
 
 // What became of a fact. It holds once the decision's record, and every record before it, is committed.

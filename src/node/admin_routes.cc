@@ -38,16 +38,24 @@ http::Response AdminRoutes::read_own(std::string_view path) {
 }
 
 void AdminRoutes::command(const http::Request& request, const http::Responder& responder) {
-  if (!node_.is_admin_token(bearer_token(request))) {
+  if (!node_.is_signed(request.body.view(), bearer_token(request))) {
     log::warn("command refused", {{"reason", "wrong admin token"}});
-    return responder.send(http::text_response(401, "the admin token is missing or is not this cluster's",
+    return responder.send(http::text_response(401,
+                                              "the admin token is missing or is not this cluster's, or the "
+                                              "command is of an older release than this node",
                                               "WWW-Authenticate: Bearer\r\n"));
   }
-  const auto command = decode_command(request.body.view());
-  if (!command) return responder.send(http::text_response(400, command.error().message));
+  auto order = decode_order(request.body.view());
+  if (!order) return responder.send(http::text_response(400, order.error().message));
+  const Result<Duration> time_left = node_.admit(*order);
+  if (!time_left) {
+    log::warn("command refused", {{"name", order->command.name}, {"reason", time_left.error().message}});
+    return responder.send(http::text_response(kOrderLapsed, time_left.error().message));
+  }
+  order->command.time_left = *time_left;
 
-  log::info("command", {{"name", command->name}});
-  node_.obey(*command, [responder](const Result<std::string>& outcome) {
+  log::info("command", {{"name", order->command.name}});
+  node_.obey(order->command, [responder](const Result<std::string>& outcome) {
     responder.send(outcome ? document("text/plain; charset=utf-8", *outcome)
                            : http::text_response(409, outcome.error().message));
   });

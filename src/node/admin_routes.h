@@ -1,5 +1,5 @@
 // What a node answers on its admin and control ports. Reading is open to whoever reaches the port; a command
-// needs the token that the operator made for this node.
+// needs the operator's signature, which is good for that command at this process, once.
 #pragma once
 
 #include <string>
@@ -18,7 +18,9 @@ class Administered {
   virtual std::string metrics_text() = 0;
   virtual NodeReport report() = 0;
   virtual void survey_machine(std::function<void(const std::string& json)> done) = 0;
-  virtual bool is_admin_token(std::string_view token) const = 0;
+  virtual bool is_signed(std::string_view encoded_order, std::string_view token) const = 0;
+  // As OrderGate::admit.
+  virtual Result<Duration> admit(const SignedOrder& order) = 0;
   virtual void obey(const Command& command, Node::CommandDone done) = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "ops/admin_client.h"
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "base/admin_messages.h"
@@ -20,12 +21,16 @@ using Outcome = tl::expected<http::Response, net::ClientFailure>;
 
 constexpr std::size_t kLargestReply = std::size_t{16} << 20;
 
+using Clock = std::chrono::steady_clock;
+
 struct Question {
   std::string node;
   Address address;
   const net::TlsClient* tls = nullptr;
   Call call;
   Result<std::string>* reply = nullptr;
+  // For an order. `call` first fetches the node's report, from which this makes the order's own.
+  std::function<Call(const NodeReport&)> order_for;
 };
 
 Result<std::string> text_of(const Outcome& outcome) {
@@ -40,34 +45,57 @@ class Worker {
  public:
   std::vector<Question> questions;
 
-  void ask_all(std::chrono::steady_clock::time_point deadline) {
+  void ask_all(Clock::time_point deadline) {
     for (const Question& question : questions) ask(question);
     loop_.run_until([this] { return unanswered_.empty(); },
-                    std::chrono::duration_cast<Duration>(deadline - std::chrono::steady_clock::now()));
-    unanswered_.clear();
+                    std::chrono::duration_cast<Duration>(deadline - Clock::now()));
+    for (const std::string& node : std::exchange(unanswered_, {})) connections_.erase(node);
     questions.clear();
   }
 
  private:
-  using Connections = std::map<std::string, std::unique_ptr<net::ClientConnection>>;
+  // `was_resent`: the node may have had the call twice.
+  using OnOutcome = std::function<void(const Outcome&, bool was_resent)>;
 
   void ask(const Question& question) {
-    auto kept = idle_.extract(question.node);
-    auto& connection = unanswered_[question.node];
-    connection = kept && kept.mapped()->usable()
-                     ? std::move(kept.mapped())
-                     : std::make_unique<net::ClientConnection>(loop_, question.address,
-                                                               net::ClientOptions{.tls = question.tls});
-    connection->send(question.call, [this, &question](const Outcome& outcome) {
-      if (!outcome && outcome.error().kind == net::ClientFailure::Kind::kStale) return ask(question);
-      *question.reply = text_of(outcome);
-      idle_.insert(unanswered_.extract(question.node));
+    send(question, question.call, [this, &question](const Outcome& outcome, bool /*was_resent*/) {
+      if (!question.order_for) return finish(question, text_of(outcome));
+      const auto report = text_of(outcome).and_then(decode_report);
+      report ? give_order(question, *report) : finish(question, fail(report.error()));
     });
   }
 
+  void give_order(const Question& question, const NodeReport& report) {
+    send(question, question.order_for(report), [this, &question](const Outcome& outcome, bool was_resent) {
+      // Another command's order came first, so this one needs a newer ticket.
+      if (outcome && outcome->status == kOrderLapsed && !was_resent) return ask(question);
+      finish(question, text_of(outcome));
+    });
+  }
+
+  void send(const Question& question, const Call& call, const OnOutcome& done, bool is_resent = false) {
+    unanswered_.insert(question.node);
+    auto& connection = connections_[question.node];
+    if (!connection || !connection->usable()) {
+      connection = std::make_unique<net::ClientConnection>(loop_, question.address,
+                                                           net::ClientOptions{.tls = question.tls});
+    }
+    Call sent = call;
+    sent.max_reply_size = kLargestReply;
+    connection->send(sent, [=, this, &question](const Outcome& outcome) {
+      const bool is_stale = !outcome && outcome.error().kind == net::ClientFailure::Kind::kStale;
+      is_stale ? send(question, call, done, true) : done(outcome, is_resent);
+    });
+  }
+
+  void finish(const Question& question, Result<std::string> reply) {
+    *question.reply = std::move(reply);
+    unanswered_.erase(question.node);
+  }
+
   net::Loop loop_;
-  Connections idle_;
-  Connections unanswered_;
+  std::map<std::string, std::unique_ptr<net::ClientConnection>> connections_;
+  std::set<std::string> unanswered_;
 };
 
 class Client final : public AdminClient {
@@ -80,29 +108,38 @@ class Client final : public AdminClient {
   }
 
   Replies get(Nodes nodes, const std::string& path, Duration timeout) override {
-    return ask(nodes, timeout, [&](const NodeConfig&) { return Call{.target = path}; });
+    return ask(nodes, Clock::now() + timeout, path, {});
   }
 
   Replies order(Nodes nodes, const Command& command, Duration timeout) override {
     const auto token = read_secret(cluster_, config::secret::kAdminToken);
     if (!token) return {nodes.size(), fail("this needs the admin credential: {}", token.error().message)};
-    return ask(nodes, timeout, [&](const NodeConfig& node) {
+    const auto deadline = Clock::now() + timeout;
+    return ask(nodes, deadline, kStatusPath, [&](const NodeConfig& node, const NodeReport& report) {
+      std::string order =
+          encode_order({command, report.incarnation, report.ticket, (deadline - Clock::now()) / 1ms});
+      // A node that is waiting for its upgrade takes a signature of its name, which no newer one does.
+      const std::string message = report.ticket == 0 ? node.name : order_message(node.name, order);
       return Call{.method = http::Method::kPost,
                   .target = kCommandPath,
-                  .headers = bearer_header(config::sign(node.name, *token)),
-                  .body = Bytes(encode_command(command))};
+                  .headers = bearer_header(config::sign(message, *token)),
+                  .body = Bytes(std::move(order))};
     });
   }
 
  private:
-  Replies ask(Nodes nodes, Duration timeout, const std::function<Call(const NodeConfig&)>& call_for) {
-    const auto deadline = std::chrono::steady_clock::now() + timeout;
+  using OrderFor = std::function<Call(const NodeConfig&, const NodeReport&)>;
+
+  Replies ask(Nodes nodes, Clock::time_point deadline, const std::string& path, const OrderFor& order_for) {
     Replies replies(nodes.size(), fail("no answer in time"));
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       const NodeConfig& node = *nodes[i];
-      Question question{node.name, admin_address(cluster_, node),
-                        node.control_port != 0 ? tls_.get() : nullptr, call_for(node), &replies[i]};
-      question.call.max_reply_size = kLargestReply;
+      Question question{node.name,
+                        admin_address(cluster_, node),
+                        node.control_port != 0 ? tls_.get() : nullptr,
+                        {.target = path},
+                        &replies[i]};
+      if (order_for) question.order_for = std::bind_front(order_for, std::cref(node));
       workers_[std::hash<std::string>()(node.name) % workers_.size()].questions.push_back(
           std::move(question));
     }

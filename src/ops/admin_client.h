@@ -29,6 +29,7 @@ class AdminClient {
   // Asks all at once: "/readyz", "/metrics" or "/status".
   virtual Replies get(Nodes nodes, const std::string& path, Duration timeout) = 0;
   // Needs the admin credential. Every node knows "reload", "restart" and "stop"; the rest are its role's.
+  // A node obeys at most once, and not after `timeout`.
   virtual Replies order(Nodes nodes, const Command& command, Duration timeout) = 0;
 };
 

@@ -27,8 +27,8 @@ class Orders {
 
   // Fails, naming them, if any of the nodes did not obey.
   Result<> order(const NodeList& nodes, const Command& command);
-  // For what any origin can commit. Returns its reply.
-  Result<std::string> order_an_origin(const Command& command);
+  // For what any origin can commit. Tries each in turn, and the order takes effect once at most.
+  Result<std::string> order_an_origin(Command command);
 
   // Origins first and edges last. Nodes that are down are left out: they read the file when they start.
   Result<> reload(const NodeList& nodes);
