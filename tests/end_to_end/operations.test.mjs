@@ -1,6 +1,7 @@
 // Starting, seeing and changing a cluster of real processes. The scenarios change-*.toml do it under load.
 import assert from "node:assert/strict";
 import { randomInt } from "node:crypto";
+import { once } from "node:events";
 import { appendFile, copyFile, readFile, readdir, rename, writeFile } from "node:fs/promises";
 import { createServer as createHttpServer } from "node:http";
 import { createServer } from "node:net";
@@ -121,26 +122,42 @@ test("orders need the admin credential, and logs hold no secret", async (t) => {
   }
 });
 
-test("the token that one edge is shown commands no other", async (t) => {
+test("the token that one edge is shown commands no other, and is good for one order, once", async (t) => {
   const { cluster, operator } = await runningCluster(t);
   const [hostile, other] = cluster.edges;
-  await hostile.child?.stop("SIGTERM");
-  let shown = "";
-  const listener = createHttpServer((request, response) => {
-    shown = request.headers.authorization ?? "";
+  const shown = { token: "", body: "" };
+  const listener = createHttpServer(async (request, response) => {
+    if (request.method === "GET")
+      return void response.end(await (await fetch(`${hostile.entry.admin_url}/status`)).text());
+    shown.token = request.headers.authorization ?? "";
+    for await (const chunk of request) shown.body += chunk;
     response.end();
-  }).listen(Number(new URL(hostile.entry.admin_url).port), "127.0.0.1");
-  await operator.run("tidewave undrain edge-0");
+  });
+  await once(listener.listen(0, "127.0.0.1"), "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (listener.address());
+  const text = await readFile(cluster.config, "utf8");
+  await writeFile(
+    operator.path("overheard.toml"),
+    text.replace(`admin_port = ${new URL(hostile.entry.admin_url).port}\n`, `admin_port = ${port}\n`),
+  );
+  await operator.run("tidewave undrain edge-0 --config overheard.toml");
   await promisify(listener.close).call(listener);
 
-  const order = {
-    method: "POST",
-    headers: { Authorization: shown },
-    body: '{"name":"reload","arguments":{}}',
-  };
-  assert.equal((await fetch(`${other.entry.admin_url}/command`, order)).status, 401);
+  /** @param {import("./support/cluster.mjs").Node} node */
+  const replay = async (node, body = shown.body) =>
+    (
+      await fetch(`${node.entry.admin_url}/command`, {
+        method: "POST",
+        headers: { Authorization: shown.token },
+        body,
+      })
+    ).status;
+  assert.equal(await replay(other), 401);
+  assert.equal(await replay(hostile, shown.body.replace("undrain", "stop")), 401);
+  assert.equal(await replay(hostile), 200);
+  assert.equal(await replay(hostile), 412);
   await hostile.restart();
-  assert.equal((await fetch(`${hostile.entry.admin_url}/command`, order)).status, 200);
+  assert.equal(await replay(hostile), 412);
 });
 
 test("an order names a channel that is not there, and takes a rate with a fraction", async (t) => {
