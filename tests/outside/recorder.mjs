@@ -3,7 +3,7 @@ import fs from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { authorityIn, describe, LocalCluster } from "./cluster.mjs";
-import { hasFile, mountSmall } from "./disks.mjs";
+import { empty, hasFile, mountSmall } from "./disks.mjs";
 import { CALM_START_MS, Faults, keepLowering } from "./faults.mjs";
 import { Network } from "./network.mjs";
 import { keepSampling, watchForLag } from "./observe.mjs";
@@ -140,11 +140,15 @@ export async function recordLocal(options) {
     );
     await perform(stage, random, options, { cluster, faults, upgraded });
 
-    // All nodes die at once, and one origin stays away: any two must hold everything.
+    // All nodes die at once, and one origin loses its disk: any two must hold everything. They need a word from the
+    // third in order to start, and it then stays away.
     await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));
     const absent = random.pick(origins);
+    await empty(absent.data_dir);
     const rest = cluster.nodes.filter((node) => node !== absent);
-    rest.forEach((node) => cluster.start(node));
+    cluster.nodes.forEach((node) => cluster.start(node));
+    await cluster.ready(origins.filter((node) => node !== absent));
+    await cluster.stop(absent);
     await cluster.ready(rest);
     await sweep(stage);
   } finally {
