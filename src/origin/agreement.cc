@@ -6,9 +6,6 @@
 namespace tidewave::origin {
 namespace {
 
-// More rounds than a silent peer can have gone through unseen.
-constexpr std::uint64_t kLeap = 1 << 20;
-
 template <class Predicate>
 bool quorum(const PeerStates& peer_states, Predicate holds) {
   const auto counts = [&](const std::optional<PeerState>& peer_state) {
@@ -66,11 +63,8 @@ std::optional<Bytes> Agreement::chosen() const {
 }
 
 void Agreement::rejoin() {
-  Ballot& promised = own().hard_state.vote.promised = highest_promise();
+  own().hard_state.vote.promised = highest_promise();
   if (const HardState* best = best_proposal()) accept(best->vote.accepted_in, best->proposal);
-  // A silent peer may hold a promise that this disk has lost. Outbid it.
-  if (!std::ranges::all_of(peer_states_, &std::optional<PeerState>::has_value))
-    promised = {promised.round + kLeap, 0};
   own().phase = Phase::kVoting;
 }
 

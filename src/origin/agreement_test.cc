@@ -143,8 +143,7 @@ class Model {
       member.log.emplace_back(entry->view());
       agreement.learn(member.log.size());
     }
-    // Only an origin with a good disk goes on without a silent peer: anything else is a second fault.
-    const StartUp start_up{.waited = member.lost_disk ? 0s : 1min};
+    const StartUp start_up{.waited = 1min};
     if (!agreement.voting() && may_rejoin(agreement.peer_states(), at, start_up)) agreement.rejoin();
     if (agreement.may_propose()) agreement.propose(Bytes(std::to_string(random_())));
   }
@@ -185,27 +184,20 @@ TEST(Agreement, DoesNotCountAnEntryTakenOverAgainstAPromise) {
   EXPECT_FALSE(agreement.chosen());
 }
 
-TEST(Agreement, OutbidsWhatItMayHavePromisedToASilentPeer) {
-  Agreement agreement(0, 7, {.phase = Phase::kStarting});
-  agreement.hear(1, voter({.promised = {3, 11}}));
-  agreement.rejoin();
-  EXPECT_GT(agreement.mine().hard_state.vote.promised.round, 1000U);
-}
-
-TEST(Rejoin, AnOldDiskNeedsBothPeers) {
-  Agreement agreement(0, 7, {.phase = Phase::kStarting, .hard_state = {.generations = {5, 0, 0}}});
-  PeerState witness = voter({});
-  witness.hard_state.generations = {5, 9, 0};
-  agreement.hear(1, witness);
-  EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 10ms}));
-  EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min, .shields_know_more = true}));
-  EXPECT_TRUE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min}));
-
-  witness.hard_state.generations[0] = 6;
-  agreement.hear(1, witness);
-  EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min}));
-  agreement.hear(2, voter({}));
-  EXPECT_TRUE(may_rejoin(agreement.peer_states(), 0, {}));
+TEST(Rejoin, AnyDiskNeedsBothPeers) {
+  for (const std::uint64_t known_writes : {5, 6}) {
+    Agreement agreement(0, 7, {.phase = Phase::kStarting, .hard_state = {.generations = {5, 0, 0}}});
+    PeerState witness = voter({});
+    witness.hard_state.generations = {known_writes, 9, 0};
+    agreement.hear(1, witness);
+    EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 10ms}));
+    EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min, .shields_know_more = true}));
+    EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min}));
+    agreement.hear(2, voter({.promised = {3, 11}}));
+    EXPECT_TRUE(may_rejoin(agreement.peer_states(), 0, {}));
+    agreement.rejoin();
+    EXPECT_EQ(agreement.mine().hard_state.vote.promised, (Ballot{3, 11}));
+  }
 }
 
 }  // namespace

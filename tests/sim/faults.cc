@@ -152,6 +152,12 @@ Undo fill_disk(Stage& stage, const std::string& victim) {
   return [&disk] { disk.full = false; };
 }
 
+Undo run_out_of_descriptors(Stage& stage, const std::string& victim) {
+  MemoryDisk& disk = stage.tree.host(victim).disk();
+  disk.unreadable = disk.full = true;
+  return [&disk] { disk.unreadable = disk.full = false; };
+}
+
 Undo empty_disk(Stage& stage, const std::string& victim) {
   Undo restart = kill(stage, victim);
   stage.tree.host(victim).disk().restore({});
@@ -222,8 +228,8 @@ Undo amnesia_ambush(Stage& stage, const std::string& victim) {
     if (!*active) return;
     const Undo restart = stage.world.chance(0.5) ? empty_disk(stage, victim) : old_disk(stage, victim);
     *undo = all_of({*undo, restart});
-    // The shields get time to hear of the last commit: an old disk is not promised to be found without them.
-    stage.world.schedule(1s, [=, &stage] {
+    // With this time, the shields hear of the last commit. Without, nobody can tell that the disk is old.
+    stage.world.schedule(stage.world.chance(0.5) ? 1s : 0s, [=, &stage] {
       if (!*active) return;
       const Undo reconnect = isolate(stage, peers[1]);
       std::exchange(*undo, reconnect)();
@@ -319,6 +325,7 @@ constexpr std::array kOriginFaults{
     Fault{"cut from one origin", Harm::kNode, cut_from_one_origin},
     Fault{"syncs slowly", Harm::kNode, slow_syncs},
     Fault{"has a full disk", Harm::kNode, fill_disk},
+    Fault{"cannot open files", Harm::kNode, run_out_of_descriptors},
     Fault{"has its calendar jump", Harm::kNone, jump_calendar},
     Fault{"gets an empty disk", Harm::kDisk, empty_disk},
     Fault{"gets an old disk", Harm::kDisk, old_disk},

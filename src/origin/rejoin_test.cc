@@ -1,0 +1,95 @@
+// What a starting origin waits for, when its disk may have lost acknowledged entries.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/origin_trio.h"
+
+namespace tidewave::origin {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+// Origins 0 and 1 have published while 2 was down. Then they have stopped too, and no shield runs.
+class Starting : public testing::Test, public Trio {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(form());
+    ASSERT_LT(keep_publishing(0, 1s), 1s);
+    world.run_for(2s);
+    host(2).kill();
+    old_ = host(1).disk().image();
+    ASSERT_LT(keep_publishing(0, 1s), 2s);
+    host(0).kill();
+    host(1).kill();
+  }
+
+  void expect_a_wait_for_origin_0() {
+    start(1);
+    start(2);
+    world.run_for(1min);
+    for (const std::size_t at : {1, 2}) {
+      const Result<> ready = origin(at).ready();
+      ASSERT_FALSE(ready);
+      EXPECT_THAT(ready.error().message, HasSubstr("waits for origin-0"));
+      EXPECT_THAT(ready.error().message, HasSubstr("tidewave replace-origin origin-0"));
+      EXPECT_FALSE(refresh(at));
+    }
+    EXPECT_EQ(upload(1, "other.ts", "other").status, 503);
+  }
+
+  sim::MemoryDisk::Image old_;
+};
+
+TEST_F(Starting, AnOldDiskThatNobodyCanExposeLosesNothing) {
+  host(1).disk().restore(old_);
+  expect_a_wait_for_origin_0();
+  start(0);
+  EXPECT_TRUE(repaired_within(10s)) << summary();
+}
+
+TEST_F(Starting, AJournalWhoseEndReadsAsZerosLosesNothing) {
+  sim::MemoryDisk::Image image = host(1).disk().image();
+  std::string& journal = image.at("journal");
+  std::fill(journal.begin() + std::ssize(old_.at("journal")), journal.end(), '\0');
+  host(1).disk().restore(image);
+  expect_a_wait_for_origin_0();
+  start(0);
+  EXPECT_TRUE(repaired_within(10s)) << summary();
+}
+
+TEST_F(Starting, TheLostOriginOnAnEmptyFolderEndsTheWait) {
+  expect_a_wait_for_origin_0();
+  host(0).disk().restore({});
+  start(0);
+  EXPECT_TRUE(repaired_within(10s)) << summary();
+}
+
+// The other two go on from an old disk, as an operator or an earlier release can make them.
+TEST_F(Starting, TheOnlyOriginWithAcknowledgedEntriesKeepsThemAndIsNotToldToEmptyItsFolder) {
+  const sim::MemoryDisk::Image lagging = host(2).disk().image();
+  ASSERT_TRUE(form());
+  world.run_for(2s);
+  for (std::size_t at = 0; at < kOrigins; ++at) host(at).kill();
+  const sim::MemoryDisk::Image good = host(0).disk().image();
+  const Position position = origin(0).state().position();
+  host(2).disk().restore(lagging);
+  host(0).disk().restore({});
+  host(1).disk().restore(old_);
+  ASSERT_TRUE(form());
+  for (int file = 0; origin(1).state().position() <= position; ++file)
+    ASSERT_EQ(upload(1, fmt::format("other-{}.ts", file), "other").status / 100, 2);
+  host(0).kill();
+  host(0).disk().restore(good);
+  start(0);
+  world.run_for(5min);
+
+  EXPECT_FALSE(origin(0).ready());
+  EXPECT_TRUE(host(0).disk().has_synced(segment(published - 1)));
+  EXPECT_EQ(origin(0).state().channel("match")->newest().frontier(), published);
+  EXPECT_THAT(summary(), HasSubstr("has another history than origin-1"));
+  EXPECT_THAT(summary(), Not(HasSubstr("empty")));
+}
+
+}  // namespace
+}  // namespace tidewave::origin
