@@ -115,12 +115,20 @@ const HardState* Agreement::best_proposal() const {
   return best;
 }
 
+bool Agreement::knows_proposal_of(const PeerState& peer_state) const {
+  const Vote& vote = peer_state.hard_state.vote;
+  if (vote.accepted <= std::max(peer_state.committed, mine().committed)) return true;
+  const HardState* best = best_proposal();
+  return best != nullptr && best->vote.accepted == vote.accepted &&
+         best->vote.accepted_in >= vote.accepted_in;
+}
+
 // An origin accepts only the entry after its committed ones, so one that is not ahead holds no later
 // proposal.
 bool Agreement::promised_by_quorum() const {
   return quorum(peer_states_, [&](const PeerState& peer_state) {
     return peer_state.synced.promised == mine().hard_state.vote.promised &&
-           peer_state.committed <= mine().committed;
+           peer_state.committed <= mine().committed && knows_proposal_of(peer_state);
   });
 }
 

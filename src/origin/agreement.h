@@ -37,6 +37,8 @@ class Agreement {
   void learn(Position position);
   // Whoever holds the next position's entry of the highest ballot, or null.
   const HardState* best_proposal() const;
+  // Whether this origin has that peer's accepted entry, or one that outranks it, or no need for either.
+  bool knows_proposal_of(const PeerState& peer_state) const;
   // The next entry, once it is chosen.
   std::optional<Bytes> chosen() const;
 

@@ -16,7 +16,8 @@ using Log = std::vector<std::string>;
 // Three Agreements under an adversary who picks every step, with no timing to protect them.
 class Model {
  public:
-  explicit Model(std::uint64_t seed) : random_(seed) {
+  // `with_parcels`: half of the states come without their proposals.
+  Model(std::uint64_t seed, bool with_parcels) : random_(seed), with_parcels_(with_parcels) {
     for (std::size_t at = 0; at < kOrigins; ++at) restart(at);
   }
 
@@ -109,13 +110,14 @@ class Model {
   void deliver(std::size_t from, std::size_t to) {
     Member& member = members_[to];
     if (member.inbox[from].empty()) return;
-    const Word word = std::move(member.inbox[from].front());
+    Word word = std::move(member.inbox[from].front());
     member.inbox[from].pop_front();
     if (word.from != member.knows[from] || word.knows != member.incarnation) return;
     if (member.catches_up && word.log.size() > member.log.size()) {
       member.log = word.log;
       member.agreement->learn(member.log.size());
     }
+    if (with_parcels_ && one_in(2)) word.peer_state.hard_state.proposal = {};
     member.agreement->hear(from, word.peer_state);
   }
 
@@ -144,26 +146,35 @@ class Model {
       agreement.learn(member.log.size());
     }
     const StartUp start_up{.waited = 1min};
-    if (!agreement.voting() && may_rejoin(agreement.peer_states(), at, start_up)) agreement.rejoin();
+    if (!agreement.voting() && may_rejoin(agreement, start_up)) agreement.rejoin();
     if (agreement.may_propose()) agreement.propose(Bytes(std::to_string(random_())));
   }
 
   std::mt19937_64 random_;
+  bool with_parcels_;
   std::uint64_t eagerness_ = 20 + random_() % 100;
   std::array<Member, kOrigins> members_;
   Log chosen_;
 };
 
-TEST(Agreement, ChoosesOneEntryAPositionThroughDuelsRestartsAndLostDisks) {
+void expect_one_entry_a_position(bool with_parcels) {
   constexpr std::uint64_t kSeeds = 1500;
   std::size_t entries = 0;
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
-    Model model(seed);
-    for (int step = 0; step < 5000 && !HasFailure(); ++step) model.step();
-    ASSERT_FALSE(HasFailure()) << "seed " << seed;
+    Model model(seed, with_parcels);
+    for (int step = 0; step < 5000 && !testing::Test::HasFailure(); ++step) model.step();
+    ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed;
     entries += model.chosen().size();
   }
   EXPECT_GT(entries, 5 * kSeeds);
+}
+
+TEST(Agreement, ChoosesOneEntryAPositionThroughDuelsRestartsAndLostDisks) {
+  expect_one_entry_a_position(/*with_parcels=*/false);
+}
+
+TEST(Agreement, ChoosesOneEntryAPositionWhenProposalsComeApartFromVotes) {
+  expect_one_entry_a_position(/*with_parcels=*/true);
 }
 
 PeerState voter(Vote vote, std::string proposal = {}) {
@@ -190,11 +201,11 @@ TEST(Rejoin, AnyDiskNeedsBothPeers) {
     PeerState witness = voter({});
     witness.hard_state.generations = {known_writes, 9, 0};
     agreement.hear(1, witness);
-    EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 10ms}));
-    EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min, .shields_know_more = true}));
-    EXPECT_FALSE(may_rejoin(agreement.peer_states(), 0, {.waited = 1min}));
+    EXPECT_FALSE(may_rejoin(agreement, {.waited = 10ms}));
+    EXPECT_FALSE(may_rejoin(agreement, {.waited = 1min, .shields_know_more = true}));
+    EXPECT_FALSE(may_rejoin(agreement, {.waited = 1min}));
     agreement.hear(2, voter({.promised = {3, 11}}));
-    EXPECT_TRUE(may_rejoin(agreement.peer_states(), 0, {}));
+    EXPECT_TRUE(may_rejoin(agreement, {}));
     agreement.rejoin();
     EXPECT_EQ(agreement.mine().hard_state.vote.promised, (Ballot{3, 11}));
   }

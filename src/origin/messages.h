@@ -16,6 +16,7 @@
 namespace tidewave::origin {
 
 inline constexpr std::string_view kMessagePath = "/peer/message";  // POST a Message.
+inline constexpr std::string_view kParcelPath = "/peer/parcel";    // POST a Parcel.
 // GET the ledger, as a journal file of the storage `version` in the query, or else of the first.
 inline constexpr std::string_view kSnapshotPath = "/peer/snapshot";
 inline constexpr std::string_view kCopyPath = "/peer/objects/";  // GET or PUT, with the SHA-256 in hex.
@@ -56,9 +57,11 @@ struct Envelope {
   Stamp echo;          // The last message from the run of the addressee that the sender listens to.
   Stamp other_run;     // The last from any other run, which needs to see it echoed before it is listened to.
   bool hears = false;  // Whether the run that is listened to has been heard lately.
+  bool takes_parcels = false;  // Release 5c03064 does not, and needs everything in messages.
 };
 
-// Says all that the addressee needs, so it replaces every earlier message and has no reply.
+// Says all that the addressee needs, but for what is in parcels. So it replaces every earlier message and has
+// no reply.
 struct Message {
   Envelope envelope;
   PeerState peer_state;
@@ -77,6 +80,24 @@ struct Message {
 
   bool has_runs = false;  // The sender's release can read today's ingest notes (ingest/upgrade.h).
   std::optional<UploadClock::Reading> upload_clock;
+
+  // Unless it is zero, the submissions are those of the sender's last parcel, from this serial on.
+  std::uint64_t parcelled_from = 0;
+};
+
+// What is too large for a message. It may come before or after the messages that leave it out.
+struct Parcel {
+  std::uint8_t from = 0;
+  Incarnation incarnation = 0;
+
+  Position first_entry = 0;
+  std::vector<Bytes> entries;
+
+  // A ballot proposes only one entry for a position, so a vote names it.
+  Vote vote;
+  Bytes proposal;
+
+  std::vector<Submission> submissions;
 };
 
 }  // namespace tidewave::origin

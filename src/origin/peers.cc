@@ -60,12 +60,17 @@ void Peers::beat() {
   }
 }
 
-Result<> Peers::receive(std::string_view encoded_message) {
+Result<> Peers::check_sender(std::size_t from, std::string_view caller) const {
+  if (from < kOrigins && from != self_ && (caller.empty() || caller == member(from).name)) return {};
+  return fail("the origins' lists of origins differ: cluster.toml must name them in one order everywhere");
+}
+
+Result<> Peers::receive(std::string_view encoded_message, std::string_view caller) {
   auto message = codec::decode<Message>(encoded_message);
   if (!message) return fail(message.error());
   const Envelope envelope = message->envelope;
   const std::size_t peer = envelope.from;
-  if (peer >= kOrigins || peer == self_) return fail("the origins' lists of origins differ");
+  if (auto sender = check_sender(peer, caller); !sender) return sender;
   if (!take_as_latest(peer, envelope)) return {};
 
   Link& link = links_[peer];
@@ -104,6 +109,7 @@ bool Peers::take_as_latest(std::size_t peer, const Envelope& envelope) {
     listener_.restarted(peer);
   }
   link.current = stamp;
+  link.takes_parcels = envelope.takes_parcels;
   return true;
 }
 
@@ -124,7 +130,8 @@ void Peers::send(std::size_t peer) {
                       .stamp = {incarnation(self_), link.sent_at},
                       .echo = link.current,
                       .other_run = link.other_run,
-                      .hears = link.told_heard};
+                      .hears = link.told_heard,
+                      .takes_parcels = true};
   Call call{.method = http::Method::kPost,
             .target = std::string(kMessagePath),
             .body = Bytes(codec::encode(message)),

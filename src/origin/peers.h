@@ -42,18 +42,24 @@ class Peers {
   // What a few calls have all taken, the last to end or some still under way. One lost packet does not count.
   Duration round_trip(std::size_t peer) const;
 
+  // Also true until it has been heard, as it reads only the envelope of a message until then.
+  bool takes_parcels(std::size_t peer) const { return links_[peer].takes_parcels; }
+  // Succeeds if `from` is a peer, and the one that the transport has authenticated, if it knows a name.
+  Result<> check_sender(std::size_t from, std::string_view caller) const;
+
   // Sends soon, once for many calls.
   void tell(std::size_t peer);
   void tell_all();
   // Call every kHeartbeat.
   void beat();
-  Result<> receive(std::string_view encoded_message);
+  Result<> receive(std::string_view encoded_message, std::string_view caller);
 
  private:
   struct Link {
     Stamp current;    // From the run that is listened to.
     Stamp other_run;  // From any other.
     Instant adopted_at;
+    bool takes_parcels = true;
     std::optional<Instant> heard_at;
     std::optional<Instant> answered_at;  // When it last said that it hears this origin.
     Instant contact_since;

@@ -16,6 +16,6 @@ struct StartUp {
 
 // Each of the peers' states must have been sent after that peer had heard this process. The error says
 // what the origin is waiting for.
-Result<> may_rejoin(const PeerStates& peer_states, std::size_t self, const StartUp& start_up);
+Result<> may_rejoin(const Agreement& agreement, const StartUp& start_up);
 
 }  // namespace tidewave::origin

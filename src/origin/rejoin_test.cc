@@ -65,6 +65,16 @@ TEST_F(Starting, TheLostOriginOnAnEmptyFolderEndsTheWait) {
   EXPECT_TRUE(repaired_within(10s)) << summary();
 }
 
+TEST_F(Starting, AnOriginThatListsTheOthersInAnotherOrderIsNotHeard) {
+  start(0);
+  start(1);
+  start(2);
+  // Origin 1 passes for origin 2, as it would with another cluster.toml.
+  std::swap(host(1).identity, host(2).identity);
+  world.run_for(5s);
+  EXPECT_FALSE(origin(0).ready());
+}
+
 // The other two go on from an old disk, as an operator or an earlier release can make them.
 TEST_F(Starting, TheOnlyOriginWithAcknowledgedEntriesKeepsThemAndIsNotToldToEmptyItsFolder) {
   const sim::MemoryDisk::Image lagging = host(2).disk().image();

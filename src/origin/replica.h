@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "base/node.h"
 #include "origin/committed_log.h"
+#include "origin/courier.h"
 #include "origin/election.h"
 #include "origin/journal.h"
 #include "origin/proposer.h"
@@ -40,7 +41,11 @@ class Replica : private Peers::Listener {
   // `context.log` has been loaded. `stored` is none if the journal's votes are lost.
   Replica(const Context& context, const std::optional<HardState>& stored);
 
-  Result<> receive(std::string_view message) { return peers_.receive(message); }
+  // `caller` is as in Peers::check_sender().
+  Result<> receive(std::string_view message, std::string_view caller) {
+    return peers_.receive(message, caller);
+  }
+  Result<> receive_parcel(std::string_view encoded_parcel, std::string_view caller);
   void submit(const std::optional<ingest::Fact>& fact, Submissions::Done done);
   // A shield holds the timeline up to `position`, so it has been committed.
   void hear_shield(Position position, const Digest& chain);
@@ -60,16 +65,18 @@ class Replica : private Peers::Listener {
   struct Heard {
     std::vector<Submission> submissions;
     bool forked = false;
-    Instant bulk_sent_at;
+    std::uint64_t parcelled_from = 0;  // As in Message.
+    Parcel parcel;                     // The last proposal and submissions that came in parcels.
+    Position misfit = 0;               // Of the last entry in a parcel that did not apply.
   };
 
   Message compose(std::size_t peer) override;
   void deliver(std::size_t peer, Message message) override;
   void restarted(std::size_t peer) override;
-  void reconnected(std::size_t peer) override { observer_.reconnected(peer); }
+  void reconnected(std::size_t peer) override;
 
-  void add_missing_entries(std::size_t peer, Message& message);
-  bool catch_up(const Message& message);
+  void hear(std::size_t peer, PeerState peer_state);
+  bool catch_up(Position first_entry, const std::vector<Bytes>& entries);
   void install_snapshot(std::string_view journal);
   Result<> commit(const Bytes& entry);
 
@@ -92,6 +99,7 @@ class Replica : private Peers::Listener {
   Agreement agreement_;
   Election election_{agreement_, peers_};
   Submissions submissions_;
+  Courier courier_;
   UploadClock upload_clock_;
   Proposer proposer_;
   SnapshotFetch snapshot_fetch_;

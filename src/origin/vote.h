@@ -56,7 +56,7 @@ enum class Phase : std::uint8_t {
 struct PeerState {
   Phase phase = Phase::kBlank;
   Position committed = 0;
-  HardState hard_state;  // As it is in memory.
+  HardState hard_state;  // As it is in memory. A large proposal may not have come yet.
   Vote synced;           // As this process has made it durable. Only this counts towards a quorum.
 };
 

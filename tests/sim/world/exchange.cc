@@ -28,8 +28,7 @@ Handle Exchange::begin(Host& caller, const Address& to, Call call, Transport::Do
   auto exchange = std::make_shared<Exchange>(caller, to, std::move(call), std::move(done));
   exchange->timeout_ =
       caller.after(exchange->call_.timeout, [raw = exchange.get()] { raw->finish(fail("timed out")); });
-  if (exchange->server_ != nullptr)
-    exchange->cross(caller, *exchange->server_, [exchange] { exchange->arrive(); });
+  if (exchange->server_ != nullptr) exchange->send_request(0);
   return std::make_unique<Canceller>(exchange);
 }
 
@@ -54,6 +53,19 @@ void Exchange::cross(Host& from, Host& to, std::function<void()> arrived, Durati
   if (world.elapsed() > gives_up_at_ || (!done_ && world.chance(0.5))) return;
   world.schedule(retry, [self = shared_from_this(), &from, &to, arrived = std::move(arrived),
                          retry]() mutable { self->cross(from, to, std::move(arrived), retry * 2); });
+}
+
+void Exchange::send_request(std::size_t sent) {
+  World& world = caller_.world();
+  const double rate = world.conditions(caller_, *server_).request_bytes_per_second;
+  if (rate == 0 || sent == call_.body.size())
+    return cross(caller_, *server_, [self = shared_from_this()] { self->arrive(); });
+  if (!done_ || caller_.process_ != callers_process_) return;
+  const std::size_t burst = std::min(kBurst, call_.body.size() - sent);
+  Duration& free_at = world.link(caller_, *server_).free_at;
+  free_at = std::max(free_at, world.elapsed()) + from_seconds(static_cast<double>(burst) / rate);
+  world.schedule(free_at - world.elapsed(),
+                 [self = shared_from_this(), sent, burst] { self->send_request(sent + burst); });
 }
 
 void Exchange::arrive() {

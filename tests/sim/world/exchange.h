@@ -25,6 +25,7 @@ class Exchange : public http::ReplySink, public std::enable_shared_from_this<Exc
 
   // Calls `arrived` once a packet has crossed, sending it again while the link is cut or loses it.
   void cross(Host& from, Host& to, std::function<void()> arrived, Duration retry = 200ms);
+  void send_request(std::size_t sent);
   void arrive();
   void deliver();
   void send_body(std::size_t sent);

@@ -27,7 +27,9 @@ struct Link {
   Duration delay = 200us;
   Duration jitter = 100us;
   double loss = 0;
-  int cut = 0;  // Counts the faults that cut it.
+  int cut = 0;                          // Counts the faults that cut it.
+  double request_bytes_per_second = 0;  // For requests' bodies, which take turns. Zero: no limit.
+  Duration free_at{};                   // When the bytes under way will have left.
 };
 
 class World {
