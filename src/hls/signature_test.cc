@@ -49,6 +49,19 @@ TEST(Signature, ReadsPackedAudioBehindItsTag) {
   EXPECT_EQ(describe_media(tag + bytes("fffb9040")), "mpeg audio 13 rate 0 channels 2");
 }
 
+TEST(Signature, ReadsOnlyTheFirstTracksOfAnInitSegment) {
+  const auto box = [](const std::string& type, const std::string& content) {
+    return bytes(fmt::format("{:08x}", content.size() + 8)) + type + content;
+  };
+  const std::string skipped(8, '\0');
+  std::string tracks;
+  for (int codec = 1000; codec < 2000; ++codec) {
+    const std::string table = box("stbl", box("stsd", skipped + box(std::to_string(codec), "")));
+    tracks += box("trak", box("mdia", box("hdlr", skipped + "vide") + box("minf", table)));
+  }
+  EXPECT_TRUE(describe_media(box("ftyp", "") + box("moov", tracks)).ends_with("1014, 1015"));
+}
+
 RC_GTEST_PROP(Signature, IsZeroForBytesThatAreNotMedia, (const std::string& noise)) {
   RC_ASSERT(media_signature(noise) == 0U);
   RC_ASSERT(media_signature("G" + noise) == 0U);
