@@ -7,14 +7,14 @@
 #include "ingest/derived.h"
 #include "ingest/draft.h"
 #include "ingest/ending.h"
-#include "ingest/families.h"
 #include "ingest/limits.h"
 #include "ingest/master.h"
 #include "ingest/named.h"
 #include "ingest/orders.h"
-#include "ingest/rows.h"
+#include "ingest/room.h"
+#include "ingest/settle.h"
 #include "ingest/sources.h"
-#include "ingest/tracks.h"
+#include "ingest/turn.h"
 #include "timeline/expiry.h"
 #include "timeline/names.h"
 
@@ -22,47 +22,6 @@ namespace tidewave::ingest {
 namespace {
 
 using Kind = Verdict::Kind;
-
-void bind_cells(ChannelDraft& channel) {
-  for (auto& [id, run] : channel.runs) {
-    for (auto& [path, feed] : run.feeds) {
-      for (auto& [position, cell] : feed.cells) {
-        if (!cell.is_whole() || (cell.bytes && !run.is_named()))
-          (run.is_named() ? named::bind : derived::bind)(channel, {run, path, feed, position, cell});
-      }
-    }
-  }
-}
-
-// Does all that the channel's notes and the time allow, and notes when to come back.
-void settle(ChannelDraft& channel) {
-  ChannelNote& note = channel.note;
-  note.due.reset();
-  classify_tracks(channel);
-  derived::adopt_joiners(channel);
-  do {
-    bind_cells(channel);
-    bool moved = false;
-    while (regroup(channel) || publish(channel, false) || add_rows(channel, false)) moved = true;
-    if (moved) bind_cells(channel);
-  } while (splice(channel));
-  classify_tracks(channel);
-  publish_master(channel, true);
-  forget_rows(channel);
-  forget_stale(channel);
-
-  if (channel.event() != nullptr) {
-    const std::optional<StreamClock> end = end_due(channel);
-    if (!channel.reached(end.value_or(note.active + kLongestPause))) {
-      // A proposer that restarts knows the clock only from the last record, so a hold is recorded in steps.
-      constexpr Duration kHoldStep = 250ms;
-      if (end) channel.reached(channel.now() + kHoldStep);
-      return;
-    }
-    end_event(channel, end ? "by the packager" : "after a day without uploads");
-  }
-  if (!note.taken_down && channel.reached(note.active + kChannelMemory)) channel.forget();
-}
 
 // An origin's count of the upload clock may be a little ahead of the leader's.
 Arrival arrival_of(const Fact& fact, UploadTime now) {
@@ -82,14 +41,10 @@ class FactTaker {
         arrival_(arrival_of(fact, channel.upload_time())) {}
 
   Verdict operator()(const Uploaded& uploaded) {
-    if (channel_.now() >= note_.counting_since + kFileMemory) {
-      note_.counting_since = channel_.now();
-      note_.uploads_counted = 0;
-    }
     if (note_.uploads_counted >= kMostUploads) {
       return {Kind::kOverLimit, fmt::format("a channel takes {} uploads in 10 minutes", kMostUploads)};
     }
-    if (!has_room_for_run()) return too_many_runs();
+    if (!make_room_for_run(channel_, arrival_.label)) return too_many_runs();
     const File file{uploaded.object, arrival_.route, arrival_.times, channel_.now(), stamp_};
     const bool is_new = arrival_.label.start ? named::take_file(channel_, arrival_, uploaded.path, file)
                                              : derived::take_file(channel_, arrival_, uploaded.path, file);
@@ -99,11 +54,12 @@ class FactTaker {
 
   Verdict operator()(const MediaPlaylist& playlist) {
     if (playlist.segments.empty()) return settled();
-    if (!has_room_for(playlist.path)) {
-      return {Kind::kOverLimit,
-              fmt::format("a channel has at most {} media playlists", timeline::kMaxTracks)};
+    if (!make_room_for_track(channel_, arrival_.label, playlist.path)) {
+      return {Kind::kOverLimit, fmt::format("a channel has at most {} media playlists, with those that have "
+                                            "left its live event: `tidewave end` frees those",
+                                            timeline::kMaxTracks)};
     }
-    if (!has_room_for_run()) return too_many_runs();
+    if (!make_room_for_run(channel_, arrival_.label)) return too_many_runs();
     note_.operator_ends = playlist.operator_ends;
     if (channel_.event() == nullptr) note_.policy = playlist.policy;
     Run& run = (arrival_.label.start ? named::run_of : derived::run_of)(channel_, arrival_, playlist);
@@ -169,18 +125,8 @@ class FactTaker {
     return true;
   }
 
-  bool has_room_for_run() const {
-    const auto is_its = [&](const auto& each) { return each.second.label == arrival_.label; };
-    return channel_.runs.size() < kMostRuns || std::ranges::any_of(channel_.runs, is_its);
-  }
   static Verdict too_many_runs() {
     return {Kind::kOverLimit, fmt::format("a channel has at most {} runs at a time", kMostRuns)};
-  }
-
-  bool has_room_for(const std::string& path) {
-    if (channel_.tracks.size() >= timeline::kMaxTracks && !channel_.tracks.contains(path))
-      forget_idle_tracks(channel_);
-    return channel_.tracks.size() < timeline::kMaxTracks || channel_.tracks.contains(path);
   }
 
   ChannelDraft& channel_;
@@ -197,34 +143,57 @@ Verdict set_ceiling(Draft& draft, const timeline::SetCeiling& change) {
   return added ? Verdict{} : Verdict{Kind::kFailed, added.error().message};
 }
 
+Verdict take_upload(Draft& draft, const Fact& fact) {
+  if (draft.note_of(fact.channel) == nullptr && !has_room_for_channel(draft.committed))
+    return {Kind::kOverLimit, fmt::format("a cluster has at most {} channels", kMostChannels)};
+  const std::size_t limit =
+      std::holds_alternative<Uploaded>(fact.what) ? kHeaviestNotesForFiles : kHeaviestNotes;
+  return take_turn(draft, fact.channel, limit, [&](ChannelDraft& channel) -> Verdict {
+    if (channel.note.weight_counted >= kMostAdded) {
+      return {
+          Kind::kOverLimit,
+          fmt::format("a channel may add {} MiB of tags, entries and names in 10 minutes", kMostAdded >> 20)};
+    }
+    return std::visit(FactTaker(channel, fact), fact.what);
+  });
+}
+
+Verdict take_order(Draft& draft, const Fact& fact) {
+  const auto obey = [&](ChannelDraft& channel) { return std::visit(FactTaker(channel, fact), fact.what); };
+  Verdict verdict = take_turn(draft, fact.channel, std::nullopt, obey);
+  const auto* order = std::get_if<Order>(&fact.what);
+  if (verdict.kind != Kind::kFailed || order == nullptr || *order != Order::kTakeDown) return verdict;
+  // It is the operator's way out of whatever is wrong with a channel.
+  start_afresh(draft, fact.channel);
+  return take_turn(draft, fact.channel, std::nullopt, obey);
+}
+
 Verdict take_fact(Draft& draft, const Fact& fact) {
   if (const auto* ceiling = std::get_if<timeline::SetCeiling>(&fact.what))
     return set_ceiling(draft, *ceiling);
   if (!timeline::is_channel_name(fact.channel) || fact.stamp.origin >= kOrigins) {
     return {Kind::kFailed, "the fact names no channel, or no origin"};
   }
-  ChannelDraft channel(draft, fact.channel);
-  if (!std::holds_alternative<Order>(fact.what)) {
-    if (channel.note.taken_down) return {Kind::kTakenDown, "an operator has taken this channel down"};
-    if (!channel.known() && draft.committed.tables().channels.size() >= kMostChannels) {
-      return {Kind::kOverLimit, fmt::format("a cluster has at most {} channels", kMostChannels)};
-    }
-  }
-  const Verdict verdict = std::visit(FactTaker(channel, fact), fact.what);
-  const Result<> committed = channel.commit();
-  return committed ? verdict : Verdict{Kind::kFailed, committed.error().message};
+  if (std::holds_alternative<Order>(fact.what)) return take_order(draft, fact);
+  if (const ChannelNote* note = draft.note_of(fact.channel); note != nullptr && note->taken_down)
+    return {Kind::kTakenDown, "an operator has taken this channel down"};
+  return std::holds_alternative<Switch>(fact.what) ? take_order(draft, fact) : take_upload(draft, fact);
 }
 
 void meet_deadline(Draft& draft, const std::string& name) {
-  ChannelDraft channel(draft, name);
-  settle(channel);
-  const Result<> committed = channel.commit();
-  if (committed) return;
+  const ChannelNote* note = draft.note_of(name);
+  if (note == nullptr || note->due.value_or(kNever) > draft.clock) return;
+  const Verdict verdict = take_turn(draft, name, SIZE_MAX, [](ChannelDraft& channel) {
+    settle(channel);
+    return Verdict{};
+  });
+  if (verdict.kind == Kind::kDone) return;
+  if (verdict.kind == Kind::kOverLimit) return start_afresh(draft, name);
   // The deadline must move on, or this channel would keep the proposer busy.
-  ChannelDraft later(draft, name);
-  later.note.due = next_sweep(draft.clock);
-  later.notify(Notice::Kind::kFailed, committed.error().message);
-  later.commit();
+  ChannelNote later = *draft.note_of(name);
+  later.due = verdict.kind == Kind::kUndecided ? draft.clock + 1ms : next_sweep(draft.clock);
+  draft.edits.channels[name] = std::move(later);
+  if (verdict.kind == Kind::kFailed) draft.notices.push_back({Notice::Kind::kFailed, name, verdict.message});
 }
 
 }  // namespace

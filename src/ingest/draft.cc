@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "ingest/limits.h"
+#include "ingest/weight.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -13,6 +14,34 @@ template <class Wanted, class AnyTables>
 auto& table_of(AnyTables& tables) {
   using Reference = std::conditional_t<std::is_const_v<AnyTables>, const Wanted&, Wanted&>;
   return std::get<Reference>(boost::pfr::structure_tie(tables));
+}
+
+template <class Note>
+const Note* find_in(const Draft& draft, std::string_view key) {
+  if (const auto* edit = find_note(table_of<Edits<Note>>(draft.edits), key)) return *edit ? &**edit : nullptr;
+  return find_note(table_of<Table<Note>>(draft.committed.tables()), key);
+}
+
+// Visits a channel's notes of one kind, with their keys less the prefix.
+template <class Note, class Visit>
+void for_each_note(const Draft& draft, const std::string& prefix, const Visit& visit) {
+  const auto& edits = table_of<Edits<Note>>(draft.edits);
+  const auto& table = table_of<Table<Note>>(draft.committed.tables());
+  for (auto at = table.lower_bound(prefix); at != table.end() && at->first.starts_with(prefix); ++at) {
+    if (!edits.contains(at->first)) visit(std::string_view(at->first).substr(prefix.size()), at->second);
+  }
+  for (auto at = edits.lower_bound(prefix); at != edits.end() && at->first.starts_with(prefix); ++at) {
+    const auto& [key, note] = *at;
+    if (note) visit(std::string_view(key).substr(prefix.size()), *note);
+  }
+}
+
+// Calls `visit` with each table that counts towards Draft::weight_of_notes().
+template <class Visit>
+void for_each_weighed(const NoteEdits& edits, const Visit& visit) {
+  boost::pfr::for_each_field(edits, [&]<class Note>(const Edits<Note>& table) {
+    if constexpr (!std::is_same_v<Note, NameNote> && !std::is_same_v<Note, ChannelNote>) visit(table);
+  });
 }
 
 }  // namespace
@@ -31,25 +60,30 @@ void Draft::absorb(Draft later) {
   std::ranges::move(later.notices, std::back_inserter(notices));
 }
 
+const ChannelNote* Draft::note_of(std::string_view channel) const {
+  return find_in<ChannelNote>(*this, channel);
+}
+
+std::size_t Draft::weight_of_notes(const std::string& channel) const {
+  const std::string prefix = channel + '/';
+  std::size_t weight = 0;
+  for_each_weighed(edits, [&]<class Note>(const Edits<Note>& /*table*/) {
+    for_each_note<Note>(*this, prefix, [&](std::string_view key, const Note& note) {
+      weight += prefix.size() + key.size() + weigh(note);
+    });
+  });
+  return weight;
+}
+
 template <class Note>
 const Note* ChannelDraft::find(std::string_view key) const {
-  for (const NoteEdits* layer : {&own_.edits, &std::as_const(parent_).edits}) {
-    if (const auto* edit = find_note(table_of<Edits<Note>>(*layer), key)) return *edit ? &**edit : nullptr;
-  }
-  return find_note(table_of<Table<Note>>(parent_.committed.tables()), key);
+  if (const auto* edit = find_note(table_of<Edits<Note>>(own_.edits), key)) return *edit ? &**edit : nullptr;
+  return find_in<Note>(parent_, key);
 }
 
 template <class Note, class Visit>
 void ChannelDraft::for_each_stored(const Visit& visit) const {
-  const auto& edits = table_of<Edits<Note>>(parent_.edits);
-  const auto& table = table_of<Table<Note>>(parent_.committed.tables());
-  for (auto at = table.lower_bound(prefix_); at != table.end() && at->first.starts_with(prefix_); ++at) {
-    if (!edits.contains(at->first)) visit(std::string_view(at->first).substr(prefix_.size()), at->second);
-  }
-  for (auto at = edits.lower_bound(prefix_); at != edits.end() && at->first.starts_with(prefix_); ++at) {
-    const auto& [key, note] = *at;
-    if (note) visit(std::string_view(key).substr(prefix_.size()), *note);
-  }
+  for_each_note<Note>(parent_, prefix_, visit);
 }
 
 template <class Note>
@@ -129,31 +163,69 @@ void ChannelDraft::set_master(OriginIndex origin, MasterNote master) {
 }
 
 void ChannelDraft::emit(decltype(timeline::Change::what) change) {
+  const std::size_t weight = weigh(change);
+  note.weight_counted += weight;
+  work_ += kWorkOfChange + work_of_bytes(weight);
   if (emitted_) emitted_ = own_.add({name_, std::move(change)});
+}
+
+bool ChannelDraft::may_step(Work most) {
+  work_ += 4 + tracks.size() * (4 + families.size()) / 16;
+  return work_ < most;
 }
 
 void ChannelDraft::notify(Notice::Kind kind, std::string detail) {
   own_.notices.push_back({kind, name_, std::move(detail)});
 }
 
-Result<> ChannelDraft::commit() {
-  if (!emitted_) return emitted_;
+void ChannelDraft::clear() {
+  runs.clear();
+  tracks.clear();
+  families.clear();
+  routes.clear();
+  fences.clear();
+  for_each_stored<MasterNote>([&](std::string_view key, const MasterNote& /*master*/) {
+    own_.edits.masters[prefix_ + std::string(key)].reset();
+  });
+  note.air = 0;
+  note.periods.clear();
+  note.wanted.reset();
+}
+
+template <class Note>
+std::ptrdiff_t ChannelDraft::growth_of(const Edits<Note>& edits) const {
+  std::ptrdiff_t growth = 0;
+  for (const auto& [key, after] : edits) {
+    if (after) growth += static_cast<std::ptrdiff_t>(key.size() + weigh(*after));
+    if (const Note* before = find_in<Note>(parent_, key))
+      growth -= static_cast<std::ptrdiff_t>(key.size() + weigh(*before));
+  }
+  return growth;
+}
+
+ChannelDraft::Effect ChannelDraft::stage() {
+  if (staged_) return *staged_;
+  note.weight_counted += std::max<std::ptrdiff_t>(growth_of(own_.edits.names), 0);
   if (forgotten_) {
-    runs.clear();
-    tracks.clear();
-    families.clear();
-    routes.clear();
-    fences.clear();
+    clear();
     own_.edits.channels[name_].reset();
   } else if (const auto* before = find<ChannelNote>(name_); before == nullptr || *before != note) {
     own_.edits.channels[name_] = note;
   }
   for_each_stored<MasterNote>([&](std::string_view key, const MasterNote& master) {
     const auto is_its = [&](const auto& run) { return run.second.label.source == master.label.source; };
-    if (forgotten_ || (master.sent + kChannelMemory < upload_time() && std::ranges::none_of(runs, is_its)))
+    if (master.sent + kChannelMemory < upload_time() && std::ranges::none_of(runs, is_its))
       own_.edits.masters.try_emplace(prefix_ + std::string(key));
   });
   save_notes();
+  Effect effect{.weight = weigh(own_.edits) + weigh(own_.changes)};
+  for_each_weighed(own_.edits, [&](const auto& table) { effect.growth += growth_of(table); });
+  return staged_.emplace(effect);
+}
+
+Result<> ChannelDraft::commit() {
+  if (!emitted_) return emitted_;
+  stage();
   parent_.absorb(std::move(own_));
   return {};
 }

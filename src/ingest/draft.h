@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "ingest/budget.h"
 #include "ingest/decide.h"
 #include "ingest/notes.h"
 
@@ -17,10 +18,14 @@ struct Draft {
   std::vector<timeline::Change> changes;
   NoteEdits edits;
   std::vector<Notice> notices;
+  Budget budget;
 
   // Keeps the change only if the timeline takes it.
   Result<> add(timeline::Change change);
   void absorb(Draft later);
+  const ChannelNote* note_of(std::string_view channel) const;
+  // Of the notes that a ChannelDraft would copy, and the channel's masters.
+  std::size_t weight_of_notes(const std::string& channel) const;
 };
 
 // Changes reach the draft only by commit(), so a fact has all of its effect or none. Only the notes that
@@ -54,8 +59,21 @@ class ChannelDraft {
   void emit(decltype(timeline::Change::what) change);
   void notify(Notice::Kind kind, std::string detail);
 
+  // Counts one step of a loop over the tracks and families. False once this draft has done `most`.
+  bool may_step(Work most);
+  void count_work(Work work) { work_ += work; }
+  Work work() const { return work_; }
+
+  // Forgets all but the channel's own note, and its names.
+  void clear();
   // Removes the channel's notes, instead of saving them.
   void forget() { forgotten_ = true; }
+  struct Effect {
+    std::ptrdiff_t growth = 0;  // Of weight_of_notes().
+    std::size_t weight = 0;     // In the record.
+  };
+  // What commit() would do. Only that may follow.
+  Effect stage();
   // Fails, and changes nothing, if the timeline refused any change.
   Result<> commit();
 
@@ -69,13 +87,15 @@ class ChannelDraft {
  private:
   template <class Note>
   const Note* find(std::string_view key) const;
-  // Visits the channel's notes of one kind, as they were before this draft, with their keys less the prefix.
+  // As they were before this draft.
   template <class Note, class Visit>
   void for_each_stored(const Visit& visit) const;
   template <class Note>
   void save(Table<Note> notes);
   void load();
   void save_notes();
+  template <class Note>
+  std::ptrdiff_t growth_of(const Edits<Note>& edits) const;
 
   Draft& parent_;
   Draft own_;
@@ -84,6 +104,8 @@ class ChannelDraft {
   Result<> emitted_;
   bool known_ = false;
   bool forgotten_ = false;
+  std::optional<Effect> staged_;
+  Work work_ = 0;
 };
 
 }  // namespace tidewave::ingest

@@ -44,6 +44,16 @@ inline constexpr std::size_t kMostMarkers = 64;       // Before one segment.
 inline constexpr std::size_t kMostDateRanges = 1024;  // In one playlist.
 inline constexpr std::size_t kMostKeys = 8;           // In force at once.
 
+// These are as weigh() counts. A channel's notes, but for its names, are copied for each of its facts, and
+// any of them may go into a record. Files have room beyond playlists, as they are what lets segments leave.
+inline constexpr std::size_t kHeaviestNotes = std::size_t{4} << 20;
+inline constexpr std::size_t kHeaviestNotesForFiles = kHeaviestNotes * 5 / 4;
+inline constexpr std::size_t kHeaviestDecision = std::size_t{7} << 20;
+// To the timeline and the names, by one channel in kFileMemory.
+inline constexpr std::size_t kMostAdded = std::size_t{64} << 20;
+// A family that is further behind has met a jump in time, which no gaps fill.
+inline constexpr Duration kLongestFill = 10min;
+
 // When segments are next looked at for expiry.
 constexpr timeline::StreamClock next_sweep(timeline::StreamClock after) {
   constexpr Duration kInterval = 5s;

@@ -5,6 +5,7 @@
 // that arrived here before it, and for nothing else. Belongs to one event loop.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -57,15 +58,22 @@ class Outbox {
     // By file name, as a playlist may name a file without its folder.
     std::map<std::string, std::set<Id>, std::less<>> jobs;
     std::size_t bytes = 0;
+    // All channels' facts go to the proposer in one line, in which each channel may have only so much.
+    std::size_t submitted = 0;
+    std::deque<Id> held_back;
+    Instant replies_read_until;  // Reading a reply copies the channel's notes, so they take turns.
   };
 
   void set_size(PendingUpload& upload, std::size_t size);
   void wait_for_earlier(Id id, Job& job);
   void begin(Id id);
   void attempt(Id id);
+  void submit(Id id);
+  void end_submission(const std::string& channel, std::size_t weight);
   void store(Id id, VerifiedBody body);
   bool date(PendingUpload& upload) const;
   void await_reply(Id id, const Verdict& placed, Instant since);
+  Duration pause_after_reading(const Fact& fact);
   void conclude(Id id, const Verdict& verdict);
   void release(Id id);
   void retry(Id id, std::string obstacle);

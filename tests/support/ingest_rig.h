@@ -50,20 +50,24 @@ class LocalPublisher : public Publisher {
   std::vector<Verdict> commit(std::span<const Fact> batch) {
     Decision decision =
         decide(ledger_, batch, clock(), {}, ledger_.clocks().moved_on(clock(), world_.elapsed()));
-    if (decision.record) {
-      last_record_size = decision.record->entry.size() + decision.record->notes.size();
-      if (const auto applied = ledger_.apply(*decision.record); !applied)
-        throw std::logic_error(applied.error().message);
-    }
+    if (decision.record) apply(*decision.record);
     for (const Notice& notice : decision.notices) {
-      if (notice.kind == Notice::Kind::kFailed) throw std::logic_error(notice.detail);
+      if (notice.kind == Notice::Kind::kFailed && !may_fail) throw std::logic_error(notice.detail);
       notices.push_back(notice.kind);
     }
     for (const Verdict& verdict : decision.verdicts) {
       if (verdict.kind == Verdict::Kind::kFailed) failures.push_back(verdict.message);
     }
-    watch_deadline();
+    if (!decision.record) watch_deadline();
     return decision.verdicts;
+  }
+
+  void apply(const Record& record) {
+    last_record_size = record.entry.size() + record.notes.size();
+    largest_record = std::max(largest_record, last_record_size);
+    most_changes = std::max(most_changes, timeline::decode_entry(record.entry).value().changes.size());
+    if (const auto applied = ledger_.apply(record); !applied) throw std::logic_error(applied.error().message);
+    watch_deadline();
   }
 
   // No two origins are in touch for this long, so the stream clock stands still.
@@ -89,12 +93,15 @@ class LocalPublisher : public Publisher {
 
   bool down = false;
   bool decides_twice = true;
+  bool may_fail = false;  // At a deadline.
   Duration store_time = 1ms;
   std::map<Digest, std::string> contents;
   std::vector<Fact> facts;
   std::vector<Notice::Kind> notices;
   std::vector<std::string> failures;
   std::size_t last_record_size = 0;
+  std::size_t largest_record = 0;
+  std::size_t most_changes = 0;  // In one record.
 
  private:
   void watch_deadline() {
