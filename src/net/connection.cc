@@ -10,6 +10,10 @@ namespace {
 
 // Reads or pipelined requests before other connections get their turn.
 constexpr int kStepsPerTurn = 8;
+// A stranger's turn ends after this, and beyond twice as much in all it is costly. A request takes a tenth.
+constexpr Duration kStrangersTurn = 1ms;
+// It may go on using this part of the time.
+constexpr int kStrangersPart = 1000;
 // Closing over unread input sends a reset, which can destroy the last reply. So the client gets to close
 // first.
 constexpr Duration kLingerTime = 2s;
@@ -95,16 +99,34 @@ bool Connection::advance() {
   if (handshaking() && hung_up_ && !handshake_begun_) return false;
   advancing_ = true;
   kernel_is_clear_ = false;
+  const std::uint64_t requests_before = service_.stats.requests;
+  const bool was_handshaking = handshaking();
+  const Instant began = is_stranger() ? service_.clock.now() : Instant();
+  Duration used{};
   bool moved = true;
-  for (int step = 0; moved && step < kStepsPerTurn; ++step) {
+  for (int step = 0; moved && step < kStepsPerTurn && used < kStrangersTurn; ++step) {
     moved = offer_held_input();
     moved |= read();
     moved |= write();
+    used = is_stranger() ? service_.clock.now() - began : Duration();
   }
+  if (!was_handshaking) spent_ += used;
+  has_asked_ |= service_.stats.requests != requests_before || (protocol_ && protocol_->uploads());
   advancing_ = false;
   if (!moved) return settle();
   owner_.schedule(*this);
   return true;
+}
+
+bool Connection::is_stranger() const {
+  const ServerOptions& options = service_.options;
+  if (!options.faces_strangers) return false;
+  if (protocol_ && (protocol_->favoured || (options.screens_uploads && protocol_->uploads()))) return false;
+  return !options.trusted_proxies.contains(peer_);
+}
+
+bool Connection::is_costly() const {
+  return spent_ > 2 * kStrangersTurn && is_stranger();
 }
 
 // Reads ahead of the protocol by up to a whole request. A packager that pipelines and never reads its replies
@@ -288,6 +310,7 @@ void Connection::measure_pace(Duration elapsed) {
 
 bool Connection::age(Duration elapsed) {
   if (protocol_ && protocol_->take_progress()) restart_wait();
+  spent_ -= std::min(spent_, elapsed / kStrangersPart);
   measure_pace(elapsed);
   const bool within_limit = waited_ < patience();
   waited_ += elapsed;

@@ -40,6 +40,13 @@ class Connection final : private Protocol::Carrier {
   bool is_urgent() const { return protocol_ && protocol_->is_urgent(); }
   bool handshake_begun() const { return handshake_begun_; }
   bool output_ended() const { return output_ended_; }
+  // Whether a whole head has ever come.
+  bool has_asked() const { return has_asked_; }
+  bool is_idle() const { return phase_ == Phase::kIdle; }
+  // A stranger that has taken far more time than it needs to show a session or a credential.
+  bool is_costly() const;
+  // What it has taken lately as a stranger, its handshake aside.
+  Duration spent() const { return spent_; }
 
   Footprint footprint() const;
   bool is_over_its_limit(const Footprint& footprint) const;
@@ -55,6 +62,8 @@ class Connection final : private Protocol::Carrier {
   // For the server's use.
   std::size_t charged = 0;
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> queue_hook;
+  boost::intrusive::list_member_hook<> unasked_hook;
+  Instant awaited_since;  // When it was accepted, or its hello was answered.
   std::size_t index = 0;
   enum class Turn : std::uint8_t { kUnknown, kAfterOthers, kUsual, kFirst } turn = Turn::kUsual;
   bool watched = false;
@@ -64,6 +73,8 @@ class Connection final : private Protocol::Carrier {
   http::SocketCounters socket_counters() const override;
   void limit_output(std::optional<std::size_t> bytes) override;
   const IpAddress& peer() const override { return peer_; }
+
+  bool is_stranger() const;
 
   // Each says whether it made progress.
   bool read();
@@ -89,6 +100,7 @@ class Connection final : private Protocol::Carrier {
   std::shared_ptr<Protocol> protocol_;  // None before the end of a handshake.
   Buffer held_;                         // Input that the protocol has not taken.
   Duration waited_{};
+  Duration spent_{};
   Duration lagging_for_{};         // Since it last took its replies at a useful pace.
   std::int64_t sent_since_ = 0;    // Plus what was then undelivered.
   std::size_t kernel_memory_ = 0;  // Known only while it lags.
@@ -104,6 +116,7 @@ class Connection final : private Protocol::Carrier {
   bool input_ended_ = false;
   bool output_ended_ = false;
   bool handshake_begun_ = false;
+  bool has_asked_ = false;
   bool kernel_is_clear_ = true;  // Nothing was read or written since the kernel was seen to hold nothing.
   bool advancing_ = false;
   bool drop_unanswered_ = false;

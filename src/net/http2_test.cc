@@ -120,6 +120,20 @@ TEST_F(Http2Test, WhatIsParkedGoesWithItsStreamOrConnection) {
   EXPECT_TRUE(std::ranges::all_of(queue, &http::Parked<State>::is_over));
 }
 
+// Each byte of such a head has the server check a whole field again.
+TEST_F(Http2Test, ClosesAConnectionThatNamesOneLargeFieldOverAndOver) {
+  start_tls();
+  // A field of 127 + 30 * 128 bytes for the table, and then its index.
+  const std::string block = "\x40\1x\x7f\x80\x1e" + std::string(3967, 'a') + std::string(10'000, '\xbe');
+  const int last = NGHTTP2_FLAG_END_STREAM | NGHTTP2_FLAG_END_HEADERS;
+  FrameClient in_head = connect2();
+  in_head.send(frame(NGHTTP2_HEADERS, last, 1, "\x82\x87\x84\001\001a" + block));
+  EXPECT_EQ(in_head.next(), "closed");
+  FrameClient in_trailers = connect2();
+  in_trailers.send(head(1, "/", {}, true) + frame(NGHTTP2_HEADERS, last, 1, block));
+  EXPECT_EQ(in_trailers.next(), "closed");
+}
+
 TEST_F(Http2Test, HasTheSameLimitsAndKeepsTheConnection) {
   start_tls();
   FrameClient client = connect2();

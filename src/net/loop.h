@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/ports.h"
+#include "net/spare_time.h"
 
 namespace boost::asio {
 class io_context;
@@ -39,12 +40,14 @@ class Loop final : public Scheduler {
   // sleeps.
   void gather_work() { gathering_ = true; }
 
+  SpareTime& spare_time() { return spare_time_; }
   boost::asio::io_context& context() { return *context_; }
 
  private:
   std::unique_ptr<boost::asio::io_context> context_;
   std::array<std::unique_ptr<boost::asio::thread_pool>, 2> lanes_;  // Each is started when first used.
   std::mt19937_64 random_;
+  SpareTime spare_time_;
   bool gathering_ = false;
 };
 

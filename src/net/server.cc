@@ -33,13 +33,34 @@ constexpr std::size_t kEventsPerRound = 256;
 constexpr int kAcceptsPerRound = 128;
 constexpr std::size_t kLongestHello = 4096;
 constexpr double kCrowded = 0.9;
+// Enough for a handshake and a first request on a bad link.
+constexpr Duration kTimeToAsk = 2s;
 
 std::atomic<std::size_t> connections_in_process{0};
+std::atomic<std::size_t> servers_facing_strangers{0};
+
+rlim_t descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+rlim_t reserve_of(rlim_t limit) {
+  return std::min<rlim_t>(limit / 4, 1000);
+}
+
+// For one server that may use the reserve.
+std::size_t most_connections_with_reserve() {
+  const rlim_t limit = descriptor_limit();
+  return std::clamp<rlim_t>(descriptor_use() < 1 ? (limit - reserve_of(limit)) / 16 : reserve_of(limit) / 8,
+                            4, 1024);
+}
 
 class EpollServer final : public Server, private Connection::Owner {
  public:
   EpollServer(Loop& loop, http::Handler& handler, ServerOptions options, int epoll)
       : loop_(loop), service_{loop, handler, std::move(options)}, epoll_(loop.context(), epoll) {
+    if (service_.options.faces_strangers) ++servers_facing_strangers;
     await_events();
     sweep();
   }
@@ -47,6 +68,8 @@ class EpollServer final : public Server, private Connection::Owner {
   ~EpollServer() override {
     service_.options.on_refusal = nullptr;
     while (!connections_.empty()) remove(*connections_.back());
+    note_who_waits();
+    if (service_.options.faces_strangers) --servers_facing_strangers;
   }
 
   std::uint16_t port() const override { return service_.options.address.port; }
@@ -82,6 +105,10 @@ class EpollServer final : public Server, private Connection::Owner {
       Connection,
       boost::intrusive::member_hook<Connection, decltype(Connection::queue_hook), &Connection::queue_hook>,
       boost::intrusive::constant_time_size<false>>;
+  using Unasked =
+      boost::intrusive::list<Connection,
+                             boost::intrusive::member_hook<Connection, decltype(Connection::unasked_hook),
+                                                           &Connection::unasked_hook>>;
 
   // The listener has no `connection`.
   bool watch(int operation, const Socket& socket, Connection* connection) {
@@ -112,6 +139,8 @@ class EpollServer final : public Server, private Connection::Owner {
     if (connection.turn == Turn::kAfterOthers) {
       // A handshake is wasted on a client that is about to give up, so of those the latest goes first.
       connection.handshaking() ? newcomers_.push_front(connection) : newcomers_.push_back(connection);
+    } else if (connection.is_costly()) {
+      costly_.push_back(connection);
     } else if (connection.turn == Turn::kFirst || connection.is_urgent()) {
       urgent_.push_back(connection);
     } else if (!connection.handshaking()) {
@@ -124,7 +153,8 @@ class EpollServer final : public Server, private Connection::Owner {
   }
 
   // One round. A handshake or a newcomer costs as much as dozens of small replies. So a round advances one of
-  // them, which keeps them from starving, and more only if no other connection is waiting.
+  // them, which keeps them from starving, and more only if no other connection is waiting. While others wait,
+  // on any port of the loop, even that one must fit into a share of the time.
   void serve() {
     round_due_ = true;
     const bool more_events = collect_events();
@@ -139,27 +169,56 @@ class EpollServer final : public Server, private Connection::Owner {
     } else if (!backlog_since_) {
       backlog_since_ = loop_.now();
     }
-    const bool is_connecting = may_accept_ || !handshakes_.empty() || !newcomers_.empty();
-    const Instant served = is_connecting ? loop_.now() : Instant();
+    const bool meets_strangers = may_accept_ || is_connecting() || !costly_.empty();
+    const Instant served = meets_strangers ? loop_.now() : Instant();
     bool more_to_accept = meet_crowd();
-    if (!handshakes_.empty()) {
-      advance_first(handshakes_);
-    } else if (!newcomers_.empty()) {
-      const bool has_spare_time = ready_.empty() && !more_events && !more_to_accept;
-      do {
-        serve_newcomer();
-      } while (has_spare_time && !newcomers_.empty() && loop_.now() < end);
-      more_to_accept = may_accept_;  // Connections that were closed have freed descriptors.
+    note_who_waits();
+    SpareTime& spare = loop_.spare_time();
+    if (is_connecting()) {
+      within_share(spare.for_connecting, spare.servers_behind > 0, [&] {
+        if (!handshakes_.empty()) return advance_first(handshakes_);
+        const bool has_spare_time = ready_.empty() && !more_events && !more_to_accept;
+        do {
+          serve_newcomer();
+        } while (has_spare_time && !newcomers_.empty() && loop_.now() < end);
+        more_to_accept = may_accept_;  // Connections that were closed have freed descriptors.
+      });
     }
-    if (is_connecting) service_.stats.connecting += loop_.now() - served;
+    if (!costly_.empty()) {
+      const bool others_wait = spare.servers_behind + spare.servers_connecting > 0;
+      within_share(spare.for_the_costly, others_wait, [&] {
+        do {
+          advance_first(costly_);
+        } while (!others_wait && !costly_.empty() && loop_.now() < end);
+      });
+    }
+    if (meets_strangers) service_.stats.connecting += loop_.now() - served;
     if (memory_.must_shed()) shed();
+    note_who_waits();
     round_due_ = false;
-    if (more_to_accept || !urgent_.empty() || !ready_.empty() || !handshakes_.empty() ||
-        !newcomers_.empty()) {
+    if (more_to_accept || !urgent_.empty() || !ready_.empty() || is_connecting() || !costly_.empty()) {
       serve_soon();
     } else {
       await_events();
     }
+  }
+
+  bool is_connecting() const { return !handshakes_.empty() || !newcomers_.empty(); }
+
+  void note_who_waits() {
+    const auto note = [](int& count, bool& was, bool is) { count += int{is} - int{std::exchange(was, is)}; };
+    note(loop_.spare_time().servers_behind, was_behind_, !ready_.empty() || !urgent_.empty());
+    note(loop_.spare_time().servers_connecting, was_connecting_, is_connecting());
+  }
+
+  template <class Work>
+  void within_share(TimeShare& share, bool others_wait, const Work& work) {
+    if (!others_wait) return work();
+    const Instant began = loop_.now();
+    if (!share.is_due(began)) return;
+    work();
+    const Instant now = loop_.now();
+    share.spend(now - began, now);
   }
 
   // Each gets one turn in a round, so the others cannot starve.
@@ -229,8 +288,34 @@ class EpollServer final : public Server, private Connection::Owner {
     queue.pop_front();
     // A first request may take several turns to arrive.
     if (connection.turn != Turn::kFirst || connection.is_urgent()) connection.turn = Turn::kUsual;
-    if (!connection.advance() || !charge(connection)) remove(connection);
+    const bool was_costly = connection.is_costly();
+    const bool goes_on = advance(connection);
+    // Otherwise a stranger could have a long turn among the viewers for each handshake.
+    if (!was_costly && connection.is_costly())
+      loop_.spare_time().for_connecting.spend(connection.spent(), loop_.now());
+    if (!goes_on || !charge(connection)) remove(connection);
     if (memory_.must_shed()) shed();
+  }
+
+  bool advance(Connection& connection) {
+    const bool had_begun = connection.handshake_begun();
+    const bool goes_on = connection.advance();
+    if (connection.has_asked()) {
+      stop_awaiting(connection);
+    } else if (connection.handshake_begun() != had_begun) {
+      await_request(connection);
+    }
+    return goes_on;
+  }
+
+  void await_request(Connection& connection) {
+    stop_awaiting(connection);
+    connection.awaited_since = loop_.now();
+    unasked_.push_back(connection);
+  }
+
+  void stop_awaiting(Connection& connection) {
+    if (connection.unasked_hook.is_linked()) unasked_.erase(unasked_.iterator_to(connection));
   }
 
   // Gives false if the connection must go.
@@ -316,7 +401,7 @@ class EpollServer final : public Server, private Connection::Owner {
     connection.turn = Turn::kUsual;
     connection.socket().cork(true);
     const std::uint64_t malformed_before = service_.stats.refused;
-    const bool goes_on = connection.advance() && charge(connection);
+    const bool goes_on = advance(connection) && charge(connection);
     // More of a malformed request may be on its way, and closing over that would destroy the reply.
     if (!goes_on || (connection.output_ended() && service_.stats.refused == malformed_before))
       return remove(connection);
@@ -331,6 +416,11 @@ class EpollServer final : public Server, private Connection::Owner {
     do {
       const double use = service_.options.use_reserve ? 0 : connections_in_process / allowed;
       service_.crowded = use >= kCrowded;
+      if (service_.options.use_reserve && connections_.size() >= most_connections_with_reserve()) {
+        if (accepted > 0) return true;  // Those are read first.
+        if (!make_room_in_reserve()) return false;
+      }
+      if (service_.options.faces_strangers && !keep_strangers_to_their_share(allowed)) return false;
       if (use >= 1) return false;
       IpAddress peer;
       Socket socket = listener_.accept(peer);
@@ -347,6 +437,41 @@ class EpollServer final : public Server, private Connection::Owner {
     return true;
   }
 
+  // Closes the connection that has been awaited longest, if that is at least `time` and the fault is its own.
+  bool close_oldest_unasked(Duration time) {
+    constexpr int kMostLooks = 16;
+    int looks = 0;
+    for (Connection& connection : unasked_) {
+      if (++looks > kMostLooks || loop_.now() - connection.awaited_since < time) break;
+      if (connection.queue_hook.is_linked()) continue;
+      ++service_.stats.timeouts;
+      remove(connection);
+      return true;
+    }
+    return false;
+  }
+
+  // Says whether there is now room for a client that waits.
+  bool make_room_in_reserve() {
+    may_accept_ = listener_.queued() > 0;
+    if (!may_accept_) return false;
+    if (close_oldest_unasked(0s)) return true;
+    const auto idle = std::ranges::find_if(connections_, [](const auto& connection) {
+      return connection->is_idle() && !connection->queue_hook.is_linked();
+    });
+    if (idle == connections_.end()) return false;
+    remove(**idle);
+    return true;
+  }
+
+  // Those who have asked nothing get half of the descriptors. More is lent to them, for a crowd, but never
+  // the last tenth. Says whether another may come.
+  bool keep_strangers_to_their_share(double allowed) {
+    const double share = allowed / 2 / static_cast<double>(servers_facing_strangers);
+    return static_cast<double>(unasked_.size()) < share || close_oldest_unasked(kTimeToAsk) ||
+           !service_.crowded;
+  }
+
   // Only on a port that admits viewers, where a refusal makes the crowd leave.
   void size_listen_queue() {
     if (!service_.options.is_newcomer || !listener_.is_open()) return;
@@ -359,6 +484,7 @@ class EpollServer final : public Server, private Connection::Owner {
     Connection& connection =
         *connections_.emplace_back(std::make_unique<Connection>(owner, service_, std::move(socket), peer));
     connection.index = connections_.size() - 1;
+    await_request(connection);
     ++connections_in_process;
     ++service_.stats.connections;
     ++service_.stats.accepted;
@@ -378,6 +504,7 @@ class EpollServer final : public Server, private Connection::Owner {
     // Closing alone would leave it in the set while a child process, between fork and exec, holds a copy.
     if (connection.watched) watch(EPOLL_CTL_DEL, connection.socket(), nullptr);
     memory_.change(connection.charged, 0);
+    stop_awaiting(connection);
     connections_.back()->index = connection.index;
     std::swap(connections_[connection.index], connections_.back());
     connections_.pop_back();
@@ -419,11 +546,15 @@ class EpollServer final : public Server, private Connection::Owner {
   Queue ready_;
   Queue handshakes_;
   Queue newcomers_;
+  Queue costly_;
+  Unasked unasked_;                       // By `awaited_since`.
   std::optional<Instant> backlog_since_;  // No round since has served all that were ready.
   Handle sweep_timer_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // For callbacks that Asio has already queued.
   bool may_accept_ = false;
   bool awaiting_ = false;
+  bool was_behind_ = false;  // As the loop was last told, like the next.
+  bool was_connecting_ = false;
   bool round_due_ = false;  // Or running.
 };
 
@@ -438,9 +569,8 @@ Result<std::unique_ptr<Server>> Server::listen(Loop& loop, http::Handler& handle
 }
 
 double connections_allowed() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return static_cast<double>(limit.rlim_cur - std::min<rlim_t>(limit.rlim_cur / 4, 1000));
+  const rlim_t limit = descriptor_limit();
+  return static_cast<double>(limit - reserve_of(limit));
 }
 
 double descriptor_use() {

@@ -50,7 +50,12 @@ struct ServerOptions {
   // Lets the servers of several loops listen on the same port. The kernel spreads connections over them.
   bool share_port = false;
   // Accepts connections even when the other servers have used up their descriptors. For an admin port.
+  // It holds only a few, and closes the oldest that has asked nothing to make room.
   bool use_reserve = false;
+  // Anybody can reach it. A client is a stranger until the handler favours its connection.
+  // Strangers get little beyond spare time, and those who have asked nothing only a share of the descriptors.
+  bool faces_strangers = false;
+  bool screens_uploads = false;  // For a credential, so that one whose upload is taken is no stranger either.
   std::shared_ptr<const TlsServer> tls;  // Plain HTTP without it.
   ServerLimits limits;
   std::optional<int> filter;       // See ack_filter.h.

@@ -109,6 +109,8 @@ class OriginService final : public Service {
   Result<> serve_packagers(const Address& address, std::shared_ptr<const net::TlsServer> tls) {
     net::ServerOptions options{
         .address = address,
+        .faces_strangers = true,
+        .screens_uploads = true,
         .tls = std::move(tls),
         .limits = {.body_size = kLargestUpload},
         .is_urgent = [this](std::string_view path) { return origin_->has_priority(path); }};

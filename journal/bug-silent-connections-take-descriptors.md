@@ -1,0 +1,20 @@
+# Strangers on `control_port` took the descriptors kept for files
+
+**How it showed.** With a limit of 1,024, silent connections to two origins left no descriptor for the journal or for objects. An upload
+got 503, and the stream stopped for 9 s.
+
+**Cause.** The admin and control ports may use the reserve, and the server read that as no limit at all.
+
+**Fix.** Each holds a sixteenth of the allowed connections, or an eighth of the reserve when those are used up. To make room it closes the
+oldest that has asked nothing, or else an idle one, so a flood does not lock the operator out. It does that once a round, so that a new
+connection is read before it can be the oldest.
+
+On viewers' and packagers' ports, connections that have asked nothing get half of the descriptors. Beyond that, those awaited for 2 s are
+closed, and from 90% no more are accepted, which leaves the rest to the ports for other nodes. A hard stop at half was considered and
+dropped: it would halve what a flood needs to block a port, and hold up a real crowd. Time in the server's own queue is not held against a client.
+
+**Tests.** `Strangers.TakeOnlyASmallPartOfTheReserveAndDoNotKeepTheOperatorOut` held 191 of 200 descriptors before.
+`Strangers.WhoSayNothingLeaveDescriptorsToTheOtherPorts` held all 150 that were allowed.
+
+**Not covered.** A flood that fills a control port's share within one round trip can close the operator's handshake. Connections that ask
+once and fall silent are closed after 4 s from 90%, as before.
