@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "config/channel_tables.h"
 #include "config/files.h"
 
 namespace tidewave::config {
@@ -199,6 +200,7 @@ void read_settings_tables(TableReader& root, Cluster& cluster) {
     cluster.channels[name] = channels.table(name).finish_as_settings(channel_schema());
   }
   cluster.channel_defaults = channels.finish_as_settings(channel_schema());
+  check_channels_are_guarded(channels, cluster);
 }
 
 }  // namespace tidewave::config
