@@ -57,10 +57,11 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
 std::string without_secrets(std::string_view target) {
   std::string_view path = take_until(target, '?');
   std::string clean;
-  // A part that is long enough to be a token is treated as one, so that a mangled URL gives nothing away.
+  // A part that is long enough to hold a token is cut to where no signature can have begun, so that a mangled
+  // URL gives nothing away.
   while (!path.empty()) {
     std::string_view part = take_until(path, '/');
-    if (part.size() > kFieldsSize + Signer::kSignatureSize) part.remove_suffix(Signer::kSignatureSize);
+    if (part.size() > kFieldsSize + Signer::kSignatureSize) part = part.substr(0, kFieldsSize);
     clean.append(part).append(path.empty() ? "" : "/");
   }
   return clean;

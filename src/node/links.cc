@@ -134,7 +134,7 @@ Result<> Links::serve_peers(http::Handler& handler) {
 }
 
 Result<> Links::serve_admin(http::Handler& handler) {
-  auto served = serve("admin_port", handler,
+  auto served = serve("admin_port", local_names_.emplace(handler, settings_.admin_listen, self_.host),
                       {.address = {settings_.admin_listen, self_.admin_port}, .use_reserve = true});
   if (!served || self_.control_port == 0) return served;
   return serve("control_port", handler,

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "net/local_names.h"
 #include "net/server.h"
 #include "net/tls.h"
 #include "net/transport.h"
@@ -49,6 +50,7 @@ class Links final : public Transport, private http::Handler {
   std::shared_ptr<net::TlsClient> tls_client_;
   std::unique_ptr<net::PooledTransport> transport_;
   http::Handler* peer_handler_ = nullptr;
+  std::optional<net::LocalNames> local_names_;
   std::vector<std::unique_ptr<net::Server>> servers_;
   net::Server* control_server_ = nullptr;
 };

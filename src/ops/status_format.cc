@@ -22,6 +22,10 @@ using Named = std::pair<std::string, Figures>;
 std::string printable(std::string text) {
   std::ranges::replace_if(
       text, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
+  // U+0080 to U+009F are controls too.
+  for (std::size_t at = 0; (at = text.find('\xc2', at)) != std::string::npos; ++at) {
+    if (at + 1 < text.size() && static_cast<unsigned char>(text[at + 1]) < 0xa0) text.replace(at, 2, "?");
+  }
   return text;
 }
 
@@ -182,7 +186,7 @@ std::string status_json(const FleetStatus& status) {
   const nlohmann::json json{{"cluster_id", status.cluster_id}, {"problems", problems},
                             {"tiers", status.tiers},           {"sites", status.sites},
                             {"channels", status.channels},     {"nodes", status.nodes}};
-  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return json.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
 }
 
 }  // namespace tidewave::ops

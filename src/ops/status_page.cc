@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/assets.h"
+#include "net/local_names.h"
 #include "net/server.h"
 #include "ops/status_format.h"
 #include "ops/status_history.h"
@@ -68,7 +69,9 @@ class Page final : public StatusPage, public http::Handler {
 
   Result<> start(const Address& listen) {
     return surveyor_.follow_file()
-        .and_then([&] { return net::Server::listen(loop_, *this, {.address = listen}); })
+        .and_then([&] {
+          return net::Server::listen(loop_, local_names_.emplace(*this, listen.host), {.address = listen});
+        })
         .map([this](std::unique_ptr<net::Server> server) {
           server_ = std::move(server);
           thread_ = std::jthread([this](const std::stop_token& stop) { keep_surveying(stop); });
@@ -112,6 +115,7 @@ class Page final : public StatusPage, public http::Handler {
   Surveyor surveyor_;
   std::mutex mutex_;
   Bytes latest_;  // Under mutex_.
+  std::optional<net::LocalNames> local_names_;
   std::unique_ptr<net::Server> server_;
   std::jthread thread_;
 };

@@ -1,0 +1,9 @@
+# A stranger could put a terminal control into `tidewave status`
+
+**How it showed.** A refused upload with U+009B in its path was printed as it came.
+
+**Cause.** Only controls of one byte were replaced.
+
+**Fix.** U+0080 to U+009F are replaced too, and `--json` escapes all that is not ASCII.
+
+**Test.** `Terminal.GetsNoControlCharacterFromStatus`.
