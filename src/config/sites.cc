@@ -86,6 +86,20 @@ void read_sites(TableReader& root, Cluster& cluster) {
   check_routers_reach_sites(root, cluster);
 }
 
+Result<> check_https_redirects(const Cluster& cluster) {
+  if (std::ranges::none_of(cluster.with_role(Role::kRouter), &NodeConfig::tls_port)) return {};
+  for (const auto& [name, site] : cluster.directory()) {
+    if (overload::is_https(site.settings.url) ||
+        std::ranges::any_of(site.edges, &overload::EdgeListing::has_https_name))
+      continue;
+    return fail(
+        "{0}: routers have a `tls_port`, but no HTTPS name under which to send viewers to site {1}; "
+        "give its edges an https `public_url`, or set such a `url` in [sites.{1}]",
+        cluster.file.string(), name);
+  }
+  return {};
+}
+
 std::string sites_to_toml(const Cluster& cluster) {
   const auto list = [](const std::vector<std::string>& items) {
     return items.empty() ? "[]" : fmt::format("[\"{}\"]", fmt::join(items, "\", \""));

@@ -17,4 +17,7 @@ std::string sites_to_toml(const Cluster& cluster);
 
 bool is_ip_address(std::string_view text);
 
+// That routers with a `tls_port` can send viewers to each site without leaving HTTPS.
+Result<> check_https_redirects(const Cluster& cluster);
+
 }  // namespace tidewave::config

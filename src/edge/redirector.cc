@@ -126,7 +126,10 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
   if (join.grant.hops.size() >= kMostHops) return std::nullopt;
 
   const overload::Choice choice = balancer_.dispatcher().place_newcomer(
-      {.constraints = {.passed = join.grant.hops, .reaches_this_machine = is_router || join.approach.direct},
+      {.constraints = {.passed = join.grant.hops,
+                       .reaches_this_machine = is_router || join.approach.direct,
+                       // Its access token and its session must not travel in the clear.
+                       .secure = join.approach.secure ? std::optional(true) : std::nullopt},
        .address = join.client,
        .channel = join.channel,
        .max_sites = static_cast<std::size_t>(configuration_->channel(join.channel).max_sites),

@@ -7,7 +7,13 @@
 #include <string>
 #include <vector>
 
+#include "base/text.h"
+
 namespace tidewave::overload {
+
+inline bool is_https(std::string_view url) {
+  return equal_ignoring_case(url.substr(0, 6), "https:");
+}
 
 // One [sites.NAME] table.
 struct SiteSettings {
@@ -29,6 +35,8 @@ struct EdgeListing {
   std::uint16_t tls_port = 0;
 
   bool has_own_name() const { return !url.empty() || !host.empty(); }
+  // A certificate names no floating address.
+  bool has_https_name() const { return url.empty() ? on_this_machine && tls_port != 0 : is_https(url); }
 };
 
 struct SiteListing {

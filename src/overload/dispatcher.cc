@@ -29,8 +29,11 @@ bool allows(const Constraints& constraints, const EdgeListing& edge, EdgeId id) 
   if (std::ranges::count(constraints.passed, id) > 0) return false;
   if (edge.on_this_machine && !constraints.reaches_this_machine) return false;
   if (!constraints.secure) return true;
-  if (!edge.url.empty()) return edge.url.starts_with("https:") == *constraints.secure;
-  return !*constraints.secure || edge.tls_port != 0;
+  return *constraints.secure ? edge.has_https_name() : !is_https(edge.url);
+}
+
+bool allows_site_url(const Constraints& constraints, const SiteSettings& site) {
+  return !site.url.empty() && (constraints.secure != true || is_https(site.url));
 }
 
 std::uint64_t rank(std::uint64_t channel, std::uint64_t site) {
@@ -315,7 +318,9 @@ Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patie
   if (site.free == 0 || site.late != late) return {};
   const double cursor = site.for_newcomers.cursor;
   const Target* target = site.for_newcomers.pick(newcomer.constraints);
-  if (target == nullptr && (&site == own_site_ || site.listing->settings.url.empty())) return {};
+  if (target == nullptr &&
+      (&site == own_site_ || !allows_site_url(newcomer.constraints, site.listing->settings)))
+    return {};
   const std::optional<Duration> wait =
       newcomer.has_waited ? site.turns.take(0s, now) : site.budget.take(patience, now);
   if (wait == 0s) return {destination(site, target)};

@@ -1,0 +1,55 @@
+#include "edge/redirector.h"
+
+#include <gmock/gmock.h>
+
+#include "sim/world/world.h"
+
+namespace tidewave::edge {
+namespace {
+
+using testing::StartsWith;
+
+// A router, and one site with one edge that has room.
+class Redirecting : public testing::Test {
+ protected:
+  std::string sent_to(const overload::EdgeListing& edge, bool secure, const std::string& site_url = "") {
+    const auto configuration = std::make_shared<const Configuration>(
+        Configuration{.name = "router",
+                      .keys = {{"session key"}, {"entry key"}},
+                      .directory = std::make_shared<const overload::Directory>(
+                          overload::Directory{{"north", {{.url = site_url}, {edge}}}})});
+    Balancer balancer;
+    balancer.reconfigure(*configuration);
+    balancer.dispatcher().update(
+        {{.site = "north", .edges = {{.id = overload::edge_id(edge.name), .free = 100}}, .free = 100}}, 1,
+        host_.now());
+    Redirector redirector(host_, balancer, metrics_, configuration);
+    Join join = redirector.read_join({.target = "/live/a/master.m3u8", .secure = secure}, "a").value();
+    const auto reply = redirector.send_elsewhere(join, host_.now());
+    return reply ? std::string(reply->header("Location")) : "nowhere";
+  }
+
+ private:
+  sim::World world_;
+  sim::Host& host_ = world_.add_host("router");
+  metrics::Registry metrics_;
+};
+
+TEST_F(Redirecting, ANewcomerOnHttpsIsNeverSentToPlainHttp) {
+  EXPECT_EQ(sent_to({.name = "e", .host = "192.0.2.1", .port = 80}, true), "nowhere");
+  EXPECT_EQ(sent_to({.name = "e", .url = "http://e.example"}, true), "nowhere");
+  EXPECT_EQ(sent_to({.name = "e"}, true, "http://north.example"), "nowhere");
+  EXPECT_EQ(sent_to({.name = "e", .host = "here", .on_this_machine = true, .port = 80}, true), "nowhere");
+  EXPECT_THAT(sent_to({.name = "e", .url = "https://e.example"}, true), StartsWith("https://e.example/"));
+}
+
+TEST_F(Redirecting, ANewcomerOnHttpsIsSentOnlyToANameThatACertificateHas) {
+  const overload::EdgeListing floating{.name = "e", .host = "192.0.2.1", .port = 80, .tls_port = 443};
+  EXPECT_EQ(sent_to(floating, true), "nowhere");
+  EXPECT_THAT(sent_to(floating, true, "https://north.example"), StartsWith("https://north.example/"));
+  EXPECT_THAT(sent_to(floating, false), StartsWith("http://192.0.2.1:80/"));
+  EXPECT_THAT(sent_to({.name = "e", .url = "https://e.example"}, false), StartsWith("https://e.example/"));
+}
+
+}  // namespace
+}  // namespace tidewave::edge
