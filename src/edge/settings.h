@@ -1,6 +1,7 @@
 // What an operator can set on an edge.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -26,6 +27,12 @@ struct Settings {
   std::string trusted_proxies;
   std::string proxy_protocol_from;
 
+  // The defaults for a machine or container with so many bytes.
+  static Settings within(double memory) {
+    const auto usual = static_cast<double>(Settings().cache_memory.bytes);
+    return {.cache_memory = {static_cast<std::uint64_t>(std::min(usual, memory / 2))}};
+  }
+
   // The checks beyond each setting's range.
   Result<> check() const;
 
@@ -34,7 +41,8 @@ struct Settings {
                  "The edge's capacity. Newcomers get 85% of it, and the rest is kept for viewers who fail "
                  "over. 0 leaves the limit to the edge's measured pressure alone.");
     visit.size("cache_memory", cache_memory, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
-               "The most memory that cached segments take.");
+               "The most memory that cached segments take. Unless set, no more than half of the machine's or "
+               "container's.");
     visit.text("backup_url", backup_url,
                "Another edge or site as viewers reach it, like \"https://b.example.net\". Master playlists "
                "then list each variant there too, and content steering moves players there during a drain.");

@@ -1,5 +1,6 @@
 // Wires a Shield to its process.
 #include "net/loop.h"
+#include "node/cache_memory.h"
 #include "node/host.h"
 #include "node/site_tickets.h"
 #include "node/vitals.h"
@@ -8,23 +9,27 @@
 namespace tidewave::node {
 namespace {
 
-shield::Settings read_settings(const Setup& setup) {
-  return config::settings_of(setup.cluster, setup.self, shield::Settings::within(Allotment::read().memory));
+Result<shield::Settings> read_settings(const Setup& setup) {
+  return cache_memory_of(setup.cluster, setup.self, Allotment::read().memory).map([&](ByteSize size) {
+    auto settings = setup.settings<shield::Settings>();
+    settings.cache_memory = size;
+    return settings;
+  });
 }
 
 class ShieldService final : public Service {
  public:
-  ShieldService(Host& host, const Setup& setup)
+  ShieldService(Host& host, const Setup& setup, const shield::Settings& settings)
       : shield_(host.loop(), host.transport(), host.metrics(), setup.cluster.fleet(), setup.self.name,
-                read_settings(setup)),
+                settings),
         ticket_keys_(host.loop(), shield_) {}
 
   shield::Shield& node() override { return shield_; }
   http::Handler& handler() { return ticket_keys_; }
 
   Result<> reload(const Setup& setup) override {
-    shield_.reconfigure(setup.cluster.fleet(), read_settings(setup));
-    return {};
+    return read_settings(setup).map(
+        [&](const shield::Settings& settings) { shield_.reconfigure(setup.cluster.fleet(), settings); });
   }
 
   void collect_metrics() override { shield_.collect_metrics(); }
@@ -37,7 +42,9 @@ class ShieldService final : public Service {
 }  // namespace
 
 Started start_shield(Host& host, const Setup& setup) {
-  auto service = std::make_unique<ShieldService>(host, setup);
+  const auto settings = read_settings(setup);
+  if (!settings) return fail(settings.error());
+  auto service = std::make_unique<ShieldService>(host, setup, *settings);
   if (const Result<> serving = host.serve_peers(service->handler()); !serving) return fail(serving.error());
   return service;
 }

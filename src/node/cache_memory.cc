@@ -1,0 +1,57 @@
+#include "node/cache_memory.h"
+
+#include "config/folder.h"
+#include "config/settings.h"
+#include "config/units.h"
+#include "edge/settings.h"
+#include "node/vitals.h"
+#include "shield/settings.h"
+
+namespace tidewave::node {
+namespace {
+
+constexpr double kMiB = 1 << 20;
+
+// It leaves room for the program and for connections. So a full cache alone never makes an edge refuse
+// newcomers, which it does when less than 15% of its memory, or of a gigabyte, is left.
+double largest_cache(double memory) {
+  constexpr double kProgram = 64 * kMiB;
+  return std::max(memory / 4, memory - std::min(memory, 1024 * kMiB) / 4 - kProgram);
+}
+
+template <class Settings>
+ByteSize configured(const config::Cluster& cluster, const config::NodeConfig& node, double memory) {
+  Settings defaults = Settings::within(memory);
+  defaults.cache_memory.bytes = static_cast<std::uint64_t>(
+      std::min(static_cast<double>(defaults.cache_memory.bytes), largest_cache(memory)));
+  return config::settings_of(cluster, node, defaults).cache_memory;
+}
+
+std::string whole_mebibytes(double bytes) {
+  return fmt::format("{} MiB", static_cast<std::uint64_t>(bytes / kMiB));
+}
+
+}  // namespace
+
+Result<ByteSize> cache_memory_of(const config::Cluster& cluster, const config::NodeConfig& node,
+                                 double memory) {
+  const ByteSize size = node.role == Role::kShield ? configured<shield::Settings>(cluster, node, memory)
+                                                   : configured<edge::Settings>(cluster, node, memory);
+  if (static_cast<double>(size.bytes) <= largest_cache(memory)) return size;
+  return fail(R"({}: `cache_memory` of {} is {}, and its machine or container has {}; set "{}" at most)",
+              cluster.file.string(), node.name, config::format_size(size), whole_mebibytes(memory),
+              whole_mebibytes(largest_cache(memory)));
+}
+
+Result<> check_cache_memory(const config::Cluster& cluster) {
+  const auto host = config::folder_host(cluster);
+  if (!host && config::spans_machines(cluster)) return {};
+  const double memory = Allotment::read().memory;
+  for (const config::NodeConfig& node : cluster.nodes) {
+    if ((host && node.host != *host) || (node.role != Role::kShield && node.role != Role::kEdge)) continue;
+    if (const auto size = cache_memory_of(cluster, node, memory); !size) return fail(size.error());
+  }
+  return {};
+}
+
+}  // namespace tidewave::node
