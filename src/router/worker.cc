@@ -13,6 +13,19 @@ const metrics::CounterDef kRefused{"tidewave_router_refused_total",
 constexpr Duration kQueueTick = 5ms;
 constexpr std::uint64_t kLeastRetrySeconds = 2;
 constexpr std::uint64_t kMostRetrySeconds = 15;
+// Behind other requests of the same connection.
+constexpr Duration kLongestWait = 6s;
+
+// A connection holds one turn at a time, unless it is a trusted proxy's.
+struct HeldTurn final : http::ConnectionState {
+  static Instant& of(const http::Responder& responder) {
+    std::unique_ptr<http::ConnectionState>& state = responder.connection_state();
+    if (!state) state = std::make_unique<HeldTurn>();
+    return static_cast<HeldTurn&>(*state).until;
+  }
+
+  Instant until;
+};
 
 }  // namespace
 
@@ -41,6 +54,8 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
   Result<edge::Join> join = redirector_.read_join(request, route.channel);
   if (!join) return answer(exchange, edge::error_reply(403, join.error().message));
   exchange.join = std::move(*join);
+  exchange.via_proxy = request.via_proxy;
+  exchange.arrived = loop_.now();
   place(std::move(exchange));
 }
 
@@ -54,13 +69,26 @@ http::Response Worker::fixed_reply(const http::Request& request, const edge::Rou
 }
 
 void Worker::place(Exchange exchange) {
-  if (auto redirect = redirector_.send_elsewhere(exchange.join, loop_.now()))
-    return answer(exchange, *std::move(redirect));
-  if (const std::optional<Instant> turn = exchange.join.turn_at) {
-    if (waiting_.empty()) timer_ = loop_.after(kQueueTick, [this] { place_those_due(); });
-    waiting_.emplace(*turn, std::move(exchange));
-    return;
+  const Instant now = loop_.now();
+  Instant& held_until = HeldTurn::of(exchange.responder);
+  if (!exchange.join.turn_at && now < held_until) {
+    if (held_until > exchange.arrived + kLongestWait) return refuse(exchange);
+    return wait(held_until, std::move(exchange));
   }
+  if (auto redirect = redirector_.send_elsewhere(exchange.join, now))
+    return answer(exchange, *std::move(redirect));
+  const std::optional<Instant> turn = exchange.join.turn_at;
+  if (!turn) return refuse(exchange);
+  if (!exchange.via_proxy) held_until = *turn;
+  wait(*turn, std::move(exchange));
+}
+
+void Worker::wait(Instant until, Exchange exchange) {
+  if (waiting_.empty()) timer_ = loop_.after(kQueueTick, [this] { place_those_due(); });
+  waiting_.emplace(until, std::move(exchange));
+}
+
+void Worker::refuse(const Exchange& exchange) {
   refused_.Increment();
   const std::uint64_t retry_after =
       kLeastRetrySeconds + loop_.random() % (kMostRetrySeconds - kLeastRetrySeconds + 1);

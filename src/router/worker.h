@@ -27,10 +27,14 @@ class Worker final : public http::Handler {
     http::Responder responder;
     std::string cors_headers;  // In place of the usual ones, if any.
     edge::Join join;
+    bool via_proxy = false;
+    Instant arrived;
   };
 
   http::Response fixed_reply(const http::Request& request, const edge::Route& route);
   void place(Exchange exchange);
+  void wait(Instant until, Exchange exchange);
+  void refuse(const Exchange& exchange);
   void place_those_due();
   void answer(const Exchange& exchange, http::Response response) const;
 
