@@ -49,7 +49,7 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
        .spare = now < had_excess_at_ + kRestAfterExcess ? 0 : narrow(static_cast<double>(room.spare)),
        .redirecting = now < turned_away_at_ + kRecently,
        .late = room.late,
-       .arriving = narrow(std::round(arriving_)),
+       .arriving = narrow(std::round(room.share_that_plays * arriving_)),
        .vacant = narrow(static_cast<double>(room.vacant))},
       now);
 

@@ -21,7 +21,8 @@ struct Room {
   std::size_t excess = 0;  // Viewers of its own that must leave.
   bool late = false;       // Its fills are late.
   bool is_over_max_viewers = false;
-  std::size_t vacant = 0;  // Newcomers that it would admit in the end.
+  std::size_t vacant = 0;       // Newcomers that it would admit in the end.
+  double share_that_plays = 1;  // Of the newcomers that redirects have brought lately.
 };
 
 class Balancer {

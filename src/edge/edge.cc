@@ -203,7 +203,8 @@ class RunningEdge final : public Edge {
             count(decision_.excess),
             late_fills_,
             most != 0 && sessions_.viewers() > most,
-            count(sessions_.vacant_places())};
+            count(sessions_.vacant_places()),
+            sessions_.share_of_redirected_that_play()};
   }
 
   overload::Situation situation() const {

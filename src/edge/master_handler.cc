@@ -68,6 +68,7 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::Event& event,
   pending.session = context_.loop.random();
   // HEAD gets no token, so it takes no place.
   if (!pending.options.head_only) {
+    redirector_.note_arrival(*pending.join);
     const bool may_wait = context_.held() < overload::kCrowd;
     const overload::Verdict verdict =
         context_.sessions.admit(pending.session, pending.queued + (now - pending.arrived),

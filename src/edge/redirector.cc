@@ -107,13 +107,16 @@ Result<Join> Redirector::read_join(const http::Request& request, std::string_vie
             .approach = approach_of(request),
             .grant = grant ? grants_.read(channel, *grant, loop_.wall_time()) : Grant{},
             .stays = has_flag(request, "stay")};
-  if (join.grant.is_valid) balancer_.note_arrival();
   if (join.grant.has_access || !configuration_->channel(channel).require_entry) return join;
   Result<std::string> subject = access_tokens_.check(access_token_of(request), channel, loop_.wall_time());
   if (!subject) return fail("this channel needs an access token, and {}", subject.error().message);
   join.grant.has_access = true;
   join.grant.subject = std::move(*subject);
   return join;
+}
+
+void Redirector::note_arrival(Join& join) {
+  if (join.grant.is_valid && !std::exchange(join.has_arrived, true)) balancer_.note_arrival();
 }
 
 std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now) {

@@ -38,6 +38,7 @@ struct Join {
   std::optional<Instant> turn_at;  // Once it has been told to wait.
   bool has_turn = false;           // At that time, and not only another try.
   std::optional<Instant> waiting_since;
+  bool has_arrived = false;
 };
 
 class Redirector {
@@ -50,6 +51,8 @@ class Redirector {
   // Fails if the channel is paid, and the request has neither an access token nor a grant that stands for
   // one.
   Result<Join> read_join(const http::Request& request, std::string_view channel) const;
+  // Call when it asks for a place. Counts it once, if a redirect brought it.
+  void note_arrival(Join& join);
   // Gives the redirect if another edge has room. If that needs a short wait, sets `join.turn_at`: call again
   // then. Otherwise there is no room, and it clears `join.turn_at`.
   std::optional<http::Response> send_elsewhere(Join& join, Instant now);

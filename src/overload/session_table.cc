@@ -39,7 +39,7 @@ Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redire
   if (was_redirected && waited < kFirstRequest &&
       likely_to_play_ * static_cast<double>(bookings_.size()) >= at_once)
     return {Verdict::kWait, Limit::kLink};
-  bookings_[newcomer] = {now};
+  bookings_[newcomer] = {now, was_redirected};
   joins_ += likely_to_play_;
   return {};
 }
@@ -70,8 +70,8 @@ bool SessionTable::refuses(Instant now) const {
   return now - kLongestRetry / 4 < refused_at_;
 }
 
-void SessionTable::learn(bool played) {
-  likely_to_play_ = std::lerp(likely_to_play_, played ? 1.0 : 0.0, 1 / kFewestVotes);
+void SessionTable::learn(double& share, bool played) {
+  share = std::lerp(share, played ? 1.0 : 0.0, 1 / kFewestVotes);
 }
 
 void SessionTable::note(std::span<const SessionActivity> activities, Instant now) {
@@ -83,7 +83,11 @@ void SessionTable::note(std::span<const SessionActivity> activities, Instant now
       const bool is_new =
           viewers_.insert_or_assign(activity.session, Viewer{leaves, activity.channel, activity.live_end})
               .second;
-      if (is_new && bookings_.erase(activity.session) != 0) learn(true);
+      const auto booking = is_new ? bookings_.find(activity.session) : bookings_.end();
+      if (booking == bookings_.end()) continue;
+      learn(likely_to_play_, true);
+      if (booking->second.was_redirected) learn(redirected_that_play_, true);
+      bookings_.erase(booking);
     } else if (const auto viewer = viewers_.find(activity.session); viewer != viewers_.end()) {
       // Reloads keep a place only while there is nothing new to fetch, as when the stream pauses.
       if (activity.live_end <= viewer->second.live_end + 1) viewer->second.leaves = leaves;
@@ -119,7 +123,8 @@ void SessionTable::allow(const Allowance& allowance, Instant now) {
   boost::unordered::erase_if(bookings_, [&](const auto& entry) {
     const bool lapsed = now - entry.second.made >=
                         (entry.second.has_playlist || allowance.has_queue ? kReaction : kFirstRequest);
-    if (lapsed && were_in_the_way) learn(false);
+    if (lapsed && were_in_the_way) learn(likely_to_play_, false);
+    if (lapsed && entry.second.was_redirected && !allowance.has_queue) learn(redirected_that_play_, false);
     return lapsed;
   });
   if (now - swept_at_ < kLoadWindow) return;
@@ -143,6 +148,11 @@ double SessionTable::free_places() const {
 double SessionTable::vacant_places() const {
   const std::lock_guard lock(mutex_);
   return std::max(0.0, allowance_.places - places_taken());
+}
+
+double SessionTable::share_of_redirected_that_play() const {
+  const std::lock_guard lock(mutex_);
+  return redirected_that_play_;
 }
 
 std::map<std::uint32_t, std::size_t> SessionTable::viewers_by_channel() const {

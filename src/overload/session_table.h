@@ -74,6 +74,8 @@ class SessionTable {
   double free_places() const;
   // The places that are left, however long it would take to fill them.
   double vacant_places() const;
+  // Lately, of those who were given a place. Anybody can show a grant, any number of times.
+  double share_of_redirected_that_play() const;
   // By channel_mark().
   std::map<std::uint32_t, std::size_t> viewers_by_channel() const;
 
@@ -85,11 +87,12 @@ class SessionTable {
   };
   struct Booking {
     Instant made;
+    bool was_redirected = false;
     bool has_playlist = false;
   };
 
   double places_taken() const;
-  void learn(bool played);
+  static void learn(double& share, bool played);
 
   mutable std::mutex mutex_;
   boost::unordered_flat_map<SessionId, Viewer> viewers_;
@@ -99,6 +102,7 @@ class SessionTable {
   double queued_in_a_row_ = 0;
   Instant arrived_at_;
   double likely_to_play_ = 1;
+  double redirected_that_play_ = 1;
   double joins_ = 0;  // Fades with kFirstRequest.
   Instant held_up_at_ = Instant::min();
   Instant allowed_at_;
