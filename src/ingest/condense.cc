@@ -30,6 +30,7 @@ bool is_settled(const NameNote& name, Sequence sequence) {
 }
 
 void drop_before(MediaPlaylist& playlist, Sequence first) {
+  if (first == playlist.first) return;
   for (Sequence dropped = playlist.first; dropped < first; ++dropped) {
     const ListedSegment& segment = playlist.at(dropped);
     playlist.earlier = (segment.discontinuity ? 0s : playlist.earlier) + segment.duration;
@@ -45,7 +46,7 @@ void drop_before(MediaPlaylist& playlist, Sequence first) {
   }
   kept->markers.insert(kept->markers.begin(), ranges.begin(), ranges.end());
   playlist.segments.erase(playlist.segments.begin(), kept);
-  playlist.first = first;
+  playlist.dropped += first - std::exchange(playlist.first, first);
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ Arrival arrival_of(const Fact& fact, UploadTime now) {
   Times times = fact.sender.times.value_or(Times{now, now, now, now});
   for (UploadTime* time : {&times.opened, &times.sent, &times.latest, &times.done})
     *time = std::clamp(*time, kLongAgo, now + kSlack);
-  return {fact.sender.label, route_of(fact.stamp.origin, fact.sender.address), times};
+  return {fact.sender.label, route_of(fact.stamp.origin, fact.sender.address), times, fact.stamp};
 }
 
 // Applies one fact to its channel, and settles the channel.
@@ -53,7 +53,10 @@ class FactTaker {
   }
 
   Verdict operator()(const MediaPlaylist& playlist) {
-    if (playlist.segments.empty()) return settled();
+    if (playlist.segments.empty()) {
+      if (playlist.ended) note_end_marker(channel_, arrival_, playlist.path);
+      return settled();
+    }
     if (!make_room_for_track(channel_, arrival_.label, playlist.path)) {
       return {Kind::kOverLimit, fmt::format("a channel has at most {} media playlists, with those that have "
                                             "left its live event: `tidewave end` frees those",
@@ -86,7 +89,7 @@ class FactTaker {
       clear_event(channel_);
     } else {
       note_.operator_ended = order == Order::kEnd ? channel_.upload_time() : kLongAgo;
-      for (auto& [id, run] : channel_.runs) run.barred = order == Order::kEnd;
+      order == Order::kEnd ? bar_runs(channel_) : lift_bars(channel_);
     }
     note_.taken_down = order == Order::kTakeDown;
     return settled();

@@ -4,9 +4,12 @@
 
 #include <optional>
 
-#include "ingest/draft.h"
+#include "ingest/feeds.h"
 
 namespace tidewave::ingest {
+
+// For a marker in a playlist that lists no segment.
+void note_end_marker(ChannelDraft& channel, const Arrival& arrival, const std::string& path);
 
 // When the packager's end takes effect. None: it has not ended the live event.
 std::optional<StreamClock> end_due(const ChannelDraft& channel);

@@ -32,6 +32,8 @@ const Run* run_before(const ChannelDraft& channel, const Run& run);
 bool is_init_in_doubt(const ChannelDraft& channel, const Run& run, const Feed& feed);
 
 // Whether `run` is surely another process than `before`. If not, the packager may only have paused.
+bool has_begun_again(const ChannelDraft& channel, const Run& run, const Run& before);
+// The same, or `run` counts from a discontinuity of its own. Either way it repeats nothing of `before`.
 bool has_restarted(const ChannelDraft& channel, const Run& run, const Run& before);
 
 // The run goes on by `route`. Other routes that have brought other bytes during its life, or another run all

@@ -91,7 +91,7 @@ struct ListedSegment {
   bool operator==(const ListedSegment&) const = default;
 };
 
-// A media playlist, or its newer part. Never empty.
+// A media playlist, or its newer part. Empty only if it has ended.
 struct MediaPlaylist {
   std::string path;
   Sequence first = 0;
@@ -99,8 +99,9 @@ struct MediaPlaylist {
   bool ended = false;
   timeline::Policy policy;  // For an event that this playlist begins.
   bool operator_ends = false;
-  bool unused = false;  // Keeps the numbers of the fields below.
-  Duration earlier{};   // What the playlist lists before `first`, since its last discontinuity.
+  bool unused = false;   // Keeps the numbers of the fields below.
+  Duration earlier{};    // What the playlist lists before `first`, since its last discontinuity.
+  Sequence dropped = 0;  // How many segments it lists before `first`.
 
   Sequence next() const { return first + std::ssize(segments); }
   const ListedSegment& at(Sequence sequence) const { return segments[sequence - first]; }

@@ -11,6 +11,7 @@ struct Arrival {
   Label label;
   RouteId route = 0;
   Times times;
+  Stamp stamp;
 };
 
 Run& add_run(ChannelDraft& channel, const Arrival& arrival, std::string source);
@@ -32,6 +33,11 @@ std::optional<Sequence> last_tag(const MediaPlaylist& playlist);
 // The length of its segments from that one on.
 Duration duration_from(const MediaPlaylist& playlist, Sequence from);
 Duration longest_segment(const MediaPlaylist& playlist);
+
+// Whether several routes were each bringing the whole feed at that time.
+bool comes_in_copies(const Feed& feed, UploadTime time);
+// Whether the run has listed the name at a lower number too.
+bool was_listed_before(const NameNote& name, const Run& run, Sequence sequence);
 
 // Its init segment and its stored keys.
 std::vector<std::string_view> shared_paths(const ListedSegment& segment);

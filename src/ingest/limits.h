@@ -13,6 +13,8 @@ inline constexpr Duration kPatience = 2500ms;
 inline constexpr Duration kDoubt = 500ms;
 // How far the origins may disagree about an upload's times. A restart takes longer.
 inline constexpr Duration kSlack = 50ms;
+// The kernel counts the age of a request in ticks of up to this.
+inline constexpr Duration kTick = 10ms;
 // A source counts as silent this long after its next segment was due.
 inline constexpr Duration kSilence = 800ms;
 // How long a playlist's reply waits for its segments to be published.

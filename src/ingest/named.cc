@@ -3,81 +3,200 @@
 #include <algorithm>
 
 #include "ingest/limits.h"
+#include "ingest/shared_files.h"
 #include "ingest/sources.h"
 
 namespace tidewave::ingest::named {
 namespace {
 
-Run& root_of(ChannelDraft& channel, const Arrival& arrival) {
+// The label's run at that time. It has several only if its numbers have begun again.
+Run* root_at(ChannelDraft& channel, const Label& label, UploadTime time) {
+  Run* root = nullptr;
   for (auto& [id, run] : channel.runs) {
-    if (run.label == arrival.label && run.parent == 0) return run;
+    if (run.label == label && run.parent == 0 && (root == nullptr || run.born <= time)) root = &run;
   }
-  return add_run(channel, arrival, arrival.label.source);
+  return root;
 }
 
-Run& branch_of(ChannelDraft& channel, Run& root, RouteId route) {
-  root.active = channel.now();
+Run& branch_at(ChannelDraft& channel, Run& root, RouteId route, UploadTime time) {
   const RunId* fork = find_note(root.forks, route);
   Run* run = fork == nullptr ? nullptr : find_note(channel.runs, *fork);
-  return run == nullptr ? root : *run;
+  return run == nullptr || time < run->born ? root : *run;
 }
 
-// An init segment or a key may be replaced. A playlist means the last that was sent before it.
-std::optional<File> shared_file(const ChannelDraft& channel, const Place& place, std::string_view path) {
-  const Run* parent = find_note(channel.runs, place.run.parent);
-  const Feed* parents = parent == nullptr ? nullptr : find_note(parent->feeds, place.path);
-  const File* best = find_note(place.feed.shared, path);
-  if (best == nullptr && parents != nullptr) best = find_note(parents->shared, path);
-  if (const NameNote* name = channel.name(place.run.label, path)) {
-    const auto is_before = [&](const File& file) { return file.times.sent <= place.cell.sent + kSlack; };
-    for (const File& file : name->files) {
-      if (best == nullptr || (is_before(file) && (!is_before(*best) || file.times.sent > best->times.sent)))
-        best = &file;
+Run& root_of(ChannelDraft& channel, const Arrival& arrival) {
+  Run* known = root_at(channel, arrival.label, arrival.times.latest);
+  Run& root = known == nullptr ? add_run(channel, arrival, arrival.label.source) : *known;
+  root.active = channel.now();
+  return root;
+}
+
+// Holds one playlist against what its run has listed before.
+class Comparison {
+ public:
+  Comparison(const ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist,
+             const Run& run)
+      : channel_(channel),
+        arrival_(arrival),
+        playlist_(playlist),
+        run_(run),
+        feed_(find_note(run.feeds, playlist.path)),
+        last_(feed_ == nullptr ? nullptr : find_note(feed_->newest, arrival.route)) {}
+
+  // The first upload that the playlist means in place of another, and its number.
+  std::pair<const File*, Sequence> first_difference() const {
+    const Sequence end = feed_ == nullptr ? 0 : std::min(playlist_.next(), feed_->high + feed_->shift + 1);
+    for (Sequence sequence = playlist_.first; sequence < end; ++sequence) {
+      if (const File* file = difference_at(sequence)) return {file, sequence};
     }
+    return {};
   }
-  return best == nullptr ? std::nullopt : std::optional(*best);
+
+  // Whether the run's only copy lists a number for the second time.
+  bool begins_again(Sequence sequence) const {
+    return last_ != nullptr && last_->next > sequence && last_->times.latest <= arrival_.times.latest &&
+           run_.parent == 0 && std::ranges::none_of(run_.feeds, [&](const auto& each) {
+             return comes_in_copies(each.second, arrival_.times.latest);
+           });
+  }
+
+ private:
+  const File* difference_at(Sequence sequence) const {
+    const ListedSegment& segment = playlist_.at(sequence);
+    const NameNote* name = segment.gap ? nullptr : channel_.name(run_.label, segment.path);
+    const File* meant = name == nullptr || name->reusable ? nullptr : upload_meant(*name, sequence);
+    // In a ring of names, those bytes may be from another turn.
+    if (meant == nullptr || name->was_given_to(run_.id, meant->checksum())) return nullptr;
+    const auto use = std::ranges::find_if(
+        name->uses, [&](const Use& each) { return each.run == run_.id && each.sequence == sequence; });
+    if (use == name->uses.end()) return had_another_name(sequence) ? meant : nullptr;
+    const bool is_from_this_turn =
+        !was_listed_before(*name, run_, sequence) || meant->times.done >= use->given;
+    return use->checksum != 0 && is_from_this_turn ? meant : nullptr;
+  }
+
+  const File* upload_meant(const NameNote& name, Sequence sequence) const {
+    const File* meant = nullptr;
+    for (const File& file : name.files) {
+      if ((file.route == arrival_.route || (begins_again(sequence) && file.times.done > run_.last)) &&
+          file.times.latest <= arrival_.times.latest + kTick &&
+          (meant == nullptr || file.times.latest >= meant->times.latest))
+        meant = &file;
+    }
+    return meant;
+  }
+
+  // The run has listed that number within the time for which names are known, or this route is far beyond it.
+  bool had_another_name(Sequence sequence) const {
+    if (const Cell* cell = find_note(feed_->cells, sequence - feed_->shift)) return !cell->segment.gap;
+    const Duration usual = std::max<Duration>(feed_->segment, 10ms);
+    const bool has_gone_back =
+        last_ != nullptr && last_->next > playlist_.next() && last_->times.latest <= arrival_.times.latest;
+    return has_gone_back &&
+           (sequence >= feed_->unbroken_from || last_->next - playlist_.next() > kMostLag / usual);
+  }
+
+  const ChannelDraft& channel_;
+  const Arrival& arrival_;
+  const MediaPlaylist& playlist_;
+  const Run& run_;
+  const Feed* const feed_;
+  const PlaylistSummary* const last_;  // This route's.
+};
+
+// Copies that differ in the same way stay together.
+Run* fork_with(ChannelDraft& channel, const Run& root, const std::string& path, const File& file) {
+  for (auto& [id, run] : channel.runs) {
+    if (run.parent == root.id && channel.name(root.label, path)->was_given_to(id, file.checksum()))
+      return &run;
+  }
+  return nullptr;
+}
+
+Run& choose_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
+  Run& root = root_of(channel, arrival);
+  Run& run = branch_at(channel, root, arrival.route, arrival.times.latest);
+  const Comparison comparison(channel, arrival, playlist, run);
+  const auto [file, sequence] = comparison.first_difference();
+  if (file == nullptr) return run;
+  const bool begins_again = comparison.begins_again(sequence);
+  Run* branch = begins_again ? nullptr : fork_with(channel, root, playlist.at(sequence).path, *file);
+  if (branch == nullptr) {
+    branch = &add_run(channel, arrival, begins_again ? root.source : forked_source(root, arrival.route));
+    branch->parent = begins_again ? 0 : root.id;
+    branch->barred = root.barred;
+    // The other renditions' files came at about the same time.
+    const UploadTime early = file->times.done - playlist.at(sequence).duration / 2;
+    branch->born = std::min(
+        {begins_again ? std::max(early, run.last + 1us) : early, file->times.done, arrival.times.latest});
+  }
+  if (!begins_again) root.forks[arrival.route] = branch->id;
+  return *branch;
+}
+
+// An upload comes before the playlist that shows whose it is.
+bool is_own(ChannelDraft& channel, const Place& place, const NameNote& name, const File& file) {
+  const Run& run = place.run;
+  Run* root = root_at(channel, run.label, file.times.done);
+  const RunId owner = root == nullptr ? file.run : branch_at(channel, *root, file.route, file.times.done).id;
+  // A copy that has diverged may still bring a segment from before it did.
+  const bool is_parents =
+      name.was_published(file.checksum()) && name.was_given_to(run.parent, file.checksum());
+  // In a ring of names, one that came too late for its own turn.
+  const bool is_left_over = !place.cell.tag && was_listed_before(name, run, place.sequence()) &&
+                            file.times.done < place.cell.made - 2 * place.feed.segment;
+  return owner == run.id && !is_parents && !is_left_over && !is_spent(place, name, file);
+}
+
+// The last that the playlist's route brought before it, or else the first.
+const File* own_file(ChannelDraft& channel, const Place& place, const NameNote& name) {
+  const File* best = nullptr;
+  for (const File& file : name.files) {
+    const bool is_meant =
+        file.route == place.cell.route && file.times.latest <= place.cell.latest.value_or(kNever) + kTick &&
+        (best == nullptr || best->route != file.route || best->times.latest <= file.times.latest);
+    if ((best == nullptr || is_meant) && is_own(channel, place, name, file)) best = &file;
+  }
+  return best;
+}
+
+std::vector<const File*> shared_uploads(const ChannelDraft& channel, const Place& place,
+                                        std::string_view path) {
+  std::vector<const File*> uploads;
+  for (const auto& [id, run] : channel.runs) {
+    const Feed* feed = run.label == place.run.label ? find_note(run.feeds, place.path) : nullptr;
+    const File* used = feed == nullptr || id > place.run.id ? nullptr : find_note(feed->shared, path);
+    if (used != nullptr && (run.parent == 0 || id == place.run.id)) uploads = {used};
+  }
+  if (const NameNote* name = channel.name(place.run.label, path)) {
+    for (const File& file : name->files) uploads.push_back(&file);
+  }
+  return uploads;
 }
 
 }  // namespace
 
 bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string& path, File file) {
-  Run& root = root_of(channel, arrival);
-  file.run = branch_of(channel, root, arrival.route).id;
-  const NameNote* name = channel.name(arrival.label, path);
-  if (name != nullptr && std::ranges::count(name->files, file.stamp, &File::stamp) > 0) return false;
-  const auto differs = [&](const File& known) {
-    return known.run == file.run && known.object.digest != file.object.digest;
-  };
-  if (name != nullptr && !name->shared && std::ranges::any_of(name->files, differs)) {
-    Run& fork = add_run(channel, arrival, forked_source(root, arrival.route));
-    fork.parent = root.id;
-    fork.barred = root.barred;
-    file.run = root.forks[arrival.route] = fork.id;
-  }
+  file.run = branch_at(channel, root_of(channel, arrival), arrival.route, arrival.times.done).id;
   return note_file(channel, arrival.label, path, file);
 }
 
 Run& run_of(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
-  Run& run = branch_of(channel, root_of(channel, arrival), arrival.route);
-  run.feeds.try_emplace(playlist.path);
+  Run& run = choose_run(channel, arrival, playlist);
+  run.feeds.try_emplace(playlist.path, Feed{.unbroken_from = playlist.first});
   return run;
 }
 
 void bind(ChannelDraft& channel, const Place& place) {
   const NameNote* name = channel.name(place.run.label, place.cell.segment.path);
   if (name == nullptr) return;
-  const auto own = std::ranges::find_if(name->files, [&](const File& file) {
-    // A copy that has diverged may still bring a segment from before it did.
-    const bool is_parents =
-        name->was_published(file.checksum()) && name->was_given_to(place.run.parent, file.checksum());
-    return file.run == place.run.id && !is_parents && !is_spent(place, *name, file);
-  });
-  const File* file = own == name->files.end() ? reused_file(channel, place, *name) : &*own;
+  const File* file = own_file(channel, place, *name);
+  if (file == nullptr) file = reused_file(channel, place, *name);
   if (file == nullptr) return;
   Table<File> shared;
   for (const std::string_view path : shared_paths(place.cell.segment)) {
-    const auto found = shared_file(channel, place, path);
-    if (!found) return;
+    const File* found = shared_file_of(channel, place, path, shared_uploads(channel, place, path), *file);
+    if (found == nullptr) return;
     shared.emplace(path, *found);
   }
   fill(channel, place, *file, shared);

@@ -1,14 +1,15 @@
-// Runs that the URL names. Nothing is inferred: within such a run, a name is one stream of bytes.
+// Runs that the URL names. Within such a run, a name at one number is one stream of bytes.
 #pragma once
 
 #include "ingest/feeds.h"
 
 namespace tidewave::ingest::named {
 
-// A route that brings other bytes under a name is a source of its own for the rest of the run.
 bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string& path, File file);
 
-// The run has a feed for the playlist.
+// The run has a feed for the playlist. A playlist that means other bytes at one of its run's numbers begins
+// the run again, if the packager's only copy has gone back. Else its route is a source of its own from then
+// on.
 Run& run_of(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist);
 
 // Makes the cell whole if its files have come.

@@ -46,6 +46,7 @@ class Outbox {
     std::optional<http::Responder> responder;  // Until it is answered.
     Instant received;
     std::optional<Instant> stored;  // When the call that last stored its body was made.
+    MediaPlaylist whole;            // Before it was condensed. The reply is about all of it.
     std::set<Id> blockers;
     std::vector<Id> blocked;
     bool is_released = false;  // It has had its effect, and holds up nothing.

@@ -15,10 +15,11 @@ using Kind = Verdict::Kind;
 // One playlist, as the ledger has it.
 class Reading {
  public:
-  Reading(const ChannelDraft& channel, const Fact& fact, const Run& run, const Feed& feed, StreamClock came,
-          StreamClock now)
+  Reading(const ChannelDraft& channel, const Fact& fact, const MediaPlaylist& whole, const Run& run,
+          const Feed& feed, StreamClock came, StreamClock now)
       : channel_(channel),
         playlist_(std::get<MediaPlaylist>(fact.what)),
+        whole_(whole),
         route_(route_of(fact.stamp.origin, fact.sender.address)),
         sent_(fact.sender.times.value_or(Times{}).sent),
         listed_(duration_from(playlist_, last_tag(playlist_).value_or(playlist_.first))),
@@ -30,11 +31,24 @@ class Reading {
 
   Verdict read() const {
     Verdict verdict;
-    for (Sequence sequence = playlist_.first; sequence < playlist_.next(); ++sequence) {
-      Verdict one = read(sequence);
-      // The newest of the weightiest.
-      if (weight(one) > 0 && weight(one) >= weight(verdict)) verdict = std::move(one);
+    // The newest of the weightiest.
+    const auto weigh = [&](Verdict one) {
+      if (weight(one) > weight(verdict)) verdict = std::move(one);
+    };
+    Duration age{};
+    Sequence sequence = whole_.next();
+    for (; sequence > whole_.first && verdict.kind != Kind::kUndecided; age += whole_.at(sequence).duration) {
+      if (sequence <= playlist_.first && (are_published(first_listed(), sequence) || age > kFileMemory))
+        break;
+      weigh(read(--sequence));
     }
+    if (sequence == first_listed() || are_published(first_listed(), sequence)) return verdict;
+    if (playlist_.segments.size() == kMostAwaited && playlist_.dropped > 0) {
+      weigh({Kind::kOverLimit,
+             fmt::format("a playlist has at most {} new segments: those before {} are left out", kMostAwaited,
+                         playlist_.at(playlist_.first).path)});
+    }
+    weigh({Kind::kAwaitingBytes, "some of its oldest segments cannot be shown to have been published"});
     return verdict;
   }
 
@@ -46,23 +60,35 @@ class Reading {
     return verdict.kind == Kind::kUndecided ? 4 : 3;
   }
 
+  Sequence first_listed() const { return whole_.first - whole_.dropped; }
+
+  // This outlasts the names.
+  bool are_published(Sequence from, Sequence to) const {
+    return feed_.published_from <= from - feed_.shift && to - feed_.shift <= feed_.published_to;
+  }
+
   Verdict read(Sequence sequence) const {
-    const ListedSegment& segment = playlist_.at(sequence);
+    const ListedSegment& segment = whole_.at(sequence);
     const Position position = sequence - feed_.shift;
     const Cell* cell = find_note(feed_.cells, position);
     const NameNote* name = channel_.name(run_.label, segment.path);
     // What append_list has read back is an earlier process's.
     if (segment.gap || (run_.tagged && position < 0 && last_tag(playlist_) > sequence)) return {};
     if (name == nullptr)
-      return duration_from(playlist_, sequence) > kFileMemory ? Verdict{} : missing(segment.path, cell);
+      return are_published(sequence, sequence + 1) ? Verdict{} : missing(segment.path, cell);
     const auto is_in = [&](const Use& use) { return use.published && use.sequence == sequence; };
     const auto is_its = [&](const Use& use) { return is_in(use) && use.run == run_.id; };
-    const bool is_proved =
-        std::ranges::any_of(name->uses, [&](const Use& use) { return is_in(use) && has_sent(*name, use); });
+    const bool is_proved = std::ranges::any_of(name->uses, [&](const Use& use) {
+      return is_in(use) && has_sent(*name, use) && !may_be_another_copys(*name, use);
+    });
     const bool is_published = std::ranges::any_of(name->uses, is_its);
     if (!has_unpublished_file(*name, sequence, is_published) &&
         (is_published || !is_listed_twice(*name, sequence)))
       return is_proved ? Verdict{} : missing(segment.path, cell);
+    // A backup must hear of this before it is needed.
+    if (const auto absent = never_uploaded(segment);
+        absent && cell != nullptr && now_ >= std::min(cell->listed, feed_begun()) + kReplyBy)
+      return incomplete(*absent);
     if (const auto refusal = refusal_of_run()) return *refusal;
     if (cell == nullptr && position < feed_.aired_from && !is_published) {
       return {run_.label.source.empty() ? Kind::kUnnamedStandby : Kind::kStandby,
@@ -71,7 +97,8 @@ class Reading {
     const bool is_overdue = now_ >= (cell == nullptr ? came_ : cell->listed) + kReplyBy;
     if (cell != nullptr && !is_overdue)
       return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
-    if (cell != nullptr && !cell->bytes && !shared_paths(segment).empty()) return lacking_shared(segment);
+    if (cell != nullptr && !cell->bytes && !shared_paths(segment).empty())
+      return incomplete(shared_paths(segment).front());
     if (is_listed_twice(*name, sequence))
       return {Kind::kLate, fmt::format("{} is listed twice, with no discontinuity between", segment.path)};
     return {Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", segment.path)};
@@ -93,6 +120,17 @@ class Reading {
     });
   }
 
+  // Copies may diverge. Bytes that only one other has brought need not be those that this one means.
+  bool may_be_another_copys(const NameNote& name, const Use& use) const {
+    std::set<RouteId> routes;
+    for (const File& file : name.files) {
+      if (file.checksum() == use.checksum) routes.insert(file.route);
+    }
+    const auto has_copies = [&](const auto& each) { return comes_in_copies(each.second, sent_); };
+    return !name.reusable && routes.size() == 1 && !routes.contains(route_) &&
+           std::ranges::any_of(run_.feeds, has_copies);
+  }
+
   // What was taken for a pause of one run may prove to have been a restart.
   bool has_restarted_since(const File& file) const {
     if (file.times.done + feed_.segment >= began_) return false;
@@ -108,10 +146,17 @@ class Reading {
       return file.route == route_ && file.came <= came_ && name.was_given_to(run_.id, file.checksum()) &&
              (run_.is_named() || file.times.latest >= began_);
     });
+    // In a ring of names, a file from an earlier turn may have come too late for that.
+    const auto is_replaced = [&](const File& file) {
+      return run_.is_named() && is_published && std::ranges::any_of(name.files, [&](const File& later) {
+               return later.route == route_ && later.times.latest > file.times.done && later.came <= came_ &&
+                      name.was_published(later.checksum());
+             });
+    };
     return std::ranges::any_of(name.files, [&](const File& file) {
-      if (file.came > came_ || name.was_published(file.checksum())) return false;
+      if (file.came > came_ || name.was_published(file.checksum()) || is_replaced(file)) return false;
       if (!is_published) return !is_earlier_process(name, file, sequence);
-      const bool is_own = run_.is_named() ? file.run == run_.id : file.route == route_;
+      const bool is_own = file.route == route_;
       const bool is_recent =
           file.times.done >= run_.born || (!run_.ahead_of_real_time && file.times.latest >= began_);
       return (is_own || !has_brought_them) && (run_.is_named() || is_recent);
@@ -130,7 +175,7 @@ class Reading {
              name.was_given_to(before->id, other.checksum());
     };
     if (std::ranges::any_of(name.files, is_its_own)) return false;
-    const Duration making = listed_ - duration_from(playlist_, sequence + 1);
+    const Duration making = listed_ - duration_from(whole_, sequence + 1);
     return file.times.done < std::min(run_.born, before->last + making) &&
            derived::is_fenced(channel_, run_, before->born, before->last, [&](const Fence& fence) {
              return fence.earlier.route == fence.later.route && fence.earlier.sent <= before->last &&
@@ -152,14 +197,16 @@ class Reading {
     return incomplete(path);
   }
 
-  Verdict lacking_shared(const ListedSegment& segment) const {
-    const auto paths = shared_paths(segment);
-    const auto absent = std::ranges::find_if(paths, [&](std::string_view path) {
+  std::optional<std::string_view> never_uploaded(const ListedSegment& segment) const {
+    for (const std::string_view path : shared_paths(segment)) {
       const NameNote* name = channel_.name(run_.label, path);
-      return !feed_.shared.contains(path) && (name == nullptr || name->files.empty());
-    });
-    return incomplete(absent == paths.end() ? paths.front() : *absent);
+      if (!feed_.shared.contains(path) && (name == nullptr || name->files.empty())) return path;
+    }
+    return std::nullopt;
   }
+
+  // A standby's cells are soon dropped, so one that has never had a whole cell counts from its start.
+  StreamClock feed_begun() const { return run_.supplied == kLongAgo ? run_.heard.value_or(kNever) : kNever; }
 
   static Verdict incomplete(std::string_view path) {
     return {Kind::kIncomplete,
@@ -191,6 +238,7 @@ class Reading {
 
   const ChannelDraft& channel_;
   const MediaPlaylist& playlist_;
+  const MediaPlaylist& whole_;
   const RouteId route_;
   const UploadTime sent_;
   const Duration listed_;   // Since its last discontinuity.
@@ -212,7 +260,8 @@ const Run* adopter(const ChannelDraft& channel, const Fact& fact) {
 
 }  // namespace
 
-Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, Duration waited) {
+Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& whole, const Verdict& placed,
+                 Duration waited) {
   Draft draft{ledger.notes(), ledger.state().clock(), ledger.state(), ledger.clocks()};
   const ChannelDraft channel(draft, fact.channel);
   const Run* run = find_note(channel.runs, placed.run);
@@ -221,10 +270,11 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, 
   const Feed* feed =
       run == nullptr ? nullptr : find_note(run->feeds, std::get<MediaPlaylist>(fact.what).path);
   if (feed == nullptr) return {Kind::kLate, "this run has been forgotten"};
-  Verdict verdict = Reading(channel, fact, *run, *feed, placed.clock, placed.clock + waited).read();
+  Verdict verdict = Reading(channel, fact, whole, *run, *feed, placed.clock, placed.clock + waited).read();
   if (verdict.kind == Kind::kDone) return verdict;
   if (is_barred(channel, *run) && run->parent == 0)
     return {Kind::kEnded, "an operator has ended this event: restart the encoder to begin another"};
+  if (verdict.kind == Kind::kIncomplete) return verdict;
   if (air != nullptr && !run->label.source.empty() && run->label.source != air->label.source)
     return {Kind::kStandby, fmt::format("standby: {} is on air", display_name(air->source))};
   if (channel.note.wanted && !run->label.source.empty() && channel.note.wanted != run->source)

@@ -7,8 +7,9 @@
 
 namespace tidewave::ingest {
 
-// `placed` is the verdict on the fact, which holds a MediaPlaylist, and `waited` the time since then. Gives
-// kUndecided while a file that came before the playlist may yet be published.
-Verdict reply_to(const Ledger& ledger, const Fact& fact, const Verdict& placed, Duration waited);
+// The fact holds the newer part of `whole`. `placed` is the verdict on it, and `waited` the time since then.
+// Gives kUndecided while a file that came before the playlist may yet be published.
+Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& whole, const Verdict& placed,
+                 Duration waited);
 
 }  // namespace tidewave::ingest

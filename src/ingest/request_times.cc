@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "ingest/limits.h"
+
 namespace tidewave::ingest {
 namespace {
 
-// The kernel counts in ticks of up to this, which must not reorder requests that were read at once.
-constexpr Duration kTick = 10ms;
 // A request that is later than this can reach into the life of the next process.
 constexpr Duration kOverdue = 1s;
 // A delayed acknowledgement and a round trip.
@@ -28,6 +28,7 @@ bool has_closed(const http::SocketCounters& socket) {
 
 LocalTimes times_of(const http::Request& request, const http::Responder& responder, Instant now) {
   const http::SocketCounters socket = responder.socket_counters();
+  // A tick must not reorder requests that were read at once.
   const auto ago = [&](Duration age) {
     return now - (age > kTick ? age - kTick : std::min(age, Duration()));
   };

@@ -15,8 +15,9 @@ SourceStatus source_status(const Ledger& ledger, const std::string& name) {
   for (const auto& [id, run] : channel.runs) {
     // One segment that is a little late does not make a backup silent.
     const bool is_alive = alive_until(channel, run) + kPatience >= channel.now();
-    if (!run.heard || (id != channel.note.air && !is_alive && (run.barred || run.label.source.empty())))
-      continue;
+    const bool is_gone =
+        run.barred || run.label.source.empty() || run.active + kChannelMemory < channel.now();
+    if (!run.heard || (id != channel.note.air && !is_alive && is_gone)) continue;
     State& state = status.sources[display_name(run.source)];
     state = std::max(state, id == channel.note.air ? State::kOnAir
                             : is_alive             ? State::kStandingBy

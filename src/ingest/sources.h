@@ -18,6 +18,9 @@ std::string forked_source(const Run& run, RouteId route);
 bool is_superseded(const ChannelDraft& channel, const Run& run);
 // Whether it may be a process that was alive when an operator ended its event.
 bool is_barred(const ChannelDraft& channel, const Run& run);
+void bar_runs(ChannelDraft& channel);
+// What they sent meanwhile was refused, and stays unpublished.
+void lift_bars(ChannelDraft& channel);
 // Until when it counts as supplying segments, so that it could go on air.
 StreamClock alive_until(const ChannelDraft& channel, const Run& run);
 // Whether the run on air gives way to the source that an operator has asked for.

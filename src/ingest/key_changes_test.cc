@@ -1,0 +1,119 @@
+// Keys and init segments that are replaced under their name while requests race, lag or are lost.
+#include <gmock/gmock.h>
+
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+// The parameter is the URL's label.
+class KeyChanges : public testing::TestWithParam<std::string>, public Rig {
+ protected:
+  void put_key(int number, OriginIndex origin = 0) {
+    put("k.key", fmt::format("k{}", number), origin, GetParam());
+  }
+
+  // Such as "v0:k0 v1:k1".
+  std::string pairs() const {
+    std::vector<std::string> all;
+    for (Number number = 0; number < event().tracks[0]->next; ++number) {
+      const timeline::Slot& slot = event().tracks[0]->at(number);
+      slot.decoding->for_each_object([&](const timeline::Object& key) {
+        all.push_back(publisher.contents.at(slot.object.digest) + ":" + publisher.contents.at(key.digest));
+      });
+    }
+    return fmt::format("{}", fmt::join(all, " "));
+  }
+
+  static std::string expected(int count, int key_life) {
+    std::vector<std::string> all(count);
+    for (int number = 0; number < count; ++number)
+      all[number] = fmt::format("v{}:k{}", number, number / key_life);
+    return fmt::format("{}", fmt::join(all, " "));
+  }
+
+  void step(OriginIndex origin, int number, int key_life) {
+    if (number % key_life == 0) put_key(number / key_life, origin);
+    encoder.at(origin).push(number);
+  }
+
+  const Encoder encoder{
+      .rig = this, .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n", .label = GetParam()};
+};
+
+TEST_P(KeyChanges, TheNextKeyMayFollowThePlaylistAtOnce) {
+  put_key(0);
+  for (int number = 0; number < 6; ++number) {
+    wait(2s);
+    publisher.store_time = 100ms;
+    const auto reply = encoder.start_push(number);
+    publisher.store_time = 1ms;
+    wait(number % 2 * 10ms);
+    put_key(number + 1);
+    EXPECT_EQ(await(reply).status, 200);
+  }
+  EXPECT_EQ(pairs(), expected(6, 1));
+}
+
+TEST_P(KeyChanges, ACopyThatLagsBringsNoOldKeyBack) {
+  for (const auto& [lag, key_life] : {std::pair{4, 3}, {61, 2}}) {
+    channel = fmt::format("lag{}", lag);
+    for (int number = 0; number < 100; ++number) {
+      wait(1s);
+      if (number >= lag) step(1, number - lag, key_life);
+      wait(1s);
+      step(0, number, key_life);
+    }
+    EXPECT_EQ(pairs(), expected(100, key_life));
+  }
+}
+
+TEST_P(KeyChanges, AKeyThatOneCopyLostIsTakenFromAnother) {
+  for (int number = 0; number < 6; ++number) {
+    wait(2s);
+    if (number % 2 == 0) put_key(number / 2, 1);
+    if (number == 0) put_key(0, 0);
+    for (const OriginIndex origin : {0, 1}) encoder.at(origin).push(number);
+  }
+  EXPECT_EQ(pairs(), expected(6, 2));
+}
+
+TEST_P(KeyChanges, APackagerThatRoamsMayGoBackToAnEarlierKey) {
+  int number = 0;
+  for (const int key : {0, 0, 0, 1, 0, 2, 1}) {
+    wait(2s);
+    put_key(key, (number + 1) % 3);
+    EXPECT_EQ(encoder.at(number % 3).push(number), 200);
+    ++number;
+  }
+  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v2:k0 v3:k1 v4:k0 v5:k2 v6:k1");
+}
+
+// A packager may as well send each key just after its segment, so nothing says which of the two is meant.
+TEST_P(KeyChanges, ASegmentIsRefusedIfItsPlaylistWasLostAndTheKeyChanged) {
+  put_key(0);
+  broadcast({encoder}, 0, 2);
+  wait(2s);
+  encoder.upload(2);
+  wait(200ms);
+  put_key(1);
+  wait(1800ms);
+  EXPECT_EQ(encoder.push(3), 409);
+  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v3:k1");
+}
+
+TEST_P(KeyChanges, ALostPlaylistCostsNothingWhileTheKeyStays) {
+  put_key(0);
+  broadcast({encoder}, 0, 2);
+  put_key(1);
+  wait(2s);
+  encoder.upload(2);
+  EXPECT_TRUE(broadcast({encoder}, 3, 4));
+  EXPECT_EQ(pairs(), expected(4, 2));
+}
+
+INSTANTIATE_TEST_SUITE_P(, KeyChanges, testing::Values("@main.1", ""),
+                         [](const auto& info) { return info.param.empty() ? "unnamed" : "named"; });
+
+}  // namespace
+}  // namespace tidewave::ingest

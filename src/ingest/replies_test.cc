@@ -1,0 +1,82 @@
+// A playlist's reply is about every segment that it lists.
+#include <gmock/gmock.h>
+
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using testing::HasSubstr;
+
+// The parameter is the URL's label.
+class Replies : public testing::TestWithParam<std::string>, public Rig {
+ protected:
+  void SetUp() override { publisher.decides_twice = false; }
+
+  // The statuses of those playlists.
+  std::set<int> statuses(int from, int to) {
+    std::set<int> all;
+    for (int number = from; number < to; ++number) {
+      wait(2s);
+      all.insert(growing.push(number));
+    }
+    return all;
+  }
+
+  Encoder growing{.rig = this, .window = 5000, .label = GetParam()};
+};
+
+TEST_P(Replies, AGrowingPlaylistWhoseSegmentsAreAllPublishedAlwaysGets200) {
+  growing.tags[5] = "#EXT-X-GAP";
+  EXPECT_EQ(statuses(0, 400), std::set{200});
+}
+
+TEST_P(Replies, NoPlaylistThatListsASegmentThatNeverCameGets200) {
+  broadcast({growing}, 0, 3);
+  wait(2s);
+  EXPECT_EQ(statuses(4, 400), std::set{202});
+}
+
+TEST_P(Replies, ASegmentThatCameTooLateIsRefusedHoweverFarBackItIsListed) {
+  broadcast({growing}, 0, 3);
+  wait(2s);
+  broadcast({growing}, 4, 8);
+  growing.upload(3);
+  EXPECT_EQ(statuses(8, 100), std::set{409});
+}
+
+TEST_P(Replies, APlaylistWithTooManyNewSegmentsIsRefusedAndTheStreamGoesOn) {
+  for (int number = 0; number < 4200; ++number) growing.upload(number);
+  const http::Response reply = await(start_put("v.m3u8", growing.playlist(4199), 0, GetParam()));
+  EXPECT_EQ(reply.status, 403);
+  EXPECT_THAT(reply.body.view(), HasSubstr("before v104.ts"));
+  EXPECT_EQ(statuses(4200, 4202), std::set{202});
+  EXPECT_THAT(listed(0), testing::EndsWith("v4199 v4200 v4201"));
+}
+
+TEST_P(Replies, AnEndMarkerCountsInAnEmptyPlaylist) {
+  broadcast({growing}, 0, 3);
+  const auto text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:3\n#EXT-X-ENDLIST\n";
+  EXPECT_EQ(put("v.m3u8", text, 0, GetParam()), 200);
+  wait(3100ms);
+  EXPECT_TRUE(event().ended);
+}
+
+TEST_P(Replies, ACopyThatLostASegmentGetsNo200ForOneOtherCopysBytes) {
+  broadcast({growing, growing.at(1)}, 0, 3);
+  broadcast({growing.holding("diverged").at(1)}, 3, 4);
+  EXPECT_EQ(growing.list(3), 202);
+}
+
+TEST_P(Replies, ABackupHearsThatItsInitSegmentIsMissing) {
+  Encoder backup = growing.holding("b").as(GetParam().empty() ? "@backup" : "@backup.1");
+  backup.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+  broadcast({growing, backup}, 0, 4);
+  EXPECT_EQ(backup.list(3), 412);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Replies, testing::Values("@main.1", ""),
+                         [](const auto& info) { return info.param.empty() ? "unnamed" : "named"; });
+
+}  // namespace
+}  // namespace tidewave::ingest

@@ -1,0 +1,151 @@
+// When a backup or a later run must go on air, and when an operator's end must keep it off.
+#include <gmock/gmock.h>
+
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using testing::EndsWith;
+
+class Takeovers : public testing::Test, public Rig {
+ protected:
+  void order(const std::string& name) { ASSERT_TRUE(command({name, {{"channel", "match"}}})); }
+  std::size_t events() const { return state().channel(channel)->events.size(); }
+
+  Encoder main{.rig = this, .content = "m", .label = "@main.1"};
+  Encoder backup{.rig = this, .content = "b", .label = "@backup.1"};
+};
+
+TEST_F(Takeovers, ABackupMayReplaceItsInitSegmentBeforeItsFirstPlaylist) {
+  main.head = backup.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+  put("init.mp4", "m", 0, main.label);
+  for (const char* init : {"first", "second"}) put("init.mp4", init, 0, backup.label);
+  broadcast({main, backup}, 0, 3);
+  main.end(2);
+  broadcast({backup}, 3, 8);
+  EXPECT_EQ(listed(0), "m0 m1 m2 | b3 b4 b5 b6 b7");
+  EXPECT_EQ(event().tracks[0]->at(3).decoding->init.value_or(timeline::Object{}).digest,
+            Digest::of("second"));
+}
+
+TEST_F(Takeovers, ALastSegmentOfAnHourDoesNotHoldTheBackupUp) {
+  broadcast({main, backup}, 0, 3);
+  wait(2s);
+  main.upload(3);
+  put("v.m3u8", main.playlist(2, "#EXTINF:3600,\nv3.ts\n"), 0, main.label);
+  backup.push(3);
+  broadcast({backup}, 4, 6);
+  EXPECT_THAT(listed(0), EndsWith("| b4 b5"));
+}
+
+TEST_F(Takeovers, ThePackagersTargetDurationDoesNotHoldTheBackupUp) {
+  broadcast({main, backup}, 0, 3);
+  for (int number = 3; number < 6; ++number) {
+    broadcast({backup}, number, number + 1);
+    main.upload(number);
+    std::string text = main.playlist(number);
+    put("v.m3u8", text.replace(text.find("DURATION:2"), 10, "DURATION:30"), 0, main.label);
+  }
+  broadcast({backup}, 6, 8);
+  EXPECT_EQ(listed(0), "m0 m1 m2 m3 m4 m5 | b6 b7");
+}
+
+TEST_F(Takeovers, AnEndHoldsThroughAnUnnamedEncodersOwnDiscontinuity) {
+  main.label = "";
+  main.tags[6] = "#EXT-X-DISCONTINUITY";
+  broadcast({main}, 0, 3);
+  order("end");
+  broadcast({main}, 3, 6);
+  wait(200ms);
+  for (int number = 6; number < 14; ++number) EXPECT_FALSE(broadcast({main}, number, number + 1));
+  EXPECT_EQ(events(), 1);
+}
+
+TEST_F(Takeovers, AnEndHoldsAgainstABackupThatWasCutOff) {
+  for (const char* label : {"@backup.1", "@backup"}) {
+    channel = "match";
+    main.label = fmt::format("@main.{}", world.elapsed() / 1s);
+    broadcast({main, backup.as(label)}, 0, 5);
+    broadcast({main}, 5, 320);
+    order("end");
+    wait(20s);
+    EXPECT_FALSE(broadcast({backup.as(label)}, 330, 334));
+    EXPECT_TRUE(event().ended) << label;
+  }
+}
+
+TEST_F(Takeovers, WhatWasRefusedAfterAnEndStaysUnpublished) {
+  broadcast({main}, 0, 3);
+  order("end");
+  broadcast({main}, 3, 60);
+  order("allow");
+  broadcast({main}, 60, 62);
+  EXPECT_EQ(listed(0), "m60 m61");
+}
+
+TEST_F(Takeovers, ANamedRunMayNumberFromZeroAgainWithNewNames) {
+  for (const int first : {0, 1400}) {
+    channel = fmt::format("from{}", first);
+    main.first = first;
+    broadcast({main}, first, first + 5);
+    for (int number = 0; number < 3; ++number) {
+      wait(2s);
+      const std::string name = fmt::format("again{}.ts", number);
+      put(name, name, 0, main.label);
+      const PackagerPlaylist again{.next = number + 1,
+                                   .file = [](int at) { return fmt::format("again{}.ts", at); }};
+      EXPECT_EQ(put("v.m3u8", again.text(), 0, main.label), 200);
+    }
+    EXPECT_THAT(listed(0), EndsWith("4 | again0.ts again1.ts again2.ts"));
+  }
+}
+
+TEST_F(Takeovers, ANamedRunThatBeginsAgainKeepsItsInitSegmentAndAllItsOrigins) {
+  main.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+  put("init.mp4", "init", 0, main.label);
+  for (const auto& [content, count] : {std::pair{"m", 310}, {"n", 4}}) {
+    for (int number = 0; number < count; ++number) {
+      wait(2s);
+      main.holding(content).at((number + 1) % 3).upload(number);
+      EXPECT_EQ(main.at(number % 3).list(number), 200) << content << number;
+    }
+  }
+  EXPECT_THAT(listed(0), EndsWith("m309 | n0 n1 n2 n3"));
+}
+
+TEST_F(Takeovers, CopiesThatAllBeginAgainStayOneSource) {
+  broadcast({main, main.at(1), main.at(2)}, 0, 5);
+  const Encoder again = main.holding("n");
+  for (int number = 0; number < 6; ++number) {
+    wait(2s);
+    for (const OriginIndex origin : kEveryOrigin) again.at(origin).start_push(number);
+  }
+  EXPECT_TRUE(broadcast({again.at(1), again.at(2)}, 6, 8));
+  EXPECT_EQ(listed(0), "m0 m1 m2 m3 m4 | n0 n1 n2 n3 n4 n5 n6 n7");
+}
+
+TEST_F(Takeovers, ARingOfNamesIsOneRun) {
+  for (int number = 0; number < 10; ++number) {
+    wait(2s);
+    const PackagerPlaylist ring{.first = std::max(0, number - 2), .next = number + 1, .file = [](int at) {
+                                  return fmt::format("{}.ts", at % 4);
+                                }};
+    for (const OriginIndex origin : {0, 1}) {
+      put(fmt::format("{}.ts", number % 4), std::to_string(number), origin, main.label);
+      EXPECT_EQ(put("v.m3u8", ring.text(), origin, main.label), 200);
+    }
+  }
+  EXPECT_EQ(listed(0), "0 1 2 3 4 5 6 7 8 9");
+}
+
+TEST_F(Takeovers, AFileThatNoPlaylistListsMayChange) {
+  for (int number = 0; number < 4; ++number) {
+    put("thumbnail.jpg", std::to_string(number), 0, main.label);
+    EXPECT_TRUE(broadcast({main}, number, number + 1));
+  }
+  EXPECT_EQ(listed(0), "m0 m1 m2 m3");
+}
+
+}  // namespace
+}  // namespace tidewave::ingest
