@@ -37,7 +37,7 @@ Result<std::string_view> required(const Tag& tag, const Attributes& attributes, 
 
 class MediaReader {
  public:
-  explicit MediaReader(std::size_t text_size) {
+  MediaReader(std::size_t text_size, BadDuration bad_duration) : bad_duration_(bad_duration) {
     constexpr std::size_t kUsualEntrySize = 32;
     playlist_.segments.reserve(text_size / kUsualEntrySize);
   }
@@ -45,7 +45,9 @@ class MediaReader {
   Result<> on_tag(Tag tag) {
     if (tag.name == "EXTINF") {
       if (std::exchange(awaiting_uri_, true)) return fail("two EXTINF tags for one segment");
-      return read_duration(tag, take_until(tag.value, ','), next_.duration);
+      const Result<> read = read_duration(tag, take_until(tag.value, ','), next_.duration);
+      next_.has_bad_duration = !read;
+      return bad_duration_ == BadDuration::kIsZero ? Result<>() : read;
     }
     if (tag.name == "EXT-X-PROGRAM-DATE-TIME") {
       next_.date = tag.value;
@@ -84,7 +86,8 @@ class MediaReader {
     if (is_head && playlist_.segments.empty()) playlist_.head_tags = playlist_.other_tags.size();
     if (tag.name == "EXT-X-TARGETDURATION") {
       has_target_ = true;
-      return read_duration(tag, tag.value, playlist_.target_duration);
+      const Result<> read = read_duration(tag, tag.value, playlist_.target_duration);
+      return bad_duration_ == BadDuration::kIsZero ? Result<>() : read;
     }
     if (tag.name == "EXT-X-MEDIA-SEQUENCE") return read_start(tag, tag.value, playlist_.media_sequence);
     if (tag.name == "EXT-X-DISCONTINUITY-SEQUENCE") {
@@ -116,6 +119,7 @@ class MediaReader {
     return required(tag, *attributes, "URI").map([&](std::string_view uri) { next_.map_uri = uri; });
   }
 
+  BadDuration bad_duration_;
   MediaPlaylist playlist_;
   Segment next_;
   std::uint64_t discontinuities_ = 0;
@@ -226,8 +230,8 @@ Result<MasterPlaylist> parse_master(std::string_view text) {
   return read_playlist(text, MasterReader());
 }
 
-Result<MediaPlaylist> parse_media(std::string_view text) {
-  return read_playlist(text, MediaReader(text.size()));
+Result<MediaPlaylist> parse_media(std::string_view text, BadDuration bad_duration) {
+  return read_playlist(text, MediaReader(text.size(), bad_duration));
 }
 
 }  // namespace tidewave::hls

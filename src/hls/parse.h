@@ -29,6 +29,7 @@ struct Segment {
   std::string_view date;     // Its own EXT-X-PROGRAM-DATE-TIME, or empty.
   bool discontinuity = false;
   bool gap = false;
+  bool has_bad_duration = false;  // Then `duration` is zero.
 };
 
 struct MediaPlaylist {
@@ -70,7 +71,9 @@ struct MasterPlaylist {
 bool has_tag(std::string_view text, std::string_view name);
 bool is_master(std::string_view text);
 Result<MasterPlaylist> parse_master(std::string_view text);
+// What becomes of an EXTINF or EXT-X-TARGETDURATION that is no number of seconds up to a day.
+enum class BadDuration : std::uint8_t { kIsAnError, kIsZero };
 // A byte range is an error: ignoring it would give the wrong bytes.
-Result<MediaPlaylist> parse_media(std::string_view text);
+Result<MediaPlaylist> parse_media(std::string_view text, BadDuration bad_duration = BadDuration::kIsAnError);
 
 }  // namespace tidewave::hls

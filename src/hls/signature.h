@@ -15,4 +15,7 @@ std::string describe_media(std::string_view bytes);
 // An odd checksum of the description. Zero if that is empty.
 std::uint32_t media_signature(std::string_view bytes);
 
+// The same for packed audio whose first bytes are lost. It goes by the tag that holds the timestamp.
+std::uint32_t headless_audio_signature(std::string_view bytes);
+
 }  // namespace tidewave::hls

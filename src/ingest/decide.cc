@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ingest/copy_dates.h"
 #include "ingest/derived.h"
 #include "ingest/draft.h"
 #include "ingest/ending.h"
@@ -67,7 +68,9 @@ class FactTaker {
     if (channel_.event() == nullptr) note_.policy = playlist.policy;
     Run& run = (arrival_.label.start ? named::run_of : derived::run_of)(channel_, arrival_, playlist);
     const RunId id = run.id;
-    describe(channel_, run, playlist, arrival_);
+    const auto redated =
+        run.is_named() ? on_clock_of(run.feeds.at(playlist.path).clock, arrival_.route, playlist) : playlist;
+    describe(channel_, run, redated, arrival_);
     settled();
     return {.kind = Kind::kPlaced, .run = id, .clock = channel_.now()};
   }

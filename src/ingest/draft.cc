@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "ingest/limits.h"
+#include "ingest/paths.h"
 #include "ingest/weight.h"
 
 namespace tidewave::ingest {
@@ -42,6 +43,12 @@ void for_each_weighed(const NoteEdits& edits, const Visit& visit) {
   boost::pfr::for_each_field(edits, [&]<class Note>(const Edits<Note>& table) {
     if constexpr (!std::is_same_v<Note, NameNote> && !std::is_same_v<Note, ChannelNote>) visit(table);
   });
+}
+
+constexpr std::string_view kEarlierMaster = "earlier//";
+
+std::string earlier_master_key(const Label& label, OriginIndex origin) {
+  return fmt::format("{}{}/{}", kEarlierMaster, text_of(label), origin);
 }
 
 }  // namespace
@@ -162,6 +169,15 @@ void ChannelDraft::set_master(OriginIndex origin, MasterNote master) {
   edit = std::move(master);
 }
 
+const MasterNote* ChannelDraft::earlier_master(const Label& label, OriginIndex origin) const {
+  return find<MasterNote>(prefix_ + earlier_master_key(label, origin));
+}
+
+void ChannelDraft::set_earlier_master(OriginIndex origin, MasterNote master) {
+  auto& edit = own_.edits.masters[prefix_ + earlier_master_key(master.label, origin)];
+  edit = std::move(master);
+}
+
 void ChannelDraft::emit(decltype(timeline::Change::what) change) {
   const std::size_t weight = weigh(change);
   note.weight_counted += weight;
@@ -214,7 +230,13 @@ ChannelDraft::Effect ChannelDraft::stage() {
   }
   for_each_stored<MasterNote>([&](std::string_view key, const MasterNote& master) {
     const auto is_its = [&](const auto& run) { return run.second.label.source == master.label.source; };
-    if (master.sent + kChannelMemory < upload_time() && std::ranges::none_of(runs, is_its))
+    const auto needs_it = [&](const auto& each) {
+      const auto& [id, run] = each;
+      return run.label == master.label && (id == note.air || now() < run.active + kMostLag);
+    };
+    if (key.starts_with(kEarlierMaster)
+            ? master.sent + kMostLag < upload_time() && std::ranges::none_of(runs, needs_it)
+            : master.sent + kChannelMemory < upload_time() && std::ranges::none_of(runs, is_its))
       own_.edits.masters.try_emplace(prefix_ + std::string(key));
   });
   save_notes();

@@ -53,8 +53,12 @@ class ChannelDraft {
   // Valid until the next edit of the same name.
   const NameNote* name(const Label& label, std::string_view path) const;
   NameNote& edit_name(const Label& label, std::string_view path);
+  // The master of the source's latest run.
   const MasterNote* master(std::string_view source, OriginIndex origin) const;
   void set_master(OriginIndex origin, MasterNote master);
+  // That of an earlier run, which is kept while the run is on air or sends.
+  const MasterNote* earlier_master(const Label& label, OriginIndex origin) const;
+  void set_earlier_master(OriginIndex origin, MasterNote master);
 
   void emit(decltype(timeline::Change::what) change);
   void notify(Notice::Kind kind, std::string detail);

@@ -99,9 +99,10 @@ struct MediaPlaylist {
   bool ended = false;
   timeline::Policy policy;  // For an event that this playlist begins.
   bool operator_ends = false;
-  bool unused = false;   // Keeps the numbers of the fields below.
-  Duration earlier{};    // What the playlist lists before `first`, since its last discontinuity.
-  Sequence dropped = 0;  // How many segments it lists before `first`.
+  bool unused = false;     // Keeps the numbers of the fields below.
+  Duration earlier{};      // What the playlist lists before `first`, since its last discontinuity.
+  Sequence dropped = 0;    // How many segments it lists before `first`.
+  bool is_making = false;  // It also names a segment whose length is yet to come, which is not in `segments`.
 
   Sequence next() const { return first + std::ssize(segments); }
   const ListedSegment& at(Sequence sequence) const { return segments[sequence - first]; }

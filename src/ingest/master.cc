@@ -6,18 +6,26 @@
 
 #include "hls/attributes.h"
 #include "ingest/limits.h"
+#include "timeline/offered_master.h"
 
 namespace tidewave::ingest {
 namespace {
 
-// The newest from the source on air, by the origins that its run uses if they have one.
+// What the origin has under this label, or else from the same source.
+const MasterNote* master_for(const ChannelDraft& channel, const Label& label, OriginIndex origin) {
+  const MasterNote* latest = channel.master(label.source, origin);
+  const MasterNote* earlier = channel.earlier_master(label, origin);
+  return earlier == nullptr || (latest != nullptr && latest->label == label) ? latest : earlier;
+}
+
+// The newest from the run on air, by the origins that its run uses if they have one.
 const MasterNote* chosen_master(const ChannelDraft& channel) {
   const Run* air = channel.air();
   if (air == nullptr) return nullptr;
   const MasterNote* best = nullptr;
   std::tuple<bool, bool, StreamClock> best_rank;
   for (const OriginIndex origin : kEveryOrigin) {
-    const MasterNote* received = channel.master(air->label.source, origin);
+    const MasterNote* received = master_for(channel, air->label, origin);
     if (received == nullptr) continue;
     const std::tuple rank(received->label == air->label,
                           std::ranges::count(air->routes, origin, origin_of) > 0, received->sent);
@@ -124,15 +132,24 @@ timeline::Master sole_variant(const timeline::Track& track) {
 void note_master(ChannelDraft& channel, const MasterPlaylist& playlist, const Stamp& stamp,
                  const Arrival& arrival) {
   StreamClock resized = channel.now();
-  if (const MasterNote* before = channel.master(arrival.label.source, stamp.origin)) {
+  if (const MasterNote* before = master_for(channel, arrival.label, stamp.origin)) {
     if (rendition_count(before->playlist) == rendition_count(playlist)) resized = before->resized;
-    if (!stamp.follows(before->stamp) || arrival.times.latest < before->sent) return;
     const MasterNote* chosen = chosen_master(channel);
-    if (before->label == arrival.label && before->playlist == playlist &&
-        (chosen == nullptr || chosen->playlist == playlist))
-      return;
+    const bool is_old = !stamp.follows(before->stamp) || arrival.times.latest < before->sent;
+    const bool is_known =
+        before->playlist == playlist &&
+        (chosen == nullptr || chosen->label != arrival.label || chosen->playlist == playlist);
+    if (before->label == arrival.label && (is_old || is_known)) return;
   }
-  channel.set_master(stamp.origin, {playlist, stamp, arrival.times.sent, arrival.label, resized});
+  MasterNote received{playlist, stamp, arrival.times.sent, arrival.label, resized};
+  const MasterNote* latest = channel.master(arrival.label.source, stamp.origin);
+  if (latest != nullptr && arrival.label.start && arrival.label.start < latest->label.start) {
+    channel.set_earlier_master(stamp.origin, std::move(received));
+  } else {
+    if (latest != nullptr && latest->label != arrival.label)
+      channel.set_earlier_master(stamp.origin, *latest);
+    channel.set_master(stamp.origin, std::move(received));
+  }
   channel.note.master_stale = true;
 }
 
@@ -151,9 +168,20 @@ void classify_tracks(ChannelDraft& channel) {
   }
 }
 
+// Only a named run's master is known to be its own.
+bool brings_another_codec(ChannelDraft& channel) {
+  const timeline::Event* event = channel.event();
+  if (event == nullptr || !event->master || !event->policy.covers_earlier_masters() ||
+      !channel.note.master_stale)
+    return false;
+  const MasterNote* received = chosen_master(channel);
+  return received != nullptr && received->label.start && received->label == channel.air()->label &&
+         timeline::changes_codec(*event->master, available_part(channel, received->playlist).master);
+}
+
 void publish_master(ChannelDraft& channel, bool may_wait) {
   const timeline::Event* event = channel.event();
-  if (event == nullptr || !channel.note.master_stale) return;
+  if (event == nullptr || !channel.note.master_stale || brings_another_codec(channel)) return;
   const MasterNote* received = chosen_master(channel);
   Available part =
       received == nullptr ? Available{.complete = false} : available_part(channel, received->playlist);

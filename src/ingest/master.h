@@ -11,6 +11,9 @@ void note_master(ChannelDraft& channel, const MasterPlaylist& playlist, const St
 // Gives each track the ladder and bandwidth that the packager's master has for it.
 void classify_tracks(ChannelDraft& channel);
 
+// Whether the run on air has another codec than the event's sessions were offered.
+bool brings_another_codec(ChannelDraft& channel);
+
 // Sets the event's master if that is due.
 void publish_master(ChannelDraft& channel, bool may_wait);
 

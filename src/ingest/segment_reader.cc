@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kBlockSize = 16;  // That of a key too.
 constexpr std::size_t kPacketSize = 188;
+constexpr std::size_t kLongestTags = 2048;  // Of those before packed audio that are read past.
 
 // With no IV, the first block comes out wrong and all others right.
 std::string decrypted(std::string_view blocks, std::string_view key) {
@@ -48,6 +49,8 @@ std::uint32_t SegmentReader::signature_of(const std::string& channel, std::strin
   for (const std::string& key : keys->second) {
     if (opens_transport_stream(key, upload))
       return hls::media_signature(std::string_view(decrypted(upload, key)).substr(kPacketSize));
+    if (const auto audio = hls::headless_audio_signature(decrypted(upload.substr(0, kLongestTags), key)))
+      return audio;
   }
   return 0;
 }

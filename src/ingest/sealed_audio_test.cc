@@ -1,0 +1,90 @@
+// Packed audio that is encrypted whole stands in only for audio like itself.
+#include <gtest/gtest.h>
+#include <openssl/evp.h>
+#include <rapidcheck/gtest.h>
+
+#include "base/text.h"
+#include "hls/signature.h"
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+constexpr std::string_view kKey = "0123456789abcdef";
+constexpr std::string_view kStereo = "fff14c80";
+constexpr std::string_view kMono = "fff15840";
+
+std::string bytes(std::string_view hex) {
+  return from_hex(hex).value_or("");
+}
+
+// `more` follows the timestamp within its tag.
+std::string packed_audio(std::string_view header, std::string_view more = "") {
+  const std::string frames = "PRIV" + bytes("000000350000") + "com.apple.streaming.transportStreamTimestamp" +
+                             bytes("000000000000ff1234") + std::string(more);
+  return "ID3" + bytes(fmt::format("040000000000{:02x}", frames.size())) + frames + bytes(header);
+}
+
+std::string encrypted(std::string plain, std::string_view key) {
+  plain.resize(256);
+  const std::string iv(16, 'v');
+  const auto data = [](std::string_view text) { return reinterpret_cast<const unsigned char*>(text.data()); };
+  std::string sealed(plain.size(), '\0');
+  int size = 0;
+  EVP_CIPHER_CTX* cipher = EVP_CIPHER_CTX_new();
+  EVP_EncryptInit_ex(cipher, EVP_aes_128_cbc(), nullptr, data(key), data(iv));
+  EVP_EncryptUpdate(cipher, reinterpret_cast<unsigned char*>(sealed.data()), &size, data(plain), 256);
+  EVP_CIPHER_CTX_free(cipher);
+  return sealed;
+}
+
+// What the higher of two variants lists for a segment that it has lost.
+timeline::Slot::Kind in_place_of_lost(std::string_view lower, std::string_view higher, std::string_view key) {
+  Rig rig;
+  const auto put = [&](std::string_view path, std::string body) {
+    rig.put(path, std::move(body), 0, "@main.1");
+  };
+  put("k.key", std::string(kKey));
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1,CODECS=\"mp4a.40.2\"\na.m3u8\n"
+      "#EXT-X-STREAM-INF:BANDWIDTH=2,CODECS=\"mp4a.40.2\"\nb.m3u8\n");
+  for (int number = 0; number < 5; ++number) {
+    rig.wait(2s);
+    for (const auto& [name, header] : {std::pair{"a", lower}, {"b", higher}}) {
+      const auto file = [&, name = name](int each) { return fmt::format("{}{}.aac", name, each); };
+      if (file(number) != "b2.aac") put(file(number), encrypted(packed_audio(header) + file(number), key));
+      const PackagerPlaylist playlist{
+          .next = number + 1, .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n", .file = file};
+      put(fmt::format("{}.m3u8", name), playlist.text());
+    }
+  }
+  return rig.event().tracks.at(1)->at(2).kind;
+}
+
+TEST(SealedAudio, StandsInForItsLike) {
+  EXPECT_EQ(in_place_of_lost(kStereo, kStereo, kKey), timeline::Slot::Kind::kStandIn);
+}
+
+TEST(SealedAudio, DoesNotForAnotherRateOrOtherChannels) {
+  EXPECT_EQ(in_place_of_lost(kMono, kStereo, kKey), timeline::Slot::Kind::kGap);
+}
+
+TEST(SealedAudio, DoesNotIfItCannotBeRead) {
+  EXPECT_EQ(in_place_of_lost(kStereo, kStereo, "another key, too"), timeline::Slot::Kind::kGap);
+}
+
+TEST(SealedAudio, IsReadPastOtherFramesAndPadding) {
+  for (const std::string& more : {std::string(), "TXXX" + bytes("000000020000fff1"), bytes("000000")}) {
+    const std::string audio = packed_audio(kMono, more);
+    EXPECT_NE(hls::media_signature(audio), 0);
+    EXPECT_EQ(hls::headless_audio_signature(audio.substr(16)), hls::media_signature(audio));
+  }
+}
+
+RC_GTEST_PROP(SealedAudio, TakesAnyBytesAfterTheTimestamp, (const std::string& noise)) {
+  const std::uint32_t signature = hls::headless_audio_signature(packed_audio("") + noise);
+  RC_ASSERT((signature == 0 || signature % 2 == 1));
+}
+
+}  // namespace
+}  // namespace tidewave::ingest
