@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tidewave VERSION 0.1.0 LANGUAGES CXX)
+project(tidewave VERSION 0.2.0 LANGUAGES CXX)
 
 option(TIDEWAVE_TESTS "Build the tests" ON)
 option(TIDEWAVE_FUZZ "Link the fuzz targets with libFuzzer (needs clang)" OFF)
@@ -55,7 +55,7 @@ tidewave_folder(tools/path ops)
 tidewave_folder(tools/rehearse audience path cache)
 tidewave_folder(tools/bench rehearse)
 include(cmake/assets.cmake)
-set_source_files_properties(src/node/host.cc src/cli/commands.cc
+set_source_files_properties(src/base/program.cc
   PROPERTIES COMPILE_DEFINITIONS TIDEWAVE_VERSION="${PROJECT_VERSION}")
 
 # Two programs, which share their way of reading a command line.

@@ -85,6 +85,12 @@ groups:
         annotations:
           summary: "{{ $value }} {{ $labels.role }} nodes do not answer."
 
+      - alert: CertificateExpiring
+        expr: count(tidewave_tls_certificate_expiry_timestamp_seconds - time() < 3 * 86400) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The HTTPS certificate of {{ $value }} nodes has expired, or will within three days."
+
       - alert: ReloadFailed
         expr: sum(tidewave_reload_failed) > 0
         labels: { severity: warning }

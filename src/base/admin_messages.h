@@ -16,6 +16,9 @@ inline constexpr const char* kCommandPath = "/command";
 inline constexpr const char* kMachineStatusPath = "/machine-status";
 inline constexpr Duration kMachineSurveyTime = 500ms;
 
+// A figure: 1 if the node's `tidewave up` may be unable to read cluster.toml, and so to start new nodes.
+inline constexpr const char* kUnderOldUp = "under_old_up";
+
 struct NodeReport {
   std::string name;
   std::string cluster_id;
@@ -24,8 +27,9 @@ struct NodeReport {
   std::string incarnation;  // Differs after each start.
   std::string waiting_for;  // Empty once the node is ready.
   NodeStatus status;
-  std::string keys_revision;  // Of the shared keys in force. Empty from a release that has no node keys.
-  std::int64_t ticket = 0;    // For a SignedOrder. Zero from a release that takes none.
+  std::string keys_revision;    // Of the shared keys in force. Empty from a release that has no node keys.
+  std::int64_t ticket = 0;      // For a SignedOrder. Zero from a release that takes none.
+  std::string access_revision;  // Of the rules of access in force. Empty from such a release too.
 };
 
 // A command for one process, good once. A node answers with kOrderLapsed if it was overtaken or came late.

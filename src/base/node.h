@@ -30,6 +30,9 @@ struct NodeStatus {
 // The prefix of figures that name missing host tuning, such as a sysctl. They are advice, not a Problem.
 inline constexpr const char* kLacks = "lacks ";
 
+// In the Problem that names a live event's settings which have been changed since it began.
+inline constexpr std::string_view kWaitsForNextEvent = "only its next event takes the new";
+
 // The figure, or 0 if there is none.
 inline double figure(const NodeStatus::Figures& figures, const std::string& name) {
   const auto found = figures.find(name);

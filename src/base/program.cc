@@ -7,6 +7,8 @@
 
 namespace tidewave {
 
+const char* const kVersion = TIDEWAVE_VERSION;
+
 std::filesystem::path this_program() {
   // Kept from the first call: after an upgrade has replaced the file, the link no longer gives its path.
   static const std::filesystem::path kPath = std::filesystem::read_symlink("/proc/self/exe");

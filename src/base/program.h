@@ -10,6 +10,8 @@
 
 namespace tidewave {
 
+extern const char* const kVersion;
+
 // The running program's absolute path.
 std::filesystem::path this_program();
 // Those of the package's two programs, which lie side by side. Either may be the running one.

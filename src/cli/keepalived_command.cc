@@ -1,3 +1,4 @@
+#include "base/program.h"
 #include "cli/commands.h"
 #include "ops/keepalived.h"
 
@@ -6,7 +7,7 @@ namespace {
 
 struct Arguments {
   std::filesystem::path config;
-  ops::KeepalivedOptions options{.script = "/usr/share/tidewave/prepare-floating-addresses"};
+  ops::KeepalivedOptions options;
 };
 
 void add_keepalived(CLI::App& app) {
@@ -19,10 +20,16 @@ void add_keepalived(CLI::App& app) {
   command.add_option("--interface", options.interface, "The machine's interface that viewers reach")
       ->required()
       ->type_name("NAME");
-  command.add_option("--script", options.script, "Where prepare-floating-addresses is installed")
-      ->type_name("FILE")
-      ->capture_default_str();
+  command
+      .add_option(
+          "--script", options.script,
+          "Where prepare-floating-addresses is, if not in share/tidewave beside this program's folder")
+      ->type_name("FILE");
   command.callback([arguments] {
+    if (arguments->options.script.empty()) {
+      arguments->options.script =
+          this_program().parent_path().parent_path() / "share/tidewave/prepare-floating-addresses";
+    }
     const auto cluster = check(config::load(arguments->config));
     fmt::print("{}", check(ops::keepalived_configuration(cluster, arguments->options)));
   });

@@ -18,6 +18,10 @@ Result<> check_tls(const net::TlsFiles& files) {
   return net::TlsServer::load({.files = files}).map([](const auto&) {});
 }
 
+std::filesystem::path https_certificate(const Cluster& cluster, const NodeConfig& node) {
+  return cluster.resolve(settings_of<HttpsSettings>(cluster, node).certificate);
+}
+
 Result<> check_role(const Cluster& cluster, Role role) {
   for (const std::string& name : secrets_of(role)) {
     if (const auto keys = read_keys(cluster, name); !keys) return fail(keys.error());
@@ -85,13 +89,45 @@ Result<> check_shared_secrets(const Cluster& cluster) {
 }
 
 Result<> check_listen_addresses(const Cluster& cluster) {
+  const bool spans_machines = config::spans_machines(cluster);
+  const auto is_loopback = [](const std::string& host) {
+    return host.starts_with("127.") || host == "::1" || host == "localhost";
+  };
   for (const NodeConfig& node : cluster.nodes) {
     const std::string listen = settings_of<HostSettings>(cluster, node).listen;
+    if (spans_machines && !node.advertise && is_loopback(listen) && !is_loopback(node.host)) {
+      return fail(R"({}: {} is called at {} but listens on {} only; set listen = "::" under [{}])",
+                  cluster.file.string(), node.name, node.host, listen, to_string(node.role));
+    }
     const std::optional<IpAddress> called = IpAddress::parse(node.host);
     if (!called || node.advertise || listen == "::" || called->is_v4() == IpAddress::parse(listen)->is_v4())
       continue;
     return fail(R"({}: {} is called at {} but listens on {}; set listen = "::")", cluster.file.string(),
                 node.name, node.host, listen);
+  }
+  return {};
+}
+
+std::optional<net::Validity> https_validity(const Cluster& cluster, const NodeConfig& node) {
+  if (node.tls_port == 0) return std::nullopt;
+  return net::validity_of(read_file(https_certificate(cluster, node)).value_or(""));
+}
+
+Result<> check_https_dates(const Cluster& cluster, const NodeConfig& node, WallTime now) {
+  const auto validity = https_validity(cluster, node);
+  if (!validity || (validity->from <= now && now <= validity->until)) return {};
+  return fail("the certificate in {} {} by this machine's clock; replace it",
+              https_certificate(cluster, node).string(),
+              now < validity->from ? "is not valid yet" : "has expired");
+}
+
+Result<> check_https_dates(const Cluster& cluster) {
+  const auto host = folder_host(cluster);
+  if (!host && spans_machines(cluster)) return {};
+  const auto now = std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+  for (const NodeConfig& node : cluster.nodes) {
+    if (host && node.host != *host) continue;
+    if (auto valid = check_https_dates(cluster, node, now); !valid) return valid;
   }
   return {};
 }

@@ -2,14 +2,20 @@
 #pragma once
 
 #include "config/cluster.h"
+#include "net/certificates.h"
 
 namespace tidewave::config {
 
 // Reads the keys and certificates of the nodes that the folder is for. In an operator's folder for many
 // machines, those are the shared secrets.
 Result<> check_secrets(const Cluster& cluster);
-// That no node which is called at an IP address listens in the other family only.
+// That no node listens only where it is not called: in the other IP family, or on another machine's loopback.
 Result<> check_listen_addresses(const Cluster& cluster);
+// None for a node with no `tls_port`, or whose certificate cannot be read.
+std::optional<net::Validity> https_validity(const Cluster& cluster, const NodeConfig& node);
+// That its certificate is within its dates. The second is for all the nodes that the folder is for.
+Result<> check_https_dates(const Cluster& cluster, const NodeConfig& node, WallTime now);
+Result<> check_https_dates(const Cluster& cluster);
 // Reads the keys that hosts get copies of.
 Result<> check_shared_secrets(const Cluster& cluster);
 

@@ -15,6 +15,7 @@ Result<std::string> read_file(const std::filesystem::path& path, std::size_t mos
 enum class Access : std::uint8_t { kEveryone, kOwner };
 
 // Creates the folders, and replaces the file in one step: a reader sees all of the old or all of the new.
+// Whoever could read it still can, also if root writes it. A symbolic link stays one.
 Result<> write_file(const std::filesystem::path& path, std::string_view content,
                     Access access = Access::kEveryone);
 

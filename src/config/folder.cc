@@ -26,12 +26,28 @@ std::string keys_revision(const Cluster& cluster, Role role) {
   return revision_of(all);
 }
 
+std::string access_revision(const Cluster& cluster) {
+  std::string all = cluster.admin_key.hex() + token_table(cluster) + to_toml(cluster.revoked);
+  for (const NodeConfig& node : cluster.nodes) all += node.public_key.value_or(PublicKey()).hex();
+  const auto add_rules = [&](std::string_view channel, const Values& values) {
+    for (const auto& [name, value] : values) {
+      if (name != "require_entry" && !name.starts_with("entry_") && !name.starts_with("ingest_key")) continue;
+      std::visit([&, &key = name](const auto& held) { all += fmt::format("\n{} {} {}", channel, key, held); },
+                 value);
+    }
+  };
+  add_rules("", cluster.channel_defaults);
+  for (const auto& [channel, values] : cluster.channels) add_rules(channel, values);
+  return revision_of(all);
+}
+
 fs::path host_folders(const Cluster& cluster) {
   return cluster.resolve("hosts");
 }
 
 bool spans_machines(const Cluster& cluster) {
-  return fs::exists(host_folders(cluster)) || folder_host(cluster);
+  return fs::exists(host_folders(cluster)) || folder_host(cluster) ||
+         fs::exists(secret_path(cluster, secret::kIssuedCertificates));
 }
 
 std::optional<std::string> folder_host(const Cluster& cluster) {

@@ -13,6 +13,8 @@ inline constexpr std::string_view kHostFile = "host";
 std::vector<std::string> secrets_of(Role role);
 // A checksum of those keys, which shows copies that differ.
 std::string keys_revision(const Cluster& cluster, Role role);
+// Likewise of all that cluster.toml says about who may call, publish and watch.
+std::string access_revision(const Cluster& cluster);
 
 std::filesystem::path host_folders(const Cluster& cluster);
 
@@ -21,6 +23,9 @@ bool spans_machines(const Cluster& cluster);
 
 // The host that this folder was written for. The operator's folder has none.
 std::optional<std::string> folder_host(const Cluster& cluster);
+
+// In the environment of the nodes that `tidewave up` starts: the newest `format` that it can read.
+inline constexpr const char* kUpFormatVariable = "TIDEWAVE_UP_FORMAT";
 
 // The command that runs one node.
 std::vector<std::string> node_command(const Cluster& cluster, const NodeConfig& node);

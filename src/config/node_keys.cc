@@ -7,16 +7,21 @@
 namespace tidewave::config {
 namespace {
 
+// `take` gets each line's public key and secret, and may refuse them.
 template <class Take>
 Result<> for_each_key(const Cluster& cluster, const Take& take) {
   const auto path = secret_path(cluster, secret::kNodeKeys);
   if (!std::filesystem::exists(path)) return {};
-  return read_file(path).map([&](std::string_view rest) {
-    while (!rest.empty()) {
+  return read_file(path).and_then([&](std::string_view rest) -> Result<> {
+    for (int number = 1; !rest.empty(); ++number) {
       std::string_view line = trim(take_until(rest, '\n'));
+      if (line.empty() || line.starts_with('#')) continue;
       const std::string_view secret = take_until(line, ' ');
-      if (!line.empty()) take(trim(line), secret);
+      if (take(trim(line), secret)) continue;
+      return fail("{}:{}: must hold a private key, a space and its public key, in UTF-8", path.string(),
+                  number);
     }
+    return {};
   });
 }
 
@@ -35,6 +40,7 @@ Result<NodeKeys> NodeKeys::read(const Cluster& cluster) {
   NodeKeys keys;
   const auto keep = [&](std::string_view key, std::string_view secret) {
     keys.secrets_.emplace(key, secret);
+    return PublicKey::from_hex(key).has_value();
   };
   return for_each_key(cluster, keep).map([&] { return std::move(keys); });
 }
@@ -44,6 +50,10 @@ PublicKey NodeKeys::add() {
   const PublicKey key = PublicKey::of(secret);
   secrets_.emplace(key.hex(), secret);
   return key;
+}
+
+void NodeKeys::drop(const PublicKey& key) {
+  secrets_.erase(key.hex());
 }
 
 Result<std::string> NodeKeys::secret_of(const Cluster& cluster, const NodeConfig& node) const {
@@ -71,6 +81,7 @@ Result<std::string> read_node_secret(const Cluster& cluster, const NodeConfig& n
   std::string found;
   const auto match = [&](std::string_view key, std::string_view secret) {
     if (key == wanted) found = secret;
+    return true;
   };
   return for_each_key(cluster, match).and_then([&] {
     return PublicKey::of(found) == node.public_key ? found : lacks_key(cluster, node);

@@ -2,9 +2,9 @@
 // public key.
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 
 #include "config/cluster.h"
 
@@ -12,11 +12,12 @@ namespace tidewave::config {
 
 class NodeKeys {
  public:
-  // Empty if the folder has no such file.
+  // Empty if the folder has no such file. Fails on a line that it cannot read, which writing would lose.
   static Result<NodeKeys> read(const Cluster& cluster);
 
   // Makes a key pair.
   PublicKey add();
+  void drop(const PublicKey& key);
   // Fails, with the cure, unless this holds the node's listed key.
   Result<std::string> secret_of(const Cluster& cluster, const NodeConfig& node) const;
 
@@ -25,7 +26,7 @@ class NodeKeys {
   Result<> write(const std::filesystem::path& file, const NodeList& nodes) const;
 
  private:
-  std::unordered_map<std::string, std::string> secrets_;  // By public key, in hex.
+  std::map<std::string, std::string> secrets_;  // By public key, in hex.
 };
 
 // As NodeKeys::secret_of, without keeping the others. Also checks that the secret belongs to the key.

@@ -31,10 +31,8 @@ std::string lines(const Values& values) {
 
 std::string settings_tables(const Cluster& cluster) {
   std::string text = "\n# Settings for all nodes of a role. A [[node]] table can override any of them.\n";
-  for (const auto& [role, values] : cluster.settings) {
-    if (role == Role::kRouter && cluster.with_role(role).empty()) continue;
+  for (const auto& [role, values] : cluster.settings)
     text += fmt::format("[{}]\n{}\n", to_string(role), lines(values));
-  }
   text += "# Settings for all channels. A [channels.NAME] table can override any of them.\n";
   text += "[channels]\n" + lines(cluster.channel_defaults);
   for (const auto& [name, values] : cluster.channels) {

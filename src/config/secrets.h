@@ -15,6 +15,8 @@ namespace secret {
 // Operators only.
 inline constexpr std::string_view kAdminToken = "admin.token";
 inline constexpr std::string_view kIngestToken = "ingest.token";
+inline constexpr std::string_view kIngestTokens = "ingest.tokens";  // See config/operator_tokens.h.
+inline constexpr std::string_view kIssuedCertificates = "certificates.issued";  // See ops/issued.h.
 
 // Edges. Each file has a key a line: the first signs, and all verify.
 inline constexpr std::string_view kSessionKeys = "session.keys";

@@ -114,6 +114,12 @@ http::Response Monitor::refuse(const Location& where, const Refusal& refusal) {
   return response_for(refusal);
 }
 
+void Monitor::note_unreadable(std::string_view reason) {
+  metrics_.counter(kRefused, {{"reason", "bad_request"}}).Increment();
+  if (remember("", "unreadable", fmt::format("a request to the packagers' port was refused: {}", reason)))
+    log::warn("upload refused", {{"reason", "bad_request"}, {"detail", reason}});
+}
+
 void Monitor::note_stored(std::size_t bytes) {
   stored_.Increment();
   stored_bytes_.Increment(static_cast<double>(bytes));

@@ -42,6 +42,8 @@ class Monitor {
 
   // Records the refusal, and gives its reply. `where` is empty if the request's target made no sense.
   http::Response refuse(const Location& where, const Refusal& refusal);
+  // For what the port itself refuses, before any channel is known.
+  void note_unreadable(std::string_view reason);
   void note_stored(std::size_t bytes);
   void note_answered(Duration took);
   void note_abandoned(const Location& where);

@@ -103,6 +103,18 @@ std::optional<std::string> serial_of(const std::string& certificate, const std::
   return std::nullopt;
 }
 
+std::optional<Validity> validity_of(const std::string& certificate) {
+  const Certificate parsed = parse(certificate);
+  std::tm from{};
+  std::tm until{};
+  if (parsed && ASN1_TIME_to_tm(X509_get0_notBefore(parsed.get()), &from) == 1 &&
+      ASN1_TIME_to_tm(X509_get0_notAfter(parsed.get()), &until) == 1)
+    return Validity{WallTime(std::chrono::seconds(timegm(&from))),
+                    WallTime(std::chrono::seconds(timegm(&until)))};
+  ERR_clear_error();
+  return std::nullopt;
+}
+
 Result<Credential> make_authority(const std::string& name) {
   return issue(
       name, {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}},

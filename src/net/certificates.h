@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/time.h"
 
 struct x509_st;
 
@@ -29,5 +30,14 @@ Result<Credential> make_certificate(const Credential& authority, const std::stri
 std::string serial_of(const x509_st* certificate);
 // The same from PEM text. None unless `authority` signed the certificate.
 std::optional<std::string> serial_of(const std::string& certificate, const std::string& authority);
+
+struct Validity {
+  WallTime from;
+  WallTime until;
+
+  bool operator==(const Validity&) const = default;
+};
+// Of the first certificate in PEM text, if there is one.
+std::optional<Validity> validity_of(const std::string& certificate);
 
 }  // namespace tidewave::net

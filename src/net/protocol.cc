@@ -18,7 +18,7 @@ Refusal Refusal::body_too_large(const ServerLimits& limits) {
 }
 
 void Protocol::detach() {
-  if (phase() == Phase::kBody) reply_to({400, "the request ended before its body did"});
+  if (phase() == Phase::kBody) reply_to({400, kCutShort});
   if (state) service_.handler.on_closed(*state);
   output_ = {};
   release();

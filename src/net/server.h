@@ -45,6 +45,9 @@ struct Access {
   std::string_view note;  // The handler's.
 };
 
+// The reason that `on_refusal` gets for a request whose sender left.
+inline constexpr const char* kCutShort = "the request ended before its body did";
+
 struct ServerOptions {
   Address address;  // Port 0 takes a free one.
   // Lets the servers of several loops listen on the same port. The kernel spreads connections over them.

@@ -25,7 +25,14 @@ Result<std::unique_ptr<Links>> Links::open(net::Loop& loop, const Setup& setup) 
   auto credentials = Credentials::read(setup.cluster, setup.self, {});
   if (!credentials) return fail(credentials.error());
   std::unique_ptr<Links> links(new Links(loop, setup, std::move(*credentials)));
-  if (const auto loaded = links->load_certificates(setup.cluster); !loaded) return fail(loaded.error());
+  const auto tls = links->read_tls(setup.cluster);
+  if (!tls) return fail(tls.error());
+  if (*tls) {
+    auto server = net::TlsServer::load((*tls)->server);
+    if (!server) return fail(server.error());
+    links->tls_server_ = std::move(*server);
+    links->tls_client_ = (*tls)->client;
+  }
   links->transport_ =
       std::make_unique<net::PooledTransport>(loop, "", net::ClientOptions{.tls = links->tls_client_.get()});
   return links;
@@ -39,11 +46,17 @@ Handle Links::send(const Address& to, Call call, Done done) {
 Result<> Links::reload(const Setup& setup, const std::function<Result<>()>& reload_role) {
   auto next = Credentials::read(setup.cluster, setup.self, credentials_);
   if (!next) return fail(next.error());
+  const auto tls = read_tls(setup.cluster);
+  if (!tls) return fail(tls.error());
   // The role may call new nodes while it reloads.
   Credentials earlier = std::exchange(credentials_, std::move(*next));
   if (auto reloaded = reload_role(); !reloaded) {
     credentials_ = std::move(earlier);
     return reloaded;
+  }
+  if (*tls) {
+    if (auto renewed = tls_server_->reload((*tls)->server); !renewed) return renewed;
+    *tls_client_ = *(*tls)->client;
   }
   for (const Address& address : credentials_.vacated_since(earlier)) transport_->retire_connections(address);
   // A new node calls before the others have been told of it.
@@ -105,20 +118,17 @@ void Links::add_problems(NodeStatus& status) {
   }
 }
 
-Result<> Links::load_certificates(const config::Cluster& cluster) {
-  if (!cluster.mutual_tls) return {};
+Result<std::optional<Links::Tls>> Links::read_tls(const config::Cluster& cluster) {
+  if (!cluster.mutual_tls) return std::nullopt;
   if (config::spans_machines(cluster) && !config::folder_host(cluster)) {
     return fail("the operator's folder has no certificate for {}; use the cluster.toml in {}", self_.name,
                 (config::host_folders(cluster) / self_.host).string());
   }
   net::TlsFiles files = config::machine_tls_files(cluster);
   files.is_revoked = std::bind_front(&Links::is_revoked, this);
-  auto server = net::TlsServer::load({.files = files, .http2 = false});
-  auto client = net::TlsClient::load(files);
-  if (!server || !client) return fail(server ? client.error() : server.error());
-  tls_server_ = std::move(*server);
-  tls_client_ = std::move(*client);
-  return {};
+  return net::TlsClient::load(files).map([&](std::shared_ptr<net::TlsClient> client) {
+    return std::optional(Tls{{.files = files, .http2 = false}, std::move(client)});
+  });
 }
 
 Result<> Links::serve_peers(http::Handler& handler) {

@@ -24,13 +24,20 @@ class Links final : public Transport, private http::Handler {
   Result<> serve_peers(http::Handler& handler);
   Result<> serve_admin(http::Handler& handler);
 
-  // Takes the new list of nodes, on open connections too, unless it or `reload_role` fails.
+  // Takes the machine's certificate and the new list of nodes, that on open connections too, unless it or
+  // `reload_role` fails.
   Result<> reload(const Setup& setup, const std::function<Result<>()>& reload_role);
   void add_problems(NodeStatus& status);
 
  private:
+  struct Tls {
+    net::TlsServerOptions server;
+    std::shared_ptr<net::TlsClient> client;
+  };
+
   Links(net::Loop& loop, const Setup& setup, Credentials credentials);
-  Result<> load_certificates(const config::Cluster& cluster);
+  // None without mutual TLS.
+  Result<std::optional<Tls>> read_tls(const config::Cluster& cluster);
   Result<> serve(std::string_view setting, http::Handler& handler, net::ServerOptions options);
 
   std::optional<http::Response> screen(const http::Request& head) override;

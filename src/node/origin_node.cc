@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "ingest/monitor.h"
 #include "net/disk.h"
 #include "net/memory_budget.h"
 #include "net/server.h"
@@ -52,7 +53,7 @@ net::TlsServerOptions tls_options(const Setup& setup) {
           .http2 = false};
 }
 
-class OriginService final : public Service {
+class OriginService final : public Service, public Node {
  public:
   explicit OriginService(Host& host) : host_(host) {}
 
@@ -64,7 +65,17 @@ class OriginService final : public Service {
         .and_then([&] { return serve_packagers_over_tls(setup); });
   }
 
-  Node& node() override { return *origin_; }
+  Node& node() override { return *this; }
+  Result<> ready() const override { return origin_->ready(); }
+  void command(const Command& command, CommandDone done) override {
+    origin_->command(command, std::move(done));
+  }
+
+  NodeStatus status() const override {
+    NodeStatus status = origin_->status();
+    ports_monitor_.add_problems(status);
+    return status;
+  }
 
   Result<> reload(const Setup& setup) override {
     const Result<> certificate = tls_ ? tls_->reload(tls_options(setup)) : Result<>();
@@ -114,6 +125,10 @@ class OriginService final : public Service {
         .tls = std::move(tls),
         .limits = {.body_size = kLargestUpload},
         .is_urgent = [this](std::string_view path) { return origin_->has_priority(path); }};
+    options.on_refusal = [this](int /*status*/, std::string_view reason) {
+      // An encoder that stops is not being refused.
+      if (reason != net::kCutShort) ports_monitor_.note_unreadable(reason);
+    };
     auto server = net::Server::listen(host_.loop(), origin_->ingest_handler(), std::move(options));
     if (!server) return fail(server.error());
     servers_.push_back(std::move(*server));
@@ -125,15 +140,25 @@ class OriginService final : public Service {
     auto tls = net::TlsServer::load(tls_options(setup));
     if (!tls) return fail(tls.error());
     tls_ = std::move(*tls);
-    return serve_packagers(setup.listen_address(setup.self.tls_port), tls_);
+    return serve_packagers(setup.listen_address(setup.self.tls_port), tls_).map([this] {
+      watch_handshakes(0);
+    });
+  }
+
+  void watch_handshakes(std::uint64_t noted) {
+    for (; noted < servers_.back()->stats().handshakes_failed; ++noted)
+      ports_monitor_.note_unreadable("its TLS handshake failed");
+    handshake_timer_ = host_.loop().after(1s, [this, noted] { watch_handshakes(noted); });
   }
 
   Host& host_;
+  ingest::Monitor ports_monitor_{host_.loop(), host_.metrics()};
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<origin::Origin> origin_;
   std::map<metrics::Labels, double> sources_;
   std::shared_ptr<net::TlsServer> tls_;
   std::vector<std::unique_ptr<net::Server>> servers_;
+  Handle handshake_timer_;
 };
 
 }  // namespace

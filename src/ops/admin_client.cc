@@ -131,7 +131,7 @@ class Client final : public AdminClient {
   using OrderFor = std::function<Call(const NodeConfig&, const NodeReport&)>;
 
   Replies ask(Nodes nodes, Clock::time_point deadline, const std::string& path, const OrderFor& order_for) {
-    Replies replies(nodes.size(), fail("no answer in time"));
+    Replies replies(nodes.size(), fail("{}", kNoAnswer));
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       const NodeConfig& node = *nodes[i];
       Question question{node.name,

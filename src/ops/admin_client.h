@@ -14,6 +14,8 @@
 
 namespace tidewave::ops {
 
+inline constexpr std::string_view kNoAnswer = "no answer in time";
+
 Address admin_address(const config::Cluster& cluster, const config::NodeConfig& node);
 
 class AdminClient {

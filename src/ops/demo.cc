@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "config/secrets.h"
 #include "ops/init.h"
+#include "ops/progress.h"
 #include "ops/supervisor.h"
 
 namespace tidewave::ops {
@@ -50,11 +51,12 @@ Result<Process::Options> encoder_options(const config::Cluster& cluster, const c
 Result<> DemoEncoder::keep_running(Instant now, bool has_played) {
   constexpr Duration kLeastBetweenStarts = 1s;
   if (process_ && (!process_->exit_status() || now - started_at_ < kLeastBetweenStarts)) return {};
+  if (has_played && is_held_()) return {};
   const config::NodeList origins = cluster_.with_role(config::Role::kOrigin);
   const auto options = encoder_options(cluster_, *origins[starts_ % origins.size()]);
   if (!options) return fail(options.error());
   if (starts_ >= origins.size() && !has_played) return fail("ffmpeg has ended: {}", last_line(options->log));
-  if (process_) fmt::print(stderr, "ffmpeg has ended: {}\nStarting it again.\n", last_line(options->log));
+  if (process_) warn("ffmpeg has ended: {}\nStarting it again.", last_line(options->log));
   auto started = Process::start(*options);
   if (!started) return fail("{}; the demo needs Debian's package ffmpeg", started.error().message);
   process_ = std::move(*started);

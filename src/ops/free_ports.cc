@@ -23,15 +23,6 @@ PortRange ephemeral_ports() {
   return {range.first, range.end + 1};
 }
 
-bool is_free(int port) {
-  const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const sockaddr_in address{
-      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  const bool bound = bind(probe, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
-  close(probe);
-  return bound;
-}
-
 // A port looks free until its node starts, and again while that is down. So this user's processes share a
 // cursor, which hands a run out again only after all the others. Each range has its own, because a network
 // namespace may have another.
@@ -51,6 +42,15 @@ int next_run(PortRange range, int count) {
 
 }  // namespace
 
+bool is_free_port(int port) {
+  const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  const bool bound = bind(probe, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+  close(probe);
+  return bound;
+}
+
 PortRange ports_to_search(PortRange ephemeral, int count) {
   const PortRange below{kUsable.first, ephemeral.first};
   const PortRange above{std::max(ephemeral.end, kUsable.first), kUsable.end};
@@ -63,7 +63,7 @@ Result<std::uint16_t> find_free_ports(int count) {
   for (int tried = 0; tried + count <= range.size(); tried += count) {
     const int first = next_run(range, count);
     int free = 0;
-    while (free < count && is_free(first + free)) ++free;
+    while (free < count && is_free_port(first + free)) ++free;
     if (free == count) return first;
   }
   return fail("found no {} free ports in a row from {} to {}; choose a base port", count, range.first,

@@ -19,6 +19,9 @@ struct PortRange {
 // take a port before its node listens, unless that range leaves no room.
 PortRange ports_to_search(PortRange ephemeral, int count);
 
+// Whether nothing listens on it, on loopback.
+bool is_free_port(int port);
+
 // The first of `count` free ports in a row, which no recent call has given, in any process of this user.
 Result<std::uint16_t> find_free_ports(int count);
 

@@ -6,6 +6,7 @@
 #include "config/secrets.h"
 #include "ops/free_ports.h"
 #include "ops/hosts_file.h"
+#include "ops/issued.h"
 #include "ops/placement.h"
 #include "ops/process.h"
 #include "ops/provision.h"
@@ -90,7 +91,9 @@ Result<Cluster> init(const InitOptions& options) {
 
 Result<Cluster> init_from_hosts(const fs::path& dir, const fs::path& hosts_file) {
   return read_hosts_file(hosts_file).and_then([&](const Cluster& cluster) {
-    return create(cluster, dir, write_host_folders);
+    return create(cluster, dir, [](const Cluster& saved) {
+      return IssuedCertificates().write(saved).and_then([&] { return write_host_folders(saved); });
+    });
   });
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/admin_messages.h"
 #include "ops/admin_client.h"
+#include "ops/spare.h"
 
 namespace tidewave::ops {
 
@@ -30,31 +31,43 @@ class Orders {
   // For what any origin can commit. Tries each in turn, and the order takes effect once at most.
   Result<std::string> order_an_origin(Command command);
 
-  // Origins first and edges last. Nodes that are down are left out: they read the file when they start.
-  Result<> reload(const NodeList& nodes);
+  // Origins first and edges last. Nodes that are stopped are left out: they read the files when they start.
+  // Fails, once the rest have reloaded, if any but `excused` is silent.
+  Result<> reload(const NodeList& nodes, const NodeList& excused = {});
   // One origin or shield, or one edge of each site, at a time. Stops at the first that does not come back.
-  // Leaves out draining edges, which a restart would put back in service.
+  // What was draining is drained again.
   Result<> restart_in_turn(const NodeList& nodes);
   // Returns once their ports have closed.
   Result<> stop(const NodeList& nodes);
+  // Likewise, unless another process has taken this one's place.
+  Result<> stop_process(const config::NodeConfig& node, const std::string& incarnation);
 
+  // The nodes that are in neither list are stopped, or revoked.
+  struct Roll {
+    NodeList answering;
+    NodeList silent;  // Hung or out of reach, so they may be running.
+  };
+  Roll call_roll(const NodeList& nodes);
   NodeList running(const NodeList& nodes);
   NodeList those_that(const NodeList& nodes, const std::function<bool(const NodeReport&)>& are);
-  Result<> await(NodeList nodes, Duration limit, const Condition& condition);
-  // Until the origins but `spared` are ready with all their copies, so that the cluster can do without it.
+  std::vector<Result<NodeReport>> reports(const NodeList& nodes);
+  Result<> await(const NodeList& nodes, Duration limit, const Condition& condition);
+
+  // As in ops/spare.h.
   Result<> await_other_origins(const config::NodeConfig& spared);
+  Result<> can_do_without(const NodeList& leaving, config::Role role);
 
  private:
   Orders(const config::Cluster& cluster, std::unique_ptr<AdminClient> client)
       : cluster_(cluster), client_(std::move(client)) {}
 
+  Result<> reload_answering(const NodeList& nodes);
+  void name_waiting_settings(const NodeList& origins);
   Result<> restart_together(const NodeList& nodes);
+  Result<> restart_an_origin(NodeList& waiting);
 
   const config::Cluster& cluster_;
   std::unique_ptr<AdminClient> client_;
 };
-
-// A Condition: ready, and for an origin with no copy missing.
-Result<> is_healthy(const Result<NodeReport>& report);
 
 }  // namespace tidewave::ops

@@ -10,6 +10,7 @@
 #include "config/node_keys.h"
 #include "config/secrets.h"
 #include "net/certificates.h"
+#include "ops/issued.h"
 
 namespace tidewave::ops {
 namespace {
@@ -21,14 +22,9 @@ using config::Cluster;
 using config::NodeConfig;
 using config::Role;
 
-// A large fleet's folders mostly stay as they are.
-Result<> update_file(const fs::path& path, std::string_view text, Access access = Access::kEveryone) {
-  return config::read_file(path) == text ? Result<>() : write_file(path, text, access);
-}
-
 Result<> copy_file(const fs::path& from, const fs::path& to, Access access) {
   return config::read_file(from).and_then(
-      [&](const std::string& text) { return update_file(to, text, access); });
+      [&](const std::string& text) { return config::write_file(to, text, access); });
 }
 
 Result<> write_credential(const Result<net::Credential>& made, const fs::path& certificate,
@@ -46,52 +42,80 @@ Result<net::Credential> read_authority(const Cluster& cluster) {
   return net::Credential{*certificate, *key};
 }
 
-// None if there is no such file, or the cluster's authority did not sign it.
-std::optional<std::string> serial_in(const Cluster& cluster, const fs::path& certificate) {
-  return net::serial_of(config::read_file(certificate).value_or(""),
-                        config::read_file(secret_path(cluster, secret::kAuthority)).value_or(""));
-}
-
-// The HTTPS certificate that `init` makes would pass between nodes too.
-std::vector<fs::path> certificate_files(const fs::path& folder) {
-  return {folder / "secrets" / secret::kMachineCertificate, folder / config::HttpsSettings().certificate};
-}
-
 bool is_revoked(const Cluster& cluster, const fs::path& certificate, const std::vector<std::string>& hosts) {
   const auto for_these = [&](const auto& revoked) { return std::ranges::count(hosts, revoked.second) > 0; };
   return std::ranges::any_of(cluster.revoked, for_these) &&
          cluster.revoked.contains(serial_in(cluster, certificate).value_or(""));
 }
 
-// Does nothing if the certificate exists and still counts.
-Result<> issue(const Cluster& cluster, const std::string& holder, const std::vector<std::string>& hosts,
-               const fs::path& certificate, const fs::path& key) {
-  if (fs::exists(certificate) && !is_revoked(cluster, certificate, hosts)) return {};
-  const auto made = read_authority(cluster).and_then(
-      [&](const net::Credential& authority) { return net::make_certificate(authority, holder, hosts); });
-  return write_credential(made, certificate, key);
-}
+// Makes certificates, and holds them back until their numbers are on record.
+class Issuer {
+ public:
+  explicit Issuer(const Cluster& cluster) : cluster_(cluster) {}
 
-Result<> issue_https(const Cluster& cluster, const fs::path& folder, const std::string& host) {
-  const config::HttpsSettings files;
-  return issue(cluster, "https", {host, "localhost"}, folder / files.certificate, folder / files.key);
-}
+  Result<> https(const fs::path& folder, const std::string& host) {
+    const config::HttpsSettings files;
+    return issue("https", {host, "localhost"}, folder, files.certificate, files.key);
+  }
 
-Result<> issue_machine(const Cluster& cluster, const fs::path& folder,
-                       const std::vector<std::string>& hosts) {
-  return issue(cluster, hosts.empty() ? "operator" : "machine", hosts,
-               folder / "secrets" / secret::kMachineCertificate, folder / "secrets" / secret::kMachineKey);
-}
+  Result<> machine(const fs::path& folder, const std::vector<std::string>& hosts) {
+    const fs::path secrets = "secrets";
+    return issue(hosts.empty() ? "operator" : "machine", hosts, folder, secrets / secret::kMachineCertificate,
+                 secrets / secret::kMachineKey);
+  }
+
+  // For folders in hosts/, which are named after their hosts.
+  void record(IssuedCertificates& issued) const {
+    for (const Made& made : made_) issued.add(made.serial, made.folder.filename());
+  }
+
+  Result<> hand_out() const {
+    for (const Made& made : made_) {
+      auto written =
+          write_credential(made.credential, made.folder / made.certificate, made.folder / made.key);
+      if (!written) return written;
+    }
+    return {};
+  }
+
+ private:
+  struct Made {
+    net::Credential credential;
+    std::string serial;
+    fs::path folder;
+    fs::path certificate;
+    fs::path key;
+  };
+
+  // Does nothing if the certificate exists and still counts.
+  Result<> issue(const std::string& holder, const std::vector<std::string>& hosts, const fs::path& folder,
+                 const fs::path& certificate, const fs::path& key) {
+    if (fs::exists(folder / certificate) && !is_revoked(cluster_, folder / certificate, hosts)) return {};
+    return read_authority(cluster_).and_then([&](const net::Credential& authority) {
+      return net::make_certificate(authority, holder, hosts)
+          .and_then([&](const net::Credential& made) -> Result<> {
+            const auto serial = net::serial_of(made.certificate, authority.certificate);
+            if (!serial) return fail("{} is not the key of {}", secret::kAuthorityKey, secret::kAuthority);
+            made_.push_back({made, *serial, folder, certificate, key});
+            return {};
+          });
+    });
+  }
+
+  const Cluster& cluster_;
+  std::vector<Made> made_;
+};
 
 Result<> create_certificates(const Cluster& cluster) {
   const bool https = cluster.nodes.front().tls_port != 0;
   if (!https && !cluster.mutual_tls) return {};
+  Issuer issuer(cluster);
   auto done =
       write_credential(net::make_authority("Tidewave " + cluster.id),
                        secret_path(cluster, secret::kAuthority), secret_path(cluster, secret::kAuthorityKey));
-  if (done && cluster.mutual_tls) done = issue_machine(cluster, cluster.file.parent_path(), {});
-  if (done && https) done = issue_https(cluster, cluster.file.parent_path(), cluster.nodes.front().host);
-  return done;
+  if (done && cluster.mutual_tls) done = issuer.machine(cluster.file.parent_path(), {});
+  if (done && https) done = issuer.https(cluster.file.parent_path(), cluster.nodes.front().host);
+  return done.and_then([&] { return issuer.hand_out(); });
 }
 
 struct Machine {
@@ -122,7 +146,7 @@ Result<> hand_out_configuration(const Cluster& cluster, const std::map<std::stri
   for (const auto& [host, machine] : machines) {
     const fs::path path = host_folders(cluster) / host / "cluster.toml";
     if (first.empty() || text->size() * machines.size() <= kMostInCopies) {
-      if (auto written = update_file(path, *text); !written) return written;
+      if (auto written = config::write_file(path, *text); !written) return written;
       first = path;
       continue;
     }
@@ -135,12 +159,12 @@ Result<> hand_out_configuration(const Cluster& cluster, const std::map<std::stri
 }
 
 Result<> write_host_folder(const Cluster& cluster, const std::string& host, const Machine& machine,
-                           const config::NodeKeys& keys) {
+                           const config::NodeKeys& keys, Issuer& issuer) {
   const fs::path folder = host_folders(cluster) / host;
   const auto hand_over = [&](std::string_view name, Access access) {
     return copy_file(secret_path(cluster, name), folder / "secrets" / name, access);
   };
-  auto done = update_file(folder / config::kHostFile, host + "\n");
+  auto done = config::write_file(folder / config::kHostFile, host + "\n");
   if (done && cluster.has_node_keys())
     done = keys.write(folder / "secrets" / secret::kNodeKeys, machine.nodes);
   const auto files_of = [](Role role) {
@@ -162,9 +186,8 @@ Result<> write_host_folder(const Cluster& cluster, const std::string& host, cons
     }
   }
   if (done && (cluster.mutual_tls || machine.https)) done = hand_over(secret::kAuthority, Access::kEveryone);
-  if (done && cluster.mutual_tls)
-    done = issue_machine(cluster, folder, {machine.names.begin(), machine.names.end()});
-  if (done && machine.https) done = issue_https(cluster, folder, host);
+  if (done && cluster.mutual_tls) done = issuer.machine(folder, {machine.names.begin(), machine.names.end()});
+  if (done && machine.https) done = issuer.https(folder, host);
   return done;
 }
 
@@ -202,7 +225,10 @@ Result<config::ClusterChanges> replace_secrets(Cluster cluster) {
       if (serial_in(cluster, file)) fs::remove(file);
     }
   }
-  return create_secrets(cluster).map([&] {
+  fs::remove(secret_path(cluster, secret::kIngestTokens));
+  auto created = create_secrets(cluster);
+  if (created && spans_machines(cluster)) created = IssuedCertificates().write(cluster);
+  return created.map([&] {
     config::ClusterChanges changes{
         .ingest_token = cluster.ingest_token, .admin_key = cluster.admin_key, .withdraw_role_tokens = true};
     for (const NodeConfig& node : cluster.nodes) {
@@ -216,46 +242,31 @@ Result<> write_host_folders(const Cluster& cluster) {
   if (auto valid = check_shared_secrets(cluster); !valid) return valid;
   const auto keys = config::NodeKeys::read(cluster);
   if (!keys) return fail(keys.error());
+  auto issued = IssuedCertificates::read(cluster);
+  if (!issued) return fail(issued.error());
   const auto machines = machines_of(cluster);
+  Issuer issuer(cluster);
   for (const auto& [host, machine] : machines) {
-    if (auto written = write_host_folder(cluster, host, machine, *keys); !written) return written;
+    if (auto written = write_host_folder(cluster, host, machine, *keys, issuer); !written) return written;
   }
-  return hand_out_configuration(cluster, machines);
+  issuer.record(*issued);
+  return issued->write(cluster).and_then([&] { return issuer.hand_out(); }).and_then([&] {
+    return hand_out_configuration(cluster, machines);
+  });
 }
 
-config::Revoked certificates_of(const Cluster& cluster, const std::string& host) {
-  config::Revoked found;
-  for (const fs::path& file : certificate_files(host_folders(cluster) / host)) {
-    const auto serial = serial_in(cluster, file);
-    if (serial && !cluster.revoked.contains(*serial)) found.emplace(*serial, host);
+Result<> drop_replaced_secrets(const Cluster& before, const Cluster& after) {
+  if (!after.has_node_keys()) return {};
+  if (after.role_tokens.empty()) {
+    for (const Role role : config::kRoles) fs::remove(secret_path(after, secret::role_token(role)));
   }
-  return found;
-}
-
-config::Revoked certificates_of_former_hosts(const Cluster& cluster, const config::ClusterChanges& changes) {
-  std::map<std::string_view, std::string_view> hosts;  // By node.
-  for (const NodeConfig& node : cluster.nodes) hosts[node.name] = node.host;
-  for (const NodeConfig& node : changes.put) hosts[node.name] = node.host;
-  for (const std::string& name : changes.remove) hosts.erase(name);
-  std::set<std::string_view> listed;
-  for (const auto& [name, host] : hosts) listed.insert(host);
-
-  config::Revoked found;
-  std::error_code no_folder;
-  for (const auto& entry : fs::directory_iterator(host_folders(cluster), no_folder)) {
-    const std::string host = entry.path().filename();
-    if (!listed.contains(host)) found.merge(certificates_of(cluster, host));
-  }
-  return found;
-}
-
-Result<> drop_unused_secrets(const Cluster& cluster) {
-  if (!cluster.has_node_keys()) return {};
-  if (cluster.role_tokens.empty()) {
-    for (const Role role : config::kRoles) fs::remove(secret_path(cluster, secret::role_token(role)));
-  }
-  return config::NodeKeys::read(cluster).and_then([&](const config::NodeKeys& keys) {
-    return keys.write(secret_path(cluster, secret::kNodeKeys), cluster.all());
+  std::set<std::optional<config::PublicKey>> kept;
+  for (const NodeConfig& node : after.nodes) kept.insert(node.public_key);
+  return config::NodeKeys::read(after).and_then([&](config::NodeKeys keys) {
+    for (const NodeConfig& node : before.nodes) {
+      if (node.public_key && !kept.contains(node.public_key)) keys.drop(*node.public_key);
+    }
+    return keys.write(after);
   });
 }
 

@@ -21,13 +21,8 @@ Result<config::ClusterChanges> replace_secrets(config::Cluster cluster);
 // Brings hosts/ up to date with the saved cluster and the operator's keys. Certificates stay until revoked.
 Result<> write_host_folders(const config::Cluster& cluster);
 
-// Those of the cluster's certificates in a host's folder that still count.
-config::Revoked certificates_of(const config::Cluster& cluster, const std::string& host);
-// Likewise for all hosts that have a folder, but no node once `changes` are made.
-config::Revoked certificates_of_former_hosts(const config::Cluster& cluster,
-                                             const config::ClusterChanges& changes);
-
-// Deletes from the operator's folder the node keys and tokens that the cluster no longer lists.
-Result<> drop_unused_secrets(const config::Cluster& cluster);
+// Deletes from the operator's folder the node keys and tokens that an edit has replaced or removed. Any other
+// key may be a running node's, whatever this copy of cluster.toml says.
+Result<> drop_replaced_secrets(const config::Cluster& before, const config::Cluster& after);
 
 }  // namespace tidewave::ops

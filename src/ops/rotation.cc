@@ -6,9 +6,13 @@
 #include <set>
 
 #include "config/files.h"
+#include "config/operator_tokens.h"
 #include "config/secrets.h"
+#include "ops/issued.h"
 #include "ops/membership.h"
+#include "ops/progress.h"
 #include "ops/provision.h"
+#include "ops/survey.h"
 
 namespace tidewave::ops {
 namespace {
@@ -24,7 +28,22 @@ const std::map<std::string, std::string_view> kFiles{{"session", config::secret:
 // Stands above the last key of a file between the two steps of a rotation.
 constexpr std::string_view kNextMark = "# The next key: accepted, and not yet in use.";
 
+bool is_ingest(std::string_view file) {
+  return file == config::secret::kIngestToken;
+}
+
+// The one in use is first.
+Result<Keys> keys_in(const Cluster& cluster, std::string_view file) {
+  return is_ingest(file) ? config::read_ingest_tokens(cluster) : read_keys(cluster, file);
+}
+
+bool has_next_key(const Cluster& cluster, std::string_view file) {
+  const auto list = secret_path(cluster, is_ingest(file) ? config::ingest_token_list(cluster) : file);
+  return config::read_file(list).value_or("").find(kNextMark) != std::string::npos;
+}
+
 Result<> all_are_up_to_date(const Cluster& cluster) {
+  if (auto same = config::check_operator_tokens(cluster); !same) return same;
   auto orders = Orders::open(cluster);
   if (!orders) return fail(orders.error());
   const NodeList running = orders->running(cluster.all());
@@ -42,8 +61,8 @@ Result<> all_are_up_to_date(const Cluster& cluster) {
                 spans_machines(cluster) ? "run `tidewave export`, copy hosts/ out, and " : "");
   }
   if (running.size() < cluster.nodes.size() && spans_machines(cluster)) {
-    fmt::print("{} nodes do not answer. Copy their folders before they start again.\n",
-               cluster.nodes.size() - running.size());
+    say("{} nodes do not answer. Copy their folders before they start again.",
+        cluster.nodes.size() - running.size());
   }
   return {};
 }
@@ -52,24 +71,73 @@ Result<> set_keys(const Cluster& cluster, std::string_view file, const Keys& key
                   bool last_is_next = false) {
   Keys lines = keys;
   if (last_is_next) lines.emplace(lines.end() - 1, kNextMark);
-  config::ClusterChanges changes;
-  if (file == config::secret::kIngestToken) changes.ingest_token = TokenCheck::of(keys);
-  return write_file(secret_path(cluster, file), fmt::format("{}\n", fmt::join(lines, "\n")),
-                    config::Access::kOwner)
-      .and_then([&] { return change(cluster, changes); });
+  const auto write = [&](std::string_view name, const Keys& text) {
+    return write_file(secret_path(cluster, name), fmt::format("{}\n", fmt::join(text, "\n")),
+                      config::Access::kOwner);
+  };
+  if (!is_ingest(file)) return write(file, lines).and_then([&] { return change(cluster, {}); });
+  return write(config::secret::kIngestTokens, lines)
+      .and_then([&] { return write(file, {keys.front()}); })
+      .and_then([&] {
+        if (keys.size() == 1) std::filesystem::remove(secret_path(cluster, config::secret::kIngestTokens));
+        return change(cluster, {.ingest_token = TokenCheck::of(keys)});
+      });
+}
+
+// On one machine both steps follow at once, and a node that missed them would refuse what the others sign.
+Result<> none_is_silent(const Cluster& cluster) {
+  if (spans_machines(cluster)) return {};
+  return Orders::open(cluster).and_then([&](Orders orders) -> Result<> {
+    const NodeList silent = orders.call_roll(cluster.all()).silent;
+    if (silent.empty()) return {};
+    return fail("nothing was changed, as {} does not answer and would miss it; stop it first",
+                names_of(silent));
+  });
+}
+
+// Needs neither the admin token nor a certificate, which a run that was cut short leaves damaged. Whatever
+// takes a connection counts.
+NodeList still_running(const Cluster& cluster) {
+  Cluster plain = cluster;
+  plain.mutual_tls = false;
+  const auto client = AdminClient::open(plain).value();
+  NodeList nodes = cluster.all();
+  const auto replies = client->get(nodes, kStatusPath, 3s);
+  std::erase_if(nodes, [&](const NodeConfig* node) {
+    const auto& reply = replies[node - cluster.nodes.data()];
+    return !reply &&
+           (is_stopped(reply.error()) || (spans_machines(cluster) && is_out_of_reach(reply.error())));
+  });
+  return nodes;
+}
+
+// Until its new folder is in place a rekeyed host is out.
+Result<> keeps_two_origins(Orders& orders, const Cluster& cluster, const NodeList& rekeyed) {
+  const NodeList ready =
+      orders.those_that(cluster.with_role(config::Role::kOrigin),
+                        [](const NodeReport& report) { return report.waiting_for.empty(); });
+  const auto staying =
+      std::ranges::count_if(ready, [&](const auto* node) { return std::ranges::count(rekeyed, node) == 0; });
+  if (staying >= 2 || staying == std::ssize(ready)) return {};
+  return fail(
+      "nothing was changed, as the stream would stop with {} of 3 origins left. Bring the other back "
+      "first, or give --force",
+      staying);
 }
 
 using Step = std::function<Result<>(const Cluster&)>;
 
 // The second step follows the first at once on one machine, and otherwise in the operator's next call.
 Result<> take_steps(const Cluster& cluster, bool first_is_done, const Step& first, const Step& second) {
-  return all_are_up_to_date(cluster).and_then([&]() -> Result<> {
-    if (first_is_done) return second(cluster);
-    if (auto done = first(cluster); !done) return done;
-    if (!spans_machines(cluster)) return config::load(cluster.file).and_then(second);
-    fmt::print("That was step 1 of 2. After the reload, run this command again.\n");
-    return {};
-  });
+  return none_is_silent(cluster)
+      .and_then([&] { return all_are_up_to_date(cluster); })
+      .and_then([&]() -> Result<> {
+        if (first_is_done) return second(cluster);
+        if (auto done = first(cluster); !done) return done;
+        if (!spans_machines(cluster)) return config::load(cluster.file).and_then(second);
+        say("That was step 1 of 2. After the reload, run this command again.");
+        return {};
+      });
 }
 
 }  // namespace
@@ -83,7 +151,7 @@ std::vector<std::string> shared_secrets() {
 
 Result<> rotate(const Cluster& cluster, const std::string& secret) {
   const std::string_view file = kFiles.at(secret);
-  auto keys = read_keys(cluster, file);
+  auto keys = keys_in(cluster, file);
   if (!keys) return fail(keys.error());
   const auto add = [&](const Cluster& now) {
     keys->push_back(config::make_secret());
@@ -93,17 +161,16 @@ Result<> rotate(const Cluster& cluster, const std::string& secret) {
     keys->insert(keys->begin(), std::string(keys->back()));
     keys->pop_back();
     return set_keys(now, file, *keys).map([&] {
-      fmt::print("The new key is the first line of {}. `tidewave rotate {} --retire` withdraws the old.\n",
-                 secret_path(now, file).string(), secret);
+      say("The new key is the first line of {}. `tidewave rotate {} --retire` withdraws the old.",
+          secret_path(now, file).string(), secret);
     });
   };
-  const std::string text = config::read_file(secret_path(cluster, file)).value_or("");
-  return take_steps(cluster, text.find(kNextMark) != std::string::npos, add, use);
+  return take_steps(cluster, has_next_key(cluster, file), add, use);
 }
 
 Result<> retire_old_keys(const Cluster& cluster, const std::string& secret) {
   const std::string_view file = kFiles.at(secret);
-  if (config::read_file(secret_path(cluster, file)).value_or("").find(kNextMark) != std::string::npos)
+  if (has_next_key(cluster, file))
     return fail("the new key is not in use yet; run `tidewave rotate {}` first", secret);
   return all_are_up_to_date(cluster)
       .and_then([&] { return read_secret(cluster, file); })
@@ -112,14 +179,12 @@ Result<> retire_old_keys(const Cluster& cluster, const std::string& secret) {
 
 Result<> replace_role_tokens(const Cluster& cluster) {
   if (cluster.role_tokens.empty()) {
-    fmt::print("Every node already has a key of its own.\n");
+    say("Every node already has a key of its own.");
     return {};
   }
   const auto give_keys = [](const Cluster& now) { return change_with_new_keys(now, {}, now.all()); };
   const auto withdraw_tokens = [](const Cluster& now) {
-    return change(now, {.withdraw_role_tokens = true}).map([] {
-      fmt::print("The shared tokens are withdrawn.\n");
-    });
+    return change(now, {.withdraw_role_tokens = true}).map([] { say("The shared tokens are withdrawn."); });
   };
   return take_steps(cluster, cluster.has_node_keys(), give_keys, withdraw_tokens);
 }
@@ -127,32 +192,40 @@ Result<> replace_role_tokens(const Cluster& cluster) {
 Result<> replace_all_secrets(const Cluster& cluster) {
   if (folder_host(cluster))
     return fail("this is a host's folder; run it in the operator's, which has hosts/");
-  // A folder whose credentials are damaged, as by a run that was cut short, can still be given new ones.
-  if (auto orders = Orders::open(cluster)) {
-    if (const NodeList running = orders->running(cluster.all()); !running.empty())
-      return fail("stop {} first: nodes with old and new secrets cannot work together", names_of(running));
-  }
+  if (const NodeList running = still_running(cluster); !running.empty())
+    return fail("stop {} first: nodes with old and new secrets cannot work together", names_of(running));
   return replace_secrets(cluster)
       .and_then([&](const config::ClusterChanges& changes) { return change(cluster, changes); })
-      .map([] {
-        fmt::print("Every secret is new. Give packagers ingest.token, and your backend entry.keys.\n");
-      });
+      .map([] { say("Every secret is new. Give packagers ingest.token, and your backend entry.keys."); });
 }
 
-Result<> rekey(const Cluster& cluster, const NodeList& nodes) {
+Result<> rekey(const Cluster& cluster, const NodeList& nodes, bool force) {
   if (!cluster.role_tokens.empty())
     return fail("these nodes still hold shared tokens; run `tidewave rotate role-tokens` first");
-  if (auto orders = Orders::open(cluster); !orders) return fail(orders.error());
+  auto orders = Orders::open(cluster);
+  if (!orders) return fail(orders.error());
   if (!spans_machines(cluster)) return change_with_new_keys(cluster, {}, nodes);
 
   std::set<std::string> hosts;
   for (const NodeConfig* node : nodes) hosts.insert(node->host);
   NodeList on_them = cluster.all();
   std::erase_if(on_them, [&](const NodeConfig* node) { return !hosts.contains(node->host); });
-  config::ClusterChanges changes;
-  for (const std::string& host : hosts) changes.revoke.merge(certificates_of(cluster, host));
-  return change_with_new_keys(cluster, changes, on_them).map([&] {
-    fmt::print("Once the others have reloaded, {} can run only from the new folder.\n", names_of(on_them));
+  const auto is_parent = [](const NodeConfig* node) { return !faces_viewers(node->role); };
+  if (!force && !cluster.mutual_tls && std::ranges::any_of(on_them, is_parent)) {
+    return fail(
+        "nothing was changed: without mutual_tls others would go on calling whoever answers for that "
+        "host. Use `tidewave remove` or `tidewave replace-origin`, or give --force if it is not stolen");
+  }
+  if (auto spare = force ? Result<>() : keeps_two_origins(*orders, cluster, on_them); !spare) return spare;
+
+  auto issued = IssuedCertificates::read(cluster);
+  if (!issued) return fail(issued.error());
+  for (const std::string& host : hosts) issued->add_found(cluster, host);
+  return change_with_new_keys(cluster, {.revoke = issued->of(cluster, hosts)}, on_them).and_then([&] {
+    say("Once the others have reloaded, {} can run only from the new folder. A running node takes that up by "
+        "itself, once it has been copied there.",
+        names_of(on_them));
+    return issued->knows_all_of(cluster, hosts);
   });
 }
 

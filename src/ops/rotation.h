@@ -27,7 +27,8 @@ Result<> replace_role_tokens(const config::Cluster& cluster);
 Result<> replace_all_secrets(const config::Cluster& cluster);
 
 // Gives new keys to these nodes. On many machines that includes the other nodes of their hosts, and the
-// hosts' certificates. The old ones stop counting as soon as the others reload.
-Result<> rekey(const config::Cluster& cluster, const config::NodeList& nodes);
+// hosts' certificates. The old ones stop counting as soon as the others reload. Without `force` it
+// refuses if that would stop the stream, or would not shut a thief out.
+Result<> rekey(const config::Cluster& cluster, const config::NodeList& nodes, bool force = false);
 
 }  // namespace tidewave::ops

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "ops/init.h"
+#include "ops/progress.h"
 #include "ops/provision.h"
 
 namespace tidewave::ops {
@@ -12,6 +13,14 @@ namespace {
 
 constexpr Duration kStopGrace = 5s;
 constexpr Duration kStartPhase = 10s;
+// For `remove` to reload the others, and then stop the node itself.
+constexpr Duration kLeaveGrace = 15s;
+
+// As `replace-origin` writes it. An edit by hand waits for `restart`, or all origins might stop at once.
+bool is_successor(const config::NodeConfig& before, const config::NodeConfig& after) {
+  return before.data_dir != after.data_dir &&
+         (before.public_key != after.public_key || (!before.public_key && before.port != after.port));
+}
 
 }  // namespace
 
@@ -29,23 +38,22 @@ Supervisor::Supervisor(config::Cluster cluster, std::string host)
 
 Supervisor::~Supervisor() {
   const auto deadline = Clock::now() + kStopGrace;
-  for (auto& [name, child] : children_) child.signal(SIGTERM);
+  signal_all(SIGTERM);
   for (auto& [name, child] : children_)
     child.stop(std::chrono::duration_cast<Duration>(deadline - Clock::now()));
 }
 
+void Supervisor::signal_all(int number) {
+  for (auto& [name, child] : children_) child.signal(number);
+}
+
 std::vector<Supervisor::Failure> Supervisor::poll() {
   follow_file();
+  end_leavers();
   std::vector<Failure> failures;
   for (const config::NodeConfig& node : cluster_.nodes) {
-    if (node.host != host_) continue;
+    if (node.host != host_ || leavers_.contains(node.name)) continue;
     if (auto failure = keep_running(node, children_[node.name])) failures.push_back(std::move(*failure));
-  }
-  // A node that left the file runs on until it has drained and is told to stop.
-  for (auto child = children_.begin(); child != children_.end();) {
-    const bool has_left = !cluster_.find(child->first);
-    if (has_left) child->second.reap();
-    child = has_left && !child->second.pid() ? children_.erase(child) : std::next(child);
   }
   return failures;
 }
@@ -54,7 +62,56 @@ void Supervisor::follow_file() {
   std::error_code error;
   const auto time = std::filesystem::last_write_time(cluster_.file, error);
   if (error || std::exchange(file_time_, time) == time) return;
-  if (auto loaded = config::load(cluster_.file)) cluster_ = std::move(*loaded);
+  auto loaded = config::load(cluster_.file);
+  if (!loaded) return warn("Keeping to the nodes that were listed before: {}", loaded.error().message);
+  note_leavers(*loaded);
+  cluster_ = std::move(*loaded);
+}
+
+void Supervisor::note_leavers(const config::Cluster& next) {
+  for (const config::NodeConfig& node : cluster_.nodes) {
+    if (node.host != host_) continue;
+    const auto after = next.find(node.name);
+    if (!after || (*after)->host != host_)
+      leavers_.try_emplace(node.name, Leaver{node, Clock::now() + kLeaveGrace});
+    else if (is_successor(node, **after))
+      leavers_.try_emplace(node.name, Leaver{node, Clock::now()});
+  }
+  for (const config::NodeConfig& node : next.nodes) {
+    const auto leaver = leavers_.find(node.name);
+    if (node.host != host_ || leaver == leavers_.end() || leaver->second.told) continue;
+    // It has been put back, or else a new node is waiting for its name.
+    if (leaver->second.was == node)
+      leavers_.erase(leaver);
+    else
+      leaver->second.end_at = Clock::now();
+  }
+}
+
+void Supervisor::end_leavers() {
+  for (auto next = leavers_.begin(); next != leavers_.end();) {
+    auto& [name, leaver] = *next;
+    NodeProcess& child = children_[name];
+    child.reap();
+    if (Clock::now() >= leaver.end_at && !std::exchange(leaver.told, true)) {
+      child.remove();
+      child.signal(SIGCONT);
+    }
+    if (Clock::now() >= leaver.end_at + kStopGrace) child.kill();
+    if (child.pid()) {
+      ++next;
+    } else {
+      children_.erase(name);
+      next = leavers_.erase(next);
+    }
+  }
+}
+
+// The operator can mend or replace one origin while the machine's other nodes run.
+bool Supervisor::can_go_on_without(const config::NodeConfig& node) {
+  if (node.role != config::Role::kOrigin || children_.size() == 1) return false;
+  if (failed_origin_.empty()) failed_origin_ = node.name;
+  return failed_origin_ == node.name;
 }
 
 std::optional<Supervisor::Failure> Supervisor::keep_running(const config::NodeConfig& node,
@@ -64,11 +121,14 @@ std::optional<Supervisor::Failure> Supervisor::keep_running(const config::NodeCo
     if (*status != 1)
       return Failure{fmt::format("{} died with status {}; see {}", node.name, *status, log.string())};
     return Failure{fmt::format("{} failed. Its log ends:\n{}", node.name, last_line(log)),
-                   child.starts() == 1 && Clock::now() < began_ + kStartPhase};
+                   child.starts() == 1 && Clock::now() < began_ + kStartPhase && !can_go_on_without(node)};
   }
   if (!child.is_due(node)) return {};
-  const Result<> started =
-      child.start(node, Process::Options{.command = node_command(cluster_, node), .log = log});
+  const Result<> started = child.start(
+      node,
+      Process::Options{.command = node_command(cluster_, node),
+                       .log = log,
+                       .environment = {fmt::format("{}={}", config::kUpFormatVariable, kNewestFormat)}});
   if (!started) return Failure{started.error().message, Clock::now() < began_ + kStartPhase};
   return {};
 }

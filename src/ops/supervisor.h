@@ -25,20 +25,34 @@ class Supervisor {
   ~Supervisor();
 
   // Call often. Starts nodes that the file has gained, and restarts those that failed. One that ended on an
-  // order stays down until its table changes.
+  // order stays down until its table changes. Ends those that the file has lost or replaced.
   std::vector<Failure> poll();
+
+  void signal_all(int number);
 
   std::filesystem::path log_folder() const { return cluster_.resolve("logs"); }
 
  private:
   using Clock = std::chrono::steady_clock;
+  // A process that cluster.toml no longer describes.
+  struct Leaver {
+    config::NodeConfig was;
+    Clock::time_point end_at;
+    bool told = false;
+  };
+
   void follow_file();
+  void note_leavers(const config::Cluster& next);
+  void end_leavers();
+  bool can_go_on_without(const config::NodeConfig& node);
   std::optional<Failure> keep_running(const config::NodeConfig& node, NodeProcess& child);
 
   config::Cluster cluster_;
   std::string host_;
   std::filesystem::file_time_type file_time_;
   std::map<std::string, NodeProcess> children_;
+  std::map<std::string, Leaver> leavers_;
+  std::string failed_origin_;
   Clock::time_point began_ = Clock::now();
 };
 

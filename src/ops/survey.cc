@@ -1,6 +1,7 @@
 #include "ops/survey.h"
 
 #include <algorithm>
+#include <cstring>
 #include <map>
 
 namespace tidewave::ops {
@@ -13,6 +14,8 @@ constexpr std::size_t kFewOnAMachine = 4;
 constexpr std::size_t kLargeFleet = 200;
 // Beyond kMachineSurveyTime, for the handshake and the way there and back.
 constexpr Duration kGatheringSlack = 400ms;
+
+constexpr std::string_view kPortHeld = "its port is held by";
 
 // The first and the last node of each crowded machine.
 NodeList choose_gatherers(AdminClient::Nodes nodes) {
@@ -78,10 +81,22 @@ std::vector<Result<NodeReport>> ask_reports(AdminClient& client, const config::C
     auto& report =
         reports.emplace_back(known ? std::move(known.mapped()) : (next_reply++)->and_then(decode_report));
     if (report && (report->cluster_id != cluster.id || report->name != node->name)) {
-      report = fail("its port is held by {} of cluster {}", report->name, report->cluster_id);
+      report = fail("{} {} of cluster {}", kPortHeld, report->name, report->cluster_id);
     }
   }
   return reports;
+}
+
+bool is_stopped(const Error& error) {
+  return error.message.ends_with(std::strerror(ECONNREFUSED)) || error.message.starts_with(kPortHeld);
+}
+
+bool is_shut_out(const Error& error) {
+  return error.message.ends_with("certificate revoked");
+}
+
+bool is_out_of_reach(const Error& error) {
+  return error.message == kNoAnswer || (error.message.starts_with("cannot connect") && !is_stopped(error));
 }
 
 }  // namespace tidewave::ops

@@ -22,4 +22,15 @@ inline Duration survey_timeout(const config::Cluster& cluster) {
 std::vector<Result<NodeReport>> ask_reports(AdminClient& client, const config::Cluster& cluster,
                                             AdminClient::Nodes nodes, Duration timeout);
 
+// Why a node gave no report. Its machine says that nothing of it listens; or its certificate is revoked; or
+// nothing shows whether it runs.
+bool is_stopped(const Error& error);
+bool is_shut_out(const Error& error);
+bool is_out_of_reach(const Error& error);
+
+// `keys` is the config::keys_revision() of the node's role.
+inline bool has_other_keys(const NodeReport& report, const std::string& keys) {
+  return !report.keys_revision.empty() && report.keys_revision != keys;
+}
+
 }  // namespace tidewave::ops

@@ -98,6 +98,9 @@ void add_channels(const ingest::Ledger& ledger, WallTime now, NodeStatus& status
     NodeStatus::Figures& figures = status.channels[name];
     figures["renditions"] = static_cast<double>(event.tracks.size());
     figures["ended"] = event.ended ? 1 : 0;
+    const ingest::ChannelNote* note = ingest::find_note(ledger.notes().tables().channels, name);
+    if (event.ended && note != nullptr && note->operator_ended != ingest::kLongAgo)
+      figures["ended_by_operator"] = 1;
     if (event.frontier() > 0) {
       figures["last_segment"] = static_cast<double>(event.frontier() - 1);
       figures["segment_age_seconds"] = to_seconds(now - event.last_published);

@@ -53,7 +53,14 @@ void Router::reconfigure(const Fleet& fleet, edge::Configuration configuration) 
     worker->loop().post([&worker = *worker, shared] { worker.reconfigure(shared); });
 }
 
+void Router::command(const Command& command, CommandDone done) {
+  if (command.name != "drain" && command.name != "undrain") return Node::command(command, std::move(done));
+  is_draining_ = command.name == "drain";
+  done(is_draining_ ? "draining" : "taking viewers");
+}
+
 Result<> Router::ready() const {
+  if (is_draining_) return fail("an operator is draining this router");
   if (loop_.now() < follower_.places().heard_at() + kCutOffAfter) return {};
   const std::string& error = follower_.last_error();
   return fail("waiting to hear of free places ({})", error.empty() ? "no edge has reported any" : error);
@@ -65,6 +72,10 @@ NodeStatus Router::status() const {
                                 {"edges_heard_max", static_cast<double>(totals.edges)},
                                 {"redirected", edge::redirected_newcomers(registry_)},
                                 {"refused", Worker::refused(registry_)}}};
+  if (is_draining_) {
+    status.figures["draining"] = 1;
+    status.problems.push_back({Problem::Severity::kNotice, "is draining"});
+  }
   if (ready() && totals.free == 0) status.problems.push_back({.text = "refuses newcomers: no edge has room"});
   return status;
 }

@@ -32,6 +32,8 @@ class Router final : public Node {
 
   Result<> ready() const override;
   NodeStatus status() const override;
+  // A draining router is not ready, so that its floating address or balancer leaves it. It still answers.
+  void command(const Command& command, CommandDone done) override;
 
  private:
   void follow_places();
@@ -42,6 +44,7 @@ class Router final : public Node {
   edge::Balancer balancer_;
   cache::Follower follower_;
   EdgeProbe probe_;
+  bool is_draining_ = false;
   bool is_guessing_ = false;
   std::vector<std::unique_ptr<Worker>> workers_;
   Handle timer_;

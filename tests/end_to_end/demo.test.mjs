@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { urlsIn } from "./support/edge.mjs";
 import { Operator, printed } from "./support/operator.mjs";
@@ -44,4 +45,18 @@ test("the demo plays on when an origin or its encoder is killed", async (t) => {
   await playsOnWithout("ffmpeg");
   assert.notEqual(await run(), first);
   assert.equal(await demo.stop("SIGINT"), 0);
+});
+
+test("the demo starts no encoder against an operator's end, until `allow`", async (t) => {
+  const operator = await Operator.begin(t);
+  const demo = await operator.upWithDemo();
+  const encoder = () => childrenOf(demo.process.pid).find(({ command }) => command.startsWith("ffmpeg"));
+  const { pid } = await until("the encoder", encoder);
+  await operator.run("tidewave end demo");
+  await until("the end", async () => /^demo .*ended/m.test(await operator.run("tidewave status")));
+  process.kill(pid, "SIGKILL");
+  await sleep(2000);
+  assert.equal(encoder(), undefined);
+  await operator.run("tidewave allow demo");
+  await until("a new encoder", encoder);
 });

@@ -1,0 +1,16 @@
+# Commands stopped a node that the stream needed
+
+**How it showed.** A refused `replace-origin` had already stopped the origin. Another stopped the only origin that both others
+reached. `drain` took the last working shield. `restart` took origins in a new order, and stranded one.
+
+**Cause.** They stopped before they validated, and asked only whether each other origin was ready.
+
+**Fix.** `ops/spare.h` decides whether a node can be spared: the two other origins must be whole, in contact with each other and
+able to write, unless they only wait for the one to be replaced. `replace-origin` checks the edit and the ports, writes the files,
+and only then stops. `restart` takes first the origin that can be spared, and a node refuses it if the origins' order has changed.
+Sorting origins by name would have changed the order of clusters with other names.
+
+**Test.** `ops/spare_test.cc`. `safe-commands.test.mjs`: "cannot succeed stops nothing", "the last shield or edge" and "origins in
+another order".
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# An expired HTTPS certificate replaced a good one
+
+**How it showed.** `check` and `reload` succeeded, and `status` saw nothing.
+
+**Cause.** Nothing read its dates.
+
+**Fix.** `check` fails, and `reload` and `restart` refuse a new certificate outside its dates. The one in use always passes, or it
+would block a revocation. A start takes any, as clocks may be wrong. An expired one is critical, and a metric and an alert give
+notice.
+
+**Test.** `keys.test.mjs`: "an expired certificate".
+
+**Cost.** None.

@@ -1,0 +1,11 @@
+# A reload did not say that a live event keeps its settings
+
+**How it showed.** `live_window` and others were reloaded with success, and changed nothing.
+
+**Cause.** An event takes its policy when it opens, as its playlists must not change shape.
+
+**Fix.** Origins compare each live event with the settings in force. `reload` and `status` name those that differ.
+
+**Test.** `safe-commands.test.mjs`: "name the settings that wait".
+
+**Cost.** None.

@@ -1,0 +1,30 @@
+#include "node/https_certificate.h"
+
+namespace tidewave::node {
+namespace {
+
+const metrics::GaugeDef kExpiry{"tidewave_tls_certificate_expiry_timestamp_seconds",
+                                "When the certificate on `tls_port` expires, in Unix time."};
+
+}  // namespace
+
+Result<> HttpsCertificate::check_replacement(const Setup& setup, WallTime now) const {
+  if (config::https_validity(setup.cluster, setup.self) == in_use_) return {};
+  return config::check_https_dates(setup.cluster, setup.self, now);
+}
+
+void HttpsCertificate::adopt(const Setup& setup) {
+  in_use_ = config::https_validity(setup.cluster, setup.self);
+}
+
+void HttpsCertificate::add_problems(NodeStatus& status, WallTime now) const {
+  if (!in_use_ || now <= in_use_->until) return;
+  status.problems.push_back({Problem::Severity::kCritical,
+                             "its HTTPS certificate has expired; replace it and run `tidewave reload`"});
+}
+
+void HttpsCertificate::collect_metrics(metrics::Registry& registry) const {
+  if (in_use_) registry.gauge(kExpiry).Set(to_seconds(in_use_->until.time_since_epoch()));
+}
+
+}  // namespace tidewave::node

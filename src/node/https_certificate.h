@@ -1,0 +1,25 @@
+// The dates of the certificate that a node serves on `tls_port`.
+#pragma once
+
+#include <optional>
+
+#include "config/check.h"
+#include "node/host.h"
+
+namespace tidewave::node {
+
+class HttpsCertificate {
+ public:
+  // Refuses a new one that is outside its dates. The one in use always passes, so that it holds up no reload.
+  Result<> check_replacement(const Setup& setup, WallTime now) const;
+  // Call it once the role has loaded the files. A start takes any, as the clock may be wrong.
+  void adopt(const Setup& setup);
+
+  void add_problems(NodeStatus& status, WallTime now) const;
+  void collect_metrics(metrics::Registry& registry) const;
+
+ private:
+  std::optional<net::Validity> in_use_;
+};
+
+}  // namespace tidewave::node

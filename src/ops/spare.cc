@@ -1,0 +1,70 @@
+#include "ops/spare.h"
+
+#include <algorithm>
+
+namespace tidewave::ops {
+namespace {
+
+using config::NodeConfig;
+
+double position_of(const Result<NodeReport>& report) {
+  return report ? figure(report->status.figures, "position") : 0;
+}
+
+// By the wording of its problems, which origins of every release share.
+Result<> can_publish_with(const Result<NodeReport>& report, const std::string& partner) {
+  if (auto healthy = is_healthy(report); !healthy) return healthy;
+  for (const Problem& problem : report->status.problems) {
+    const std::string kind = problem.text.substr(0, problem.text.find(':'));
+    if (kind == "has no contact with " + partner || kind == "has another history than " + partner ||
+        kind == "cannot vote" || kind == "cannot store segments")
+      return fail("{}", kind);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> is_healthy(const Result<NodeReport>& report) {
+  if (!report) return fail(report.error());
+  if (!report->waiting_for.empty()) return fail("not ready: {}", report->waiting_for);
+  if (figure(report->status.figures, "copies_missing") > 0) return fail("still lacks copies of segments");
+  return {};
+}
+
+Result<> can_spare_origin(const config::NodeList& origins, Reports reports, const NodeConfig& spared) {
+  const std::size_t own = std::ranges::find(origins, &spared) - origins.begin();
+  const std::size_t one = (own + 1) % 3;
+  const std::size_t other = (own + 2) % 3;
+  const auto waits = [&](std::size_t at) {
+    return reports[at] && reports[at]->waiting_for.starts_with(fmt::format("waits for {},", spared.name));
+  };
+  const bool is_awaited = waits(one) || waits(other);
+  for (const auto& [at, partner] : {std::pair{one, other}, {other, one}}) {
+    Result<> fit;
+    if (!is_awaited || !reports[at]) {
+      fit = can_publish_with(reports[at], origins[partner]->name);
+    } else if (position_of(reports[at]) == 0 && position_of(reports[partner]) > 0) {
+      fit = fail("its data folder is empty, so {} may hold the only copy of some segments", spared.name);
+    }
+    if (!fit) return fail("{}: {}", origins[at]->name, fit.error().message);
+  }
+  if (is_awaited &&
+      position_of(reports[own]) > std::max(position_of(reports[one]), position_of(reports[other])))
+    return fail("it is ahead of both others, which cannot reach it");
+  return {};
+}
+
+Result<> can_spare(const config::NodeList& tier, Reports reports, const config::NodeList& leaving) {
+  bool takes_one = false;
+  for (std::size_t i = 0; i < tier.size(); ++i) {
+    if (tier[i]->drained || !is_healthy(reports[i])) continue;
+    if (std::ranges::count(leaving, tier[i]) == 0) return {};
+    takes_one = true;
+  }
+  if (!takes_one) return {};
+  return fail("nothing was changed, as no other {} is ready; `tidewave status` shows why",
+              to_string(tier.front()->role));
+}
+
+}  // namespace tidewave::ops

@@ -1,0 +1,23 @@
+// Whether the stream can do without a node, by what the nodes say of themselves. Does no I/O.
+#pragma once
+
+#include <span>
+
+#include "base/admin_messages.h"
+#include "config/cluster.h"
+
+namespace tidewave::ops {
+
+using Reports = std::span<const Result<NodeReport>>;
+
+// Ready, and for an origin with no copy missing.
+Result<> is_healthy(const Result<NodeReport>& report);
+
+// `reports` are those of the three `origins`. The other two must be whole and able to publish together, or
+// else be held up by nothing but `spared`.
+Result<> can_spare_origin(const config::NodeList& origins, Reports reports, const config::NodeConfig& spared);
+
+// `reports` are those of `tier`. Fails if `leaving` has the last of them that is ready and in service.
+Result<> can_spare(const config::NodeList& tier, Reports reports, const config::NodeList& leaving);
+
+}  // namespace tidewave::ops

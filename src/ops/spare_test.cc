@@ -1,0 +1,64 @@
+#include "ops/spare.h"
+
+#include "ops/cluster_fixture.h"
+
+namespace tidewave::ops {
+namespace {
+
+using testing::HasSubstr;
+
+class SpareOrigin : public testing::Test {
+ protected:
+  void report(std::size_t origin, const std::string& problem) {
+    reports_[origin]->status.problems.push_back({.text = problem});
+  }
+  void wait_for_origin_2(std::size_t origin, double position) {
+    reports_[origin]->waiting_for = "waits for origin-2, because its folder may be old";
+    reports_[origin]->status.figures["position"] = position;
+  }
+  std::string without(std::size_t origin) const {
+    return error_of(can_spare_origin({&nodes_[0], &nodes_[1], &nodes_[2]}, reports_, nodes_[origin]));
+  }
+
+  std::array<config::NodeConfig, 3> nodes_{{{"origin-0"}, {"origin-1"}, {"origin-2"}}};
+  std::array<Result<NodeReport>, 3> reports_;
+};
+
+TEST_F(SpareOrigin, NotTheOnlyOneThatBothOthersReach) {
+  report(0, "has no contact with origin-1");
+  EXPECT_EQ(without(2), "origin-0: has no contact with origin-1");
+  EXPECT_EQ(without(0), "no error");
+  EXPECT_EQ(without(1), "no error");
+}
+
+TEST_F(SpareOrigin, OnlyTheOneThatIsStuckHalfWayThroughAnUpgrade) {
+  for (const char* other : {"origin-0", "origin-2"})
+    report(1, fmt::format("has another history than {}: some advice", other));
+  EXPECT_THAT(without(0), HasSubstr("another history"));
+  EXPECT_THAT(without(2), HasSubstr("another history"));
+  EXPECT_EQ(without(1), "no error");
+}
+
+TEST_F(SpareOrigin, NotWhileAnotherCannotWrite) {
+  report(1, "cannot vote: no space left");
+  EXPECT_EQ(without(2), "origin-1: cannot vote");
+}
+
+TEST_F(SpareOrigin, ALostOneThatTheOthersWaitFor) {
+  reports_[2] = fail("refused");
+  wait_for_origin_2(0, 70);
+  wait_for_origin_2(1, 60);
+  EXPECT_EQ(without(2), "no error");
+  EXPECT_NE(without(1), "no error");
+
+  reports_[2] = NodeReport{.status = {.figures = {{"position", 71}}}};
+  EXPECT_THAT(without(2), HasSubstr("ahead of both"));
+  reports_[2] = fail("refused");
+  wait_for_origin_2(1, 0);
+  EXPECT_THAT(without(2), HasSubstr("origin-1: its data folder is empty"));
+  reports_[1] = fail("refused");
+  EXPECT_EQ(without(2), "origin-1: refused");
+}
+
+}  // namespace
+}  // namespace tidewave::ops

@@ -1,0 +1,12 @@
+// An event keeps the settings with which it began. This names those that have been changed since.
+#pragma once
+
+#include "base/node.h"
+#include "ingest/settings.h"
+#include "timeline/state.h"
+
+namespace tidewave::origin {
+
+void add_waiting_settings(const timeline::State& state, const ingest::Settings& settings, NodeStatus& status);
+
+}  // namespace tidewave::origin

@@ -1,0 +1,224 @@
+// Commands check before they stop anything, and succeed only if their change is in force.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { chmod, readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:net";
+import { describe, test } from "node:test";
+
+import { Cluster } from "./support/cluster.mjs";
+import { RandomChannel, editAndReload } from "./support/edge.mjs";
+import { nodesIn } from "./support/fleet.mjs";
+import { Operator, printed } from "./support/operator.mjs";
+import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
+
+/** @param {import("node:test").TestContext} t @param {import("./support/cluster.mjs").ClusterOptions} [options] */
+async function running(t, options = { edges: 2 }) {
+  const cluster = await Cluster.start(t, options);
+  return { cluster, operator: new Operator(cluster.workspace, "cluster") };
+}
+
+/** @param {import("node:test").TestContext} t */
+async function stopped(t) {
+  const cluster = await Cluster.create(await Workspace.open(t), { edges: 2 });
+  return { cluster, operator: new Operator(cluster.workspace, "cluster") };
+}
+
+/** @param {import("./support/process.mjs").Child} up @param {string} name */
+function pidOf({ process: { pid } }, name) {
+  const children = readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8").split(" ").filter(Boolean);
+  const isIt = (/** @type {string} */ child) =>
+    readFileSync(`/proc/${child}/cmdline`, "utf8").endsWith(`\0${name}\0`);
+  return Number(children.find(isIt) ?? NaN);
+}
+
+/** @param {Cluster} cluster */
+const allReady = (cluster) =>
+  until(
+    "every node",
+    async () => (await Promise.all(cluster.nodes.map((n) => n.isReady()))).every(Boolean),
+    30,
+  );
+
+describe("commands", { concurrency: 3 }, () => {
+  test("that run at the same time lose no node and no key", async (t) => {
+    const { cluster, operator } = await stopped(t);
+    await Promise.all(
+      ["edge", "shield", "edge", "shield", "edge", "router"].map((role) => cluster.command("add", role)),
+    );
+    assert.equal((await nodesIn(cluster.config)).length, 13);
+    await operator.run("tidewave check");
+  });
+
+  test("a replace-origin that cannot succeed stops nothing", async (t) => {
+    const { cluster, operator } = await running(t);
+    const stranger = createServer();
+    await once(stranger.listen(0, "127.0.0.1"), "listening");
+    t.after(() => stranger.close());
+    const { port } = /** @type {import("node:net").AddressInfo} */ (stranger.address());
+    for (const taken of [new URL(cluster.edges[0].url).port, port]) {
+      assert.match(
+        await operator.run(`tidewave replace-origin origin-2 --base-port ${taken}`, 1),
+        /nothing was changed/,
+      );
+      assert.ok(await cluster.origins[2].isReady());
+    }
+  });
+
+  test("the last shield or edge that works is not taken away", async (t) => {
+    const { cluster, operator } = await running(t);
+    await Promise.all([cluster.shields[1].kill(), cluster.edges[1].kill()]);
+    for (const line of ["drain shield-0", "remove shield-0", "remove edge-0"])
+      assert.match(await operator.run(`tidewave ${line}`, 1), /no other (shield|edge) is ready/);
+    await operator.run("tidewave drain shield-1");
+  });
+
+  test("a hung node fails a reload and a restart, and a stopped one does not", async (t) => {
+    const { cluster, operator } = await running(t);
+    cluster.edges[1].pause();
+    const outputs = await Promise.all(
+      ["reload", "restart edge"].map((line) => operator.run(`tidewave ${line}`, 1)),
+    );
+    for (const output of outputs) assert.match(output, /edge-1 may still be running/);
+    await cluster.edges[1].kill();
+    await operator.run("tidewave reload");
+  });
+
+  test("restart renews a drained edge and a drained router, which stay drained", async (t) => {
+    const { cluster, operator } = await running(t, { edges: 2, init: ["--routers", "1"] });
+    await operator.run("tidewave drain edge-0 router-0");
+    assert.match(await operator.run("tidewave restart edge-0 router-0"), /Restarted 2 of 2/);
+    for (const node of [cluster.edges[0], cluster.routers[0]]) {
+      assert.match(node.log, /"restarting"/);
+      assert.equal(await node.isReady(), false);
+    }
+    await operator.run("tidewave undrain router-0");
+    await cluster.routers[0].ready();
+  });
+
+  test("restart refuses origins in another order, as reload does", async (t) => {
+    const { cluster, operator } = await running(t);
+    const [top, first, ...rest] = (await readFile(cluster.config, "utf8")).split("\n[[node]]\n");
+    await writeFile(cluster.config, [top, ...rest, first].join("\n[[node]]\n"));
+    assert.match(await operator.run("timeout 20 tidewave restart origin", 1), /order cannot change/);
+    await allReady(cluster);
+  });
+
+  test("reload and status name the settings that wait for the next event", async (t) => {
+    const { cluster, operator } = await running(t);
+    await RandomChannel.start(cluster);
+    await editAndReload(cluster, "cluster.toml", (text) =>
+      text.replace("[channels]\n", '[channels]\nlive_window = "1min"\nhold_back = "9s"\n'),
+    );
+    const notice = /match: only its next event takes the new `live_window`, `hold_back`/;
+    for (const command of ["reload", "status"])
+      assert.match(await operator.run(`tidewave ${command}`), notice);
+    await operator.run("tidewave end match");
+    await until("the notice to go", async () => !notice.test(await operator.run("tidewave status")));
+  });
+
+  test("a node outlives reloads that come while it restarts", async (t) => {
+    const { cluster, operator } = await running(t);
+    const [shield] = cluster.shields;
+    const reloads = setInterval(() => shield.child?.process.kill("SIGHUP"), 2);
+    t.after(() => clearInterval(reloads));
+    await Promise.race([operator.run("tidewave restart shield-0"), shield.child?.ended]);
+    assert.ok(shield.child?.running);
+  });
+
+  test("up outlives a closed output, and passes SIGHUP on", async (t) => {
+    const { cluster, operator } = await stopped(t);
+    const up = await operator.up();
+    up.process.stdout.destroy();
+    up.process.stderr.destroy();
+    const edge = pidOf(up, "edge-0");
+    process.kill(edge, "SIGKILL");
+    await until("its successor", () => pidOf(up, "edge-0") > 0 && pidOf(up, "edge-0") !== edge, 20);
+    await allReady(cluster);
+    up.process.kill("SIGHUP");
+    await until(
+      "a reload",
+      async () => /"reloaded"/.test(await readFile(operator.path("logs/origin-0.log"), "utf8")),
+      20,
+    );
+    await allReady(cluster);
+  });
+
+  test("up replaces a hung origin", async (t) => {
+    const { operator } = await stopped(t);
+    const up = await operator.up();
+    process.kill(pidOf(up, "origin-2"), "SIGSTOP");
+    assert.match(await operator.run("timeout 60 tidewave replace-origin origin-2"), /Ready: origin-2/);
+  });
+
+  test("remove fails for a hung edge, which up then ends", async (t) => {
+    const { operator } = await stopped(t);
+    const up = await operator.up();
+    process.kill(pidOf(up, "edge-1"), "SIGSTOP");
+    assert.match(await operator.run("tidewave remove edge-1", 1), /edge-1 has left cluster.toml, but/);
+    assert.match(await operator.run("tidewave add edge"), /Ready: edge-1/);
+  });
+
+  test("up goes on without an origin whose folder is unusable, and replace-origin ends the others' wait", async (t) => {
+    const { operator } = await stopped(t);
+    await (await operator.up()).stop("SIGTERM");
+    await operator.run("rm -r data/origin-1");
+    await writeFile(operator.path("data/origin-1"), "");
+    const up = operator.start("tidewave up");
+    await printed(up, /origin-1 failed[^]*Starting it again/);
+    await operator.run("tidewave replace-origin origin-1");
+    assert.ok(
+      (await operator.status()).nodes.every(({ name, state }) => !/origin/.test(name) || state === "ready"),
+    );
+  });
+
+  test("nothing is replaced under an up of an older release", async (t) => {
+    const { cluster, operator } = await stopped(t);
+    const starts = cluster.nodes.map(
+      ({ entry }) => `setpriv --pdeathsig KILL ${entry.command.join(" ")} &\n`,
+    );
+    await writeFile(operator.path("up"), `${starts.join("")}wait\n`);
+    operator.start("sh up");
+    await allReady(cluster);
+    assert.match(await operator.run("tidewave status"), /`tidewave up` is of an older release/);
+    for (const line of ["replace-origin origin-2", "add edge"])
+      assert.match(await operator.run(`timeout 20 tidewave ${line}`, 1), /nothing was changed/);
+  });
+
+  test(
+    "root leaves the folder's files to their owner",
+    { skip: process.getuid?.() !== 0 && "needs root" },
+    async (t) => {
+      const { operator } = await stopped(t);
+      await operator.run("mv secrets/node.keys linked.keys");
+      await operator.run("ln -s ../linked.keys secrets/node.keys");
+      await chmod(operator.path("linked.keys"), 0o640);
+      await operator.run("chown -hR 65534:65534 .");
+      for (const line of ["export", "add edge", "rotate ingest", "rekey edge-0"])
+        await operator.run(`tidewave ${line}`);
+      assert.equal(await operator.run("find . ! -user 65534"), "");
+      assert.equal(
+        await operator.run("stat -c '%F %a' secrets/node.keys linked.keys"),
+        "symbolic link 777\nregular file 640\n",
+      );
+      await operator.run("tidewave check");
+
+      await operator.run("chown 0:0 linked.keys");
+      assert.match(await operator.run("tidewave add edge", 1), /another owner than the link/);
+    },
+  );
+
+  test("keepalived's script is found under the program's own prefix", async (t) => {
+    const operator = await Operator.begin(t);
+    await writeFile(
+      operator.path("hosts.toml"),
+      '[[hosts]]\nnames = "10.0.0.{1..3}"\norigins = 1\nshields = 1\nedges = 1\nfloating_addresses = "10.0.1.{1..3}"\n',
+    );
+    await operator.run("tidewave init --dir fleet --hosts hosts.toml");
+    await operator.run(`install -D ${TIDEWAVE} opt/bin/tidewave`);
+    const text = await operator.run(
+      "opt/bin/tidewave keepalived --config fleet/cluster.toml --name edge-0 --interface eth0",
+    );
+    assert.match(text, /\/opt\/share\/tidewave\/prepare-floating-addresses/);
+  });
+});
