@@ -27,7 +27,8 @@ Result<Tokens> read_ingest_tokens(const Cluster& cluster) {
   const auto in_use = read_secret(cluster, secret::kIngestToken);
   if (!in_use) return fail(in_use.error());
   return read_keys(cluster, ingest_token_list(cluster)).map([&](Tokens tokens) {
-    std::ranges::stable_partition(tokens, [&](const std::string& token) { return token == *in_use; });
+    std::stable_partition(tokens.begin(), tokens.end(),
+                          [&](const std::string& token) { return token == *in_use; });
     return tokens;
   });
 }
