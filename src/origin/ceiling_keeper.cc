@@ -17,9 +17,9 @@ void CeilingKeeper::tick() {
 }
 
 void CeilingKeeper::submit_changes() {
-  if (!replica_.leads() || unanswered_ > 0) return;
   overload::Ceilings in_force;
   for (const auto& [site, ceiling] : log_.state().ceilings()) in_force[site] = ceiling.automatic;
+  if (!replica_.leads() || unanswered_ > 0) return governor_.follow(in_force, scheduler_.now());
   for (const auto& [site, bandwidth] : governor_.changes(in_force, scheduler_.now())) {
     log::info("changing a site's ceiling", {{"site", site}, {"bandwidth", bandwidth}});
     ++unanswered_;
