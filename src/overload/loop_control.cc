@@ -44,6 +44,7 @@ Grant LoopControl::charge_segment(const http::Responder& responder, SessionId se
   connection.is_alone = now - connection.session_since >= segment.duration / 2;
   const bool is_starting = std::exchange(connection.awaits_playing, false);
   const Grant grant = shares_.charge(session, segment, is_starting, now);
+  usage_.joins += is_starting ? 1 : 0;
   if (grant.votes && !is_starting && connection.segments == 0) ++usage_.reconnections;
   usage_.requests += grant.is_excess ? 0 : 1;
   usage_.has_players |= grant.votes;

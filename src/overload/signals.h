@@ -58,6 +58,7 @@ struct Votes {
 struct Usage {
   Duration elapsed{};
   LoopTotals totals;
+  double joins = 0;          // Newcomers that asked for their first segment.
   double reconnections = 0;  // New connections of sessions that had begun earlier.
 
   // Requests within their sessions' shares, and the segment bytes that those asked for.

@@ -18,9 +18,12 @@ Address address_of(const std::string& url) {
   return {view.host_address(), view.port_number()};
 }
 
-Result<> set_loops(const std::filesystem::path& file, std::size_t loops) {
+Result<> configure(const std::filesystem::path& file, std::size_t loops) {
   return config::load(file).and_then([&](config::Cluster cluster) {
-    cluster.settings[config::Role::kEdge]["loops"] = static_cast<std::int64_t>(loops);
+    config::Values& edge = cluster.settings[config::Role::kEdge];
+    if (loops > 1) edge["loops"] = static_cast<std::int64_t>(loops);
+    // Without a stated capacity, an edge lets its audience grow more slowly than the load does.
+    edge["max_viewers"] = std::int64_t{100'000'000};
     return config::save(cluster);
   });
 }
@@ -36,11 +39,8 @@ Result<std::string> init(const Setup& setup, const std::filesystem::path& folder
   auto process = ops::Process::start({.command = command, .log = log_of(setup)});
   if (!process) return fail(process.error());
   if (process->wait() != 0) return fail("init failed: {}", config::read_file(log_of(setup)).value_or(""));
-  if (setup.edge_cores.size() > 1) {
-    if (const Result<> set = set_loops(folder / "cluster.toml", setup.edge_cores.size()); !set) {
-      return fail(set.error());
-    }
-  }
+  if (const Result<> set = configure(folder / "cluster.toml", setup.edge_cores.size()); !set)
+    return fail(set.error());
   return config::read_file(folder / "nodes.json");
 }
 
