@@ -215,6 +215,7 @@ TEST_F(Admission, ScarceMemoryRefuses) {
 }
 
 TEST_F(Admission, DescriptorsLimitTheViewersButIdleConnectionsCannotUseThemUp) {
+  set_capacity(1000);  // So that all may come at once.
   here().vitals = {.connections = 95, .most_connections = 100};
   world.run_for(100ms);
   EXPECT_EQ(admitted_of(100), 85);
