@@ -1,6 +1,7 @@
 #include "overload/places.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/codec.h"
 #include "base/digest.h"
@@ -19,6 +20,10 @@ constexpr Duration kSlack = 600ms;
 constexpr std::size_t kSampleSize = 128;
 // The other sites are most of an edge's table. While its site redirects nobody, it asks for them this seldom.
 constexpr int kPeriodsForOtherSites = 10;
+
+// Two processes of an edge are taken for one, once in so many restarts.
+constexpr std::uint32_t kMostRuns = (1U << 21) - 1;
+constexpr Duration kLongestOvertaking = 10s;
 
 struct Table {
   Places places;
@@ -49,6 +54,7 @@ void PlacesTable::reconfigure(const Fleet& fleet, std::string site) {
   own_site_ = std::move(site);
   period_ = std::max<Duration>(kShortestPeriod, kPeriodPerEdge * fleet.edges.size());
   calm_period_ = std::min<Duration>(kLongestCalmPeriod, 3 * kPeriodPerEdge * fleet.edges.size());
+  const std::map<std::string, Site, std::less<>> before = sites_;
   for (auto& [name, site] : sites_) {
     site.listed.clear();
     site.most_free = 0;
@@ -56,7 +62,11 @@ void PlacesTable::reconfigure(const Fleet& fleet, std::string site) {
   for (const Member& edge : fleet.edges) {
     const std::uint32_t most = edge.max_viewers == 0 ? kMostFree : std::min(edge.max_viewers, kMostFree);
     Site& site = sites_[edge.site];
-    site.listed[edge_id(edge.name)] = most;
+    const EdgeId id = edge_id(edge.name);
+    Listing& listing = site.listed[id];
+    if (const auto old = before.find(edge.site); old != before.end() && old->second.listed.contains(id))
+      listing = old->second.listed.at(id);
+    listing.most = most;
     site.most_free += most;
   }
   std::erase_if(sites_, [](const auto& site) { return site.second.listed.empty(); });
@@ -74,7 +84,13 @@ Duration PlacesTable::lifetime() const {
 
 void PlacesTable::report(const EdgePlaces& own, Instant now) {
   const auto site = sites_.find(own_site_);
-  if (site != sites_.end()) site->second.edges[own.id] = {own, now, true};
+  if (site == sites_.end()) return;
+  const Instant began = *(first_report_at_ = first_report_at_.value_or(now));
+  EdgePlaces& figures = (site->second.edges[own.id] = {own, now, true}).figures;
+  figures.run = 1 + static_cast<std::uint64_t>(began.time_since_epoch() / 1us) % kMostRuns;
+  figures.uptime_ms = (now - began) / 1ms;
+  if (const auto listed = site->second.listed.find(own.id); listed != site->second.listed.end())
+    listed->second = {listed->second.most, figures.run, figures.uptime_ms, now, now, now};
 }
 
 bool PlacesTable::needs_other_sites(Instant now) const {
@@ -112,11 +128,11 @@ bool PlacesTable::take_turn_at_shield(Instant now) {
 void PlacesTable::hear(const Bytes& table, Instant now) {
   if (table.view().empty()) return;
   const auto decoded = codec::decode<Table>(table.view());
-  if (!decoded || decoded->places.empty()) return;
+  // A table that was long on its way would leave this node with no edge at all.
+  if (!decoded || !merge(decoded->places, false, now)) return;
   heard_at_ = now;
   if (std::ranges::any_of(decoded->places, [&](const SitePlaces& told) { return told.site != own_site_; }))
     heard_of_others_at_ = now;
-  merge(decoded->places, false, now);
 }
 
 Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
@@ -143,37 +159,58 @@ Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
   return answer->second = Bytes(codec::encode(table));
 }
 
-void PlacesTable::merge(const Places& places, bool from_below, Instant now) {
-  const Instant oldest = now - lifetime();
+bool PlacesTable::merge(const Places& places, bool from_below, Instant now) {
+  bool any_young = false;
   for (const SitePlaces& told : places) {
-    const auto found = sites_.find(told.site);
-    if (found == sites_.end()) continue;
-    Site& site = found->second;
-    if (!from_below) {
-      site.free = std::min(told.free, site.most_free);
-      site.redirecting = std::min<std::size_t>(told.redirecting, site.listed.size());
-      // Edges that were only sampled once make way for others.
-      const auto dead = std::remove_if(site.edges.begin(), site.edges.end(),
-                                       [&](const auto& edge) { return edge.second.measured_at < oldest; });
-      site.edges.erase(dead, site.edges.end());
-    }
-    for (EdgePlaces figures : told.edges) {
-      const auto listed = site.listed.find(figures.id);
-      if (listed == site.listed.end()) continue;
-      figures.free = std::min(figures.free, listed->second);
-      figures.vacant = std::min(figures.vacant, listed->second);
-      figures.spare = std::min(figures.spare, listed->second);
-      const Instant measured_at = now - std::chrono::milliseconds(figures.age_ms);
-      const auto known = site.edges.find(figures.id);
-      if (known == site.edges.end()) {
-        site.edges[figures.id] = {figures, measured_at, from_below};
-      } else if (from_below ? measured_at + period_ > known->second.measured_at
-                            : !known->second.to_pass_on && measured_at > known->second.measured_at) {
-        // Ages leave out the time in transit, so figures that have come the long way round seem too young.
-        known->second = {figures, measured_at, from_below};
-      }
-    }
+    const auto site = sites_.find(told.site);
+    if (site == sites_.end()) continue;
+    bool is_young = false;
+    for (const EdgePlaces& figures : told.edges) is_young |= merge(site->second, figures, from_below, now);
+    any_young |= is_young;
+    if (from_below || !is_young) continue;
+    auto& [listed, most_free, edges, free, redirecting] = site->second;
+    free = std::min(told.free, most_free);
+    redirecting = std::min<std::size_t>(told.redirecting, listed.size());
+    // Edges that were only sampled once make way for others.
+    const auto is_dead = [&](const auto& edge) { return edge.second.measured_at + lifetime() < now; };
+    edges.erase(std::remove_if(edges.begin(), edges.end(), is_dead), edges.end());
   }
+  return any_young;
+}
+
+bool PlacesTable::merge(Site& site, EdgePlaces figures, bool from_below, Instant now) const {
+  const auto listed = site.listed.find(figures.id);
+  if (listed == site.listed.end()) return false;
+  Listing& last = listed->second;
+  for (std::uint32_t* claim : {&figures.free, &figures.vacant, &figures.spare})
+    *claim = std::min(*claim, last.most);
+
+  Instant measured_at = now - std::chrono::milliseconds(figures.age_ms);
+  const auto known = site.edges.find(figures.id);
+  const Duration later_by =
+      std::chrono::milliseconds(static_cast<std::int32_t>(figures.uptime_ms - last.uptime_ms));
+  // No delay explains figures from long before the last, so a wrong clock cannot shut an edge out for good.
+  const bool is_reset = later_by < -kLongestOvertaking && last.measured_at + lifetime() < now;
+  const bool is_unbroken = now < last.came_at + lifetime();
+  bool is_news = known == site.edges.end();
+  if (figures.run != 0 && figures.run == last.run && !is_reset) {
+    const Instant bound = last.measured_at + allowing_for_slew(std::max(later_by, Duration()));
+    // Late figures that keep coming are no backlog: their edge lives, and its clock may have stood still.
+    const bool keep_coming = later_by > 0s && is_unbroken && now - last.late_since >= 2 * lifetime();
+    if (!keep_coming) measured_at = std::min(measured_at, bound);
+    is_news = later_by > 0s || (later_by == 0s && from_below);
+  } else if (!is_news) {
+    // By their ages alone, figures that have come the long way round seem too young.
+    is_news = from_below ? measured_at + period_ > known->second.measured_at
+                         : !known->second.to_pass_on && measured_at > known->second.measured_at;
+  }
+  const bool counts = measured_at + lifetime() > now;
+  if (is_news) {
+    site.edges[figures.id] = {figures, measured_at, from_below};
+    last = {last.most,   figures.run, figures.uptime_ms,
+            measured_at, now,         is_unbroken && !counts ? last.late_since : now};
+  }
+  return counts;
 }
 
 Places PlacesTable::select(Instant now) const {

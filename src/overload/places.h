@@ -4,11 +4,15 @@
 // everybody's come down again on the replies. Every node keeps a PlacesTable and treats it alike: ask() goes
 // into its polls, hear() takes the replies, and answer() serves those who poll it. Any message may be lost,
 // repeated or late. The youngest figures for an edge win, and an edge that falls silent drops out.
+//
+// An age leaves out the time in transit, which a pause or a cut makes long. So figures also carry their
+// edge's own clock, and are never taken for younger than that allows beside the last ones from that edge.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,8 +38,10 @@ struct EdgePlaces {
   bool redirecting = false;  // It has newcomers of its own to send elsewhere.
   bool late = false;         // Its fills are late, so other sites are a better choice.
   std::uint32_t age_ms = 0;
-  std::uint32_t arriving = 0;  // Newcomers a second that redirects bring to it.
-  std::uint32_t vacant = 0;    // Newcomers that it would admit in the end, at its own pace.
+  std::uint32_t arriving = 0;   // Newcomers a second that redirects bring to it.
+  std::uint32_t vacant = 0;     // Newcomers that it would admit in the end, at its own pace.
+  std::uint32_t run = 0;        // Tells the edge's processes apart. Zero: the next is missing.
+  std::uint32_t uptime_ms = 0;  // Of that process, when it measured these. It wraps.
 };
 
 struct SitePlaces {
@@ -88,19 +94,31 @@ class PlacesTable {
     Instant measured_at;
     bool to_pass_on = false;
   };
+  // Kept for as long as the fleet lists the edge.
+  struct Listing {
+    std::uint32_t most = 0;  // The most room that it may claim.
+    std::uint32_t run = 0;   // Of its last figures, like the next three.
+    std::uint32_t uptime_ms = 0;
+    Instant measured_at;
+    Instant came_at;
+    Instant late_since;  // All since then have come too late to count, but without a break.
+  };
   struct Site {
-    boost::container::flat_map<EdgeId, std::uint32_t> listed;  // The most room that each may claim.
-    std::uint64_t most_free = 0;                               // Their sum.
+    boost::container::flat_map<EdgeId, Listing> listed;
+    std::uint64_t most_free = 0;  // The sum of what they may claim.
     boost::container::flat_map<EdgeId, Entry> edges;
     std::uint64_t free = 0;  // As last heard from above, like the next.
     std::uint32_t redirecting = 0;
   };
 
-  void merge(const Places& places, bool from_below, Instant now);
+  // Both say whether any of the figures are young enough to count.
+  bool merge(const Places& places, bool from_below, Instant now);
+  bool merge(Site& site, EdgePlaces figures, bool from_below, Instant now) const;
   Places select(Instant now) const;
   bool needs_other_sites(Instant now) const;
 
   std::string own_site_;
+  std::optional<Instant> first_report_at_;
   Duration period_{};
   Duration calm_period_{};
   Instant shield_asked_at_ = Instant::min();
