@@ -73,6 +73,70 @@ TEST_F(Tables, NewsReachesEverybodyWithinHalfASecondAndADeadEdgeDropsOut) {
   EXPECT_EQ(edges_[0].live().front().edges.size(), 2);
 }
 
+TEST_F(Tables, FiguresThatWereLongOnTheirWayUpDoNotBringADeadEdgeBack) {
+  build(1, 3);
+  run(1s);
+  now_ += 100ms;
+  edges_[0].report({edge_id("edge-0"), 10}, now_);
+  const PlacesQuery late = edges_[0].ask(now_);
+  free_[0].reset();
+  run(6s);
+  shields_[0].answer(late, now_);
+  for (int step = 0; step < 30; ++step) {
+    run(50ms);
+    ASSERT_EQ(free_in(router_), 20) << step;
+  }
+}
+
+TEST_F(Tables, NorDoesATableThatWasLongOnItsWayDown) {
+  build(1, 3);
+  run(1s);
+  run(200ms, true);
+  const Bytes late = shields_[0].answer(router_.ask(now_), now_);
+  free_[0].reset();
+  run(6s);
+  router_.hear(late, now_);
+  EXPECT_EQ(free_in(router_), 20);
+}
+
+TEST_F(Tables, AnEdgeCountsAtOnceAfterARestartOrAPause) {
+  build(1, 3);
+  for (const Duration ran : {3s, 60s}) {
+    for (const bool restarts : {true, false}) {
+      run(ran);
+      free_[0].reset();
+      run(5s);
+      if (restarts) (edges_[0] = {}).reconfigure(fleet_, "site-0");
+      free_[0] = 10;
+      run(500ms);
+      EXPECT_EQ(free_in(router_), 30);
+    }
+  }
+}
+
+TEST_F(Tables, AnEdgeWhoseClockStoodStillSoonCountsAgain) {
+  build(1, 3);
+  run(1s);
+  free_[0].reset();
+  run(60s);
+  for (int step = 0; step < 100; ++step) {
+    edges_[0].report({edge_id("edge-0"), 10}, now_ - 60s);
+    shields_[0].answer(edges_[0].ask(now_ - 60s), now_);
+    run(50ms);
+  }
+  EXPECT_EQ(free_in(router_), 30);
+}
+
+TEST_F(Tables, OneFalseClockDoesNotShutAnEdgeOutForGood) {
+  build(1, 3);
+  run(1s);
+  PlacesQuery query{router_.live()};
+  for (EdgePlaces& figures : query.heard[0].edges) figures.uptime_ms += 3'600'000;
+  shields_[0].answer(query, now_);
+  run(10s);
+  EXPECT_EQ(free_in(router_), 30);
+}
+
 TEST_F(Tables, ANodeThatIsCutOffKeepsWhatItKnew) {
   build(2, 3);
   run(1s);
@@ -86,7 +150,7 @@ TEST_F(Tables, AnEdgeHearsOfItsOwnSiteInFullAndOfTheOthersInSums) {
   run(600ms);
   EXPECT_EQ(free_in(edges_[0]), 6000);
   EXPECT_EQ(edges_[0].live().front().edges.size(), 30);
-  EXPECT_LT(shields_[0].answer({.wants_table = true, .site = "site-0"}, now_).size(), 4000);
+  EXPECT_LT(shields_[0].answer({.wants_table = true, .site = "site-0"}, now_).size(), 4700);
 }
 
 TEST_F(Tables, ASiteThatRedirectsNobodySeldomHearsOfTheOthersYetAlwaysKnowsThem) {
