@@ -37,6 +37,8 @@ void Agreement::hear(std::size_t peer, PeerState peer_state) {
       known = told;
     }
   }
+  if (!peer_states_[peer])
+    first_heard_ = std::max({first_heard_, peer_state.committed, peer_state.hard_state.vote.accepted});
   peer_states_[peer] = std::move(peer_state);
   follow_peers();
 }
@@ -121,6 +123,13 @@ bool Agreement::knows_proposal_of(const PeerState& peer_state) const {
   const HardState* best = best_proposal();
   return best != nullptr && best->vote.accepted == vote.accepted &&
          best->vote.accepted_in >= vote.accepted_in;
+}
+
+bool Agreement::has_caught_up() const {
+  const auto is_level = [this](const std::optional<PeerState>& peer_state) {
+    return !peer_state || (peer_state->committed <= mine().committed && knows_proposal_of(*peer_state));
+  };
+  return mine().committed >= first_heard_ || std::ranges::all_of(peer_states_, is_level);
 }
 
 // An origin accepts only the entry after its committed ones, so one that is not ahead holds no later

@@ -37,8 +37,10 @@ class Agreement {
   void learn(Position position);
   // Whoever holds the next position's entry of the highest ballot, or null.
   const HardState* best_proposal() const;
-  // Whether this origin has that peer's accepted entry, or one that outranks it, or no need for either.
-  bool knows_proposal_of(const PeerState& peer_state) const;
+  // Whether this origin has every entry that an earlier run of it can have helped to choose, as far as the
+  // peers heard so far tell. Busy peers may stay ahead of it for ever, with entries that it has had no part
+  // in.
+  bool has_caught_up() const;
   // The next entry, once it is chosen.
   std::optional<Bytes> chosen() const;
 
@@ -57,6 +59,8 @@ class Agreement {
  private:
   PeerState& own() { return *peer_states_[self_]; }
   Ballot highest_promise() const;
+  // Whether this origin has that peer's accepted entry, or one that outranks it, or no need for either.
+  bool knows_proposal_of(const PeerState& peer_state) const;
   bool promised_by_quorum() const;
   void accept(Ballot ballot, Bytes entry);
   void follow_peers();
@@ -64,6 +68,7 @@ class Agreement {
   std::size_t self_;
   Incarnation incarnation_;
   PeerStates peer_states_;
+  Position first_heard_ = 0;  // The highest that a peer had accepted when it was first heard.
 };
 
 }  // namespace tidewave::origin

@@ -195,6 +195,23 @@ TEST(Agreement, DoesNotCountAnEntryTakenOverAgainstAPromise) {
   EXPECT_FALSE(agreement.chosen());
 }
 
+TEST(Rejoin, NeedsWhatThePeersHadWhenFirstHeardAndNotWhatTheyChooseAfterwards) {
+  const Ballot ballot{1, 11};
+  const auto at = [&](Position committed) {
+    PeerState peer_state = voter({ballot, ballot, committed + 1});
+    peer_state.committed = committed;
+    return peer_state;
+  };
+  Agreement agreement(0, 7, {.phase = Phase::kStarting});
+  for (const Position committed : {10, 20}) {
+    for (const std::size_t peer : {1, 2}) agreement.hear(peer, at(committed));
+  }
+  agreement.learn(10);
+  EXPECT_FALSE(may_rejoin(agreement, {}));
+  agreement.learn(11);
+  EXPECT_TRUE(may_rejoin(agreement, {}));
+}
+
 TEST(Rejoin, AnyDiskNeedsBothPeers) {
   for (const std::uint64_t known_writes : {5, 6}) {
     Agreement agreement(0, 7, {.phase = Phase::kStarting, .hard_state = {.generations = {5, 0, 0}}});

@@ -6,6 +6,11 @@
 #include "base/codec.h"
 
 namespace tidewave::origin {
+namespace {
+
+constexpr std::uint64_t kMostNeeded = 64 << 20;
+
+}  // namespace
 
 Result<LogEntry> CommittedLog::append(const Bytes& entry) {
   auto decoded = codec::decode<LogEntry>(entry.view());
@@ -13,8 +18,11 @@ Result<LogEntry> CommittedLog::append(const Bytes& entry) {
   if (const auto applied = ledger_.apply(decoded->record); !applied) return fail(applied.error());
   history_.push_back({entry, state().clock()});
   history_size_ += entry.size();
-  while (history_.size() > 1 &&
-         (history_size_ > history_limit_ || state().clock() - history_.front().clock > kOldestHistory)) {
+  const auto is_too_long = [this] {
+    const bool is_needed = position() - history_.size() >= needed_after_ && history_size_ <= kMostNeeded;
+    return (history_size_ > history_limit_ && !is_needed) || state().clock() - history_.front().clock > kOldestHistory;
+  };
+  while (history_.size() > 1 && is_too_long()) {
     history_size_ -= history_.front().entry.size();
     history_.pop_front();
   }

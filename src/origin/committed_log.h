@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 
 #include "ingest/ledger.h"
 #include "origin/journal_format.h"
@@ -28,6 +29,8 @@ class CommittedLog {
   // changes nothing, if its snapshot cannot be read.
   Result<bool> load(const JournalContent& journal);
 
+  // From now on the history keeps the entries after `position` beyond its limit, within reason.
+  void keep_after(Position position) { needed_after_ = position; }
   bool has_entries_after(Position position) const { return position + history_.size() >= this->position(); }
   // Stops once they hold `budget` bytes.
   std::vector<Bytes> entries_after(Position position, std::size_t budget) const;
@@ -42,6 +45,7 @@ class CommittedLog {
   std::deque<Past> history_;
   std::uint64_t history_size_ = 0;
   std::uint64_t history_limit_;
+  Position needed_after_ = std::numeric_limits<Position>::max();
 };
 
 // The same journal with its updates folded into its checkpoint. Takes long, and is safe on any thread.

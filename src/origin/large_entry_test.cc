@@ -109,6 +109,19 @@ TEST_F(LargeEntries, AnOriginThatMissedThemCatchesUp) {
   EXPECT_LT(largest_heartbeat, kLargestHeartbeat);
 }
 
+TEST_F(LargeEntries, ADistantOriginJoinsThoughTheyNeverPause) {
+  host(2).kill();
+  world.usual_link.delay = 3ms;
+  narrow_links(8e6);
+  for (const std::size_t other : {0, 1}) world.link(host(other), host(2)).delay = 40ms;
+  ASSERT_LT(keep_publishing(0, 1s), 2s);
+  for (int round = 0; round < 150; ++round) {
+    if (round == 20) start(2);
+    ASSERT_EQ(call(0, kIngestPort, "ingest", heavy_playlist(fmt::format("side-{}", round), 10)).status, 202);
+  }
+  EXPECT_TRUE(origin(2).ready()) << origin(2).ready().error().message;
+}
+
 // An origin of release 5c03064 would take a vote without its entry for no vote at all.
 TEST_F(LargeEntries, APeerThatTakesNoParcelsGetsEverythingInMessages) {
   struct EarlierRelease : http::Handler {

@@ -28,15 +28,20 @@ class PeerFetcher {
   struct Fetch {
     bool urgent = false;
     std::array<std::size_t, 2> order{};
+    Instant begun;
     std::vector<Found> waiters;
-    std::vector<Handle> calls;
+    std::array<Handle, 2> calls;  // In `order`, as are the timers that end them.
+    std::array<Handle, 2> silences;
+    std::size_t asked = 0;
     std::size_t failures = 0;
     Handle hedge;
   };
 
   std::array<std::size_t, 2> sources(const Digest& digest) const;
   void ask_next(const Digest& digest);
-  void answered(const Digest& digest, const Result<http::Response>& reply);
+  void hedge_after(const Digest& digest, Duration wait);
+  void progressed(const Digest& digest, std::size_t turn, std::size_t received);
+  void answered(const Digest& digest, std::size_t turn, const Result<http::Response>& reply);
 
   Scheduler& scheduler_;
   Transport& transport_;

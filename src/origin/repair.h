@@ -1,10 +1,11 @@
 // Fetches the copies that this origin lacks from its peers, and stores them.
 //
-// Small objects travel in batches, so that a round trip between regions is not paid for each. What a batch
-// fails to bring is asked for singly, of both peers.
+// Small objects travel in batches, so that a round trip between regions is not paid for each. Large ones, and what a batch
+// fails to bring, are asked for singly, of both peers.
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -18,8 +19,9 @@ class Repair {
 
   // One that could not be had stays missing, and is tried again when it is next wanted.
   void want(const Digest& digest, std::uint64_t size);
-  // Forgets the missing objects whose checksums begin with this byte.
-  void forget(std::uint8_t first_byte);
+  // Forgets the missing objects whose checksums begin with this byte, and that were last wanted before then.
+  void forget(std::uint8_t first_byte, Instant wanted_before);
+  bool is_missing(const Digest& digest) const { return missing_.contains(digest); }
   std::size_t missing() const { return missing_.size(); }
   // Call a few times a second.
   void start_batches();
@@ -29,10 +31,11 @@ class Repair {
     std::vector<Digest> digests;
     PeerFetcher::Bodies bodies;  // By place in `digests`.
     std::size_t next = 0;
+    std::uint64_t bytes = 0;
   };
   using Shared = std::shared_ptr<Batch>;
 
-  std::vector<Digest> take_batch();
+  Batch take_batch();
   void continue_batch(const Shared& batch);
   void store(const Shared& batch, const std::optional<VerifiedBody>& body);
 
@@ -40,10 +43,11 @@ class Repair {
   ObjectStore& store_;
   PeerFetcher& fetcher_;
   metrics::Counter& repaired_;
-  std::set<Digest> missing_;
+  std::map<Digest, Instant> missing_;  // With when each was last wanted.
   std::set<Digest> claimed_;                            // Queued or in a batch.
   std::deque<std::pair<Digest, std::uint64_t>> queue_;  // With their sizes.
   std::size_t batches_ = 0;
+  std::uint64_t bytes_in_batches_ = 0;
   Instant paused_until_;
 };
 

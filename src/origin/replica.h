@@ -19,8 +19,8 @@ class Replica : private Peers::Listener {
   class Observer {
    public:
     virtual ~Observer() = default;
-    // The ledger has applied a record. Only its proposer gets the notices.
-    virtual void committed(const ingest::Record& record, std::span<const ingest::Notice> notices) = 0;
+    // The ledger has applied an entry. Only its proposer gets the notices.
+    virtual void committed(const LogEntry& entry, std::span<const ingest::Notice> notices) = 0;
     // The ledger has been replaced by a later one.
     virtual void jumped() = 0;
     virtual void joined() = 0;
@@ -52,7 +52,7 @@ class Replica : private Peers::Listener {
 
   // Succeeds once this origin has caught up, and votes.
   Result<> joined() const;
-  // Succeeds while it has joined, is not far behind, and reaches a peer to commit with.
+  // Succeeds while it has joined, is not far behind, reaches a peer to commit with, and can store its votes.
   Result<> in_touch() const;
   bool leads() const { return agreement_.owns_ballot(); }
   Position accepted_position() const { return agreement_.accepted_position(); }
@@ -68,6 +68,8 @@ class Replica : private Peers::Listener {
     std::uint64_t parcelled_from = 0;  // As in Message.
     Parcel parcel;                     // The last proposal and submissions that came in parcels.
     Position misfit = 0;               // Of the last entry in a parcel that did not apply.
+    Position goal = 0;  // What the peer had committed at `goal_since`. It stays until it is reached here.
+    Instant goal_since;
   };
 
   Message compose(std::size_t peer) override;
@@ -78,11 +80,14 @@ class Replica : private Peers::Listener {
   void hear(std::size_t peer, PeerState peer_state);
   bool catch_up(Position first_entry, const std::vector<Bytes>& entries);
   void install_snapshot(std::string_view journal);
+  Position slowest_reader() const;
   Result<> commit(const Bytes& entry);
 
   void tick();
   void advance();
   Result<> caught_up() const;
+  bool lags_behind(std::size_t peer) const;
+  Result<> can_vote() const;
   bool shields_know_more() const;
   void propose();
   void store();
@@ -112,7 +117,8 @@ class Replica : private Peers::Listener {
   bool advance_posted_ = false;
   Instant forced_at_;  // When it last made an entry for a deadline.
 
-  Position stored_position_ = 0;
+  Position stored_position_ = 0;  // As of the last write, which may be under way.
+  Position synced_position_ = 0;
   Instant stored_at_;
   Instant scrubbed_at_;
   std::optional<Error> disk_trouble_;

@@ -14,6 +14,8 @@ const metrics::GaugeDef kStored{"tidewave_origin_stored_bytes",
 
 constexpr Duration kTick = 250ms;
 constexpr Duration kSurveyInterval = 4s;
+// The third copy of an upload may come this long after its entry.
+constexpr Duration kOnItsWay = 1s;
 // A survey goes in short steps, as uploads wait for each.
 constexpr Duration kStep = 20ms;
 constexpr std::size_t kSurveyedPerStep = 3000;
@@ -41,15 +43,47 @@ Upkeep::Upkeep(const Context& context)
       stored_gauge_(context.registry.gauge(kStored)),
       tick_(scheduler_.after(0s, [this] { tick(); })) {
   store_.on_damage = [this](const Digest& digest) { repair_.want(digest, store_.index().at(digest).size); };
+  survey_now();
+}
+
+void Upkeep::expect(std::span<const timeline::Object> objects) {
+  for (const timeline::Object& object : objects) {
+    if (!store_.holds(object.digest)) awaited_.emplace(object.digest, Awaited{object.size, scheduler_.now()});
+  }
+}
+
+void Upkeep::survey_now() {
   begin_survey();
   continue_survey(SIZE_MAX);
+}
+
+std::size_t Upkeep::count_missing() const {
+  const auto is_late = [this](const auto& awaited) {
+    const Digest& digest = awaited.first;
+    return !store_.holds(digest) && !store_.about_to_hold(digest) && !repair_.is_missing(digest);
+  };
+  const std::size_t missing = repair_.missing() + store_.unchecked() + std::ranges::count_if(awaited_, is_late);
+  missing_gauge_.Set(static_cast<double>(missing));
+  return missing;
+}
+
+void Upkeep::fetch_overdue() {
+  std::erase_if(awaited_, [this](const auto& awaited) {
+    const auto& [digest, copy] = awaited;
+    if (store_.holds(digest)) return true;
+    if (store_.writing(digest) || scheduler_.now() - copy.since < kOnItsWay) return false;
+    repair_.want(digest, copy.size);
+    return true;
+  });
 }
 
 void Upkeep::tick() {
   if (survey_.in_use.empty() && scheduler_.now() - survey_.begun >= kSurveyInterval) begin_survey();
   continue_survey(kSurveyedPerStep);
   tick_ = scheduler_.after(survey_.in_use.empty() ? kTick : kStep, [this] { tick(); });
+  fetch_overdue();
   repair_.start_batches();
+  store_.probe();
 }
 
 void Upkeep::begin_survey() {
@@ -84,15 +118,14 @@ void Upkeep::continue_survey(std::size_t budget) {
     delete_unused(slice, in_use);
     done += in_use.size();
   }
-  missing_gauge_.Set(static_cast<double>(copies_missing()));
   stored_gauge_.Set(static_cast<double>(store_.bytes()));
 }
 
 void Upkeep::find_missing(std::uint8_t slice, std::span<const timeline::Object> in_use) {
-  repair_.forget(slice);
+  repair_.forget(slice, survey_.begun);
   for (const timeline::Object& object : in_use) {
-    if (!store_.holds(object.digest) && !store_.writing(object.digest))
-      repair_.want(object.digest, object.size);
+    if (store_.holds(object.digest) || awaited_.contains(object.digest)) continue;
+    store_.writing(object.digest) ? expect({&object, 1}) : repair_.want(object.digest, object.size);
   }
 }
 

@@ -5,6 +5,7 @@
 // submission, whose commit shows that every earlier proposal has been settled.
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 
@@ -27,8 +28,14 @@ class Upkeep {
   // Make it once the replica has joined: before that, the ledger does not say what is in use.
   explicit Upkeep(const Context& context);
 
-  // A copy from before this process counts as missing until it has been checked.
-  std::size_t copies_missing() const { return repair_.missing() + store_.unchecked(); }
+  // Call with the uploads of each entry that is committed.
+  void expect(std::span<const timeline::Object> objects);
+  // Call once the ledger has jumped to a snapshot.
+  void survey_now();
+
+  // An object counts from its entry until it is synced here, but for a write's usual time. A copy from before this process
+  // counts until it has been checked. Also brings the metric up to date.
+  std::size_t count_missing() const;
 
  private:
   // One comparison of the store with the ledger, in steps: by channel, then by a checksum's first byte.
@@ -39,7 +46,14 @@ class Upkeep {
     std::set<std::string> channels_left;                // Whose objects are not in `in_use` yet.
   };
 
+  // A copy that is probably on its way.
+  struct Awaited {
+    std::uint64_t size = 0;
+    Instant since;
+  };
+
   void tick();
+  void fetch_overdue();
   void begin_survey();
   void note_in_use(const timeline::Object& object);
   void continue_survey(std::size_t budget);
@@ -56,6 +70,7 @@ class Upkeep {
   metrics::Gauge& missing_gauge_;
   metrics::Gauge& stored_gauge_;
 
+  std::map<Digest, Awaited> awaited_;
   Survey survey_;
   Instant deletable_before_ = Instant::min();
   bool barrier_under_way_ = false;

@@ -1,6 +1,7 @@
 #include "origin/upload_clock.h"
 
 #include <algorithm>
+#include <vector>
 
 namespace tidewave::origin {
 namespace {
@@ -31,15 +32,33 @@ bool UploadClock::is_sure(Instant now) const {
 
 void UploadClock::hear(ingest::OriginIndex peer, const Reading& reading, Instant now) {
   if (reading.is_sure) wall_offsets_.at(peer) = reading.time - reading.wall_time.time_since_epoch();
-  if (reading.is_sure == is_sure(now)) {
-    zero_ = std::min(zero_, now - reading.time);
+  const Instant zero = now - reading.time;
+  if (is_sure(now)) {
+    if (reading.is_sure) zero_ = std::min(zero_, zero);
   } else if (reading.is_sure) {
-    zero_ = now - reading.time;
+    zero_ = zero;
     history_.clear();
+    is_told_ = true;
+  } else {
+    guesses_.at(peer) = zero;
   }
 }
 
+// The middle of three guesses, or the lower count of two.
+void UploadClock::settle_guesses() {
+  std::vector<Instant> zeros{zero_};
+  for (const std::optional<Instant>& guess : guesses_) {
+    if (guess) zeros.push_back(*guess);
+  }
+  std::ranges::sort(zeros);
+  const Instant agreed = zeros[zeros.size() / 2];
+  if (std::exchange(zero_, agreed) < agreed) history_.clear();
+}
+
 void UploadClock::in_touch(Instant now) {
+  if (!is_sure(now) && !is_told_) settle_guesses();
+  guesses_ = {};
+  is_told_ = false;
   zero_ = now - count(now);
   if (!history_.empty() && now < history_.back().at + kInterval) return;
   if (history_.size() == kLongestHistory) history_.pop_front();

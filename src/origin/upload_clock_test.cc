@@ -41,6 +41,34 @@ TEST_F(UploadClockTest, APeerThatStayedUpOverrulesTheWallClock) {
   EXPECT_EQ(clock.read(start, wall).time, 105s);
 }
 
+TEST_F(UploadClockTest, OneWrongWallClockIsOutvotedWhenAllHaveBeenDown) {
+  for (const Duration error : {9h, -9h}) {
+    for (int wrong = 0; wrong < 3; ++wrong) {
+      const auto off = [&](int origin) { return origin == wrong ? error : 0s; };
+      UploadClock clock(ledger, 0, start, wall + 7s + off(0));
+      for (const ingest::OriginIndex peer : {1, 2})
+        clock.hear(peer, {std::max<Duration>(107s + off(peer), 100s), wall, false}, start);
+      clock.in_touch(start);
+      EXPECT_EQ(clock.read(start, wall).time, 107s) << wrong;
+    }
+  }
+}
+
+TEST_F(UploadClockTest, OfTwoThatAreUnsureTheLowerCounts) {
+  UploadClock clock(ledger, 0, start, wall + 7s);
+  clock.hear(1, {9h, wall, false}, start);
+  clock.in_touch(start);
+  EXPECT_EQ(clock.read(start, wall).time, 107s);
+}
+
+TEST_F(UploadClockTest, APeerThatStayedUpOverrulesBothThatDidNot) {
+  UploadClock clock(ledger, 0, start, wall + 1h);
+  clock.hear(1, {105s, wall, true}, start);
+  clock.hear(2, {2h, wall, false}, start);
+  clock.in_touch(start);
+  EXPECT_EQ(clock.read(start, wall).time, 105s);
+}
+
 TEST_F(UploadClockTest, DatesWhatCameDuringAnOutageByRealTime) {
   UploadClock clock(ledger, 0, start, wall);
   clock.in_touch(start);

@@ -7,12 +7,15 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "timeline/entry.h"
 
 namespace tidewave::origin {
 
 inline constexpr std::size_t kOrigins = 3;
 inline constexpr std::size_t kQuorum = 2;
+// A write that takes longer is too late for its upload.
+inline constexpr Duration kHungDisk = 3s;
 
 using timeline::Position;
 
