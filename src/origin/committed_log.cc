@@ -20,7 +20,8 @@ Result<LogEntry> CommittedLog::append(const Bytes& entry) {
   history_size_ += entry.size();
   const auto is_too_long = [this] {
     const bool is_needed = position() - history_.size() >= needed_after_ && history_size_ <= kMostNeeded;
-    return (history_size_ > history_limit_ && !is_needed) || state().clock() - history_.front().clock > kOldestHistory;
+    return (history_size_ > history_limit_ && !is_needed) ||
+           state().clock() - history_.front().clock > kOldestHistory;
   };
   while (history_.size() > 1 && is_too_long()) {
     history_size_ -= history_.front().entry.size();

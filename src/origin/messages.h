@@ -43,7 +43,8 @@ struct Receipt {
 struct LogEntry {
   ingest::Record record;
   std::vector<Receipt> receipts;
-  std::vector<timeline::Object> uploaded;  // By its facts, so that each origin can look for its copies at once.
+  std::vector<timeline::Object>
+      uploaded;  // By its facts, so that each origin can look for its copies at once.
 };
 
 // Names one message. The time is its sender's own, and only its sender compares it with a clock.

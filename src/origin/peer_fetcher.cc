@@ -16,7 +16,8 @@ constexpr Duration kTimeout = 10min;
 }  // namespace
 
 void PeerFetcher::fetch(const Digest& digest, bool urgent, Found found) {
-  const auto [at, is_new] = fetches_.try_emplace(digest, Fetch{.order = sources(digest), .begun = scheduler_.now()});
+  const auto [at, is_new] =
+      fetches_.try_emplace(digest, Fetch{.order = sources(digest), .begun = scheduler_.now()});
   Fetch& fetch = at->second;
   fetch.waiters.push_back(std::move(found));
   if (urgent && !std::exchange(fetch.urgent, true)) hedge_after(digest, kUrgentHedge);
@@ -57,17 +58,20 @@ void PeerFetcher::ask_next(const Digest& digest) {
   Fetch& fetch = fetches_.at(digest);
   if (fetch.asked == fetch.order.size()) return;
   const std::size_t turn = fetch.asked++;
-  Call call{.target = fmt::format("{}{}{}", kCopyPath, digest.hex(), fetch.urgent ? "?urgent" : ""),
-            .timeout = kTimeout,
-            .on_progress = [this, digest, turn](std::size_t received) { progressed(digest, turn, received); }};
-  fetch.calls.at(turn) = transport_.send(peers_.member(fetch.order.at(turn)).address, std::move(call),
-                      [this, digest, turn](const Result<http::Response>& reply) { answered(digest, turn, reply); });
+  Call call{
+      .target = fmt::format("{}{}{}", kCopyPath, digest.hex(), fetch.urgent ? "?urgent" : ""),
+      .timeout = kTimeout,
+      .on_progress = [this, digest, turn](std::size_t received) { progressed(digest, turn, received); }};
+  fetch.calls.at(turn) = transport_.send(
+      peers_.member(fetch.order.at(turn)).address, std::move(call),
+      [this, digest, turn](const Result<http::Response>& reply) { answered(digest, turn, reply); });
   progressed(digest, turn, 0);
 }
 
 void PeerFetcher::progressed(const Digest& digest, std::size_t turn, std::size_t received) {
   Fetch& fetch = fetches_.at(digest);
-  fetch.silences.at(turn) = scheduler_.after(kSilence, [this, digest, turn] { answered(digest, turn, fail("silent")); });
+  fetch.silences.at(turn) =
+      scheduler_.after(kSilence, [this, digest, turn] { answered(digest, turn, fail("silent")); });
   if (fetch.urgent || fetch.asked == fetch.order.size()) return;
   const Duration earned = from_seconds(static_cast<double>(received) / kSlowPace);
   hedge_after(digest, fetch.begun + kRepairHedge + earned - scheduler_.now());

@@ -34,7 +34,8 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, boo
           entry.receipts.emplace_back(Receipt{backlog.origin, backlog.incarnation, submission.serial});
       if (!submission.fact) continue;
       if (auto fact = codec::decode<ingest::Fact>(submission.fact->view())) {
-        if (const auto* file = std::get_if<ingest::Uploaded>(&fact->what)) entry.uploaded.push_back(file->object);
+        if (const auto* file = std::get_if<ingest::Uploaded>(&fact->what))
+          entry.uploaded.push_back(file->object);
         facts.push_back(std::move(*fact));
         receipt_of_fact.push_back(entry.receipts.size() - 1);
       } else {

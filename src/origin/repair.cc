@@ -26,11 +26,13 @@ void Repair::want(const Digest& digest, std::uint64_t size) {
 
 void Repair::forget(std::uint8_t first_byte, Instant wanted_before) {
   auto at = missing_.lower_bound(Digest{.bytes = {first_byte}});
-  while (at != missing_.end() && at->first.bytes[0] == first_byte) at = at->second < wanted_before ? missing_.erase(at) : std::next(at);
+  while (at != missing_.end() && at->first.bytes[0] == first_byte)
+    at = at->second < wanted_before ? missing_.erase(at) : std::next(at);
 }
 
 void Repair::start_batches() {
-  while (batches_ < kBatchesAtOnce && bytes_in_batches_ < kBytesAtOnce && scheduler_.now() >= paused_until_ && fetcher_.has_source()) {
+  while (batches_ < kBatchesAtOnce && bytes_in_batches_ < kBytesAtOnce && scheduler_.now() >= paused_until_ &&
+         fetcher_.has_source()) {
     const auto batch = std::make_shared<Batch>(take_batch());
     if (batch->digests.empty()) return;
     ++batches_;

@@ -1,7 +1,7 @@
 // Fetches the copies that this origin lacks from its peers, and stores them.
 //
-// Small objects travel in batches, so that a round trip between regions is not paid for each. Large ones, and what a batch
-// fails to bring, are asked for singly, of both peers.
+// Small objects travel in batches, so that a round trip between regions is not paid for each. Large ones, and
+// what a batch fails to bring, are asked for singly, of both peers.
 #pragma once
 
 #include <deque>
@@ -43,7 +43,7 @@ class Repair {
   ObjectStore& store_;
   PeerFetcher& fetcher_;
   metrics::Counter& repaired_;
-  std::map<Digest, Instant> missing_;  // With when each was last wanted.
+  std::map<Digest, Instant> missing_;                   // With when each was last wanted.
   std::set<Digest> claimed_;                            // Queued or in a batch.
   std::deque<std::pair<Digest, std::uint64_t>> queue_;  // With their sizes.
   std::size_t batches_ = 0;

@@ -62,7 +62,8 @@ std::size_t Upkeep::count_missing() const {
     const Digest& digest = awaited.first;
     return !store_.holds(digest) && !store_.about_to_hold(digest) && !repair_.is_missing(digest);
   };
-  const std::size_t missing = repair_.missing() + store_.unchecked() + std::ranges::count_if(awaited_, is_late);
+  const std::size_t missing =
+      repair_.missing() + store_.unchecked() + std::ranges::count_if(awaited_, is_late);
   missing_gauge_.Set(static_cast<double>(missing));
   return missing;
 }

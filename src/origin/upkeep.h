@@ -33,8 +33,8 @@ class Upkeep {
   // Call once the ledger has jumped to a snapshot.
   void survey_now();
 
-  // An object counts from its entry until it is synced here, but for a write's usual time. A copy from before this process
-  // counts until it has been checked. Also brings the metric up to date.
+  // An object counts from its entry until it is synced here, but for a write's usual time. A copy from before
+  // this process counts until it has been checked. Also brings the metric up to date.
   std::size_t count_missing() const;
 
  private:

@@ -2,8 +2,9 @@
 // the time between two uploads is the time that passed for their packager.
 //
 // Each origin counts on its own monotonic clock, and takes over a peer's higher count. One that has just
-// started, or has long been alone, takes the count of a peer that has not. If there is no such peer, each one's
-// wall clock tells how long it was down, and one that is wrong is outvoted. Does no I/O and reads no clock.
+// started, or has long been alone, takes the count of a peer that has not. If there is no such peer, each
+// one's wall clock tells how long it was down, and one that is wrong is outvoted. Does no I/O and reads no
+// clock.
 #pragma once
 
 #include <deque>
@@ -49,7 +50,8 @@ class UploadClock {
   Instant zero_;
   std::deque<Past> history_;  // Of the moments when it was in touch.
   std::array<std::optional<Duration>, ingest::kOrigins> wall_offsets_;
-  // While it is unsure: the zeros of peers that are too, and whether it has taken the count of one that is not.
+  // While it is unsure: the zeros of peers that are too, and whether it has taken the count of one that is
+  // not.
   std::array<std::optional<Instant>, ingest::kOrigins> guesses_;
   bool is_told_ = false;
 };
