@@ -32,7 +32,7 @@ Verdict obey_once(Draft& draft, const Fact& fact, const std::function<Verdict()>
   if (draft.clock + draft.clocks.lost > order.lapses)
     return {Verdict::Kind::kFailed, "the order came too late to the origin that leads; give it again"};
 
-  const Verdict verdict = obey();
+  Verdict verdict = obey();
   for (const auto& [other, note] : draft.committed.tables().orders) {
     if (note.decided + kOrderMemory < draft.clock) draft.edits.orders.try_emplace(other);
   }

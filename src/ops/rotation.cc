@@ -225,6 +225,10 @@ Result<> rekey(const Cluster& cluster, const NodeList& nodes, bool force) {
     say("Once the others have reloaded, {} can run only from the new folder. A running node takes that up by "
         "itself, once it has been copied there.",
         names_of(on_them));
+    if (!std::ranges::all_of(on_them, is_parent))
+      say("A thief's copy of session.keys and entry.keys admits anyone until you rotate and retire both.");
+    if (!only(on_them, config::Role::kOrigin).empty())
+      say("A thief may have seen the ingest token and channels' own keys: rotate those too.");
     return issued->knows_all_of(cluster, hosts);
   });
 }

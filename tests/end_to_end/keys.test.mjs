@@ -193,7 +193,7 @@ describe("keys", { concurrency: 3 }, () => {
     );
     await fleet.operator.run("tidewave init --dir fleet --hosts hosts.toml");
     assert.match(await fleet.run("rekey shield-0", 1), /without mutual_tls/);
-    await fleet.run("rekey edge-0");
+    assert.match(await fleet.run("rekey edge-0"), /session.keys .* until you rotate and retire/);
   });
 
   test("export loses no key to an older cluster.toml, or to a node.keys that it cannot read", async (t) => {

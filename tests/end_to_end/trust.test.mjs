@@ -1,6 +1,6 @@
 // What a node's credential is good for, and how credentials are revoked and replaced under a stream.
 import assert from "node:assert/strict";
-import { createHash, createPrivateKey, sign } from "node:crypto";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { readFile, readdir, writeFile } from "node:fs/promises";
 import { Agent } from "node:https";
@@ -8,6 +8,7 @@ import { test } from "node:test";
 import { connect } from "node:tls";
 
 import { Cluster } from "./support/cluster.mjs";
+import { credential, field, small } from "./support/credentials.mjs";
 import { RandomChannel, ask, editAndReload, listed } from "./support/edge.mjs";
 import { Fleet, Stream, nodesIn } from "./support/fleet.mjs";
 import { Operator } from "./support/operator.mjs";
@@ -20,32 +21,6 @@ async function runningFleet(t) {
   await fleet.start();
   return fleet;
 }
-
-/**
- * The header with which one node of a one-machine cluster calls another.
- * @param {Cluster} cluster @param {string} from @param {string} to
- */
-async function credential(cluster, from, to, claimed = from) {
-  const nodes = await nodesIn(cluster.config);
-  const keyOf = (/** @type {string} */ wanted) => nodes.find(({ name }) => name === wanted)?.public_key;
-  const keys = await readFile(cluster.workspace.path("cluster/secrets/node.keys"), "utf8");
-  const seed = createHash("sha256")
-    .update(keys.split(` ${keyOf(from)}`)[0].slice(-64))
-    .digest("hex");
-  const der = Buffer.from(`302e020100300506032b657004220420${seed}`, "hex");
-  const key = createPrivateKey({ key: der, format: "der", type: "pkcs8" });
-  const token = sign(null, Buffer.from(`tidewave call to ${keyOf(to)}`), key).toString("hex");
-  return { "Tidewave-Caller": `${claimed} ${token}` };
-}
-
-/** A length-delimited field of base/codec.h, under 16 KiB. @param {number} number @param {string | Buffer} value */
-const field = (number, value) =>
-  Buffer.concat([
-    Buffer.from([number * 8 + 2, (value.length % 128) + 128, value.length >> 7]),
-    Buffer.from(value),
-  ]);
-/** @param {number} number @param {number} value Under 128. */
-const small = (number, value) => Buffer.from([number * 8, value]);
 
 test("a node's token is good under its own name, at one receiver, while it is listed", async (t) => {
   const cluster = await Cluster.start(t, { edges: 4, init: ["--sites", "2"] });

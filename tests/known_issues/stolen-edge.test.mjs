@@ -1,0 +1,52 @@
+// What the holder of one edge's folder can do to the others.
+import assert from "node:assert/strict";
+import { generateKeyPairSync } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Cluster } from "../end_to_end/support/cluster.mjs";
+import { credential, field, small } from "../end_to_end/support/credentials.mjs";
+import { RandomChannel, ask } from "../end_to_end/support/edge.mjs";
+import { knownIssue } from "../end_to_end/support/known_issue.mjs";
+import { TIDEWAVE } from "../end_to_end/support/process.mjs";
+
+knownIssue("stolen-edge-makes-sessions", async (t) => {
+  const pem = generateKeyPairSync("ed25519").publicKey.export({ type: "spki", format: "pem" });
+  const rule = `entry_public_keys = """\n${pem}"""\n`;
+  const cluster = await Cluster.start(t, {
+    edges: 2,
+    toml: `[channels.match]\nrequire_entry = true\n${rule}`,
+  });
+  const [honest, stolen] = cluster.edges;
+  const copy = cluster.workspace.path("cluster/stolen.toml");
+  await writeFile(copy, (await readFile(cluster.config, "utf8")).replace(rule, ""));
+  stolen.entry.command = stolen.entry.command.map((word) => (word === cluster.config ? copy : word));
+  await stolen.restart();
+  const entry = await cluster.workspace.start([TIDEWAVE, "entry", "match", "--config", copy]).finished();
+  const channel = await RandomChannel.start(cluster);
+  const { playlist } = await channel.join(`${cluster.masterUrl("match", stolen)}?entry=${entry.trim()}`);
+  await stolen.kill();
+  await cluster.command("rekey", stolen.name);
+
+  const { status } = await ask(playlist.replace(stolen.url, honest.url));
+  assert.equal(status, 403, "a session that a revoked edge made without the backend's signature is served");
+});
+
+knownIssue("stolen-edge-misleads-its-site", async (t) => {
+  const cluster = await Cluster.start(t, { edges: 4 });
+  const headers = await credential(cluster, "edge-0", "shield-0");
+  const [, id] = (await readFile(cluster.config, "utf8")).match(/^id = "(\w+)"/m) ?? [];
+  const ladder = [1, 100].map((bandwidth) => field(1, Buffer.concat([small(1, bandwidth), small(2, 9)])));
+  const strained = ["edge-1", "edge-2", "edge-3"].map((edge) =>
+    field(
+      1,
+      Buffer.concat([field(1, edge), field(2, "site-0"), small(3, 1), field(4, Buffer.concat(ladder))]),
+    ),
+  );
+  const body = Buffer.concat([field(1, id), field(2, "edge-0"), field(5, Buffer.concat(strained))]);
+  for (let turn = 0; turn < 100; turn++, await sleep(100)) {
+    await (await fetch(`${cluster.shields[0].url}/refresh`, { method: "POST", headers, body })).arrayBuffer();
+    const isLowered = cluster.origins.some(({ log }) => /"site": ?"site-0"/.test(log));
+    assert.ok(!isLowered, "one edge lowered its idle site, by reporting for its neighbours");
+  }
+});
