@@ -20,6 +20,7 @@ const metrics::HistogramDef kPublishDelay{"tidewave_edge_publish_delay_seconds",
 
 constexpr Duration kSteadyAfter = 2s;
 constexpr Duration kCutOffAfter = 500ms;
+constexpr Duration kLongestReload = 60s;
 constexpr Duration kReportPeriod = 250ms;
 
 class RunningEdge final : public Edge {
@@ -149,6 +150,7 @@ class RunningEdge final : public Edge {
     controller_.add(index, observation.usage, now);
     bool newly_watched = false;
     for (const Observation::Demand& demand : observation.demand) newly_watched |= watched_.note(demand, now);
+    if (!observation.demand.empty()) asked_at_ = now;
     if (newly_watched) prefetch();
     if (index == 0) update_overload();
   }
@@ -192,17 +194,28 @@ class RunningEdge final : public Edge {
     consider_closing(now);
   }
 
+  // On one machine each edge has a port of its own, so a player that is refused knows of no other.
+  bool is_players_only_way() const {
+    if (!configuration_->directory || !configuration_->settings.backup_url.empty()) return false;
+    const auto site = configuration_->directory->find(configuration_->site);
+    return site != configuration_->directory->end() &&
+           std::ranges::any_of(site->second.edges, [&](const overload::EdgeListing& edge) {
+             return edge.on_this_machine && edge.name == configuration_->name;
+           });
+  }
+
   Room room() const {
     // An edge that has met no limit yet is not trusted with more than this.
     const auto count = [](double places) {
       return static_cast<std::size_t>(std::min<double>(places, overload::kMostFree));
     };
     const auto most = static_cast<std::size_t>(configuration_->settings.max_viewers);
+    const bool hands_over = draining_since_ && is_players_only_way();
     return {count(sessions_.free_places()),
             count(decision_.spare),
-            count(decision_.excess),
+            hands_over ? sessions_.viewers() : count(decision_.excess),
             late_fills_,
-            most != 0 && sessions_.viewers() > most,
+            hands_over || (most != 0 && sessions_.viewers() > most),
             count(sessions_.vacant_places()),
             sessions_.share_of_redirected_that_play()};
   }
@@ -234,7 +247,10 @@ class RunningEdge final : public Edge {
     // Players that follow content steering are given the time to move by themselves.
     const Duration notice = configuration_->settings.backup_url.empty() ? 0s : 2 * kSteeringPeriod;
     CloseReason reason = CloseReason::kNone;
-    if (draining_since_ && now - *draining_since_ >= notice) reason = CloseReason::kDrained;
+    // Most players that have been moved go on asking here first.
+    const bool has_callers = balancer_.is_moving() || now < asked_at_ + kLongestReload;
+    if (draining_since_ && now - *draining_since_ >= notice && !(has_callers && is_players_only_way()))
+      reason = CloseReason::kDrained;
     if (reason == CloseReason::kNone && freshness_.stale_for(kCutOffAfter, now))
       reason = CloseReason::kCutOff;
     const CloseReason close_reason = site_.update(reason);
@@ -290,6 +306,7 @@ class RunningEdge final : public Edge {
 
   SiteWatch site_;
   std::optional<Instant> draining_since_;
+  Instant asked_at_ = Instant::min();  // For a media playlist.
   CloseReason close_reason_ = CloseReason::kNone;
 
   std::vector<std::size_t> waiting_;  // Requests, by loop.

@@ -5,9 +5,10 @@ import { readFileSync } from "node:fs";
 import { chmod, readFile, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.mjs";
-import { RandomChannel, editAndReload } from "./support/edge.mjs";
+import { RandomChannel, ask, editAndReload } from "./support/edge.mjs";
 import { nodesIn } from "./support/fleet.mjs";
 import { Operator, printed } from "./support/operator.mjs";
 import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
@@ -94,6 +95,23 @@ describe("commands", { concurrency: 3 }, () => {
     }
     await operator.run("tidewave undrain router-0");
     await cluster.routers[0].ready();
+  });
+
+  test("on one machine a drained edge moves its viewers, and answers while they call", async (t) => {
+    const { cluster, operator } = await running(t);
+    const [leaving, staying] = cluster.edges;
+    const { playlist, segment } = await (await RandomChannel.start(cluster)).join();
+    await operator.run("tidewave drain edge-0");
+    // As ffmpeg does, it keeps asking the URL that it began with.
+    const reload = async () => {
+      assert.equal((await ask(segment)).status, 200);
+      const reply = await fetch(playlist);
+      assert.match(await reply.text(), /#EXTINF/);
+      return new URL(reply.url).origin;
+    };
+    await until("the move", async () => (await reload()) === staying.url, 20);
+    for (let turn = 0; turn < 15; turn++, await sleep(200)) await reload();
+    assert.equal(await leaving.metric("tidewave_edge_port_closed"), 0);
   });
 
   test("restart refuses origins in another order, as reload does", async (t) => {
