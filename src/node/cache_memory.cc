@@ -48,7 +48,7 @@ Result<> check_cache_memory(const config::Cluster& cluster) {
   if (!host && config::spans_machines(cluster)) return {};
   const double memory = Allotment::read().memory;
   for (const config::NodeConfig& node : cluster.nodes) {
-    if ((host && node.host != *host) || (node.role != Role::kShield && node.role != Role::kEdge)) continue;
+    if ((host && node.host != *host) || !has_cache(node.role)) continue;
     if (const auto size = cache_memory_of(cluster, node, memory); !size) return fail(size.error());
   }
   return {};

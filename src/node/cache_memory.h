@@ -6,6 +6,10 @@
 
 namespace tidewave::node {
 
+inline bool has_cache(Role role) {
+  return role == Role::kShield || role == Role::kEdge;
+}
+
 // The node's `cache_memory`, or its default within `memory` bytes. Fails if one that is set cannot fit.
 Result<ByteSize> cache_memory_of(const config::Cluster& cluster, const config::NodeConfig& node,
                                  double memory);

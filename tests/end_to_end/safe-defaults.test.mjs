@@ -111,3 +111,14 @@ test("an edge under a cap outlives a stream larger than that, and admits newcome
   }
   await until("a newcomer's place", async () => (await fetch(master)).ok);
 });
+
+test("an edge refuses a restart into a cache that cannot fit, and runs on", { skip }, async (t) => {
+  const cluster = await Cluster.start(t, {
+    shields: 1,
+    prepare: async (cluster) => cluster.edges[0].entry.command.unshift("prlimit", `--data=${400 * MIB}`),
+  });
+  const [edge] = cluster.edges;
+  await configure(cluster, edge, { cache_memory: "390 MiB" });
+  await assert.rejects(cluster.command("restart", edge.name), /cache_memory/);
+  assert.ok(await edge.isReady());
+});
