@@ -9,6 +9,8 @@ namespace tidewave::cache {
 namespace {
 
 constexpr std::uint64_t kOneBody = 1000 + Store::kOverheadPerBody;
+// The live end may take two bodies, and there is no room for a third of any kind.
+constexpr std::uint64_t kLimit = 2 * kOneBody * 8 / 7 + 1;
 constexpr Store::Use kLive{true, Instant(0s)};
 constexpr Store::Use kRewind{false, Instant(0s)};
 
@@ -23,7 +25,7 @@ class StoreTest : public testing::Test {
 
   Broadcast broadcast;
   metrics::Registry metrics;
-  Store store{metrics, 2 * kOneBody};
+  Store store{metrics, kLimit};
 };
 
 TEST_F(StoreTest, RewindsEvictEachOtherButNeverTheLiveEnd) {
@@ -61,7 +63,7 @@ TEST_F(StoreTest, SweepsSpareCopiesAndWhatTheTimelineForgot) {
 
 RC_GTEST_FIXTURE_PROP(StoreTest, NeverExceedsItsLimit, (const std::vector<bool>& uses)) {
   Instant now;
-  std::uint64_t limit = 2 * kOneBody;
+  std::uint64_t limit = kLimit;
   for (const bool live : uses) {
     now += std::chrono::seconds(*rc::gen::inRange(0, 15));
     if (*rc::gen::inRange(0, 10) == 0) store.set_limit(limit = *rc::gen::inRange(0, 9000));
