@@ -26,8 +26,8 @@ std::optional<VerifiedBody> Store::find(const Digest& digest, Use use) {
 void Store::put(const VerifiedBody& body, Use use, bool spare) {
   if (find(body.digest(), use) || cost(body) > limit_) return;
   age_live_end(use.now);
+  while (use.live && !live_.empty() && live_bytes_ + cost(body) > limit_ - limit_ / 8) evict_oldest(live_);
   evict_from(old_, cost(body));
-  if (use.live) evict_from(live_, cost(body));
   if (bytes_ + cost(body) > limit_) return;
 
   const auto item = old_.insert(old_.end(), Item{.body = body, .spare = spare});
@@ -58,6 +58,7 @@ void Store::sweep(const timeline::State& state, Instant now) {
 
 void Store::touch(Items::iterator item, Use use) {
   if (use.live) {
+    if (!item->live_until) live_bytes_ += cost(item->body);
     live_.splice(live_.end(), item->live_until ? live_ : old_, item);
     item->live_until = use.now + kLiveFor;
   } else if (!item->live_until) {
@@ -69,20 +70,24 @@ void Store::age_live_end(Instant now) {
   while (!live_.empty() && live_.front().live_until <= now) {
     const auto item = live_.begin();
     item->live_until.reset();
+    live_bytes_ -= cost(item->body);
     old_.splice(old_.end(), live_, item);
     if (item->spare) erase(item);
   }
 }
 
 void Store::evict_from(Items& items, std::uint64_t room) {
-  while (!items.empty() && bytes_ + room > limit_) {
-    erase(items.begin());
-    evictions_.Increment();
-  }
+  while (!items.empty() && bytes_ + room > limit_) evict_oldest(items);
+}
+
+void Store::evict_oldest(Items& items) {
+  erase(items.begin());
+  evictions_.Increment();
 }
 
 void Store::erase(Items::iterator item) {
   bytes_ -= cost(item->body);
+  if (item->live_until) live_bytes_ -= cost(item->body);
   bytes_gauge_.Set(static_cast<double>(bytes_));
   index_.erase(item->body.digest());
   (item->live_until ? live_ : old_).erase(item);

@@ -1,7 +1,9 @@
 // Verified bodies in memory, by checksum.
 //
 // Invariants: what is stored never costs more than the limit, and making room for a rewind never evicts the
-// live end. A body belongs to the live end for kLiveFor after its last live use. Belongs to one loop.
+// live end. A body belongs to the live end for kLiveFor after its last live use. It leaves an eighth of the
+// limit to the rest, so that a rewind that has just been fetched stays for those who ask next. Belongs to one
+// loop.
 #pragma once
 
 #include <cstdint>
@@ -50,10 +52,12 @@ class Store {
   void touch(Items::iterator item, Use use);
   void age_live_end(Instant now);
   void evict_from(Items& items, std::uint64_t room);
+  void evict_oldest(Items& items);
   void erase(Items::iterator item);
 
   std::uint64_t limit_;
   std::uint64_t bytes_ = 0;
+  std::uint64_t live_bytes_ = 0;
   Items live_;
   Items old_;
   std::unordered_map<Digest, Items::iterator> index_;
