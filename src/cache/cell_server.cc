@@ -18,12 +18,14 @@ CellServer::CellServer(Scheduler& scheduler, metrics::Registry& metrics, const F
                   [this] {
                     return follower_.age().value_or(Duration::max()) > kCutOffAge &&
                            follower_.uplink() != Uplink::kCongested && follower_.uplink() != Uplink::kLate;
-                  }}) {
+                  }}),
+      probe_(scheduler, follower.transport(), [this] { return follower_.plain_poll(); }) {
   reconfigure(fleet);
 }
 
 void CellServer::reconfigure(const Fleet& fleet) {
   cluster_id_ = fleet.cluster_id;
+  probe_.reconfigure(fleet);
   Fleet site;
   std::ranges::copy_if(fleet.edges, std::back_inserter(site.edges),
                        [this](const Member& edge) { return edge.site == site_; });
@@ -41,8 +43,9 @@ void CellServer::handle(const http::Request& request, http::Responder responder)
   if (request.path() == kRefreshPath) return responder.send(answer_refresh(request));
   if (request.path() == kSnapshotPath)
     return follower_.feed().send_snapshot(scheduler_, std::move(responder));
+  if (request.path() == kProbePath) return probe_.serve(request, std::move(responder));
   if (auto fill = ShieldFill::parse(request)) return fills_.serve(*std::move(fill), std::move(responder));
-  responder.send(http::text_response(404, "an edge serves refreshes, snapshots and fills here"));
+  responder.send(http::text_response(404, "an edge serves refreshes, snapshots, probes and fills here"));
 }
 
 http::Response CellServer::answer_refresh(const http::Request& request) {

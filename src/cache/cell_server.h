@@ -30,6 +30,7 @@ class CellServer final : public http::Handler {
   SiteDirectory own_site_;
   Follower& follower_;
   FillServer fills_;
+  PathProbe probe_;
 };
 
 }  // namespace tidewave::cache

@@ -70,7 +70,8 @@ void FetchContext::share_window() {
 void FetchContext::note_poll(const Address& shield, Instant sent) {
   const Instant now = scheduler.now();
   links.transferred(shield, now - sent, now);
-  if (now - sent > *links.round_trip(shield) + ParentLinks::kQueueTarget / 2) poll_queued_at[shield] = now;
+  const Duration time = stalls.running_since(sent);
+  if (time > *links.round_trip(shield) + ParentLinks::kQueueTarget / 2) poll_queued_at[shield] = now;
   const auto busy = [now](const HedgedFetch* fetch) { return fetch->outstanding(now) > 0; };
   window.polled(now - sent, busy_at_ < sent && std::ranges::none_of(fetches, busy), now);
 }

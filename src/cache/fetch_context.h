@@ -11,6 +11,8 @@
 #include "cache/fill_window.h"
 #include "cache/hedging.h"
 #include "cache/object_ref.h"
+#include "cache/origin_tally.h"
+#include "cache/own_stalls.h"
 #include "cache/parent_links.h"
 
 namespace tidewave::cache {
@@ -18,7 +20,8 @@ namespace tidewave::cache {
 struct Source {
   enum class Tier : std::uint8_t { kShield, kOrigin, kNeighbour };
   // What must be true of all the sources before it. Unreachable is asked only of the caches among them.
-  enum class When : std::uint8_t { kSlow, kFailed, kUnreachable, kUnreachableOrCongested };
+  // Spared: the links are congested, and one of those caches has a fetch to spare.
+  enum class When : std::uint8_t { kSlow, kFailed, kUnreachable, kUnreachableOrSpared };
 
   Address address;
   Tier tier = Tier::kShield;
@@ -28,6 +31,8 @@ struct Source {
   Duration first_patience{};
   // While an earlier source may still deliver, this one is not asked before the fetch is this old.
   Duration not_before{};
+  // This shield is known to be within reach, so it goes next when those before it are silent.
+  bool answers_polls = false;
 };
 using Route = std::vector<Source>;
 
@@ -68,7 +73,9 @@ struct FetchContext {
   Scheduler& scheduler;
   Transport& transport;
   HedgeBudget budget;
+  OwnStalls stalls{scheduler};
   ParentLinks links;
+  OriginTally origins;
   Instant told_congested_until = Instant::min();  // By a neighbour that fetches for this cache.
   std::map<Address, Instant> poll_queued_at;      // By shield.
   Instant silence_excused_until = Instant::min();

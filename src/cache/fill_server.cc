@@ -29,7 +29,7 @@ void FillServer::serve(ShieldFill fill, http::Responder responder) {
   if (options.peek || later_piece) {
     const auto ref = find(fill);
     if (const auto body = ref ? filler_.stored(*ref) : std::nullopt)
-      return responder.send(with_body(body->bytes(), options.range));
+      return responder.send(with_body(*body, options.range));
     if (options.peek) return responder.send(http::text_response(404, "the object is not in memory"));
   }
 
@@ -54,11 +54,14 @@ std::optional<ObjectRef> FillServer::find(const ShieldFill& fill) const {
   return ObjectRef::find(owner_.state(), fill.channel, fill.event, fill.name);
 }
 
-http::Response FillServer::with_body(const Bytes& body, std::optional<ByteRange> range) {
+http::Response FillServer::with_body(const VerifiedBody& verified, std::optional<ByteRange> range) {
+  const Bytes& body = verified.bytes();
   if (range && (range->offset > body.size() || range->length > body.size() - range->offset))
     return http::text_response(416, "the object is shorter than that");
   http::Response response{.body = body};
   if (range) response = {.status = kStatusPiece, .body = body.slice(range->offset, range->length)};
+  if (owner_.has_spare_fetch(verified.digest()))
+    response.headers = Bytes(fmt::format("{}: 1\r\n", kSpareFetchHeader));
   bytes_.Increment(static_cast<double>(response.body.size()));
   return response;
 }
@@ -80,9 +83,10 @@ void FillServer::fetch(HeldId id) {
       return answer(id,
                     owner_.cut_off() ? cut_off_response() : http::text_response(503, body.error().message));
     // What does not fit in memory goes whole, or each piece would cost a fetch.
-    answer(id, with_body(body->bytes(), filler_.stored(ref) ? options.range : std::nullopt));
+    answer(id, with_body(*body, filler_.stored(ref) ? options.range : std::nullopt));
   };
-  filler_.get(*ref, done, !options.prefetch, [this, id] { return request_of(id) != nullptr; });
+  filler_.get(*ref, done, {!options.prefetch, !options.first_try},
+              [this, id] { return request_of(id) != nullptr; });
 }
 
 void FillServer::answer(HeldId id, http::Response response) {

@@ -19,6 +19,8 @@ class FillServer {
     std::function<bool()> cut_off;
     // Told that somebody has seen further.
     std::function<void()> hurry = [] {};
+    // For an object that it has: whether to send kSpareFetchHeader.
+    std::function<bool(const Digest&)> has_spare_fetch = [](const Digest&) { return false; };
   };
 
   FillServer(Scheduler& scheduler, metrics::Registry& metrics, Filler& filler, Owner owner);
@@ -40,7 +42,7 @@ class FillServer {
   using HeldId = std::uint64_t;
 
   std::optional<ObjectRef> find(const ShieldFill& fill) const;
-  http::Response with_body(const Bytes& body, std::optional<ByteRange> range);
+  http::Response with_body(const VerifiedBody& verified, std::optional<ByteRange> range);
   // Null once it has been answered or abandoned.
   std::shared_ptr<Request> request_of(HeldId id) const;
   void fetch(HeldId id);

@@ -27,6 +27,7 @@ class HedgedFetch {
     bool awaited = false;
     bool last = false;  // As in Filler::Plan.
     Instant wanted_since;
+    bool insists = false;  // As in Filler::Want.
 
     bool operator==(const Urgency&) const = default;
   };
@@ -40,6 +41,10 @@ class HedgedFetch {
   void set_urgency(Urgency urgency);
   // The bytes that it has yet to get from the shields.
   std::size_t outstanding(Instant now) const;
+
+  bool waits_for(const Address& source) const;
+  // Of the shields that it is asking, the one that has given most. Null if there is none.
+  const Address* busiest_shield() const;
 
   // For FetchContext::share_window(). The second says whether a piece is still waiting for room.
   void count_in(WindowUse& use, Instant now) const;
@@ -81,10 +86,12 @@ class HedgedFetch {
 
   void advance();
   void skip_to_origin(Instant now);
+  void skip_silent_shields(Instant now);
   void consider_next_source(Instant now);
   void set_timer(Instant now);
 
   bool running() const;
+  bool shields_are_silent(Instant now) const;
   bool is_from_shields(Instant now) const;
   Duration patience_with(const Attempt& attempt) const;
   Instant gone_at(const Attempt& attempt, Instant now) const;
@@ -106,6 +113,7 @@ class HedgedFetch {
   int spent_ = 0;
   Instant budget_retry_at_ = Instant::min();
   bool excused_ = false;
+  bool spared_ = false;  // A source has sent kSpareFetchHeader.
   Error last_error_{"there is nobody to ask"};
   Handle timer_;
 };

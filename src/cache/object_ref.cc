@@ -26,6 +26,7 @@ std::string ShieldFill::target(const ObjectRef& ref, const FillOptions& options)
   if (options.peek) target += "&peek=1";
   if (options.prefetch) target += "&prefetch=1";
   if (options.congested) target += "&congested=1";
+  if (options.first_try) target += "&first=1";
   return target;
 }
 
@@ -39,7 +40,8 @@ std::optional<ShieldFill> ShieldFill::parse(const http::Request& request) {
   if (!event || !name || !position) return std::nullopt;
   FillOptions options{.peek = request.query("peek").has_value(),
                       .prefetch = request.query("prefetch").has_value(),
-                      .congested = request.query("congested").has_value()};
+                      .congested = request.query("congested").has_value(),
+                      .first_try = request.query("first").has_value()};
   const auto offset = parse_number<std::uint32_t>(request.query("offset").value_or(""));
   const auto length = parse_number<std::uint32_t>(request.query("length").value_or(""));
   if (offset && length) options.range = ByteRange{*offset, *length};

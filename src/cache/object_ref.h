@@ -42,6 +42,7 @@ struct FillOptions {
   bool peek = false;               // Answer at once, from memory or with 404.
   bool prefetch = false;           // No player is waiting yet.
   bool congested = false;          // The asker finds the shields' links full.
+  bool first_try = false;          // The asker has yet to try every way, so the origins' bound comes first.
 };
 
 // A GET to a shield, or to an edge that stands in for one, names the object's place in the timeline. The
@@ -64,6 +65,8 @@ inline constexpr int kStatusAskAgain = 202;
 inline constexpr int kStatusPiece = 206;
 // On a reply that was not immediate: for how many microseconds the parent held the request.
 inline constexpr std::string_view kHeldHeader = "Held";
+// With a body: this shield has cost the origins one fetch less than it may, which another can spend.
+inline constexpr std::string_view kSpareFetchHeader = "Spare-Fetch";
 // A shield's answer when it is too far behind the origins to help. Askers treat it as unreachable.
 inline constexpr int kStatusCutOff = 421;
 

@@ -48,8 +48,8 @@ enum class Uplink : std::uint8_t {
   kSilent,  // It has not lately heard one that follows the origins.
   kClear,
   kCongested,  // As Filler::congested().
-  kLate,       // As Filler::late().
-  kStarved,    // As Filler::starved(). Its neighbours turn to the next relay.
+  kLate,       // As Filler::late(), and no neighbour has a better way.
+  kStarved,    // It has handed over (cache/handover.h). Its neighbours turn to the next relay.
 };
 
 struct Reply {

@@ -25,6 +25,7 @@ class Replica {
   // The state at `position`, or null if that is not reached or no longer remembered.
   const timeline::State* at(timeline::Position position) const;
 
+  bool is_catching_up() const { return catch_up_.has_value(); }
   // The fields of a query that say what this copy has and lacks.
   Query query(std::string cluster_id, std::string from) const;
   // Fails on a fork. If the update starts too far ahead, asks its sender for a snapshot instead.

@@ -7,6 +7,7 @@
 
 #include "cache/filler.h"
 #include "cache/follower.h"
+#include "cache/handover.h"
 #include "cache/link_warmer.h"
 #include "cache/ranking.h"
 
@@ -38,19 +39,25 @@ class SegmentCache {
   Filler& filler() { return filler_; }
 
  private:
+  void watch_fills();
+  void follow_relays();
+  bool is_late_itself() const { return filler_.late() && handover_.link_is_shared(); }
   bool shares_full_link() const;
   bool is_above_ceiling(const ObjectRef& ref) const;
   Route route(const ObjectRef& ref) const;
   Route route_to_shields(const ObjectRef& ref) const;
 
-  const Follower& follower_;
+  Scheduler& scheduler_;
+  Follower& follower_;
   std::string name_;
   std::string site_;
   timeline::State state_;
   Ranking shields_;
   Filler filler_;
   LinkWarmer warmer_;
+  Handover handover_;
   bool has_neighbour_ = false;
+  Handle timer_;
 };
 
 }  // namespace tidewave::cache

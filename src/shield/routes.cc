@@ -22,7 +22,7 @@ std::optional<std::size_t> Routes::rank(const Digest& digest) const {
   return shields_above(digest).size();
 }
 
-cache::Filler::Plan Routes::plan(const cache::ObjectRef& ref) const {
+cache::Filler::Plan Routes::plan(const cache::ObjectRef& ref, std::size_t origin_requests) const {
   std::vector<const Member*> above = shields_above(ref.digest());
   const std::size_t rank = above.size();
   const bool keeper = rank < kKeepers;
@@ -40,11 +40,13 @@ cache::Filler::Plan Routes::plan(const cache::ObjectRef& ref) const {
   }
   // The top shield may be slow because its first origin is, so the second starts with the other.
   Source::When when = keeper             ? Source::When::kSlow
-                      : rank == kKeepers ? Source::When::kUnreachableOrCongested
+                      : rank == kKeepers ? Source::When::kUnreachableOrSpared
                                          : Source::When::kUnreachable;
   // While a keeper may be asking two origins, the third shield has only one fetch to spend.
   const Source::When then = keeper ? Source::When::kSlow : Source::When::kUnreachable;
-  for (const std::size_t origin : origins_to_ask(ref.located.object, rank == 1)) {
+  std::vector<std::size_t> origins = origins_to_ask(ref.located.object, rank == 1);
+  origins.resize(std::min(origins.size(), origin_requests));
+  for (const std::size_t origin : origins) {
     route.push_back({origins_[origin].address, Source::Tier::kOrigin, std::exchange(when, then)});
   }
   return {std::move(route), !keeper};

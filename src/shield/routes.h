@@ -3,7 +3,9 @@
 //   The object's top shield asks two origins. If the object is not new, it first peeks at the second shield.
 //   The second asks the top one, and the origins if that is slow or fails.
 //   Any other asks those two. Only if neither can be reached does it go on down the ranking, and to the
-//   origins when nobody above it can be reached. The third also asks one when both their links are congested.
+//   origins when nobody above it can be reached. The third also asks one when both their links are congested,
+//   if one of them says that it has the object and has left a fetch unspent.
+//   No shield asks more often than its OriginTally allows.
 //
 // A peek is answered at once. So a shield waits only on those that outrank it, and lists that disagree cannot
 // make a loop.
@@ -23,7 +25,7 @@ class Routes {
 
   // None while this shield is drained.
   std::optional<std::size_t> rank(const Digest& digest) const;
-  cache::Filler::Plan plan(const cache::ObjectRef& ref) const;
+  cache::Filler::Plan plan(const cache::ObjectRef& ref, std::size_t origin_requests) const;
 
  private:
   const Member* second_keeper(const Digest& digest) const;

@@ -38,11 +38,15 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       routes_(fleet, name_, refresher_),
       filler_(
           scheduler, transport, metrics, kPolicy,
-          [this](const cache::ObjectRef& ref) { return routes_.plan(ref); }, settings.cache_memory.bytes),
+          [this](const cache::ObjectRef& ref) {
+            return routes_.plan(ref, filler_.origin_tally().requests_left(ref.digest()));
+          },
+          settings.cache_memory.bytes),
       fills_(scheduler, metrics, filler_,
              {.state = [this]() -> const timeline::State& { return refresher_.state(); },
               .cut_off = [this] { return refresher_.cut_off(); },
-              .hurry = [this] { refresher_.hurry(); }}),
+              .hurry = [this] { refresher_.hurry(); },
+              .has_spare_fetch = std::bind_front(&Shield::has_spare_fetch, this)}),
       warmer_(scheduler, transport, fleet, name_) {
   reconfigure(fleet, settings);
 }
@@ -88,6 +92,10 @@ http::Response Shield::answer_refresh(const http::Request& request) {
   return cache::to_response({.update = refresher_.feed().since(*query),
                              .age = *age,
                              .places = refresher_.places().answer(query->places, scheduler_.now())});
+}
+
+bool Shield::has_spare_fetch(const Digest& digest) const {
+  return filler_.origin_tally().requests_ever(digest) < cache::OriginTally::kRequests;
 }
 
 void Shield::on_advanced(const std::vector<Bytes>& entries) {

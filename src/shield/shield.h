@@ -34,6 +34,7 @@ class Shield final : public http::Handler, public Node {
 
  private:
   http::Response answer_refresh(const http::Request& request);
+  bool has_spare_fetch(const Digest& digest) const;
   void on_advanced(const std::vector<Bytes>& entries);
   void prefetch_new_segments(const timeline::Entry& entry);
 

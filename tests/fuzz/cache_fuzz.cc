@@ -1,8 +1,9 @@
-// What caches read from each other and from the origins: refresh messages and the names of fills.
+// What caches read from each other and from the origins: refresh messages, probes and the names of fills.
 #include <cstdint>
 
 #include "cache/feed.h"
 #include "cache/object_ref.h"
+#include "cache/path_probe.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace tidewave;
@@ -15,6 +16,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (const auto reply = read_reply(http::Response{.body = input})) {
     if (!read_reply(to_response(*reply))) __builtin_trap();
   }
+  ProbeRequest::read(input.view(), {Member{}});
   for (const std::string prefix : {"/fill/", "/segment/"}) {
     const std::string target = prefix + std::string(input.view());
     ShieldFill::parse({.target = target});

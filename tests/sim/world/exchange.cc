@@ -7,6 +7,7 @@ namespace tidewave::sim {
 namespace {
 
 constexpr std::size_t kBurst = 64 * 1024;
+constexpr std::size_t kBurstInPipe = 4 * 1024;
 // How long the kernel goes on sending what a closed socket had accepted.
 constexpr Duration kLinger = 10s;
 
@@ -112,7 +113,8 @@ void Exchange::reply(std::uint64_t /*ticket*/, http::Response response) {
   response_ = std::move(response);
   if (call_.method == http::Method::kHead) response_.body = {};
   if (response_.body.size() > call_.max_reply_size) return fail_from_server("the reply is too large");
-  if (server_->egress_bytes_per_second > 0) return send_body(0);
+  if (server_->egress_bytes_per_second > 0 || caller_.world().conditions(*server_, caller_).pipe)
+    return send_body(0);
   server_->serving_.erase(arrival_);
   tell_caller([this] {
     if (call_.on_progress) call_.on_progress(0);
@@ -129,9 +131,10 @@ void Exchange::send_body(std::size_t sent) {
   }
   if (call_.on_progress) tell_caller([this, sent] { call_.on_progress(sent); });
   World& world = caller_.world();
-  const std::size_t burst = std::min(kBurst, response_.body.size() - sent);
-  const double rate = server_->egress_bytes_per_second;
-  Duration& free_at = server_->egress_free_at_;
+  Pipe* pipe = world.conditions(*server_, caller_).pipe.get();
+  const std::size_t burst = std::min(pipe != nullptr ? kBurstInPipe : kBurst, response_.body.size() - sent);
+  const double rate = pipe != nullptr ? pipe->bytes_per_second : server_->egress_bytes_per_second;
+  Duration& free_at = pipe != nullptr ? pipe->free_at : server_->egress_free_at_;
   free_at =
       std::max(free_at, world.elapsed()) + from_seconds(rate > 0 ? static_cast<double>(burst) / rate : 0);
   world.schedule(free_at - world.elapsed(),

@@ -22,6 +22,12 @@
 
 namespace tidewave::sim {
 
+// A narrow place that the replies on some links take turns to pass.
+struct Pipe {
+  double bytes_per_second = 0;
+  Duration free_at{};
+};
+
 // One direction between two hosts. As under TCP, what is lost is sent again later, not dropped.
 struct Link {
   Duration delay = 200us;
@@ -30,6 +36,7 @@ struct Link {
   int cut = 0;                          // Counts the faults that cut it.
   double request_bytes_per_second = 0;  // For requests' bodies, which take turns. Zero: no limit.
   Duration free_at{};                   // When the bytes under way will have left.
+  std::shared_ptr<Pipe> pipe;           // If set, in place of the sender's own limit.
 };
 
 class World {

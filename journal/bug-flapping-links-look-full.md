@@ -1,0 +1,15 @@
+# Links that came and went were taken for a full link
+
+**How it showed.** An edge had one sound shield, and its links to the others flapped. Its site was lowered, and segments took up to 6 s.
+
+**Cause.** Replies that TCP delivered after a cut counted as queueing. An edge that thinks itself congested asks only three shields, and the one that it hears could stand
+fourth. So the next fetch was late too, which renewed the verdict.
+
+**Fix.** Silence is not a queue. When the shields that a fetch has asked say nothing at all, the one that answers this edge's polls goes next, past the limit of three and
+the hedge budget. That takes two silent shields, or one on congested links, so that one dead shield still sends every edge to the same second keeper.
+
+"A link is not full while any shield answers promptly" was the first idea, and I did not build it: with 40 shields, 37 are idle while a segment's three links are full.
+
+**Test.** `Random/NodeFaults.*/flapping_*`. Before, 21 and 22 of 60 seeds lowered the site, and one of each was late. After, none of 200, and at worst 2.0 s.
+
+**Cost.** None seen.

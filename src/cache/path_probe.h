@@ -1,0 +1,68 @@
+// An edge's check, for a neighbour whose fills are slow, of whether its own way to the same shields is
+// better.
+//
+// The neighbour POSTs a ProbeRequest to kProbePath. 200 says that every call came back in time, and any other
+// answer that one did not. Belongs to one loop.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <vector>
+
+#include "cache/object_ref.h"
+#include "cache/refresh.h"
+
+namespace tidewave::cache {
+
+inline constexpr std::string_view kProbePath = "/probe";
+
+struct ProbeRequest {
+  // For a cache that gets `bytes_per_second`, and part of that for `object` from `holder`.
+  static ProbeRequest of(std::vector<Address> shields, Duration round_trip, double bytes_per_second,
+                         const ObjectRef& object, const Address& holder);
+  // Refuses one that is malformed, or that names any other address than these shields'.
+  static std::optional<ProbeRequest> read(std::string_view body, const std::vector<Member>& shields);
+
+  std::vector<Address>
+      shields;            // Each is polled a few times, which costs next to nothing, and finds most queues.
+  Duration round_trip{};  // With no queue.
+  // With no shields to poll, this one is asked for `sample`: a piece too large to pass the neighbour's link
+  // in time.
+  Address holder;
+  std::string sample;
+};
+
+class PathProbe {
+ public:
+  // `poll` makes a call that any shield answers at once.
+  PathProbe(Scheduler& scheduler, Transport& transport, std::function<Call()> poll)
+      : scheduler_(scheduler), transport_(transport), poll_(std::move(poll)) {}
+
+  void reconfigure(const Fleet& fleet) { shields_ = fleet.shields; }
+  void serve(const http::Request& request, http::Responder responder);
+
+ private:
+  struct Path {
+    Address shield;
+    int polls = 0;
+    Handle next;
+  };
+  struct Probe {
+    http::Responder responder;
+    Duration round_trip{};
+    std::vector<Path> paths;
+  };
+  using Probes = std::list<Probe>;
+
+  void poll(Probes::iterator probe, Path& path);
+  void take_sample(Probes::iterator probe, std::string target);
+  void finish(Probes::iterator probe, bool is_free);
+
+  Scheduler& scheduler_;
+  Transport& transport_;
+  std::function<Call()> poll_;
+  std::vector<Member> shields_;
+  Probes probes_;
+};
+
+}  // namespace tidewave::cache

@@ -1,0 +1,212 @@
+// Random faults of nodes and of their own links, and how they are told from a full link that a site shares.
+#include <gmock/gmock.h>
+
+#include "cache/tree.h"
+#include "support/known_issue.h"
+
+namespace tidewave::cache {
+namespace {
+
+constexpr std::array<std::size_t, 6> kSizes{10'000, 20'000, 40'000, 75'000, 125'000, 200'000};
+constexpr double kBytesPerSecond = 470'000 / 2.0;
+constexpr Duration kRound = 2s;
+
+constexpr std::uint64_t kSeeds = 16;
+
+class Trial {
+ public:
+  Trial(std::uint64_t seed, int edges)
+      : tree(seed, 2 + static_cast<int>(seed % 4), edges, kSizes.size(), true) {
+    for (Tree::EdgeNode& edge : tree.edges) sound.push_back(&edge);
+    std::ranges::sort(sound, {}, [](const Tree::EdgeNode* edge) { return edge->follower.cell().rank; });
+    play(3);
+    world.run_for(world.between(0s, kRound));
+    slowest = {};
+  }
+
+  // The first `count` edges in the order of relays. Their own delays are not judged.
+  std::vector<sim::Host*> spoil_relays(std::ptrdiff_t count) {
+    std::vector<sim::Host*> hosts;
+    std::transform(sound.begin(), sound.begin() + count, std::back_inserter(hosts),
+                   [](auto* edge) { return &edge->host; });
+    sound.erase(sound.begin(), sound.begin() + count);
+    return hosts;
+  }
+
+  // From now on, takes turns between `begin` for `on`, and `end` for `off`.
+  void alternate(Duration on, Duration off, const std::function<void()>& begin,
+                 const std::function<void()>& end) {
+    begin();
+    world.schedule(on, end);
+    world.schedule(on + off, [=, this] { alternate(on, off, begin, end); });
+  }
+
+  void stutter(sim::Host& host) {
+    alternate(
+        world.between(100ms, 600ms), 2ms, [&host] { host.pause(); }, [&host] { host.resume(); });
+  }
+
+  void lose_packets(const sim::Host& host, double loss) {
+    const auto spoil = [&](const sim::Host& other) {
+      world.link(host, other).loss = world.link(other, host).loss = loss;
+    };
+    for (Parent& origin : tree.origins) spoil(origin.host);
+    for (Tree::ShieldNode& shield : tree.shields) spoil(shield.host);
+    for (Tree::EdgeNode& edge : tree.edges) spoil(edge.host);
+  }
+
+  // What these hosts get from the shields passes one link.
+  void narrow(const std::vector<sim::Host*>& hosts, double share) {
+    const auto pipe = std::make_shared<sim::Pipe>(sim::Pipe{share * kBytesPerSecond});
+    for (const sim::Host* host : hosts) {
+      for (Tree::ShieldNode& shield : tree.shields) world.link(shield.host, *host).pipe = pipe;
+    }
+  }
+
+  double narrow_share() { return 0.05 + 0.1 * static_cast<double>(world.below(7)); }
+
+  void narrow_uplink(double share) {
+    std::vector<sim::Host*> all;
+    for (Tree::EdgeNode& edge : tree.edges) all.push_back(&edge.host);
+    narrow(all, share);
+  }
+
+  // With `lowered`, only the smallest rendition is published.
+  void play(int rounds, bool lowered = false) {
+    for (Duration at{}; at < rounds * kRound; at += 20ms) {
+      for (std::size_t track = 0; at % kRound == 0s && track < (lowered ? 1 : kSizes.size()); ++track)
+        awaited_.emplace_back(tree.broadcast.publish(track, kSizes.at(track)), world.elapsed());
+      world.run_for(20ms);
+      std::erase_if(awaited_, [&](const auto& one) {
+        slowest = std::max(slowest, world.elapsed() - one.second);
+        return std::ranges::all_of(
+            sound, [&](auto* edge) { return edge->cache.filler().stored(one.first).has_value(); });
+      });
+      // As the governor counts them.
+      const auto late = std::ranges::count_if(
+          tree.edges, [](const auto& edge) { return !edge.host.paused() && edge.cache.late(); });
+      if (late >= std::min<std::ptrdiff_t>(2, std::ssize(tree.edges)) && !lowered_after) lowered_after = at;
+    }
+  }
+
+  Tree tree;
+  sim::World& world = tree.world;
+  std::vector<Tree::EdgeNode*> sound;
+  Duration slowest{};  // From a commit until every sound edge has the segment.
+  std::optional<Duration> lowered_after;
+
+ private:
+  std::vector<std::pair<ObjectRef, Duration>> awaited_;
+};
+
+struct Fault {
+  std::string name;
+  int edges = 0;
+  std::function<void(Trial&)> strike;
+};
+
+void PrintTo(const Fault& fault, std::ostream* out) {
+  *out << fault.name;
+}
+
+void flap_all_shields_but_one(Trial& trial) {
+  const std::size_t kept = trial.world.below(trial.tree.shields.size());
+  const auto cut = [&trial, kept](int by) {
+    for (std::size_t i = 0; i < trial.tree.shields.size(); ++i) {
+      for (Tree::EdgeNode& edge : trial.tree.edges) {
+        if (i == kept) continue;
+        trial.world.link(edge.host, trial.tree.shields[i].host).cut += by;
+        trial.world.link(trial.tree.shields[i].host, edge.host).cut += by;
+      }
+    }
+  };
+  trial.alternate(
+      trial.world.between(300ms, 4s), trial.world.between(100ms, 1s), [=] { cut(1); }, [=] { cut(-1); });
+}
+
+const std::vector<Fault> kFaults{
+    {"starved_relays", 6,
+     [](Trial& trial) {
+       for (sim::Host* relay : trial.spoil_relays(2)) trial.stutter(*relay);
+     }},
+    {"lossy_relays", 6,
+     [](Trial& trial) {
+       for (sim::Host* relay : trial.spoil_relays(2)) trial.lose_packets(*relay, 0.2);
+     }},
+    {"narrow_relays", 6,
+     [](Trial& trial) {
+       for (sim::Host* relay : trial.spoil_relays(2)) trial.narrow({relay}, trial.narrow_share());
+     }},
+    {"three_narrow_relays", 6,
+     [](Trial& trial) {
+       for (sim::Host* relay : trial.spoil_relays(3)) trial.narrow({relay}, trial.narrow_share());
+     }},
+    {"narrow_first_relay", 6,
+     [](Trial& trial) { trial.narrow({&trial.sound.front()->host}, trial.narrow_share()); }},
+    {"flapping_links_of_an_edge", 1, flap_all_shields_but_one},
+    {"flapping_links_of_a_cell", 6, flap_all_shields_but_one},
+    {"lossy_shield", 6, [](Trial& trial) { trial.lose_packets(trial.tree.shields[0].host, 0.3); }},
+    {"starved_shield", 6, [](Trial& trial) { trial.stutter(trial.tree.shields[0].host); }},
+};
+
+class NodeFaults : public testing::TestWithParam<Fault> {};
+
+TEST_P(NodeFaults, DelayNoSoundEdgeAndLowerNobody) {
+  for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Trial trial(seed, GetParam().edges);
+    GetParam().strike(trial);
+    trial.play(12);
+    EXPECT_LE(trial.slowest / 1ms, 4000) << seed;
+    EXPECT_FALSE(trial.lowered_after) << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Random, NodeFaults, testing::ValuesIn(kFaults),
+                         [](const auto& info) { return info.param.name; });
+
+Duration play_with_three_lossy_relays(Trial& trial) {
+  for (sim::Host* relay : trial.spoil_relays(3)) trial.lose_packets(*relay, 0.2);
+  trial.play(12);
+  return trial.slowest;
+}
+
+TEST(ThreeLossyRelays, DelayNoSoundEdge) {
+  for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Trial trial(seed, 6);
+    EXPECT_LE(play_with_three_lossy_relays(trial) / 1ms, 4000) << seed;
+  }
+}
+
+TEST(ThreeLossyRelays, LowerNobody) {
+  KNOWN_ISSUE("lossy-relays", {
+    for (std::uint64_t seed = 0; seed < 300; ++seed) {
+      Trial trial(seed, 6);
+      play_with_three_lossy_relays(trial);
+      ASSERT_FALSE(trial.lowered_after) << seed;
+    }
+  });
+}
+
+TEST(SharedUplink, IsFoundFullBeforeTheNextRoundAndIsNotHandedFromRelayToRelay) {
+  for (std::uint64_t seed = 0; seed < 2 * kSeeds; ++seed) {
+    Trial trial(seed, 6);
+    trial.narrow_uplink(0.6);
+    trial.play(1);
+    EXPECT_LE(trial.lowered_after.value_or(1h) / 1ms, 1200) << seed;
+    trial.play(2, true);
+    EXPECT_LE(trial.slowest / 1ms, 4000) << seed;
+    EXPECT_TRUE(trial.sound.back()->follower.handed_over().empty()) << seed;
+  }
+}
+
+// 2 s of media take 2 s / 0.45.
+TEST(SharedUplink, ThatSuddenlyCarriesUnderHalfGivesTheCaughtRoundInTime) {
+  Trial trial(0, 6);
+  trial.narrow_uplink(0.45);
+  trial.play(1);
+  trial.play(3, true);
+  KNOWN_ISSUE("narrow-uplink", { EXPECT_LE(trial.slowest / 1ms, 4000); });
+}
+
+}  // namespace
+}  // namespace tidewave::cache

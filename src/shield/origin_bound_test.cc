@@ -1,0 +1,135 @@
+// No number of edges or viewers raises a segment's origin fetches.
+#include <gmock/gmock.h>
+
+#include "cache/gate.h"
+#include "cache/tree.h"
+#include "support/known_issue.h"
+
+namespace tidewave::cache {
+namespace {
+
+using testing::Lt;
+using testing::Optional;
+
+// Segments that the shields have fetched, if they could, and no edge has.
+std::vector<ObjectRef> publish_history(Tree& tree, timeline::Number count, std::size_t size) {
+  for (Tree::EdgeNode& edge : tree.edges) edge.host.pause();
+  for (timeline::Number number = 0; number < count + ObjectRef::kLiveSegments; ++number) {
+    tree.broadcast.publish(0, size);
+    tree.world.run_for(100ms);
+  }
+  for (Tree::EdgeNode& edge : tree.edges) edge.host.resume();
+  tree.world.run_for(5s);
+  std::vector<ObjectRef> old;
+  for (timeline::Number number = 0; number < count; ++number) old.push_back(tree.broadcast.ref(0, number));
+  return old;
+}
+
+bool is_served(Tree& tree, Tree::EdgeNode& edge, const ObjectRef& ref, Duration limit) {
+  const auto served = std::make_shared<bool>();
+  edge.cache.get(ref, [served](const Result<VerifiedBody>& body, Lookup) { *served = body.has_value(); });
+  return tree.world.run_until([&] { return *served; }, limit);
+}
+
+TEST(OriginBound, HoldsWhenOneShieldsPollsPassButNoSegmentReachesIt) {
+  Tree tree(1, 3, 8);
+  const auto is_lost = [](const http::Request& request) {
+    return request.caller->name == "shield-0" && (OriginFill::parse(request) || ShieldFill::parse(request));
+  };
+  std::deque<Gate> gates;
+  for (Parent& origin : tree.origins) gates.emplace_back(origin.host, origin, is_lost);
+  for (Tree::ShieldNode& node : tree.shields) gates.emplace_back(node.host, node.shield.value(), is_lost);
+  const std::vector<ObjectRef> old = publish_history(tree, 12, 1000);
+  for (Tree::EdgeNode& edge : tree.edges) {
+    for (const ObjectRef& ref : old) EXPECT_TRUE(is_served(tree, edge, ref, 1s));
+    tree.world.run_for(6s);
+  }
+  for (const ObjectRef& ref : old) EXPECT_LE(tree.origin_fetches(ref), 4);
+}
+
+TEST(OriginBound, ShieldsThatHaveSpentTheirFetchesTryAgainForAnEdgeWithNowhereElseToGo) {
+  for (const int shields : {1, 2, 4}) {
+    Tree tree(1, shields, 1);
+    for (Parent& origin : tree.origins) origin.status = 503;
+    const ObjectRef ref = publish_history(tree, 1, 1000).front();
+    for (std::size_t rank = 0; rank + 1 < tree.shields.size(); ++rank)
+      tree.world.cut_both_ways(tree.edges[0].host, tree.ranked(ref, rank).host);
+    for (Parent& origin : tree.origins) origin.status = 200;
+    EXPECT_TRUE(is_served(tree, tree.edges[0], ref, shields == 4 ? 8s : 4s)) << shields;
+  }
+}
+
+// One shield is far from the origins, one origin fails its reads, and one edge has a lossy link.
+TEST(OriginBound, HoldsWhenAnEdgeFindsItsLinksFull) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    Tree tree(seed, 4, 1, 6);
+    std::vector<ObjectRef> refs;
+    const auto round = [&] {
+      for (timeline::TrackId track = 0; track < 6; ++track)
+        refs.push_back(tree.broadcast.publish(track, 100'000));
+      tree.world.run_for(2s);
+    };
+    round();
+    for (Tree::ShieldNode& shield : tree.shields) tree.world.link(shield.host, tree.edges[0].host).loss = 0.3;
+    for (Parent& origin : tree.origins) tree.world.link(origin.host, tree.shields[0].host).delay = 1400ms;
+    tree.origins[0].status = 503;
+    for (int i = 0; i < 20; ++i) round();
+    for (const ObjectRef& ref : refs) EXPECT_LE(tree.origin_fetches(ref), 4) << "seed " << seed;
+  }
+}
+
+// The live end alone fills every cache, and the window is many times their size.
+class SmallCaches : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kMemory = 1 << 20;
+
+  SmallCaches() {
+    for (Tree::ShieldNode& node : tree.shields)
+      node.shield.value().reconfigure(tree.fleet, {.cache_memory = {kMemory}});
+    for (Tree::EdgeNode& edge : tree.edges) edge.cache.reconfigure(tree.fleet, kMemory);
+    for (int i = 0; i < 300; ++i) tree.serve_everywhere({tree.broadcast.publish(0, 30'000)}, 20ms);
+  }
+
+  // Viewers of every edge play the first `count` segments, one request after another.
+  void rewind(timeline::Number count, Duration span) {
+    const Duration until = tree.world.elapsed() + span;
+    while (tree.world.elapsed() < until) {
+      for (timeline::Number number = 0; number < count; ++number) {
+        for (Tree::EdgeNode& edge : tree.edges)
+          ASSERT_TRUE(is_served(tree, edge, tree.broadcast.ref(0, number), 1100ms));
+      }
+      tree.world.run_for(10ms);
+    }
+  }
+
+  Tree tree{1, 2, 4};
+};
+
+TEST_F(SmallCaches, AHerdForAnOldSegmentCostsOneMoreFetch) {
+  rewind(1, 5s);
+  EXPECT_EQ(tree.origin_fetches(tree.broadcast.ref(0, 0)), 2);
+}
+
+TEST_F(SmallCaches, AKeeperFetchesWhatItHasEvictedAtMostOnceASecond) {
+  rewind(40, 10s);
+  for (timeline::Number number = 0; number < 40; ++number)
+    EXPECT_LE(tree.origin_fetches(tree.broadcast.ref(0, number)), 1 + 11 * kKeepers);
+}
+
+TEST_F(SmallCaches, RewindsKeepToFourFetches) {
+  rewind(40, 10s);
+  KNOWN_ISSUE("small-shields", { EXPECT_LE(tree.origin_fetches(tree.broadcast.ref(0, 0)), 4); });
+}
+
+TEST(Rewinds, OneHungShieldDoesNotLimitTheirRate) {
+  Tree tree(1, 2, 4);
+  const std::vector<ObjectRef> old = publish_history(tree, 500, 1000);
+  tree.restart(tree.shields[1]);
+  tree.world.run_for(3s);
+  tree.shields[0].host.pause();
+  EXPECT_THAT(tree.serve_everywhere(old), Optional(Lt(2s)));
+  for (const ObjectRef& ref : old) EXPECT_LE(tree.origin_fetches(ref), 2);
+}
+
+}  // namespace
+}  // namespace tidewave::cache
