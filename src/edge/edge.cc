@@ -117,7 +117,7 @@ class RunningEdge final : public Edge {
   }
 
   void on_refresh(const cache::Refresh& refresh) {
-    freshness_.add(refresh.began);
+    freshness_.add(refresh.began, refresh.received);
     const bool is_new = refresh.state.position() > state_.position();
     if (is_new) {
       time_publishing(refresh.state);
@@ -253,7 +253,7 @@ class RunningEdge final : public Edge {
       reason = CloseReason::kDrained;
     if (reason == CloseReason::kNone && freshness_.stale_for(kCutOffAfter, now))
       reason = CloseReason::kCutOff;
-    const CloseReason close_reason = site_.update(reason);
+    const CloseReason close_reason = site_.update(reason, freshness_.hears_parent(now));
     if (std::exchange(close_reason_, close_reason) == close_reason) return;
     if (close_reason == CloseReason::kNone) {
       log::info("opening the viewers' port");

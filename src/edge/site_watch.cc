@@ -21,7 +21,8 @@ constexpr std::string_view kSteady = "steady";
 
 }  // namespace
 
-void Freshness::add(Instant began) {
+void Freshness::add(Instant began, Instant received) {
+  received_at_ = received;
   newest_began_ = std::max(began, newest_began_.value_or(began));
 }
 
@@ -43,29 +44,44 @@ void SiteWatch::reconfigure(const Fleet& fleet, std::string_view name, std::stri
   for (std::size_t i = 0; i < sample.size(); ++i) {
     sample[i].address = others[i * others.size() / sample.size()]->address;
     const auto known = std::ranges::find(peers_, sample[i].address, &Peer::address);
-    if (known != peers_.end()) sample[i].steady_at = known->steady_at;
+    if (known == peers_.end()) continue;
+    sample[i].answered_at = known->answered_at;
+    sample[i].is_steady = known->is_steady;
   }
   peers_ = std::move(sample);
   asked_at_.reset();
 }
 
-CloseReason SiteWatch::update(CloseReason reason) {
-  if (reason == CloseReason::kNone) return reason;
+CloseReason SiteWatch::update(CloseReason reason, bool hears_parent) {
+  if (reason == CloseReason::kNone || peers_.empty()) {
+    asking_since_.reset();
+    return CloseReason::kNone;
+  }
   const Instant now = loop_.now();
   if (!asked_at_ || now - *asked_at_ >= kAskingPeriod) {
+    // A pause of this process is not the others' silence.
+    if (!asking_since_ || now - asked_at_.value_or(now) > kAnswerLife) asking_since_ = now;
     asked_at_ = now;
     for (Peer& peer : peers_) ask(peer);
   }
-  const std::size_t steady = std::ranges::count_if(
-      peers_, [&](const Peer& peer) { return peer.steady_at && now - *peer.steady_at <= kAnswerLife; });
-  const std::size_t needed = reason == CloseReason::kDrained ? 1 : peers_.size() / 2 + 1;
-  return steady >= needed ? reason : CloseReason::kNone;
+  std::size_t answering = 0;
+  std::size_t steady = 0;
+  for (const Peer& peer : peers_) {
+    if (now > peer.answered_at + kAnswerLife) continue;
+    ++answering;
+    steady += peer.is_steady ? 1 : 0;
+  }
+  if (reason == CloseReason::kDrained) return steady > 0 ? reason : CloseReason::kNone;
+  const bool all_had_time = now - asking_since_.value_or(now) >= kAskingPeriod;
+  const bool is_isolated = all_had_time && answering == 0 && !hears_parent;
+  return is_isolated || 2 * steady > (all_had_time ? answering : peers_.size()) ? reason : CloseReason::kNone;
 }
 
 void SiteWatch::ask(Peer& peer) {
   peer.call = ask_if_steady(loop_, transport_, peer.address, keys_, Call().timeout,
                             [this, &peer](std::optional<bool> steady) {
-                              peer.steady_at = steady == true ? std::optional(loop_.now()) : std::nullopt;
+                              peer.answered_at = steady ? loop_.now() : Instant::min();
+                              peer.is_steady = steady.value_or(false);
                             });
 }
 

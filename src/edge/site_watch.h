@@ -1,9 +1,9 @@
 // Decides when an edge closes its port, the one signal that moves every player to another edge.
 //
-// It closes when it cannot refresh although most of its site can, or when it is being drained and some edge
-// of its site can take over. Otherwise it stays open and holds requests: closing would only kill players that
-// could have waited. It asks the other edges on their viewers' port, so questions and answers are signed, and
-// carry no secret.
+// It closes when it cannot refresh although most of the edges that answer it can, when it hears no node at
+// all, or when it is being drained and some edge of its site can take over. Otherwise it stays open and holds
+// requests: closing would only kill players that could have waited. It asks the other edges on their viewers'
+// port, so questions and answers are signed, and carry no secret.
 #pragma once
 
 #include <functional>
@@ -21,17 +21,20 @@ inline constexpr Duration kFreshWithin = 1500ms;
 // Whether refreshes are arriving. Reads no clock.
 class Freshness {
  public:
-  void add(Instant began);
+  void add(Instant began, Instant received);
   // Call every tick. Time counts from when a lapse is noticed, so an edge that was paused gets its chance.
   void update(Instant now);
 
   bool fresh_for(Duration span, Instant now) const { return fresh_ && now - *since_ >= span; }
   bool stale_for(Duration span, Instant now) const { return !fresh_ && since_ && now - *since_ >= span; }
+  // Whether a parent answers, if only with an old refresh.
+  bool hears_parent(Instant now) const { return now < received_at_ + kFreshWithin; }
   std::optional<Instant> newest_began() const { return newest_began_; }
 
  private:
   std::optional<Instant> newest_began_;
   std::optional<Instant> since_;
+  Instant received_at_ = Instant::min();
   bool fresh_ = false;
 };
 
@@ -49,12 +52,13 @@ class SiteWatch {
   std::uint32_t edges_in_site() const { return edges_in_site_; }
 
   // Call every tick with the edge's reason to close, if any. Gives it back if the port should be closed.
-  CloseReason update(CloseReason reason);
+  CloseReason update(CloseReason reason, bool hears_parent);
 
  private:
   struct Peer {
     Address address;
-    std::optional<Instant> steady_at;  // When it last said so.
+    Instant answered_at = Instant::min();
+    bool is_steady = false;
     Handle call;
   };
 
@@ -66,6 +70,7 @@ class SiteWatch {
   std::vector<Peer> peers_;  // A sample, spread over the site.
   std::uint32_t edges_in_site_ = 1;
   std::optional<Instant> asked_at_;
+  std::optional<Instant> asking_since_;
 };
 
 // Asks an edge whether it is fresh and staying. `done` gets no value if it does not answer.
