@@ -1,0 +1,17 @@
+# Newcomers were sent to an edge that had died 6 s ago
+
+**How it showed.** A shield was paused, an edge died, and the shield woke. A router then sent newcomers to that edge for a second. A cut that heals did the same.
+
+**Cause.** Figures carried an age, which each hop counted from when it read them. Time in sockets was left out.
+
+**Fix.** Figures also carry their edge's uptime, and a number for its process. Each node remembers the last of them for every listed edge. New figures are no younger than
+the last plus the uptime between them, allowing for slew. That bounds them on the way up and down, with no echo and no common clock. A table with no young figure is ignored.
+
+Two guards keep a wrong clock from shutting a live edge out. Late figures that keep coming for two lifetimes are believed, as after a frozen clock. And figures from
+over 10 s before the last begin anew, once the last have lapsed.
+
+**Not chosen.** A serial number alone fails when the delayed figures are the newest. An echo of the receiver's clock needs a table in every reply, and most replies have none.
+
+**Test.** `Tables.FiguresThatWereLongOnTheirWayUpDoNotBringADeadEdgeBack`, and the four after it.
+
+**Cost.** Tables are about a quarter larger. Figures that pass a node of 5c03064 lose the new fields, and count as before.
