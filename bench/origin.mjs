@@ -44,7 +44,8 @@ async function makeCluster() {
   mkdirSync(workspace.folder, { recursive: true });
   const made = await Cluster.create(workspace, { shields: 1, edges: 1 });
   const windows = `[channels]\nrewind_window = "${2 * window}s"\nretention = "${2 * window}s"\n`;
-  writeFileSync(`${made.config}.plain`, readFileSync(made.config, "utf8").replace("[channels]\n", windows));
+  const config = readFileSync(made.config, "utf8").replace("[origin]\n", "[origin]\nmax_channels = 1000\n");
+  writeFileSync(`${made.config}.plain`, config.replace("[channels]\n", windows));
 }
 
 if (!isFilled) await makeCluster();

@@ -58,8 +58,9 @@ struct Label {
 
 struct Sender {
   Label label;
-  std::uint32_t address = 0;   // A checksum of it.
-  std::optional<Times> times;  // None: from an earlier release.
+  std::uint32_t address = 0;                  // A checksum of it.
+  std::optional<Times> times;                 // None: from an earlier release.
+  std::optional<std::uint32_t> max_channels;  // Its origin's setting. None likewise.
 };
 
 // A segment, an init segment or a key is on two disks. Only a playlist can tell which it is.

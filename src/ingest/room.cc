@@ -34,11 +34,15 @@ bool is_changing_all_playlists(const ChannelDraft& channel, const Label& label) 
 }  // namespace
 
 // A channel that is taken down keeps its note for good, and does not count.
-bool has_room_for_channel(const Notes& notes) {
-  const auto& channels = notes.tables().channels;
+bool has_room_for_channel(const Draft& draft, std::size_t most) {
+  const auto& channels = draft.committed.tables().channels;
+  if (channels.size() + draft.edits.channels.size() < most) return true;
   const auto counts = [](const auto& each) { return !each.second.taken_down; };
-  return channels.size() < kMostChannels ||
-         std::cmp_less(std::ranges::count_if(channels, counts), kMostChannels);
+  const auto is_new = [&](const auto& each) {
+    return each.second && !each.second->taken_down && !channels.contains(each.first);
+  };
+  return std::cmp_less(
+      std::ranges::count_if(channels, counts) + std::ranges::count_if(draft.edits.channels, is_new), most);
 }
 
 bool make_room_for_run(ChannelDraft& channel, const Label& label) {

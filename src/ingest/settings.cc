@@ -1,5 +1,7 @@
 #include "ingest/settings.h"
 
+#include "ingest/limits.h"
+
 namespace tidewave::ingest {
 
 void ChannelSettings::describe(SettingVisitor& visitor) {
@@ -41,6 +43,10 @@ void Settings::describe(SettingVisitor& visitor) {
                "The largest segment that a packager may upload.");
   visitor.size("max_buffered", max_buffered, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
                "Memory for uploads that are not yet on two origins. One channel may fill half of it.");
+  visitor.number("max_channels", max_channels, {1, kMostChannels},
+                 "New channels are refused beyond this, and those that exist go on. Publishing keeps its "
+                 "deadline for the default, "
+                 "with six renditions each.");
 }
 
 const ChannelSettings& Settings::of(std::string_view channel) const {

@@ -31,6 +31,7 @@ struct ChannelSettings {
 struct Settings {
   ByteSize max_upload{std::uint64_t{64} << 20};
   ByteSize max_buffered{std::uint64_t{1} << 30};
+  std::int64_t max_channels = 256;
   // The rest is not described.
   ChannelSettings defaults;
   std::map<std::string, ChannelSettings, std::less<>> channels;
