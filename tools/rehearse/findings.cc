@@ -29,8 +29,13 @@ std::vector<Delivery> deliveries_of(const Run& run, const Records& records) {
       delivery.delay.merge(spread->second.delay, published.first_acknowledged - spread->second.sent);
       delivery.slowest_edge = spread->second.slowest_edge;
     } else {
-      delivery.unseen =
-          published.channel == 0 && published.last_acknowledged + kLastProbes < run.scenario.length;
+      // Probes fetch in order. One whose edge was out may have got this segment, and not timed it.
+      const auto next = records.audience.spreads.upper_bound({channel, published.number});
+      const bool has_next = next != records.audience.spreads.end() && next->first.first == channel;
+      const Period until_next{due, has_next ? next->second.sent + next->second.delay.max() : Duration::max()};
+      delivery.unseen = published.channel == 0 &&
+                        published.last_acknowledged + kLastProbes < run.scenario.length &&
+                        records.audience.during(until_next).unprobed == 0;
     }
   }
   return deliveries;

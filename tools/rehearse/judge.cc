@@ -19,6 +19,7 @@ constexpr Duration kLongestPublishing = 1s;
 constexpr Duration kStartUpP99 = 2s;
 constexpr Duration kSegmentWaitP999 = 500ms;
 constexpr Duration kRepairWithin = 30s;
+constexpr Duration kWorstPackagerLateness = 1s;
 constexpr double kLeastAdmitted = 0.999;
 constexpr double kLeastBitrate = 0.95;
 constexpr double kLeastPlacesUsed = 80;
@@ -113,7 +114,7 @@ Check no_stalls(const Findings& findings) {
   const std::uint64_t excused = findings.total.stalls - findings.judged.stalls;
   const bool bounded = findings.fetches.most <= findings.fetch_bound;
   std::string measured =
-      fmt::format("{} stalls, {} refusals", findings.judged.stalls, findings.total.refusals);
+      fmt::format("{} stalls, {} newcomers turned away", findings.judged.stalls, findings.total.turned_away);
   if (excused > 0) measured += fmt::format(" ({} more stalls beyond the promises)", excused);
   if (!bounded) measured += fmt::format("; {} origin fetches of one segment", findings.fetches.most);
   return {.name = "5. Overload redirects, lowers or refuses, and never stalls a viewer",
@@ -148,7 +149,7 @@ Check admission(const Findings& findings) {
   for (const auto& [name, site] : findings.records.audience.sites) {
     if (!crowded.empty() && !crowded.contains(name)) refused_elsewhere += site.turned_away;
     if (site.turned_away == 0 || check.examples.size() == kExamples) continue;
-    check.examples.push_back(fmt::format("{} refused {} of {}", name, site.turned_away, site.arrivals));
+    check.examples.push_back(fmt::format("{} turned away {} of {}", name, site.turned_away, site.arrivals));
   }
   const double admitted = 1 - ratio(std::max(calm.turned_away, refused_elsewhere), calm.arrivals);
   check.state = held_if(admitted >= kLeastAdmitted, findings.total.arrivals);
@@ -161,7 +162,7 @@ Check segment_wait(const Findings& findings, const std::vector<StepReport>& step
   const Duration overall = findings.judged.segment_wait.quantile(0.999);
   Duration worst{};
   for (const StepReport& step : steps) {
-    if (!findings.excused(step.period.from)) worst = std::max(worst, step.wait_p999);
+    if (!findings.excused(step.period.from)) worst = std::max(worst, step.wait_p999.value_or(0s));
   }
   std::string measured = "p99.9 " + text_of(overall);
   if (!steps.empty()) measured += ", in the worst step " + text_of(worst);
@@ -260,8 +261,13 @@ std::vector<StepReport> step_reports(const Findings& findings) {
       text += nodes.size() <= 3 ? fmt::format(" ({})", fmt::join(nodes, ", "))
                                 : fmt::format(" ({} nodes)", nodes.size());
     }
-    reports.push_back({text, step.period, during.stalls, during.segment_wait.quantile(0.999),
-                       findings.publish_delay(step.period).max()});
+    const auto measured = [](const audience::Histogram& times, Duration figure) {
+      return times.count() > 0 ? std::optional(figure) : std::nullopt;
+    };
+    const audience::Histogram publishing = findings.publish_delay(step.period);
+    reports.push_back({text, step.period, during.stalls,
+                       measured(during.segment_wait, during.segment_wait.quantile(0.999)),
+                       measured(publishing, publishing.max())});
   }
   return reports;
 }
@@ -306,12 +312,20 @@ std::string why_void(const Findings& findings) {
       return fmt::format("step {} found no node", index + 1);
   }
   if (std::string why = records.audience.why_void(); !why.empty()) return why;
+  if (records.packager && records.packager->lateness > kWorstPackagerLateness)
+    return fmt::format("the packager ran late, by {}: use more cores", text_of(records.packager->lateness));
   return findings.total.segments == 0 ? "nobody played a segment" : why_blind(records);
 }
 
 void conclude(const Findings& findings, Report& report) {
-  // A wrong answer is wrong however late the audience was.
-  const bool wrong_answer = findings.total.lost_segments > 0 || report.promises[0].state == State::kBroken ||
+  // A crash, a loss or a wrong answer counts however late the audience was.
+  if (!findings.errors.empty()) {
+    report.outcome = Outcome::kBroken;
+    report.summary = fmt::format("A node or a command failed: {}.", findings.errors.front());
+    return;
+  }
+  const bool wrong_answer = findings.total.lost_segments + sweep_of(findings).missing > 0 ||
+                            report.promises[0].state == State::kBroken ||
                             report.promises[2].state == State::kBroken;
   const auto promises = std::ranges::count(report.promises, State::kBroken, &Check::state);
   std::string why = why_void(findings);

@@ -111,6 +111,51 @@ TEST_F(Judge, ALateAudienceDoesNotHideALostSegment) {
   EXPECT_THAT(broken_promises(), ElementsAre(2));
 }
 
+TEST_F(Judge, ALateAudienceDoesNotHideASegmentThatTheSweepMissed) {
+  at(35).lateness.add(5s);
+  records_.packager->sweep.missing = 1;
+  EXPECT_THAT(broken_promises(), ElementsAre(2));
+}
+
+TEST_F(Judge, ACrashFailsTheRunHoweverLateTheAudienceWas) {
+  records_.runners[0].errors = {"edge-0 died"};
+  EXPECT_EQ(report().outcome, Outcome::kBroken);
+  at(35).lateness.add(5s);
+  EXPECT_EQ(report().outcome, Outcome::kBroken);
+  EXPECT_THAT(report().summary, HasSubstr("edge-0 died"));
+}
+
+TEST_F(Judge, APackagerThatWasHeldUpItselfGivesNoVerdictOnStalls) {
+  records_.packager->lateness = 6s;
+  at(35).stalls = 100;
+  EXPECT_EQ(report().outcome, Outcome::kVoid);
+  EXPECT_THAT(report().summary, HasSubstr("packager ran late"));
+}
+
+TEST_F(Judge, ASegmentThatCameWhileNoEdgeWasLiveIsNotMissingFromThem) {
+  records_.packager->publications.push_back({0, kNumber - 10, 12'010ms, 12'020ms});
+  at(70 - 1).unprobed = 1;
+  EXPECT_THAT(broken_promises(), ElementsAre(4));
+  at(14).unprobed = 1;
+  EXPECT_THAT(broken_promises(), IsEmpty());
+}
+
+TEST_F(Judge, AStepInWhichNothingWasMeasuredShowsNoTimes) {
+  EXPECT_TRUE(report().steps.at(0).publish_max);
+  run_.scenario.steps[0].period = {34s, 36s};
+  at(34).segment_wait = at(35).segment_wait = {};
+  EXPECT_FALSE(report().steps.at(0).publish_max);
+  EXPECT_FALSE(report().steps.at(0).wait_p999);
+}
+
+TEST_F(Judge, CountsNewcomersWhoGotNoSessionAlikeEverywhere) {
+  at(5).turned_away = 7;
+  records_.audience.sites["site-0"] = {.arrivals = 70, .turned_away = 7};
+  const Report judged = report();
+  EXPECT_THAT(judged.promises[4].measured, HasSubstr("7 newcomers turned away"));
+  EXPECT_THAT(judged.guards[0].examples, ElementsAre("site-0 turned away 7 of 70"));
+}
+
 TEST_F(Judge, PublishDelayCountsFromTheAcknowledgement) {
   spread().delay.add(4100ms);
   records_.packager->publications[0].first_acknowledged = 32'500ms;

@@ -183,7 +183,9 @@ void Packager::schedule(Channel& channel) {
   for (const audience::Period& silence : options_.silences) {
     if (silence.holds(due)) due = silence.until;
   }
-  channel.timer = scheduler_.after(std::max(due - elapsed(), Duration{}), [this, &channel] {
+  due = std::max(due, elapsed());
+  channel.timer = scheduler_.after(due - elapsed(), [this, &channel, due] {
+    lateness_ = std::max(lateness_, elapsed() - due);
     ++channel.next_number;
     segments_due_ += options_.programme.ladder.size();
     for (Uploader& uploader : channel.uploaders) uploader.add_segment();

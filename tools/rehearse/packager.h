@@ -69,6 +69,8 @@ class Packager {
   std::uint64_t segments_too_late() const { return segments_too_late_; }
   const std::vector<Acknowledgement>& acknowledged() const { return acknowledged_; }
   std::uint64_t failed_uploads() const { return failed_uploads_; }
+  // The most by which it has itself been held up.
+  Duration lateness() const { return lateness_; }
   const std::string& last_failure() const { return last_failure_; }
 
  private:
@@ -90,6 +92,7 @@ class Packager {
   std::uint64_t segments_too_late_ = 0;
   std::uint64_t failed_uploads_ = 0;
   std::string last_failure_;
+  Duration lateness_{};
 };
 
 }  // namespace tidewave::rehearse

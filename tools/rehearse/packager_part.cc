@@ -62,7 +62,8 @@ std::vector<Acknowledgement> publish(const Run& run, const Packager::Options& op
             .unacknowledged = unacknowledged(),
             .too_late = packager.segments_too_late(),
             .failed_uploads = packager.failed_uploads(),
-            .last_failure = packager.last_failure()};
+            .last_failure = packager.last_failure(),
+            .lateness = packager.lateness()};
   std::vector<Acknowledgement> kept = packager.acknowledged();
   std::erase_if(kept, [&](const Acknowledgement& segment) {
     return options.stops.contains(options.programme.channels[segment.channel]);

@@ -62,6 +62,19 @@ TEST_F(PackagerTest, GoesOnAfterASegmentThatCameTooLate) {
   EXPECT_EQ(publish().size(), 3);
 }
 
+TEST_F(PackagerTest, KnowsWhenItWasHeldUpItselfAndWhenByTheOrigins) {
+  for (FakeOrigin& origin : origins_) origin.hangs = true;
+  options_.until = 20s;
+  const Packager packager(host_, host_, options_);
+  world_.run_for(10s);
+  EXPECT_LT(packager.lateness(), 1ms);
+  host_.pause();
+  world_.run_for(6s);
+  host_.resume();
+  world_.run_for(1s);
+  EXPECT_GT(packager.lateness(), 4s);
+}
+
 TEST_F(PackagerTest, CountsTwoCopiesAsAcknowledgedWhenItReplicates) {
   options_.replicate = true;
   origins_[0].status = 500;

@@ -37,6 +37,7 @@ struct PackagerRecord {
   std::uint64_t failed_uploads = 0;
   std::string last_failure;
   Sweep sweep;
+  Duration lateness{};  // The most by which it began a segment late.
 };
 
 // The requests that origins had from caches, by segment.

@@ -20,12 +20,13 @@ static void to_json(Json& json, const Check& check) {
 }
 
 static void to_json(Json& json, const StepReport& step) {
+  const auto in_ms = [](std::optional<Duration> time) { return time ? Json(time->count() / 1e3) : Json(); };
   json = {{"text", step.text},
           {"from_s", to_seconds(step.period.from)},
           {"to_s", to_seconds(step.period.until)},
           {"stalls", step.stalls},
-          {"wait_p999_ms", step.wait_p999.count() / 1e3},
-          {"publish_max_ms", step.publish_max.count() / 1e3}};
+          {"wait_p999_ms", in_ms(step.wait_p999)},
+          {"publish_max_ms", in_ms(step.publish_max)}};
 }
 
 static void to_json(Json& json, const Plot& plot) {

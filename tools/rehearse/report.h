@@ -26,8 +26,9 @@ struct StepReport {
   std::string text;
   Period period;
   std::uint64_t stalls = 0;
-  Duration wait_p999{};
-  Duration publish_max{};
+  // None where nothing was measured.
+  std::optional<Duration> wait_p999;
+  std::optional<Duration> publish_max;
 };
 
 struct Plot {

@@ -2,8 +2,8 @@
 
 /**
  * @typedef {{name: string, state: string, measured: string, limit: string, examples: string[]}} Check
- * @typedef {{text: string, from_s: number, to_s: number, stalls: number, wait_p999_ms: number,
- *   publish_max_ms: number}} Step
+ * @typedef {{text: string, from_s: number, to_s: number, stalls: number, wait_p999_ms: ?number,
+ *   publish_max_ms: ?number}} Step
  * @typedef {{title: string, lines: {name: string, values: (number | null)[]}[]}} Plot
  * @typedef {{title: string, setting: string, outcome: string, summary: string, promises: Check[],
  *   guards: Check[], steps: Step[], plots: Plot[], figures: Record<string, number>}} Result
@@ -133,7 +133,9 @@ function figure(plot, steps) {
  * @param {number} index
  */
 function stepRow(step, index) {
-  const times = [step.wait_p999_ms, step.publish_max_ms].map((time) => `${whole.format(time)} ms`);
+  const times = [step.wait_p999_ms, step.publish_max_ms].map((time) =>
+    time === null ? "not measured" : `${whole.format(time)} ms`,
+  );
   const when = `${whole.format(step.from_s)}–${whole.format(step.to_s)} s`;
   return row(String(index + 1), when, step.text, whole.format(step.stalls), ...times);
 }
