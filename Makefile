@@ -12,7 +12,7 @@ END_TO_END ?= $(wildcard tests/end_to_end/*.test.mjs)
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
 JS_FILES = 'src/**/*.js' 'tools/**/*.js' 'tests/**/*.mjs'
 
-.PHONY: all run demo bench test unit-test end-to-end-test everything lint format docs package configure clean
+.PHONY: all run demo bench test unit-test end-to-end-test known-issues-test everything lint format docs package configure clean
 .NOTPARALLEL:
 
 all: configure
@@ -27,7 +27,7 @@ demo: needs-demo all
 bench: all
 	$(BUILD)/tidewave bench $(BENCH_FLAGS)
 
-test: unit-test end-to-end-test
+test: unit-test end-to-end-test known-issues-test
 
 everything: needs-test configure
 	cmake --build $(BUILD) -j $(JOBS)
@@ -40,6 +40,10 @@ unit-test: everything
 end-to-end-test: needs-test all
 	TIDEWAVE=$(abspath $(BUILD))/tidewave node --test --test-reporter=spec \
 	  --test-concurrency=$(CLUSTERS_AT_ONCE) $(END_TO_END)
+
+# These are expected to fail. They come last, so that they cannot disturb a timed test.
+known-issues-test:
+	$(MAKE) end-to-end-test END_TO_END="$(wildcard tests/known_issues/*.test.mjs)"
 
 lint: needs-lint configure
 	@clang-format --dry-run --Werror $(CXX_FILES)

@@ -31,10 +31,12 @@ async function checkScenario(t, name) {
   assert.deepEqual(brokenPromises(result), [], output);
   // A late audience on a busy machine can only have made the promises harder to keep.
   assert.ok(code === 0 || result.summary.includes("the audience ran late"), output);
+  t.diagnostic(`${name}: ${result.summary}`);
   for (const guard of result.guards.filter((check) => UNTIMED_GUARDS.includes(check.name))) {
     assert.equal(guard.state, "held", output);
   }
   assert.ok(result.figures.segments_in_last_seconds > 0, output);
+  if (code !== 0) t.skip(result.summary);
 }
 
 test("the built-in scenarios keep the promises", { concurrency: AT_ONCE }, async (t) => {
