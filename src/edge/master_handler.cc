@@ -39,13 +39,6 @@ bool has_init_segments(const timeline::Event& event) {
 
 }  // namespace
 
-// Both libraries ask for Icecast metadata with every request, also under another name, as in mpv.
-bool keeps_its_init(const http::Request& request) {
-  const std::string_view name = request.header("User-Agent");
-  return name.starts_with("Lavf/") || name.starts_with("GStreamer") ||
-         !request.header("Icy-MetaData").empty();
-}
-
 void MasterHandler::serve(PendingRequest& pending, Instant now) {
   if (!pending.waiting_for) context_.sessions.note_arrival(pending.queued, now);
   const std::string& channel = pending.where.channel;
@@ -60,7 +53,7 @@ void MasterHandler::serve(PendingRequest& pending, Instant now) {
   } else if (state == nullptr || open_event(context_.barrier.newest(), pending.where) != nullptr) {
     context_.hold(pending, Wait::kBarrier);
   } else {
-    context_.answer(pending, error_reply(404, "this channel is not on the air"));
+    start(pending, nullptr);
   }
 }
 
@@ -77,8 +70,13 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::Event& event,
       return turn_away(pending, verdict.limit, may_wait && verdict.answer == overload::Verdict::kWait, now);
     context_.meters.admitted();
   }
+  gate_.pass(pending, event, now);
+}
+
+void MasterHandler::start(PendingRequest& pending, const timeline::Event* event) {
+  if (event == nullptr) return context_.answer(pending, error_reply(404, "this channel is not on the air"));
   context_.answer(pending,
-                  private_reply(kPlaylistType, master_playlist(pending, event), pending.options.gzip));
+                  private_reply(kPlaylistType, master_playlist(pending, *event), pending.options.gzip));
 }
 
 void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now) {
@@ -104,15 +102,16 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
   const Configuration& configuration = *context_.configuration;
   const std::string& channel = pending.where.channel;
   const WallTime expires = context_.loop.wall_time() + configuration.channel(channel).session_lifetime;
-  const bool can_be_lowered = !(pending.keeps_its_init && has_init_segments(event));
+  const bool can_be_lowered = !(keeps_its_init(pending.player) && has_init_segments(event));
   // Before format 3, other edges may take a subject for a part of the site's name.
   const bool logs_subject = configuration.settings.access_log && configuration.format >= 3;
-  const std::string token =
-      tokens_.write(channel, {.id = pending.session,
-                              .site = can_be_lowered ? configuration.site : "",
-                              .expires = std::chrono::ceil<std::chrono::seconds>(expires),
-                              .has_access = pending.has_access,
-                              .subject = logs_subject ? pending.subject : ""});
+  const std::string token = tokens_.write(
+      channel, {.id = pending.session,
+                .site = can_be_lowered ? configuration.site : "",
+                .expires = std::chrono::ceil<std::chrono::seconds>(expires),
+                .has_access = pending.has_access,
+                .subject = logs_subject ? pending.subject : "",
+                .is_chromium = pending.player == Player::kChromium && event.policy.spares_players()});
 
   const Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};
   timeline::Offer offer{.pathways = {session_pathway(session)}};

@@ -3,6 +3,7 @@
 
 #include "edge/redirector.h"
 #include "edge/session.h"
+#include "edge/start_gate.h"
 #include "edge/worker_context.h"
 
 namespace tidewave::edge {
@@ -14,6 +15,8 @@ class MasterHandler {
 
   // Answers or holds the request.
   void serve(PendingRequest& pending, Instant now);
+  // Answers the admitted newcomers that can start by now.
+  void release(Instant now) { gate_.release(now); }
   // The content steering manifest, which sends players to the backup while this edge drains.
   http::Response steering_manifest() const;
 
@@ -21,15 +24,14 @@ class MasterHandler {
   void admit(PendingRequest& pending, const timeline::Event& event, Instant now);
   // `may_wait`: there will soon be room here.
   void turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now);
+  void start(PendingRequest& pending, const timeline::Event* event);
   void refuse(PendingRequest& pending, overload::Limit limit);
   std::string master_playlist(const PendingRequest& pending, const timeline::Event& event) const;
 
   WorkerContext& context_;
   const SessionTokens& tokens_;
   Redirector& redirector_;
+  StartGate gate_{context_, std::bind_front(&MasterHandler::start, this)};
 };
-
-// Whether this player goes on decoding fMP4 with its first init segment, whatever the playlist says.
-bool keeps_its_init(const http::Request& request);
 
 }  // namespace tidewave::edge

@@ -16,13 +16,15 @@ constexpr std::int64_t kLatestExpiry = (std::int64_t{1} << (4 * kExpirySize)) - 
 constexpr std::size_t kHomeSize = 16;
 constexpr int kHasAccess = 1;
 constexpr int kHasHome = 2;
+constexpr int kIsChromium = 8;  // Release 5c03064 used 4.
 
 }  // namespace
 
 std::string SessionTokens::write(std::string_view channel, const Session& session) const {
   const auto expiry = std::clamp<std::int64_t>(session.expires.time_since_epoch().count(), 0, kLatestExpiry);
-  std::string claims = fmt::format(FMT_COMPILE("{}.{:016x}{:09x}{:d}"), session.site, session.id, expiry,
-                                   session.has_access ? kHasAccess : 0);
+  std::string claims =
+      fmt::format(FMT_COMPILE("{}.{:016x}{:09x}{:d}"), session.site, session.id, expiry,
+                  (session.has_access ? kHasAccess : 0) | (session.is_chromium ? kIsChromium : 0));
   if (!session.subject.empty())
     claims = sealer_.seal(claims.substr(claims.size() - kFieldsSize), session.subject) + '~' + claims;
   return claims + signer_.sign(channel, claims);
@@ -51,7 +53,8 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
                  .expires = std::chrono::sys_seconds(std::chrono::seconds(*expiry)),
                  .has_access = (flags & kHasAccess) != 0,
                  .subject = std::move(subject),
-                 .has_home = home_size != 0};
+                 .has_home = home_size != 0,
+                 .is_chromium = (flags & kIsChromium) != 0};
 }
 
 std::string without_secrets(std::string_view target) {

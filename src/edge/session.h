@@ -27,6 +27,7 @@ struct Session {
   std::string subject;      // That token's "sub", where access logs need it.
   // Only read. Release 5c03064 named the edge that admitted a session, and that edge listed segments at once.
   bool has_home = false;
+  bool is_chromium = false;  // Its player is Chromium's own.
 
   bool operator==(const Session&) const = default;
 };

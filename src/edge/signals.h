@@ -25,12 +25,13 @@ struct PlaylistId {
   bool rewind = false;
   std::string channel;
   std::string site;  // Empty: the player keeps its first init segment, and so is never lowered.
+  bool for_chromium = false;
 
-  timeline::View view() const { return {track, site, rewind, site.empty()}; }
+  timeline::View view() const { return {track, site, rewind, site.empty(), for_chromium}; }
   bool operator==(const PlaylistId&) const = default;
   bool operator<(const PlaylistId& other) const {
-    return std::tie(event, track, rewind, channel, site) <
-           std::tie(other.event, other.track, other.rewind, other.channel, other.site);
+    return std::tie(event, track, rewind, channel, site, for_chromium) <
+           std::tie(other.event, other.track, other.rewind, other.channel, other.site, other.for_chromium);
   }
 };
 

@@ -67,7 +67,7 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
 }
 
 Result<> Worker::check_access(const http::Request& request, PendingRequest& pending) const {
-  pending.keeps_its_init = keeps_its_init(request);
+  pending.player = player_of(request);
   return redirector_.read_join(request, pending.where.channel).map([&](Join join) {
     pending.has_access = join.grant.has_access;
     pending.subject = join.grant.subject;
@@ -88,6 +88,7 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) cons
       session->has_home && context_.configuration->format < kFirstFormatWithoutHomes;
   pending.subject = std::move(session->subject);
   pending.where.site = std::move(session->site);
+  pending.where.for_chromium = session->is_chromium;
   return {};
 }
 
@@ -163,6 +164,7 @@ void Worker::watch_for_settling() {
 void Worker::retry_waiting() {
   const Instant now = context_.loop.now();
   playlists_.release(now);
+  masters_.release(now);
   std::vector<ParkedRequest> newcomers;
   for (ParkedRequest& parked : context_.take_held()) {
     const auto pending = parked.get();

@@ -10,6 +10,7 @@
 #include "base/parked.h"
 #include "base/ports.h"
 #include "edge/meters.h"
+#include "edge/player.h"
 #include "edge/read_barrier.h"
 #include "edge/request_options.h"
 #include "edge/session.h"
@@ -35,7 +36,7 @@ struct PendingRequest {
   std::string cors_headers;  // In place of the usual ones, on a channel with web_origins.
 
   bool has_access = false;               // A newcomer that showed an access token.
-  bool keeps_its_init = false;           // A newcomer whose player cannot follow a change of init segment.
+  Player player = Player::kOther;        // A newcomer's.
   std::shared_ptr<Join> join;            // A newcomer's.
   Duration queued{};                     // A newcomer's, before it arrived.
   std::optional<overload::Grant> grant;  // An object's, once it has been charged to its session.

@@ -154,5 +154,21 @@ TEST(DateRanges, OneInForceOutlastsThousandsThatAreOver) {
   EXPECT_LE(match.event().tracks[0]->date_ranges->size(), 4096);
 }
 
+TEST(DateRanges, ExpiryKeepsOneThatAppliesAgainWhereTheDatesStepBack) {
+  Broadcast match({.live_window = 6s, .rewind_window = 0s, .retention = 0s, .format = kNewestFormat});
+  for (int number = 1; number < 40; ++number) {
+    match.clock += 2s;
+    for (TrackId track = 0; track < 3; ++track) {
+      AddSegment segment = match.next_segment(track);
+      if (number == 1) segment.markers = {{"#EXT-X-DATERANGE:ID=\"a\"", WallTime(10s), "a"}};
+      if (number >= 37) *segment.date -= 70s;
+      match.commit({segment});
+    }
+  }
+  const std::string before = match.playlist({0});
+  match.expire();
+  EXPECT_EQ(match.playlist({0}), before);
+}
+
 }  // namespace
 }  // namespace tidewave::timeline

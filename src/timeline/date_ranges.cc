@@ -41,6 +41,18 @@ std::shared_ptr<const DateRanges> filtered(const DateRanges& ranges, const Keep&
   return kept;
 }
 
+// With which a playlist may yet begin. Dates may step back, and a lowered playlist has another track's.
+std::optional<WallTime> earliest_date(const Event& event, Number first) {
+  std::optional<WallTime> earliest;
+  for (const auto& track : event.tracks) {
+    for (Number number = std::max(first, track->first); number < track->next; ++number) {
+      const std::optional<WallTime>& date = track->at(number).date;
+      if (date && (!earliest || date < earliest)) earliest = date;
+    }
+  }
+  return earliest;
+}
+
 // Drops the IDs that end first, each with all its markers.
 void make_room(DateRanges& ranges) {
   struct Range {
@@ -81,11 +93,12 @@ void note_date_ranges(const Policy& policy, Track& track, std::vector<Marker>& m
   track.date_ranges = std::move(ranges);
 }
 
-void trim_date_ranges(Track& track) {
+void trim_date_ranges(const Event& event, Track& track) {
   if (!track.date_ranges) return;
   const auto earlier = newest_before(*track.date_ranges, track.first);
   const auto latest = newest_before(*track.date_ranges, track.next);
-  const std::optional<WallTime> date = track.at(track.first).date;
+  const std::optional<WallTime> date =
+      event.policy.guards_date_ranges() ? earliest_date(event, track.first) : track.at(track.first).date;
   track.date_ranges = filtered(*track.date_ranges, [&](const DateRange& range) {
     if (range.number >= track.first) return true;
     const DateRange* newest = earlier.at(range.marker.id);

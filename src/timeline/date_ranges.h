@@ -15,7 +15,7 @@ namespace tidewave::timeline {
 // Notes the date ranges among the markers of the track's next slot, and removes those that it has had.
 void note_date_ranges(const Policy& policy, Track& track, std::vector<Marker>& markers);
 // Forgets those that no playlist of the track can show any more.
-void trim_date_ranges(Track& track);
+void trim_date_ranges(const Event& event, Track& track);
 
 // Before format 3, all tracks share one list.
 void note_shared_date_range(Event& event, Number number, const Marker& marker);

@@ -122,6 +122,8 @@ struct Policy {
   bool hides_other_inits() const { return format >= 4; }
   // A master stays true of the segments that an earlier one described (offered_master.h).
   bool covers_earlier_masters() const { return format >= 4; }
+  // Chromium's player gets repeats for gaps, and newcomers may wait for a place to start (live_end.h).
+  bool spares_players() const { return format >= 4; }
   // A short last segment is `closing` also where only an operator ends the event.
   bool awaits_operators_end() const { return format >= 4; }
   // A date range in force is the last to make room, and an ID never has two values for one attribute.

@@ -77,6 +77,17 @@ Number lowest_listed(const Group& group, Duration span, Number next, Number olde
   return next;
 }
 
+// How a gap is shown depends on the slots before it, so those stay for as long as it does.
+Number kept_for_gaps(const Group& group, Number first) {
+  for (Number number = first; number < first + kMostRepeats; ++number) {
+    const auto has_gap = [&](const Track* track) {
+      return track->has(number) && track->at(number).kind == Slot::Kind::kGap;
+    };
+    if (std::ranges::any_of(group.tracks, has_gap)) return number - std::min(number, kMostRepeats);
+  }
+  return first;
+}
+
 std::vector<Trim> due_trims(const Event& event, StreamClock clock) {
   const Policy& policy = event.policy;
   const std::vector<Group> groups = groups_of(event);
@@ -88,11 +99,7 @@ std::vector<Trim> due_trims(const Event& event, StreamClock clock) {
     for (const TrackId id : group.ids) next = std::min(next, listable_end(event, id));
     const Number listed = lowest_listed(group, policy.listed_span(true), next, oldest);
     Number first = std::min(retained, listed);
-    // A gap may be shown as the segment before it.
-    const auto has_gap = [&](const Track* track) {
-      return track->has(first) && track->at(first).kind == Slot::Kind::kGap;
-    };
-    if (first > oldest && std::ranges::any_of(group.tracks, has_gap)) --first;
+    first = std::max(oldest, kept_for_gaps(group, first));
     if (first > oldest) {
       due.push_back({event.id, first, groups.size() > 1 ? group.ids : std::vector<TrackId>()});
     }

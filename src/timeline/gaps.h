@@ -10,6 +10,9 @@
 
 namespace tidewave::timeline {
 
+// How many gaps in a row repeated_for() fills. No gap's text depends on a slot further back.
+inline constexpr Number kMostRepeats = 3;
+
 // One past the last number that the track's playlist may list. Shaka Player stops for good at an EXT-X-GAP
 // that nothing follows, so a few wait for the next segment, unless the packager declared them. So does a
 // closing segment.
@@ -29,6 +32,10 @@ Shown shown_at(const Event& event, TrackId track, Number number);
 // A stand-in with an `own_decoding`, as the gap that it is to players that keep their first init segment.
 Slot as_gap(Slot stand_in, TrackId track);
 Shown shown_as_gap(const Slot& gap);
+
+// For a player that gives a gap no time: the number of the segment to list again in its place, if one is
+// near.
+std::optional<Number> repeated_for(const Track& track, Number gap);
 
 // None if the name is not that of a gap's filler.
 std::optional<std::string_view> gap_body(const Event& event, const ObjectName& name);

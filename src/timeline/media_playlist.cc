@@ -111,7 +111,7 @@ class MediaWriter {
     head(first, shown > first);
     if (shown > first) skip(first, shown);
     if (first < next_) {
-      const Stretch listed{first, shown, next_, listed_slot(event_, view_, first).date};
+      const Stretch listed{first, shown, next_, first_date(first)};
       for (const std::string_view range : leading_date_ranges(event_, view_.track, listed)) line("{}", range);
     }
     for (Number number = shown; number < next_; ++number) entry(number);
@@ -134,6 +134,13 @@ class MediaWriter {
   std::optional<Slot> gap_for(const Slot& slot) const {
     return view_.keeps_its_init && slot.own_decoding ? std::optional(as_gap(slot, view_.track))
                                                      : std::nullopt;
+  }
+
+  // A gap after a restart may have no date.
+  std::optional<WallTime> first_date(Number number) const {
+    while (policy_.guards_date_ranges() && number + 1 < next_ && !listed_slot(event_, view_, number).date)
+      ++number;
+    return listed_slot(event_, view_, number).date;
   }
 
   // Shaka Player does not count the discontinuities that a delta update skips, so none is skipped.
@@ -173,11 +180,18 @@ class MediaWriter {
     if (marked.markers) {
       for (const Marker& marker : *marked.markers) line("{}", marker.line);
     }
-    const Shown shown =
-        gap ? shown_as_gap(*gap) : shown_at(event_, event_.lowered(view_.site, view_.track, number), number);
-    if (shown.marked) line("#EXT-X-GAP");
-    line("#EXTINF:{:.3f},\n{}", to_seconds(slot.listed_duration()),
-         ObjectName::of(slot.source, number, shown.object).text());
+    const TrackId source = event_.lowered(view_.site, view_.track, number);
+    const Shown shown = gap ? shown_as_gap(*gap) : shown_at(event_, source, number);
+    ObjectName name = ObjectName::of(slot.source, number, shown.object);
+    const auto repeated =
+        shown.marked && view_.skips_gaps ? repeated_for(*event_.tracks[source], number) : std::nullopt;
+    if (repeated) {
+      const Slot& earlier = event_.tracks[source]->at(*repeated);
+      name = ObjectName::of(earlier.source, repeated, earlier.object);
+    } else if (shown.marked) {
+      line("#EXT-X-GAP");
+    }
+    line("#EXTINF:{:.3f},\n{}", to_seconds(slot.listed_duration()), name.text());
   }
 
   void date(WallTime when) {

@@ -188,7 +188,7 @@ void expect_no_step_back(const Event& before, const Event& after, const View& vi
   const PlaylistVersion is = *playlist_version(after, view);
   RC_ASSERT(is >= was);
   RC_ASSERT(first_listed(after, view) >= first_listed(before, view));
-  RC_ASSERT((is != was || write_media_playlist(after, view) == write_media_playlist(before, view)));
+  if (is == was) RC_ASSERT(write_media_playlist(after, view) == write_media_playlist(before, view));
   const Copy earlier_copy = read(write_media_playlist(before, view)).value_or(Copy());
   for (const auto& [number, item] : read(write_media_playlist(after, view)).value_or(Copy()).items) {
     RC_ASSERT((number >= was.next || earlier_copy.items.at(number) == item));
@@ -200,7 +200,8 @@ void expect_no_step_back(const Event& before, const Event& after, const View& vi
 RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ()) {
   RandomBroadcast match(
       {.live_window = 6s, .rewind_window = 0s, .retention = 0s, .format = one_of(2U, 3U, kNewestFormat)});
-  const View view{2, "north"};
+  const View view = one_of(View{2, "north"}, View{2, "north"}, View{.track = 2, .keeps_its_init = true},
+                           View{.track = 2, .site = "north", .skips_gaps = true});
   for (int step = 0; step < 200; ++step) {
     const State earlier = match.state;
     const Event& before = earlier.channel("match")->newest();

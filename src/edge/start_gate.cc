@@ -1,0 +1,54 @@
+#include "edge/start_gate.h"
+
+#include "timeline/live_end.h"
+
+namespace tidewave::edge {
+namespace {
+
+// A missing segment is replaced within this time.
+constexpr Duration kLongestUneven = 3s;
+// Shaka Player waits 10 s for a reply.
+constexpr Duration kLongestGap = 8s;
+
+}  // namespace
+
+// hls.js and playbin3 hang if they start at a gap. Chromium starts each playlist three entries from its own
+// end, so uneven ones put its sound out of step for good.
+Duration StartGate::patience(const timeline::Event& event, Player player) const {
+  if (!event.policy.spares_players()) return 0s;
+  if (player == Player::kChromium)
+    return timeline::is_uneven(event, context_.configuration->site) ? kLongestUneven : 0s;
+  const bool minds_gaps = player == Player::kScript || player == Player::kGStreamer;
+  return minds_gaps && timeline::has_passing_gap(event, keeps_its_init(player)) ? kLongestGap : 0s;
+}
+
+void StartGate::pass(PendingRequest& pending, const timeline::Event& event, Instant now) {
+  if (pending.options.head_only || patience(event, pending.player) == 0s) return start_(pending, &event);
+  context_.note_wait(pending, Wait::kNextSegment);
+  std::deque<Waiting>& group = waiting_[{pending.where.channel, event.id, pending.player}];
+  group.push_back({now, ParkedRequest(std::move(pending))});
+}
+
+void StartGate::release(Instant now) {
+  // An answer may bring the next request at once.
+  std::vector<std::pair<Group, ParkedRequest>> due;
+  const auto event_of = [&](const Group& group) {
+    const auto& [channel, id, player] = group;
+    const timeline::State* settled = context_.barrier.settled(context_.delta(channel), now);
+    const timeline::Event* event = settled == nullptr ? nullptr : settled->event(channel, id);
+    if (event == nullptr || !event->master) event = context_.barrier.newest().event(channel, id);
+    return event;
+  };
+  for (auto& [group, newcomers] : waiting_) {
+    const timeline::Event* event = event_of(group);
+    const Duration longest = event == nullptr ? 0s : patience(*event, std::get<Player>(group));
+    for (; !newcomers.empty() && now >= newcomers.front().since + longest; newcomers.pop_front())
+      due.emplace_back(group, std::move(newcomers.front().request));
+  }
+  std::erase_if(waiting_, [](const auto& each) { return each.second.empty(); });
+  for (const auto& [group, request] : due) {
+    if (const auto pending = request.get()) start_(*pending, event_of(group));
+  }
+}
+
+}  // namespace tidewave::edge

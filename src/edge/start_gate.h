@@ -1,0 +1,39 @@
+// Holds an admitted newcomer's master for a few seconds, while its player could not start at the live end.
+// Such requests are no load, and so do not count among those that wait.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "edge/worker_context.h"
+
+namespace tidewave::edge {
+
+class StartGate {
+ public:
+  // The event is null if it is gone.
+  using Start = std::function<void(PendingRequest&, const timeline::Event*)>;
+
+  StartGate(WorkerContext& context, Start start) : context_(context), start_(std::move(start)) {}
+
+  // Starts it now or later.
+  void pass(PendingRequest& pending, const timeline::Event& event, Instant now);
+  void release(Instant now);
+
+ private:
+  struct Waiting {
+    Instant since;
+    ParkedRequest request;
+  };
+  using Group = std::tuple<std::string, timeline::EventId, Player>;
+
+  // How long a newcomer may be held as things stand. Zero: it can start.
+  Duration patience(const timeline::Event& event, Player player) const;
+
+  WorkerContext& context_;
+  Start start_;
+  std::map<Group, std::deque<Waiting>> waiting_;
+};
+
+}  // namespace tidewave::edge

@@ -1,0 +1,58 @@
+#include "timeline/live_end.h"
+
+#include <algorithm>
+
+namespace tidewave::timeline {
+namespace {
+
+// Players start three entries from the end, or a moment before.
+constexpr Number kStartingEntries = 4;
+
+// The tracks of sound and pictures that the master offers.
+std::vector<TrackId> offered_media(const Event& event) {
+  std::vector<TrackId> ids;
+  for (const Variant& variant : event.master->variants) ids.push_back(variant.track);
+  for (const Alternative& alternative : event.master->alternatives) {
+    if (alternative.track && alternative.attributes.find("TYPE=SUBTITLES") == std::string::npos)
+      ids.push_back(*alternative.track);
+  }
+  return ids;
+}
+
+Number listed_end(const Event& event, const View& view) {
+  return playlist_version(event, view).value_or(PlaylistVersion()).next;
+}
+
+}  // namespace
+
+bool is_behind(const Event& event, const View& view) {
+  if (event.ended || event.tracks[view.track]->blocks.empty()) return false;
+  const std::uint32_t family = event.tracks[view.track]->newest().placement.family;
+  const Number own = listed_end(event, view);
+  return std::ranges::any_of(offered_media(event), [&](TrackId other) {
+    return event.tracks[other]->newest().placement.family == family &&
+           listed_end(event, {other, view.site}) > own;
+  });
+}
+
+bool is_uneven(const Event& event, std::string_view site) {
+  std::map<std::uint32_t, Number> by_family;
+  return !event.ended && std::ranges::any_of(offered_media(event), [&](TrackId id) {
+    const Number end = listed_end(event, {id, site});
+    return by_family.emplace(event.tracks[id]->newest().placement.family, end).first->second != end;
+  });
+}
+
+bool has_passing_gap(const Event& event, bool keeps_its_init) {
+  return !event.ended && std::ranges::any_of(offered_media(event), [&](TrackId id) {
+    const Track& track = *event.tracks[id];
+    Number gaps = 0;
+    for (Number back = 1; back <= kStartingEntries && track.has(track.next - back); ++back) {
+      const Slot& slot = track.at(track.next - back);
+      gaps += slot.kind == Slot::Kind::kGap || (keeps_its_init && slot.own_decoding) ? 1 : 0;
+    }
+    return gaps > 0 && gaps < kStartingEntries;
+  });
+}
+
+}  // namespace tidewave::timeline

@@ -1,0 +1,17 @@
+// Whether the newest entries are a place at which every player can start.
+#pragma once
+
+#include "timeline/playlist.h"
+
+namespace tidewave::timeline {
+
+// Whether another variant, or sound that is cut alike, lists more than this playlist does.
+bool is_behind(const Event& event, const View& view);
+// Whether any offered variant or sound is.
+bool is_uneven(const Event& event, std::string_view site);
+
+// Whether sound or pictures have a gap where players start, which the next segments will move out of the way.
+// A track that has stopped does not count.
+bool has_passing_gap(const Event& event, bool keeps_its_init);
+
+}  // namespace tidewave::timeline
