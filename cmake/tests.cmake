@@ -30,10 +30,14 @@ target_link_libraries(simulator PUBLIC sim_world tidewave_origin tidewave_shield
 add_executable(simulate tests/sim/main.cc)
 target_link_libraries(simulate PRIVATE simulator)
 file(GLOB load_sources CONFIGURE_DEPENDS tests/sim/load/*.cc)
+list(FILTER load_sources EXCLUDE REGEX "/(main|.*_test)\\.cc$")
 add_library(load_model OBJECT ${load_sources})
 target_link_libraries(load_model PUBLIC sim_world tidewave_overload)
-add_executable(simulate_overload)
+add_executable(simulate_overload tests/sim/load/main.cc)
 target_link_libraries(simulate_overload PRIVATE load_model)
+add_executable(load_test tests/sim/load/known_issues_test.cc)
+target_link_libraries(load_test PRIVATE load_model test_support)
+gtest_discover_tests(load_test DISCOVERY_MODE PRE_TEST TEST_PREFIX load. PROPERTIES TIMEOUT 600)
 include(tests/sim/planted/bugs.cmake)
 
 # The target `fuzz` runs every fuzzer for a short while, from the seeds in tests/fuzz/corpus/<name>, if any.

@@ -23,7 +23,7 @@ struct Case {
   void (*play)(Trial&);
   // The share of seeds in which the controller is known to miss the demands. docs/guarantees.md lists them.
   double known_misses = 0;
-  double known_stalls = 0;  // The part of that in which anybody may stall.
+  double known_stalls = 0;  // The part of that in which anybody may stall. At 1 it is played only by name.
 };
 
 std::span<const Case> cases();
