@@ -44,6 +44,8 @@ int next_run(PortRange range, int count) {
 
 bool is_free_port(int port) {
   const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const int on = 1;  // As a node does, so that connections which have just closed do not count.
+  setsockopt(probe, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   const sockaddr_in address{
       .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
   const bool bound = bind(probe, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;

@@ -51,6 +51,8 @@ Result<Cluster> create(Cluster cluster, const fs::path& given_dir, Result<> (*fi
     return fail("{} is not an empty folder; choose another, so that no cluster's keys are overwritten",
                 dir.string());
   }
+  // A new folder is the caller's, and so are the secrets in it, whoever owns the one above.
+  fs::create_directories(dir, error);
   cluster.file = dir / "cluster.toml";
   auto created = create_secrets(cluster)
                      .and_then([&] { return save(cluster); })

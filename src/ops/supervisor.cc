@@ -11,10 +11,7 @@
 namespace tidewave::ops {
 namespace {
 
-constexpr Duration kStopGrace = 5s;
 constexpr Duration kStartPhase = 10s;
-// For `remove` to reload the others, and then stop the node itself.
-constexpr Duration kLeaveGrace = 15s;
 
 // As `replace-origin` writes it. An edit by hand waits for `restart`, or all origins might stop at once.
 bool is_successor(const config::NodeConfig& before, const config::NodeConfig& after) {

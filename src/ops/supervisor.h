@@ -15,6 +15,11 @@ namespace tidewave::ops {
 
 class Supervisor {
  public:
+  // For `remove` to reload the others, and then stop the node itself.
+  static constexpr Duration kLeaveGrace = 15s;
+  // From SIGTERM to SIGKILL.
+  static constexpr Duration kStopGrace = 5s;
+
   struct Failure {
     std::string message;
     bool at_first_start = false;  // It refused to start along with the others, so trying again will not help.
