@@ -107,12 +107,12 @@ describe("keys", { concurrency: 3 }, () => {
     for (const url of [first.url, second.entry.ingest_tls_url ?? ""]) {
       const socket = connect(Number(new URL(url).port), "127.0.0.1").on("error", () => {});
       socket
-        .end("PUT /ingest/match/0.ts HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer one\ntwo\r\n\r\n")
-        .resume();
+        .resume()
+        .write("PUT /ingest/match/0.ts HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer one\ntwo\r\n\r\n");
       await once(socket, "close").catch(() => {});
     }
-    const refused = () => cluster.metric("tidewave_origin_uploads_refused_total");
-    await until("both to be counted", async () => (await refused()) === 2, 20);
+    for (const origin of [first, second])
+      await until("it to be counted", () => origin.metric("tidewave_origin_uploads_refused_total"), 20);
     const status = await operator.run("tidewave status");
     assert.match(status, /origin-0: a request to the packagers' port was refused/);
     assert.match(status, /origin-1: .* TLS handshake failed/);
@@ -211,6 +211,12 @@ describe("keys", { concurrency: 3 }, () => {
       assert.match(await operator.run("tidewave export", 1), /node.keys:1: must hold/);
       assert.ok(saved.equals(await readFile(file)));
     }
+  });
+
+  test("a fleet's folder can be exported without its ingest token", async (t) => {
+    const fleet = await stoppedFleet(t);
+    await rm(fleet.operator.path("fleet/secrets/ingest.token"));
+    await fleet.run("export");
   });
 
   test("`rotate everything` sees running nodes without the admin token", async (t) => {

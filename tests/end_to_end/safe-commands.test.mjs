@@ -66,6 +66,13 @@ describe("commands", { concurrency: 3 }, () => {
     }
   });
 
+  test("replace-origin can take the ports of a node that has just been removed", async (t) => {
+    const { operator } = await stopped(t);
+    await operator.up();
+    await operator.run("tidewave remove edge-1");
+    assert.match(await operator.run("tidewave replace-origin origin-2"), /Ready: origin-2/);
+  });
+
   test("the last shield or edge that works is not taken away", async (t) => {
     const { cluster, operator } = await running(t);
     await Promise.all([cluster.shields[1].kill(), cluster.edges[1].kill()]);
@@ -77,10 +84,8 @@ describe("commands", { concurrency: 3 }, () => {
   test("a hung node fails a reload and a restart, and a stopped one does not", async (t) => {
     const { cluster, operator } = await running(t);
     cluster.edges[1].pause();
-    const outputs = await Promise.all(
-      ["reload", "restart edge"].map((line) => operator.run(`tidewave ${line}`, 1)),
-    );
-    for (const output of outputs) assert.match(output, /edge-1 may still be running/);
+    for (const line of ["reload", "restart edge"])
+      assert.match(await operator.run(`tidewave ${line}`, 1), /edge-1 may still be running/);
     await cluster.edges[1].kill();
     await operator.run("tidewave reload");
   });
@@ -90,7 +95,7 @@ describe("commands", { concurrency: 3 }, () => {
     await operator.run("tidewave drain edge-0 router-0");
     assert.match(await operator.run("tidewave restart edge-0 router-0"), /Restarted 2 of 2/);
     for (const node of [cluster.edges[0], cluster.routers[0]]) {
-      assert.match(node.log, /"restarting"/);
+      await printed(node.child, /"restarting"/);
       assert.equal(await node.isReady(), false);
     }
     await operator.run("tidewave undrain router-0");
@@ -169,12 +174,19 @@ describe("commands", { concurrency: 3 }, () => {
     assert.match(await operator.run("timeout 60 tidewave replace-origin origin-2"), /Ready: origin-2/);
   });
 
-  test("remove fails for a hung edge, which up then ends", async (t) => {
+  test("remove waits for a hung edge, which up ends", async (t) => {
     const { operator } = await stopped(t);
     const up = await operator.up();
     process.kill(pidOf(up, "edge-1"), "SIGSTOP");
-    assert.match(await operator.run("tidewave remove edge-1", 1), /edge-1 has left cluster.toml, but/);
+    assert.match(await operator.run("tidewave remove edge-1"), /Waiting for .* edge-1[^]*Removed edge-1/);
+    await until("its end", () => Number.isNaN(pidOf(up, "edge-1")), 10);
     assert.match(await operator.run("tidewave add edge"), /Ready: edge-1/);
+  });
+
+  test("remove fails for a hung edge that nothing ends", async (t) => {
+    const { cluster, operator } = await running(t);
+    cluster.edges[1].pause();
+    assert.match(await operator.run("tidewave remove edge-1", 1), /edge-1 has left cluster.toml, but/);
   });
 
   test("up goes on without an origin whose folder is unusable, and replace-origin ends the others' wait", async (t) => {
@@ -185,8 +197,8 @@ describe("commands", { concurrency: 3 }, () => {
     const up = operator.start("tidewave up");
     await printed(up, /origin-1 failed[^]*Starting it again/);
     await operator.run("tidewave replace-origin origin-1");
-    assert.ok(
-      (await operator.status()).nodes.every(({ name, state }) => !/origin/.test(name) || state === "ready"),
+    await until("every node", async () =>
+      (await operator.status()).nodes.every(({ state }) => state === "ready"),
     );
   });
 
@@ -223,6 +235,9 @@ describe("commands", { concurrency: 3 }, () => {
 
       await operator.run("chown 0:0 linked.keys");
       assert.match(await operator.run("tidewave add edge", 1), /another owner than the link/);
+
+      await operator.run("tidewave init --dir roots-own --base-port 0");
+      assert.equal(await operator.run("find roots-own ! -user 0"), "");
     },
   );
 
