@@ -245,7 +245,8 @@ TEST_F(Admission, APaidChannelNeedsAnAccessTokenAndShutsOutSessionsWithoutOne) {
   world.run_for(10s);
   EXPECT_THAT(get(kMaster, {{"Authorization", "Bearer " + token}}).body.view(), HasSubstr("expired"));
   EXPECT_EQ(get(newest_segment(playlist)).status, 200);
-  here().host.wall_offset += 25h;
+  shield.clock += 25h;
+  publish();
   EXPECT_EQ(get(playlist).status, 403);
 }
 

@@ -40,7 +40,7 @@ class StandInShield : public http::Handler {
     std::vector<timeline::Change> changes;
     changes.reserve(whats.size());
     for (const What& what : whats) changes.push_back({"match", what});
-    const Bytes entry(feed_.state().next_entry({}, {}, changes));
+    const Bytes entry(feed_.state().next_entry(clock, {}, changes));
     feed_.append(entry, feed_.state().apply(entry.view()).value());
   }
 
@@ -67,6 +67,7 @@ class StandInShield : public http::Handler {
     responder.send(cache::to_response({feed_.since(query)}));
   }
 
+  timeline::StreamClock clock{};
   int fills = 0;
   bool gives_segments = true;
   std::vector<overload::Report> reports;
