@@ -16,15 +16,17 @@ constexpr std::int64_t kLatestExpiry = (std::int64_t{1} << (4 * kExpirySize)) - 
 constexpr std::size_t kHomeSize = 16;
 constexpr int kHasAccess = 1;
 constexpr int kHasHome = 2;
-constexpr int kIsChromium = 8;  // Release 5c03064 used 4.
+constexpr int kIsByStreamClock = 4;  // Beside a home, it meant something else.
+constexpr int kIsChromium = 8;
 
 }  // namespace
 
 std::string SessionTokens::write(std::string_view channel, const Session& session) const {
-  const auto expiry = std::clamp<std::int64_t>(session.expires.time_since_epoch().count(), 0, kLatestExpiry);
+  const auto expiry = std::clamp<std::int64_t>(session.expiry.time.count(), 0, kLatestExpiry);
   std::string claims =
-      fmt::format(FMT_COMPILE("{}.{:016x}{:09x}{:d}"), session.site, session.id, expiry,
-                  (session.has_access ? kHasAccess : 0) | (session.is_chromium ? kIsChromium : 0));
+      fmt::format(FMT_COMPILE("{}.{:016x}{:09x}{:x}"), session.site, session.id, expiry,
+                  (session.has_access ? kHasAccess : 0) | (session.is_chromium ? kIsChromium : 0) |
+                      (session.expiry.is_by_stream_clock ? kIsByStreamClock : 0));
   if (!session.subject.empty())
     claims = sealer_.seal(claims.substr(claims.size() - kFieldsSize), session.subject) + '~' + claims;
   return claims + signer_.sign(channel, claims);
@@ -39,7 +41,7 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
   const auto id = parse_number<SessionId>(fields.substr(0, kIdSize), 16);
   const auto expiry = parse_number<std::int64_t>(fields.substr(kIdSize, kExpirySize), 16);
   if (!id || !expiry) return std::nullopt;
-  const int flags = fields.back() - '0';
+  const int flags = parse_number<int>(fields.substr(kFieldsSize - 1), 16).value_or(0);
   const std::size_t home_size = (flags & kHasHome) != 0 ? kHomeSize : 0;
   if (claims.size() <= kFieldsSize + home_size) return std::nullopt;
   std::string_view site = claims.substr(0, claims.size() - kFieldsSize - home_size - 1);
@@ -48,13 +50,14 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
     subject = sealer_.open(fields, site.substr(0, end)).value_or("");
     site.remove_prefix(end + 1);
   }
-  return Session{.id = *id,
-                 .site = std::string(site),
-                 .expires = std::chrono::sys_seconds(std::chrono::seconds(*expiry)),
-                 .has_access = (flags & kHasAccess) != 0,
-                 .subject = std::move(subject),
-                 .has_home = home_size != 0,
-                 .is_chromium = (flags & kIsChromium) != 0};
+  return Session{
+      .id = *id,
+      .site = std::string(site),
+      .expiry = {std::chrono::seconds(*expiry), (flags & (kIsByStreamClock | kHasHome)) == kIsByStreamClock},
+      .has_access = (flags & kHasAccess) != 0,
+      .subject = std::move(subject),
+      .has_home = home_size != 0,
+      .is_chromium = (flags & kIsChromium) != 0};
 }
 
 std::string without_secrets(std::string_view target) {

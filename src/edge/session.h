@@ -19,10 +19,18 @@ namespace tidewave::edge {
 
 using SessionId = std::uint64_t;
 
+// All edges share the stream clock. Before format 4 they go by their wall clocks, which may disagree.
+struct Expiry {
+  std::chrono::seconds time{};
+  bool is_by_stream_clock = false;
+
+  bool operator==(const Expiry&) const = default;
+};
+
 struct Session {
   SessionId id = 0;
   std::string site;  // Whose ceilings lower it. Empty: it is never lowered.
-  std::chrono::sys_seconds expires;
+  Expiry expiry;
   bool has_access = false;  // It began with an access token.
   std::string subject;      // That token's "sub", where access logs need it.
   // Only read. Release 5c03064 named the edge that admitted a session, and that edge listed segments at once.

@@ -15,7 +15,7 @@ const std::vector<std::string> kKeys{"first", "second"};
 Session any_session() {
   return {.id = *rc::gen::arbitrary<SessionId>(),
           .site = *rc::gen::container<std::string>(rc::gen::elementOf(std::string("ab09.-_"))),
-          .expires = std::chrono::sys_seconds(std::chrono::seconds(*rc::gen::arbitrary<std::uint32_t>())),
+          .expiry = {std::chrono::seconds(*rc::gen::arbitrary<std::uint32_t>()), *rc::gen::arbitrary<bool>()},
           .has_access = *rc::gen::arbitrary<bool>(),
           .subject = *rc::gen::arbitrary<std::string>()};
 }

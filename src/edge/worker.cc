@@ -10,6 +10,7 @@ namespace tidewave::edge {
 namespace {
 
 constexpr std::uint32_t kFirstFormatWithoutHomes = 4;
+constexpr std::string_view kExpired = "the session has expired: start from master.m3u8";
 
 bool same_ceilings(const timeline::State& a, const timeline::State& b) {
   return std::ranges::equal(a.ceilings(), b.ceilings(), [](const auto& one, const auto& other) {
@@ -78,12 +79,12 @@ Result<> Worker::check_access(const http::Request& request, PendingRequest& pend
 Result<> Worker::check_session(const Route& route, PendingRequest& pending) const {
   std::optional<Session> session = tokens_.read(route.channel, route.token);
   if (!session) return fail("this is not a session of this channel: start from master.m3u8");
-  if (session->expires <= context_.loop.wall_time())
-    return fail("the session has expired: start from master.m3u8");
+  if (context_.has_passed(session->expiry, pending.arrived)) return fail("{}", kExpired);
   if (!session->has_access && context_.configuration->channel(route.channel).require_entry) {
     return fail("this channel needs an access token, and the session began without one");
   }
   pending.session = session->id;
+  pending.expiry = session->expiry;
   pending.may_have_seen_unsettled =
       session->has_home && context_.configuration->format < kFirstFormatWithoutHomes;
   pending.subject = std::move(session->subject);
@@ -130,6 +131,9 @@ void Worker::charge_and_dispatch(PendingRequest& pending) {
 
 void Worker::dispatch(PendingRequest& pending, Instant now) {
   context_.barrier.distrust_until(freezes_.last_thaw());
+  // It may have come before this edge knew the stream clock.
+  if (pending.waiting_for && pending.expiry && context_.has_passed(*pending.expiry, pending.arrived))
+    return context_.answer(pending, error_reply(403, kExpired));
   switch (pending.resource) {
     case Resource::kPlaylist:
       return playlists_.serve(pending, now);
@@ -147,6 +151,7 @@ void Worker::refresh(const cache::Refresh& refresh) {
   if (is_new && !same_ceilings(refresh.state, context_.barrier.newest())) playlists_.forget_replies();
   context_.barrier.add(refresh.state, refresh.began, refresh.received);
   if (is_new) {
+    context_.newest_received = refresh.received;
     watch_for_settling();
   } else if (context_.held() != 0) {
     retry_waiting();

@@ -7,6 +7,8 @@
 namespace tidewave::edge {
 namespace {
 
+constexpr std::uint32_t kFirstFormatWithStreamExpiry = 4;
+
 // "<session> <subject>". A newcomer that is sent away has no session.
 Bytes log_note(const PendingRequest& pending, const http::Response& response) {
   const bool has_session =
@@ -50,6 +52,21 @@ void WorkerContext::note_wait(PendingRequest& pending, std::optional<Wait> reaso
 Duration WorkerContext::delta(std::string_view channel) const {
   const timeline::Channel* known = barrier.newest().channel(channel);
   return known == nullptr ? 0s : known->newest().policy.delta;
+}
+
+// Between entries the stream clock runs on unseen.
+Duration WorkerContext::read_clock(bool is_stream_clock, Instant now) const {
+  if (!is_stream_clock) return loop.wall_time().time_since_epoch();
+  return barrier.newest().position() == 0 ? 0s : barrier.newest().clock() + (now - newest_received);
+}
+
+Expiry WorkerContext::expiry_after(Duration lifetime) const {
+  const bool by_stream = configuration->format >= kFirstFormatWithStreamExpiry;
+  return {std::chrono::ceil<std::chrono::seconds>(read_clock(by_stream, loop.now()) + lifetime), by_stream};
+}
+
+bool WorkerContext::has_passed(const Expiry& expiry, Instant now) const {
+  return expiry.time <= read_clock(expiry.is_by_stream_clock, now);
 }
 
 void WorkerContext::note_activity(const PendingRequest& pending, const timeline::Event& event) {

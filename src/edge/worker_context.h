@@ -30,6 +30,7 @@ struct PendingRequest {
   PlaylistId where;  // For an object, the channel and event. For a master, the channel and kind.
   timeline::ObjectName object;
   SessionId session = 0;
+  std::optional<Expiry> expiry;          // None for a newcomer.
   bool may_have_seen_unsettled = false;  // Its session may have, on an edge that is not yet upgraded.
   RequestOptions options;
   std::string subject;       // The "sub" of the viewer's access token.
@@ -72,6 +73,9 @@ class WorkerContext {
   // The staleness bound. For an unknown channel it is zero, which is safe whatever the real one is.
   Duration delta(std::string_view channel) const;
 
+  Expiry expiry_after(Duration lifetime) const;
+  bool has_passed(const Expiry& expiry, Instant now) const;
+
   // For the count of viewers.
   void note_activity(const PendingRequest& pending, const timeline::Event& event);
 
@@ -80,10 +84,13 @@ class WorkerContext {
   overload::LoopControl control;
   Meters meters;
   ReadBarrier barrier;
+  Instant newest_received;  // When the barrier got its newest state.
   OverloadActions actions;
   std::shared_ptr<const Configuration> configuration;
 
  private:
+  Duration read_clock(bool is_stream_clock, Instant now) const;
+
   std::vector<ParkedRequest> held_;
 };
 
