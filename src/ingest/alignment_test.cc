@@ -93,5 +93,47 @@ TEST_F(Alignment, AnAdMarkerThatAStandInBroughtIsNotListedAgain) {
   EXPECT_EQ(markers, 1);
 }
 
+TEST_F(Alignment, AVariantThatJoinsWithAShortSegmentIsStoodInFor) {
+  play("main.1", 0,
+       {{"v1", "2*3 1.2 2*6"},
+        {.name = "v2", .lengths = "1.2 2*6", .from = 6, .first = 3, .delay = 0.1, .lost = {3}}});
+  finish();
+  EXPECT_THAT(listing("v2"), HasSubstr("main.1:v1:11.2"));
+}
+
+TEST_F(Alignment, ARestartMayMakeItsAudioSegmentsLonger) {
+  play("main.1", 0, {{"a", "1*6"}, {"v", "2*3"}});
+  play("main.2", 8, {{"a", "6*3"}, {"v", "2*9"}});
+  finish();
+  EXPECT_THAT(listing("a"), testing::EndsWith("| main.2:a:8 main.2:a:14 main.2:a:20"));
+  EXPECT_THAT(refusals, IsEmpty());
+}
+
+TEST_F(Alignment, AudioAndVideoDoNotDriftApartOverRestarts) {
+  for (int run = 0; run < 12; ++run)
+    play(fmt::format("main.{}", run + 1), 7 * run, {{"a", "1*5"}, {"v", "2*2"}});
+  finish();
+  for (int run = 0; run < 12; ++run) {
+    const auto start_in = [&](std::string_view name) {
+      const std::vector<Entry> all = entries(name);
+      const auto first =
+          std::ranges::find(all, fmt::format("main.{}:{}:{}", run + 1, name, 7 * run), &Entry::text);
+      return first == all.end() ? std::nan("") : first->start;
+    };
+    EXPECT_NEAR(start_in("v"), start_in("a"), 1) << "run " << run;
+  }
+}
+
+TEST_F(Alignment, ADiscontinuityIsKeptThoughAVariantAwaitsALostSegmentBeforeIt) {
+  play("main.1", 0,
+       {{.name = "a", .lengths = "1*8 |1*8", .delay = 0.05, .held = {8.5, 10.02}},
+        {.name = "v1", .lengths = "2*4 |2*4", .lost = {3}},
+        {.name = "v2", .lengths = "2*4 |2*4", .delay = 0.2}});
+  finish();
+  EXPECT_THAT(listing("v2"), HasSubstr("main.1:v2:6 | main.1:v2:8 main.1:v2:10"));
+  EXPECT_THAT(listing("v1"), HasSubstr("main.1:v2:6 | main.1:v1:8 main.1:v1:10"));
+  EXPECT_THAT(listing("a"), HasSubstr("main.1:a:7 | main.1:a:8 main.1:a:9"));
+}
+
 }  // namespace
 }  // namespace tidewave::ingest

@@ -88,6 +88,9 @@ struct ListedSegment {
   std::vector<timeline::Marker> markers;
   bool gap = false;         // Marked with EXT-X-GAP: a file under its name, if there is any, is not media.
   bool unreadable = false;  // Encrypted whole under a key server's key, and nobody vouches for its headers.
+  // The packager's discontinuity sequence number, which some count only within each playlist. None: from an
+  // earlier release.
+  std::optional<std::uint64_t> piece;
 
   bool operator==(const ListedSegment&) const = default;
 };

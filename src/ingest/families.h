@@ -1,5 +1,5 @@
-// Groups renditions whose segments are cut at the same times into families. One that drifts from its family's
-// cuts is moved out. notes.h defines the terms.
+// Groups renditions whose segments are cut at the same times into families. regrouping.h moves out one that
+// proves not to be. notes.h defines the terms.
 #pragma once
 
 #include "ingest/draft.h"
@@ -8,17 +8,29 @@ namespace tidewave::ingest {
 
 // For a feed's first playlist: gives a new track its family, and notes whether the feed's numbers fit it.
 void choose_family(ChannelDraft& channel, Run& run, const std::string& path);
-// For each later one that adds something, `pause` after the last. A feed that stays far behind the others
-// has left and come back, and goes on at the live end.
+// Notes whether the feed's numbers mean the same times as those of the others in its family.
+void check_numbers(ChannelDraft& channel, Run& run, const std::string& path);
+// For each later playlist that adds something, `pause` after the last. A feed that stays far behind the
+// others has left and come back, and goes on at the live end. One that has caught up is no longer doubted.
 void watch_lag(ChannelDraft& channel, Run& run, const std::string& path, Duration pause);
 
-// Whether the feed must wait until its track has left its family.
+// Whether the feed must wait until it has been renumbered, or its track has left its family.
 bool is_out_of_place(const ChannelDraft& channel, std::string_view path, const Feed& feed);
-// Moves a track that no longer fits its family. True if one moved.
-bool regroup(ChannelDraft& channel);
+// Until when a run that has no playlist for the track may only be making its first segment.
+StreamClock first_playlist_due(const ChannelDraft& channel, const Run& run, std::string_view path);
 
 // Makes room for new tracks: forgets those that viewers never got, and that have long listed nothing.
 void forget_idle_tracks(ChannelDraft& channel);
+
+// Earlier playlist formats number all tracks alike.
+bool allows_families(const ChannelDraft& channel);
+Family& add_family(ChannelDraft& channel, Number first);
+std::size_t size_of(const ChannelDraft& channel, FamilyId family);
+// Whether they are two variants, of which one might be listed in place of the other.
+bool share_ladder(const Track& track, const Track& other);
+// Whether two feeds of a run show, with no row to judge by, that their tracks are cut at different times.
+bool is_cut_apart(const ChannelDraft& channel, const Run& run, const std::string& path,
+                  const std::string& other_path);
 
 bool has_variants(const ChannelDraft& channel, FamilyId family);
 // Whether the family's rows show that a source is alive: subtitles and audio alone do not.

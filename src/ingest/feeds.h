@@ -26,7 +26,8 @@ void describe(ChannelDraft& channel, Run& run, const MediaPlaylist& playlist, co
 void move_feed(ChannelDraft& channel, Run& from, const std::string& path, Run& to);
 // The same, where that run has the rendition too.
 void merge_feed(ChannelDraft& channel, Run& from, const std::string& path, Run& to);
-void move_in_time(Feed& feed, Duration by);
+// Raises the positions of all its segments.
+void shift_positions(Feed& feed, Position by);
 
 // The newest segment that follows a discontinuity.
 std::optional<Sequence> last_tag(const MediaPlaylist& playlist);

@@ -20,8 +20,6 @@ std::optional<Ready> next_whole(const ChannelDraft& channel, const Run& run, Fam
 bool may_begin(ChannelDraft& channel, const Run& run, FamilyId family, Position from, const Ready& ready);
 // Puts a discontinuity before this cell.
 void begin_period(ChannelDraft& channel, Run& run, FamilyId family, const Ready& ready);
-// Puts one before a row that is already made, for the packager's own discontinuity.
-void break_before(ChannelDraft& channel, Family& family, Number number);
 
 // Takes each family one step on. With `at_once` it waits for nothing. True if any moved.
 bool add_rows(ChannelDraft& channel, bool at_once);

@@ -6,6 +6,7 @@
 #include "ingest/limits.h"
 #include "ingest/master.h"
 #include "ingest/named.h"
+#include "ingest/regrouping.h"
 #include "ingest/rows.h"
 #include "ingest/sources.h"
 #include "ingest/tracks.h"

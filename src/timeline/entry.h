@@ -116,6 +116,8 @@ struct Policy {
   // Slots have a Placement.
   bool has_placements() const { return format >= 3; }
   bool may_raise_target() const { return format >= 3; }
+  // Nothing is lowered from or to a slot whose time is in doubt.
+  bool heeds_doubt() const { return format >= 4; }
   // A gap after a discontinuity has the date of the other tracks, and not of its own last slot.
   bool dates_gaps_by_period() const { return format >= 4; }
   // A stand-in with another init segment is a gap to players that keep their first.
@@ -196,9 +198,12 @@ struct Placement {
   // A last segment of under a second. It is listed with the end marker or with what follows it, because
   // Chromium's player takes it for a new one at each reload that ends with it, and then fails.
   bool closing = false;
+  // Its number may mean another time than it does in the rest of its family. It counts from format 4.
+  bool doubted = false;
 
   bool is_level_with(const Placement& other) const {
-    return family == other.family && discontinuity_sequence == other.discontinuity_sequence;
+    return family == other.family && discontinuity_sequence == other.discontinuity_sequence && !doubted &&
+           !other.doubted;
   }
 };
 

@@ -52,7 +52,7 @@ const Variant& lowered_variant(const Event& event, const Variant& variant, std::
   for (const Variant& other : master.variants) {
     const Slot& newest = event.tracks[other.track]->newest();
     if (ladder_of(other) != ladder_of(variant) || newest.placement.family != own.placement.family ||
-        !can_splice(own, newest))
+        own.placement.doubted || newest.placement.doubted || !can_splice(own, newest))
       continue;
     const std::uint64_t peak = peak_bandwidth(master, other.track);
     if (best_peak <= ceiling ? peak <= ceiling && peak > best_peak : peak < best_peak) {

@@ -1,0 +1,76 @@
+// A variant that joins a named run late, and numbers its segments from 0.
+#include <gmock/gmock.h>
+
+#include "support/scripted_runs.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// By how many segments of 2 s it is late.
+class LateVariant : public testing::TestWithParam<int>, public ScriptedRuns {
+ protected:
+  LateVariant() { publisher.decides_twice = false; }
+
+  // Each variant loses one upload, and a site is lowered to the first.
+  void broadcast(double delay) {
+    ASSERT_TRUE(command({"ceiling", {{"site", "north"}, {"bandwidth", "1000"}}}));
+    const int late = GetParam();
+    play("main.1", 0,
+         {{.name = "v1", .lengths = fmt::format("2*{}", late + 14), .delay = 0.3, .lost = {late + 8}},
+          {.name = "v2", .lengths = "2*14", .from = 2.0 * late, .delay = delay, .lost = {5}}});
+    finish();
+    EXPECT_THAT(refusals, IsEmpty());
+    for (const std::string_view site : {"", "north"}) {
+      for (const std::string_view name : {"v1", "v2"}) expect_true_moments(name, site);
+    }
+  }
+
+  void expect_true_moments(std::string_view name, std::string_view site) const {
+    const std::vector<Entry> all = entries(name, site);
+    const double first = name == "v1" ? 0 : 2.0 * GetParam();
+    EXPECT_EQ(all.size(), name == "v1" ? GetParam() + 14 : 14) << listing(name, site);
+    for (const Entry& entry : all) {
+      if (entry.text == "gap") continue;
+      EXPECT_EQ(std::stod(entry.text.substr(entry.text.rfind(':') + 1)), first + entry.start)
+          << listing(name, site);
+    }
+  }
+
+  std::string moment(std::string_view name, int nth) const {
+    return fmt::format("main.1:{}:{}", name, 2 * (GetParam() + nth));
+  }
+};
+
+TEST_P(LateVariant, IsSplicedByItsDates) {
+  for (const double delay : {0.0, 1.0}) {
+    channel = fmt::format("match{:.0f}", delay);
+    broadcast(delay);
+    EXPECT_THAT(listing("v2"), HasSubstr(moment("v1", 5)));
+    EXPECT_THAT(listing("v1"), HasSubstr(moment("v2", 8)));
+    EXPECT_THAT(listing("v2", "north"), HasSubstr(moment("v1", 12)));
+  }
+}
+
+TEST_P(LateVariant, IsNeverSplicedWithoutDates) {
+  has_dates = false;
+  broadcast(0.3);
+  EXPECT_THAT(listing("v2", "north"), testing::Not(HasSubstr("v1")));
+}
+
+INSTANTIATE_TEST_SUITE_P(, LateVariant, testing::Range(1, 31));
+
+class UndatedVariant : public testing::Test, public ScriptedRuns {};
+
+TEST_F(UndatedVariant, ThatOnlyBeganSlowlyIsSplicedOnceItHasCaughtUp) {
+  has_dates = false;
+  play("main.1", 0, {{"v1", "2*12"}, {.name = "v2", .lengths = "2*12", .lost = {8}, .held = {0, 6.5}}});
+  finish();
+  EXPECT_THAT(listing("v2"), testing::StartsWith("main.1:v2:0 main.1:v2:2"));
+  EXPECT_THAT(listing("v2"), HasSubstr("main.1:v2:14 main.1:v1:16 main.1:v2:18"));
+}
+
+}  // namespace
+}  // namespace tidewave::ingest

@@ -1,0 +1,268 @@
+#include "ingest/regrouping.h"
+
+#include <algorithm>
+
+#include "ingest/breaks.h"
+#include "ingest/families.h"
+#include "ingest/feeds.h"
+#include "ingest/limits.h"
+#include "ingest/placing.h"
+
+namespace tidewave::ingest {
+namespace {
+
+// A track that drifts does so little by little. A jump comes from playlists that were lost.
+bool is_guess(const Feed& feed, const Cell& cell, const Row& row) {
+  return feed.estimated || row.estimated || std::chrono::abs(cell.start - row.start) > 2 * kTolerance;
+}
+
+// Each rendition's dates may come from its own reading of the clock.
+bool has_other_date(const Cell& cell, const Row& row) {
+  return cell.segment.date && row.date &&
+         std::chrono::abs(*cell.segment.date - *row.date) > std::max(row.duration / 2, kTolerance);
+}
+
+bool fits(const Feed& feed, const Cell& cell, const Row& row) {
+  const Duration error =
+      is_guess(feed, cell, row) ? cell.segment.duration - row.duration : cell.end() - row.end();
+  // A last segment may be cut short.
+  return !has_other_date(cell, row) && (row.last || error <= kTolerance) &&
+         (cell.last || error >= -kTolerance);
+}
+
+// With the rows below `end`, as if it had made no more.
+Family& copy_family(ChannelDraft& channel, FamilyId old_id, Number end) {
+  const Family& old = channel.families.at(old_id);
+  Family& family = add_family(channel, old.first);
+  const FamilyId id = family.id;
+  family = old;
+  family.id = id;
+  for (auto& [run_id, run] : channel.runs) run.next[id] = run.next_of(old_id);
+  while (family.next() > end) {
+    const Row row = family.rows.back();
+    family.rows.pop_back();
+    if (Run* run = find_note(channel.runs, row.run); run != nullptr && row.position)
+      run->next[id] = *row.position;
+    family.period = family.rows.empty() ? row.period : family.rows.back().period;
+    family.reach = family.rows.empty() ? row.start : family.rows.back().end();
+    family.broke_at.reset();
+  }
+  return family;
+}
+
+// For a track that is alone in a copy of its family: the rows say nothing of where it is in a run in which it
+// has had no feed, nor of anything if it has published nothing.
+void forget_others(ChannelDraft& channel, const std::string& path, const Track& track) {
+  Family& family = channel.families.at(track.family);
+  for (auto& [id, run] : channel.runs) {
+    if (run.feeds.contains(path)) continue;
+    run.next.erase(family.id);
+    for (Row& row : family.rows) row.position = row.run == id ? std::nullopt : row.position;
+  }
+  if (track.id) return;
+  if (!family.rows.empty()) family.period = family.rows.front().period;
+  family.reach = channel.note.periods.at(family.period - channel.note.periods.front().id).from;
+  family.first = track.number;
+  family.rows.clear();
+}
+
+// One track, against the rows of its family up to its next.
+class Fitting {
+ public:
+  Fitting(ChannelDraft& channel, const std::string& path, Track& track)
+      : channel_(channel), path_(path), track_(track), family_(channel.families.at(track.family)) {}
+
+  bool regroup() {
+    if (!find_misfit() || size_of(channel_, family_.id) == 1) return false;
+    if (renumber()) return true;
+    if (feed_->own_numbers && may_yet_be_renumbered()) return false;
+    if (!join_another()) found_family();
+    feed_->floor = std::min(feed_->floor, position_);
+    return true;
+  }
+
+ private:
+  const Row& row() const { return family_.rows.at(number_ - family_.first); }
+  const Cell& cell() const { return feed_->cells.at(position_); }
+
+  // The track's first cell that has a row and does not fit it.
+  bool find_misfit() {
+    for (number_ = family_.first; number_ < family_.next() && number_ <= track_.number; ++number_) {
+      run_ = find_note(channel_.runs, row().run);
+      feed_ = run_ == nullptr ? nullptr : find_note(run_->feeds, path_);
+      const std::optional<Position> position = row().position;
+      if (feed_ == nullptr || !position || feed_->cells.empty()) continue;
+      position_ = feed_->cells.begin()->first;
+      if (feed_->own_numbers && (number_ == track_.number || number_ + 1 == family_.next())) return true;
+      if (feed_->own_numbers) continue;
+      if (!feed_->cells.contains(*position)) {
+        if (shares_no_position(*position)) return true;
+        continue;
+      }
+      position_ = *position;
+      if (!fits(*feed_, cell(), row()) || !breaks_alike()) return true;
+      if (is_guess(*feed_, cell(), row())) move_in_time(*feed_, row().start - cell().start);
+      feed_->estimated = false;
+    }
+    return false;
+  }
+
+  // A run that is cut otherwise may have none in common with the rows, however long it goes on.
+  bool shares_no_position(Position position) const {
+    const auto [shorter, longer] = std::minmax(feed_->segment, family_.usual);
+    return number_ == track_.number && feed_->estimated && !feed_->ended &&
+           std::abs(feed_->high - position) > 1 && !feed_->doubted && track_.id &&
+           longer - shorter > longer / 4;
+  }
+
+  // Discontinuities show whether a feed that is doubted only lags.
+  bool breaks_alike() const {
+    if (number_ != track_.number || !track_.id) return true;
+    const Period& period = channel_.note.periods.at(row().period - channel_.note.periods.front().id);
+    const bool has_break = track_.period < row().period;
+    if (!cell().segment.discontinuity) return !feed_->doubted || !has_break || !period.tagged;
+    return has_break || (!feed_->doubted && can_break_before(channel_, family_, number_));
+  }
+
+  bool is_sibling(const Track& other) const {
+    return other.family == family_.id && share_ladder(track_, other);
+  }
+  bool has_sibling_in_place() const {
+    return std::ranges::any_of(run_->feeds, [&](const auto& each) {
+      return is_sibling(channel_.tracks.at(each.first)) && !each.second.own_numbers;
+    });
+  }
+
+  // To the numbers that its ladder has for the same dates. An unnamed run's shifts also tell it from others.
+  bool renumber() {
+    if (!feed_->own_numbers && !has_other_date(cell(), row())) return false;
+    if (!has_sibling_in_place()) return false;
+    for (const auto& [position, cell] : feed_->cells) {
+      const auto row = std::ranges::find_if(family_.rows, [&, &cell = cell](const Row& each) {
+        return each.run == run_->id && each.position && each.date && cell.segment.date &&
+               !has_other_date(cell, each) && std::chrono::abs(cell.start - each.start) <= 2 * kTolerance &&
+               fits(*feed_, cell, each);
+      });
+      if (row == family_.rows.end()) continue;
+      const Position by = row->position.value_or(position) - position;
+      if (by == 0 ? !feed_->own_numbers : !run_->is_named()) return false;
+      if (!track_.id) track_.number = family_.first + (row - family_.rows.begin());
+      shift_positions(*feed_, by);
+      feed_->floor = feed_->cells.begin()->first;
+      feed_->own_numbers = feed_->doubted = false;
+      return true;
+    }
+    return false;
+  }
+
+  // It may be a little ahead of the others.
+  bool may_yet_be_renumbered() {
+    const Cell& first = feed_->cells.begin()->second;
+    const Row& newest = family_.rows.back();
+    return first.segment.date && newest.date && newest.run == run_->id && newest.end() < first.middle() &&
+           has_sibling_in_place() && !channel_.reached(first.listed + kPatience);
+  }
+
+  // Into a family that has just the row for it, as when a whole ladder leaves its audio.
+  bool join_another() {
+    if (feed_->own_numbers || feed_->doubted) return false;
+    for (const auto& [id, family] : channel_.families) {
+      const auto row = std::ranges::find_if(
+          family.rows, [&](const Row& each) { return each.run == run_->id && each.position == position_; });
+      if (id == family_.id || row == family.rows.end() || !fits(*feed_, cell(), *row)) continue;
+      const Number number = family.first + (row - family.rows.begin());
+      const bool keeps_step = number == track_.number && row->period >= track_.period &&
+                              (row->period > track_.period || !cell().segment.discontinuity);
+      if (track_.id && !keeps_step) continue;
+      track_.family = id;
+      track_.number = number;
+      return true;
+    }
+    return false;
+  }
+
+  // Whether the row is a sibling's, and not only that of audio or subtitles.
+  bool is_ladders_row() const {
+    if (feed_->own_numbers) return has_sibling_in_place();
+    return std::ranges::any_of(run_->feeds, [&](const auto& each) {
+      const Track& other = channel_.tracks.at(each.first);
+      if (!is_sibling(other) || each.second.own_numbers) return false;
+      const Cell* theirs = find_note(each.second.cells, row().position.value_or(kNoPosition));
+      return other.number > track_.number ||
+             (theirs != nullptr && fits(each.second, *theirs, row()) && !cell().segment.discontinuity);
+    });
+  }
+
+  // Variants leave audio together, as those that have yet to show their cuts most likely have the same.
+  std::vector<std::string> followers() const {
+    std::vector<std::string> paths;
+    if (is_ladders_row()) return paths;
+    for (const auto& [path, other] : channel_.tracks) {
+      if (is_sibling(other) && other.number <= track_.number) paths.push_back(path);
+    }
+    return paths;
+  }
+
+  void found_family() {
+    const std::vector<std::string> others = followers();
+    Family& family = copy_family(channel_, family_.id, track_.number);
+    track_.family = family.id;
+    if (others.empty()) forget_others(channel_, path_, track_);
+    // What it has passed of the run at these positions was not its own time.
+    for (Row& passed : family.rows) {
+      if (passed.run == run_->id &&
+          (feed_->own_numbers ? &passed == &family.rows.back() : passed.position >= position_))
+        passed.position.reset();
+    }
+    family.usual = std::max(feed_->segment, kTolerance);
+    run_->next[family.id] = position_;
+    if (feed_->doubted) undo_lag(family);
+    feed_->own_numbers = feed_->doubted = false;
+    for (const std::string& path : others) channel_.tracks.at(path).family = family.id;
+    for (const std::string& path : others) {
+      Feed* feed = find_note(run_->feeds, path);
+      if (feed != nullptr && std::exchange(feed->own_numbers, false)) check_numbers(channel_, *run_, path);
+    }
+  }
+
+  // It was taken to lag by its numbers, which have now proved to be its own.
+  void undo_lag(Family& family) {
+    if (!std::exchange(feed_->by_arrival, true) || feed_->estimated) return;
+    move_in_time(channel_, *run_, family, live_end(channel_, *run_, *feed_) - feed_->end);
+  }
+
+  ChannelDraft& channel_;
+  const std::string& path_;
+  Track& track_;
+  const Family& family_;
+
+  // Of the misfit.
+  Number number_ = 0;
+  Position position_ = 0;
+  Run* run_ = nullptr;
+  Feed* feed_ = nullptr;
+};
+
+}  // namespace
+
+bool regroup(ChannelDraft& channel) {
+  return allows_families(channel) && std::ranges::any_of(channel.tracks, [&](auto& each) {
+           return Fitting(channel, each.first, each.second).regroup();
+         });
+}
+
+void regroup_standby(ChannelDraft& channel, const Run& run, const std::string& path) {
+  if (run.id == channel.note.air || channel.note.periods.empty() || !allows_families(channel)) return;
+  Track& track = channel.tracks.at(path);
+  for (const auto& [other_path, other] : run.feeds) {
+    Track& mate = channel.tracks.at(other_path);
+    if (&mate == &track || mate.family != track.family) continue;
+    if (!is_cut_apart(channel, run, path, other_path)) continue;
+    const std::string& leaving = mate.is_alternative ? other_path : path;
+    Track& leaver = channel.tracks.at(leaving);
+    leaver.family = copy_family(channel, leaver.family, leaver.number).id;
+    forget_others(channel, leaving, leaver);
+  }
+}
+
+}  // namespace tidewave::ingest
