@@ -12,6 +12,9 @@ listed by that overflow, right after a short segment, turned into a repeat of it
 The first form of the second rule looked only at the slots. It would have changed a repeat that earlier programs show, and never showed
 otherwise: one whose gap came in the same entry of the timeline as the restart. That case keeps its text.
 
+The property test then found that expiry could take away the slots that this rule reads, and so change a listed gap, in about 1 of 2,000 cases.
+Expiry now keeps the three slots before a gap.
+
 **Tests.** `ShortLastSegment` in `src/timeline/ending_test.cc`: two of its three cases failed, and the third guards the old text.
 The property test now ends its event after every step. At its default size it did not find the fault by itself.
 

@@ -13,27 +13,34 @@ constexpr Duration kLongestGap = 8s;
 }  // namespace
 
 // hls.js and playbin3 hang if they start at a gap. Chromium starts each playlist three entries from its own
-// end, so uneven ones put its sound out of step for good.
-Duration StartGate::patience(const timeline::Event& event, Player player) const {
-  if (!event.policy.spares_players()) return 0s;
-  if (player == Player::kChromium)
-    return timeline::is_uneven(event, context_.configuration->site) ? kLongestUneven : 0s;
-  const bool minds_gaps = player == Player::kScript || player == Player::kGStreamer;
-  return minds_gaps && timeline::has_passing_gap(event, keeps_its_init(player)) ? kLongestGap : 0s;
+// end, so its sound is out of step for good if they are uneven, or go on between its first two requests.
+Duration StartGate::patience(const timeline::Event& event, const Group& group) const {
+  const std::string& site = context_.configuration->site;
+  if (group.player == Player::kChromium) {
+    const bool is_stale = group.stale_end && timeline::end_beside_sound(event, site) == group.stale_end;
+    return is_stale || timeline::is_uneven(event, site) ? kLongestUneven : 0s;
+  }
+  return timeline::has_passing_gap(event, keeps_its_init(group.player)) ? kLongestGap : 0s;
 }
 
 void StartGate::pass(PendingRequest& pending, const timeline::Event& event, Instant now) {
-  if (pending.options.head_only || patience(event, pending.player) == 0s) return start_(pending, &event);
+  const bool is_robust = pending.player == Player::kOther || pending.player == Player::kFfmpeg;
+  if (is_robust || pending.options.head_only || !event.policy.spares_players())
+    return start_(pending, &event);
+  Group group{pending.where.channel, event.id, pending.player};
+  const std::string& site = context_.configuration->site;
+  if (group.player == Player::kChromium && !timeline::is_uneven(event, site))
+    group.stale_end = timeline::end_beside_sound(event, site);
+  if (patience(event, group) == 0s) return start_(pending, &event);
   context_.note_wait(pending, Wait::kNextSegment);
-  std::deque<Waiting>& group = waiting_[{pending.where.channel, event.id, pending.player}];
-  group.push_back({now, ParkedRequest(std::move(pending))});
+  waiting_[group].push_back({now, ParkedRequest(std::move(pending))});
 }
 
 void StartGate::release(Instant now) {
   // An answer may bring the next request at once.
   std::vector<std::pair<Group, ParkedRequest>> due;
   const auto event_of = [&](const Group& group) {
-    const auto& [channel, id, player] = group;
+    const auto& [channel, id, player, stale_end] = group;
     const timeline::State* settled = context_.barrier.settled(context_.delta(channel), now);
     const timeline::Event* event = settled == nullptr ? nullptr : settled->event(channel, id);
     if (event == nullptr || !event->master) event = context_.barrier.newest().event(channel, id);
@@ -41,7 +48,7 @@ void StartGate::release(Instant now) {
   };
   for (auto& [group, newcomers] : waiting_) {
     const timeline::Event* event = event_of(group);
-    const Duration longest = event == nullptr ? 0s : patience(*event, std::get<Player>(group));
+    const Duration longest = event == nullptr ? 0s : patience(*event, group);
     for (; !newcomers.empty() && now >= newcomers.front().since + longest; newcomers.pop_front())
       due.emplace_back(group, std::move(newcomers.front().request));
   }

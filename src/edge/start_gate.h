@@ -26,10 +26,17 @@ class StartGate {
     Instant since;
     ParkedRequest request;
   };
-  using Group = std::tuple<std::string, timeline::EventId, Player>;
+  struct Group {
+    std::string channel;
+    timeline::EventId event = 0;
+    Player player = Player::kOther;
+    std::optional<timeline::Number> stale_end;  // They wait for the playlists to get past this.
+
+    auto operator<=>(const Group&) const = default;
+  };
 
   // How long a newcomer may be held as things stand. Zero: it can start.
-  Duration patience(const timeline::Event& event, Player player) const;
+  Duration patience(const timeline::Event& event, const Group& group) const;
 
   WorkerContext& context_;
   Start start_;

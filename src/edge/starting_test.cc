@@ -79,6 +79,18 @@ TEST_F(Starting, ChromiumStartsWhenThePlaylistsAreLevel) {
   EXPECT_TRUE(is_answered_soon(answer));
 }
 
+TEST_F(Starting, WithSeparateSoundChromiumStartsJustAfterASegment) {
+  shield.commit(
+      {timeline::SetMaster{{.alternatives = {{2, "TYPE=AUDIO"}}, .variants = {{0, 1, "BANDWIDTH=1"}}}}});
+  world.run_for(1s);
+  const auto answer = ask(kMaster, chromium);
+  EXPECT_FALSE(is_answered_soon(answer));
+  add(0, next);
+  EXPECT_FALSE(is_answered_soon(answer));
+  add(2, next);
+  EXPECT_TRUE(is_answered_soon(answer));
+}
+
 TEST_F(Starting, ChromiumNeverSwitchesToAShorterPlaylist) {
   const std::string highest = join(kMaster, chromium);
   const std::string of_another_player = join(kMaster, script);

@@ -3,6 +3,7 @@
 
 #include "base/text.h"
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -268,6 +269,20 @@ TEST_F(Entries, AShortLastSegmentWaitsAlsoForAnOperatorsEnd) {
   EXPECT_THAT(values("#EXTINF:"), testing::SizeIs(2));
   ASSERT_TRUE(rig.command({"end", {{"channel", "match"}}}));
   EXPECT_THAT(values("#EXTINF:"), testing::SizeIs(3));
+}
+
+// RFC 8216, 4.3.3.1 and 6.2.1. journal/bug-entry-over-target.md shows why this cannot hold.
+TEST_F(Entries, NoneExceedsTheTargetDurationWhichNeverChanges) {
+  std::vector<std::string> lengths;
+  const auto add = [&](const char* length) {
+    upload(static_cast<int>(lengths.size()));
+    lengths.emplace_back(length);
+    ASSERT_EQ(list(lengths), 200);
+  };
+  for (const char* length : {"2", "2", "6"}) add(length);
+  KNOWN_ISSUE("entry-over-target", { EXPECT_GE(rig.event().policy.target_duration, 6); });
+  add("6");
+  KNOWN_ISSUE("entry-over-target", { EXPECT_THAT(values("#EXT-X-TARGETDURATION:"), ElementsAre("2")); });
 }
 
 }  // namespace

@@ -43,6 +43,12 @@ bool is_uneven(const Event& event, std::string_view site) {
   });
 }
 
+std::optional<Number> end_beside_sound(const Event& event, std::string_view site) {
+  const std::vector<Variant>& variants = event.master->variants;
+  if (event.ended || variants.empty() || offered_media(event).size() == variants.size()) return std::nullopt;
+  return listed_end(event, {variants.front().track, site});
+}
+
 bool has_passing_gap(const Event& event, bool keeps_its_init) {
   return !event.ended && std::ranges::any_of(offered_media(event), [&](TrackId id) {
     const Track& track = *event.tracks[id];

@@ -10,6 +10,9 @@ bool is_behind(const Event& event, const View& view);
 // Whether any offered variant or sound is.
 bool is_uneven(const Event& event, std::string_view site);
 
+// Where the first variant's playlist ends, if the sound has playlists of its own and the event is live.
+std::optional<Number> end_beside_sound(const Event& event, std::string_view site);
+
 // Whether sound or pictures have a gap where players start, which the next segments will move out of the way.
 // A track that has stopped does not count.
 bool has_passing_gap(const Event& event, bool keeps_its_init);
