@@ -10,6 +10,8 @@ the hedge budget. That takes two silent shields, or one on congested links, so t
 
 "A link is not full while any shield answers promptly" was the first idea, and I did not build it: with 40 shields, 37 are idle while a segment's three links are full.
 
+At first 100 ms of silence was enough on congested links too. On halved shields' links that is routine, so a fourth shield copied segments over them, and the caught round took up to 7.1 s. It now takes 600 ms there.
+
 **Test.** `Random/NodeFaults.*/flapping_*`. Before, 21 and 22 of 60 seeds lowered the site, and one of each was late. After, none of 200, and at worst 2.0 s.
 
 **Cost.** None seen.

@@ -45,18 +45,16 @@ void Handover::reconfigure(const Cell& cell) {
     set_helper(std::nullopt);
 }
 
-void Handover::on_answer(const Member& neighbour, ProbeRequest request,
-                         const Result<http::Response>& response) {
+void Handover::on_answer(Member neighbour, ProbeRequest request, const Result<http::Response>& response) {
   if (http::body_of(response) && !request.shields.empty()) {
     request.shields.clear();
-    const Member chosen = neighbour;
     keeps_up();
-    return ask(chosen, request);
+    return ask(neighbour, request);
   }
   if (http::body_of(response)) {
     shared_until_ = Instant::min();
     helper_timer_ = scheduler_.after(kHelpedFor, [this] { set_helper(std::nullopt); });
-    return set_helper(neighbour);
+    return set_helper(std::move(neighbour));
   }
   if (response && !last_call_) last_call_ = scheduler_.after(kLastCall, [this] { find_link_shared(); });
   if (--unanswered_ == 0) find_link_shared();

@@ -35,7 +35,7 @@ class Handover {
 
  private:
   void ask(const Member& neighbour, const ProbeRequest& request);
-  void on_answer(const Member& neighbour, ProbeRequest request, const Result<http::Response>& response);
+  void on_answer(Member neighbour, ProbeRequest request, const Result<http::Response>& response);
   void find_link_shared();
   void set_helper(std::optional<Member> helper);
 

@@ -91,6 +91,7 @@ class HedgedFetch {
   void set_timer(Instant now);
 
   bool running() const;
+  bool awaits_spare_fetch(Instant now) const;
   bool shields_are_silent(Instant now) const;
   bool is_from_shields(Instant now) const;
   Duration patience_with(const Attempt& attempt) const;

@@ -199,6 +199,27 @@ TEST(SharedUplink, IsFoundFullBeforeTheNextRoundAndIsNotHandedFromRelayToRelay) 
   }
 }
 
+// Each shield sends its part of the cell's copy, and of the second keepers'.
+Duration caught_round_on_halved_shield_links(std::uint64_t seed) {
+  Trial trial(4 * seed + 2, 6);
+  for (Tree::ShieldNode& shield : trial.tree.shields) {
+    const auto pipe = std::make_shared<sim::Pipe>(sim::Pipe{kBytesPerSecond / 4});
+    for (Tree::EdgeNode& edge : trial.tree.edges) trial.world.link(shield.host, edge.host).pipe = pipe;
+    for (Tree::ShieldNode& other : trial.tree.shields) trial.world.link(shield.host, other.host).pipe = pipe;
+  }
+  // So that the round has other checksums, and so other keepers.
+  for (std::uint64_t i = 0; i < seed; ++i) trial.tree.broadcast.publish(5, 100);
+  trial.world.run_for(2s);
+  trial.play(1);
+  trial.play(4, true);
+  return trial.slowest;
+}
+
+TEST(ShieldLinks, ThatAreHalvedStillGiveTheCaughtRoundInTime) {
+  for (std::uint64_t seed = 0; seed < 2 * kSeeds; ++seed)
+    EXPECT_LE(caught_round_on_halved_shield_links(seed) / 1ms, 4000) << seed;
+}
+
 // 2 s of media take 2 s / 0.45.
 TEST(SharedUplink, ThatSuddenlyCarriesUnderHalfGivesTheCaughtRoundInTime) {
   Trial trial(0, 6);
