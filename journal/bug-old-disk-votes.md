@@ -9,7 +9,7 @@ The other started 4 s later. Of 6 acknowledged segments 2 or 3 were lost, and `s
 the other missed the last entries, so if they resume in one case they lose data in the other. An empty folder answers like any other, and is the operator's word that its data are given up.
 The leap of ballots past a silent peer is gone, as nobody joins without one.
 
-An origin that differs from both peers no longer gets ready, and the advice for a fork is to keep every folder.
+An origin whose only peer still waits is unready, as it cannot publish. One that differs from both peers no longer gets ready, and the advice for a fork is to keep every folder.
 
 **Test.** `Starting.*`. The agreement's model no longer tells an origin that its disk is old, and the simulator's ambush now also strikes before any shield can know.
 The tests of "any two hold everything" start the third origin empty, and stop it again once the others have joined.

@@ -65,6 +65,18 @@ TEST_F(Starting, TheLostOriginOnAnEmptyFolderEndsTheWait) {
   EXPECT_TRUE(repaired_within(10s)) << summary();
 }
 
+TEST_F(Starting, ARunningOriginIsNotReadyWhileItsOnlyPeerWaits) {
+  ASSERT_TRUE(form());
+  host(0).kill();
+  host(1).kill();
+  start(1);
+  world.run_for(5s);
+  const Result<> ready = origin(2).ready();
+  EXPECT_THAT(ready ? "" : ready.error().message, HasSubstr("no other origin that it reaches"));
+  start(0);
+  EXPECT_TRUE(repaired_within(10s)) << summary();
+}
+
 TEST_F(Starting, AnOriginThatListsTheOthersInAnotherOrderIsNotHeard) {
   start(0);
   start(1);
