@@ -10,6 +10,9 @@ able to write, unless they only wait for the one to be replaced. `replace-origin
 and only then stops. `restart` takes first the origin that can be spared, and a node refuses it if the origins' order has changed.
 Sorting origins by name would have changed the order of clusters with other names.
 
+The first version took position 0 for an empty folder. That missed two empty origins beside the only whole one, and an empty
+one that had caught up. An origin now says that its folder is empty, and then gives no advice to replace another.
+
 **Test.** `ops/spare_test.cc`. `safe-commands.test.mjs`: "cannot succeed stops nothing", "the last shield or edge" and "origins in
 another order".
 

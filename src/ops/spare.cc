@@ -42,10 +42,10 @@ Result<> can_spare_origin(const config::NodeList& origins, Reports reports, cons
   const bool is_awaited = waits(one) || waits(other);
   for (const auto& [at, partner] : {std::pair{one, other}, {other, one}}) {
     Result<> fit;
-    if (!is_awaited || !reports[at]) {
-      fit = can_publish_with(reports[at], origins[partner]->name);
-    } else if (position_of(reports[at]) == 0 && position_of(reports[partner]) > 0) {
+    if (reports[at] && reports[at]->waiting_for.starts_with("its data folder is empty")) {
       fit = fail("its data folder is empty, so {} may hold the only copy of some segments", spared.name);
+    } else if (!is_awaited || !reports[at]) {
+      fit = can_publish_with(reports[at], origins[partner]->name);
     }
     if (!fit) return fail("{}: {}", origins[at]->name, fit.error().message);
   }

@@ -54,7 +54,7 @@ TEST_F(SpareOrigin, ALostOneThatTheOthersWaitFor) {
   reports_[2] = NodeReport{.status = {.figures = {{"position", 71}}}};
   EXPECT_THAT(without(2), HasSubstr("ahead of both"));
   reports_[2] = fail("refused");
-  wait_for_origin_2(1, 0);
+  reports_[1]->waiting_for = "its data folder is empty or damaged, so it waits for origin-2";
   EXPECT_THAT(without(2), HasSubstr("origin-1: its data folder is empty"));
   reports_[1] = fail("refused");
   EXPECT_EQ(without(2), "origin-1: refused");

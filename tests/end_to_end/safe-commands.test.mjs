@@ -202,6 +202,23 @@ describe("commands", { concurrency: 3 }, () => {
     );
   });
 
+  test("the only origin with data is not replaced, and nothing advises it", async (t) => {
+    const { cluster, operator } = await running(t);
+    await RandomChannel.start(cluster);
+    await Promise.all(cluster.nodes.map((node) => node.kill()));
+    await operator.run("rm -r data/origin-0 data/origin-1");
+    for (const origin of cluster.origins.slice(0, 2)) origin.start();
+    const status = await until("both to wait", async () => {
+      const text = await operator.run("tidewave status");
+      return [0, 1].every((n) => RegExp(`origin-${n}.*waits for origin-2`).test(text)) && text;
+    });
+    assert.doesNotMatch(status, /replace-origin/);
+    assert.match(
+      await operator.run("timeout 60 tidewave replace-origin origin-2", 1),
+      /may hold the only copy/,
+    );
+  });
+
   test("nothing is replaced under an up of an older release", async (t) => {
     const { cluster, operator } = await stopped(t);
     const starts = cluster.nodes.map(
