@@ -23,8 +23,8 @@ inline constexpr Duration kReplyBy = 3500ms;
 inline constexpr Duration kMasterPatience = 7s;
 // How far a rendition that keeps coming may fall behind the others.
 inline constexpr Duration kMostLag = 30s;
-// How long a run's first segment of a rendition is awaited, unless an earlier run had longer ones.
-inline constexpr Duration kLongestFirstSegment = 10s;
+// How long a segment may be, and still be awaited before its rendition has shown any so long.
+inline constexpr Duration kLongestAwaited = 10s;
 inline constexpr Duration kEndHold = 3s;
 // How long a name's history is kept, and so how far a copy may lag and still be recognised.
 inline constexpr Duration kFileMemory = 10min;

@@ -11,6 +11,8 @@
 namespace tidewave::ingest {
 namespace {
 
+constexpr FamilyId kNoFamily = std::numeric_limits<FamilyId>::max();
+
 // A track that drifts does so little by little. A jump comes from playlists that were lost.
 bool is_guess(const Feed& feed, const Cell& cell, const Row& row) {
   return feed.estimated || row.estimated || std::chrono::abs(cell.start - row.start) > 2 * kTolerance;
@@ -30,40 +32,63 @@ bool fits(const Feed& feed, const Cell& cell, const Row& row) {
          (cell.last || error >= -kTolerance);
 }
 
-// With the rows below `end`, as if it had made no more.
-Family& copy_family(ChannelDraft& channel, FamilyId old_id, Number end) {
-  const Family& old = channel.families.at(old_id);
-  Family& family = add_family(channel, old.first);
-  const FamilyId id = family.id;
-  family = old;
-  family.id = id;
-  for (auto& [run_id, run] : channel.runs) run.next[id] = run.next_of(old_id);
+// As if the family had made no rows from `end` on.
+void take_back(ChannelDraft& channel, Family& family, Number end) {
   while (family.next() > end) {
     const Row row = family.rows.back();
     family.rows.pop_back();
     if (Run* run = find_note(channel.runs, row.run); run != nullptr && row.position)
-      run->next[id] = *row.position;
+      run->next[family.id] = *row.position;
     family.period = family.rows.empty() ? row.period : family.rows.back().period;
     family.reach = family.rows.empty() ? row.start : family.rows.back().end();
     family.broke_at.reset();
   }
-  return family;
 }
 
-// For a track that is alone in a copy of its family: the rows say nothing of where it is in a run in which it
-// has had no feed, nor of anything if it has published nothing.
-void forget_others(ChannelDraft& channel, const std::string& path, const Track& track) {
-  Family& family = channel.families.at(track.family);
-  for (auto& [id, run] : channel.runs) {
-    if (run.feeds.contains(path)) continue;
-    run.next.erase(family.id);
-    for (Row& row : family.rows) row.position = row.run == id ? std::nullopt : row.position;
+// A family's rows say nothing of where it is in a run in which none of its tracks has a feed, nor of anything
+// if none has published.
+void forget_leavers(ChannelDraft& channel, Family& family) {
+  std::set<RunId> fed;
+  Number end = family.first;
+  bool has_published = false;
+  for (const auto& [path, track] : channel.tracks) {
+    if (track.family != family.id) continue;
+    for (const auto& [id, run] : channel.runs) {
+      if (run.feeds.contains(path)) fed.insert(id);
+    }
+    end = std::max(end, track.number);
+    has_published |= track.id.has_value();
   }
-  if (track.id) return;
+  if (!family.rows.empty() && !fed.contains(family.rows.back().run)) take_back(channel, family, end);
+  for (auto& [id, run] : channel.runs) {
+    if (!fed.contains(id)) run.next.erase(family.id);
+  }
+  for (Row& row : family.rows) row.position = fed.contains(row.run) ? row.position : std::nullopt;
+  for (Period& period : channel.note.periods) {
+    if (period.family == family.id && !fed.contains(period.run)) period.family = kNoFamily;
+  }
+  if (has_published || family.next() > end) return;
   if (!family.rows.empty()) family.period = family.rows.front().period;
   family.reach = channel.note.periods.at(family.period - channel.note.periods.front().id).from;
-  family.first = track.number;
+  family.first = end;
   family.rows.clear();
+  for (auto& [path, track] : channel.tracks) track.number = track.family == family.id ? end : track.number;
+}
+
+// Moves tracks into a copy of their family. The first must be the furthest on.
+Family& split_off(ChannelDraft& channel, const std::vector<std::string>& paths) {
+  const Track& first = channel.tracks.at(paths.front());
+  Family& old = channel.families.at(first.family);
+  Family& family = add_family(channel, old.first);
+  const FamilyId id = family.id;
+  family = old;
+  family.id = id;
+  for (auto& [run_id, run] : channel.runs) run.next[id] = run.next_of(old.id);
+  take_back(channel, family, first.number);
+  for (const std::string& path : paths) channel.tracks.at(path).family = id;
+  forget_leavers(channel, family);
+  forget_leavers(channel, old);
+  return family;
 }
 
 // One track, against the rows of its family up to its next.
@@ -176,6 +201,7 @@ class Fitting {
       if (track_.id && !keeps_step) continue;
       track_.family = id;
       track_.number = number;
+      forget_leavers(channel_, family_);
       return true;
     }
     return false;
@@ -194,8 +220,8 @@ class Fitting {
   }
 
   // Variants leave audio together, as those that have yet to show their cuts most likely have the same.
-  std::vector<std::string> followers() const {
-    std::vector<std::string> paths;
+  std::vector<std::string> leavers() const {
+    std::vector<std::string> paths{path_};
     if (is_ladders_row()) return paths;
     for (const auto& [path, other] : channel_.tracks) {
       if (is_sibling(other) && other.number <= track_.number) paths.push_back(path);
@@ -204,10 +230,8 @@ class Fitting {
   }
 
   void found_family() {
-    const std::vector<std::string> others = followers();
-    Family& family = copy_family(channel_, family_.id, track_.number);
-    track_.family = family.id;
-    if (others.empty()) forget_others(channel_, path_, track_);
+    const std::vector<std::string> paths = leavers();
+    Family& family = split_off(channel_, paths);
     // What it has passed of the run at these positions was not its own time.
     for (Row& passed : family.rows) {
       if (passed.run == run_->id &&
@@ -218,8 +242,7 @@ class Fitting {
     run_->next[family.id] = position_;
     if (feed_->doubted) undo_lag(family);
     feed_->own_numbers = feed_->doubted = false;
-    for (const std::string& path : others) channel_.tracks.at(path).family = family.id;
-    for (const std::string& path : others) {
+    for (const std::string& path : paths) {
       Feed* feed = find_note(run_->feeds, path);
       if (feed != nullptr && std::exchange(feed->own_numbers, false)) check_numbers(channel_, *run_, path);
     }
@@ -234,7 +257,7 @@ class Fitting {
   ChannelDraft& channel_;
   const std::string& path_;
   Track& track_;
-  const Family& family_;
+  Family& family_;
 
   // Of the misfit.
   Number number_ = 0;
@@ -253,15 +276,12 @@ bool regroup(ChannelDraft& channel) {
 
 void regroup_standby(ChannelDraft& channel, const Run& run, const std::string& path) {
   if (run.id == channel.note.air || channel.note.periods.empty() || !allows_families(channel)) return;
-  Track& track = channel.tracks.at(path);
+  const Track& track = channel.tracks.at(path);
   for (const auto& [other_path, other] : run.feeds) {
-    Track& mate = channel.tracks.at(other_path);
+    const Track& mate = channel.tracks.at(other_path);
     if (&mate == &track || mate.family != track.family) continue;
-    if (!is_cut_apart(channel, run, path, other_path)) continue;
-    const std::string& leaving = mate.is_alternative ? other_path : path;
-    Track& leaver = channel.tracks.at(leaving);
-    leaver.family = copy_family(channel, leaver.family, leaver.number).id;
-    forget_others(channel, leaving, leaver);
+    if (is_cut_apart(channel, run, path, other_path))
+      split_off(channel, {mate.is_alternative ? other_path : path});
   }
 }
 
