@@ -11,6 +11,10 @@ The leap of ballots past a silent peer is gone, as nobody joins without one.
 
 An origin whose only peer still waits is unready, as it cannot publish. One that differs from both peers no longer gets ready, and the advice for a fork is to keep every folder.
 
+An independent try found that two empty origins, waiting for the only whole one, advised replacing it, and that `replace-origin` agreed. An emptied origin takes over a peer's entries at once,
+so its position does not show it. It now says that it is empty, the command refuses, and its peer gives no such advice either. `status` also merged waits for different origins into one line.
+Kills, emptied and rolled-back disks under large playlists, and odd files in an object's place, found nothing more.
+
 **Test.** `Starting.*`. The agreement's model no longer tells an origin that its disk is old, and the simulator's ambush now also strikes before any shield can know.
 The tests of "any two hold everything" start the third origin empty, and stop it again once the others have joined.
 

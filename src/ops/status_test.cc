@@ -62,6 +62,13 @@ TEST_F(Status, PutsCausesAboveTheirEffectsAndTheNodesNameFirst) {
   EXPECT_EQ(status().tiers["edge"].at("spare"), 0);
 }
 
+TEST_F(Status, SaysWhichOriginEachOriginWaitsFor) {
+  report("origin-1")->waiting_for = "waits for origin-2";
+  report("origin-2")->waiting_for = "waits for origin-1";
+  EXPECT_THAT(status_text(status()), AllOf(HasSubstr(" origin-1: origin not ready: waits for origin-2"),
+                                           HasSubstr(" origin-2: origin not ready: waits for origin-1")));
+}
+
 TEST_F(Status, OneOriginAndOneShieldDownIsNotCritical) {
   report("origin-0") = report("shield-0") = fail("refused");
   EXPECT_FALSE(status().critical());

@@ -65,6 +65,20 @@ TEST_F(Starting, TheLostOriginOnAnEmptyFolderEndsTheWait) {
   EXPECT_TRUE(repaired_within(10s)) << summary();
 }
 
+TEST_F(Starting, NobodyOffersToGiveUpAFolderBesideOneThatIsLost) {
+  host(1).disk().restore({});
+  start(1);
+  start(2);
+  world.run_for(5s);
+  for (const std::size_t at : {1, 2}) {
+    const std::string text = origin(at).ready().error().message;
+    EXPECT_THAT(text, HasSubstr("waits for origin-0"));
+    EXPECT_THAT(text, Not(HasSubstr("replace-origin")));
+  }
+  start(0);
+  EXPECT_TRUE(repaired_within(10s)) << summary();
+}
+
 TEST_F(Starting, ARunningOriginIsNotReadyWhileItsOnlyPeerWaits) {
   ASSERT_TRUE(form());
   host(0).kill();
