@@ -13,6 +13,8 @@ Sorting origins by name would have changed the order of clusters with other name
 The first version took position 0 for an empty folder. That missed two empty origins beside the only whole one, and an empty
 one that had caught up. An origin now says that its folder is empty, and then gives no advice to replace another.
 
+A second reader found that an origin which the third waited for could be restarted or replaced while it published with the second. That stopped the stream, and is now refused.
+
 **Test.** `ops/spare_test.cc`. `safe-commands.test.mjs`: "cannot succeed stops nothing", "the last shield or edge" and "origins in
 another order".
 

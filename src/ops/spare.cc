@@ -39,7 +39,9 @@ Result<> can_spare_origin(const config::NodeList& origins, Reports reports, cons
   const auto waits = [&](std::size_t at) {
     return reports[at] && reports[at]->waiting_for.starts_with(fmt::format("waits for {},", spared.name));
   };
-  const bool is_awaited = waits(one) || waits(other);
+  const auto is_ready = [&](std::size_t at) { return reports[at] && reports[at]->waiting_for.empty(); };
+  const bool publishes = is_ready(own) && (is_ready(one) || is_ready(other));
+  const bool is_awaited = !publishes && (waits(one) || waits(other));
   for (const auto& [at, partner] : {std::pair{one, other}, {other, one}}) {
     Result<> fit;
     if (reports[at] && reports[at]->waiting_for.starts_with("its data folder is empty")) {

@@ -14,7 +14,7 @@ using Reports = std::span<const Result<NodeReport>>;
 Result<> is_healthy(const Result<NodeReport>& report);
 
 // `reports` are those of the three `origins`. The other two must be whole and able to publish together, or
-// else be held up by nothing but `spared`.
+// else be held up by nothing but `spared`, while it publishes with neither.
 Result<> can_spare_origin(const config::NodeList& origins, Reports reports, const config::NodeConfig& spared);
 
 // `reports` are those of `tier`. Fails if `leaving` has the last of them that is ready and in service.

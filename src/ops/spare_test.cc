@@ -54,10 +54,19 @@ TEST_F(SpareOrigin, ALostOneThatTheOthersWaitFor) {
   reports_[2] = NodeReport{.status = {.figures = {{"position", 71}}}};
   EXPECT_THAT(without(2), HasSubstr("ahead of both"));
   reports_[2] = fail("refused");
-  reports_[1]->waiting_for = "its data folder is empty or damaged, so it waits for origin-2";
+  reports_[1]->waiting_for = "its data folder is empty, damaged or old, so it waits for origin-2";
   EXPECT_THAT(without(2), HasSubstr("origin-1: its data folder is empty"));
   reports_[1] = fail("refused");
   EXPECT_EQ(without(2), "origin-1: refused");
+}
+
+TEST_F(SpareOrigin, NotOneThatPublishesWithTheSecondWhileTheThirdWaitsForIt) {
+  wait_for_origin_2(0, 70);
+  for (const std::size_t origin : {1, 2}) reports_[origin]->status.figures["position"] = 70;
+  EXPECT_THAT(without(2), HasSubstr("origin-0: not ready"));
+  reports_[2] = fail("refused");
+  reports_[1]->waiting_for = "no other origin that it reaches has joined";
+  EXPECT_EQ(without(2), "no error");
 }
 
 }  // namespace
