@@ -135,5 +135,19 @@ TEST_F(Alignment, ADiscontinuityIsKeptThoughAVariantAwaitsALostSegmentBeforeIt) 
   EXPECT_THAT(listing("a"), HasSubstr("main.1:a:7 | main.1:a:8 main.1:a:9"));
 }
 
+TEST_F(Alignment, AVariantThatLagsIsGivenTheTimeForALongerSegment) {
+  play("main.1", 0, {{"a", "1*21"}, {"v1", "2*5 5 2*3"}, {.name = "v2", .lengths = "2*5 5 2*3", .delay = 3}});
+  finish();
+  EXPECT_THAT(listing("v2"), HasSubstr("main.1:v2:8 main.1:v2:10 main.1:v2:15"));
+}
+
+TEST_F(Alignment, ABackupKeepsItsFirstAudioUntilItsFirstVideoHasCome) {
+  play("main.1", 0, {{"a", "1*12"}, {"v", "6*2"}});
+  play("backup.1", 7.9, {{"a", "1*18"}, {"v", "6*3"}});
+  finish();
+  EXPECT_THAT(listing("v"), HasSubstr("| backup.1:v:7.9"));
+  EXPECT_THAT(listing("a"), HasSubstr("| backup.1:a:7.9"));
+}
+
 }  // namespace
 }  // namespace tidewave::ingest

@@ -56,15 +56,50 @@ TEST_P(LateVariant, IsSplicedByItsDates) {
 
 TEST_P(LateVariant, IsNeverSplicedWithoutDates) {
   has_dates = false;
-  broadcast(0.3);
-  EXPECT_THAT(listing("v2", "north"), testing::Not(HasSubstr("v1")));
+  for (const double delay : {0.0, 0.3}) {
+    channel = fmt::format("match{:.0f}", delay * 10);
+    broadcast(delay);
+    EXPECT_THAT(listing("v2", "north"), testing::Not(HasSubstr("v1")));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, LateVariant, testing::Range(1, 31));
 
-class UndatedVariant : public testing::Test, public ScriptedRuns {};
+class Joiners : public testing::Test, public ScriptedRuns {};
 
-TEST_F(UndatedVariant, ThatOnlyBeganSlowlyIsSplicedOnceItHasCaughtUp) {
+TEST_F(Joiners, ADatedVariantMayBeginLateInALaterRun) {
+  play("main.1", 0, {{"v1", "2*4"}, {"v2", "2*4"}});
+  play("main.2", 10, {{"v1", "2*9"}, {.name = "v2", .lengths = "2*5", .from = 8, .lost = {2}}});
+  finish();
+  EXPECT_THAT(listing("v2"),
+              testing::EndsWith("| main.2:v1:10 main.2:v1:12 main.2:v1:14 main.2:v1:16 main.2:v2:18 "
+                                "main.2:v2:20 main.2:v1:22 main.2:v2:24 main.2:v2:26"));
+  EXPECT_THAT(refusals, IsEmpty());
+}
+
+TEST_F(Joiners, DatedRenditionsMayComeBackWithTheirNextNumbers) {
+  play("main.1", 0, {{"a", "2*3"}, {"v1", "2*12"}, {"v2", "2*3"}});
+  play("main.1", 0, {{"a", "2*4", 16, 3}, {"v1", "2"}, {"v2", "2*4", 16, 3}});
+  finish();
+  EXPECT_THAT(listing("v2"), HasSubstr("main.1:v1:12 main.1:v1:14 main.1:v2:16 main.1:v2:18"));
+  EXPECT_THAT(listing("a"), HasSubstr("main.1:a:4 gap gap gap gap gap main.1:a:16 main.1:a:18"));
+  EXPECT_THAT(refusals, IsEmpty());
+}
+
+TEST_F(Joiners, AnUndatedVariantThatJoinedLateLeavesAloneAtAnAd) {
+  has_dates = false;
+  // The first variant is held up, so that the joiner's tag and its own segment of that number wait together.
+  play("main.1", 0,
+       {{.name = "v1", .lengths = "2*6 |2*6", .held = {9.5, 14.2}},
+        {.name = "v2", .lengths = "2*4 |2*6", .from = 4}});
+  finish();
+  EXPECT_THAT(listing("v1"), HasSubstr("main.1:v1:8 main.1:v1:10 | main.1:v1:12 main.1:v1:14"));
+  EXPECT_THAT(listing("v2"), HasSubstr("main.1:v2:8 main.1:v2:10 | main.1:v2:12 main.1:v2:14"));
+  EXPECT_EQ(entries("v1").back().period, 1);
+  EXPECT_EQ(entries("v2").back().period, 1);
+}
+
+TEST_F(Joiners, AnUndatedVariantThatOnlyBeganSlowlyIsSplicedOnceItHasCaughtUp) {
   has_dates = false;
   play("main.1", 0, {{"v1", "2*12"}, {.name = "v2", .lengths = "2*12", .lost = {8}, .held = {0, 6.5}}});
   finish();

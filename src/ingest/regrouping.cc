@@ -98,8 +98,9 @@ class Fitting {
       : channel_(channel), path_(path), track_(track), family_(channel.families.at(track.family)) {}
 
   bool regroup() {
-    if (!find_misfit() || size_of(channel_, family_.id) == 1) return false;
-    if (renumber()) return true;
+    const bool is_misfit = find_misfit();
+    if (size_of(channel_, family_.id) == 1 || !(is_misfit || breaks_first())) return false;
+    if (is_misfit && renumber()) return true;
     if (feed_->own_numbers && may_yet_be_renumbered()) return false;
     if (!join_another()) found_family();
     feed_->floor = std::min(feed_->floor, position_);
@@ -130,6 +131,22 @@ class Fitting {
       feed_->estimated = false;
     }
     return false;
+  }
+
+  // A feed that is doubted must not put its discontinuity into the others' rows, wherever they will have it.
+  bool breaks_first() {
+    run_ = channel_.air();
+    feed_ = run_ == nullptr ? nullptr : find_note(run_->feeds, path_);
+    if (feed_ == nullptr || !feed_->doubted || !track_.id || track_.number != family_.next()) return false;
+    position_ = run_->next_of(family_.id);
+    const auto breaks = [&](const Feed& feed) {
+      const Cell* cell = find_note(feed.cells, position_);
+      return cell != nullptr && cell->segment.discontinuity;
+    };
+    return breaks(*feed_) && std::ranges::none_of(run_->feeds, [&](const auto& each) {
+             return channel_.tracks.at(each.first).family == family_.id && !each.second.doubted &&
+                    breaks(each.second);
+           });
   }
 
   // A run that is cut otherwise may have none in common with the rows, however long it goes on.
@@ -209,7 +226,7 @@ class Fitting {
 
   // Whether the row is a sibling's, and not only that of audio or subtitles.
   bool is_ladders_row() const {
-    if (feed_->own_numbers) return has_sibling_in_place();
+    if (feed_->own_numbers || feed_->doubted) return has_sibling_in_place();
     return std::ranges::any_of(run_->feeds, [&](const auto& each) {
       const Track& other = channel_.tracks.at(each.first);
       if (!is_sibling(other) || each.second.own_numbers) return false;
@@ -226,6 +243,8 @@ class Fitting {
     for (const auto& [path, other] : channel_.tracks) {
       if (is_sibling(other) && other.number <= track_.number) paths.push_back(path);
     }
+    // With nothing to leave, the same rows would only be made again.
+    if (paths.size() == size_of(channel_, family_.id)) paths.resize(1);
     return paths;
   }
 
