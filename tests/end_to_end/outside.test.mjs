@@ -4,6 +4,7 @@ import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
+import * as answers from "../outside/answers.mjs";
 import { CHECKS, judge, report } from "../outside/judge.mjs";
 import { readRecord } from "../outside/record.mjs";
 import { recordLocal } from "../outside/recorder.mjs";
@@ -326,15 +327,47 @@ for (const [check, what, spoil] of SPOILS) {
   });
 }
 
-test("a lag of the machine voids a run that then misses a deadline, and none with a wrong answer", () => {
-  const run = specimen();
-  delay(run);
-  run.lag.push({ t: 30_000, end: 30_500, what: "clients" });
-  assert.equal(judge(run).exitCode, 1);
-  run.lag.push({ t: 9000, end: 9500, what: "clients" });
-  assert.equal(judge(run).exitCode, 2);
-  gets(run, "probe", "segment")[5].badDigest = true;
-  assert.equal(judge(run).exitCode, 1);
+/** @param {Run} run @param {number} t @param {number} ms */
+const lag = (run, t, ms, what = "clients") => run.lag.push({ t, end: t + ms, ms, what });
+
+test("a lag excuses only a miss that it fell into, that is no longer than itself, and that it has a part in", () => {
+  for (const { t = 8100, ms = 400, what = "clients", exitCode = 1 } of [
+    { exitCode: 2 },
+    { what: "origin-1", exitCode: 2 },
+    { what: "edge-0" },
+    { t: 7000 },
+    { t: 9400 },
+    { ms: 260 },
+  ]) {
+    const run = specimen();
+    run.put[9].end += 1300;
+    lag(run, t, ms, what);
+    assert.equal(judge(run).exitCode, exitCode);
+  }
+});
+
+test("long lags add up, and short ones or those of nodes side by side do not", () => {
+  for (const { ms = 300, step = 400, other = "origin-0", exitCode = 1 } of [
+    { exitCode: 2 },
+    { ms: 240 },
+    { step: 0, other: "origin-1" },
+  ]) {
+    const run = specimen();
+    run.put[9].end += 1400;
+    lag(run, 8100, ms, "origin-0");
+    lag(run, 8100 + step, ms, other);
+    assert.equal(judge(run).exitCode, exitCode);
+  }
+});
+
+test("a lag of a second excuses no spoilt record from a distance, and no lag excuses a wrong answer, loss or crash", () => {
+  for (const [check, what, spoil] of SPOILS) {
+    const run = specimen();
+    spoil(run);
+    if (check in answers) lag(run, -1e6, 1e7);
+    else lag(run, -22_000, 1000);
+    assert.ok(findings(run, check), what);
+  }
 });
 
 test("a restart may be held only at an origin that the old copy did not reach", () => {

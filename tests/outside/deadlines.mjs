@@ -1,5 +1,6 @@
-// Checks that depend on time. They count only within the promises, and if the clients and machine kept up.
+// Checks that depend on time. They count only within the promises, and each says which lags can excuse it.
 import { eventOf, groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
+import { LONG_LAG_MS } from "./lags.mjs";
 import { DIED } from "./packager.mjs";
 import { justAdmitted, leastTaken, longestRetries, mostTaken } from "./places.mjs";
 import { checksumIn } from "./playlist.mjs";
@@ -19,6 +20,18 @@ const GIVE_UP_MS = 2500;
 const LISTING_MS = 1000;
 /** Lowering lasts this long at most after its cause: 20 s, and 8 s for each rung, twice over. */
 const LOWERED_MS = 90_000;
+/** The guard on the wait for a segment. */
+const WAIT_MS = 500;
+/** A player gives a request up after this long without progress. */
+const PATIENCE_MS = 2000;
+
+/** The miss of something that began at `t` and was `due`. @param {number} t @param {number} due @param {number} got */
+const late = (t, due, got) => () => ({ t, end: got, by: got - due });
+
+/** An edge that was short of processor time may take itself for full for 20 s. @param {import("./types.js").Span} get */
+const starved =
+  ({ t, end }) =>
+  () => ({ t: t - 20_000, end, by: LONG_LAG_MS, of: ["edge", "router"] });
 
 /**
  * When an edge must have shown what was published at `t`: the first 4 s in which it was live and probed.
@@ -66,7 +79,13 @@ export function fourSeconds(history, expect) {
     for (const edge of history.names("edge")) {
       const due = dueAt(history, edge, listed.path.replace("-rewind", ""), t);
       const got = Math.min(...(fetches.get(`${edge} ${checksum}`) ?? []).map(({ end }) => end));
-      if (due) expect(got <= due, t, () => `${edge} had ${nameOf(segment)} ${Math.round(got - due)} ms late`);
+      if (due)
+        expect(
+          got <= due,
+          t,
+          () => `${edge} had ${nameOf(segment)} ${Math.round(got - due)} ms late`,
+          late(t, due, got),
+        );
     }
   }
 }
@@ -91,7 +110,12 @@ export function endsShow(history, expect) {
       ({ get }) => get.channel === channel && history.lastTakes.get(eventOf(get)) === take,
     );
     if (next.some((put) => accepted(put) && put.end < sent + 2500)) {
-      expect(!shown.length, sent, () => `${name} ended, although uploads resumed`);
+      expect(
+        !shown.length,
+        sent,
+        () => `${name} ended, although uploads resumed`,
+        () => ({ t: sent, end: sent + 3000, by: 500 }),
+      );
     }
     const renditions = [...groupBy(puts.filter(accepted), (put) => takeOf(put.shas[0])?.rendition).values()];
     const t = Math.max(...renditions.map((copies) => Math.min(...copies.map(({ end }) => end))));
@@ -104,7 +128,12 @@ export function endsShow(history, expect) {
       const due = dueAt(history, edge, path, t);
       const got = shown.find(({ get }) => get.edge === edge && get.path === path)?.get.end ?? Infinity;
       if (due)
-        expect(got <= due, t, () => `${edge} showed the end of ${name} ${Math.round(got - due)} ms late`);
+        expect(
+          got <= due,
+          t,
+          () => `${edge} showed the end of ${name} ${Math.round(got - due)} ms late`,
+          late(t, due, got),
+        );
     }
   }
 }
@@ -164,6 +193,12 @@ export function publishing(history, expect) {
       fine,
       t,
       () => `${origin} took ${Math.round(end - t)} ms over a ${what} of ${channel}: ${status} ${said.trim()}`,
+      () => ({
+        t,
+        end,
+        by: answered || said === "no progress" ? end - t - 1000 : Infinity,
+        of: ["clients", "disk", "origin"],
+      }),
     );
   }
 }
@@ -182,7 +217,12 @@ export function answered(history, expect) {
       history.run.thin.some((one) => one.share < 1 && overlaps(one, get.t, get.end));
     const excused = () =>
       thin() || !history.covered(get.t, get.end) || !history.live(get.edge, get.t - 4000, get.end);
-    expect(get.status > 0 || excused(), get.t, () => replyOf(get));
+    expect(
+      get.status > 0 || excused(),
+      get.t,
+      () => replyOf(get),
+      late(get.t, get.t + WAIT_MS, get.body === "no progress" ? get.end : Infinity),
+    );
   }
 }
 
@@ -228,16 +268,20 @@ export function noStalls(history, expect) {
   for (const { session, who, what, status, t } of run.get) {
     if (what !== "master" || status !== 200 || !/viewer|hopper|newcomer/.test(who)) continue;
     // A player never makes up the delay that it had when it joined.
-    const stall = stalls.get(session)?.find((one) => {
-      const owed = packagerDelay(history, one, t) + hopelessWait(history, sessions.get(session) ?? [], one);
-      return history.covered(one.t - 6000, one.t) && one.end - one.t > (owed > PROBE_MS ? owed : 0);
-    });
-    const length = Math.round(Number(stall?.end) - Number(stall?.t));
-    expect(
-      !stall,
-      stall?.t ?? t,
-      () => `A ${who} of ${stall?.channel} (session ${session}) stalled ${length} ms: ${stall?.why}`,
-    );
+    const misses = (stalls.get(session) ?? [])
+      .map((one) => {
+        const owed = packagerDelay(history, one, t) + hopelessWait(history, sessions.get(session) ?? [], one);
+        return { ...one, by: one.end - one.t - (owed > PROBE_MS ? owed : 0) };
+      })
+      .filter((one) => one.by > 0 && history.covered(one.t - 6000, one.t));
+    if (!misses.length) expect(true, t, () => "");
+    for (const { t, end, by, channel, why } of misses)
+      expect(
+        false,
+        t,
+        () => `A ${who} of ${channel} (session ${session}) stalled ${Math.round(end - t)} ms: ${why}`,
+        () => ({ t: t - 6000, end, by }),
+      );
   }
 }
 
@@ -250,7 +294,12 @@ export function reserveIsKept(history, expect) {
     if (!history.sound(get.edge, from, get.end)) continue;
     // Beyond the promises players give up requests, which closes their connections and frees their places.
     const others = Math.max(admitted(get) - 1, history.covered(from, get.end) ? taken(get) : 0);
-    expect(others < room, get.t, () => `${others} of ${room} places were taken: ${replyOf(get)}`);
+    expect(
+      others < room,
+      get.t,
+      () => `${others} of ${room} places were taken: ${replyOf(get)}`,
+      () => ({ t: from, end: get.end, by: PATIENCE_MS }),
+    );
   }
 }
 
@@ -262,6 +311,8 @@ export function retriesAreShort(history, expect) {
         !(Number(get.retryAfter) > longest),
         get.t,
         () => `${replyOf(get)}, Retry-After ${get.retryAfter}`,
+        // The limit leaves a second for timing.
+        () => ({ t: get.t - 10_000, end: get.end, by: 1000, of: ["clients", "edge", "router"] }),
       );
   }
 }
@@ -277,6 +328,7 @@ export function roomIsUsed(history, expect) {
       get.status !== 503 || full(),
       get.t,
       () => `With ${taken(get)} of ${room} places taken, ${replyOf(get)}`,
+      starved(get),
     );
   }
 }
@@ -292,7 +344,12 @@ export function fleetIsUsed(history, expect) {
     const edges = get.status === 503 ? history.names("edge").filter(live) : [];
     const used = edges.reduce((sum, edge) => sum + Math.min(room, taken({ ...get, edge })), 0);
     const places = edges.length && edges.length * room;
-    expect(used >= 0.8 * places, get.t, () => `With ${used} of ${places} places taken, ${replyOf(get)}`);
+    expect(
+      used >= 0.8 * places,
+      get.t,
+      () => `With ${used} of ${places} places taken, ${replyOf(get)}`,
+      starved(get),
+    );
   }
 }
 
@@ -306,6 +363,7 @@ export function redirectsLeadToLife(history, expect) {
       !gone,
       get.t,
       () => `${replyOf(get)}, to ${gone?.node} ${Math.round(get.t - Number(gone?.t))} ms after its fault`,
+      late(Number(gone?.t), Number(gone?.t) + 4000, get.t),
     );
   }
 }
@@ -323,9 +381,18 @@ export function bitrateIsKept(history, expect) {
       (causes) => causes.some((cause) => overlaps(cause, get.t - LOWERED_MS, get.end)),
     );
   const replies = history.playlists.map(({ get }) => get);
-  for (const gets of groupBy(replies, ({ t }) => Math.floor(t / 1000)).values()) {
+  let [began, last] = [-Infinity, -Infinity];
+  for (const gets of groupBy(replies, ({ end }) => Math.floor(end / 1000)).values()) {
     const get = gets.find((one) => one.lowered && !hasCause(one));
-    expect(!get, gets[0].t, () => `A ceiling of ${get?.lowered} for no cause: ${get && replyOf(get)}`);
+    if (get && get.end - last > 2 * SEGMENT_MS) began = get.end;
+    last = get?.end ?? last;
+    // Only a lag just before the ceiling can have made a segment late enough for it.
+    const miss = () => ({
+      t: began - 3 * SEGMENT_MS,
+      end: began,
+      by: last - began < LOWERED_MS ? LONG_LAG_MS : Infinity,
+    });
+    expect(!get, gets[0].t, () => `A ceiling of ${get?.lowered} for no cause: ${get && replyOf(get)}`, miss);
   }
 }
 
@@ -355,6 +422,7 @@ export function backupTakesOver(history, expect) {
       next?.listed <= due,
       row.t,
       () => `The segment after ${nameOf(row)} came ${Math.round(next?.listed - due)} ms late`,
+      late(row.t, due, next?.listed ?? Infinity),
     );
     if (!next || next.source === row.source) return;
     const died = run.downtime.some((one) => one.source === row.source && overlaps(one, row.t, next.listed));
@@ -366,6 +434,12 @@ export function backupTakesOver(history, expect) {
       died || stopped || ordered,
       row.t,
       () => `${next.source} took over for no cause, after ${nameOf(row)}`,
+      () => ({
+        t: row.t + SEGMENT_MS,
+        end: next.listed,
+        by: HOLD_MS - SEGMENT_MS,
+        of: ["clients", "disk", "origin"],
+      }),
     );
   });
   for (const { t, end, source, done } of run.switch) {
@@ -373,7 +447,12 @@ export function backupTakesOver(history, expect) {
     const began = paired.some((made) => made.source === source && made.t < t - 2000);
     if (!up || !began || !history.covered(t, end + 6000)) continue;
     const obeyed = rows.some((row) => row.source === source && row.listed > t && row.listed < end + 6000);
-    expect(done && obeyed, t, () => `The order to switch to ${source} ${done ? "was not obeyed" : "failed"}`);
+    expect(
+      done && obeyed,
+      t,
+      () => `The order to switch to ${source} ${done ? "was not obeyed" : "failed"}`,
+      () => ({ t, end: end + 6000, by: SEGMENT_MS }),
+    );
   }
 }
 
@@ -388,6 +467,7 @@ export function repairedInTime(history, expect) {
       whole && end - from <= 30_000,
       Math.min(end, from + 30_000),
       () => `${node} was ${whole ? "" : "not "}whole after ${Math.round(end - from)} ms`,
+      late(from, from + 30_000, whole ? end : Infinity),
     );
   }
 }
@@ -411,7 +491,12 @@ export function originFetches(history, expect) {
       0,
     );
     const segments = run.made.filter((made) => made.t < t).length;
-    expect(fetches <= segments, t, () => `${fetches} origin fetches for ${segments} segments, with no fault`);
+    expect(
+      fetches <= segments,
+      t,
+      () => `${fetches} origin fetches for ${segments} segments, with no fault`,
+      () => ({ t: run.made[0].t, end: t, by: LONG_LAG_MS }),
+    );
   }
   for (const series of groupBy(samples, ({ node, life }) => `${node} ${life}`).values()) {
     const judged = series.filter(({ t }) => history.covered(series[0].t - 10_000, t));

@@ -3,27 +3,25 @@ import * as answers from "./answers.mjs";
 import * as deadlines from "./deadlines.mjs";
 import { figures } from "./figures.mjs";
 import { History, overlaps } from "./history.mjs";
+import { explainedByLag, LONG_LAG_MS } from "./lags.mjs";
 
 /** @import { Finding, Run } from "./types.js" */
 
 /** @type {Record<string, answers.Check>} */
 export const CHECKS = { ...answers, ...deadlines };
 const SHOWN = 5;
-/** A lag of the clients or the machine may cause a miss of a deadline that began this much before it, or after it. */
-const SHADOW_MS = { before: 5000, after: 60_000 };
 
-/** Exit code 0: all held. 1: something broke. 2: deadlines were missed, but only where the machine fell behind. @param {Run} run */
+/** Exit code 0: all held. 1: something broke. 2: deadlines were missed, but only by as much as the machine fell behind just then. @param {Run} run */
 export function judge(run) {
   const history = new History(run);
   const results = Object.entries(CHECKS).map(([name, check]) => {
     /** @type {Record<"findings" | "doubts", Finding[]>} */
     const { findings, doubts } = { findings: [], doubts: [] };
     let judged = 0;
-    check(history, (holds, t, text) => {
+    check(history, (holds, t, text, miss) => {
       judged++;
       if (holds) return;
-      const lagged = run.lag.some((lag) => overlaps(lag, t - SHADOW_MS.after, t + SHADOW_MS.before));
-      (name in deadlines && lagged ? doubts : findings).push({ t, text: text() });
+      (miss && explainedByLag(run, miss()) ? doubts : findings).push({ t, text: text() });
     });
     return { name, judged, findings, doubts };
   });
@@ -39,7 +37,10 @@ export function report(run, { history, results, exitCode }) {
   /** @param {number} t */
   const at = (t) => `${((t - began) / 1000).toFixed(2)} s`;
   const lines = [`Began at ${began} ms, Unix time. ${run.put.length} uploads, ${run.get.length} requests.`];
-  lines.push(`${run.fault.length} faults. The clients or the machine fell behind ${run.lag.length} times.`);
+  const lags = run.lag.filter(({ ms }) => ms >= LONG_LAG_MS).length;
+  lines.push(
+    `${run.fault.length} faults. The clients or the machine fell ${LONG_LAG_MS} ms behind ${lags} times.`,
+  );
   for (const { name, judged, findings, doubts } of results) {
     const state = findings.length ? "BROKEN" : doubts.length ? "void" : judged ? "held" : "not met";
     const lagged = doubts.length ? `, and ${doubts.length} near a lag` : "";

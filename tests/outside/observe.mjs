@@ -1,4 +1,5 @@
 // Samples what the nodes use, and notices when the clients or their machine fall behind.
+import { readdirSync, readFileSync } from "node:fs";
 import fs from "node:fs/promises";
 import { join } from "node:path";
 import { now } from "./record.mjs";
@@ -7,8 +8,7 @@ import { request } from "./request.mjs";
 /** @import { Stage } from "./stage.mjs" */
 /** @import { LocalCluster } from "./cluster.mjs" */
 
-/** A node that is silent for 300 ms counts as faulty, so the machine must do better. */
-const TOLERATED_LAG_MS = 250;
+const LEAST_LAG_MS = 50;
 
 /** @param {import("./types.js").Node} node */
 export async function metricsOf(node) {
@@ -64,36 +64,57 @@ export async function keepSampling(stage, node, cluster) {
   }
 }
 
-/** Times `step` again and again. @param {Stage} stage @param {string} what @param {() => Promise<unknown>} step */
-async function keepTiming(stage, what, step) {
-  while (stage.open) {
-    const t = now();
-    await Promise.all([step(), stage.rest(what === "disk" ? 200 : 20)]);
-    if (now() - t > TOLERATED_LAG_MS + 20) stage.record.add("lag", { t, end: now(), what });
-  }
+/** @param {Stage} stage @param {string} what @param {number} t @param {number} ms */
+function noteLag(stage, what, t, ms) {
+  const end = now();
+  if (ms > LEAST_LAG_MS) stage.record.add("lag", { t: Math.min(t, end - ms), end, what, ms });
 }
 
-/** Notices a node that was ready to run and got no core. @param {Stage} stage @param {LocalCluster} cluster */
+/** @param {Stage} stage */
+async function watchTimers(stage) {
+  for (let t = now(); await stage.rest(20); t = now()) noteLag(stage, "clients", t, now() - t - 20);
+}
+
+/** @param {Stage} stage @param {LocalCluster} cluster */
+async function watchDisk(stage, cluster) {
+  const file = await fs.open(join(cluster.dir, "sync-probe"), "w");
+  while (await stage.rest(100)) {
+    const t = now();
+    await file.write("x");
+    await file.sync();
+    noteLag(stage, "disk", t, now() - t);
+  }
+  await file.close();
+}
+
+/** Notices a node with a thread that was ready to run and got no core. @param {Stage} stage @param {LocalCluster} cluster */
 async function watchRunQueues(stage, cluster) {
   const waited = new Map();
   for (let t = now(); await stage.rest(500); t = now()) {
     for (const node of cluster.nodes) {
-      const pid = cluster.pid(node);
-      const stat = await fs.readFile(`/proc/${pid}/schedstat`, "utf8").catch(() => "");
-      const total = Number(stat.split(" ")[1]) / 1e6;
-      if (total - waited.get(pid) > TOLERATED_LAG_MS)
-        stage.record.add("lag", { t, end: now(), what: node.name });
-      waited.set(pid, total);
+      const waits = threadWaits(cluster.pid(node));
+      noteLag(stage, node.name, t, Math.max(...waits.map(({ id, ms }) => ms - (waited.get(id) ?? 0))));
+      for (const { id, ms } of waits) waited.set(id, ms);
     }
+  }
+}
+
+/** How long each thread has waited for a core so far. Nothing, if one ends meanwhile. @param {number} [pid] */
+function threadWaits(pid) {
+  try {
+    return readdirSync(`/proc/${pid}/task`).map((id) => ({
+      id,
+      ms: Number(readFileSync(`/proc/${pid}/task/${id}/schedstat`, "utf8").split(" ")[1]) / 1e6,
+    }));
+  } catch {
+    return [];
   }
 }
 
 /** @param {Stage} stage @param {LocalCluster} [cluster] */
 export async function watchForLag(stage, cluster) {
-  const clients = keepTiming(stage, "clients", async () => {});
-  if (!cluster) return clients;
-  const file = await fs.open(join(cluster.dir, "sync-probe"), "w");
-  const disk = keepTiming(stage, "disk", () => file.write("x").then(() => file.sync()));
-  await Promise.all([clients, disk, watchRunQueues(stage, cluster)]);
-  await file.close();
+  await Promise.all([
+    watchTimers(stage),
+    ...(cluster ? [watchDisk(stage, cluster), watchRunQueues(stage, cluster)] : []),
+  ]);
 }

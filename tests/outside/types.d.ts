@@ -133,8 +133,8 @@ export interface Events {
   /** A node's process ended unasked. */
   exit: { t: number; node: string; how: string };
   sample: Sample;
-  /** The clients or their machine fell behind. */
-  lag: Span & { what: string };
+  /** The clients, the disk or a node lost `ms` of this time to the machine. */
+  lag: Span & { what: string; ms: number };
   sweep: Span;
 }
 
@@ -145,5 +145,11 @@ export interface Finding {
   text: string;
 }
 
-/** A check calls `expect` once for each thing that it judges. */
-export type Expect = (holds: boolean, t: number, text: () => string) => void;
+/** When a lag can have caused a miss, how long it must have been, and whose, if not anyone's. */
+export interface Miss extends Span {
+  by: number;
+  of?: string[];
+}
+
+/** A check calls `expect` once for each thing that it judges. No lag excuses a finding without a `miss`. */
+export type Expect = (holds: boolean, t: number, text: () => string, miss?: () => Miss) => void;
