@@ -9,6 +9,7 @@ import { CHECKS, judge, report } from "../outside/judge.mjs";
 import { readRecord } from "../outside/record.mjs";
 import { recordLocal } from "../outside/recorder.mjs";
 import { shaOf, specimen, uriOf } from "../outside/specimen.mjs";
+import { play } from "../outside/viewers.mjs";
 
 /** @import { Get, Run } from "../outside/types.js" */
 
@@ -138,6 +139,29 @@ function twoSites(run) {
   run.get[0].lowered = 500_000;
 }
 
+/** Rendition 1's last segment gives way to rendition 0's, under a ceiling that is reported at this slot. @param {Run} run */
+function lower(run, slot = 19, lowered = 500_000) {
+  edit(run, 39, uriOf(1, 19), uriOf(0, 19));
+  gets(run, "probe", "playlist")[20 + slot].lowered = lowered;
+}
+
+/** @param {Run} run @param {number} t */
+const notFound = (run, t) =>
+  run.get.push({ ...gets(run, "viewer", "master")[0], t, end: t + 5, status: 404 });
+
+/** @param {Run} run @param {string} node @param {number} count */
+const fetchAgain = (run, node, count) => run.fetches.push({ ...run.fetches[5], t: 11_000, node, count });
+
+/** @param {Run} run @param {string} kind */
+const cutDuring = (run, kind) => [
+  repeat(run, run.get[1], { status: 0, cut: true }),
+  fail(run, "edge-0", 9000, 12_000, kind),
+];
+
+/** @param {Run} run */
+const markLast = (run) =>
+  [19, 39, 59].map((i) => edit(run, i, /.*\n.*\n#EXT-X-ENDLIST/, "#EXT-X-DISCONTINUITY\n$&"));
+
 /** @type {[string, string, (run: Run) => unknown][]} */
 const SPOILS = [
   ["bytes", "another segment's bytes", (run) => (gets(run, "probe", "segment")[3].body = shaOf(0, 4))],
@@ -156,6 +180,8 @@ const SPOILS = [
     "a greedy client's cut body",
     (run) => repeat(run, run.get[1], { status: 0, cut: true, who: "greedy" }),
   ],
+  ["wholeBodies", "a body cut by a drain", (run) => cutDuring(run, "drain")],
+  ["wholeBodies", "a body cut by SIGTERM", (run) => cutDuring(run, "terminate")],
   ["storedTwice", "one copy", (run) => (run.copies[4].count = 1)],
   ["nothingLost", "a segment that is gone", (run) => (gets(run, "sweep", "segment")[7].status = 0)],
   ["nothingLost", "a segment never listed", (run) => edit(run, 19, `#EXTINF:2,\n${uriOf(0, 19)}\n`, "")],
@@ -163,6 +189,13 @@ const SPOILS = [
     "nothingLost",
     "an overtaken segment never listed",
     (run) => [overtake(run, 19), edit(run, 19, `#EXTINF:2,\n${uriOf(0, 19)}\n`, "")],
+  ],
+  ["nothingLost", "a segment replaced under a ceiling that it fits", (run) => lower(run, 19, 2_000_000)],
+  ["nothingLost", "a segment replaced after a ceiling was lifted", (run) => lower(run, 18)],
+  [
+    "nothingLost",
+    "a segment above a ceiling with nothing in its place",
+    (run) => [lower(run), edit(run, 39, `#EXTINF:2,\n${uriOf(0, 19)}\n`, "")],
   ],
   ["neverRefused", "a refusal of what is listed", (run) => (run.put[9].status = 409)],
   ["neverRefused", "a refused segment", (run) => (run.put[8].status = 400)],
@@ -204,10 +237,11 @@ const SPOILS = [
     "a lone discontinuity",
     (run) => edit(run, 19, /.*\n.*\n#EXT-X-ENDLIST/, "#EXT-X-DISCONTINUITY\n$&"),
   ],
+  ["faithful", "a discontinuity for nothing", markLast],
   [
     "faithful",
-    "a discontinuity for nothing",
-    (run) => [19, 39, 59].map((i) => edit(run, i, /.*\n.*\n#EXT-X-ENDLIST/, "#EXT-X-DISCONTINUITY\n$&")),
+    "a discontinuity for an unnamed run that is a second late",
+    (run) => [markLast(run), [39, 79, 119].map((i) => Object.assign(run.put[i], { t: 39_100, end: 39_110 }))],
   ],
   ["faithful", "a short window", (run) => edit(run, 18, `#EXTINF:2,\n${uriOf(0, 18)}\n`, "")],
   ["faithful", "a needless gap", (run) => edit(run, 19, "#EXTINF", "#EXT-X-GAP\n$&")],
@@ -230,6 +264,8 @@ const SPOILS = [
     "a 404 after an end marker that was withdrawn",
     (run) => [(run.put[9].ends = true), (gets(run, "viewer", "master")[3].status = 404)],
   ],
+  ["admission", "a 404 before the end marker shows", (run) => notFound(run, 38_100)],
+  ["admission", "a 404 after an end that no upload follows", (run) => notFound(run, 40_500)],
   ["admission", "a Retry-After of over a minute", (run) => refuse(run, 61)],
   ["retriesAreShort", "a long Retry-After with no crowd", (run) => refuse(run, 16)],
   [
@@ -246,6 +282,11 @@ const SPOILS = [
   ["flat", "a growing disk", (run) => leak(run, "disk")],
   ["fourSeconds", "a late segment", delay],
   ["fourSeconds", "a late segment that was overtaken", (run) => [overtake(run, 5), delay(run)]],
+  [
+    "fourSeconds",
+    "a late listing above a ceiling",
+    (run) => [lower(run), (gets(run, "probe", "playlist")[39].end += 4000)],
+  ],
   ["endsShow", "a late end", (run) => (gets(run, "probe", "playlist")[19].end += 4000)],
   ["endsShow", "an end although uploads resumed", resume],
   ["publishing", "a slow upload", (run) => (run.put[9].end += 1000)],
@@ -264,11 +305,21 @@ const SPOILS = [
     "a stall for a segment that died with one of two encoders",
     (run) => [pair(run), stall(run, 1000)],
   ],
+  [
+    "noStalls",
+    "a stall while the packager tried again at a silent origin",
+    (run) => [stall(run, 1000), Object.assign(run.put[9], { t: 9520, end: 9530 })],
+  ],
   ["noStalls", "a stall when its edge dies", (run) => [stall(run, 100), fail(run, "edge-0", 7000, 9000)]],
   [
     "fleetIsUsed",
     "a router's refusal with room at an edge",
     (run) => [repeat(run, redirect(run), { status: 503, to: undefined }), (run.setup[0].maxViewers = 100)],
+  ],
+  [
+    "redirectsLeadToLife",
+    "a redirect just over a second after a death",
+    (run) => fail(run, "edge-0", -950, 200),
   ],
   ["redirectsLeadToLife", "a redirect to a dead edge", (run) => fail(run, "edge-0", -5000, 200)],
   [
@@ -301,6 +352,22 @@ const SPOILS = [
   ["roomIsUsed", "a needless refusal", (run) => [refuse(run, 2), (run.setup[0].maxViewers = 100)]],
   ["roomIsUsed", "a refusal that only rewinds could explain", refuseForRewinder],
   ["repairedInTime", "a slow repair", (run) => (run.repair[0].end += 30_000)],
+  ["rotShows", "bad files that go unnoticed", (run) => (run.rot[0].unnoticed = 1)],
+  ["fetchesAddUp", "a second fetch with no fault", (run) => fetchAgain(run, "origin-1", 1)],
+  [
+    "fetchesAddUp",
+    "five fetches over three origins",
+    (run) => [fail(run, "origin-1", 9000, 10_000), [1, 2].map((i) => fetchAgain(run, `origin-${i}`, 2))],
+  ],
+  [
+    "fetchesAddUp",
+    "a fifth fetch for a shield that restarted before the segment",
+    (run) => {
+      run.setup[0].nodes.push({ name: "shield-0", role: "shield", url: "" });
+      fail(run, "shield-0", 2000, 3000);
+      fetchAgain(run, "origin-0", 5);
+    },
+  ],
   ["originFetches", "a herd", (run) => (run.sample[3].mostFetches = 5)],
   ["originFetches", "double fetches", (run) => (run.sample[59].fetches = 120)],
 ];
@@ -310,10 +377,15 @@ test("the faultless record passes every check, and every check has a record that
   const paired = specimen();
   pair(paired, 10);
   order(paired);
-  assert.equal(findings(paired, "backupTakesOver"), 0);
+  refuse(paired, 15);
   assert.equal(exitCode, 0);
-  for (const { name, judged } of results)
-    assert.ok(judged > 0 || /backupTakesOver|retriesAreShort/.test(name), name);
+  const rare = judge(paired).results.filter(({ name }) => /backupTakesOver|retriesAreShort/.test(name));
+  for (const { name, findings } of rare) assert.deepEqual(findings, [], name);
+  for (const { name } of results)
+    assert.ok(
+      [...results, ...rare].some((one) => one.name === name && one.judged > 0),
+      name,
+    );
   assert.deepEqual(new Set(SPOILS.map(([check]) => check)), new Set(Object.keys(CHECKS)));
 });
 
@@ -389,6 +461,29 @@ test("a ceiling excuses an unlisted segment only if it is above it, and came at 
     gets(run, "probe", "playlist")[slot].lowered = lowered;
     assert.equal(findings(run, "nothingLost"), lost);
   }
+});
+
+test("a master may get 404 once the next event's packager has begun, until that event is listed", () => {
+  const run = specimen();
+  run.made.push({ ...run.made[19], t: 50_000, slot: 20, take: 2, sha: shaOf(0, 20) });
+  notFound(run, 50_500);
+  assert.equal(findings(run, "admission"), 0);
+});
+
+test("a player that a 307 sent to a silent edge moves on from the edge that it asked, as the reference player does", async () => {
+  const nodes = [0, 1, 2].map((i) => ({ name: `edge-${i}`, role: "edge" }));
+  const stage = { open: true, left: 1, all: () => nodes, rest: async () => {} };
+  const asked = [];
+  const client = {
+    join: async () => ({ status: 200, edge: nodes[0], variants: [{}] }),
+    reached: nodes[1],
+    async playlist(edge) {
+      stage.open = asked.push(edge.name) < 3;
+      return asked.length === 1 ? { edge: nodes[1], entries: [] } : undefined;
+    },
+  };
+  await play(stage, { pick: ([first]) => first, chance: () => false }, client, Infinity, nodes);
+  assert.deepEqual(asked, ["edge-0", "edge-0", "edge-1"]);
 });
 
 test("a playlist may be refused for a file that came too late, or with no name for its run, for an earlier run's", () => {

@@ -17,14 +17,10 @@ export function bytes({ run, made, inits }, expect) {
   }
 }
 
-/** Only an edge's own failure cuts a body. Being cut off from all other nodes does not. @type {Check} */
+/** Only an edge's own failure cuts a body. Being cut off from all other nodes, drained or asked to stop does not. @type {Check} */
 export function wholeBodies(history, expect) {
   for (const get of history.run.get.filter(({ status, cut }) => status === 200 || cut)) {
-    expect(
-      !get.cut || !history.reachable(get.edge, get.t, get.end),
-      get.t,
-      () => `A cut body: ${replyOf(get)}`,
-    );
+    expect(!get.cut || history.failed(get.edge, get.t, get.end), get.t, () => `A cut body: ${replyOf(get)}`);
   }
 }
 
@@ -42,9 +38,8 @@ export function storedTwice({ run, faulty }, expect) {
 /** @type {Check} */
 export function nothingLost(history, expect) {
   const { run, published, owed, firstListed, made, setup } = history;
-  // A ceiling hides a segment when it comes, which may be long before a playlist gets 200.
   for (const [segment, t] of new Map([...published, ...owed])) {
-    const listed = firstListed.has(segment.sha.slice(0, 16)) || history.hidden(segment, t);
+    const listed = firstListed.has(segment.sha.slice(0, 16)) || history.hidden(segment);
     expect(listed, t, () => `${nameOf(segment)} was acknowledged and never listed`);
   }
   const swept = new Set(
@@ -203,7 +198,7 @@ export function entriesStay({ playlists, versions, lowered, oneSite }, expect) {
 }
 
 /** Playlists list what was uploaded, once and in order, with a discontinuity at each break. @type {Check} */
-export function faithful({ versions, made, firstSent, handedIn, setup }, expect) {
+export function faithful({ versions, made, firstSent, setup }, expect) {
   const places = new Map();
   const numbers = new Map();
   const starts = new Map();
@@ -242,12 +237,7 @@ export function faithful({ versions, made, firstSent, handedIn, setup }, expect)
       demand(before.slot < segment.slot, `is slot ${segment.slot}, after slot ${before.slot}`);
       const unbroken = before.take === segment.take && before.slot + 1 === segment.slot;
       const marked = entry.period > list.entries[i - 1].period;
-      // With no name for its run, a packager that falls behind real time cannot be told from one that restarts.
-      const paused = !segment.named && Number(handedIn.get(segment)) > before.t + 1.5 * SEGMENT_MS;
-      demand(
-        marked !== unbroken || (marked && paused),
-        marked ? "has a discontinuity for nothing" : "follows an unmarked break",
-      );
+      demand(marked !== unbroken, marked ? "has a discontinuity for nothing" : "follows an unmarked break");
     });
     const window = get.path.includes("-rewind") ? setup.retention : 30_000;
     // A rendition may join an event after its first number.
@@ -317,14 +307,18 @@ export function endsAreReal({ versions, made, run, lastTakes }, expect) {
   }
 }
 
-/** A refusal is a 503 with a `Retry-After` in the stated range. A 404 needs a channel that has not begun, or is between two events. @type {Check} */
+/** A refusal is a 503 with a `Retry-After` in the stated range. A 404 needs a channel whose first or next event is not yet listed. @type {Check} */
 export function admission(history, expect) {
   const events = [...groupBy(history.versions, ({ get }) => eventOf(get)).values()];
   /** @param {import("./types.js").Get} get */
-  const offAir = ({ channel, t }) => {
+  const offAir = ({ channel, t, end }) => {
     const latest = events.findLast(([{ get }]) => get.channel === channel && get.end < t);
-    const over = latest?.find(({ list }) => list.ended)?.list.entries.at(-1);
-    return !latest || Number(over && history.segment(over.checksum)?.t) < t;
+    if (!latest) return true;
+    const last = Number(history.lastTakes.get(eventOf(latest[0].get)));
+    const resumed = history.run.made.some(
+      (made) => made.channel === channel && made.take > last && made.t < end,
+    );
+    return resumed && latest.some(({ list }) => list.ended);
   };
   for (const get of history.masters) {
     const told = get.status === 503 && Number(get.retryAfter) >= 2 && Number(get.retryAfter) <= 60;

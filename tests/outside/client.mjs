@@ -26,8 +26,6 @@ export class Client {
   patience = 2000;
   /** Monitors ask each edge for its own answer, and players follow redirects. */
   stays = true;
-  /** Where the last playlist request ended, after its redirects. @type {Node | undefined} */
-  reached;
 
   /**
    * @param {import("./stage.mjs").Stage} stage @param {Get["who"]} who @param {string} channel
@@ -56,7 +54,6 @@ export class Client {
   /** @param {Node} node @param {Variant} variant @param {number} [awaited] Makes it a blocking reload. */
   async playlist(node, variant, awaited) {
     const { status, body, edge, path } = await this.#follow(node, "playlist", variant, awaited);
-    this.reached = edge;
     return status === 200 ? { ...parseOnce(`${body}`), edge, path } : undefined;
   }
 

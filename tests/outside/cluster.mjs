@@ -1,16 +1,20 @@
 // A cluster on this machine: its processes, started from nodes.json, and its origins' folders.
 import { execFile, execFileSync, spawn } from "node:child_process";
+import { createPrivateKey, sign } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
 import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { now } from "./record.mjs";
+import { now, sha256 } from "./record.mjs";
 import { request } from "./request.mjs";
 
 /** @typedef {import("./types.js").Node & { command: string[], data_dir: string, group?: number, env?: NodeJS.ProcessEnv, small?: boolean }} LocalNode */
 
 /** All faked clocks run ahead by this, because libfaketime delays timers when a clock is set behind the real one. */
 const CLOCKS_AHEAD_S = 4000 * 86_400;
+
+/** What stands before an Ed25519 seed in PKCS #8. */
+const ED25519_HEAD = "302e020100300506032b657004220420";
 
 /**
  * Reads the `cluster.toml` that `tidewave init` wrote, or a file in the form of `nodes.json`.
@@ -48,6 +52,8 @@ export const authorityIn = (dir) => fs.readFileSync(join(dir, "secrets/authority
 export class LocalCluster {
   /** @type {Map<string, import("node:child_process").ChildProcess>} */
   #running = new Map();
+  /** @type {Map<string, number>} */
+  #fetches = new Map();
 
   /** @param {string} dir @param {import("./record.mjs").RecordWriter} record */
   constructor(dir, record) {
@@ -126,6 +132,43 @@ export class LocalCluster {
         resolve(!error);
       }),
     );
+  }
+
+  /** A node's own report, if it answers. @param {LocalNode} node */
+  async reportOf(node) {
+    const { status, body } = await request(`${node.admin_url}/status`, { patience: 500 });
+    return status === 200 ? JSON.parse(`${body}`) : undefined;
+  }
+
+  /**
+   * Records how often an origin has been asked for each segment. No command prints that, so this signs the order as they do.
+   * @param {LocalNode} origin
+   */
+  async countFetches(origin) {
+    const life = Number(this.pid(origin));
+    const { incarnation, ticket } = (await this.reportOf(origin)) ?? {};
+    if (!ticket) return;
+    const secret = sha256(fs.readFileSync(join(this.dir, "secrets/admin.token"), "utf8").trim());
+    const key = createPrivateKey({
+      key: Buffer.from(ED25519_HEAD + secret, "hex"),
+      format: "der",
+      type: "pkcs8",
+    });
+    const body = JSON.stringify({ name: "fetch-counts", arguments: {}, incarnation, ticket, waits_ms: 1000 });
+    const signature = sign(null, Buffer.from(`tidewave order to ${origin.name}: ${body}`), key);
+    const headers = { authorization: `Bearer ${signature.toString("hex")}` };
+    const reply = await request(`${origin.admin_url}/command`, {
+      method: "POST",
+      headers,
+      body,
+      patience: 500,
+    });
+    if (life !== this.pid(origin)) return;
+    for (const [, sha, count] of `${reply.body}`.matchAll(/^(\w{64}) (\d+)$/gm)) {
+      if (Number(count) <= (this.#fetches.get(life + sha) ?? 0)) continue;
+      this.#fetches.set(life + sha, Number(count));
+      this.record.add("fetches", { t: now(), node: origin.name, life, sha, count: Number(count) });
+    }
   }
 
   /** Sets a node's wall clock off, by libfaketime, from its next start on. @param {LocalNode} node @param {number} seconds */

@@ -65,27 +65,34 @@ function publications(history) {
   return times;
 }
 
-/** @type {Check} */
+/** Above a ceiling the deadline holds for what is listed in the segment's place. @type {Check} */
 export function fourSeconds(history, expect) {
   const fetched = history.run.get.filter(
     (get) => get.who === "probe" && get.what === "segment" && get.status === 200,
   );
   const fetches = groupBy(fetched, (get) => `${get.edge} ${checksumIn(get.path)}`);
+  const looks = groupBy(
+    history.playlists.filter(({ get }) => get.who === "probe"),
+    ({ get }) => get.edge + get.path,
+  );
   for (const [segment, acknowledged] of publications(history)) {
-    const checksum = segment.sha.slice(0, 16);
-    const listed = history.firstListed.get(checksum);
-    if (!listed || history.hidden(segment, acknowledged)) continue;
-    const t = Math.min(acknowledged, listed.end);
+    const listings = history.listings(segment);
+    if (!listings.length) continue;
+    const path = listings[0].get.path.replace("-rewind", "");
+    const t = Math.min(acknowledged, listings[0].get.end);
     for (const edge of history.names("edge")) {
-      const due = dueAt(history, edge, listed.path.replace("-rewind", ""), t);
-      const got = Math.min(...(fetches.get(`${edge} ${checksum}`) ?? []).map(({ end }) => end));
-      if (due)
-        expect(
-          got <= due,
-          t,
-          () => `${edge} had ${nameOf(segment)} ${Math.round(got - due)} ms late`,
-          late(t, due, got),
-        );
+      const due = dueAt(history, edge, path, t);
+      if (!due) continue;
+      const listed =
+        looks.get(edge + path)?.find(({ list }) => list.last >= listings[0].number)?.get.end ?? Infinity;
+      const gets = listings.flatMap(({ shown }) => fetches.get(`${edge} ${shown.sha.slice(0, 16)}`) ?? []);
+      const got = Math.max(listed, Math.min(...gets.map(({ end }) => end)));
+      expect(
+        got <= due,
+        t,
+        () => `${edge} had ${nameOf(segment)} ${Math.round(got - due)} ms late`,
+        late(t, due, got),
+      );
     }
   }
 }
@@ -228,7 +235,7 @@ export function answered(history, expect) {
 
 /**
  * How far behind real time a channel's packager was for a session: its downtime since the session began, unless it
- * has a backup, and the longest that it took to hand in a recent segment. One that never came is given up, or the backup has it.
+ * has a backup, and the wait for a recent segment that never came. Time that it spent on silent origins is not its own.
  * @param {History} history @param {import("./types.js").Events["stall"]} stall @param {number} joined
  */
 function packagerDelay({ run, handedIn }, { channel, t, end }, joined) {
@@ -236,10 +243,8 @@ function packagerDelay({ run, handedIn }, { channel, t, end }, joined) {
     (one) => one.channel === channel && !one.source && overlaps(one, joined - 6000, end),
   );
   const recent = run.made.filter((made) => made.channel === channel && made.t > t - 8000 && made.t < end);
-  const delays = recent.map(
-    (made) => (handedIn.get(made) ?? made.t + (made.source ? 0 : SEGMENT_MS + GIVE_UP_MS)) - made.t,
-  );
-  return down.reduce((sum, one) => sum + one.end - one.t, 0) + Math.max(0, ...delays);
+  const lost = recent.some((made) => !made.source && !handedIn.has(made));
+  return down.reduce((sum, one) => sum + one.end - one.t, 0) + (lost ? SEGMENT_MS + GIVE_UP_MS : 0);
 }
 
 /**
@@ -353,17 +358,20 @@ export function fleetIsUsed(history, expect) {
   }
 }
 
-/** A redirect leads to an edge with room, so not to one that has been dead or silent for 4 s. A node that is cut off must not guess. @type {Check} */
+/** A redirect leads to an edge with room, so not to one that has been dead or silent for a second. A node that is cut off must not guess. @type {Check} */
 export function redirectsLeadToLife(history, expect) {
-  const dead = history.faulty.filter(({ kind }) => /kill|terminate|pause|isolate|silent/.test(kind));
+  const dead = history.faulty.filter(({ kind }) => /kill|terminate|pause|isolate|silent|crash/.test(kind));
   for (const get of history.run.get.filter(({ to }) => to)) {
     if (!history.covered(get.t, get.end) || !history.reachable(get.edge, get.t, get.end)) continue;
-    const gone = dead.find(({ node, t, end }) => node === get.to?.edge && t < get.t - 4000 && end > get.end);
+    const gone = dead.find(
+      ({ node, down }) => node === get.to?.edge && down.t < get.t - 1000 && down.end > get.end,
+    );
     expect(
       !gone,
       get.t,
-      () => `${replyOf(get)}, to ${gone?.node} ${Math.round(get.t - Number(gone?.t))} ms after its fault`,
-      late(Number(gone?.t), Number(gone?.t) + 4000, get.t),
+      () =>
+        `${replyOf(get)}, to ${gone?.node} ${Math.round(get.t - Number(gone?.down.t))} ms after its fault`,
+      late(Number(gone?.down.t), Number(gone?.down.t) + 1000, get.t),
     );
   }
 }
@@ -472,7 +480,51 @@ export function repairedInTime(history, expect) {
   }
 }
 
-/** One fetch for each segment until the first fault, and then 4 and one for each fault of a shield. @type {Check} */
+/** Bytes that go bad under a running origin show in 15 s. @type {Check} */
+export function rotShows({ run }, expect) {
+  for (const { t, end, node, unnoticed } of run.rot)
+    expect(
+      !unnoticed,
+      t,
+      () => `${node} said that it was whole ${Math.round(end - t)} ms after ${unnoticed} files went bad`,
+    );
+}
+
+/** Faults that a shield's cache outlasts. */
+const LEAVES_WARM = /pause|slow|cut|isolate|lossy|clock|drain/;
+
+/** Summed over the origins, a segment is fetched once with no fault, and else 4 times and once for each shield that lost it. @type {Check} */
+export function fetchesAddUp(history, expect) {
+  const { run, faulty } = history;
+  for (const [sha, counts] of groupBy(run.fetches, (one) => one.sha)) {
+    const segment = history.segment(sha);
+    const latest = new Map();
+    const totals = counts.map(({ t, node, life, count }) => {
+      latest.set(`${node} ${life}`, count);
+      const from = Number(segment?.t);
+      const calm = ![...faulty, ...run.thin].some((one) => overlaps(one, from - 10_000, t));
+      const colds = faulty.filter(
+        (one) => one.role === "shield" && !LEAVES_WARM.test(one.kind) && overlaps(one, from, t),
+      );
+      return {
+        t,
+        sum: [...latest.values()].reduce((sum, one) => sum + one),
+        bound: calm ? 1 : 4 + colds.length,
+      };
+    });
+    if (!segment || !history.covered(segment.t, totals[0].t)) continue;
+    const over = totals.find(({ t, sum, bound }) => sum > bound && history.covered(segment.t, t));
+    expect(
+      !over,
+      segment.t,
+      () => `${nameOf(segment)} was fetched ${over?.sum} times, and the bound is ${over?.bound}`,
+      // A lag is a fault, so it lifts the bound to that for faults.
+      () => ({ t: segment.t, end: Number(over?.t), by: Number(over?.sum) > 4 ? Infinity : LONG_LAG_MS / 2 }),
+    );
+  }
+}
+
+/** By the metrics, which a remote cluster has too: one fetch for each segment until the first fault, and then at each origin 4 and one for each fault of a shield. @type {Check} */
 export function originFetches(history, expect) {
   const { run } = history;
   const origins = history.names("origin");
@@ -501,9 +553,8 @@ export function originFetches(history, expect) {
   for (const series of groupBy(samples, ({ node, life }) => `${node} ${life}`).values()) {
     const judged = series.filter(({ t }) => history.covered(series[0].t - 10_000, t));
     const colds = (/** @type {number} */ t) =>
-      history.faulty.filter(
-        (one) => one.role === "shield" && !/pause|slow|cut|isolate|lossy|clock/.test(one.kind) && one.t < t,
-      ).length;
+      history.faulty.filter((one) => one.role === "shield" && !LEAVES_WARM.test(one.kind) && one.t < t)
+        .length;
     const over = judged.find(({ t, mostFetches }) => mostFetches > 4 + colds(t));
     if (judged.length)
       expect(!over, over?.t ?? 0, () => `${over?.node} was asked ${over?.mostFetches} times for one segment`);

@@ -11,6 +11,9 @@ import { FIRST_SITE } from "./stage.mjs";
 export const CALM_START_MS = 10_000;
 const CALM_END_MS = 12_000;
 const REPAIR_LIMIT_MS = 60_000;
+const SCRUB_MS = 15_000;
+/** An origin that runs may take this long over a new file, and still call itself whole. */
+const IN_FLIGHT_MS = 1000;
 
 /** Which packets each kind of cut loses. */
 const CUTS = {
@@ -26,8 +29,8 @@ const CUTS = {
 const CLOCK_ERRORS_S = [30, 3600, 2 * 86_400, 3650 * 86_400];
 /** Edges' clocks must agree to within a session's lifetime. */
 const EDGE_CLOCK_ERRORS_S = [30, 3600, 11 * 3600];
-/** Shares of all channels' bitrate. The manual promises no stall down to 60%. */
-const THIN_LINKS = [0.65, 1.5];
+/** Shares of all channels' bitrate. The manual promises no stall down to 55%. */
+const THIN_LINKS = [0.55, 0.65, 1.5];
 const STOPS = ["kill", "kill", "terminate"];
 const DISKS = ["empty-disk", "old-disk", "corrupt-disk"];
 
@@ -134,20 +137,30 @@ export class Faults {
   /** @param {LocalNode} node @param {string} kind @param {number} length @param {Random} random */
   async #strike(node, kind, length, random) {
     const t = now();
-    await this.#inflict(node, kind, length, random);
+    const down = await this.#inflict(node, kind, length, random);
     const end = now();
-    this.stage.record.add("fault", { t, end, kind, nodes: [node.name] });
+    this.stage.record.add("fault", { t, end, kind, nodes: [node.name], down });
     await (node.role === "origin" ? this.#awaitRepair(node, kind) : this.cluster.ready([node]));
   }
 
-  /** @param {LocalNode} node @param {string} kind @param {number} length @param {Random} random */
+  /**
+   * Gives the time for which the fault surely held.
+   * @param {LocalNode} node @param {string} kind @param {number} length @param {Random} random
+   */
   async #inflict(node, kind, length, random) {
     const { cluster, network } = this;
-    if (kind === "rot") return disks.corrupt(node.data_dir, random);
-    if (kind === "pause" || kind === "slow") {
+    const down = { t: now(), end: now() };
+    const hold = async (ms = length) => {
+      down.t = now();
+      await sleep(ms);
+      down.end = now();
+    };
+    if (kind === "rot") {
+      await disks.corrupt(node.data_dir, random);
+    } else if (kind === "pause" || kind === "slow") {
       for (const until = now() + length; now() < until; await sleep(20)) {
         cluster.signal(node, "SIGSTOP");
-        await sleep(kind === "pause" ? length : random.between(50, 600));
+        await hold(kind === "pause" ? length : random.between(50, 600));
         cluster.signal(node, "SIGCONT");
       }
     } else if (kind === "drain") {
@@ -176,17 +189,19 @@ export class Faults {
       const far = { "cut-one-link": [random.pick(parents)], "cut-from-site": neighbours }[kind] ?? others;
       const heal = await network.cut(node, far, CUTS[/** @type {keyof CUTS} */ (kind)]);
       if (kind === "silent-death") await cluster.stop(node);
-      await sleep(length);
+      await hold();
       await heal();
       if (kind === "silent-death") cluster.start(node);
     } else {
+      if (node.role === "origin") await cluster.countFetches(node);
       await cluster.stop(node, kind === "terminate" ? "SIGTERM" : "SIGKILL");
       if (kind === "empty-disk") await disks.empty(node.data_dir);
       if (kind === "old-disk") await disks.restore(node.data_dir);
       if (kind === "corrupt-disk") await disks.corrupt(node.data_dir, random);
-      await sleep(random.chance(25) ? 0 : length);
+      await hold(random.chance(25) ? 0 : length);
       cluster.start(node);
     }
+    return down;
   }
 
   /** Believes the origin's files, not its word. @param {LocalNode} origin @param {string} kind */
@@ -195,16 +210,21 @@ export class Faults {
     const t = now();
     const recent = [...stage.published].filter(([, at]) => t - at < stage.setup.retention - REPAIR_LIMIT_MS);
     let missing = recent.map(([sha]) => sha);
-    // An origin that kept running has had no cause to look at its disk.
-    let lacked = DISKS.includes(kind) || STOPS.includes(kind) ? -1 : 0;
+    const restarted = DISKS.includes(kind) || STOPS.includes(kind);
+    const due = new Set(recent.filter(([, at]) => restarted || at < t - IN_FLIGHT_MS).map(([sha]) => sha));
+    let lacked = -1;
     let whole = false;
     while (!whole && now() < t + REPAIR_LIMIT_MS) {
       await sleep(200);
+      const asked = now();
       const ready = await cluster.isReady(origin);
       const claims = ready && (await metricsOf(origin))?.("tidewave_origin_copies_missing") === 0;
       missing = await disks.lacking(origin.data_dir, missing);
-      if (claims && lacked < 0) lacked = missing.length;
       whole = claims && !missing.length;
+      if (!claims || lacked >= 0 || (kind === "rot" && !whole && asked < t + SCRUB_MS)) continue;
+      const bad = missing.filter((sha) => due.has(sha)).length;
+      if (kind === "rot") stage.record.add("rot", { t, end: asked, node: origin.name, unnoticed: bad });
+      lacked = kind === "rot" ? 0 : bad;
     }
     stage.record.add("repair", { t, end: now(), node: origin.name, lacked, whole });
   }

@@ -4,6 +4,8 @@ import { BANDWIDTHS } from "./stage.mjs";
 
 /** @import { Get, Made, Run, Span } from "./types.js" */
 
+/** @typedef {{ get: Get, number: number, shown: Made }} Listing */
+
 /** A fault's victim may need this long to be of use again, where the record has no repair to say so. */
 const SETTLE_MS = { origin: 5000, shield: 1000, edge: 0, router: 0 };
 /** Time to resume after more faults than the promises cover. */
@@ -55,6 +57,8 @@ export const replyOf = (get) => `${get.edge} gave a ${get.who} ${get.status} ${g
 /** An edge with only these faults is live: it runs and can reach a shield. */
 const LEAVES_LIVE = /one-link|from-site|clock/;
 const LEAVES_REACHABLE = /^cut-|lossy|clock/;
+/** A node that is asked to stop finishes its replies. */
+const ORDERLY = /drain|terminate|upgrade/;
 
 export class History {
   /** When each segment was acknowledged as published. @type {Map<Made, number>} */
@@ -71,9 +75,12 @@ export class History {
   firstListed = new Map();
   /** The last take that any rendition of each event lists. @type {Map<string, number>} */
   lastTakes = new Map();
+  /** Where each slot was first listed in each rendition's playlist, and with whose segment. @type {Map<string, Listing[]>} */
+  #listings = new Map();
   #faults;
   #beyond;
   #sites;
+  #ceilings;
   /** @type {Map<string, { spans: Span[], during: ReturnType<typeof during> }>} */
   #outages = new Map();
 
@@ -109,11 +116,12 @@ export class History {
         .filter(({ status }) => status === 200)
         .map(({ session, edge }) => [session, sites.get(edge)]),
     );
-    const lowered = run.get.filter((get) => get.lowered);
-    /** For each second, a reply with each ceiling that an edge reported. */
-    this.lowered = [...groupBy(lowered, (get) => `${Math.round(get.t / 1000)} ${get.lowered}`).values()].map(
-      ([first]) => first,
-    );
+    /** Replies in which an edge reported a ceiling. */
+    this.lowered = run.get.filter((get) => get.lowered);
+    this.#ceilings = [...groupBy(this.lowered, (get) => Number(get.lowered))].map(([bandwidth, gets]) => ({
+      bandwidth,
+      during: during(gets),
+    }));
     this.faulty = this.#findFaulty();
     this.beyond = this.#findBeyond();
     this.#faults = new Map(
@@ -122,9 +130,15 @@ export class History {
     this.#beyond = during(this.beyond);
     this.#findPublished();
     for (const { get, list } of this.versions) {
-      for (const { checksum } of list.entries) {
-        const own = this.made.get(checksum)?.rendition === get.rendition;
-        if (own && !this.firstListed.has(checksum)) this.firstListed.set(checksum, get);
+      for (const { checksum, number } of list.entries) {
+        const shown = this.made.get(checksum);
+        if (!shown) continue;
+        if (shown.rendition === get.rendition && !this.firstListed.has(checksum))
+          this.firstListed.set(checksum, get);
+        const key = `${shown.channel} ${get.rendition} ${shown.slot}`;
+        const known = this.#listings.get(key) ?? [];
+        if (!known.some((one) => one.shown === shown))
+          this.#listings.set(key, [...known, { get, number, shown }]);
       }
       const takes = list.entries.map(({ checksum }) => this.made.get(checksum)?.take ?? 0);
       this.lastTakes.set(eventOf(get), Math.max(this.lastTakes.get(eventOf(get)) ?? 0, ...takes));
@@ -183,24 +197,44 @@ export class History {
     );
   }
 
+  /** Whether a node may have cut a reply short. @param {string} name @param {number} t @param {number} end */
+  failed(name, t, end) {
+    const harms = (/** @type {string} */ kind) => !LEAVES_REACHABLE.test(kind) && !ORDERLY.test(kind);
+    return this.faulty.some((one) => one.node === name && harms(one.kind) && overlaps(one, t, end));
+  }
+
   /** The site in which a session began, unless it borrows another's URLs. @param {Get} get */
   siteOf({ session }) {
     return this.#sites.get(session);
   }
 
-  /** Whether a ceiling may have hidden a segment that was published then. @param {Made} segment @param {number} t */
-  hidden({ rendition, init }, t) {
-    const under = this.lowered.filter(({ lowered }) => Number(lowered) < BANDWIDTHS[rendition]);
-    return rendition > (init ? 1 : 0) && under.some((get) => Math.abs(get.t - t) < 5000);
+  /** What its rendition's playlist listed for a segment's slot. Sites may differ. @param {Made} segment */
+  listings({ channel, rendition, slot }) {
+    return this.#listings.get(`${channel} ${rendition} ${slot}`) ?? [];
+  }
+
+  /** Whether a lower rendition was listed in a segment's place, under a ceiling that stood between its cut and that listing. @param {Made} segment */
+  hidden(segment) {
+    const { rendition, t } = segment;
+    const orders = this.run.ceiling;
+    return this.listings(segment).some(({ get, shown }) => {
+      const seen = this.#ceilings.filter((one) => one.during(t, get.end));
+      // An order may be lifted before any client has seen it.
+      const given = orders.filter((one, i) => one.bandwidth && one.t < get.end && !(orders[i + 1]?.end < t));
+      return (
+        shown.rendition < rendition &&
+        [...seen, ...given].some(({ bandwidth }) => bandwidth < BANDWIDTHS[rendition])
+      );
+    });
   }
 
   #findFaulty() {
-    return this.run.fault.flatMap(({ t, end, kind, nodes }) =>
+    return this.run.fault.flatMap(({ t, end, kind, nodes, down = { t, end } }) =>
       nodes.map((node) => {
         const role = this.setup.nodes.find(({ name }) => name === node)?.role;
         if (!role) throw new Error(`A fault names ${node}, which is not in the cluster`);
         const repair = this.run.repair.find((one) => one.node === node && Math.abs(one.t - end) < 100);
-        return { t, end: repair?.end ?? end + SETTLE_MS[role], kind, node, role };
+        return { t, end: repair?.end ?? end + SETTLE_MS[role], kind, node, role, down };
       }),
     );
   }

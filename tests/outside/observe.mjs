@@ -44,6 +44,8 @@ async function measure(cluster, name) {
 export async function keepSampling(stage, node, cluster) {
   let [life, spent] = [0, 0];
   while (node.admin_url && (await stage.rest(stage.setup.soak ? 8000 : 2000))) {
+    const origin = cluster?.all("origin").find(({ name }) => name === node.name);
+    if (origin) await cluster?.countFetches(origin);
     const metric = await metricsOf(node);
     const t = now();
     const measured = cluster && (await measure(cluster, node.name).catch(() => undefined));

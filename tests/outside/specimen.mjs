@@ -45,6 +45,7 @@ export function specimen() {
       run.put.push({ ...put, t, end: t + 10, what: "segment", ends: false });
       run.put.push({ ...put, t: t + 20, end: t + 30, what: "playlist", ends });
       run.copies.push({ t: t + 30, sha, count: 2 });
+      run.fetches.push({ t: t + 700, node: origin, life: 1, sha, count: 1 });
       const id = `${rendition}/${slot}`;
       run.text.push({ id, text: playlist(rendition, slot, ends) });
       get(t + 500, "probe", "playlist", `${rendition}.m3u8`, id, rendition);
@@ -70,6 +71,7 @@ export function specimen() {
   for (let t = 0; t < 3_600_000; t += 60_000) run.sample.push({ t, ...use });
   run.ceiling.push({ t: -900, end: -800, bandwidth: 6_000_000, done: true });
   run.repair.push({ t: 45_000, end: 46_000, node: origin, lacked: 0, whole: true });
+  run.rot.push({ t: 47_000, end: 50_000, node: origin, unnoticed: 0 });
   run.sweep.push({ t: 61_000, end: 62_000 });
   return run;
 }

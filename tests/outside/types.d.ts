@@ -90,6 +90,8 @@ export interface Get extends Span {
 export interface Fault extends Span {
   kind: string;
   nodes: string[];
+  /** When the node was surely dead or silent, if that is known more closely. */
+  down?: Span;
 }
 
 export interface Sample {
@@ -130,6 +132,10 @@ export interface Events {
   fault: Fault;
   /** From an origin's return until its files were whole. `lacked` counts bad files when it first said so. */
   repair: Span & { node: string; lacked: number; whole: boolean };
+  /** How many of the files that went bad at `t` were still bad at `end`, while the origin said that it was whole. */
+  rot: Span & { node: string; unnoticed: number };
+  /** How often one process of an origin had been asked for a segment, whenever that rose. */
+  fetches: { t: number; node: string; life: number; sha: string; count: number };
   /** A node's process ended unasked. */
   exit: { t: number; node: string; how: string };
   sample: Sample;

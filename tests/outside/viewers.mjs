@@ -42,7 +42,7 @@ async function enter(client, addresses) {
  * @param {Stage} stage @param {Random} random @param {Client} client @param {number} until
  * @param {import("./types.js").Node[]} addresses
  */
-async function play(stage, random, client, until, addresses) {
+export async function play(stage, random, client, until, addresses) {
   const joined = await enter(client, addresses);
   if (!joined?.variants.length) return;
   const edges = stage.all("edge");
@@ -71,7 +71,6 @@ async function play(stage, random, client, until, addresses) {
       list = got ?? list;
       if (got && reloadAt === asked) at = edges.indexOf(got.edge);
       if (got && remembers) [reloadAt, variant] = [at, { ...variant, path: got.path }];
-      if (!got && client.reached === edges[at]) at = (at + 1) % edges.length;
       onNews();
       await (got ? stage.rest(began + (got.last === before ? 1000 : 2000) - now()) : move(asked));
     }
