@@ -331,6 +331,12 @@ export function admission(history, expect) {
   }
 }
 
+/** After an `end` or `take-down` has succeeded, no edge serves the channel as live. @type {Check} */
+export function ordersHold({ run }, expect) {
+  for (const { t, order, defiant } of run.bar.filter(({ done }) => done))
+    expect(!defiant.length, t, () => `${defiant} went on serving after ${order}`);
+}
+
 /** An origin says that it is repaired only when its files are whole. @type {Check} */
 export function repairIsReal({ run }, expect) {
   for (const { t, node, lacked } of run.repair) {

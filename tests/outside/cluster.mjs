@@ -84,6 +84,17 @@ export class LocalCluster {
     return new LocalCluster(dir, record);
   }
 
+  /** Before the start: gives edges several loops and perhaps a tiny cache, and origins perhaps a tiny log. @param {import("./random.mjs").Random} random */
+  vary(random) {
+    const config = join(this.dir, "cluster.toml");
+    const edge = `[edge]\nloops = ${random.between(1, 3)}\ncache_memory = "${random.pick([8, 512])} MiB"`;
+    const origin = `[origin]\nlog_history = "${random.pick(["1 KiB", "16 MiB"])}"`;
+    fs.writeFileSync(
+      config,
+      fs.readFileSync(config, "utf8").replace("[edge]\nloops = 1", edge).replace("[origin]", origin),
+    );
+  }
+
   /** @param {LocalNode["role"]} role */
   all(role) {
     return this.nodes.filter((node) => node.role === role);

@@ -97,6 +97,26 @@ export function fourSeconds(history, expect) {
   }
 }
 
+/** The 4 s hold on an edge where nobody watches the channel. @type {Check} */
+export function idleEdgesShow(history, expect) {
+  for (const { t, end, edge, came } of history.run.coldLook) {
+    const [due, got] = [t + VISIBLE_MS, came ? end : Infinity];
+    if (history.covered(t, due) && history.live(edge, t - 1000, due))
+      expect(
+        got <= due,
+        t,
+        () => `${edge} had an idle channel's segment ${Math.round(got - due)} ms late`,
+        late(t, due, got),
+      );
+  }
+}
+
+/** An `end` or `take-down` succeeds with one origin faulty. @type {Check} */
+export function ordersSucceed(history, expect) {
+  for (const { t, end, order, done } of history.run.bar)
+    if (history.covered(t, end)) expect(done, t, () => `${order} failed`);
+}
+
 /** A final end shows in 4 s, and one that uploads follow within 3 s never does. @type {Check} */
 export function endsShow(history, expect) {
   const { run, made, playlists } = history;
@@ -204,7 +224,7 @@ export function publishing(history, expect) {
         t,
         end,
         by: answered || said === "no progress" ? end - t - 1000 : Infinity,
-        of: ["clients", "disk", "origin"],
+        of: ["clients", "origin"],
       }),
     );
   }
@@ -360,7 +380,7 @@ export function fleetIsUsed(history, expect) {
 
 /** A redirect leads to an edge with room, so not to one that has been dead or silent for a second. A node that is cut off must not guess. @type {Check} */
 export function redirectsLeadToLife(history, expect) {
-  const dead = history.faulty.filter(({ kind }) => /kill|terminate|pause|isolate|silent|crash/.test(kind));
+  const dead = history.faulty.filter(({ kind }) => /kill|terminate|pause|isolate|silent/.test(kind));
   for (const get of history.run.get.filter(({ to }) => to)) {
     if (!history.covered(get.t, get.end) || !history.reachable(get.edge, get.t, get.end)) continue;
     const gone = dead.find(
@@ -446,7 +466,7 @@ export function backupTakesOver(history, expect) {
         t: row.t + SEGMENT_MS,
         end: next.listed,
         by: HOLD_MS - SEGMENT_MS,
-        of: ["clients", "disk", "origin"],
+        of: ["clients", "origin"],
       }),
     );
   });

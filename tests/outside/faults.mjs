@@ -26,6 +26,14 @@ const CUTS = {
   "cut-received": { sent: false },
   lossy: { percent: 25 },
 };
+const HARSH_CUTS = {
+  "cut-flapping": {},
+  "cut-by-resets": { action: "reject with tcp reset" },
+  "cut-large-packets": { action: "meta length > 1200 drop" },
+  "cut-but-one-link": {},
+};
+const ALL_CUTS = { ...CUTS, ...HARSH_CUTS };
+const HARSH_LENGTHS_MS = [60, 200, 600, 1500, 3000, 6000, 12_000];
 const CLOCK_ERRORS_S = [30, 3600, 2 * 86_400, 3650 * 86_400];
 /** Edges' clocks must agree to within a session's lifetime. */
 const EDGE_CLOCK_ERRORS_S = [30, 3600, 11 * 3600];
@@ -47,10 +55,12 @@ export class Faults {
   /**
    * @param {import("./stage.mjs").Stage} stage @param {LocalCluster} cluster
    * @param {import("./network.mjs").Network} [network]
-   * @param {boolean} [drains] Whether the operator also drains shields and edges.
+   * @param {{ drains?: boolean, harsh?: boolean }} [habits] Whether the operator also drains shields and edges, and
+   *   whether faults also flap, repeat, last from a moment to 12 s, and aim at the leader and the relays.
    */
-  constructor(stage, cluster, network, drains) {
+  constructor(stage, cluster, network, { drains, harsh } = {}) {
     this.drains = drains;
+    this.harsh = harsh;
     this.stage = stage;
     this.cluster = cluster;
     this.network = network;
@@ -66,17 +76,27 @@ export class Faults {
         await this.#narrow(this.network, random);
         continue;
       }
-      const victims = random.chance(beyondPercent) ? this.#beyond(random) : this.#covered(random);
+      const victims = random.chance(beyondPercent)
+        ? this.#beyond(random)
+        : await this.#aim(this.#covered(random), random.fork("aim"));
       const together = random.chance(40);
       const struck = victims.map(async (node, i) => {
         const own = random.fork(i);
         await sleep(together ? 0 : own.between(0, 2000));
         // Two bad disks at once may lose what was published.
-        await this.#strike(node, own.pick(this.#kinds(node, i === 0)), own.between(1000, 7000), own);
+        const [kind, length] = [own.pick(this.#kinds(node, i === 0)), own.between(1000, 7000)];
+        const again = this.harsh && !stage.setup.soak && own.chance(30) && kind !== "rot" && kind !== "drain";
+        const more = again ? own.pick([["pause"], ["slow"], ["kill"], ["kill", "kill", "kill"]]) : [];
+        await this.#strike(
+          node,
+          [kind, ...more],
+          this.harsh ? own.pick(HARSH_LENGTHS_MS) / (1 + more.length) : length,
+          own,
+        );
       });
       await Promise.all(struck);
       await this.#backUp();
-      await stage.rest(random.between(1000, stage.setup.soak ? 20_000 : 3000));
+      await stage.rest(random.between(this.harsh ? 0 : 1000, stage.setup.soak ? 20_000 : 3000));
     }
   }
 
@@ -105,6 +125,22 @@ export class Faults {
     return [...new Set(victims.map(([role]) => random.pick(this.cluster.all(role))))];
   }
 
+  /** In a harsh run, mostly takes the leader and the relays for victims. @param {LocalNode[]} victims @param {Random} random */
+  async #aim(victims, random) {
+    if (!this.harsh || random.chance(35)) return victims;
+    const { cluster } = this;
+    /** @type {LocalNode[]} */
+    const key = [];
+    for (const node of cluster.all("origin"))
+      if ((await cluster.reportOf(node))?.status.figures.leader) key.push(node);
+    for (const node of cluster.all("edge"))
+      if ((await metricsOf(node))?.("tidewave_edge_relay")) key.push(node);
+    const aimed = victims.map(
+      (victim) => random.pick(key.filter(({ role }) => role === victim.role)) ?? victim,
+    );
+    return [...new Set(aimed)];
+  }
+
   /** @param {Random} random */
   #beyond(random) {
     const [origins, shields] = [this.cluster.all("origin"), this.cluster.all("shield")];
@@ -117,10 +153,10 @@ export class Faults {
     const spared = this.stage.setup.soak && node === this.cluster.all(node.role)[0];
     const hasDisk = disk && node.role === "origin";
     const applies = (/** @type {string} */ cut) =>
-      cut === "cut-from-site" ? node.role === "edge" : cut !== "silent-death" || !spared;
+      /from-site|but-one/.test(cut) ? node.role === "edge" : cut !== "silent-death" || !spared;
     return [
       ...["pause", "pause", "slow"],
-      ...(this.network ? Object.keys(CUTS).filter(applies) : []),
+      ...(this.network ? Object.keys(this.harsh ? ALL_CUTS : CUTS).filter(applies) : []),
       ...(spared ? [] : STOPS),
       ...(hasDisk ? ["rot"] : []),
       ...(hasDisk && node.small ? Array(5).fill("full-disk") : []),
@@ -134,13 +170,20 @@ export class Faults {
     for (const origin of this.cluster.all("origin")) await disks.backUp(origin.data_dir);
   }
 
-  /** @param {LocalNode} node @param {string} kind @param {number} length @param {Random} random */
-  async #strike(node, kind, length, random) {
-    const t = now();
-    const down = await this.#inflict(node, kind, length, random);
-    const end = now();
-    this.stage.record.add("fault", { t, end, kind, nodes: [node.name], down });
-    await (node.role === "origin" ? this.#awaitRepair(node, kind) : this.cluster.ready([node]));
+  /** A further fault comes before the node has recovered. @param {LocalNode} node @param {string[]} kinds @param {number} length @param {Random} random */
+  async #strike(node, kinds, length, random) {
+    for (const [i, kind] of kinds.entries()) {
+      const t = now();
+      if (i) await sleep(random.between(1, 500));
+      const down = await this.#inflict(
+        node,
+        kind,
+        Math.max(0, Math.min(length, this.stage.left - 3000)),
+        random,
+      );
+      this.stage.record.add("fault", { t, end: now(), kind, nodes: [node.name], down });
+    }
+    await (node.role === "origin" ? this.#awaitRepair(node, kinds[0]) : this.cluster.ready([node]));
   }
 
   /**
@@ -180,17 +223,27 @@ export class Faults {
       await sleep(length);
       cluster.shiftClock(node, 0);
       await sleep(2000);
-    } else if (network && kind in CUTS) {
+    } else if (network && kind in ALL_CUTS) {
       const others = cluster.nodes.filter((other) => other !== node);
       const parents = cluster
         .all(/edge|router/.test(node.role) ? "shield" : "origin")
         .filter((one) => one !== node);
       const neighbours = others.filter(({ role, site }) => role === "edge" && site === node.site);
-      const far = { "cut-one-link": [random.pick(parents)], "cut-from-site": neighbours }[kind] ?? others;
-      const heal = await network.cut(node, far, CUTS[/** @type {keyof CUTS} */ (kind)]);
-      if (kind === "silent-death") await cluster.stop(node);
-      await hold();
-      await heal();
+      const link = random.pick(parents);
+      const far =
+        {
+          "cut-one-link": [link],
+          "cut-but-one-link": others.filter((one) => one !== link),
+          "cut-from-site": neighbours,
+        }[kind] ?? others;
+      const [until, flaps] = [now() + length, kind === "cut-flapping"];
+      do {
+        const heal = await network.cut(node, far, ALL_CUTS[/** @type {keyof ALL_CUTS} */ (kind)]);
+        if (kind === "silent-death") await cluster.stop(node);
+        await hold(flaps ? random.between(100, 1500) : length);
+        await heal();
+        if (flaps) await sleep(random.between(50, 800));
+      } while (flaps && now() < until);
       if (kind === "silent-death") cluster.start(node);
     } else {
       if (node.role === "origin") await cluster.countFetches(node);

@@ -174,8 +174,7 @@ export class History {
       ({ node, kind, t, end }) =>
         node === edge &&
         (!LEAVES_LIVE.test(kind) ||
-          (kind === "cut-one-link" &&
-            this.names("shield").length < 3 &&
+          ((kind === "cut-but-one-link" || (kind === "cut-one-link" && this.names("shield").length < 3)) &&
             shields.some((one) => overlaps(one, t, end)))),
     );
     const found = { spans, during: during(spans) };
@@ -233,8 +232,10 @@ export class History {
       nodes.map((node) => {
         const role = this.setup.nodes.find(({ name }) => name === node)?.role;
         if (!role) throw new Error(`A fault names ${node}, which is not in the cluster`);
-        const repair = this.run.repair.find((one) => one.node === node && Math.abs(one.t - end) < 100);
-        return { t, end: repair?.end ?? end + SETTLE_MS[role], kind, node, role, down };
+        const follows = (/** @type {Span} */ one) => Math.abs(one.t - end) < 100;
+        const repair = this.run.repair.find((one) => one.node === node && follows(one));
+        const again = this.run.fault.find((one) => one.t > t && one.nodes.includes(node) && follows(one));
+        return { t, end: repair?.end ?? again?.t ?? end + SETTLE_MS[role], kind, node, role, down };
       }),
     );
   }

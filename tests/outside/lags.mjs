@@ -8,7 +8,7 @@ export const LONG_LAG_MS = 250;
 
 /**
  * Lags explain a miss if they fell into it, and were as long as the deadline was missed by. Nodes of one role lag side by
- * side, and the clients, the disk and the roles one after another.
+ * side, and the roles and the clients one after another.
  * @param {Run} run @param {Miss} miss
  */
 export function explainedByLag({ lag, setup }, { t, end, by, of }) {
@@ -17,7 +17,8 @@ export function explainedByLag({ lag, setup }, { t, end, by, of }) {
   /** @type {Map<string, number>} */
   const longest = new Map();
   for (const [what, lags] of groupBy(during, (one) => one.what)) {
-    const tier = roles.get(what) ?? what;
+    // The clients time the disk, so a lag of theirs shows as one of the disk too.
+    const tier = roles.get(what) ?? "clients";
     if (of && !of.includes(tier)) continue;
     const lost = lags.map((one) => Math.min(one.ms, Math.min(one.end, end) - Math.max(one.t, t)));
     const piled = lost.reduce((sum, ms) => sum + (ms >= LONG_LAG_MS ? ms : 0), 0);

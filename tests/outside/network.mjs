@@ -35,9 +35,9 @@ export class Network {
   /**
    * Drops packets between `node` and `others`, and gives the function that heals the cut.
    * @param {LocalNode} node @param {LocalNode[]} others
-   * @param {{ sent?: boolean, received?: boolean, clients?: boolean, percent?: number }} lost
+   * @param {{ sent?: boolean, received?: boolean, clients?: boolean, percent?: number, action?: string }} lost
    */
-  async cut(node, others, { sent = true, received = true, clients = false, percent = 100 }) {
+  async cut(node, others, { sent = true, received = true, clients = false, percent = 100, action = "drop" }) {
     const [own, theirs] = [this.#ports([node]), this.#ports(others)];
     const callers = `{ ${[...others.map((other) => other.group), ...(clients ? [0] : [])].join(", ")} }`;
     const matches = [
@@ -48,7 +48,7 @@ export class Network {
     ];
     const chain = `inet outside cut${this.#cuts++}`;
     const share = percent < 100 ? `numgen random mod 100 < ${percent}` : "";
-    const rules = matches.map((match) => `add rule ${chain} ${match} ${share} drop`);
+    const rules = matches.map((match) => `add rule ${chain} ${match} ${share} ${action}`);
     await nft([`add chain ${chain} { type filter hook input priority 0; }`, ...rules]);
     return () => nft([`flush chain ${chain}`, `delete chain ${chain}`]);
   }

@@ -261,7 +261,7 @@ export class Packager {
     const published = status === 200 && file.what === "playlist" && this.#sent.has(newest);
     if (published && !stage.published.has(newest)) {
       stage.published.set(newest, t);
-      stage.onPublished(newest);
+      stage.onPublished(newest, Number(name[1]));
     }
     const answered = status > 0 && status < 500;
     if (!answered && !died) this.#failed.set(origin, end);

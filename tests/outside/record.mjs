@@ -48,7 +48,18 @@ export class RecordWriter {
 export function emptyRun() {
   const clients = { made: [], put: [], get: [], text: [], downtime: [], watch: [], crowd: [], stall: [] };
   const cluster = { setup: [], copies: [], fault: [], repair: [], exit: [], sample: [], lag: [], sweep: [] };
-  return { ...clients, ...cluster, rot: [], fetches: [], ceiling: [], switch: [], thin: [], upgrade: [] };
+  return {
+    ...clients,
+    ...cluster,
+    bar: [],
+    coldLook: [],
+    rot: [],
+    fetches: [],
+    ceiling: [],
+    switch: [],
+    thin: [],
+    upgrade: [],
+  };
 }
 
 /** Each process of a run writes a file of its own. @param {string} folder */

@@ -2,6 +2,7 @@
 import fs from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { keepBarring, keepLookingCold } from "./asides.mjs";
 import { authorityIn, describe, LocalCluster } from "./cluster.mjs";
 import { empty, hasFile, mountSmall } from "./disks.mjs";
 import { CALM_START_MS, Faults, keepLowering } from "./faults.mjs";
@@ -94,11 +95,11 @@ function openRecord(out) {
 
 /**
  * Starts a cluster and causes the faults. `cuts` and `fullDisks` need namespaces of the run's own.
- * @param {Options & { program: string, cuts?: boolean, clocks?: boolean, orders?: boolean, fullDisks?: boolean, beyond: number, upgradeFrom?: string }} options
+ * @param {Options & { program: string, cuts?: boolean, harsh?: boolean, clocks?: boolean, orders?: boolean, fullDisks?: boolean, beyond: number, upgradeFrom?: string }} options
  */
 export async function recordLocal(options) {
   const { out, seed, duration, viewers, retention, soak, program, cuts, clocks, fullDisks, beyond } = options;
-  const { upgradeFrom, fullSize } = options;
+  const { upgradeFrom, fullSize, harsh } = options;
   const random = new Random(seed);
   const record = openRecord(out);
   const maxViewers = 40 + Math.ceil(viewers / 3);
@@ -108,6 +109,7 @@ export async function recordLocal(options) {
   if (upgradeFrom) install(upgradeFrom, installed);
   const counts = { ...shape, sites, ...(upgradeFrom ? {} : { routers: 2 }) };
   const cluster = LocalCluster.create(installed, join(out, "cluster"), record, counts);
+  if (harsh) cluster.vary(random.fork("settings"));
   const network = cuts ? new Network(cluster) : undefined;
   try {
     await network?.prepare();
@@ -134,8 +136,13 @@ export async function recordLocal(options) {
       : undefined;
     const faults = Promise.resolve(upgraded).then(() =>
       Promise.all([
-        new Faults(stage, cluster, network, options.orders).run(random.fork("faults"), beyond),
+        new Faults(stage, cluster, network, { drains: options.orders, harsh }).run(
+          random.fork("faults"),
+          beyond,
+        ),
         options.orders && keepLowering(stage, cluster, random.fork("ceilings")),
+        harsh && keepBarring(stage, cluster, random.fork("bars")),
+        harsh && keepLookingCold(stage, random.fork("idle")),
       ]),
     );
     await perform(stage, random, options, { cluster, faults, upgraded });

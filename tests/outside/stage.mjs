@@ -22,11 +22,11 @@ export class Stage {
   listed = new Map();
   /** The playlists that probes followed. @type {{ t: number, channel: string, rendition: number, path: string }[]} */
   followed = [];
-  /** Called when a playlist is acknowledged, with its newest segment. @type {(sha: string) => void} */
+  /** Called when a playlist is acknowledged, with its newest segment. @type {(sha: string, rendition: number) => void} */
   onPublished = () => {};
 
   /**
-   * @param {import("./record.mjs").RecordWriter} record
+   * @param {Pick<import("./record.mjs").RecordWriter, "add" | "intern">} record
    * @param {import("./types.js").Setup} setup
    * @param {string} token
    * @param {number} duration

@@ -129,6 +129,10 @@ export interface Events {
   copies: { t: number; sha: string; count: number };
   /** The operator set the site's ceiling, or lifted it with 0. An order that is not `done` may still have arrived. */
   ceiling: Span & { bandwidth: number; done: boolean };
+  /** An `end` or `take-down`, and the edges that still gave a live playlist 4 s after it. */
+  bar: Span & { order: string; done: boolean; defiant: string[] };
+  /** From the publication of an idle channel's segment until one edge gave it, or the look was given up. */
+  coldLook: Span & { edge: string; came: boolean };
   fault: Fault;
   /** From an origin's return until its files were whole. `lacked` counts bad files when it first said so. */
   repair: Span & { node: string; lacked: number; whole: boolean };
