@@ -198,7 +198,8 @@ export function entriesStay({ playlists, versions, lowered, oneSite }, expect) {
 }
 
 /** Playlists list what was uploaded, once and in order, with a discontinuity at each break. @type {Check} */
-export function faithful({ versions, made, firstSent, setup }, expect) {
+export function faithful(history, expect) {
+  const { versions, made, firstSent, setup } = history;
   const places = new Map();
   const numbers = new Map();
   const starts = new Map();
@@ -237,6 +238,7 @@ export function faithful({ versions, made, firstSent, setup }, expect) {
       demand(before.slot < segment.slot, `is slot ${segment.slot}, after slot ${before.slot}`);
       const unbroken = before.take === segment.take && before.slot + 1 === segment.slot;
       const marked = entry.period > list.entries[i - 1].period;
+      if (history.fellBehind(before, segment)) return;
       demand(marked !== unbroken, marked ? "has a discontinuity for nothing" : "follows an unmarked break");
     });
     const window = get.path.includes("-rewind") ? setup.retention : 30_000;
@@ -245,6 +247,21 @@ export function faithful({ versions, made, firstSent, setup }, expect) {
     starts.set(track, Math.min(list.first, starts.get(track) ?? Infinity));
     const enough = list.first === starts.get(track) || list.entries.length * SEGMENT_MS >= window;
     expect(enough, get.t, () => `Less than ${window / 1000} s are listed: ${replyOf(get)}`);
+  }
+}
+
+/** A run with no name gets no discontinuity for falling behind real time. `faithful` leaves these places to this check. @type {Check} */
+export function lateRunsStayWhole(history, expect) {
+  for (const { get, list } of history.versions) {
+    list.entries.forEach((entry, i) => {
+      const [before, segment] = [list.entries[i - 1], entry].map((one) => history.segment(one?.checksum));
+      if (!before || !segment || !history.fellBehind(before, segment)) return;
+      expect(
+        entry.period === list.entries[i - 1].period,
+        get.t,
+        () => `${entry.uri} has a discontinuity for being late: ${replyOf(get)}`,
+      );
+    });
   }
 }
 

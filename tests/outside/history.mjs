@@ -1,6 +1,6 @@
 // What the checks need to know about a record: what was published, what was listed, and what was faulty when.
 import { parseMedia } from "./playlist.mjs";
-import { BANDWIDTHS } from "./stage.mjs";
+import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
 
 /** @import { Get, Made, Run, Span } from "./types.js" */
 
@@ -205,6 +205,12 @@ export class History {
   /** The site in which a session began, unless it borrows another's URLs. @param {Get} get */
   siteOf({ session }) {
     return this.#sites.get(session);
+  }
+
+  /** Whether a segment of a run with no name is next after `before`, and was handed in a second late. @param {Made} before @param {Made} segment */
+  fellBehind(before, segment) {
+    const next = before.take === segment.take && before.slot + 1 === segment.slot;
+    return next && !segment.named && Number(this.handedIn.get(segment)) > before.t + 1.5 * SEGMENT_MS;
   }
 
   /** What its rendition's playlist listed for a segment's slot. Sites may differ. @param {Made} segment */
