@@ -20,7 +20,7 @@ import { keepBlocking, keepRewinding } from "./viewers.mjs";
 
 /**
  * Times are in milliseconds.
- * @typedef {{ out: string, seed: string, duration: number, viewers: number, rough?: number, retention: number, soak: boolean, fullSize?: boolean }} Options
+ * @typedef {{ out: string, seed: string, duration: number, viewers: number, crowd?: number, rough?: number, retention: number, soak: boolean, fullSize?: boolean }} Options
  */
 
 /** Long enough for the last segment's deadline to pass. */
@@ -30,7 +30,7 @@ const LAST_LOOK_MS = 5000;
  * @param {Stage} stage @param {Random} random @param {Options} options
  * @param {{ cluster?: LocalCluster, faults?: Promise<unknown>, upgraded?: Promise<unknown>, suffix?: string }} place
  */
-async function perform(stage, random, { out, viewers, rough: more = 0 }, place) {
+async function perform(stage, random, { out, viewers, crowd, rough: more = 0 }, place) {
   const { cluster, faults, upgraded, suffix = "" } = place;
   stage.record.add("setup", stage.setup);
   const [match, rough, quiet, pair] = ["match", "rough", "quiet", "pair"].map((name) => name + suffix);
@@ -64,7 +64,7 @@ async function perform(stage, random, { out, viewers, rough: more = 0 }, place) 
   });
   const audience = [
     ...channels.map((channel) => probeChannel(stage, channel)),
-    playAudience(stage, random, out, viewers, [match, match, rough, pair]),
+    playAudience(stage, random, out, { viewers, crowd, channels: [match, match, rough, pair] }),
     keepBlocking(stage, random.fork("blocker"), channels),
     keepRewinding(stage, random.fork("rewinder")),
     ...stage.setup.nodes.map((node) => keepSampling(stage, node, cluster)),

@@ -1,6 +1,7 @@
 // A process that plays a part of a large audience, with a record file of its own.
 import { fork } from "node:child_process";
 import { once } from "node:events";
+import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { watchForLag } from "./observe.mjs";
@@ -15,15 +16,19 @@ const FULL_SIZE_VIEWERS_EACH = 8;
 const SESSIONS_EACH = 100_000_000;
 const self = fileURLToPath(import.meta.url);
 
-/** @param {Stage} stage @param {Random} random @param {string} out @param {number} viewers @param {string[]} channels */
-export async function playAudience(stage, random, out, viewers, channels) {
+/** @param {Stage} stage @param {Random} random @param {string} out @param {Omit<import("./viewers.mjs").Share, "part" | "parts">} audience */
+export async function playAudience(stage, random, out, audience) {
+  const { viewers } = audience;
   const { fullSize } = stage.setup;
-  const parts = Math.ceil(viewers / (fullSize ? FULL_SIZE_VIEWERS_EACH : VIEWERS_EACH));
+  const parts = Math.min(
+    availableParallelism(),
+    Math.ceil(viewers / (fullSize ? FULL_SIZE_VIEWERS_EACH : VIEWERS_EACH)),
+  );
   if (!fullSize && viewers <= VIEWERS_EACH / 2)
-    return playShare(stage, random, { viewers, channels, part: 0, parts: 1 });
+    return playShare(stage, random, { ...audience, part: 0, parts: 1 });
   const { setup, duration, began } = stage;
   const stands = Array.from({ length: parts }, async (_, part) => {
-    const share = { viewers, channels, part, parts };
+    const share = { ...audience, part, parts };
     const stand = fork(self, [JSON.stringify({ out, seed: random.seed, setup, duration, began, share })]);
     const [code] = await once(stand, "exit");
     if (code !== 0) throw new Error(`Part ${part} of the audience failed`);

@@ -168,6 +168,7 @@ export async function keepRewinding(stage, random) {
 /**
  * @typedef {object} Share One process's part of the audience: every `parts`-th viewer.
  * @property {number} viewers In all processes.
+ * @property {number} [crowd] How many come at once. By default, all that the edges have room for.
  * @property {string[]} channels Crowds come to the first.
  * @property {number} part
  * @property {number} parts
@@ -189,9 +190,9 @@ export async function playShare(stage, random, share) {
   await Promise.all([...viewers, ...rude, sendCrowds(stage, random.fork("crowds"), share)]);
 }
 
-/** Each crowd comes to one address, and brings the audience to the whole of the edges' capacity. @param {Stage} stage @param {Random} random @param {Share} share */
+/** Each crowd comes to one address. @param {Stage} stage @param {Random} random @param {Share} share */
 async function sendCrowds(stage, random, share) {
-  const size = Math.max(0, stage.all("edge").length * stage.setup.maxViewers - share.viewers);
+  const size = share.crowd ?? Math.max(0, stage.all("edge").length * stage.setup.maxViewers - share.viewers);
   let pause = Math.min(stage.duration - CROWD_MS, BETWEEN_CROWDS_MS) * (random.between(70, 95) / 100);
   for (; size && pause < stage.left && (await stage.rest(pause)); pause = BETWEEN_CROWDS_MS) {
     const [t, addresses] = [now(), entrances(stage, random)];
