@@ -15,10 +15,12 @@ options() {
     6) echo --rough 2 --beyond 0 --retention 30 --viewers 200 ;;
     7) echo --full-size --rough 2 ;;
   esac
+  # Each set of options comes in turn without and with the harsh faults.
+  [ $(($1 / 8 % 2)) -eq 0 ] || echo --harsh
 }
 
 mkdir -p "$folder"
-for seed in $(seq "$2" "$3"); do echo "$folder/$seed --seed $seed --cuts $(options "$seed")"; done |
+for seed in $(seq "$2" "$3"); do echo "$folder/$seed --seed $seed --cuts $(options "$seed" | xargs)"; done |
   xargs -r -L 1 -P "${JOBS:-$((($(nproc) + 3) / 4))}" node "$here/run.mjs" local >/dev/null || true
 
 awk '$2 ~ /^(held|BROKEN|void)$/ { broken[$1] += $3; judged[$1] += $5; void[$1] += $7 }
