@@ -28,7 +28,9 @@ export class Network {
       return `add rule inet outside mark_calls meta skgid ${node.group} ct direction original ct mark set ${node.group}`;
     });
     const chain = "add chain inet outside mark_calls { type filter hook output priority 0; }";
-    await nft(["add table inet outside", chain, ...rules]);
+    // A client may get the port of a node's failed call, and with it that call's mark.
+    const clients = `add rule inet outside mark_calls meta skgid ${process.getgid?.()} tcp flags == syn ct mark set 0`;
+    await nft(["add table inet outside", chain, clients, ...rules]);
     await run("ip link set lo mtu 1500");
   }
 
