@@ -13,8 +13,10 @@ On viewers' and packagers' ports, connections that have asked nothing get half o
 closed, and from 90% no more are accepted, which leaves the rest to the ports for other nodes. A hard stop at half was considered and
 dropped: it would halve what a flood needs to block a port, and hold up a real crowd. Time in the server's own queue is not held against a client.
 
+A second reader found the ports for other nodes left out. The same flood on two origins' `peer_port` held a packager's new connection for 4.5 s. They now have the same share.
+
 **Tests.** `Strangers.TakeOnlyASmallPartOfTheReserveAndDoNotKeepTheOperatorOut` held 191 of 200 descriptors before.
-`Strangers.WhoSayNothingLeaveDescriptorsToTheOtherPorts` held all 150 that were allowed.
+`Strangers.WhoSayNothingLeaveDescriptorsToTheOtherPorts` held all 150 that were allowed, and so did its twin for a port for nodes.
 
 **Not covered.** A flood that fills a control port's share within one round trip can close the operator's handshake. Connections that ask
 once and fall silent are closed after 4 s from 90%, as before.

@@ -420,7 +420,7 @@ class EpollServer final : public Server, private Connection::Owner {
         if (accepted > 0) return true;  // Those are read first.
         if (!make_room_in_reserve()) return false;
       }
-      if (service_.options.faces_strangers && !keep_strangers_to_their_share(allowed)) return false;
+      if (!service_.options.use_reserve && !keep_strangers_to_their_share(allowed)) return false;
       if (use >= 1) return false;
       IpAddress peer;
       Socket socket = listener_.accept(peer);
@@ -467,7 +467,7 @@ class EpollServer final : public Server, private Connection::Owner {
   // Those who have asked nothing get half of the descriptors. More is lent to them, for a crowd, but never
   // the last tenth. Says whether another may come.
   bool keep_strangers_to_their_share(double allowed) {
-    const double share = allowed / 2 / static_cast<double>(servers_facing_strangers);
+    const double share = allowed / 2 / std::max(1.0, static_cast<double>(servers_facing_strangers));
     return static_cast<double>(unasked_.size()) < share || close_oldest_unasked(kTimeToAsk) ||
            !service_.crowded;
   }

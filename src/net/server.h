@@ -56,7 +56,7 @@ struct ServerOptions {
   // It holds only a few, and closes the oldest that has asked nothing to make room.
   bool use_reserve = false;
   // Anybody can reach it. A client is a stranger until the handler favours its connection.
-  // Strangers get little beyond spare time, and those who have asked nothing only a share of the descriptors.
+  // Strangers get little beyond spare time.
   bool faces_strangers = false;
   bool screens_uploads = false;  // For a credential, so that one whose upload is taken is no stranger either.
   std::shared_ptr<const TlsServer> tls;  // Plain HTTP without it.

@@ -164,5 +164,12 @@ TEST_F(Strangers, WhoSayNothingLeaveDescriptorsToTheOtherPorts) {
   EXPECT_LE(most_held(), 0.9 * connections_allowed());
 }
 
+TEST_F(Strangers, WhoSayNothingOnAPortForNodesLeaveDescriptorsToTheOtherPorts) {
+  options.faces_strangers = false;
+  start();
+  flood_under_limit(200, 200);
+  EXPECT_LE(most_held(), 0.9 * connections_allowed());
+}
+
 }  // namespace
 }  // namespace tidewave::net
