@@ -14,9 +14,10 @@ closed, and from 90% no more are accepted, which leaves the rest to the ports fo
 dropped: it would halve what a flood needs to block a port, and hold up a real crowd. Time in the server's own queue is not held against a client.
 
 A second reader found the ports for other nodes left out. The same flood on two origins' `peer_port` held a packager's new connection for 4.5 s. They now have the same share.
+And one refused request took a connection out of the share, so on viewers' and packagers' ports it now stays there until it shows a session or has an upload accepted. While its request is held it does not count.
 
 **Tests.** `Strangers.TakeOnlyASmallPartOfTheReserveAndDoNotKeepTheOperatorOut` held 191 of 200 descriptors before.
-`Strangers.WhoSayNothingLeaveDescriptorsToTheOtherPorts` held all 150 that were allowed, and so did its twin for a port for nodes.
+`Strangers.WhoSayNothingLeaveDescriptorsToTheOtherPorts` held all 150 that were allowed, and so did its twins for a port for nodes and for strangers who ask.
 
-**Not covered.** A flood that fills a control port's share within one round trip can close the operator's handshake. Connections that ask
-once and fall silent are closed after 4 s from 90%, as before.
+**Not covered.** A flood that fills a control port's share within one round trip can close the operator's handshake. Without mutual TLS, a connection to a port
+for nodes that asks once and falls silent is closed after 4 s from 90%, as before.

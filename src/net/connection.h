@@ -40,8 +40,8 @@ class Connection final : private Protocol::Carrier {
   bool is_urgent() const { return protocol_ && protocol_->is_urgent(); }
   bool handshake_begun() const { return handshake_begun_; }
   bool output_ended() const { return output_ended_; }
-  // Whether a whole head has ever come.
-  bool has_asked() const { return has_asked_; }
+  // It has asked nothing yet, or is a stranger that is owed no answer.
+  bool is_unproven() const { return !has_asked_ || (phase_ != Phase::kAnswer && is_stranger()); }
   bool is_idle() const { return phase_ == Phase::kIdle; }
   // A stranger that has taken far more time than it needs to show a session or a credential.
   bool is_costly() const;
@@ -62,8 +62,8 @@ class Connection final : private Protocol::Carrier {
   // For the server's use.
   std::size_t charged = 0;
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> queue_hook;
-  boost::intrusive::list_member_hook<> unasked_hook;
-  Instant awaited_since;  // When it was accepted, or its hello was answered.
+  boost::intrusive::list_member_hook<> unproven_hook;
+  Instant awaited_since;  // When it was accepted, or its hello or a request that waited was answered.
   std::size_t index = 0;
   enum class Turn : std::uint8_t { kUnknown, kAfterOthers, kUsual, kFirst } turn = Turn::kUsual;
   bool watched = false;

@@ -105,10 +105,10 @@ class EpollServer final : public Server, private Connection::Owner {
       Connection,
       boost::intrusive::member_hook<Connection, decltype(Connection::queue_hook), &Connection::queue_hook>,
       boost::intrusive::constant_time_size<false>>;
-  using Unasked =
+  using Unproven =
       boost::intrusive::list<Connection,
-                             boost::intrusive::member_hook<Connection, decltype(Connection::unasked_hook),
-                                                           &Connection::unasked_hook>>;
+                             boost::intrusive::member_hook<Connection, decltype(Connection::unproven_hook),
+                                                           &Connection::unproven_hook>>;
 
   // The listener has no `connection`.
   bool watch(int operation, const Socket& socket, Connection* connection) {
@@ -300,9 +300,9 @@ class EpollServer final : public Server, private Connection::Owner {
   bool advance(Connection& connection) {
     const bool had_begun = connection.handshake_begun();
     const bool goes_on = connection.advance();
-    if (connection.has_asked()) {
+    if (!connection.is_unproven()) {
       stop_awaiting(connection);
-    } else if (connection.handshake_begun() != had_begun) {
+    } else if (connection.handshake_begun() != had_begun || !connection.unproven_hook.is_linked()) {
       await_request(connection);
     }
     return goes_on;
@@ -311,11 +311,11 @@ class EpollServer final : public Server, private Connection::Owner {
   void await_request(Connection& connection) {
     stop_awaiting(connection);
     connection.awaited_since = loop_.now();
-    unasked_.push_back(connection);
+    unproven_.push_back(connection);
   }
 
   void stop_awaiting(Connection& connection) {
-    if (connection.unasked_hook.is_linked()) unasked_.erase(unasked_.iterator_to(connection));
+    if (connection.unproven_hook.is_linked()) unproven_.erase(unproven_.iterator_to(connection));
   }
 
   // Gives false if the connection must go.
@@ -438,10 +438,10 @@ class EpollServer final : public Server, private Connection::Owner {
   }
 
   // Closes the connection that has been awaited longest, if that is at least `time` and the fault is its own.
-  bool close_oldest_unasked(Duration time) {
+  bool close_oldest_unproven(Duration time) {
     constexpr int kMostLooks = 16;
     int looks = 0;
-    for (Connection& connection : unasked_) {
+    for (Connection& connection : unproven_) {
       if (++looks > kMostLooks || loop_.now() - connection.awaited_since < time) break;
       if (connection.queue_hook.is_linked()) continue;
       ++service_.stats.timeouts;
@@ -455,7 +455,7 @@ class EpollServer final : public Server, private Connection::Owner {
   bool make_room_in_reserve() {
     may_accept_ = listener_.queued() > 0;
     if (!may_accept_) return false;
-    if (close_oldest_unasked(0s)) return true;
+    if (close_oldest_unproven(0s)) return true;
     const auto idle = std::ranges::find_if(connections_, [](const auto& connection) {
       return connection->is_idle() && !connection->queue_hook.is_linked();
     });
@@ -464,11 +464,11 @@ class EpollServer final : public Server, private Connection::Owner {
     return true;
   }
 
-  // Those who have asked nothing get half of the descriptors. More is lent to them, for a crowd, but never
+  // Unproven connections get half of the descriptors. More is lent to them, for a crowd, but never
   // the last tenth. Says whether another may come.
   bool keep_strangers_to_their_share(double allowed) {
     const double share = allowed / 2 / std::max(1.0, static_cast<double>(servers_facing_strangers));
-    return static_cast<double>(unasked_.size()) < share || close_oldest_unasked(kTimeToAsk) ||
+    return static_cast<double>(unproven_.size()) < share || close_oldest_unproven(kTimeToAsk) ||
            !service_.crowded;
   }
 
@@ -547,7 +547,7 @@ class EpollServer final : public Server, private Connection::Owner {
   Queue handshakes_;
   Queue newcomers_;
   Queue costly_;
-  Unasked unasked_;                       // By `awaited_since`.
+  Unproven unproven_;                     // By `awaited_since`.
   std::optional<Instant> backlog_since_;  // No round since has served all that were ready.
   Handle sweep_timer_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // For callbacks that Asio has already queued.

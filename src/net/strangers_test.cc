@@ -56,12 +56,12 @@ class Strangers : public TlsFixture {
     return std::ranges::count(handler.seen, "/costly ");
   }
 
-  // Makes silent connections whose own descriptors lie above the limit, and then sets that.
-  void flood_under_limit(int connections, int limit) {
+  // Makes connections whose own descriptors lie above the limit, and then sets that.
+  void flood_under_limit(int connections, int limit, std::string_view request = "") {
     std::vector<Socket> placeholders;
     while (placeholders.empty() || placeholders.back().descriptor() < limit)
       placeholders.emplace_back(dup(0));
-    for (int i = 0; i < connections; ++i) arrive();
+    for (int i = 0; i < connections; ++i) arrive(request);
     last_ = &arrive(get("/last"));
     const rlimit lowered{static_cast<rlim_t>(limit), original_limit_.rlim_max};
     setrlimit(RLIMIT_NOFILE, &lowered);
@@ -72,7 +72,7 @@ class Strangers : public TlsFixture {
     std::uint64_t most = 0;
     EXPECT_TRUE(eventually([&] {
       most = std::max(most, server->stats().connections);
-      return !handler.seen.empty();
+      return std::ranges::count(handler.seen, "/last ") > 0;
     }));
     EXPECT_EQ(last_->reply().status, 200);
     return most;
@@ -169,6 +169,18 @@ TEST_F(Strangers, WhoSayNothingOnAPortForNodesLeaveDescriptorsToTheOtherPorts) {
   start();
   flood_under_limit(200, 200);
   EXPECT_LE(most_held(), 0.9 * connections_allowed());
+}
+
+TEST_F(Strangers, WhoAskWithoutASessionLeaveDescriptorsTooAndNoViewerIsClosedForThem) {
+  start();
+  RawClient& viewer = *add_viewers(1).front();
+  RawClient& newcomer = arrive(get("/hold"));
+  ASSERT_TRUE(eventually([&] { return !handler.held.empty(); }));
+  flood_under_limit(200, 200, get("/"));
+  EXPECT_LE(most_held(), 0.9 * connections_allowed());
+  EXPECT_EQ(viewer.ask(get("/playing")).status, 200);
+  handler.held.back().send({});
+  EXPECT_EQ(newcomer.reply().status, 200);
 }
 
 }  // namespace
