@@ -113,6 +113,7 @@ describe("keys", { concurrency: 3 }, () => {
     }
     for (const origin of [first, second])
       await until("it to be counted", () => origin.metric("tidewave_origin_uploads_refused_total"), 20);
+    assert.equal(await cluster.metric("tidewave_origin_uploads_refused_total"), 2);
     const status = await operator.run("tidewave status");
     assert.match(status, /origin-0: a request to the packagers' port was refused/);
     assert.match(status, /origin-1: .* TLS handshake failed/);

@@ -197,6 +197,9 @@ describe("commands", { concurrency: 3 }, () => {
     const up = operator.start("tidewave up");
     await printed(up, /origin-1 failed[^]*Starting it again/);
     await operator.run("tidewave replace-origin origin-1");
+    // The successor needs one partner, and the other may join a heartbeat later.
+    const ready = (await operator.status()).nodes.filter(({ state }) => state === "ready");
+    assert.match(ready.map(({ name }) => name).join(), /origin-0,origin-1|origin-1,origin-2/);
     await until("every node", async () =>
       (await operator.status()).nodes.every(({ state }) => state === "ready"),
     );
