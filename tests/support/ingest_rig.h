@@ -25,6 +25,7 @@ class LocalPublisher : public Publisher {
     world_.schedule(store_time, [this, body = std::move(body), done = std::move(done)] {
       if (down) return done(fail("only one origin answers"));
       contents[body.digest()] = body.bytes().view();
+      stored_[body.digest()] = world_.elapsed();
       done(0b11);
     });
   }
@@ -68,7 +69,10 @@ class LocalPublisher : public Publisher {
     most_changes = std::max(most_changes, timeline::decode_entry(record.entry).value().changes.size());
     if (const auto applied = ledger_.apply(record); !applied) throw std::logic_error(applied.error().message);
     watch_deadline();
+    if (world_.elapsed() >= swept_ + 15s) sweep();
   }
+
+  bool holds(std::string_view content) const { return stored_.contains(Digest::of(content)); }
 
   // No two origins are in touch for this long, so the stream clock stands still.
   void stand_still(Duration span) {
@@ -104,6 +108,19 @@ class LocalPublisher : public Publisher {
   std::size_t most_changes = 0;  // In one record.
 
  private:
+  // Deletes as an origin does. `contents` stays, for the tests to read.
+  void sweep() {
+    swept_ = world_.elapsed();
+    std::map<Digest, Duration> kept;
+    ledger_.for_each_object([&](const timeline::Object& object) {
+      kept.insert(stored_.extract(object.digest));
+      if (!kept.contains(object.digest) && contents.contains(object.digest))
+        throw std::logic_error("an object is in use after it was deleted: " + contents.at(object.digest));
+    });
+    std::erase_if(stored_, [&](const auto& each) { return each.second + 60s < swept_; });
+    stored_.merge(kept);
+  }
+
   void watch_deadline() {
     const auto deadline = ledger_.next_deadline();
     if (!deadline) return;
@@ -119,6 +136,8 @@ class LocalPublisher : public Publisher {
   std::uint64_t turn_ = 0;
   std::vector<std::pair<StreamClock, Duration>> outages_;
   Duration lost_{};
+  std::map<Digest, Duration> stored_;
+  Duration swept_{};
 };
 
 class Rig {
