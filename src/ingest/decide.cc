@@ -8,6 +8,7 @@
 #include "ingest/derived.h"
 #include "ingest/draft.h"
 #include "ingest/ending.h"
+#include "ingest/keeping.h"
 #include "ingest/limits.h"
 #include "ingest/master.h"
 #include "ingest/named.h"
@@ -65,7 +66,7 @@ class FactTaker {
     }
     if (!make_room_for_run(channel_, arrival_.label)) return too_many_runs();
     note_.operator_ends = playlist.operator_ends;
-    if (channel_.event() == nullptr) note_.policy = playlist.policy;
+    take_policy(playlist.policy);
     Run& run = (arrival_.label.start ? named::run_of : derived::run_of)(channel_, arrival_, playlist);
     const RunId id = run.id;
     const auto redated =
@@ -90,6 +91,7 @@ class FactTaker {
     if (order == Order::kTakeDown) {
       channel_.emit(timeline::TakeDown{});
       clear_event(channel_);
+      note_.keeps_from = channel_.upload_time() + 1us;
     } else {
       note_.operator_ended = order == Order::kEnd ? channel_.upload_time() : kLongAgo;
       order == Order::kEnd ? bar_runs(channel_) : lift_bars(channel_);
@@ -122,6 +124,17 @@ class FactTaker {
     note_.active = channel_.now();
     settle(channel_);
     return {};
+  }
+
+  // A longer retention changes no playlist, so it need not wait for the next event.
+  void take_policy(const timeline::Policy& policy) {
+    const timeline::Event* event = channel_.event();
+    if (event == nullptr) {
+      note_.policy = policy;
+    } else if (policy.retention > event->policy.retention) {
+      Duration& raised = note_.retentions[event->id];
+      raised = std::max(raised, policy.retention);
+    }
   }
 
   bool is_new_order() {
@@ -218,12 +231,18 @@ Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock c
     if (due > clock) break;
     meet_deadline(draft, name);
   }
+  renew_names(draft);
   // A sweep reads a channel's whole window, so channels take turns in groups.
   const auto is_swept = [&](std::size_t nth_channel) {
     const Duration offset = static_cast<int>(nth_channel / 32) * 150ms;
     return clock + offset >= next_sweep(ledger.state().clock() + offset);
   };
-  for (timeline::Change& change : timeline::due_expiry(draft.state, clock, is_swept))
+  const auto raised_retention = [&](std::string_view name, timeline::EventId event) {
+    const ChannelNote* note = draft.note_of(name);
+    const Duration* raised = note == nullptr ? nullptr : find_note(note->retentions, event);
+    return raised == nullptr ? 0s : *raised;
+  };
+  for (timeline::Change& change : timeline::due_expiry(draft.state, clock, is_swept, raised_retention))
     draft.add(std::move(change));
 
   const auto deadline = ledger.next_deadline();

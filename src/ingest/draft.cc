@@ -4,6 +4,7 @@
 #include <boost/pfr/core.hpp>
 
 #include "base/text.h"
+#include "ingest/keeping.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
 #include "ingest/weight.h"
@@ -155,8 +156,11 @@ NameNote& ChannelDraft::edit_name(const Label& label, std::string_view path) {
   const std::string key = name_key(name_, label, path);
   const auto* before = find<NameNote>(key);
   std::optional<NameNote>& edit = own_.edits.names[key];
-  NameNote& edited = edit ? *edit : edit.emplace(before == nullptr ? NameNote{} : *before);
-  edited.due = std::max(edited.due, now() + kFileMemory);
+  if (edit) return *edit;
+  NameNote& edited = edit.emplace(before == nullptr ? NameNote{} : *before);
+  release_files(note, edited, now());
+  edited.due = now() + kFileMemory;
+  edited.idle_since.reset();
   return edited;
 }
 
@@ -224,6 +228,9 @@ ChannelDraft::Effect ChannelDraft::stage() {
   note.weight_counted += std::max<std::ptrdiff_t>(growth_of(own_.edits.names), 0);
   if (forgotten_) {
     clear();
+    for_each_stored<NameNote>([&](std::string_view key, const NameNote& /*name*/) {
+      own_.edits.names[prefix_ + std::string(key)].reset();
+    });
     own_.edits.channels[name_].reset();
   } else if (const auto* before = find<ChannelNote>(name_); before == nullptr || *before != note) {
     own_.edits.channels[name_] = note;

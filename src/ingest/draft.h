@@ -46,6 +46,11 @@ class ChannelDraft {
   const timeline::Event* event() const;
   // The channel's newest event, live or not.
   const timeline::Event* last_event() const;
+  bool has_event(timeline::EventId id) const { return own_.state.event(name_, id) != nullptr; }
+
+  void for_each_published(const Ledger::ObjectVisitor& visit) const {
+    own_.state.for_each_object(name_, visit);
+  }
 
   Run* air() { return find_note(runs, note.air); }
   const Run* air() const { return find_note(runs, note.air); }

@@ -57,9 +57,9 @@ struct Place {
 // Whether the feed has these bytes at another place, so that they cannot be this cell's own upload.
 bool is_spent(const Place& place, const NameNote& name, const File& file);
 // The upload that a name means when it is listed again with no new one: a slate, or empty subtitles.
-const File* reused_file(const ChannelDraft& channel, const Place& place, const NameNote& name);
+const File* reused_file(const Place& place, const NameNote& name);
 
-// Makes the cell whole, or with no file takes its bytes away again.
+// Makes the cell whole, unless one of the files is no longer kept. With no file, takes its bytes away again.
 void fill(ChannelDraft& channel, const Place& place, std::optional<File> file, const Table<File>& shared);
 void note_published(ChannelDraft& channel, const Place& place);
 

@@ -38,6 +38,9 @@ inline constexpr std::size_t kMostAwaited = 4096;     // Segments of one playlis
 inline constexpr std::size_t kMostMissing = 64;       // Of those, the ones that have not been uploaded.
 inline constexpr std::size_t kMostRuns = 64;          // That one channel remembers.
 inline constexpr std::size_t kMostRoutes = 24;  // Pairs of a sender's address and an origin, in one channel.
+// Of one channel's names that are kept beyond kFileMemory, and of their files.
+inline constexpr std::size_t kMostLasting = 1024;
+inline constexpr std::uint64_t kLargestLasting = std::uint64_t{1} << 30;
 inline constexpr std::size_t kLongestPath = 512;
 inline constexpr std::size_t kLargestPlaylist = std::size_t{8} << 20;
 // In memory, where each segment has its own copy of the keys in force.

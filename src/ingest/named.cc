@@ -191,7 +191,7 @@ void bind(ChannelDraft& channel, const Place& place) {
   const NameNote* name = channel.name(place.run.label, place.cell.segment.path);
   if (name == nullptr) return;
   const File* file = own_file(channel, place, *name);
-  if (file == nullptr) file = reused_file(channel, place, *name);
+  if (file == nullptr) file = reused_file(place, *name);
   if (file == nullptr) return;
   Table<File> shared;
   for (const std::string_view path : shared_paths(place.cell.segment)) {

@@ -49,6 +49,7 @@ bool advance(ChannelDraft& channel) {
 void settle(ChannelDraft& channel) {
   ChannelNote& note = channel.note;
   note.due.reset();
+  std::erase_if(note.retentions, [&](const auto& each) { return !channel.has_event(each.first); });
   classify_tracks(channel);
   derived::adopt_joiners(channel);
   note.is_behind = !advance(channel);
@@ -72,7 +73,9 @@ void settle(ChannelDraft& channel) {
     }
     end_event(channel, end ? "by the packager" : "after a day without uploads");
   }
-  if (!note.taken_down && channel.reached(note.active + kChannelMemory)) channel.forget();
+  if (note.taken_down || !channel.reached(note.active + kChannelMemory)) return;
+  if (note.retentions.empty()) return channel.forget();
+  channel.reached(channel.now() + kFileMemory);
 }
 
 }  // namespace tidewave::ingest

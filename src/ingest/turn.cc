@@ -47,6 +47,7 @@ void begin(ChannelDraft& channel, std::size_t weight) {
     note.uploads_counted = 0;
     note.weight_counted = 0;
   }
+  if (note.keeps_from == kNever) note.keeps_from = channel.upload_time();
   if (weight > kHeaviestNotes / 2) drop_waiting(channel, 2 * kMostLag);
 }
 

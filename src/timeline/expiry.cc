@@ -88,8 +88,7 @@ Number kept_for_gaps(const Group& group, Number first) {
   return first;
 }
 
-std::vector<Trim> due_trims(const Event& event, StreamClock clock) {
-  const Policy& policy = event.policy;
+std::vector<Trim> due_trims(const Event& event, const Policy& policy, StreamClock clock) {
   const std::vector<Group> groups = groups_of(event);
   std::vector<Trim> due;
   for (const Group& group : groups) {
@@ -110,17 +109,20 @@ std::vector<Trim> due_trims(const Event& event, StreamClock clock) {
 }  // namespace
 
 std::vector<Change> due_expiry(const State& state, StreamClock clock,
-                               const std::function<bool(std::size_t)>& is_swept) {
+                               const std::function<bool(std::size_t)>& is_swept,
+                               const std::function<Duration(std::string_view, EventId)>& raised_retention) {
   std::vector<Change> due;
   std::size_t nth = 0;
   for (const auto& [name, channel] : state.channels()) {
     if (is_swept && !is_swept(nth++)) continue;
     for (const auto& event : channel->events) {
-      const Duration afterlife = std::max(retention(event->policy), grace(event->policy));
+      Policy policy = event->policy;
+      if (raised_retention) policy.retention = std::max(policy.retention, raised_retention(name, event->id));
+      const Duration afterlife = std::max(retention(policy), grace(policy));
       if (event->ended && clock - *event->ended >= afterlife) {
         due.push_back({name, ForgetEvent{event->id}});
       } else {
-        for (Trim& trim : due_trims(*event, clock)) due.push_back({name, std::move(trim)});
+        for (Trim& trim : due_trims(*event, policy, clock)) due.push_back({name, std::move(trim)});
       }
     }
   }

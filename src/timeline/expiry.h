@@ -13,7 +13,9 @@ namespace tidewave::timeline {
 
 // The Trim and ForgetEvent changes that are due at `clock`. Costs about a playlist's length per track that
 // has something to expire, so call it every few seconds rather than for every entry.
-std::vector<Change> due_expiry(const State& state, StreamClock clock,
-                               const std::function<bool(std::size_t nth_channel)>& is_swept = nullptr);
+std::vector<Change> due_expiry(
+    const State& state, StreamClock clock,
+    const std::function<bool(std::size_t nth_channel)>& is_swept = nullptr,
+    const std::function<Duration(std::string_view channel, EventId)>& raised_retention = nullptr);
 
 }  // namespace tidewave::timeline

@@ -1,0 +1,36 @@
+// Which uploads the origins keep beside the timeline. There is one rule: what a playlist may still name is
+// kept, and what is not kept cannot be named.
+//
+// A file that was given to a segment is kept for the channel's retention, and any other while its name is
+// known. Names are forgotten kFileMemory after their last use. Those of init segments, keys, slates and files
+// that no playlist has listed yet last while their run is remembered, within a quota.
+#pragma once
+
+#include "ingest/feeds.h"
+
+namespace tidewave::ingest {
+
+// `channel` is null if it has no note.
+bool is_kept(const ChannelNote* channel, const NameNote& name, const File& file, StreamClock now);
+
+// Marks the files that are not kept, so that no later change to the name brings them back.
+void release_files(const ChannelNote& channel, NameNote& name, StreamClock now);
+
+// Whether the origins are sure to have the bytes of a file of that name.
+bool has_bytes_of(ChannelDraft& channel, const Label& label, std::string_view path, const File& file);
+
+// For a file that is being given to a segment.
+void keep_for_retention(const ChannelDraft& channel, NameNote& name, const File& file);
+
+// Replaces the feed's init segments and keys. The packager may go back to the old ones, so their names keep
+// them.
+void put_in_force(ChannelDraft& channel, const Place& place, const Table<File>& in_force);
+
+// Keeps what may be a slate or an ad: the playlist's segment that follows a discontinuity, and those that it
+// shows to lie between that and the one before.
+void note_break(ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist, Sequence sequence);
+
+// Renews the names that would be forgotten with this record and are to last.
+void renew_names(Draft& draft);
+
+}  // namespace tidewave::ingest
