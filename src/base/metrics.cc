@@ -48,6 +48,10 @@ Histogram& Registry::histogram(const HistogramDef& def, const Labels& labels) {
   return family(prometheus::BuildHistogram(), def, *registry_).Add(labels, seconds);
 }
 
+void Registry::remove(const GaugeDef& def, const Labels& labels) {
+  family(prometheus::BuildGauge(), def, *registry_).Remove(&gauge(def, labels));
+}
+
 double Registry::total(std::string_view name) const {
   double sum = 0;
   for (const auto& collected : registry_->Collect()) {

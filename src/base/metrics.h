@@ -59,6 +59,9 @@ class Registry {
   Gauge& gauge(const GaugeDef& def, const Labels& labels = {});
   Histogram& histogram(const HistogramDef& def, const Labels& labels = {});
 
+  // No reference to it may be left.
+  void remove(const GaugeDef& def, const Labels& labels);
+
   // The sum of a counter or gauge over all its labels.
   double total(std::string_view name) const;
   // In Prometheus's text format.

@@ -42,7 +42,8 @@ void Settings::describe(SettingVisitor& visitor) {
   visitor.size("max_upload", max_upload, {std::uint64_t{1} << 10, std::uint64_t{256} << 20},
                "The largest segment that a packager may upload.");
   visitor.size("max_buffered", max_buffered, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
-               "Memory for uploads that are not yet on two origins. One channel may fill half of it.");
+               "Memory for uploads that are not yet on two origins. One channel may fill half of it. Unless "
+               "set, no more than a quarter of the machine's or container's.");
   visitor.number("max_channels", max_channels, {1, kMostChannels},
                  "New channels are refused beyond this, and those that exist go on. Publishing keeps its "
                  "deadline for the default, "

@@ -5,6 +5,7 @@
 #include "config/units.h"
 #include "edge/settings.h"
 #include "node/vitals.h"
+#include "origin/settings.h"
 #include "shield/settings.h"
 
 namespace tidewave::node {
@@ -31,16 +32,31 @@ std::string whole_mebibytes(double bytes) {
   return fmt::format("{} MiB", static_cast<std::uint64_t>(bytes / kMiB));
 }
 
+Result<ByteSize> at_most(double largest, std::string_view setting, ByteSize size,
+                         const config::Cluster& cluster, const config::NodeConfig& node, double memory) {
+  if (static_cast<double>(size.bytes) <= largest) return size;
+  return fail(R"({}: `{}` of {} is {}, and its machine or container has {}; set "{}" at most)",
+              cluster.file.string(), setting, node.name, config::format_size(size), whole_mebibytes(memory),
+              whole_mebibytes(largest));
+}
+
 }  // namespace
 
 Result<ByteSize> cache_memory_of(const config::Cluster& cluster, const config::NodeConfig& node,
                                  double memory) {
   const ByteSize size = node.role == Role::kShield ? configured<shield::Settings>(cluster, node, memory)
                                                    : configured<edge::Settings>(cluster, node, memory);
-  if (static_cast<double>(size.bytes) <= largest_cache(memory)) return size;
-  return fail(R"({}: `cache_memory` of {} is {}, and its machine or container has {}; set "{}" at most)",
-              cluster.file.string(), node.name, config::format_size(size), whole_mebibytes(memory),
-              whole_mebibytes(largest_cache(memory)));
+  return at_most(largest_cache(memory), "cache_memory", size, cluster, node, memory);
+}
+
+// Uploads that are still arriving may take another quarter.
+Result<ByteSize> max_buffered_of(const config::Cluster& cluster, const config::NodeConfig& node,
+                                 double memory) {
+  origin::Settings defaults;
+  std::uint64_t& usual = defaults.ingest.max_buffered.bytes;
+  usual = static_cast<std::uint64_t>(std::min(static_cast<double>(usual), memory / 4));
+  const ByteSize size = config::settings_of(cluster, node, defaults).ingest.max_buffered;
+  return at_most(memory / 2, "max_buffered", size, cluster, node, memory);
 }
 
 Result<> check_cache_memory(const config::Cluster& cluster) {
@@ -48,8 +64,9 @@ Result<> check_cache_memory(const config::Cluster& cluster) {
   if (!host && config::spans_machines(cluster)) return {};
   const double memory = Allotment::read().memory;
   for (const config::NodeConfig& node : cluster.nodes) {
-    if ((host && node.host != *host) || !has_cache(node.role)) continue;
-    if (const auto size = cache_memory_of(cluster, node, memory); !size) return fail(size.error());
+    if ((host && node.host != *host) || node.role == Role::kRouter) continue;
+    const auto size = (node.role == Role::kOrigin ? max_buffered_of : cache_memory_of)(cluster, node, memory);
+    if (!size) return fail(size.error());
   }
   return {};
 }

@@ -1,4 +1,5 @@
-// Fits the cache of an edge or a shield into the memory that its machine or container gives it.
+// Fits an edge's or a shield's cache, and an origin's waiting uploads, into the memory that its machine or
+// container gives it.
 #pragma once
 
 #include "base/settings.h"
@@ -12,6 +13,10 @@ inline bool has_cache(Role role) {
 
 // The node's `cache_memory`, or its default within `memory` bytes. Fails if one that is set cannot fit.
 Result<ByteSize> cache_memory_of(const config::Cluster& cluster, const config::NodeConfig& node,
+                                 double memory);
+
+// The same for an origin's `max_buffered`.
+Result<ByteSize> max_buffered_of(const config::Cluster& cluster, const config::NodeConfig& node,
                                  double memory);
 
 // For the folder's nodes, if they run on this machine.

@@ -7,6 +7,7 @@
 #include "net/memory_budget.h"
 #include "net/server.h"
 #include "net/tls.h"
+#include "node/cache_memory.h"
 #include "node/heap.h"
 #include "node/host.h"
 #include "node/vitals.h"
@@ -23,10 +24,11 @@ const metrics::GaugeDef kSource{
     "tidewave_origin_source_state",
     "An encoder of a live event, by `channel` and `source`: 2 on air, 1 standing by, 0 silent."};
 
-constexpr std::size_t kMostSources = 4000;  // A series cannot be removed, and packagers choose the names.
 constexpr std::size_t kLargestUpload = std::size_t{256} << 20;  // The gateway has its own, lower limit.
 
-origin::Settings read_settings(const Setup& setup) {
+Result<origin::Settings> read_settings(const Setup& setup) {
+  const auto max_buffered = max_buffered_of(setup.cluster, setup.self, Allotment::read().memory);
+  if (!max_buffered) return fail(max_buffered.error());
   auto settings = setup.settings<origin::Settings>();
   ingest::Settings& ingest = settings.ingest;
   ingest.defaults = config::channel_defaults<ingest::ChannelSettings>(setup.cluster);
@@ -34,6 +36,7 @@ origin::Settings read_settings(const Setup& setup) {
       config::channel_settings<ingest::ChannelSettings, decltype(ingest.channels)>(setup.cluster);
   ingest.defaults.format = setup.cluster.format;
   for (auto& [name, channel] : ingest.channels) channel.format = setup.cluster.format;
+  ingest.max_buffered = *max_buffered;
   ingest.token = setup.cluster.ingest_token;
   return settings;
 }
@@ -79,29 +82,32 @@ class OriginService final : public Service, public Node {
 
   Result<> reload(const Setup& setup) override {
     const Result<> certificate = tls_ ? tls_->reload(tls_options(setup)) : Result<>();
-    return certificate
-        .and_then([&] { return origin_->reconfigure(setup.cluster.fleet(), read_settings(setup)); })
+    return certificate.and_then([&] { return read_settings(setup); })
+        .and_then([&](const origin::Settings& settings) {
+          return origin_->reconfigure(setup.cluster.fleet(), settings);
+        })
         .map([&] { limit_arriving_uploads(setup); });
   }
 
   void collect_metrics() override {
     double stalled = 0;
-    for (auto& [labels, state] : sources_) state = 0;
+    for (const metrics::Labels& labels : std::exchange(sources_, {})) host_.metrics().remove(kSource, labels);
     for (const auto& [channel, figures] : origin_->status().channels) {
       stalled += figure(figures, "stalled");
       for (const auto& [name, state] : figures) {
         std::string_view source = name;
         if (!take_prefix(source, "source:")) continue;
-        const metrics::Labels labels{{"channel", channel}, {"source", std::string(source)}};
-        if (sources_.size() < kMostSources || sources_.contains(labels)) sources_[labels] = state;
+        sources_.push_back({{"channel", channel}, {"source", std::string(source)}});
+        host_.metrics().gauge(kSource, sources_.back()).Set(state);
       }
     }
-    for (const auto& [labels, state] : sources_) host_.metrics().gauge(kSource, labels).Set(state);
     host_.metrics().gauge(kStalled).Set(stalled);
   }
 
  private:
   Result<> open_folder(const Setup& setup) {
+    const auto settings = read_settings(setup);
+    if (!settings) return fail(settings.error());
     const std::filesystem::path folder = setup.cluster.resolve(setup.self.data_dir);
     auto disk = net::open_disk(host_.loop(), folder);
     if (!disk) return fail(disk.error());
@@ -111,7 +117,7 @@ class OriginService final : public Service, public Node {
     const auto index =
         std::ranges::find(fleet.origins, setup.self.name, &Member::name) - fleet.origins.begin();
     origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics()}, fleet, index,
-                                    read_settings(setup));
+                                    *settings);
     host_.loop().run_until([&] { return origin_->opened().has_value(); }, 10min);
     const Result<> opened = origin_->opened().value_or(fail("the data folder was not read to its end"));
     return opened ? opened : fail("{}: {}", folder.string(), opened.error().message);
@@ -155,7 +161,8 @@ class OriginService final : public Service, public Node {
   ingest::Monitor ports_monitor_{host_.loop(), host_.metrics()};
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<origin::Origin> origin_;
-  std::map<metrics::Labels, double> sources_;
+  std::vector<metrics::Labels>
+      sources_;  // Packagers choose the names, so only the present ones have a series.
   std::shared_ptr<net::TlsServer> tls_;
   std::vector<std::unique_ptr<net::Server>> servers_;
   Handle handshake_timer_;
