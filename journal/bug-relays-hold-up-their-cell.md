@@ -35,6 +35,14 @@ In virtual time, six edges, two to five shields, 24 s of six renditions. "Late" 
 **Left.** Three lossy relays still lower the site in 3 runs of 100. It is probably a lossy neighbour that passes the polls and fails the sample, but I did not trace it.
 Nobody stalls by it. Earlier forms of the fix lowered 2 of 300 with two lossy relays, and took 4.2 s once in 300 with three, so those rates are small and not zero.
 
+A second reader found two more cases.
+
+- When every later candidate hung, a full uplink was reported only after the probe's timeout of 2 s, so a second round was published at full size. The timeout is now
+  what the polls can take, about half a second. `SharedUplink.*ThoughNoNeighbourAnswers` failed in 200 seeds of 200 before, and in none after.
+- A narrow first relay together with a lossy or starved shield lowers the site when the probe goes to that shield, which is bad for every neighbour: 50 of 200 seeds, all with two shields.
+  Nobody was late. Polling only the shield that gives the sample left it at 50, and late rounds on halved shields' links went from 6 of 400 to 10, so I took that back. Accepting either of two shields
+  would make a wrong handover on a full link likelier, and that stalls viewers, where this only lowers them. It is open: `ANarrowRelayAndALossyShield.LowerNobody`.
+
 **Tests.** `Random/NodeFaults.*`, `ThreeLossyRelays.*` and `SharedUplink.*` in `src/shield/node_faults_test.cc`, and `LateFills.RelaysThatAreCatchingUp*`.
 
 **Cost.** On a full uplink, some dozens of polls every 2 s, and now and then a sample of 0.1 s of the link. A bad relay tries again every 20 s, which delays one round by under a second.

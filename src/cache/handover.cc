@@ -7,7 +7,6 @@
 namespace tidewave::cache {
 namespace {
 
-constexpr Duration kProbeTimeout = 2s;
 // As long as a probe takes on a quick, free way.
 constexpr Duration kLastCall = 200ms;
 constexpr Duration kBetweenProbes = 2s;
@@ -28,7 +27,7 @@ void Handover::ask(const Member& neighbour, const ProbeRequest& request) {
                                     {.method = http::Method::kPost,
                                      .target = std::string(kProbePath),
                                      .body = Bytes(codec::encode(request)),
-                                     .timeout = kProbeTimeout},
+                                     .timeout = request.longest_time() + kLastCall},
                                     std::bind_front(&Handover::on_answer, this, neighbour, request)));
   ++unanswered_;
 }

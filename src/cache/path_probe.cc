@@ -53,6 +53,11 @@ std::optional<ProbeRequest> ProbeRequest::read(std::string_view body, const std:
   return *std::move(asked);
 }
 
+Duration ProbeRequest::longest_time() const {
+  return kFirstRoundTrips * round_trip + ParentLinks::kQueueTarget +
+         (kPolls - 1) * (kBetweenPolls + round_trip + kNoQueue);
+}
+
 void PathProbe::serve(const http::Request& request, http::Responder responder) {
   auto asked = ProbeRequest::read(request.body.view(), shields_);
   if (!asked)

@@ -22,9 +22,11 @@ struct ProbeRequest {
                          const ObjectRef& object, const Address& holder);
   // Refuses one that is malformed, or that names any other address than these shields'.
   static std::optional<ProbeRequest> read(std::string_view body, const std::vector<Member>& shields);
+  // By then an edge that runs has answered.
+  Duration longest_time() const;
 
-  std::vector<Address>
-      shields;            // Each is polled a few times, which costs next to nothing, and finds most queues.
+  // Each is polled a few times, which costs next to nothing, and finds most queues.
+  std::vector<Address> shields;
   Duration round_trip{};  // With no queue.
   // With no shields to poll, this one is asked for `sample`: a piece too large to pass the neighbour's link
   // in time.

@@ -85,7 +85,9 @@ class Trial {
       // As the governor counts them.
       const auto late = std::ranges::count_if(
           tree.edges, [](const auto& edge) { return !edge.host.paused() && edge.cache.late(); });
-      if (late >= std::min<std::ptrdiff_t>(2, std::ssize(tree.edges)) && !lowered_after) lowered_after = at;
+      const auto running =
+          std::ranges::count_if(tree.edges, [](const auto& edge) { return !edge.host.paused(); });
+      if (late >= std::min<std::ptrdiff_t>(2, running) && !lowered_after) lowered_after = at;
     }
   }
 
@@ -187,6 +189,30 @@ TEST(ThreeLossyRelays, LowerNobody) {
   });
 }
 
+void play_with_a_narrow_relay_and_a_lossy_shield(Trial& trial) {
+  trial.narrow(trial.spoil_relays(1), trial.narrow_share());
+  trial.lose_packets(trial.tree.shields[0].host, 0.3);
+  trial.play(12);
+}
+
+TEST(ANarrowRelayAndALossyShield, DelayNoSoundEdge) {
+  for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Trial trial(seed, 6);
+    play_with_a_narrow_relay_and_a_lossy_shield(trial);
+    EXPECT_LE(trial.slowest / 1ms, 4000) << seed;
+  }
+}
+
+TEST(ANarrowRelayAndALossyShield, LowerNobody) {
+  KNOWN_ISSUE("lossy-relays", {
+    for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
+      Trial trial(seed, 6);
+      play_with_a_narrow_relay_and_a_lossy_shield(trial);
+      ASSERT_FALSE(trial.lowered_after) << seed;
+    }
+  });
+}
+
 TEST(SharedUplink, IsFoundFullBeforeTheNextRoundAndIsNotHandedFromRelayToRelay) {
   for (std::uint64_t seed = 0; seed < 2 * kSeeds; ++seed) {
     Trial trial(seed, 6);
@@ -196,6 +222,18 @@ TEST(SharedUplink, IsFoundFullBeforeTheNextRoundAndIsNotHandedFromRelayToRelay) 
     trial.play(2, true);
     EXPECT_LE(trial.slowest / 1ms, 4000) << seed;
     EXPECT_TRUE(trial.sound.back()->follower.handed_over().empty()) << seed;
+  }
+}
+
+TEST(SharedUplink, IsFoundFullBeforeTheNextRoundThoughNoNeighbourAnswers) {
+  for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Trial trial(seed, 2);
+    trial.sound.back()->host.pause();
+    trial.sound.pop_back();
+    trial.play(3);
+    trial.narrow_uplink(0.6);
+    trial.play(1);
+    EXPECT_LE(trial.lowered_after.value_or(1h) / 1ms, 1600) << seed;
   }
 }
 
