@@ -109,6 +109,15 @@ bool Tree::has_ceiling() const {
   });
 }
 
+std::set<Digest> Tree::listed_objects() const {
+  std::set<Digest> listed;
+  for (const auto& [name, process] : processes_) {
+    if (const auto* origin = dynamic_cast<const origin::Origin*>(process.node.get()))
+      origin->state().for_each_object([&](const timeline::Object& object) { listed.insert(object.digest); });
+  }
+  return listed;
+}
+
 void Tree::start_origin(Host& host, Process& process) const {
   origin::Settings settings;
   settings.ingest.token.digest = Digest::of(kIngestToken);

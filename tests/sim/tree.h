@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/digest.h"
 #include "base/metrics.h"
 #include "base/node.h"
 #include "edge/settings.h"
@@ -52,6 +53,8 @@ class Tree {
   Result<> ready(const std::string& node) const;
   // Whether any running origin knows of a ceiling.
   bool has_ceiling() const;
+  // The objects in the timeline of any running origin.
+  std::set<Digest> listed_objects() const;
   std::size_t shield_starts() const { return shield_starts_; }
 
   // Edges that spoil the segments which they send to their neighbours.

@@ -22,6 +22,8 @@ endfunction()
 plant(ack_after_one_copy origin/replicator.cc ">= kQuorum" ">= 1" "one copy")
 plant(segment_not_synced origin/object_store.cc
   "disk_.sync(writes_.at(digest).lane, path_of(digest)," "disk_.remove(writes_.at(digest).lane, \"nothing\"," "one copy")
+plant(listed_object_deleted origin/upkeep.cc "std::ranges::binary_search(in_use," "false && std::ranges::binary_search(in_use,"
+  "one copy")
 plant(vote_not_synced origin/journal.cc
   "then(finish, [this, finish] { disk_.sync(kLane, kPath, finish)" "then(finish, [finish] { finish({})"
   "lost|backwards|changed")
