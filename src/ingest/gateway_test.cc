@@ -87,10 +87,10 @@ TEST_F(GatewayTest, ChecksThePackagersDigest) {
 TEST_F(GatewayTest, AcknowledgesDeleteAndManifestsAndGivesPlaylistsBack) {
   EXPECT_EQ(await(send(Method::kGet, "/ingest/match/v.m3u8", "")).status, 404);
   EXPECT_EQ(v.list(-1), 200);
-  v.push(0);
-  EXPECT_EQ(await(send(Method::kDelete, "/ingest/match/v0.ts", "")).status, 200);
+  v.as("@main.1").push(0);
+  EXPECT_EQ(await(send(Method::kDelete, "/ingest/match@main.1/v0.ts", "")).status, 200);
   EXPECT_EQ(put("match.mpd", "<MPD/>"), 200);
-  EXPECT_EQ(await(send(Method::kGet, "/ingest/match/v.m3u8", "")).body.view(), v.playlist(0));
+  EXPECT_EQ(await(send(Method::kGet, "/ingest/match@main.1/v.m3u8", "")).body.view(), v.playlist(0));
   EXPECT_EQ(listed(0), "v0");
 }
 
@@ -144,15 +144,16 @@ TEST_F(GatewayTest, FindsSegmentsBehindABaseUrlOrInASubfolder) {
 
 TEST_F(GatewayTest, ListsASegmentOnlyWithItsInitAndFollowsANewOne) {
   v.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+  v.label = "@main.1";
   const auto reply = v.start_push(0);
   wait(1s);
   EXPECT_FALSE(has_event());
-  put("init.mp4", "first", 1);
+  put("init.mp4", "first", 1, v.label);
   EXPECT_EQ(await(reply).status, 200);
   broadcast({v}, 1, 2);
   wait(20min);
   v.push(2);
-  put("init.mp4", "second", 1);
+  put("init.mp4", "second", 1, v.label);
   v.holding("w").push(0);
   EXPECT_THAT(shared_files(), testing::ElementsAre("first", "first", "first", "second"));
 }

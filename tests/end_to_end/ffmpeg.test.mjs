@@ -104,12 +104,12 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
       await live(
         clip,
         words(`${ONE_RENDITION} -hls_key_info_file key.info -hls_flags omit_endlist`),
-        `${cluster.ingestUrl("keyless")}/index.m3u8`,
+        `${cluster.ingestUrl("keyless@main.1")}/index.m3u8`,
       ).finished();
       await until("the log to name the key", () =>
         /key.bin is listed but was never uploaded/.test(cluster.origins[0].log),
       );
-      await cluster.put("keyless/key.bin", key);
+      await cluster.put("keyless@main.1/key.bin", key);
       await cluster.command("end", "keyless");
       await assertPlaysWhole("keyless");
     }),
@@ -151,7 +151,7 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
           t.after(() => socket.destroy());
           socket.on("error", () => {});
           socket.write(
-            `PUT /ingest/silent/${name} HTTP/1.1\r\nHost: origin\r\nAuthorization: Bearer ${cluster.token}\r\nContent-Length: 2\r\n\r\n1`,
+            `PUT /ingest/silent@main.1/${name} HTTP/1.1\r\nHost: origin\r\nAuthorization: Bearer ${cluster.token}\r\nContent-Length: 2\r\n\r\n1`,
           );
           return socket;
         };
@@ -159,10 +159,10 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
         await sleep(11_000); // Longer than a head may take.
         paused.write("2");
         assert.match(`${(await once(paused, "data"))[0]}`, /^HTTP\/1.1 200/);
-        assert.equal((await cluster.put("silent/c.ts", "retried")).status, 200);
+        assert.equal((await cluster.put("silent@main.1/c.ts", "retried")).status, 200);
         const entries = ["a", "b", "c"].map((name) => `#EXTINF:1,\n${name}.ts\n`).join("");
         await cluster.put(
-          "silent/index.m3u8",
+          "silent@main.1/index.m3u8",
           `#EXTM3U\n#EXT-X-TARGETDURATION:1\n${entries}#EXT-X-ENDLIST\n`,
         );
         const [{ entries: listed, discontinuities }] = (await watchWhole("silent")).all;
