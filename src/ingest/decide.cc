@@ -30,7 +30,8 @@ Arrival arrival_of(const Fact& fact, UploadTime now) {
   Times times = fact.sender.times.value_or(Times{now, now, now, now});
   for (UploadTime* time : {&times.opened, &times.sent, &times.latest, &times.done})
     *time = std::clamp(*time, kLongAgo, now + kSlack);
-  return {fact.sender.label, route_of(fact.stamp.origin, fact.sender.address), times, fact.stamp};
+  return {fact.sender.label, route_of(fact.stamp.origin, fact.sender.address), times, fact.stamp,
+          fact.sender.via_proxy};
 }
 
 // Applies one fact to its channel, and settles the channel.

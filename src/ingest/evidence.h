@@ -9,8 +9,21 @@
 
 namespace tidewave::ingest::derived {
 
-// Records an upload against its route, and gives that route's note. Valid until the next call.
-Route& hear(ChannelDraft& channel, const Arrival& arrival);
+// Records an upload against its route, and gives that route's note. Valid until the next call. One that only
+// brings the middle of a run once more is no sign that uploads have resumed.
+Route& hear(ChannelDraft& channel, const Arrival& arrival, bool is_repeat);
+// The last playlist that the feed has had by this route, if any.
+const PlaylistSummary* newest_by(const Feed& feed, RouteId route);
+// Whether a run has those bytes or awaits some, and not as its first, with which a restart would begin.
+bool is_from_midway(const ChannelDraft& channel, const NameNote& name, std::uint64_t checksum);
+// The sender of a request in the run's life was alive when that request's connection was opened. A connection
+// that is older than another run's last playlist is a proxy's.
+void extend_life(const ChannelDraft& channel, Run& run, UploadTime to);
+// Behind a proxy nothing shows when a request was sent. So after a sign of another process, a run takes no
+// file until all that the proxy may be holding has come.
+UploadTime in_doubt_until(const ChannelDraft& channel, const Run& run);
+// Whether an earlier run of its source was alive at that time or later.
+bool was_another_alive(const ChannelDraft& channel, const Run& run, UploadTime since);
 // Notes which routes have brought the bytes that runs were given under this name.
 void note_suppliers(ChannelDraft& channel, const Label& label, const NameNote& name);
 // Whether what comes by this route belongs to the run's source.
@@ -28,7 +41,7 @@ bool has_bytes(const ChannelDraft& channel, const Run& run, const Fence& fence, 
 // The run of the same source that was alive last before this one, or else the one that it diverged from.
 const Run* run_before(const ChannelDraft& channel, const Run& run);
 
-// Whether the feed has an init segment or key of the run before, and proof of a restart may be on its way.
+// Whether the feed has an init segment or key from before its life, and proof of a restart may be on its way.
 bool is_init_in_doubt(const ChannelDraft& channel, const Run& run, const Feed& feed);
 
 // Whether `run` is surely another process than `before`. If not, the packager may only have paused.
@@ -39,7 +52,9 @@ bool has_restarted(const ChannelDraft& channel, const Run& run, const Run& befor
 // The run goes on by `route`. Other routes that have brought other bytes during its life, or another run all
 // the while, become a source of their own.
 void separate_sources(ChannelDraft& channel, const Run& run, const Arrival& arrival);
-// Makes one source again of those that have long shown no difference.
+// The route has brought the run's very bytes, so its address is one more of that encoder's.
+void share_source(ChannelDraft& channel, const Run& run, RouteId route);
+// Makes one source again of those at one address that have long shown no difference.
 void merge_sources(ChannelDraft& channel, const Label& label);
 
 }  // namespace tidewave::ingest::derived

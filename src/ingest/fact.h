@@ -61,6 +61,7 @@ struct Sender {
   std::uint32_t address = 0;                  // A checksum of it.
   std::optional<Times> times;                 // None: from an earlier release.
   std::optional<std::uint32_t> max_channels;  // Its origin's setting. None likewise.
+  bool via_proxy = false;                     // So its times are only those of its arrival.
 };
 
 // A segment, an init segment or a key is on two disks. Only a playlist can tell which it is.

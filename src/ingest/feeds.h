@@ -12,6 +12,7 @@ struct Arrival {
   RouteId route = 0;
   Times times;
   Stamp stamp;
+  bool via_proxy = false;
 };
 
 Run& add_run(ChannelDraft& channel, const Arrival& arrival, std::string source);

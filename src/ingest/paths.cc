@@ -94,6 +94,10 @@ std::string text_of(const Label& label) {
   return label.start ? fmt::format("@{}.{}", label.source, *label.start) : '@' + label.source;
 }
 
+std::string named_url(std::string_view channel, std::string_view source) {
+  return fmt::format("{}{}@{}.$(date +%s%3N)/", kPathPrefix, channel, source.empty() ? "main" : source);
+}
+
 Result<Location> Location::of_target(std::string_view target) {
   return locate(Uri(target).path);
 }

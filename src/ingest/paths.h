@@ -26,6 +26,8 @@ std::string extension_of(std::string_view path);
 
 // As it stands in a URL, with its '@'. Empty if the URL has none.
 std::string text_of(const Label& label);
+// What a shell script would use to name that source's runs.
+std::string named_url(std::string_view channel, std::string_view source);
 
 struct Location {
   // Takes "/ingest/<channel>[@<source>[.<START>]]/<path>", with or without a query.

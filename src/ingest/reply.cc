@@ -5,6 +5,7 @@
 #include "ingest/derived.h"
 #include "ingest/evidence.h"
 #include "ingest/limits.h"
+#include "ingest/paths.h"
 #include "ingest/sources.h"
 
 namespace tidewave::ingest {
@@ -20,6 +21,7 @@ class Reading {
       : channel_(channel),
         playlist_(std::get<MediaPlaylist>(fact.what)),
         whole_(whole),
+        channel_name_(fact.channel),
         route_(route_of(fact.stamp.origin, fact.sender.address)),
         sent_(fact.sender.times.value_or(Times{}).sent),
         listed_(duration_from(playlist_, last_tag(playlist_).value_or(playlist_.first))),
@@ -82,6 +84,7 @@ class Reading {
       return is_in(use) && has_sent(*name, use) && !may_be_another_copys(*name, use);
     });
     const bool is_published = std::ranges::any_of(name->uses, is_its);
+    if (run_.via_proxy) return read_behind_proxy(*name, segment, cell);
     if (!has_unpublished_file(*name, sequence, is_published) &&
         (is_published || !is_listed_twice(*name, sequence)))
       return is_proved ? Verdict{} : missing(segment.path, cell);
@@ -97,11 +100,49 @@ class Reading {
     const bool is_overdue = now_ >= (cell == nullptr ? came_ : cell->listed) + kReplyBy;
     if (cell != nullptr && !is_overdue)
       return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
-    if (cell != nullptr && !cell->bytes && !shared_paths(segment).empty())
-      return incomplete(shared_paths(segment).front());
+    // Its cell is gone if another rendition has stood in.
+    const bool is_unbound = cell != nullptr ? !cell->bytes : !run_.is_named() && feed_.shared.empty();
+    if (is_unbound && !shared_paths(segment).empty())
+      return in_doubt(Kind::kIncomplete, shared_paths(segment).back());
     if (is_listed_twice(*name, sequence))
       return {Kind::kLate, fmt::format("{} is listed twice, with no discontinuity between", segment.path)};
+    const auto is_own = [&](const File& file) {
+      return run_.is_named() || derived::is_within(file, run_.alive_from(), sent_, feed_.segment);
+    };
+    const auto is_on_air = [&](const File& file) {
+      return is_own(file) && name->was_published(file.checksum());
+    };
+    if (is_published || std::ranges::any_of(name->files, is_on_air) ||
+        std::ranges::none_of(name->files, is_own))
+      return in_doubt(Kind::kLate, segment.path);
     return {Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", segment.path)};
+  }
+
+  // Any recent upload under the name may be this sender's, and none is proved to be.
+  Verdict read_behind_proxy(const NameNote& name, const ListedSegment& segment, const Cell* cell) const {
+    const auto is_waiting = [&](const File& file) {
+      return file.came <= came_ && file.times.done + kMostLag > began_ &&
+             !name.was_published(file.checksum());
+    };
+    if (std::ranges::none_of(name.files, is_waiting))
+      return {Kind::kAwaitingBytes,
+              "what has come is published, but behind a proxy only a named run can be sure"};
+    if (const auto absent = never_uploaded(segment);
+        absent && cell != nullptr && now_ >= cell->listed + kReplyBy)
+      return incomplete(*absent);
+    if (const auto refusal = refusal_of_run()) return *refusal;
+    if (cell != nullptr && now_ < cell->listed + kReplyBy &&
+        cell->sent >= derived::in_doubt_until(channel_, run_))
+      return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
+    return in_doubt(Kind::kLate, segment.path);
+  }
+
+  Verdict in_doubt(Kind kind, std::string_view path) const {
+    if (run_.is_named())
+      return {kind, fmt::format("{} has had other bytes too, and nothing shows which are meant", path)};
+    return {kind,
+            fmt::format("nothing shows which upload of {} is this run's, if any: name the runs, as in {}",
+                        path, named_url(channel_name_, run_.label.source))};
   }
 
   // Whether the published bytes came while this playlist's sender is known to have been alive. Another run
@@ -113,7 +154,7 @@ class Reading {
     const UploadTime from =
         run_.ahead_of_real_time ? run_.born : std::min(run_.born, began_ + feed_.segment / 2);
     return std::ranges::any_of(name.files, [&](const File& file) {
-      if (file.checksum() != use.checksum) return false;
+      if (file.checksum() != use.checksum || !derived::feeds(channel_, file.route, run_)) return false;
       if (!is_own) return derived::is_within(file, from, sent_, feed_.segment);
       return file.times.sent + feed_.segment / 2 + kSlack >= from &&
              derived::is_within(file, kLongAgo, run_.last, feed_.segment) && !has_restarted_since(file);
@@ -158,7 +199,7 @@ class Reading {
       if (!is_published) return !is_earlier_process(name, file, sequence);
       const bool is_own = file.route == route_;
       const bool is_recent =
-          file.times.done >= run_.born || (!run_.ahead_of_real_time && file.times.latest >= began_);
+          file.times.latest >= (run_.ahead_of_real_time ? run_.born : std::min(run_.born, began_));
       return (is_own || !has_brought_them) && (run_.is_named() || is_recent);
     });
   }
@@ -200,9 +241,16 @@ class Reading {
   std::optional<std::string_view> never_uploaded(const ListedSegment& segment) const {
     for (const std::string_view path : shared_paths(segment)) {
       const NameNote* name = channel_.name(run_.label, path);
-      if (!feed_.shared.contains(path) && (name == nullptr || name->files.empty())) return path;
+      if (!feed_.shared.contains(path) && (name == nullptr || name->files.empty()) && !was_in_use(path))
+        return path;
     }
     return std::nullopt;
+  }
+
+  bool was_in_use(std::string_view path) const {
+    const Run* before = run_.is_named() ? nullptr : derived::run_before(channel_, run_);
+    const Feed* feed = before == nullptr ? nullptr : find_note(before->feeds, playlist_.path);
+    return feed != nullptr && feed->shared.contains(path);
   }
 
   // A standby's cells are soon dropped, so one that has never had a whole cell counts from its start.
@@ -239,6 +287,7 @@ class Reading {
   const ChannelDraft& channel_;
   const MediaPlaylist& playlist_;
   const MediaPlaylist& whole_;
+  const std::string& channel_name_;
   const RouteId route_;
   const UploadTime sent_;
   const Duration listed_;   // Since its last discontinuity.

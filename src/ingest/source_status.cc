@@ -28,10 +28,7 @@ SourceStatus source_status(const Ledger& ledger, const std::string& name) {
     const Run& run = each.second;
     return !run.is_named() && run.label.source == source && run.active + kMostLag > channel.now();
   };
-  if (std::ranges::any_of(channel.runs, is_unnamed)) {
-    status.better_url =
-        fmt::format("{}{}@{}.$(date +%s%3N)/", kPathPrefix, name, source > "" ? *source : "main");
-  }
+  if (std::ranges::any_of(channel.runs, is_unnamed)) status.better_url = named_url(name, source.value_or(""));
   return status;
 }
 

@@ -135,6 +135,9 @@ Feed feed_of(const old::Track& track, Sequence shift) {
             .carried = track.carried,
             .low = track.slid_out,
             .unbroken_from = track.unlisted};
+  // So that a restart shows, even on the same input.
+  for (const OriginIndex origin : kEveryOrigin)
+    feed.newest[route_of(origin, 0)] = {{feed.made, feed.made, feed.made, feed.made}, feed.high + shift + 1};
   if (track.ended) feed.ended = {*track.ended, *track.ended};
   for (const auto& [path, object] : track.shared_files) feed.shared[path] = file_of(object, 0, track.began);
   for (const auto& [sequence, awaited] : track.awaited) {

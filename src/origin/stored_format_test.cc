@@ -71,6 +71,25 @@ TEST(StoredFormat, AFolderWithTheOldIngestNotesOpensAndItsStreamGoesOn) {
   }
 }
 
+// By the same origin as before, as the same bytes by another may be a copy that lags.
+TEST(StoredFormat, ARestartOnTheSameInputShowsAgainstTheOldIngestNotes) {
+  Trio trio;
+  trio.host(0).disk().restore(read_data_folder("origin-919eca0"));
+  ASSERT_TRUE(trio.form());
+  trio.world.run_for(5s);
+  trio.upload(0, "init.mp4", "second init");
+  std::string text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MAP:URI=\"init.mp4\"\n";
+  for (int number = 0; number < 3; ++number) {
+    trio.world.run_for(2s);
+    trio.upload(0, fmt::format("{}.m4s", number), fmt::format("second {}", number));
+    trio.upload(0, "video.m3u8", text += fmt::format("#EXTINF:2,\n{}.m4s\n", number));
+  }
+  const timeline::State state = trio.origin(1).state();
+  const timeline::Event& match = state.channel("match")->newest();
+  EXPECT_EQ(match.frontier(), 12U);
+  EXPECT_THAT(match.discontinuities, testing::ElementsAre(3, 9));
+}
+
 TEST(StoredFormat, AFolderOfALaterVersionIsRefusedUntouched) {
   sim::MemoryDisk::Image folder = read_data_folder("origin-v1");
   folder["journal"] = encode_journal({.version = JournalHeader().version + 1}, {Bytes("a later ledger")});

@@ -1,0 +1,265 @@
+// An unnamed run is given only what is proved to be its own, and hears about the rest.
+#include <gmock/gmock.h>
+
+#include "support/ingest_rig.h"
+#include "support/known_issue.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+
+class Unnamed : public testing::Test, public Rig {
+ protected:
+  // Such as "a0:x a1:x".
+  std::string with_inits() const {
+    std::vector<std::string> all;
+    if (!has_event()) return "";
+    for (Number number = event().tracks[0]->first; number < event().tracks[0]->next; ++number) {
+      const timeline::Slot& slot = event().tracks[0]->at(number);
+      slot.decoding->for_each_object([&](const timeline::Object& init) {
+        all.push_back(publisher.contents.at(slot.object.digest) + ":" + publisher.contents.at(init.digest));
+      });
+    }
+    return fmt::format("{}", fmt::join(all, " "));
+  }
+
+  // On a connection that was opened `open` ago, with its last byte `age` ago.
+  std::shared_ptr<Reply> put_slowly(const std::string& path, const std::string& body, Duration open,
+                                    Duration age = {}) {
+    struct Slow : Reply {
+      http::SocketCounters socket_counters() const override { return {.input_age = age, .output_age = open}; }
+      Duration open{};
+    };
+    const auto connection = std::make_shared<Slow>();
+    connection->open = open;
+    next_connection = connection;
+    next_age = age;
+    return start_put(path, body);
+  }
+
+  // Gives the playlist's reply.
+  http::Response push_from(std::string_view address, bool via_proxy, const Encoder& encoder, int number) {
+    const std::string bearer = fmt::format("Bearer {}", kToken);
+    const std::vector<http::Header> headers{{"Authorization", bearer}};
+    http::Response response;
+    for (const auto& [path, body] :
+         {std::pair{encoder.segment_path(number), encoder.content + std::to_string(number)},
+          {encoder.path(), encoder.playlist(number)}}) {
+      const auto reply = std::make_shared<Reply>();
+      const std::string target = "/ingest/match/" + path;
+      gateways.at(encoder.origin)
+          ->handle({http::Method::kPut, target, headers, Bytes(body), nullptr,
+                    IpAddress::parse(address).value_or(IpAddress{}), false, via_proxy},
+                   {reply, 0});
+      response = await(reply);
+    }
+    return response;
+  }
+
+  void expect_refusal(const std::shared_ptr<Reply>& reply, int status) {
+    const http::Response response = await(reply);
+    EXPECT_EQ(response.status, status);
+    EXPECT_THAT(response.body.view(), HasSubstr("/ingest/match@main.$(date +%s%3N)/"));
+  }
+
+  Encoder a{.rig = this, .content = "a"};
+  Encoder b = a.holding("b");
+  Encoder mp4{.rig = this, .content = "a", .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
+};
+
+TEST_F(Unnamed, ARestartThatLostItsInitSegmentIsNotGivenTheOldOne) {
+  mp4.first = 1'800'000'000;
+  put("init.mp4", "old");
+  broadcast({mp4}, mp4.first, mp4.first + 1);
+  wait(8s);
+  mp4.first += 10;
+  expect_refusal(mp4.holding("b").start_push(mp4.first), 412);
+  EXPECT_EQ(with_inits(), "a1800000000:old");
+}
+
+// Its twin: the process dies, and the next one sends its init segment.
+TEST_F(Unnamed, AnInitSegmentThatComesAfterItsPlaylistCountsOnlyOnceTheRunHasGoneOn) {
+  const auto reply = mp4.start_push(0);
+  wait(1s);
+  put("init.mp4", "x", 1);
+  expect_refusal(reply, 412);
+  EXPECT_EQ(mp4.push(1), 200);
+  EXPECT_EQ(with_inits(), "a0:x a1:x");
+}
+
+// Its twin: a restart whose init segment and first two segments and playlists are lost.
+TEST_F(Unnamed, APauseThatIsLongerThanTheRunsLifeCostsItsInitSegment) {
+  put("init.mp4", "x");
+  broadcast({mp4}, 0, 2);
+  wait(20min);
+  expect_refusal(mp4.start_push(2), 412);
+  EXPECT_EQ(with_inits(), "a0:x a1:x");
+}
+
+TEST_F(Unnamed, ARunKeepsItsInitSegmentThroughAPauseIfItsNumbersOrDatesShowThatItWentOn) {
+  for (const auto& [first, count, is_dated] :
+       {std::tuple{0, 700, false}, {1'800'000'000, 2, false}, {0, 2, true}}) {
+    channel = fmt::format("from{}to{}", first, count);
+    mp4.first = first;
+    if (is_dated) mp4.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:00Z";
+    put("init.mp4", "x");
+    broadcast({mp4}, first, first + count);
+    wait(20min);
+    mp4.push(first + count);
+    EXPECT_THAT(with_inits(), EndsWith(fmt::format("a{}:x", first + count)));
+  }
+}
+
+TEST_F(Unnamed, ARunKeepsItsInitSegmentThroughADiscontinuityThatComesLate) {
+  mp4.tags[3] = "#EXT-X-DISCONTINUITY";
+  put("init.mp4", "x");
+  broadcast({mp4}, 0, 3);
+  wait(700ms);
+  broadcast({mp4}, 3, 8);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | a3 a4 a5 a6 a7");
+}
+
+// The dash muxer, on a busy machine.
+TEST_F(Unnamed, AFirstSegmentMayBeLateIfItsUploadWasOpenedWithTheInitSegment) {
+  put("init.mp4", "x");
+  wait(2600ms);
+  put_slowly("v0.ts", "a0", 2600ms);
+  EXPECT_EQ(mp4.list(0) / 100, 2);
+  EXPECT_EQ(with_inits(), "a0:x");
+}
+
+TEST_F(Unnamed, AnInitSegmentMayComeEarlyOnThePlaylistsConnection) {
+  next_connection = start_put("init.mp4", "x");
+  const auto connection = std::exchange(next_connection, {});
+  wait(20s);
+  mp4.upload(0);
+  next_connection = connection;
+  start_put("v.m3u8", mp4.playlist(0));
+  wait(1s);
+  EXPECT_EQ(with_inits(), "a0:x");
+}
+
+// Its twin: a process uploads its first segment and dies, and the next one's first segment is lost.
+TEST_F(Unnamed, AFileFromBeforeTheRunsMediaIsRefused) {
+  a.upload(0);
+  wait(2200ms);
+  expect_refusal(start_put("v.m3u8", b.playlist(0)), 409);
+  EXPECT_FALSE(has_event());
+}
+
+TEST_F(Unnamed, AKeyMayBeUploadedByHandWhileTheEncoderRuns) {
+  a.head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n";
+  const auto refused = a.start_push(0);
+  for (const int number : {1, 2}) {
+    wait(1900ms);
+    if (number == 2) put("k.key", "k");
+    wait(100ms);
+    a.start_push(number);
+  }
+  wait(1s);
+  EXPECT_EQ(await(refused).status, 412);
+  EXPECT_EQ(with_inits(), "a0:k a1:k a2:k");
+}
+
+TEST_F(Unnamed, APlaylistIsNotGivenBack) {
+  a.push(0);
+  EXPECT_EQ(await(send(http::Method::kGet, "/ingest/match/v.m3u8", "")).status, 404);
+}
+
+TEST_F(Unnamed, AFirstPlaylistThatComesTwiceBeginsOneRun) {
+  put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=4\nv.m3u8\n");
+  put("init.mp4", "x");
+  wait(2s);
+  mp4.upload(0);
+  wait(1500ms);
+  const auto retry = start_put("v.m3u8", mp4.playlist(0));
+  wait(100ms);
+  next_age = 1600ms;
+  EXPECT_EQ(mp4.at(2).list(0), 200);
+  EXPECT_EQ(await(retry).status / 100, 2);
+  EXPECT_EQ(mp4.push(1), 200);
+  EXPECT_EQ(listed(0), "a0 a1");
+  EXPECT_EQ(publisher.ledger().notes().tables().runs.size(), 1);
+}
+
+TEST_F(Unnamed, APlaylistIsNotGivenTheFileOfAnEncoderAtAnotherAddress) {
+  wait(2s);
+  EXPECT_EQ(push_from("192.0.2.1", false, a, 0).status, 200);
+  wait(2s);
+  b.upload(1);
+  EXPECT_EQ(push_from("192.0.2.1", false, a, 1).status, 200);
+  EXPECT_EQ(listed(0), "a0 a1");
+}
+
+TEST_F(Unnamed, CopiesMayComeFromSeveralAddresses) {
+  for (int number = 0; number < 6; ++number) {
+    wait(2s);
+    if (number < 3) push_from("192.0.2.1", false, a, number);
+    EXPECT_EQ(push_from("2001:db8::1", false, a.at(1), number).status, 200) << number;
+  }
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5");
+}
+
+TEST_F(Unnamed, BehindAProxyARestartIsRefusedUntilAllThatMayBeHeldUpHasCome) {
+  for (int number = 0; number < 40; ++number) {
+    wait(2s);
+    EXPECT_EQ(push_from("192.0.2.1", true, a, number).status, 202);
+  }
+  wait(200ms);
+  for (int number = 0; number < 19; ++number) {
+    wait(2s);
+    const http::Response reply = push_from("192.0.2.1", true, b, number);
+    if (number < 15) {
+      EXPECT_THAT(reply.body.view(), HasSubstr("name the runs")) << number;
+    }
+  }
+  EXPECT_THAT(listed(0), EndsWith("a39 | b15 b16 b17 b18"));
+}
+
+TEST_F(Unnamed, AnOldUploadDoesNotPutTheEndOff) {
+  broadcast({a}, 0, 6);
+  a.end(5);
+  wait(2300ms);
+  a.at(1).upload(3);
+  wait(800ms);
+  EXPECT_TRUE(event().ended);
+}
+
+TEST_F(Unnamed, AQuickRestartMayListAtAnOriginThatLastSawTheOldRunsFirstPlaylist) {
+  a.upload(0);
+  a.at(1).list(0);
+  broadcast({a}, 1, 3);
+  wait(400ms);
+  a.at(2).end(2);
+  wait(1500ms);
+  b.upload(0);
+  EXPECT_EQ(b.at(1).list(0), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
+}
+
+// A process opens the upload, sends it 2 s later and dies. The network holds it for 2 s, and loses the next
+// process's. The origins see what they would see of one process that takes 2 s to get its first frame.
+TEST_F(Unnamed, AnInitSegmentIsNotThatOfADeadProcessWhoseUploadWasStillOpen) {
+  for (const char* init : {"own", "dead"}) {
+    channel = init;
+    wait(4s);
+    put_slowly("init.mp4", init, 4s);
+    wait(200ms);
+    mp4.push(0);
+  }
+  KNOWN_ISSUE("unnamed-init-in-doubt", { EXPECT_EQ(with_inits(), ""); });
+  channel = "own";
+  EXPECT_EQ(with_inits(), "a0:own");
+}
+
+// The origins see what they would see if the second copy were the good one, and the first had died.
+TEST_F(Unnamed, ADivergedCopyIsNotListedEvenIfItIsFirstWithAName) {
+  broadcast({a, a.at(1)}, 0, 2);
+  broadcast({b.at(1), a}, 2, 3);
+  KNOWN_ISSUE("diverged-copy-first", { EXPECT_EQ(listed(0), "a0 a1 a2"); });
+}
+
+}  // namespace
+}  // namespace tidewave::ingest
