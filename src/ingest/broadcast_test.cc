@@ -23,8 +23,6 @@ TEST_P(Broadcasts, ComeOutInOrderOnceEachAndAligned) {
   std::string_view name = GetParam();
   const bool is_named = take_until(name, '_') == "named";
   const Setting& setting = kSettings.find(name)->second;
-  // These two need names. Without them, ingest must only stay on its feet.
-  const bool is_hopeless = !is_named && (setting.has_proxy || !setting.names_sources);
   const int first = variable("TIDEWAVE_FIRST_SEED", 1);
   const int seeds = variable("TIDEWAVE_SEEDS", 100);
   Findings all;
@@ -36,22 +34,34 @@ TEST_P(Broadcasts, ComeOutInOrderOnceEachAndAligned) {
     if (variable("TIDEWAVE_TRACE", 0) != 0) fmt::print("{}", broadcast.story());
     if (!found.wrong.empty())
       fmt::print("wrong: {} seed {}: {}\n", GetParam(), seed, fmt::join(found.wrong, ", "));
-    EXPECT_TRUE(is_hopeless ? !found.wrong.contains("failed") && !found.wrong.contains("no reply")
-                            : found.wrong.empty());
+    if (!found.twins.empty())
+      fmt::print("twin: {} seed {}: {}\n", GetParam(), seed, fmt::join(found.twins, ", "));
+    EXPECT_TRUE(found.wrong.empty());
     wrong += found.wrong.empty() ? 0 : 1;
     twins += found.twins.empty() ? 0 : 1;
     all.prompt += found.prompt;
     all.unlisted += found.unlisted;
+    all.needless += found.needless;
+    all.uneven += found.uneven;
     all.switches += found.switches;
     all.rewinds += found.rewinds;
     all.waits.insert(all.waits.end(), found.waits.begin(), found.waits.end());
   }
+  // What it may cost to take no guess. A short sweep has too few broadcasts to judge shares.
+  if (seeds >= 100 && GetParam() != "derived_proxy") {
+    EXPECT_LE(all.unlisted, all.prompt / 50);
+    EXPECT_LE(all.needless, seeds / 20);
+    EXPECT_LE(all.uneven, seeds / 100);
+    EXPECT_LE(twins, seeds / 50);
+  }
   ASSERT_FALSE(all.waits.empty());
   std::ranges::sort(all.waits);
   fmt::print(
-      "total: {} seeds {} wrong {} twins {} prompt {} unlisted {} switches {} rewinds {} p99_wait_ms {}\n",
-      GetParam(), seeds, wrong, twins, all.prompt, all.unlisted, all.switches, all.rewinds,
-      all.waits[all.waits.size() * 99 / 100] / 1ms);
+      "total: {} seeds {} wrong {} twins {} prompt {} unlisted {} needless {} uneven {} switches {} rewinds "
+      "{} "
+      "p99_wait_ms {}\n",
+      GetParam(), seeds, wrong, twins, all.prompt, all.unlisted, all.needless, all.uneven, all.switches,
+      all.rewinds, all.waits[all.waits.size() * 99 / 100] / 1ms);
 }
 
 // Each kind is too rare for the sweep above to meet it.
@@ -66,6 +76,31 @@ TEST(RareBroadcasts, ComeOutRight) {
            {"a copy sends other bytes under a published name", "diverged", 70019945},
        }) {
     EXPECT_EQ(Broadcast(seed, kSettings.at(setting), false).findings.wrong, std::set<std::string>()) << kind;
+  }
+}
+
+TEST(RareBroadcasts, GetOnlyTrueReplies) {
+  for (const auto& [setting, seed, is_named] : {std::tuple{"diverged", 140716679, true},
+                                                {"diverged", 140802928, true},
+                                                {"stall", 120710019, false},
+                                                {"stall", 120715741, false},
+                                                {"stall", 111511488, false},
+                                                {"ordinary", 111504404, false},
+                                                {"ordinary", 111614751, false},
+                                                {"ordinary", 111624686, false},
+                                                {"frozen", 200001142, false},
+                                                {"badlink", 111501649, false},
+                                                {"badlink", 120709066, false},
+                                                {"diverged", 120704008, false},
+                                                {"diverged", 120705035, false},
+                                                {"diverged", 120708212, false},
+                                                {"diverged", 120709402, false},
+                                                {"diverged", 120701950, false},
+                                                {"diverged", 120702931, false},
+                                                {"diverged", 120708521, false},
+                                                {"diverged", 120710549, false}}) {
+    EXPECT_EQ(Broadcast(seed, kSettings.at(setting), is_named).findings.wrong, std::set<std::string>())
+        << setting << ' ' << seed;
   }
 }
 

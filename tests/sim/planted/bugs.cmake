@@ -74,7 +74,7 @@ mislist(hole_is_unmarked rows.cc "if (!has_hole) return" "if (true) return" name
 mislist(any_marker_ends ending.cc "&run == air || follows(run, *air)" true named_backup "false end")
 mislist(backup_from_its_start sources.cc "if (is_beside) from" "if (false) from" named_backup "stale switch")
 mislist(span_is_endless derived.cc "born_ <= run.last ||" "true ||" derived_badlink "no discontinuity")
-mislist(any_bytes_will_do derived_binding.cc "is_within(file, from, run_.last, place_.feed.segment) && file.times.done >= run_.born"
+mislist(any_bytes_will_do derived_binding.cc "is_within(file, from, run_.last, place_.feed.segment) && is_late_enough"
   true derived_ordinary lost)
-mislist(init_ignores_fences derived_binding.cc "if (sent >= run_.born) return false" "return false" derived_badlink "wrong init")
-mislist(appended_is_not_shifted derived.cc "feed.shift = *tag_" "feed.shift = 0" derived_ordinary misaligned)
+mislist(any_init_will_do derived_binding.cc "if (sent >= from && !is_earlier_runs(file))" "if (true)" derived_badlink "wrong init")
+mislist(encoders_are_one evidence.cc "return is_taken &&" "return false &&" derived_rivals "wrong init")
