@@ -238,12 +238,10 @@ Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock c
     const Duration offset = static_cast<int>(nth_channel / 32) * 150ms;
     return clock + offset >= next_sweep(ledger.state().clock() + offset);
   };
-  const auto raised_retention = [&](std::string_view name, timeline::EventId event) {
-    const ChannelNote* note = draft.note_of(name);
-    const Duration* raised = note == nullptr ? nullptr : find_note(note->retentions, event);
-    return raised == nullptr ? 0s : *raised;
+  const auto raised = [&](std::string_view name, timeline::EventId event) {
+    return raised_retention(draft.note_of(name), event);
   };
-  for (timeline::Change& change : timeline::due_expiry(draft.state, clock, is_swept, raised_retention))
+  for (timeline::Change& change : timeline::due_expiry(draft.state, clock, is_swept, raised))
     draft.add(std::move(change));
 
   const auto deadline = ledger.next_deadline();

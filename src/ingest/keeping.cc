@@ -133,6 +133,11 @@ bool is_kept(const ChannelNote* channel, const NameNote& name, const File& file,
   return !given || (now < file.kept_until && channel != nullptr && *given >= channel->keeps_from);
 }
 
+Duration raised_retention(const ChannelNote* channel, timeline::EventId event) {
+  const Duration* raised = channel == nullptr ? nullptr : find_note(channel->retentions, event);
+  return raised == nullptr ? 0s : *raised;
+}
+
 void release_files(const ChannelNote& channel, NameNote& name, StreamClock now) {
   for (File& file : name.files) file.released = !is_kept(&channel, name, file, now);
 }
@@ -153,10 +158,12 @@ bool has_bytes_of(ChannelDraft& channel, const Label& label, std::string_view pa
 }
 
 void keep_for_retention(const ChannelDraft& channel, NameNote& name, const File& file) {
+  const timeline::Event* event = channel.event();
+  const Duration raised = event == nullptr ? 0s : raised_retention(&channel.note, event->id);
   for (File& each : name.files) {
     if (each.object.digest != file.object.digest) continue;
     each.released = false;
-    each.kept_until = channel.now() + std::max(channel.note.policy.retention, kFresh);
+    each.kept_until = channel.now() + std::max({channel.note.policy.retention, raised, kFresh});
   }
 }
 

@@ -225,6 +225,19 @@ TEST_F(Keeping, ALongerRetentionCountsAtOnceAndAfterTheEnd) {
   EXPECT_THAT(publisher.ledger().notes().tables().channels, testing::IsEmpty());
 }
 
+TEST_F(Keeping, ALongerRetentionCountsForABackupsSegmentsToo) {
+  keep_briefly();
+  main.play(2);
+  settings.defaults.retention = 10min;
+  reconfigure();
+  for (int round = 0; round < 60; ++round) {
+    main.pace();
+    if (round < 55) main.push();
+    backup.push();
+  }
+  EXPECT_EQ(backup.show("7.ts"), 200);
+}
+
 class KeepingForRuns : public Keeping, public testing::WithParamInterface<std::string> {
  protected:
   KeepingForRuns() {

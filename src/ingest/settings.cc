@@ -12,7 +12,8 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
   visitor.duration("rewind_window", rewind_window, {0s, 6h},
                    "How much a rewind playlist lists. Zero: the channel has none.");
   visitor.duration("retention", retention, {1s, 24h},
-                   "The least time for which a published segment can be fetched.");
+                   "The least time for which a published segment can be fetched. A live event takes a longer "
+                   "one with its next playlist.");
   visitor.duration("hold_back", hold_back, {0s, 10min},
                    "How far behind live players are asked to stay. Never less than three target durations.");
   visitor.duration("target_duration", target_duration, {0s, 60s},

@@ -2,11 +2,11 @@
 #pragma once
 
 #include "base/node.h"
+#include "ingest/ledger.h"
 #include "ingest/settings.h"
-#include "timeline/state.h"
 
 namespace tidewave::origin {
 
-void add_waiting_settings(const timeline::State& state, const ingest::Settings& settings, NodeStatus& status);
+void add_waiting_settings(const ingest::Ledger& ledger, const ingest::Settings& settings, NodeStatus& status);
 
 }  // namespace tidewave::origin
