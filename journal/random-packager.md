@@ -1,0 +1,8 @@
+# The random packager
+
+It drives the ingest rig with several encoders and renditions, lengths that change, gaps, keys, slates, losses, restarts and orders. It does not judge what is listed.
+It fails if a decision throws or never ends, if a record is too large, if an entry changes, if a deleted object comes into use, or if the channel cannot be taken down.
+CI runs 40 seeds for each of three kinds of numbers, also under the sanitizers, and a fuzzer makes its choices for 20 s.
+
+On its first run beside the new way of lining renditions up, 4 of those 120 broadcasts never settled: a whole ladder left its family for a new one, again and again. The budget
+kept each record short, so the test only took very long. It now fails when a channel has been behind for 10 s. A ladder with nothing to leave now moves only its misfit.
