@@ -1,6 +1,7 @@
 // A variant that joins a named run late, and numbers its segments from 0.
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
 #include "support/scripted_runs.h"
 
 namespace tidewave::ingest {
@@ -105,6 +106,40 @@ TEST_F(Joiners, AnUndatedVariantThatOnlyBeganSlowlyIsSplicedOnceItHasCaughtUp) {
   finish();
   EXPECT_THAT(listing("v2"), testing::StartsWith("main.1:v2:0 main.1:v2:2"));
   EXPECT_THAT(listing("v2"), HasSubstr("main.1:v2:14 main.1:v1:16 main.1:v2:18"));
+}
+
+TEST_F(Joiners, AnUndatedVariantMayJoinTheBackupFirst) {
+  has_dates = false;
+  play("main.1", 0, {{"v1", "2*12"}, {.name = "v2", .lengths = "2*5", .from = 14}});
+  play("backup.1", 1.8, {{"v1", "2*11"}, {.name = "v2", .lengths = "2*5", .from = 12}});
+  finish();
+  EXPECT_THAT(listing("v2"), testing::StartsWith("main.1:v2:14 main.1:v2:16"));
+  EXPECT_THAT(refusals, IsEmpty());
+}
+
+TEST_F(Joiners, ALanguageThatComesBackAheadCostsOneThatLagsNothing) {
+  play("main.1", 0, {{"a1", "2*3"}, {.name = "a2", .lengths = "2*16", .delay = 5}, {"v", "1*36"}});
+  play("main.1", 0, {{"a1", "2*6", 20, 10}, {.name = "a2", .lengths = "2", .delay = 5}, {"v", "1"}});
+  finish();
+  EXPECT_THAT(listing("a2"), testing::Not(HasSubstr("gap")));
+}
+
+// The two broadcasts send the same at the same times: v2 lags by 1.2 s, or began 2 s late and is 0.8 s
+// quicker.
+TEST_F(Joiners, AnUndatedVariantThatBeganLateIsToldFromOneThatLags) {
+  has_dates = false;
+  const auto stand_in_for = [&](Script second) {
+    second.lost = {5};
+    play("main.1", 0, {{.name = "v1", .lengths = "2*12", .delay = 0.8}, second});
+    finish();
+    return entries("v2").at(5).text;
+  };
+  EXPECT_EQ(stand_in_for({.name = "v2", .lengths = "2*11", .delay = 2}), "main.1:v1:10");
+  channel = "twin";
+  KNOWN_ISSUE("undated-joiner", {
+    EXPECT_THAT(stand_in_for({.name = "v2", .lengths = "2*11", .from = 2}),
+                testing::AnyOf("main.1:v1:12", "gap"));
+  });
 }
 
 }  // namespace

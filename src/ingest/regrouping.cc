@@ -32,6 +32,28 @@ bool fits(const Feed& feed, const Cell& cell, const Row& row) {
          (cell.last || error >= -kTolerance);
 }
 
+// What gives a feed the numbers that another has for the same dates, once both have listed one moment.
+std::optional<Position> shift_between(const Feed& feed, const Feed& other) {
+  const auto position_ending_at = [](const Feed& each, WallTime date) -> std::optional<Position> {
+    for (const auto& [position, cell] : each.cells) {
+      if (cell.segment.date &&
+          std::chrono::abs(*cell.segment.date + cell.segment.duration - date) <= kTolerance)
+        return position;
+    }
+    return std::nullopt;
+  };
+  if (!feed.end_date || !other.end_date) return std::nullopt;
+  if (const auto theirs = position_ending_at(other, *feed.end_date)) return *theirs - feed.high;
+  if (const auto own = position_ending_at(feed, *other.end_date)) return other.high - *own;
+  return std::nullopt;
+}
+
+void give_numbers(Feed& feed, Position by) {
+  shift_positions(feed, by);
+  if (!feed.cells.empty()) feed.floor = feed.cells.begin()->first;
+  feed.own_numbers = feed.doubted = false;
+}
+
 // As if the family had made no rows from `end` on.
 void take_back(ChannelDraft& channel, Family& family, Number end) {
   while (family.next() > end) {
@@ -101,6 +123,7 @@ class Fitting {
     const bool is_misfit = find_misfit();
     if (size_of(channel_, family_.id) == 1 || !(is_misfit || breaks_first())) return false;
     if (is_misfit && renumber()) return true;
+    feed_->own_numbers |= is_misfit && !track_.id && run_->is_named() && has_other_date(cell(), row());
     if (feed_->own_numbers && may_yet_be_renumbered()) return false;
     if (!join_another()) found_family();
     feed_->floor = std::min(feed_->floor, position_);
@@ -153,8 +176,8 @@ class Fitting {
   bool shares_no_position(Position position) const {
     const auto [shorter, longer] = std::minmax(feed_->segment, family_.usual);
     return number_ == track_.number && feed_->estimated && !feed_->ended &&
-           std::abs(feed_->high - position) > 1 && !feed_->doubted && track_.id &&
-           longer - shorter > longer / 4;
+           feed_->published_to == kNoPosition && std::abs(feed_->high - position) > 1 && !feed_->doubted &&
+           track_.id && longer - shorter > longer / 4;
   }
 
   // Discontinuities show whether a feed that is doubted only lags.
@@ -189,9 +212,7 @@ class Fitting {
       const Position by = row->position.value_or(position) - position;
       if (by == 0 ? !feed_->own_numbers : !run_->is_named()) return false;
       if (!track_.id) track_.number = family_.first + (row - family_.rows.begin());
-      shift_positions(*feed_, by);
-      feed_->floor = feed_->cells.begin()->first;
-      feed_->own_numbers = feed_->doubted = false;
+      give_numbers(*feed_, by);
       return true;
     }
     return false;
@@ -293,14 +314,23 @@ bool regroup(ChannelDraft& channel) {
          });
 }
 
-void regroup_standby(ChannelDraft& channel, const Run& run, const std::string& path) {
+void regroup_standby(ChannelDraft& channel, Run& run, const std::string& path) {
   if (run.id == channel.note.air || channel.note.periods.empty() || !allows_families(channel)) return;
   const Track& track = channel.tracks.at(path);
-  for (const auto& [other_path, other] : run.feeds) {
+  Feed& feed = run.feeds.at(path);
+  for (auto& [other_path, other] : run.feeds) {
     const Track& mate = channel.tracks.at(other_path);
     if (&mate == &track || mate.family != track.family) continue;
-    if (is_cut_apart(channel, run, path, other_path))
-      split_off(channel, {mate.is_alternative ? other_path : path});
+    if (run.is_named() && share_ladder(track, mate) && feed.own_numbers != other.own_numbers) {
+      Feed& joiner = feed.own_numbers ? feed : other;
+      if (const auto by = shift_between(joiner, feed.own_numbers ? other : feed)) give_numbers(joiner, *by);
+    }
+    if (!is_cut_apart(channel, run, path, other_path)) continue;
+    const Family& family = split_off(channel, {mate.is_alternative ? other_path : path});
+    // The run may have been on air, and have passed positions that were not the leaver's time.
+    const Feed& leaver = mate.is_alternative ? other : feed;
+    if (!leaver.cells.empty())
+      run.next[family.id] = std::min(run.next_of(family.id), leaver.cells.begin()->first);
   }
 }
 

@@ -10,6 +10,6 @@ bool regroup(ChannelDraft& channel);
 
 // For each playlist of a run that is not on air, and so has no rows to be checked against. It could not take
 // over with one position that means two times.
-void regroup_standby(ChannelDraft& channel, const Run& run, const std::string& path);
+void regroup_standby(ChannelDraft& channel, Run& run, const std::string& path);
 
 }  // namespace tidewave::ingest
