@@ -27,7 +27,11 @@ Take a variant with no dates whose segment 0 comes 8 s after the others'. It may
 It keeps its numbers and is *doubted*, so nothing is spliced with it. It is trusted once a playlist of it comes as early as the others', which one that began late
 cannot do. It leaves the family if its discontinuities fall elsewhere. The cost is a gap instead of a stand-in, for one that does lag.
 
-Below one segment the same holds for any lag: a variant that began one segment late and is also that much quicker looks level. Equal numbers are then taken at their word.
+Below one segment the same holds for any lag: a variant that began one segment late and is also that much quicker looks level. Under three quarters of a segment,
+equal numbers are taken at their word, as encoders of one ladder often differ by that much. `Joiners.AnUndatedVariantThatBeganLateIsToldFromOneThatLags` plays the twins.
+
+A doubted rendition that did begin late is listed as if it lagged. So at a restart or takeover it may get gaps, lose a segment, or have a discontinuity too many. And one that stops
+ends its event short of the others, as nothing may stand in for it. Placing it by arrival would do the same to the twin that lags.
 
 ## Wrong guesses
 
@@ -44,3 +48,6 @@ Below one segment the same holds for any lag: a variant that began one segment l
 - It gave one date range two start dates, one for audio and one for video, which no packager may.
 - It took a run to have stayed on air while another had been on air with gaps only, and so demanded audio of both.
 - It demanded that audio and video of one moment have one discontinuity number even where the run had left the air between the two.
+
+Two more things were put right later. It excused an extra discontinuity in any broadcast with a lost upload or a `switch`, and now only where two switches lie between.
+And its viewer looks every 5 s, so in a window of 20 s it missed a gap that the playlist had listed. It now reads such gaps from the timeline. A missed segment is still a fault.

@@ -1,0 +1,26 @@
+# Renditions that join beside a backup or a restart lost segments, or their ladder
+
+**How it showed.** Each setting of the varied broadcasts has a few features. With all of them at once, 16 broadcasts of 300 were wrong.
+
+**Causes and fixes.** Most came from one root: a track was lined up with the run that first brought it, and only against that run's rows.
+
+| Fault | Fix |
+|---|---|
+| The backup brought an undated variant first. The main's was then taken to lag behind rows that the track had passed, and got 409. | If those rows are gone, its numbers are its own. |
+| A dated variant joined a standby, which has no rows to renumber it by, and left its ladder at the takeover. | It is renumbered by its siblings' cells. |
+| It joined with a short segment, just before its siblings listed that. | It waits for their row. |
+| A restart added a variant, whose first playlist came before its siblings'. It got a family of its own. | It begins in its ladder's. |
+| A variant came back with one short segment, and was taken for a run that is cut otherwise. All got a discontinuity. | Only a feed that has published nothing can be that. |
+| A standby had been on air, and then got subtitles of another length. They kept the video's position, and were all refused. | The leaver starts from its own first cell. |
+| A standby's first subtitles made the family, which had gone past an ad when those of the run on air came. | A family with no rows goes back to the run's first period. |
+| A doubted variant's tag came while its ladder was held up, and gave the ladder a second discontinuity. | It leaves the family first. |
+| A standby's first audio was dropped before its first video had shown how much to keep. | Nothing is dropped in a run's first 10 s. |
+| A lagging variant was replaced before a long segment could have come. | It is given the row's length. |
+| A language came back ahead of one that lags, which lost a segment to the filler. | The hole waits for the one that lags. |
+
+**Tests.** `Joiners.*`, `Alignment.*` and `RareVariedBroadcasts.*`. Each failed without its fix.
+
+**Cost.** The language that comes back waits for as long as the other lags. A standby holds up to 10 s more at its start.
+
+**Left.** The setting `all_at_once` still has wrong broadcasts. In those that were read, a rendition joins, comes back or lags while the source changes. It loses a segment or two
+whose time was filled with gaps before anything had told of it, or a variant stays apart from its ladder, as nothing merges families. Two are expected failures.
