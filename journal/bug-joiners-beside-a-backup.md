@@ -17,8 +17,10 @@
 | A standby's first audio was dropped before its first video had shown how much to keep. | Nothing is dropped in a run's first 10 s. |
 | A lagging variant was replaced before a long segment could have come. | It is given the row's length. |
 | A language came back ahead of one that lags, which lost a segment to the filler. | The hole waits for the one that lags. |
+| One undated variant of a named run began again alone, as a second reader found with ffmpeg. The others were taken to be ten segments ahead of it, and got 20 s of gaps and false 409s. | A rendition that counts on has its own numbers in the new run, from its next segment. |
+| A late variant that is cut otherwise began at number 0. | It begins at its ladder's number. |
 
-**Tests.** `Joiners.*`, `Alignment.*` and `RareVariedBroadcasts.*`. Each failed without its fix.
+**Tests.** `Joiners.*`, `RestartedVariant.*`, `Alignment.*` and `RareVariedBroadcasts.*`. Each failed without its fix.
 
 **Cost.** The language that comes back waits for as long as the other lags. A standby holds up to 10 s more at its start.
 

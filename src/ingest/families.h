@@ -25,6 +25,8 @@ void forget_idle_tracks(ChannelDraft& channel);
 // Earlier playlist formats number all tracks alike.
 bool allows_families(const ChannelDraft& channel);
 Family& add_family(ChannelDraft& channel, Number first);
+// Where a family begins that joins late. Players that change variant look for a number near their last.
+Number joining_number(const Family& beside);
 std::size_t size_of(const ChannelDraft& channel, FamilyId family);
 // Whether they are two variants, of which one might be listed in place of the other.
 bool share_ladder(const Track& track, const Track& other);

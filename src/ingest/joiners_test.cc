@@ -108,6 +108,12 @@ TEST_F(Joiners, AnUndatedVariantThatOnlyBeganSlowlyIsSplicedOnceItHasCaughtUp) {
   EXPECT_THAT(listing("v2"), HasSubstr("main.1:v2:14 main.1:v1:16 main.1:v2:18"));
 }
 
+TEST_F(Joiners, AVariantThatIsCutOtherwiseBeginsNearItsLaddersNumber) {
+  play("main.1", 0, {{"v1", "2*12"}, {.name = "v2", .lengths = "2*7", .from = 9}});
+  finish();
+  EXPECT_NEAR(event().tracks.at(1)->first, 5, 1);
+}
+
 TEST_F(Joiners, AnUndatedVariantMayJoinTheBackupFirst) {
   has_dates = false;
   play("main.1", 0, {{"v1", "2*12"}, {.name = "v2", .lengths = "2*5", .from = 14}});
@@ -123,6 +129,28 @@ TEST_F(Joiners, ALanguageThatComesBackAheadCostsOneThatLagsNothing) {
   finish();
   EXPECT_THAT(listing("a2"), testing::Not(HasSubstr("gap")));
 }
+
+class RestartedVariant : public testing::TestWithParam<std::tuple<bool, int>>, public ScriptedRuns {};
+
+TEST_P(RestartedVariant, LeavesTheOthersWhole) {
+  has_dates = std::get<0>(GetParam());
+  const double from = 18.1 + std::get<1>(GetParam()) * 0.6;
+  play("main.1", 0, {{"a", "2*20"}, {"v1", "2*9"}, {"v2", "2*20"}, {"v3", "2*20"}});
+  play("main.1", 0, {{"a", "2"}, {"v1", "2*9", from}, {"v2", "2"}, {"v3", "2"}});
+  finish();
+  EXPECT_THAT(listing("v1"), HasSubstr(fmt::format("main.1:v1:{:g} main.1:v1:{:g}", from, from + 2)));
+  for (const std::string_view name : {"a", "v2", "v3"}) {
+    const auto is_own = [&](const Entry& entry) {
+      return entry.text.starts_with(fmt::format("main.1:{}:", name));
+    };
+    EXPECT_EQ(std::ranges::count_if(entries(name), is_own), 20) << listing(name);
+    // Where the new process's first segment is mostly of a time that has been listed, that time comes twice.
+    EXPECT_EQ(entries(name).size(), from < 19 ? 21 : 20) << listing(name);
+  }
+  EXPECT_THAT(refusals, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, RestartedVariant, testing::Combine(testing::Bool(), testing::Range(0, 4)));
 
 // The two broadcasts send the same at the same times: v2 lags by 1.2 s, or began 2 s late and is 0.8 s
 // quicker.

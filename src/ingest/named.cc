@@ -134,6 +134,22 @@ Run& choose_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlayli
   return *branch;
 }
 
+// One rendition may begin again while the others count on. What those have listed is then the run before's.
+Feed new_feed(const ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist) {
+  Feed feed{.unbroken_from = playlist.first};
+  if (run.parent != 0 || !run.heard) return feed;
+  for (const auto& [id, earlier] : channel.runs) {
+    const Feed* before =
+        id < run.id && earlier.label == run.label ? find_note(earlier.feeds, playlist.path) : nullptr;
+    if (before == nullptr) continue;
+    const Sequence next = before->high + before->shift + 1;
+    // Within a segment or two, it may as well have begun again and lost its first playlist.
+    feed.own_numbers = playlist.first <= next && next < playlist.next() && next > run.first_sequence + 2;
+    feed.floor = feed.own_numbers ? next : kNoPosition;
+  }
+  return feed;
+}
+
 // An upload comes before the playlist that shows whose it is.
 bool is_own(ChannelDraft& channel, const Place& place, const NameNote& name, const File& file) {
   const Run& run = place.run;
@@ -183,7 +199,7 @@ bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string&
 
 Run& run_of(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
   Run& run = choose_run(channel, arrival, playlist);
-  run.feeds.try_emplace(playlist.path, Feed{.unbroken_from = playlist.first});
+  if (!run.feeds.contains(playlist.path)) run.feeds[playlist.path] = new_feed(channel, run, playlist);
   return run;
 }
 

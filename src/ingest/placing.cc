@@ -54,7 +54,7 @@ Placing place_newcomer(const ChannelDraft& channel, const Run& run, const Feed& 
   const Feed* leader = leader_of(channel, run, feed, false);
   if (leader == nullptr) return {it.listed};
   const Duration by_arrival = live_end(*leader, it.sent);
-  const bool counts_from_start = it.first == run.first_sequence;
+  const bool counts_from_start = it.first == run.first_sequence && !feed.own_numbers;
   const Feed* dated = leader_of(channel, run, feed, true);
   if (const auto end = dated_end(dated, it.end_date)) {
     // Each rendition's dates may come from its own reading of the clock.

@@ -278,6 +278,8 @@ class Fitting {
           (feed_->own_numbers ? &passed == &family.rows.back() : passed.position >= position_))
         passed.position.reset();
     }
+    if (family.rows.empty() && !track_.id && paths.size() == 1 && feed_->own_numbers)
+      track_.number = family.first = joining_number(family_);
     family.usual = std::max(feed_->segment, kTolerance);
     run_->next[family.id] = position_;
     if (feed_->doubted) undo_lag(family);
