@@ -6,7 +6,7 @@
 
 | Fault | Fix |
 |---|---|
-| The backup brought an undated variant first. The main's was then taken to lag behind rows that the track had passed, and got 409. | If those rows are gone, its numbers are its own. |
+| The backup brought an undated variant first. The main's was then taken to lag behind rows that the track had passed, and got 409. | The track goes back. If those rows are gone, its numbers are its own. |
 | A dated variant joined a standby, which has no rows to renumber it by, and left its ladder at the takeover. | It is renumbered by its siblings' cells. |
 | It joined with a short segment, just before its siblings listed that. | It waits for their row. |
 | A restart added a variant, whose first playlist came before its siblings'. It got a family of its own. | It begins in its ladder's. |
