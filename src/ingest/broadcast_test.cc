@@ -79,6 +79,11 @@ TEST(RareBroadcasts, ComeOutRight) {
   }
 }
 
+TEST(RareBroadcasts, KeepALadderTogetherWhoseFirstPlaylistsAreLateBesideATakeover) {
+  for (const int seed : {300046, 300522, 301806})
+    EXPECT_EQ(Broadcast(seed, kSettings.at("backup"), true).findings.wrong, std::set<std::string>()) << seed;
+}
+
 TEST(RareBroadcasts, GetOnlyTrueReplies) {
   for (const auto& [setting, seed, is_named] : {std::tuple{"diverged", 140716679, true},
                                                 {"diverged", 140802928, true},

@@ -327,6 +327,8 @@ void regroup_standby(ChannelDraft& channel, Run& run, const std::string& path) {
       Feed& joiner = feed.own_numbers ? feed : other;
       if (const auto by = shift_between(joiner, feed.own_numbers ? other : feed)) give_numbers(joiner, *by);
     }
+    // Rows will tell of variants whose lengths agree. Their places may have been guessed.
+    if (share_ladder(track, mate) && std::chrono::abs(feed.segment - other.segment) <= kTolerance) continue;
     if (!is_cut_apart(channel, run, path, other_path)) continue;
     const Family& family = split_off(channel, {mate.is_alternative ? other_path : path});
     // The run may have been on air, and have passed positions that were not the leaver's time.
