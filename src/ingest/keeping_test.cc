@@ -21,13 +21,19 @@ struct Channel {
   // With no upload.
   int list(const std::string& name, const std::string& tags = "") {
     entries.push_back(fmt::format("{}{}#EXTINF:2,\n{}\n", tags, in_force, name));
+    return send_playlist();
+  }
+
+  int send_playlist(std::string_view tail = "") const {
     const std::size_t first = entries.size() - std::min<std::size_t>(entries.size(), 5);
     const std::string head =
         fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n", first);
     return rig->put("v.m3u8",
-                    fmt::format("{}{}", head, fmt::join(entries.begin() + first, entries.end(), "")), origin,
-                    label);
+                    fmt::format("{}{}{}", head, fmt::join(entries.begin() + first, entries.end(), ""), tail),
+                    origin, label);
   }
+
+  void end() const { send_playlist("#EXT-X-ENDLIST\n"); }
 
   int push(const std::string& tags = "") {
     const std::string name = fmt::format("{}.ts", entries.size());
@@ -188,7 +194,7 @@ TEST_F(Keeping, NamesThatAreNoLongerUsedHaveAQuota) {
 TEST_F(Keeping, NothingOutlastsItsChannel) {
   main.upload("slate.ts");
   main.play(2);
-  order("end");
+  main.end();
   wait(80min);
   channel = "another";
   main.play(40);
@@ -216,7 +222,7 @@ TEST_F(Keeping, ALongerRetentionCountsAtOnceAndAfterTheEnd) {
   main.play(2);
   keep_briefly();
   main.play(100);
-  order("end");
+  main.end();
   wait(170min);
   ASSERT_TRUE(has_event());
   EXPECT_THAT(listed(0), HasSubstr("2.ts 3.ts 4.ts"));
