@@ -8,6 +8,9 @@ ten minutes came back on air. `allow` published up to a minute of media that had
 **Fix.** Only other bytes under a name, numbers that went back, or numbers that no one process could have reached lift the bar. Each source's newest run is kept for a day, while the channel
 is known and has room. `allow` passes the cells of barred runs first.
 
-**Test.** `Takeovers.AnEndHolds*` and `Takeovers.WhatWasRefusedAfterAnEndStaysUnpublished`.
+A second reader then cut an encoder off for 70 minutes, and it came back on air, as its channel had been forgotten. A channel that an operator has ended is now remembered for a day, and
+takes none of the `max_channels` after the first hour.
 
-**Cost.** None that showed. A channel that hears nothing for an hour after its end is still forgotten, bars included.
+**Test.** `Takeovers.AnEndHolds*`, `Keeping.AnOperatorsEndIsRememberedForADayAndTakesNoPlace` and `Takeovers.WhatWasRefusedAfterAnEndStaysUnpublished`.
+
+**Cost.** Such a channel keeps its init segments and slates for that day. After a day of silence it is forgotten, bars included.

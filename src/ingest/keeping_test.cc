@@ -202,6 +202,30 @@ TEST_F(Keeping, NothingOutlastsItsChannel) {
   EXPECT_FALSE(publisher.holds("slate.ts"));
 }
 
+TEST_F(Keeping, AnOperatorsEndIsRememberedForADayAndTakesNoPlace) {
+  settings.max_channels = 1;
+  reconfigure();
+  for (const std::string label : {"@main.1", ""}) {
+    Channel each{this, label};
+    each.upload("slate.ts");
+    each.play(3);
+    order("end");
+    wait(23h);
+    EXPECT_EQ(each.play(10), 409) << label;
+    EXPECT_FALSE(has_event());
+    wait(61min);
+    channel = "another";
+    Channel other{this, "@main.1"};
+    EXPECT_EQ(other.play(2), 200);
+    order("take-down");
+    order("allow");
+    channel = "match";
+    wait(23h + 20min);
+    EXPECT_THAT(publisher.ledger().notes().tables().channels, testing::IsEmpty());
+    EXPECT_THAT(publisher.ledger().notes().tables().names, testing::IsEmpty());
+  }
+}
+
 TEST_F(Keeping, AnUnnamedRunsFilesGoSoonAfterItsRestart) {
   Channel before{this, ""};
   before.play(5);

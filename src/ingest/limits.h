@@ -28,7 +28,8 @@ inline constexpr Duration kLongestAwaited = 10s;
 inline constexpr Duration kEndHold = 3s;
 // How long a name's history is kept, and so how far a copy may lag and still be recognised.
 inline constexpr Duration kFileMemory = 10min;
-// With no uploads for this long, an event ends, and a channel with no live event is forgotten.
+// With no uploads for the first, an event ends, and an operator's end is forgotten. With none for the second,
+// so is any other channel with no live event.
 inline constexpr Duration kLongestPause = 24h;
 inline constexpr Duration kChannelMemory = 1h;
 

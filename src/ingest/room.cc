@@ -33,11 +33,14 @@ bool is_changing_all_playlists(const ChannelDraft& channel, const Label& label) 
 
 }  // namespace
 
-// A channel that is taken down keeps its note for good, and does not count.
+// A channel that is remembered only for an operator's order does not count.
 bool has_room_for_channel(const Draft& draft, std::size_t most) {
   const auto& channels = draft.committed.tables().channels;
   if (channels.size() + draft.edits.channels.size() < most) return true;
-  const auto counts = [](const auto& each) { return !each.second.taken_down; };
+  const auto counts = [&](const auto& each) {
+    const ChannelNote& note = each.second;
+    return !note.taken_down && (!note.periods.empty() || draft.clock < note.active + kChannelMemory);
+  };
   const auto is_new = [&](const auto& each) {
     return each.second && !each.second->taken_down && !channels.contains(each.first);
   };

@@ -73,7 +73,9 @@ void settle(ChannelDraft& channel) {
     }
     end_event(channel, end ? "by the packager" : "after a day without uploads");
   }
-  if (note.taken_down || !channel.reached(note.active + kChannelMemory)) return;
+  // An encoder that an operator has ended may only be cut off.
+  const Duration memory = note.operator_ended == kLongAgo ? kChannelMemory : kLongestPause;
+  if (note.taken_down || !channel.reached(note.active + memory)) return;
   if (note.retentions.empty()) return channel.forget();
   channel.reached(channel.now() + kFileMemory);
 }
