@@ -12,7 +12,7 @@ the hedge budget. That takes two silent shields, so that one dead shield still s
 
 At first 100 ms of silence was enough on congested links too. On halved shields' links that is routine, so a fourth shield copied segments over them, and the caught round took up to 7.1 s. 600 ms there
 cured that in virtual time, but not on real processes: 8 to 9 s, and 36 to 118 of 350 viewers stalled, where the release took 2.9 to 3.7 s. A shield that was only waiting for room in the
-window had counted as silent, and one was enough. With the rule above, six runs took 2.8 to 4.6 s beside six of the release at 3.0 to 5.5 s, and nobody stalled in either.
+window had counted as silent, and one was enough. With the rule above, six runs took 2.8 to 4.6 s beside six of the release at 3.0 to 5.5 s, and one run of each had stalls ([halved links](bug-halved-links-stall.md)).
 
 **Test.** `Random/NodeFaults.*/flapping_*`. Before, 21 and 22 of 60 seeds lowered the site, and one of each was late. After, none of 200, and at worst 2.0 s.
 

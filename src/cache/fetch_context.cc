@@ -69,6 +69,7 @@ void FetchContext::share_window() {
 
 void FetchContext::note_poll(const Address& shield, Instant sent) {
   const Instant now = scheduler.now();
+  links.note_contact(now);
   links.transferred(shield, now - sent, now);
   const Duration time = stalls.running_since(sent);
   if (time > *links.round_trip(shield) + ParentLinks::kQueueTarget / 2) poll_queued_at[shield] = now;

@@ -166,6 +166,22 @@ TEST_P(NodeFaults, DelayNoSoundEdgeAndLowerNobody) {
 INSTANTIATE_TEST_SUITE_P(Random, NodeFaults, testing::ValuesIn(kFaults),
                          [](const auto& info) { return info.param.name; });
 
+TEST(AnEdgeThatWasCutOff, DoesNotTakeItsBacklogForAFullLink) {
+  for (std::uint64_t seed = 0; seed < 4 * kSeeds; ++seed) {
+    Trial trial(seed, 1);
+    const auto cut = [&](int by) {
+      for (Tree::ShieldNode& shield : trial.tree.shields)
+        trial.world.link(shield.host, trial.tree.edges[0].host).cut += by;
+    };
+    if (seed % 2 == 1) trial.tree.shields[0].host.pause();
+    trial.play(2);
+    trial.world.schedule(trial.world.between(0ms, 200ms), [&] { cut(1); });
+    trial.world.schedule(trial.world.between(1s, 10s), [&] { cut(-1); });
+    trial.play(8);
+    EXPECT_FALSE(trial.lowered_after) << seed;
+  }
+}
+
 Duration play_with_three_lossy_relays(Trial& trial) {
   for (sim::Host* relay : trial.spoil_relays(3)) trial.lose_packets(*relay, 0.2);
   trial.play(12);
