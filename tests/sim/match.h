@@ -14,6 +14,6 @@ struct Outcome {
 };
 
 // If `verbose`, tells the story of the run on standard error.
-Outcome play_match(std::uint64_t seed, bool verbose);
+Outcome play_match(std::uint64_t seed, bool verbose, bool may_name_runs);
 
 }  // namespace tidewave::sim

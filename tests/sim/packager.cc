@@ -26,12 +26,12 @@ std::string master_playlist() {
 
 }  // namespace
 
-Packager::Packager(Tree& tree, Judge& judge, Mode mode)
+Packager::Packager(Tree& tree, Judge& judge, Mode mode, bool may_name_runs)
     : tree_(tree),
       judge_(judge),
       host_(tree.world().add_host("packager")),
       mode_(mode),
-      names_runs_(tree.world().chance(0.5)) {
+      names_runs_(tree.world().chance(0.5) && may_name_runs) {
   host_.token = kIngestToken;
   const std::size_t first = tree.world().below(kOrigins);
   for (std::size_t copy = 0; copy < (mode == Mode::kEveryOrigin ? kOrigins : 1); ++copy) {

@@ -18,7 +18,7 @@ class Packager {
     kEveryOrigin,  // Sends a copy of the stream to each. A copy that cannot be delivered falls behind.
   };
 
-  Packager(Tree& tree, Judge& judge, Mode mode);
+  Packager(Tree& tree, Judge& judge, Mode mode, bool may_name_runs = true);
 
   // The next segments have the names and numbers of the first ones.
   void restart() { restart_due_ = true; }
