@@ -107,10 +107,13 @@ class Reading {
     if (is_listed_twice(*name, sequence))
       return {Kind::kLate, fmt::format("{} is listed twice, with no discontinuity between", segment.path)};
     const auto is_own = [&](const File& file) {
-      return run_.is_named() || derived::is_within(file, run_.alive_from(), sent_, feed_.segment);
+      return run_.is_named() || (derived::is_within(file, run_.alive_from(), sent_, feed_.segment) &&
+                                 derived::feeds(channel_, file.route, run_));
     };
+    // A run that was never on air may be only another's playlist that lags.
     const auto is_on_air = [&](const File& file) {
-      return is_own(file) && name->was_published(file.checksum());
+      return (is_own(file) || (run_.turn == 0 && file.times.sent + kMostLag >= began_)) &&
+             name->was_published(file.checksum());
     };
     if (is_published || std::ranges::any_of(name->files, is_on_air) ||
         std::ranges::none_of(name->files, is_own))
@@ -302,7 +305,9 @@ class Reading {
 const Run* adopter(const ChannelDraft& channel, const Fact& fact) {
   const UploadTime sent = fact.sender.times.value_or(Times{}).sent;
   for (const auto& [id, run] : channel.runs) {
-    if (run.label == fact.sender.label && run.born <= sent && sent <= run.last + kSlack) return &run;
+    if (run.label == fact.sender.label && run.born <= sent && sent <= run.last + kSlack &&
+        (run.is_named() || derived::feeds(channel, route_of(fact.stamp.origin, fact.sender.address), run)))
+      return &run;
   }
   return nullptr;
 }
