@@ -86,6 +86,22 @@ TEST_F(Bounds, SegmentsThatNeverCameMakeRoomAfterAMinute) {
   EXPECT_EQ(list_waiting("d").status, 202);
 }
 
+TEST_F(Bounds, OneLabelBeginsNoMoreRunsThanAChannelMayHave) {
+  for (const std::string label : {"@main.1", ""}) {
+    channel = label.empty() ? "unnamed" : "named";
+    std::shared_ptr<Reply> last;
+    for (int nth = 0; nth < 100; ++nth) {
+      last = v.as(label).holding(std::to_string(nth)).start_push(0);
+      wait(25ms);
+    }
+    EXPECT_THAT(await(last).body.view(), HasSubstr("at most 64 runs"));
+    EXPECT_EQ(std::ranges::distance(of_channel(notes().tables().runs, channel)), kMostRuns);
+    EXPECT_TRUE(another_publishes());
+    wait(kMostLag);
+    EXPECT_EQ(v.as(label).push(0), 200);
+  }
+}
+
 TEST_F(Bounds, MastersOfManySourcesCountToo) {
   std::string master = "#EXTM3U\n";
   for (int at = 0; at < 15; ++at)

@@ -68,7 +68,11 @@ class FactTaker {
     if (!make_room_for_run(channel_, arrival_.label)) return too_many_runs();
     note_.operator_ends = playlist.operator_ends;
     take_policy(playlist.policy);
+    // One label may begin many runs. The refusal undoes this one.
+    if (channel_.runs.size() >= kMostRuns) forget_stale(channel_);
+    const std::size_t most = std::max(channel_.runs.size(), kMostRuns);
     Run& run = (arrival_.label.start ? named::run_of : derived::run_of)(channel_, arrival_, playlist);
+    if (channel_.runs.size() > most) return too_many_runs();
     const RunId id = run.id;
     const auto redated =
         run.is_named() ? on_clock_of(run.feeds.at(playlist.path).clock, arrival_.route, playlist) : playlist;

@@ -85,6 +85,10 @@ Verdict take_turn(Draft& draft, const std::string& name, std::optional<std::size
             fmt::format("the origins cannot go on with this channel ({}): take it down, and allow it again",
                         error.what())};
   }
+  if (verdict.kind == Kind::kOverLimit) {
+    budget.spend(name, channel.work() + work_of_bytes(weight));
+    return verdict;
+  }
   const ChannelDraft::Effect effect = channel.stage();
   budget.spend(name, channel.work() + work_of_bytes(std::max(weight, effect.weight)));
   if (auto refusal = heaviest ? excess(effect, weight, *heaviest) : std::nullopt) return std::move(*refusal);
