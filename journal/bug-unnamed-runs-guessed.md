@@ -28,9 +28,22 @@ proved. `append_list` read back playlists of different ages. Encoders were told 
 | A diverged copy never goes on air | The channel stays dark when the good copy's origin dies, which the manual promised to survive |
 | Refuse every unnamed upload behind a proxy | Exact, but it stops streams that never restart |
 
+A second reader, and sweeps of fresh seeds, then found these. All are mended, with tests in `Unnamed.*` and `RareBroadcasts.*`.
+
+| Fault | Fix |
+|---|---|
+| An encoder that an operator had ended went on air again from a new address | The bar holds across addresses, unless the numbers begin again |
+| After a change of address, "another encoder is on air" though none was | 412 with the named URL |
+| The 25th address was taken for the first, whose route had been forgotten | Runs remember their addresses too |
+| A restart by another route after 15 minutes was not seen | Numbers that go back to names that are forgotten prove it |
+| A dead process's key served the next, whose own was lost | The origin tries the key on the first segment, if that is `AES-128` MPEG-TS |
+| A run that counts from the time in seconds lost its init segment in any outage longer than its window | A restart would have a higher number |
+| 200 from another address's run, or for another address's bytes | Only the sender's own source answers |
+| Behind a proxy, a held playlist made a dead run outlive the next one's start | Only a new position extends a life, and a playlist that skips numbers begins a run |
+
 **What no rule can mend.** Each has a test that is expected to fail.
 - A process opens its init segment's upload at 0 s, sends it at 2 s and dies. The network holds it until 4 s, and loses the next process's, which lists a segment at 4.2 s. One process
-  that is slow to get its first frame brings the same requests at the same times, and a fragment does not name its init segment. The same holds for a key.
+  that is slow to get its first frame brings the same requests at the same times, and a fragment does not name its init segment. The same holds for a key that cannot be tried, which ffmpeg finishes before it has media.
 - A diverged copy that is first with a name brings what a good copy would, beside one that has died. Waiting for two equal copies would let one origin's failure stop the stream.
 
 A process's only segment is refused with no fault if all that shows of it is a connection from before its media, which closed before it was read. A process before it, on a slow network, brings just that.

@@ -48,7 +48,8 @@ class FactTaker {
       return {Kind::kOverLimit, fmt::format("a channel takes {} uploads in 10 minutes", kMostUploads)};
     }
     if (!make_room_for_run(channel_, arrival_.label)) return too_many_runs();
-    const File file{uploaded.object, arrival_.route, arrival_.times, channel_.now(), stamp_};
+    File file{uploaded.object, arrival_.route, arrival_.times, channel_.now(), stamp_};
+    file.is_locked = uploaded.is_locked;
     const bool is_new = arrival_.label.start ? named::take_file(channel_, arrival_, uploaded.path, file)
                                              : derived::take_file(channel_, arrival_, uploaded.path, file);
     note_.uploads_counted += is_new ? 1 : 0;

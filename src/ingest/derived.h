@@ -9,9 +9,6 @@
 
 namespace tidewave::ingest::derived {
 
-// Lower numbers are taken to be counted from the same start by each process.
-inline constexpr Sequence kFromAClock = 100'000'000;
-
 bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string& path, const File& file);
 
 // The run has a feed for the playlist.

@@ -68,6 +68,7 @@ struct Sender {
 struct Uploaded {
   std::string path;
   timeline::Object object;
+  bool is_locked = false;  // No key that its origin had been sent makes MPEG-TS of it.
 };
 
 struct ListedKey {

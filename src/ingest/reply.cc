@@ -133,7 +133,7 @@ class Reading {
     if (const auto absent = never_uploaded(segment);
         absent && cell != nullptr && now_ >= cell->listed + kReplyBy)
       return incomplete(*absent);
-    if (const auto refusal = refusal_of_run()) return *refusal;
+    if (const auto refusal = refusal_of_run(); refusal && refusal->kind != Kind::kDiverged) return *refusal;
     if (cell != nullptr && now_ < cell->listed + kReplyBy &&
         cell->sent >= derived::in_doubt_until(channel_, run_))
       return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
@@ -284,6 +284,10 @@ class Reading {
       return std::nullopt;
     if (run_.parent != 0 || air->parent == run_.id || is_same_source(run_, *air))
       return Verdict{Kind::kDiverged, "these segments differ from those already published for this playlist"};
+    // This may be that encoder at a new address, with none of its files.
+    if (feed_.shared.empty() && !shared_paths(playlist_.segments.back()).empty() &&
+        alive_until(channel_, *air) < came_)
+      return std::nullopt;
     return Verdict{Kind::kUnnamedStandby, "another encoder is on air, and this one stands by"};
   }
 

@@ -1,10 +1,10 @@
 // Packed audio that is encrypted whole stands in only for audio like itself.
 #include <gtest/gtest.h>
-#include <openssl/evp.h>
 #include <rapidcheck/gtest.h>
 
 #include "base/text.h"
 #include "hls/signature.h"
+#include "support/encrypted.h"
 #include "support/ingest_rig.h"
 
 namespace tidewave::ingest {
@@ -23,19 +23,6 @@ std::string packed_audio(std::string_view header, std::string_view more = "") {
   const std::string frames = "PRIV" + bytes("000000350000") + "com.apple.streaming.transportStreamTimestamp" +
                              bytes("000000000000ff1234") + std::string(more);
   return "ID3" + bytes(fmt::format("040000000000{:02x}", frames.size())) + frames + bytes(header);
-}
-
-std::string encrypted(std::string plain, std::string_view key) {
-  plain.resize(256);
-  const std::string iv(16, 'v');
-  const auto data = [](std::string_view text) { return reinterpret_cast<const unsigned char*>(text.data()); };
-  std::string sealed(plain.size(), '\0');
-  int size = 0;
-  EVP_CIPHER_CTX* cipher = EVP_CIPHER_CTX_new();
-  EVP_EncryptInit_ex(cipher, EVP_aes_128_cbc(), nullptr, data(key), data(iv));
-  EVP_EncryptUpdate(cipher, reinterpret_cast<unsigned char*>(sealed.data()), &size, data(plain), 256);
-  EVP_CIPHER_CTX_free(cipher);
-  return sealed;
 }
 
 // What the higher of two variants lists for a segment that it has lost.

@@ -41,18 +41,18 @@ bool opens_transport_stream(std::string_view key, std::string_view upload) {
 
 }  // namespace
 
-std::uint32_t SegmentReader::signature_of(const std::string& channel, std::string_view upload) {
+SegmentReader::Reading SegmentReader::read(const std::string& channel, std::string_view upload) {
   if (upload.size() == kBlockSize) keep_key(channel, upload);
   const std::uint32_t signature = hls::media_signature(upload);
   const auto keys = keys_.find(channel);
-  if (signature != 0 || keys == keys_.end() || upload.size() % kBlockSize != 0) return signature;
+  if (signature != 0 || keys == keys_.end() || upload.size() % kBlockSize != 0) return {signature};
   for (const std::string& key : keys->second) {
     if (opens_transport_stream(key, upload))
-      return hls::media_signature(std::string_view(decrypted(upload, key)).substr(kPacketSize));
+      return {hls::media_signature(std::string_view(decrypted(upload, key)).substr(kPacketSize))};
     if (const auto audio = hls::headless_audio_signature(decrypted(upload.substr(0, kLongestTags), key)))
-      return audio;
+      return {audio};
   }
-  return 0;
+  return {.is_locked = upload.size() >= 4 * kPacketSize};
 }
 
 // Each track may have its own key, and be about to change it.

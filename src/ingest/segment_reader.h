@@ -13,8 +13,13 @@ namespace tidewave::ingest {
 
 class SegmentReader {
  public:
-  // As hls::media_signature(). Call it with every upload, as any of 16 bytes may be a key.
-  std::uint32_t signature_of(const std::string& channel, std::string_view upload);
+  struct Reading {
+    std::uint32_t signature = 0;  // As hls::media_signature().
+    bool is_locked = false;       // It may be encrypted, and none of the channel's keys makes MPEG-TS of it.
+  };
+
+  // Call it with every upload, as any of 16 bytes may be a key.
+  Reading read(const std::string& channel, std::string_view upload);
 
  private:
   void keep_key(const std::string& channel, std::string_view key);

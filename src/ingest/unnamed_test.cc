@@ -1,6 +1,7 @@
 // An unnamed run is given only what is proved to be its own, and hears about the rest.
 #include <gmock/gmock.h>
 
+#include "support/encrypted.h"
 #include "support/ingest_rig.h"
 #include "support/known_issue.h"
 
@@ -48,7 +49,7 @@ class Unnamed : public testing::Test, public Rig {
          {std::pair{encoder.segment_path(number), encoder.content + std::to_string(number)},
           {encoder.path(), encoder.playlist(number)}}) {
       const auto reply = std::make_shared<Reply>();
-      const std::string target = "/ingest/match/" + path;
+      const std::string target = fmt::format("/ingest/match{}/{}", encoder.label, path);
       gateways.at(encoder.origin)
           ->handle({http::Method::kPut, target, headers, Bytes(body), nullptr,
                     IpAddress::parse(address).value_or(IpAddress{}), false, via_proxy},
@@ -163,6 +164,32 @@ TEST_F(Unnamed, AKeyMayBeUploadedByHandWhileTheEncoderRuns) {
   EXPECT_EQ(with_inits(), "a0:k a1:k a2:k");
 }
 
+TEST_F(Unnamed, AKeyFromBeforeTheRunMustOpenItsTransportStream) {
+  a.head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n";
+  const std::string packets(4 * 188, '\x47');
+  for (const std::string key : {"the run's own key", "a dead process's"}) {
+    channel = key.substr(0, 1);
+    put("k.key", key.substr(0, 16));
+    wait(1min);
+    put("v0.ts", encrypted(packets, "the run's own key", 4 * 188));
+    EXPECT_EQ(a.list(0), channel == "t" ? 200 : 412);
+    EXPECT_EQ(has_event(), channel == "t");
+  }
+}
+
+TEST_F(Unnamed, ARunThatBeganAtTheTimeInSecondsKeepsItsInitSegmentThroughAnOutage) {
+  const int first = mp4.first = 1'800'000'000;
+  put("init.mp4", "x");
+  broadcast({mp4}, first, first + 50);
+  wait(1min);
+  broadcast({mp4}, first + 80, first + 84);
+  EXPECT_THAT(with_inits(), EndsWith("a1800000083:x"));
+  // Only a restart gets this far.
+  wait(1min);
+  mp4.first = first + 230;
+  expect_refusal(mp4.holding("b").start_push(mp4.first), 412);
+}
+
 TEST_F(Unnamed, APlaylistIsNotGivenBack) {
   a.push(0);
   EXPECT_EQ(await(send(http::Method::kGet, "/ingest/match/v.m3u8", "")).status, 404);
@@ -191,6 +218,45 @@ TEST_F(Unnamed, APlaylistIsNotGivenTheFileOfAnEncoderAtAnotherAddress) {
   b.upload(1);
   EXPECT_EQ(push_from("192.0.2.1", false, a, 1).status, 200);
   EXPECT_EQ(listed(0), "a0 a1");
+}
+
+TEST_F(Unnamed, AnEncoderWhoseAddressChangesHearsThatItsInitSegmentIsInDoubt) {
+  put("init.mp4", "x");
+  broadcast({mp4}, 0, 5);
+  wait(10s);
+  const http::Response reply = push_from("192.0.2.2", false, mp4, 10);
+  EXPECT_EQ(reply.status, 412);
+  EXPECT_THAT(reply.body.view(), HasSubstr("name the runs"));
+}
+
+TEST_F(Unnamed, AnEndHoldsAgainstAnEncoderWhoseAddressChangesUntilItRestarts) {
+  broadcast({a}, 0, 20);
+  ASSERT_TRUE(command({"end", {{"channel", channel}}}));
+  for (int number = 20; number < 30; ++number) {
+    wait(2s);
+    EXPECT_EQ(push_from(number < 24 ? "192.0.2.1" : "192.0.2.2", false, a, number).status, 409) << number;
+  }
+  EXPECT_TRUE(event().ended);
+  wait(3s);
+  EXPECT_EQ(push_from("192.0.2.3", false, b, 0).status, 200);
+}
+
+TEST_F(Unnamed, ARestartAtAnotherAddressShowsAfterItsNamesAreForgotten) {
+  broadcast({a.as("@main")}, 0, 20);
+  wait(15min);
+  EXPECT_EQ(push_from("192.0.2.2", false, b.as("@main"), 0).status, 200);
+  EXPECT_THAT(listed(0), EndsWith("| b0"));
+}
+
+TEST_F(Unnamed, EachOfManyRestartsMayHaveANewAddress) {
+  for (int nth = 0; nth < 40; ++nth) {
+    const Encoder encoder = a.holding(fmt::format("{}-", nth));
+    for (int number = 0; number < 6; ++number) {
+      wait(2s);
+      push_from(fmt::format("192.0.2.{}", nth), false, encoder, number);
+    }
+    ASSERT_THAT(listed(0), EndsWith(encoder.content + "5"));
+  }
 }
 
 TEST_F(Unnamed, CopiesMayComeFromSeveralAddresses) {
