@@ -43,13 +43,17 @@ TEST_P(Broadcasts, ComeOutInOrderOnceEachAndAligned) {
     all.unlisted += found.unlisted;
     all.needless += found.needless;
     all.uneven += found.uneven;
+    all.stranded += found.stranded;
     all.switches += found.switches;
     all.rewinds += found.rewinds;
     all.waits.insert(all.waits.end(), found.waits.begin(), found.waits.end());
   }
   // What it may cost to take no guess. A short sweep has too few broadcasts to judge shares.
-  if (seeds >= 100 && GetParam() != "derived_proxy") {
-    EXPECT_LE(all.unlisted, all.prompt / 50);
+  if (seeds >= 100) {
+    // Behind a proxy each restart costs 30 s, and these broadcasts are full of them.
+    const bool is_blind = setting.has_proxy && !is_named;
+    EXPECT_LE(all.unlisted, is_blind ? all.prompt * 7 / 10 : all.prompt / 50);
+    EXPECT_LE(all.stranded, is_blind ? seeds / 2 : seeds / 50);
     EXPECT_LE(all.needless, seeds / 20);
     EXPECT_LE(all.uneven, seeds / 100);
     EXPECT_LE(twins, seeds / 50);
@@ -57,11 +61,12 @@ TEST_P(Broadcasts, ComeOutInOrderOnceEachAndAligned) {
   ASSERT_FALSE(all.waits.empty());
   std::ranges::sort(all.waits);
   fmt::print(
-      "total: {} seeds {} wrong {} twins {} prompt {} unlisted {} needless {} uneven {} switches {} rewinds "
+      "total: {} seeds {} wrong {} twins {} prompt {} unlisted {} needless {} uneven {} stranded {} switches "
+      "{} rewinds "
       "{} "
       "p99_wait_ms {}\n",
-      GetParam(), seeds, wrong, twins, all.prompt, all.unlisted, all.needless, all.uneven, all.switches,
-      all.rewinds, all.waits[all.waits.size() * 99 / 100] / 1ms);
+      GetParam(), seeds, wrong, twins, all.prompt, all.unlisted, all.needless, all.uneven, all.stranded,
+      all.switches, all.rewinds, all.waits[all.waits.size() * 99 / 100] / 1ms);
 }
 
 // Each kind is too rare for the sweep above to meet it.
@@ -97,6 +102,10 @@ TEST(RareBroadcasts, GetOnlyTrueReplies) {
                                                 {"ordinary", 200003815, false},
                                                 {"rivals", 200000476, false},
                                                 {"rivals", 200002921, false},
+                                                {"rivals", 201001756, false},
+                                                {"proxy", 200000353, false},
+                                                {"proxy", 201000048, false},
+                                                {"proxy", 202000126, false},
                                                 {"diverged", 200001387, false},
                                                 {"badlink", 111501649, false},
                                                 {"badlink", 120709066, false},
