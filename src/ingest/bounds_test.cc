@@ -124,6 +124,7 @@ TEST_F(Bounds, APlaylistThatIsTooHeavyNeverLeavesItsOrigin) {
 
 TEST_F(Bounds, AChannelHasFewFactsInTheLineToTheProposer) {
   std::vector<std::shared_ptr<Reply>> replies;
+  replies.reserve(2000);
   for (int at = 0; at < 2000; ++at) replies.push_back(start_put(fmt::format("{}.ts", at), "x", 0, v.label));
   send(http::Method::kPut, "/ingest/another/0.ts", "x");
   for (const auto& reply : replies) ASSERT_EQ(await(reply).status, 200);
@@ -233,6 +234,7 @@ TEST_F(Bounds, AChannelWhoseDecisionsThrowStopsNoOtherAndCanBeTakenDown) {
 
 TEST_F(Bounds, UploadsOfOneNameEachWaitForOneOther) {
   std::vector<std::shared_ptr<Reply>> replies;
+  replies.reserve(3000);
   const std::size_t before = mallinfo2().uordblks;
   for (int at = 0; at < 3000; ++at) replies.push_back(start_put("same.ts", "x", 0, v.label));
   EXPECT_LT(mallinfo2().uordblks, before + 16 * kMiB);
@@ -251,6 +253,7 @@ TEST_F(Bounds, TheLimitOfRunsIsFreedByTime) {
 TEST_F(Bounds, APackagerThatRenamesItsPlaylistsAtEachRestartStaysOnAir) {
   for (int run = 1; run <= 24; ++run) {
     std::vector<Encoder> ladder;
+    ladder.reserve(6);
     for (int track = 0; track < 6; ++track)
       ladder.push_back(
           {.rig = this, .name = fmt::format("r{}t{}-", run, track), .label = fmt::format("@main.{}", run)});

@@ -6,6 +6,7 @@
 #include <gtest/gtest.h>
 
 #include "base/text.h"
+#include "support/known_issue.h"
 #include "support/rough_oracle.h"
 
 namespace tidewave::rough {
@@ -106,6 +107,7 @@ TEST(RareBroadcasts, GetOnlyTrueReplies) {
                                                 {"proxy", 200000353, false},
                                                 {"proxy", 201000048, false},
                                                 {"proxy", 202000126, false},
+                                                {"proxy", 202000373, false},
                                                 {"diverged", 200001387, false},
                                                 {"badlink", 111501649, false},
                                                 {"badlink", 120709066, false},
@@ -120,6 +122,13 @@ TEST(RareBroadcasts, GetOnlyTrueReplies) {
     EXPECT_EQ(Broadcast(seed, kSettings.at(setting), is_named).findings.wrong, std::set<std::string>())
         << setting << ' ' << seed;
   }
+}
+
+// The dash muxer opens this upload as its media begin. Its playlist's delay and the origins' skew put that
+// before the run's life, where a dead process may have opened it.
+TEST(RareBroadcasts, AnUnnamedRunsFirstSegmentIsNotRefusedOnAHealthyNetwork) {
+  const Broadcast broadcast(202002040, kSettings.at("ordinary"), false);
+  KNOWN_ISSUE("unnamed-first-segment-refused", { EXPECT_EQ(broadcast.findings.unlisted, 0); });
 }
 
 TEST(RareBroadcasts, AnEndWaitsForANamedRunThatALateOneHoldsUp) {
