@@ -158,7 +158,8 @@ std::map<std::string, std::string> keys_of(const std::vector<Key>& keys, TrackId
 }
 
 RC_GTEST_PROP(MediaPlaylist, AnyDeltaMergedIntoAnyEarlierCopyGivesTheWholePlaylistInEveryPlayer, ()) {
-  RandomBroadcast match({.live_window = 50s, .rewind_window = 0s, .retention = 0s, .format = kNewestFormat});
+  RandomBroadcast match(
+      {.live_window = 50s, .rewind_window = 0s, .retention = 0s, .format = one_of(3U, kNewestFormat)});
   const View view{2, "north"};
   std::deque<Copy> copies;
   for (int step = 0; step < 150; ++step) {
@@ -200,15 +201,17 @@ void expect_no_step_back(const Event& before, const Event& after, const View& vi
 RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ()) {
   RandomBroadcast match(
       {.live_window = 6s, .rewind_window = 0s, .retention = 0s, .format = one_of(2U, 3U, kNewestFormat)});
-  const View view = one_of(View{2, "north"}, View{2, "north"}, View{.track = 2, .keeps_its_init = true},
-                           View{.track = 2, .site = "north", .skips_gaps = true});
+  const View for_one_player =
+      one_of(View{.track = 2, .keeps_its_init = true}, View{.track = 2, .site = "north", .skips_gaps = true});
   for (int step = 0; step < 200; ++step) {
     const State earlier = match.state;
     const Event& before = earlier.channel("match")->newest();
     match.step();
-    expect_no_step_back(before, match.event(), view);
     const State ended = match.attempt({EndEvent{}}).value();
-    expect_no_step_back(match.event(), ended.channel("match")->newest(), view);
+    for (const View& view : {View{2, "north"}, for_one_player}) {
+      expect_no_step_back(before, match.event(), view);
+      expect_no_step_back(match.event(), ended.channel("match")->newest(), view);
+    }
   }
   RC_ASSERT(State::from_snapshot(match.state.snapshot()).has_value());
 }
