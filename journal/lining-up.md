@@ -51,3 +51,4 @@ ends its event short of the others, as nothing may stand in for it. Placing it b
 
 Two more things were put right later. It excused an extra discontinuity in any broadcast with a lost upload or a `switch`, and now only where two switches lie between.
 And its viewer looks every 5 s, so in a window of 20 s it missed a gap that the playlist had listed. It now reads such gaps from the timeline. A missed segment is still a fault.
+It also took a run to have stayed on air through an ad's discontinuity, where the audio showed that another had been on air. It now looks at every rendition.
