@@ -20,6 +20,7 @@
 | One undated variant of a named run began again alone, as a second reader found with ffmpeg. The others were taken to be ten segments ahead of it, and got 20 s of gaps and false 409s. | A rendition that counts on has its own numbers in the new run, from its next segment. |
 | A late variant that is cut otherwise began at number 0. | It begins at its ladder's number. |
 | In 3 of 2,000 rough broadcasts with a backup, a variant whose first playlist was held up beside a takeover left its ladder. | In a run's first 15 s it stays. A standby's variants part only if their lengths differ. |
+| A backup took over with its first audio, before its first video had come. That longer segment then began with no sound. | In its first 10 s, a backup waits for a variant. |
 
 **Tests.** `RareBroadcasts.KeepALadderTogether*`, `Joiners.*`, `RestartedVariant.*`, `Alignment.*` and `RareVariedBroadcasts.*`. Each failed without its fix.
 

@@ -156,7 +156,8 @@ class Fitting {
     return false;
   }
 
-  // A feed that is doubted must not put its discontinuity into the others' rows, wherever they will have it.
+  // A feed that is doubted, and leads only because the others are held up, must not put its discontinuity
+  // into their rows.
   bool breaks_first() {
     run_ = channel_.air();
     feed_ = run_ == nullptr ? nullptr : find_note(run_->feeds, path_);
@@ -168,7 +169,7 @@ class Fitting {
     };
     return breaks(*feed_) && std::ranges::none_of(run_->feeds, [&](const auto& each) {
              return channel_.tracks.at(each.first).family == family_.id && !each.second.doubted &&
-                    breaks(each.second);
+                    (breaks(each.second) || channel_.now() < each.second.due());
            });
   }
 
@@ -264,8 +265,8 @@ class Fitting {
     for (const auto& [path, other] : channel_.tracks) {
       if (is_sibling(other) && other.number <= track_.number) paths.push_back(path);
     }
-    // With nothing to leave, the same rows would only be made again.
-    if (paths.size() == size_of(channel_, family_.id)) paths.resize(1);
+    // With no other track to leave, a sibling that has no tag here would only make the same row again.
+    if (paths.size() == size_of(channel_, family_.id) && cell().segment.discontinuity) paths.resize(1);
     return paths;
   }
 
