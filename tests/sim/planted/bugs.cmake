@@ -70,7 +70,7 @@ function(mislist name file find put setting expected)
 endfunction()
 
 mislist(late_is_acknowledged reply.cc "!has_unpublished_file(*name, sequence, is_published)" true named_stall untrue)
-mislist(hole_is_unmarked rows.cc "if (!has_hole) return" "if (true) return" named_stall "no discontinuity")
+mislist(hole_is_unmarked rows.cc "begin_period(channel_, run_, family_.id, ready)" "return add(ready)" named_stall "no discontinuity")
 mislist(any_marker_ends ending.cc "&run == air || follows(run, *air)" true named_backup "false end")
 mislist(backup_from_its_start sources.cc "if (is_beside) from" "if (false) from" named_backup "stale switch")
 mislist(span_is_endless derived.cc "born_ <= run.last ||" "true ||" derived_badlink "no discontinuity")
