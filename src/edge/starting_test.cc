@@ -27,6 +27,12 @@ class Starting : public EdgeFixture {
     ++next;
     world.run_for(1s);
   }
+  // The highest variant becomes the lowest one's sound.
+  void separate_the_sound() {
+    shield.commit(
+        {timeline::SetMaster{{.alternatives = {{2, "TYPE=AUDIO"}}, .variants = {{0, 1, "BANDWIDTH=1"}}}}});
+    world.run_for(1s);
+  }
   bool is_answered_soon(const std::shared_ptr<Answer>& answer) {
     world.run_for(600ms);
     return answer->response.has_value();
@@ -80,9 +86,7 @@ TEST_F(Starting, ChromiumStartsWhenThePlaylistsAreLevel) {
 }
 
 TEST_F(Starting, WithSeparateSoundChromiumStartsJustAfterASegment) {
-  shield.commit(
-      {timeline::SetMaster{{.alternatives = {{2, "TYPE=AUDIO"}}, .variants = {{0, 1, "BANDWIDTH=1"}}}}});
-  world.run_for(1s);
+  separate_the_sound();
   const auto answer = ask(kMaster, chromium);
   EXPECT_FALSE(is_answered_soon(answer));
   add(0, next);
@@ -107,6 +111,7 @@ TEST_F(Starting, ChromiumNeverSwitchesToAShorterPlaylist) {
 TEST_F(Starting, ChromiumGetsTheLastSegmentAgainForAGap) {
   const std::string playlist = join(kMaster, chromium);
   const std::string of_another_player = join(kMaster, script);
+  separate_the_sound();
   for (const bool loses : {true, true, false}) round(loses);
   const http::Response reply = get(playlist);
   const std::vector<std::string> listed = uris(reply);

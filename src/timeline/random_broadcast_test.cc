@@ -59,6 +59,7 @@ class RandomBroadcast : public Broadcast {
   AddSegment segment(TrackId track, Placement placement) {
     AddSegment segment = next_segment(track, one_in(12) ? one_of(500ms, 6000ms) : 2s);
     segment.placement = placement;
+    segment.object.format = container_;
     segment.object.signature = one_in(10) ? one_of(0, 1) : 2;
     segment.decoding = decoding_;
     if (event().policy.format < 3) return segment;
@@ -73,6 +74,7 @@ class RandomBroadcast : public Broadcast {
     return segment;
   }
 
+  Format container_ = one_of(Format::kTs, Format::kMp4);
   Decoding decoding_{object_of("a", Format::kInit)};
 };
 
