@@ -64,6 +64,15 @@ TEST_F(Failover, IsHardlyHeldAtAnyMomentOfASegmentsPeriod) {
   }
 }
 
+TEST_F(Failover, ASegmentIsListedWithinHalfASecondHoweverSlowItsFill) {
+  const std::size_t before = listed_at(0);
+  shield.gives_segments = false;
+  shield.publish();
+  world.run_for(500ms);
+  const auto answer = ask(playlist);
+  EXPECT_EQ(uris(answer->response.value_or(http::Response{})).size(), before + 1);
+}
+
 TEST_F(Failover, TheNextEdgeHasAllThatTheLastHasListed) {
   for (Duration phase{}; phase < 600ms; phase += 50ms) {
     shield.publish();

@@ -50,6 +50,16 @@ TEST(SessionTokens, AreGoodForOneChannelAndOneKey) {
   EXPECT_FALSE(SessionTokens(std::span(kKeys).last(1)).read("match", token));
 }
 
+// As release 5c03064 wrote it, with a home and the short bound.
+TEST(SessionTokens, OneWithAHomeKeepsItsSiteAndSubject) {
+  const SessionTokens tokens(kKeys);
+  Session session{.id = 42, .site = "north", .expiry = {1h, false}, .has_access = true, .subject = "anna"};
+  const std::string fields = "000000000000002a000000e107";
+  const std::string claims = Sealer(kKeys).seal(fields, session.subject) + "~north.00000000000000a1" + fields;
+  session.has_home = true;
+  EXPECT_EQ(tokens.read("match", claims + Signer(kKeys, "session").sign("match", claims)), session);
+}
+
 TEST(Settings, NoWebOriginStandsForEverySite) {
   EXPECT_TRUE(ChannelSettings{.web_origins = "https://a.example, http://b.example:8080"}.check());
   for (const char* bad : {"null", "https://a.example null", "*", "https://*.example"})
