@@ -54,13 +54,13 @@ export class LossyUplink {
   }
 
   /**
-   * Loses one segment, and returns once the next is listed.
+   * Loses segments in a row, and returns once the next is listed.
    * @param {number} loser
    */
-  async loseSegment(loser) {
-    const lost = this.#unsent;
-    this.#loses = (track, number, isPlaylist) => track === loser && number === lost && !isPlaylist;
-    await until("the segment after the lost one", () => this.#listed[loser] > lost);
+  async loseSegment(loser, count = 1) {
+    const lost = Array.from({ length: count }, (_, index) => this.#unsent + index);
+    this.#loses = (track, number, isPlaylist) => track === loser && lost.includes(number) && !isPlaylist;
+    await until("the segment after the lost ones", () => this.#listed[loser] >= lost[0] + count);
   }
 
   /**
