@@ -5,7 +5,7 @@
 **Cause.** They started at the `EXT-X-GAP`. Its forms had been tried only on players that were already playing.
 
 **Fix.** In format 4 the master of a player in a web page, or of GStreamer, waits until the gap has left the last four entries. It is admitted first,
-so the wait is no sign of load. Chromium gets no such gap (bug-chromium-out-of-step.md).
+so the wait is no sign of load. Chromium mostly gets no such gap (bug-chromium-out-of-step.md), and otherwise waits too.
 
 | Other option | Why not |
 |---|---|

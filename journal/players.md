@@ -186,6 +186,8 @@ For the faults that `docs/players.md` lists.
 | Shaka Player, with dates | Once the dates have jumped by under a second, as at a quick restart, a longer outage may make it stall and skip for 5 to 20 s, or miss the end. | `HlsParser.createSegments_` closes a jump of over a second, and loses count of it if dates and durations have ever differed. |
 | Shaka Player, with dates | A rendition that it switches to after an outage has left the playlist is off by that outage. With an audio group that puts sound and picture apart. | The same function closes only the jumps that it sees. |
 | Chromium's own, on fMP4 with an audio group | If its buffer runs dry just where a frame of sound and a picture begin together, it jumps back to where it joined. With 48 kHz and 2 s segments that is every 8 s. | `HlsRenditionImpl::CheckState` takes a time at the buffer's very end for one before its start. |
+| Chromium's own, with an audio group | With sound cut at 3 s and pictures at 2 s, its sound was 6 s off from the start. | It starts each playlist three entries from its own end. |
+| Chromium's own, on MPEG-TS | After an outage that emptied its buffer, it dropped half of each later segment, in 1 of 2 runs. The playlist had one discontinuity and no gap. | Not found. |
 | Shaka Player | It stops with error 1011 at an `EXT-X-GAP` in its audio that nothing follows yet: one that the packager declares, or the fourth lost segment in a row. | `handleStreamingError_` steps over a gap only if it knows a later segment. |
 | ExoPlayer | It gives up on a playlist that stands still for 3.5 target durations, as before the target duration has risen. | `DefaultHlsPlaylistTracker` |
 | GStreamer, on fMP4 | When timestamps begin again it waits until they pass the old ones. | `qtdemux_parse_moof` prefers a segment's own time to the playlist's, and neither HLS demuxer shifts it at a discontinuity. |

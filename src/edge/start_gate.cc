@@ -10,24 +10,29 @@ constexpr Duration kLongestUneven = 3s;
 // Shaka Player waits 10 s for a reply.
 constexpr Duration kLongestGap = 8s;
 
+bool has_gap_for(Player player, const timeline::Event& event) {
+  return timeline::has_passing_gap(
+      event, {.keeps_its_init = keeps_its_init(player), .skips_gaps = player == Player::kChromium});
+}
+
 }  // namespace
 
-// hls.js and playbin3 hang if they start at a gap. Chromium starts each playlist three entries from its own
+// Players hang or give up if they start at a gap. Chromium starts each playlist three entries from its own
 // end, so its sound is out of step for good if they are uneven, or go on between its first two requests.
 Duration StartGate::patience(const timeline::Event& event, const Group& group) const {
+  if (has_gap_for(group.player, event)) return kLongestGap;
+  if (group.player != Player::kChromium) return 0s;
   const std::string& site = context_.configuration->site;
-  if (group.player == Player::kChromium) {
-    const bool is_stale = group.stale_end && timeline::end_beside_sound(event, site) == group.stale_end;
-    return is_stale || timeline::is_uneven(event, site) ? kLongestUneven : 0s;
-  }
-  return timeline::has_passing_gap(event, keeps_its_init(group.player)) ? kLongestGap : 0s;
+  const bool is_stale = group.stale_end && timeline::end_beside_sound(event, site) == group.stale_end;
+  if (!is_stale && !timeline::is_uneven(event, site)) return 0s;
+  return group.met_gap ? kLongestGap : kLongestUneven;
 }
 
 void StartGate::pass(PendingRequest& pending, const timeline::Event& event, Instant now) {
   const bool is_robust = pending.player == Player::kOther || pending.player == Player::kFfmpeg;
   if (is_robust || pending.options.head_only || !event.policy.spares_players())
     return start_(pending, &event);
-  Group group{pending.where.channel, event.id, pending.player};
+  Group group{pending.where.channel, event.id, pending.player, has_gap_for(pending.player, event)};
   const std::string& site = context_.configuration->site;
   if (group.player == Player::kChromium && !timeline::is_uneven(event, site))
     group.stale_end = timeline::end_beside_sound(event, site);
@@ -40,7 +45,7 @@ void StartGate::release(Instant now) {
   // An answer may bring the next request at once.
   std::vector<std::pair<Group, ParkedRequest>> due;
   const auto event_of = [&](const Group& group) {
-    const auto& [channel, id, player, stale_end] = group;
+    const auto& [channel, id, player, met_gap, stale_end] = group;
     const timeline::State* settled = context_.barrier.settled(context_.delta(channel), now);
     const timeline::Event* event = settled == nullptr ? nullptr : settled->event(channel, id);
     if (event == nullptr || !event->master) event = context_.barrier.newest().event(channel, id);

@@ -30,6 +30,7 @@ class StartGate {
     std::string channel;
     timeline::EventId event = 0;
     Player player = Player::kOther;
+    bool met_gap = false;
     std::optional<timeline::Number> stale_end;  // They wait for the playlists to get past this.
 
     auto operator<=>(const Group&) const = default;

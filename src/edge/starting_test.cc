@@ -121,5 +121,26 @@ TEST_F(Starting, ChromiumGetsTheLastSegmentAgainForAGap) {
   EXPECT_THAT(get(of_another_player).body.view(), HasSubstr("EXT-X-GAP"));
 }
 
+TEST_F(Starting, ChromiumGetsNoPicturesInMpegTsTwice) {
+  const std::string playlist = join(kMaster, chromium);
+  for (const bool loses : {true, false}) round(loses);
+  const http::Response reply = get(playlist);
+  const std::vector<std::string> listed = uris(reply);
+  EXPECT_THAT(std::vector(listed.end() - 3, listed.end()),
+              ElementsAre(StartsWith("2-4-"), StartsWith("2-5-"), StartsWith("2-6-")));
+  EXPECT_THAT(reply.body.view(), HasSubstr("EXT-X-GAP"));
+}
+
+TEST_F(Starting, ChromiumWaitsForAGapThatItIsShownToPassAndThenForLevelPlaylists) {
+  for (const bool loses : {true, false}) round(loses);
+  const auto answer = ask(kMaster, chromium);
+  for (int count = 0; count < 2; ++count) round();
+  world.run_for(1s);
+  add(2, next);
+  EXPECT_FALSE(is_answered_soon(answer));
+  for (const timeline::TrackId track : {0, 1}) add(track, next);
+  EXPECT_TRUE(is_answered_soon(answer));
+}
+
 }  // namespace
 }  // namespace tidewave::edge

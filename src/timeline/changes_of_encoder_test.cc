@@ -48,6 +48,42 @@ TEST_F(GapAfterARestart, KeepsItsTextInEarlierFormats) {
   EXPECT_EQ(lose_first().date, WallTime(2s));
 }
 
+// Track 0 is one segment short at a restart.
+Broadcast left_short(Format container) {
+  Broadcast match;
+  AddSegment last = match.next_segment(0);
+  last.object.format = container;
+  match.commit({last, AddStandIn{.track = 0, .number = 2, .duration = 2s}});
+  AddSegment first = match.next_segment(0);
+  first.placement.discontinuity_sequence = 1;
+  match.commit({first});
+  return match;
+}
+
+TEST(ShortAtARestart, PicturesInMpegTsAreRepeatedForAllButChromium) {
+  const Broadcast match = left_short(Format::kTs);
+  EXPECT_THAT(match.playlist({0}), Not(HasSubstr("#EXT-X-GAP")));
+  const ObjectName gap = ObjectName::of(0, 2, object_of(""));
+  EXPECT_THAT(match.playlist({.skips_gaps = true}), HasSubstr("#EXT-X-GAP\n#EXTINF:2.000,\n" + gap.text()));
+  EXPECT_EQ(gap_body(match.event(), gap), "");
+}
+
+TEST(ShortAtARestart, PicturesInFmp4AreRepeatedForAll) {
+  const Broadcast match = left_short(Format::kMp4);
+  EXPECT_THAT(match.playlist({.skips_gaps = true}), Not(HasSubstr("#EXT-X-GAP")));
+}
+
+TEST(LostPictures, InFmp4AreRepeatedForChromiumAlone) {
+  Broadcast match;
+  AddSegment last = match.next_segment(0);
+  last.object.format = Format::kMp4;
+  match.commit({last, AddStandIn{.track = 0, .number = 2, .duration = 2s}});
+  match.commit({match.next_segment(0)});
+  EXPECT_THAT(match.playlist({0}), HasSubstr("#EXT-X-GAP"));
+  EXPECT_THAT(match.playlist({.skips_gaps = true}),
+              HasSubstr(":04.000Z\n#EXTINF:2.000,\n" + match.name(0, 1)));
+}
+
 class OtherInit : public testing::Test {
  protected:
   void publish(TrackId track, std::string_view init) {

@@ -32,7 +32,8 @@ struct Slot {
   Placement placement;
   bool breaks = false;  // Its placement's discontinuity sequence is above the last slot's.
   std::shared_ptr<const Decoding>
-      own_decoding;  // Its track's last, if it stands in with another init segment.
+      own_decoding;       // Its track's last, if it stands in with another init segment.
+  bool is_sound = false;  // A gap in what the master then offered as an audio rendition.
 
   const std::shared_ptr<const Decoding>& tracks_decoding() const {
     return own_decoding ? own_decoding : decoding;

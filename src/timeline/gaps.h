@@ -27,14 +27,14 @@ struct Shown {
 };
 
 // The track must have the number.
-Shown shown_at(const Event& event, TrackId track, Number number);
+Shown shown_at(const Event& event, TrackId track, Number number, bool to_chromium = false);
 
 // A stand-in with an `own_decoding`, as the gap that it is to players that keep their first init segment.
 Slot as_gap(Slot stand_in, TrackId track);
 Shown shown_as_gap(const Slot& gap);
 
-// For a player that gives a gap no time: the number of the segment to list again in its place, if one is
-// near.
+// For Chromium's player, which gives a gap no time: the number of the segment to list again in its place, if
+// one is near and it can play that twice.
 std::optional<Number> repeated_for(const Track& track, Number gap);
 
 // None if the name is not that of a gap's filler.

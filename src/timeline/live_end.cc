@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "timeline/gaps.h"
+
 namespace tidewave::timeline {
 namespace {
 
@@ -21,6 +23,14 @@ std::vector<TrackId> offered_media(const Event& event) {
 
 Number listed_end(const Event& event, const View& view) {
   return playlist_version(event, view).value_or(PlaylistVersion()).next;
+}
+
+bool is_gap_to(const Event& event, const View& view, Number number) {
+  const Track& track = *event.tracks[view.track];
+  if (view.skips_gaps)
+    return shown_at(event, view.track, number, true).marked && !repeated_for(track, number);
+  const Slot& slot = track.at(number);
+  return slot.kind == Slot::Kind::kGap || (view.keeps_its_init && slot.own_decoding);
 }
 
 }  // namespace
@@ -49,14 +59,13 @@ std::optional<Number> end_beside_sound(const Event& event, std::string_view site
   return listed_end(event, {variants.front().track, site});
 }
 
-bool has_passing_gap(const Event& event, bool keeps_its_init) {
+bool has_passing_gap(const Event& event, View view) {
   return !event.ended && std::ranges::any_of(offered_media(event), [&](TrackId id) {
+    view.track = id;
     const Track& track = *event.tracks[id];
     Number gaps = 0;
-    for (Number back = 1; back <= kStartingEntries && track.has(track.next - back); ++back) {
-      const Slot& slot = track.at(track.next - back);
-      gaps += slot.kind == Slot::Kind::kGap || (keeps_its_init && slot.own_decoding) ? 1 : 0;
-    }
+    for (Number back = 1; back <= kStartingEntries && track.has(track.next - back); ++back)
+      gaps += is_gap_to(event, view, track.next - back) ? 1 : 0;
     return gaps > 0 && gaps < kStartingEntries;
   });
 }

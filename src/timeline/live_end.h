@@ -14,7 +14,7 @@ bool is_uneven(const Event& event, std::string_view site);
 std::optional<Number> end_beside_sound(const Event& event, std::string_view site);
 
 // Whether sound or pictures have a gap where players start, which the next segments will move out of the way.
-// A track that has stopped does not count.
-bool has_passing_gap(const Event& event, bool keeps_its_init);
+// A track that has stopped does not count. `view` describes the player, whatever its track.
+bool has_passing_gap(const Event& event, View view);
 
 }  // namespace tidewave::timeline
