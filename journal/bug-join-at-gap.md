@@ -13,6 +13,10 @@ so the wait is no sign of load. Chromium mostly gets no such gap (bug-chromium-o
 | Begin a newcomer's playlist after the gap | Each session would need its own text, and would start with one segment in hand. |
 | Hold every player's master | ExoPlayer, AVPlayer and ffmpeg would pay for nothing. |
 
-**Tests.** `Starting.HlsJsAndGStreamerStartOnceAGapIsOutOfTheirWay`, and `players-joining.test.mjs` with real players.
+**A fault of the first fix.** It counted the four entries in the gap's own track. `playbin3` chooses its start in the pictures, so it still met the gap
+if the sound's next segment was published first. That failed the players' test once in four runs, and 6 starts of 6 with the pictures 0.7 s late. The
+entries are now counted from the end of the shortest playlist.
+
+**Tests.** `Starting.HlsJsAndGStreamerStartOnceAGapIsOutOfTheirWay`, `Starting.AGapMustBeOutOfTheWay...`, and `players-joining.test.mjs` with real players.
 
 **Cost.** Those newcomers start up to 8 s later. With segments of over 2 s the gap can outlast that, and a track that has stopped is not waited for.

@@ -58,6 +58,17 @@ TEST_F(Starting, HlsJsAndGStreamerStartOnceAGapIsOutOfTheirWay) {
   for (const auto& answer : held) EXPECT_EQ(answer->response.value_or(http::Response{0}).status, 200);
 }
 
+// playbin3 chooses its start in the pictures, and takes the sound of that time.
+TEST_F(Starting, AGapMustBeOutOfTheWayOfTheShortestPlaylistToo) {
+  round(true);
+  const auto answer = ask(kMaster, {{"User-Agent", "GStreamer souphttpsrc"}});
+  for (int count = 0; count < 3; ++count) round();
+  add(2, next);
+  EXPECT_FALSE(is_answered_soon(answer));
+  for (const timeline::TrackId track : {0, 1}) add(track, next);
+  EXPECT_TRUE(is_answered_soon(answer));
+}
+
 TEST_F(Starting, NobodyWaitsForLongOrForATrackThatHasStopped) {
   round(true);
   const auto answer = ask(kMaster, script);

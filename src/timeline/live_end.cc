@@ -9,6 +9,8 @@ namespace {
 
 // Players start three entries from the end, or a moment before.
 constexpr Number kStartingEntries = 4;
+// As while a variant waits for a stand-in. One that lags by more will not catch up soon.
+constexpr Number kMostAhead = 2;
 
 // The tracks of sound and pictures that the master offers.
 std::vector<TrackId> offered_media(const Event& event) {
@@ -23,6 +25,17 @@ std::vector<TrackId> offered_media(const Event& event) {
 
 Number listed_end(const Event& event, const View& view) {
   return playlist_version(event, view).value_or(PlaylistVersion()).next;
+}
+
+// By how many entries the track is ahead of the shortest one that is cut alike.
+Number lead_of(const Event& event, const Track& track) {
+  Number shortest = track.next;
+  for (const TrackId id : offered_media(event)) {
+    const Track& other = *event.tracks[id];
+    if (other.newest().placement.family == track.newest().placement.family)
+      shortest = std::min(shortest, other.next);
+  }
+  return std::min(track.next - shortest, kMostAhead);
 }
 
 bool is_gap_to(const Event& event, const View& view, Number number) {
@@ -63,8 +76,10 @@ bool has_passing_gap(const Event& event, View view) {
   return !event.ended && std::ranges::any_of(offered_media(event), [&](TrackId id) {
     view.track = id;
     const Track& track = *event.tracks[id];
+    // A player chooses its start in one playlist, and takes the same time in the others.
+    const Number entries = kStartingEntries + lead_of(event, track);
     Number gaps = 0;
-    for (Number back = 1; back <= kStartingEntries && track.has(track.next - back); ++back)
+    for (Number back = 1; back <= entries && track.has(track.next - back); ++back)
       gaps += is_gap_to(event, view, track.next - back) ? 1 : 0;
     return gaps > 0 && gaps < kStartingEntries;
   });
