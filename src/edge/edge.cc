@@ -226,6 +226,7 @@ class RunningEdge final : public Edge {
             .viewers = static_cast<double>(sessions_.viewers()),
             .max_viewers = most == 0 ? overload::kUnlimited : most,
             .room_in_site = static_cast<double>(balancer_.room_in_site()),
+            .cannot_move = sessions_.share_that_cannot_move(),
             .newcomers_queue = sessions_.newcomers_queue(loop_.now()),
             .lowered = ceiling().automatic != 0,
             .draining = draining_since_.has_value()};

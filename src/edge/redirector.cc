@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "edge/replies.h"
 #include "edge/web_origins.h"
+#include "overload/tuning.h"
 
 namespace tidewave::edge {
 namespace {
@@ -154,8 +155,25 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
                   is_router ? "" : "Connection: close\r\n");
 }
 
+// A viewer who cannot follow would stop playing. So it keeps its scheme, which ExoPlayer insists on, and is
+// sent to another port only if it called this machine by the name that the cluster knows.
+overload::Constraints Redirector::constraints_of_move(const Approach& approach, const Hops& hops) const {
+  const bool by_own_name = approach.host == bracketed(configuration_->host) || approach.host == "localhost";
+  return {hops, approach.direct && by_own_name, approach.secure};
+}
+
+bool Redirector::can_move(const http::Request& request) const {
+  const Hops hops = read_hops(request.query(kVia).value_or(""));
+  return !has_flag(request, "stay") && hops.size() < kMostHops &&
+         balancer_.dispatcher().allows_any_move(constraints_of_move(approach_of(request), hops));
+}
+
 std::optional<http::Response> Redirector::move(const http::Request& request, SessionId session,
                                                overload::SessionTable& sessions, Instant now) {
+  if (now >= next_sample_at_) {
+    next_sample_at_ = now + overload::kTick;
+    sessions.note_mobility(session, can_move(request));
+  }
   if (!balancer_.is_moving() || has_flag(request, "stay")) return std::nullopt;
   Hops hops = read_hops(request.query(kVia).value_or(""));
   // It has come back, as when this machine has taken over the address of the edge that it was sent to.
@@ -165,11 +183,8 @@ std::optional<http::Response> Redirector::move(const http::Request& request, Ses
   }
   if (hops.size() >= kMostHops) return std::nullopt;
 
-  // A viewer who cannot follow would stop playing. So it keeps its scheme, which ExoPlayer insists on, and is
-  // sent to another port only if it called this machine by the name that the cluster knows.
   const Approach approach = approach_of(request);
-  const bool by_own_name = approach.host == bracketed(configuration_->host) || approach.host == "localhost";
-  const overload::Constraints constraints{hops, approach.direct && by_own_name, approach.secure};
+  const overload::Constraints constraints = constraints_of_move(approach, hops);
   auto destination = balancer_.moved_to(session, constraints, now);
   if (!destination && sessions.counts(session)) {
     destination = balancer_.move(session, constraints, now);

@@ -57,7 +57,8 @@ class Redirector {
   // then. Otherwise there is no room, and it clears `join.turn_at`.
   std::optional<http::Response> send_elsewhere(Join& join, Instant now);
 
-  // For a media playlist: the redirect, if this session has been moved or must move now.
+  // For a media playlist: the redirect, if this session has been moved or must move now. Also tells
+  // `sessions` how many could.
   std::optional<http::Response> move(const http::Request& request, SessionId session,
                                      overload::SessionTable& sessions, Instant now);
 
@@ -67,6 +68,8 @@ class Redirector {
 
  private:
   Approach approach_of(const http::Request& request) const;
+  overload::Constraints constraints_of_move(const Approach& approach, const Hops& hops) const;
+  bool can_move(const http::Request& request) const;
   std::string base_url(const overload::Destination& to, const Approach& approach) const;
 
   Scheduler& loop_;
@@ -77,6 +80,7 @@ class Redirector {
   Grants grants_;
   AccessTokens access_tokens_;
   overload::EdgeId id_ = 0;
+  Instant next_sample_at_ = Instant::min();
 };
 
 // Sums over all loops.

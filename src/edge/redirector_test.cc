@@ -29,6 +29,28 @@ class Redirecting : public testing::Test {
     return reply ? std::string(reply->header("Location")) : "nowhere";
   }
 
+  // What an edge with one neighbour concludes from four viewers, of whom the last two ask in this way.
+  double share_that_cannot_move(const overload::EdgeListing& neighbour, const http::Request& request) {
+    const auto configuration = std::make_shared<const Configuration>(
+        Configuration{.name = "self",
+                      .site = "north",
+                      .keys = {{"session key"}, {"entry key"}},
+                      .directory = std::make_shared<const overload::Directory>(
+                          overload::Directory{{"north", {{}, {{.name = "self"}, neighbour}}}})});
+    Balancer balancer;
+    balancer.reconfigure(*configuration);
+    Redirector redirector(host_, balancer, metrics_, configuration);
+    overload::SessionTable sessions;
+    const http::Request plain{.target = "/a.m3u8"};
+    for (SessionId session = 1; session <= 4; ++session) {
+      sessions.note({{{.session = session, .linger = 1min, .is_segment = true}}}, host_.now());
+      EXPECT_FALSE(redirector.move(session <= 2 ? plain : request, session, sessions, host_.now()));
+      world_.run_for(1s);
+    }
+    sessions.allow({}, host_.now());
+    return sessions.share_that_cannot_move();
+  }
+
  private:
   sim::World world_;
   sim::Host& host_ = world_.add_host("router");
@@ -49,6 +71,14 @@ TEST_F(Redirecting, ANewcomerOnHttpsIsSentOnlyToANameThatACertificateHas) {
   EXPECT_THAT(sent_to(floating, true, "https://north.example"), StartsWith("https://north.example/"));
   EXPECT_THAT(sent_to(floating, false), StartsWith("http://192.0.2.1:80/"));
   EXPECT_THAT(sent_to({.name = "e", .url = "https://e.example"}, false), StartsWith("https://e.example/"));
+}
+
+TEST_F(Redirecting, AnEdgeKnowsWhoCannotBeMovedBeforeItMustMoveAnybody) {
+  const overload::EdgeListing named{.name = "e", .url = "http://e.example"};
+  EXPECT_EQ(share_that_cannot_move(named, {.target = "/a.m3u8"}), 0);
+  EXPECT_EQ(share_that_cannot_move(named, {.target = "/a.m3u8?stay"}), 0.5);
+  EXPECT_EQ(share_that_cannot_move(named, {.target = "/a.m3u8", .secure = true}), 0.5);
+  EXPECT_EQ(share_that_cannot_move({.name = "e"}, {.target = "/a.m3u8"}), 1);
 }
 
 }  // namespace

@@ -352,6 +352,12 @@ std::optional<Destination> Dispatcher::place_viewer(const Constraints& constrain
   return destination(*own_site_, target);
 }
 
+bool Dispatcher::allows_any_move(const Constraints& constraints) const {
+  const std::lock_guard lock(mutex_);
+  const auto is_allowed = [&](const Target& to) { return allows(constraints, *to.listing, to.id); };
+  return own_site_ != nullptr && std::ranges::any_of(own_site_->named, is_allowed);
+}
+
 std::optional<Destination> Dispatcher::find(EdgeId id, const Constraints& constraints) const {
   const std::lock_guard lock(mutex_);
   if (own_site_ == nullptr) return std::nullopt;

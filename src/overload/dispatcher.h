@@ -76,6 +76,8 @@ class Dispatcher {
 
   // How many playing viewers the site's other edges could take over.
   std::size_t room_in_site() const;
+  // Whether such a viewer could be sent to any of them, if it had room.
+  bool allows_any_move(const Constraints& constraints) const;
 
   struct Totals {
     std::size_t sites = 0;

@@ -80,9 +80,8 @@ void SessionTable::note(std::span<const SessionActivity> activities, Instant now
     const Instant leaves = now + activity.linger;
     if (activity.is_segment) {
       if (moved_at_.contains(activity.session)) continue;
-      const bool is_new =
-          viewers_.insert_or_assign(activity.session, Viewer{leaves, activity.channel, activity.live_end})
-              .second;
+      const auto [viewer, is_new] = viewers_.try_emplace(activity.session);
+      viewer->second = {leaves, activity.channel, activity.live_end, viewer->second.can_move};
       const auto booking = is_new ? bookings_.find(activity.session) : bookings_.end();
       if (booking == bookings_.end()) continue;
       learn(likely_to_play_, true);
@@ -114,6 +113,17 @@ bool SessionTable::counts(SessionId session) const {
   return viewers_.contains(session);
 }
 
+void SessionTable::note_mobility(SessionId session, bool can_move) {
+  const std::lock_guard lock(mutex_);
+  if (const auto viewer = viewers_.find(session); viewer != viewers_.end())
+    viewer->second.can_move = can_move;
+}
+
+double SessionTable::share_that_cannot_move() const {
+  const std::lock_guard lock(mutex_);
+  return cannot_move_;
+}
+
 void SessionTable::allow(const Allowance& allowance, Instant now) {
   const std::lock_guard lock(mutex_);
   allowance_ = allowance;
@@ -131,6 +141,13 @@ void SessionTable::allow(const Allowance& allowance, Instant now) {
   swept_at_ = now;
   boost::unordered::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second > kTrendWindow; });
   boost::unordered::erase_if(viewers_, [&](const auto& viewer) { return viewer.second.leaves <= now; });
+  double sampled = 0;
+  double staying = 0;
+  for (const auto& [session, viewer] : viewers_) {
+    sampled += viewer.can_move.has_value() ? 1 : 0;
+    staying += viewer.can_move.value_or(true) ? 0 : 1;
+  }
+  cannot_move_ = staying / std::max(1.0, sampled);
 }
 
 std::size_t SessionTable::viewers() const {

@@ -10,6 +10,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <span>
 
 #include "overload/signals.h"
@@ -64,6 +65,8 @@ class SessionTable {
   void leave(SessionId session);
   void release(SessionId session, Instant now);
   bool counts(SessionId session) const;
+  // Whether a redirect could take this viewer to another edge. A sample of the viewers is enough.
+  void note_mobility(SessionId session, bool can_move);
   // Also frees the places of those who have left. Call it every tick.
   void allow(const Allowance& allowance, Instant now);
 
@@ -76,6 +79,8 @@ class SessionTable {
   double vacant_places() const;
   // Lately, of those who were given a place. Anybody can show a grant, any number of times.
   double share_of_redirected_that_play() const;
+  // Of the viewers in that sample.
+  double share_that_cannot_move() const;
   // By channel_mark().
   std::map<std::uint32_t, std::size_t> viewers_by_channel() const;
 
@@ -84,6 +89,7 @@ class SessionTable {
     Instant leaves;
     std::uint32_t channel = 0;
     std::uint32_t live_end = 0;  // At its last segment.
+    std::optional<bool> can_move;
   };
   struct Booking {
     Instant made;
@@ -103,6 +109,7 @@ class SessionTable {
   Instant arrived_at_;
   double likely_to_play_ = 1;
   double redirected_that_play_ = 1;
+  double cannot_move_ = 0;
   double joins_ = 0;  // Fades with kFirstRequest.
   Instant held_up_at_ = Instant::min();
   Instant allowed_at_;
