@@ -21,9 +21,10 @@ class Trial;
 struct Case {
   std::string_view name;
   void (*play)(Trial&);
-  // The share of seeds in which the controller is known to miss the demands. docs/guarantees.md lists them.
+  // The share of seeds in which the controller is known to miss the demands. At 1 the case is played only by
+  // name, and by known_issues_test.cc.
   double known_misses = 0;
-  double known_stalls = 0;  // The part of that in which anybody may stall. At 1 it is played only by name.
+  double known_stalls = 0;  // The part of that in which anybody may stall.
 };
 
 std::span<const Case> cases();

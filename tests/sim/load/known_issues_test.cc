@@ -1,4 +1,4 @@
-// The cases in which viewers still stall, with the promise's own demand: nobody does, in any seed.
+// The cases that the controller still fails, with the promises' own demand: they hold in every seed.
 #include <algorithm>
 
 #include "sim/load/cases.h"
@@ -7,11 +7,20 @@
 namespace tidewave::sim::load {
 namespace {
 
-void expect_no_stall(std::string_view name) {
+const Case& named(std::string_view name) {
   const auto chosen = std::ranges::find(cases(), name, &Case::name);
   if (chosen == cases().end()) throw std::invalid_argument("there is no such case");
+  return *chosen;
+}
+
+void expect_no_stall(std::string_view name) {
   for (std::uint64_t seed = 1; seed <= 1000; ++seed)
-    ASSERT_EQ(run(*chosen, seed, false).tally.stalls, 0) << name << ", seed " << seed;
+    ASSERT_EQ(run(named(name), seed, false).tally.stalls, 0) << name << ", seed " << seed;
+}
+
+void expect_no_miss(std::string_view name) {
+  for (std::uint64_t seed = 1; seed <= 1000; ++seed)
+    ASSERT_EQ(run(named(name), seed, false).failure, "") << name << ", seed " << seed;
 }
 
 TEST(NobodyStalls, WhileNewcomersFillALinkOfUnknownWidth) {
@@ -44,6 +53,14 @@ TEST(NobodyStalls, WhenRequestsAreTheLimit) {
 
 TEST(NobodyStalls, WhoConnectsAgainAmongACrowd) {
   KNOWN_ISSUE("reconnecting-in-a-crowd", { expect_no_stall("reconnect-in-crowd"); });
+}
+
+TEST(AnEdge, NoticesWithinASecondThatItsLinkCarriesSevenTenthsOfTheDemand) {
+  KNOWN_ISSUE("sudden-loss", { expect_no_miss("mild-loss-is-noticed"); });
+}
+
+TEST(NobodyIsLowered, WhenAllPathsGrowLonger) {
+  KNOWN_ISSUE("delay-looks-like-a-full-link", { expect_no_miss("longer-path"); });
 }
 
 }  // namespace
