@@ -1,75 +1,17 @@
 // Real players come through a router to edges on machines of their own, whose addresses keepalived moves. They
 // must play on when they are moved, and when the edge that they were sent to dies in any way.
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
-import { writeFile } from "node:fs/promises";
-import { join } from "node:path";
 import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
 import { editAndReload } from "./support/edge.mjs";
-import { BRIDGE_ADDRESS, Machine } from "./support/lan.mjs";
+import { FLOATING, UNSHARE, canMakeNetworks, layOut, startKeepalived } from "./support/floating.mjs";
+import { Machine } from "./support/lan.mjs";
 import { LossyUplink } from "./support/lossy-uplink.mjs";
 import { each, openPlayers } from "./support/players.mjs";
-import { ROOT, Workspace, until } from "./support/process.mjs";
-import { configure } from "./support/site.mjs";
+import { Workspace, until } from "./support/process.mjs";
 import { TestCard } from "./support/test-card.mjs";
 import { Session } from "./support/viewer.mjs";
-
-const PORT = 8080;
-const FLOATING = ["10.77.0.21", "10.77.0.22"];
-// When the first process of a PID namespace ends, so does all that keepalived has forked.
-const UNSHARE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"];
-
-/**
- * @param {Cluster} cluster
- * @param {Machine[]} machines One for each edge.
- */
-async function layOut(cluster, machines) {
-  for (const shield of cluster.shields) {
-    await configure(cluster, shield, { host: BRIDGE_ADDRESS, listen: "0.0.0.0", admin_listen: "0.0.0.0" });
-  }
-  for (const [index, edge] of cluster.edges.entries()) {
-    const { address, prefix } = machines[index];
-    const everywhere = { listen: "0.0.0.0", admin_listen: "0.0.0.0" };
-    await configure(cluster, edge, {
-      host: address,
-      port: PORT,
-      floating_address: FLOATING[index],
-      ...everywhere,
-    });
-    edge.url = `http://${address}:${PORT}`;
-    edge.entry.admin_url = edge.entry.admin_url.replace("127.0.0.1", address);
-    edge.entry.command.unshift(...prefix);
-  }
-}
-
-/**
- * @param {Cluster} cluster
- * @param {string} name
- * @param {Machine} machine
- */
-async function startKeepalived(cluster, name, machine) {
-  const script = join(ROOT, "packaging/prepare-floating-addresses");
-  const file = cluster.workspace.path(`${name}.conf`);
-  await writeFile(
-    file,
-    await cluster.command("keepalived", "--name", name, "--interface", "eth0", "--script", script),
-  );
-  const files = ["--use-file", file, "--pid", `${file}.pid`, "--vrrp_pid", `${file}.vrrp.pid`];
-  const child = cluster.workspace.start([
-    ...machine.prefix,
-    "keepalived",
-    "--dont-fork",
-    "--log-console",
-    "--vrrp",
-    ...files,
-  ]);
-  // Its own children would keep the pipes open.
-  child.process.on("exit", () =>
-    [child.process.stdout, child.process.stderr].forEach((pipe) => pipe.destroy()),
-  );
-}
 
 /**
  * Gives a function that says for how long each player's picture has stood still at most, since it was last called.
@@ -168,8 +110,7 @@ async function playThroughFailures(t) {
 if (process.env.TIDEWAVE_OWN_NETWORK) {
   test("redirected and moved players survive their edge", playThroughFailures);
 } else {
-  const able = spawnSync(UNSHARE[0], [...UNSHARE.slice(1), "nft", "add table inet probe"]).status === 0;
-  const skip = !able && "it needs root, network namespaces and nftables";
+  const skip = !canMakeNetworks() && "it needs root, network namespaces and nftables";
   test("players survive failures, in a network of their own", { skip }, async (t) => {
     const command = [...UNSHARE, process.execPath, "--test-reporter=tap", new URL(import.meta.url).pathname];
     const env = { TIDEWAVE_OWN_NETWORK: "1", NODE_TEST_CONTEXT: "" };
