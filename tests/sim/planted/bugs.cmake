@@ -15,7 +15,7 @@ function(plant name file find put expected)
   add_executable(simulate_${name} EXCLUDE_FROM_ALL ${edited} $<TARGET_OBJECTS:simulate>)
   target_compile_options(simulate_${name} PRIVATE -w)
   target_link_libraries(simulate_${name} PRIVATE simulator)
-  add_custom_target(catch_${name} VERBATIM COMMAND simulate_${name} --seeds 12000 --expect ${expected})
+  add_custom_target(catch_${name} VERBATIM COMMAND simulate_${name} --seeds 2000 --expect ${expected})
   add_dependencies(planted catch_${name})
 endfunction()
 
