@@ -121,6 +121,17 @@ TEST_F(SmallCaches, RewindsKeepToFourFetches) {
   KNOWN_ISSUE("small-shields", { EXPECT_LE(tree.origin_fetches(tree.broadcast.ref(0, 0)), 4); });
 }
 
+TEST(OriginBound, IsOneWhenAHealthyOriginIsFarAway) {
+  Tree tree(1, 2, 4);
+  for (Parent& origin : tree.origins) {
+    for (Tree::ShieldNode& shield : tree.shields) tree.world.link(origin.host, shield.host).delay = 350ms;
+  }
+  tree.world.run_for(5s);
+  const ObjectRef ref = tree.broadcast.publish(0, 1000);
+  ASSERT_TRUE(tree.serve_everywhere({ref}, 4s));
+  KNOWN_ISSUE("slow-counts-as-faulty", { EXPECT_EQ(tree.origin_fetches(ref), 1); });
+}
+
 TEST(Rewinds, OneHungShieldDoesNotLimitTheirRate) {
   Tree tree(1, 2, 4);
   const std::vector<ObjectRef> old = publish_history(tree, 500, 1000);
