@@ -6,7 +6,7 @@ import { availableParallelism } from "node:os";
 import { test } from "node:test";
 
 import { TIDEWAVE, Workspace } from "./support/process.mjs";
-import { brokenPromises, rehearse } from "./support/rehearse.mjs";
+import { brokenPromises, rehearse, rehearseWithShare } from "./support/rehearse.mjs";
 
 // A small run takes half a core to a whole one.
 const AT_ONCE = Math.min(availableParallelism(), 16);
@@ -42,4 +42,16 @@ async function checkScenario(t, name) {
 test("the built-in scenarios keep the promises", { concurrency: AT_ONCE }, async (t) => {
   assert.ok(names.includes("kick-off"));
   await Promise.all(names.map((name) => t.test(name, (subtest) => checkScenario(subtest, name))));
+});
+
+// Promise 4 is left out: at one half, 2 s of media take the whole 4 s.
+test("viewers outlast a halved uplink if segments are listed later", async (t) => {
+  const later = '[fleet.channels]\ndelta = "1s"\n';
+  const { output, result } = await rehearseWithShare(await Workspace.open(t), "site-uplink", 0.5, later);
+  assert.deepEqual(
+    brokenPromises(result).filter((number) => number !== 4),
+    [],
+    output,
+  );
+  assert.ok(result.figures.substituted_segments > 0, output);
 });

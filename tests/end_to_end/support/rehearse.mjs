@@ -1,5 +1,5 @@
 // Runs `tidewave rehearse` for a test, and reads its result.
-import { readFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 
 import { TIDEWAVE } from "./process.mjs";
 
@@ -39,4 +39,18 @@ export async function rehearse(workspace, args) {
  */
 export function brokenPromises(result) {
   return result.promises.flatMap((promise, index) => (promise.state === "held" ? [] : [index + 1]));
+}
+
+/**
+ * Plays a scenario of full links at its small size, with links that keep `share` of what they were carrying.
+ * @param {import("./process.mjs").Workspace} workspace
+ * @param {"shield-links" | "site-uplink"} name
+ * @param {number} share
+ * @param {string} [more] Further tables of the scenario.
+ */
+export async function rehearseWithShare(workspace, name, share, more = "") {
+  const scenario = await readFile(new URL(`../../../scenarios/${name}.toml`, import.meta.url), "utf8");
+  const file = workspace.path("scenario.toml");
+  await writeFile(file, scenario.replace(/^small_share = .*$/m, `small_share = ${share}`) + more);
+  return rehearse(workspace, [file, "--small"]);
 }
