@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -110,6 +111,75 @@ TEST_P(KeyChanges, ALostPlaylistCostsNothingWhileTheKeyStays) {
   encoder.upload(2);
   EXPECT_TRUE(broadcast({encoder}, 3, 4));
   EXPECT_EQ(pairs(), expected(4, 2));
+}
+
+TEST_P(KeyChanges, ARoamersKeyMayGoToAnOriginThatHasHadNoPlaylist) {
+  put_key(0);
+  broadcast({encoder}, 0, 2);
+  wait(2s);
+  put_key(1, 2);
+  encoder.at(1).upload(2);
+  EXPECT_EQ(encoder.list(2), 200);
+  EXPECT_EQ(pairs(), expected(3, 2));
+}
+
+TEST_P(KeyChanges, AnOriginThatHasHadNoPlaylistBringsNoOlderUploadBack) {
+  int number = 0;
+  for (const auto& [key, origin] : {std::pair{0, 0}, {1, 1}, {0, 0}}) {
+    wait(2s);
+    put_key(key, origin);
+    encoder.at(origin).upload(number);
+    EXPECT_EQ(encoder.list(number++), 200);
+  }
+  EXPECT_EQ(pairs(), "v0:k0 v1:k1 v2:k0");
+}
+
+TEST_P(KeyChanges, ACopyThatLagsDoesNotPutAKeyThatTheOtherLostAfterNewerOnes) {
+  for (int number = 0; number < 12; ++number) {
+    wait(1s);
+    if (number >= 5) step(1, number - 5, 2);
+    wait(1s);
+    if (number % 2 == 0 && number != 2) put_key(number / 2);
+    encoder.push(number);
+  }
+  EXPECT_THAT(pairs(), testing::EndsWith("v4:k2 v5:k2 v6:k3 v7:k3 v8:k4 v9:k4 v10:k5 v11:k5"));
+}
+
+TEST_P(KeyChanges, ASegmentThatOnlyALaggingCopyHasIsNotGivenTheNextKey) {
+  for (int number = 0; number < 8; ++number) {
+    wait(1s);
+    if (number >= 2) step(1, number - 2, 3);
+    wait(1s);
+    if (number % 3 == 0) put_key(number / 3);
+    if (number != 2) encoder.start_push(number);
+  }
+  wait(5s);
+  EXPECT_THAT(pairs(), testing::Not(testing::HasSubstr("v2:k1")));
+  EXPECT_THAT(pairs(), testing::EndsWith("v3:k1 v4:k1 v5:k1 v6:k2 v7:k2"));
+}
+
+TEST_P(KeyChanges, ASegmentIsRefusedIfItsPlaylistWasLostAndTheKeyChangedAndChangedBack) {
+  put_key(0);
+  broadcast({encoder}, 0, 2);
+  wait(2s);
+  encoder.upload(2);
+  put_key(1);
+  wait(2s);
+  put_key(0);
+  EXPECT_EQ(encoder.push(3), 409);
+  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v3:k0");
+}
+
+// The origins see what they would see if the second copy had lost this segment's key, and the first were
+// about to bring the segment.
+TEST_P(KeyChanges, ASegmentThatOneCopyLostIsNotGivenThatCopysNextKey) {
+  for (const OriginIndex origin : {0, 1}) put_key(0, origin);
+  broadcast({encoder, encoder.at(1)}, 0, 2);
+  wait(2s);
+  put_key(1);
+  wait(200ms);
+  encoder.at(1).push(2);
+  KNOWN_ISSUE("replaced-key-in-doubt", { EXPECT_EQ(pairs(), expected(3, 3)); });
 }
 
 INSTANTIATE_TEST_SUITE_P(, KeyChanges, testing::Values("@main.1", ""),

@@ -39,11 +39,16 @@ class History {
     std::ranges::stable_sort(uploads_, {}, [](const File* file) { return file->times.latest; });
   }
 
-  const File* in_force_at(const Moment& moment) const {
-    const File* best = nullptr;
+  const File* last_on_route(const Moment& moment) const {
+    const File* last = nullptr;
     for (const File* file : uploads_) {
-      if (file->route == moment.route && precedes(moment_of(*file), moment)) best = file;
+      if (file->route == moment.route && precedes(moment_of(*file), moment)) last = file;
     }
+    return last;
+  }
+
+  const File* in_force_at(const Moment& moment) const {
+    const File* best = last_on_route(moment);
     for (const File* file : uploads_) {
       if (file->route != moment.route && precedes(moment_of(*file), moment) && !is_for_a_later_one(*file) &&
           (best == nullptr || replaces(*file, *best, moment)))
@@ -60,7 +65,50 @@ class History {
     return found == segments_.end() ? nullptr : &*found;
   }
 
+  // Whether the run comes once, and at times by this route.
+  bool roams(RouteId route, const Moment& moment) const {
+    const auto has_copies = [&](const auto& each) { return comes_in_copies(each.second, moment.begun); };
+    return has_listed(route, moment) && std::ranges::none_of(place_.run.feeds, has_copies) &&
+           lagging_playlist(route) == nullptr;
+  }
+
+  // Also if the content has changed back since.
+  bool has_differed(const File& like, const Moment& from, const Moment& to) const {
+    return std::ranges::any_of(uploads_, [&](const File* file) {
+      return file->checksum() != like.checksum() && (file->route == to.route || roams(file->route, to)) &&
+             precedes(from, moment_of(*file)) && precedes(moment_of(*file), to);
+    });
+  }
+
  private:
+  bool has_listed(RouteId route, const Moment& moment) const {
+    return std::ranges::any_of(place_.run.feeds, [&](const auto& each) {
+      const PlaylistSummary* listed = find_note(each.second.newest, route);
+      return listed != nullptr && listed->times.sent + kMostLag > moment.begun;
+    });
+  }
+
+  // Its newest playlist, if another route had brought a later one before.
+  const PlaylistSummary* lagging_playlist(RouteId route) const {
+    const PlaylistSummary* its = find_note(place_.feed.newest, route);
+    const auto is_ahead = [&](const auto& other) {
+      return other.second.next > its->next && other.second.times.latest < its->times.sent;
+    };
+    const bool lags = its != nullptr && (comes_in_copies(place_.feed, its->times.latest) ||
+                                         std::ranges::any_of(place_.feed.newest, is_ahead));
+    return lags ? its : nullptr;
+  }
+
+  // A copy that has not even got to where `best` was sent has nothing newer, though it may have a content
+  // that the others lost. A route that has brought no playlist is not ahead.
+  bool is_from_before(const File& file, const File& best, const Moment& moment) const {
+    if (!has_listed(file.route, moment)) return file.times.latest < best.times.latest;
+    const PlaylistSummary* listed = lagging_playlist(file.route);
+    const Duration segment = std::max<Duration>(place_.feed.segment, 10ms);
+    return listed != nullptr && listed->times.sent >= best.times.latest &&
+           listed->next <= place_.sequence() - (moment.begun - best.times.latest) / segment;
+  }
+
   // Another copy has gone on past this segment.
   bool is_for_a_later_one(const File& file) const {
     const File* theirs = segment_by(file.route);
@@ -71,10 +119,8 @@ class History {
   // A packager that roams sends each content once, so the later upload wins. A copy that lags brings contents
   // that were replaced long ago, so among copies the content that is newer wins.
   bool replaces(const File& file, const File& best, const Moment& moment) const {
-    const PlaylistSummary* listed = find_note(place_.feed.newest, file.route);
-    const bool roams = listed != nullptr && listed->times.sent + kMostLag > moment.begun &&
-                       !comes_in_copies(place_.feed, moment.begun);
-    if (roams || file.route == best.route) return file.times.latest >= best.times.latest;
+    if (file.route == best.route || roams(file.route, moment)) return file.times.latest >= best.times.latest;
+    if (is_from_before(file, best, moment)) return false;
     const auto has_left_it = [&](const File* each) {
       return each->route == best.route && each->checksum() == file.checksum() &&
              each->times.latest <= best.times.latest;
@@ -110,8 +156,12 @@ const File* shared_file_of(const ChannelDraft& channel, const Place& place, std:
   // lost, a change since the segment may be for this one or for the next.
   const File* own = history.segment_by(cell.route);
   const Moment uploaded = moment_of(own == nullptr ? segment : *own);
+  if (history.has_differed(*meant, uploaded, listed)) return nullptr;
   const File* before =
       precedes(uploaded, listed) ? history.in_force_at(uploaded) : find_note(place.feed.shared, path);
+  // A copy that lags has brought the segment, and knows best what came before it.
+  if (own == nullptr && !history.roams(segment.route, listed) && history.last_on_route(uploaded) != nullptr)
+    before = history.last_on_route(uploaded);
   return before == nullptr || before->checksum() == meant->checksum() ? meant : nullptr;
 }
 
