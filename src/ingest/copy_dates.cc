@@ -24,7 +24,13 @@ std::optional<Duration> offset_of(const FeedClock& clock, const MediaPlaylist& p
 
 }  // namespace
 
-MediaPlaylist on_clock_of(FeedClock& clock, RouteId route, MediaPlaylist playlist) {
+MediaPlaylist on_clock_of(Run& run, RouteId route, MediaPlaylist playlist) {
+  FeedClock& clock = run.feeds.at(playlist.path).clock;
+  // Renditions are lined up by their dates, so a new one must not follow whichever copy brings it first.
+  for (const auto& [path, other] : run.feeds) {
+    const Duration* offset = clock.date ? nullptr : find_note(other.clock.offsets, route);
+    if (offset != nullptr) clock.offsets[route] = *offset;
+  }
   const Duration* known = find_note(clock.offsets, route);
   Duration offset = known == nullptr ? 0s : *known;
   if (const std::optional<Duration> shown = offset_of(clock, playlist)) {

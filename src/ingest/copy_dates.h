@@ -6,7 +6,7 @@
 
 namespace tidewave::ingest {
 
-// The playlist with the dates that the feed's earlier playlists call for.
-MediaPlaylist on_clock_of(FeedClock& clock, RouteId route, MediaPlaylist playlist);
+// The playlist with the dates that the run's earlier playlists call for. The run has its feed.
+MediaPlaylist on_clock_of(Run& run, RouteId route, MediaPlaylist playlist);
 
 }  // namespace tidewave::ingest

@@ -75,8 +75,7 @@ class FactTaker {
     Run& run = (arrival_.label.start ? named::run_of : derived::run_of)(channel_, arrival_, playlist);
     if (channel_.runs.size() > most) return too_many_runs();
     const RunId id = run.id;
-    const auto redated =
-        run.is_named() ? on_clock_of(run.feeds.at(playlist.path).clock, arrival_.route, playlist) : playlist;
+    const auto redated = run.is_named() ? on_clock_of(run, arrival_.route, playlist) : playlist;
     describe(channel_, run, redated, arrival_);
     settled();
     return {.kind = Kind::kPlaced, .run = id, .clock = channel_.now()};

@@ -194,6 +194,16 @@ TEST_F(Entries, ACopyThatIsASecondOffStaysOnItsRunsClockAlone) {
   EXPECT_THAT(seconds(), ElementsAre("00.000Z", "02.000Z", "04.000Z", "06.000Z", "08.000Z"));
 }
 
+TEST_F(Entries, RenditionsHaveOneClockWhicheverCopyBringsThemFirst) {
+  const std::vector<Encoder> copies = {dating(run(1, "a"), 0), dating(run(1, "a").at(1), 2),
+                                       dating(run(1).at(1), 2), dating(run(1), 0)};
+  EXPECT_TRUE(broadcast(copies, 0, 3));
+  for (const timeline::TrackId track : {0, 1}) {
+    EXPECT_THAT(values(fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}:", kNoon), track),
+                ElementsAre("00.000Z", "02.000Z", "04.000Z"));
+  }
+}
+
 TEST_F(Entries, DatesThatBeginAgainAfterAnOutageGoOnFromTheLast) {
   broadcast({dating(run(1), 0)}, 0, 2);
   Encoder back = dating(run(1), 0, "1970-01-01T00:00");
