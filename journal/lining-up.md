@@ -50,5 +50,5 @@ ends its event short of the others, as nothing may stand in for it. Placing it b
 - It demanded that audio and video of one moment have one discontinuity number even where the run had left the air between the two.
 
 Two more things were put right later. It excused an extra discontinuity in any broadcast with a lost upload or a `switch`, and now only where two switches lie between.
-And its viewer looks every 5 s, so in a window of 20 s it missed a gap that the playlist had listed. It now reads such gaps from the timeline. A missed segment is still a fault.
+And its viewer looks every 5 s, so in a window of 20 s it missed a gap that the playlist had listed. It now also looks whenever a gap is new, and any entry that it misses is a fault.
 It also took a run to have stayed on air through an ad's discontinuity, where the audio showed that another had been on air. It now looks at every rendition.

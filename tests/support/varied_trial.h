@@ -42,11 +42,20 @@ class Trial {
 
   void wait_until(Duration time) {
     while (next_look_ < time) {
-      rig_.wait(next_look_ - rig_.world.elapsed());
+      watch_for_gaps_until(next_look_);
       viewer_.look();
       next_look_ += kLookEvery;
     }
-    rig_.wait(time - rig_.world.elapsed());
+    watch_for_gaps_until(time);
+  }
+
+  // Gaps come several at a time, so in a short window some would slide out between two of the usual looks.
+  void watch_for_gaps_until(Duration time) {
+    const auto look_at_gaps = [&] {
+      if (broadcast_.has(kExpiry) && viewer_.has_new_gaps()) viewer_.look();
+      return false;
+    };
+    rig_.world.run_until(look_at_gaps, time - rig_.world.elapsed());
   }
 
   void send(const Request& request) {

@@ -56,10 +56,27 @@ class Viewer {
     for (const auto& event : rig_.state().channel("match")->events) {
       events_[event->id] = event;
       for (timeline::TrackId id = 0; id < track_count(*event); ++id) {
-        follow(*event, id, "");
-        if (event->master && broadcast_.has(kCeiling)) follow(*event, id, kSite);
+        follow(seen_[{event->id, id, ""}], read(*event, id, ""));
+        if (event->master && broadcast_.has(kCeiling))
+          follow(seen_[{event->id, id, kSite}], read(*event, id, kSite));
       }
     }
+  }
+
+  // Whether a track has a gap that has not been seen, or that is waiting to be listed.
+  bool has_new_gaps() {
+    if (!rig_.has_event() || std::exchange(searched_, rig_.state().position()) == rig_.state().position())
+      return false;
+    const timeline::Event& event = rig_.event();
+    for (timeline::TrackId id = 0; id < track_count(event); ++id) {
+      const Listing& seen = listing(event.id, id);
+      const timeline::Track& track = *event.tracks[id];
+      for (Number number = seen.empty() ? track.first : seen.back().number + 1; number < track.next;
+           ++number) {
+        if (track.has(number) && track.at(number).kind == timeline::Slot::Kind::kGap) return true;
+      }
+    }
+    return false;
   }
 
   bool is_published(const Segment& segment) {
@@ -133,25 +150,8 @@ class Viewer {
     return listing;
   }
 
-  // Gaps come several at a time, so in a short window some slide out between two looks. A segment must not.
-  static void add_unseen_gaps(Listing& all, const timeline::Event& event, const timeline::View& view,
-                              Number end) {
-    for (Number number = all.back().number + 1; number < end && event.tracks[view.track]->has(number);
-         ++number) {
-      const timeline::Slot& slot = timeline::listed_slot(event, view, number);
-      if (slot.kind != timeline::Slot::Kind::kGap) return;
-      all.push_back({.number = number,
-                     .at = all.back().at + all.back().length,
-                     .length = slot.listed_duration(),
-                     .period = event.discontinuities_before(view.track, number + 1)});
-    }
-  }
-
   // Adds what is new to all that a playlist has listed. A listed entry never changes.
-  void follow(const timeline::Event& event, timeline::TrackId track, std::string_view site) {
-    Listing& all = seen_[{event.id, track, site}];
-    const Listing now = read(event, track, site);
-    if (!all.empty() && !now.empty()) add_unseen_gaps(all, event, {track, site, true}, now.front().number);
+  void follow(Listing& all, const Listing& now) {
     if (!all.empty() && (now.empty() || now.back().number < all.back().number))
       faults_.add("shrank", "{}", all.back().uri);
     for (Entry entry : now) {
@@ -170,6 +170,7 @@ class Viewer {
   const Broadcast& broadcast_;
   const Rig& rig_;
   Faults& faults_;
+  timeline::Position searched_ = 0;  // For gaps.
   std::map<std::string, const Segment*> by_bytes_;
   std::set<const Segment*> published_;
   std::map<timeline::EventId, std::shared_ptr<const timeline::Event>> events_;
