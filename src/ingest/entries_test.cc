@@ -204,6 +204,15 @@ TEST_F(Entries, RenditionsHaveOneClockWhicheverCopyBringsThemFirst) {
   }
 }
 
+// So far the second route may as well be another machine's, whose rendition began 2 s later.
+TEST_F(Entries, RenditionsHaveOneClockThoughEachCopyBringsOneFirst) {
+  broadcast(
+      {dating(run(1, "a"), 0), dating(run(1).at(1), 2), dating(run(1, "a").at(1), 2), dating(run(1), 0)}, 0,
+      3);
+  KNOWN_ISSUE("copies-dated-apart",
+              { EXPECT_EQ(values("#EXT-X-PROGRAM-DATE-TIME:", 0), values("#EXT-X-PROGRAM-DATE-TIME:", 1)); });
+}
+
 TEST_F(Entries, DatesThatBeginAgainAfterAnOutageGoOnFromTheLast) {
   broadcast({dating(run(1), 0)}, 0, 2);
   Encoder back = dating(run(1), 0, "1970-01-01T00:00");
