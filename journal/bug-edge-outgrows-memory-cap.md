@@ -7,9 +7,9 @@ its own cache for pressure, and refused newcomers with no viewer left.
 
 **Fix.** A cache may take the cap less 64 MiB and a quarter (256 MiB at most), and always a quarter. An edge refuses newcomers when less
 than 15% of the cap or of a gigabyte is left, so a full cache alone is never pressure. The default is no more than that, nor than half.
-`check`, a start and a reload refuse more, on shields too, and so does a node that is told to restart, before it stops. `check` knows only the cap that it runs under itself. A router has no cache,
+`check`, a start and a reload refuse more, on shields too, and so does a node that is told to restart, before it stops. An origin at first did not check its `max_buffered` then, and stayed down. `check` knows only the cap that it runs under itself. A router has no cache,
 and its connections' limit already followed the cap.
 
-**Tests.** `safe-defaults.test.mjs`, "a cache that cannot fit...", "an edge refuses a restart..." and "an edge under a cap...".
+**Tests.** `safe-defaults.test.mjs`, "a cache that cannot fit...", "an edge refuses a restart...", its twin for an origin and "an edge under a cap...".
 
 **Cost.** Under 1 GiB an edge caches less by default. A limit on data also counts each loop's whole stack, which this rule does not.

@@ -59,14 +59,19 @@ Result<ByteSize> max_buffered_of(const config::Cluster& cluster, const config::N
   return at_most(memory / 2, "max_buffered", size, cluster, node, memory);
 }
 
+Result<> fits_in_memory(const config::Cluster& cluster, const config::NodeConfig& node, double memory) {
+  if (node.role == Role::kRouter) return {};
+  const auto size_of = node.role == Role::kOrigin ? max_buffered_of : cache_memory_of;
+  return size_of(cluster, node, memory).map([](const ByteSize&) {});
+}
+
 Result<> check_cache_memory(const config::Cluster& cluster) {
   const auto host = config::folder_host(cluster);
   if (!host && config::spans_machines(cluster)) return {};
   const double memory = Allotment::read().memory;
   for (const config::NodeConfig& node : cluster.nodes) {
-    if ((host && node.host != *host) || node.role == Role::kRouter) continue;
-    const auto size = (node.role == Role::kOrigin ? max_buffered_of : cache_memory_of)(cluster, node, memory);
-    if (!size) return fail(size.error());
+    if (host && node.host != *host) continue;
+    if (auto fits = fits_in_memory(cluster, node, memory); !fits) return fits;
   }
   return {};
 }

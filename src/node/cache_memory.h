@@ -7,10 +7,6 @@
 
 namespace tidewave::node {
 
-inline bool has_cache(Role role) {
-  return role == Role::kShield || role == Role::kEdge;
-}
-
 // The node's `cache_memory`, or its default within `memory` bytes. Fails if one that is set cannot fit.
 Result<ByteSize> cache_memory_of(const config::Cluster& cluster, const config::NodeConfig& node,
                                  double memory);
@@ -18,6 +14,9 @@ Result<ByteSize> cache_memory_of(const config::Cluster& cluster, const config::N
 // The same for an origin's `max_buffered`.
 Result<ByteSize> max_buffered_of(const config::Cluster& cluster, const config::NodeConfig& node,
                                  double memory);
+
+// Whichever of the two the node has.
+Result<> fits_in_memory(const config::Cluster& cluster, const config::NodeConfig& node, double memory);
 
 // For the folder's nodes, if they run on this machine.
 Result<> check_cache_memory(const config::Cluster& cluster);

@@ -122,3 +122,18 @@ test("an edge refuses a restart into a cache that cannot fit, and runs on", { sk
   await assert.rejects(cluster.command("restart", edge.name), /cache_memory/);
   assert.ok(await edge.isReady());
 });
+
+test(
+  "an origin refuses a restart into a `max_buffered` that cannot fit, and runs on",
+  { skip },
+  async (t) => {
+    const cluster = await Cluster.start(t, {
+      shields: 1,
+      prepare: async (cluster) => cluster.origins[0].entry.command.unshift("prlimit", `--data=${800 * MIB}`),
+    });
+    const [origin] = cluster.origins;
+    await configure(cluster, origin, { max_buffered: "500 MiB" });
+    await assert.rejects(cluster.command("restart", origin.name), /max_buffered/);
+    assert.ok(await origin.isReady());
+  },
+);
