@@ -14,8 +14,9 @@ The first version took position 0 for an empty folder. That missed two empty ori
 one that had caught up. An origin now says that its folder is empty, and then gives no advice to replace another.
 
 A second reader found that an origin which the third waited for could be restarted or replaced while it published with the second. That stopped the stream, and is now refused.
+So is a `restart` of an origin that reaches only one peer: it would wait for the other, and a packager that knows only it would be cut off.
 
-**Test.** `ops/spare_test.cc`. `safe-commands.test.mjs`: "cannot succeed stops nothing", "the last shield or edge" and "origins in
+**Test.** `ops/spare_test.cc`. `safe-commands.test.mjs`: "cannot succeed stops nothing", "could not join again", "the last shield or edge" and "origins in
 another order".
 
 **Cost.** None.

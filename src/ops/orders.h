@@ -54,7 +54,7 @@ class Orders {
   Result<> await(const NodeList& nodes, Duration limit, const Condition& condition);
 
   // As in ops/spare.h.
-  Result<> await_other_origins(const config::NodeConfig& spared);
+  Result<> await_other_origins(const config::NodeConfig& spared, OriginRule rule);
   Result<> can_do_without(const NodeList& leaving, config::Role role);
 
  private:

@@ -7,6 +7,8 @@ namespace {
 
 using config::NodeConfig;
 
+const std::string kNoContact = "has no contact with ";
+
 double position_of(const Result<NodeReport>& report) {
   return report ? figure(report->status.figures, "position") : 0;
 }
@@ -16,7 +18,7 @@ Result<> can_publish_with(const Result<NodeReport>& report, const std::string& p
   if (auto healthy = is_healthy(report); !healthy) return healthy;
   for (const Problem& problem : report->status.problems) {
     const std::string kind = problem.text.substr(0, problem.text.find(':'));
-    if (kind == "has no contact with " + partner || kind == "has another history than " + partner ||
+    if (kind == kNoContact + partner || kind == "has another history than " + partner ||
         kind == "cannot vote" || kind == "cannot store segments")
       return fail("{}", kind);
   }
@@ -55,6 +57,18 @@ Result<> can_spare_origin(const config::NodeList& origins, Reports reports, cons
       position_of(reports[own]) > std::max(position_of(reports[one]), position_of(reports[other])))
     return fail("it is ahead of both others, which cannot reach it");
   return {};
+}
+
+Result<> can_restart_origin(const config::NodeList& origins, Reports reports, const NodeConfig& spared) {
+  const Result<NodeReport>& own = reports[std::ranges::find(origins, &spared) - origins.begin()];
+  return can_spare_origin(origins, reports, spared).and_then([&]() -> Result<> {
+    if (!own || !own->waiting_for.empty()) return {};
+    for (const Problem& problem : own->status.problems) {
+      if (problem.text.starts_with(kNoContact))
+        return fail("it {}, so it could not join again", problem.text);
+    }
+    return {};
+  });
 }
 
 Result<> can_spare(const config::NodeList& tier, Reports reports, const config::NodeList& leaving) {

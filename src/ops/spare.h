@@ -17,6 +17,12 @@ Result<> is_healthy(const Result<NodeReport>& report);
 // else be held up by nothing but `spared`, while it publishes with neither.
 Result<> can_spare_origin(const config::NodeList& origins, Reports reports, const config::NodeConfig& spared);
 
+// The same, and if it is ready it must reach both others, or it would wait for one after its start.
+Result<> can_restart_origin(const config::NodeList& origins, Reports reports,
+                            const config::NodeConfig& spared);
+
+using OriginRule = decltype(&can_spare_origin);
+
 // `reports` are those of `tier`. Fails if `leaving` has the last of them that is ready and in service.
 Result<> can_spare(const config::NodeList& tier, Reports reports, const config::NodeList& leaving);
 

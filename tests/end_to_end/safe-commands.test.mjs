@@ -51,6 +51,29 @@ describe("commands", { concurrency: 3 }, () => {
     await operator.run("tidewave check");
   });
 
+  test("an origin that could not join again is not restarted", async (t) => {
+    const { cluster, operator } = await running(t);
+    const [cutOff] = cluster.origins;
+    const text = await readFile(cluster.config, "utf8");
+    const copy = operator.path("cut.toml");
+    await writeFile(copy, text);
+    cutOff.entry.command = cutOff.entry.command.map((word) => (word === cluster.config ? copy : word));
+    await cutOff.restart();
+    await allReady(cluster);
+    // It now calls origin-1 at a port that only refuses its messages.
+    const [, second] = await nodesIn(cluster.config);
+    const swapped = text
+      .replace(`\nport = ${second.port}\n`, `\nport = ${second.peer_port}\n`)
+      .replace(`peer_port = ${second.peer_port}\n`, `peer_port = ${second.port}\n`);
+    await writeFile(copy, swapped);
+    cutOff.child?.process.kill("SIGHUP");
+    await until("the cut to show", async () =>
+      /origin-0: has no contact with origin-1/.test(await operator.run("tidewave status")),
+    );
+    assert.match(await operator.run("tidewave restart origin-0", 1), /could not join again/);
+    assert.ok(await cutOff.isReady());
+  });
+
   test("a replace-origin that cannot succeed stops nothing", async (t) => {
     const { cluster, operator } = await running(t);
     const stranger = createServer();
