@@ -10,6 +10,8 @@ joined the pool for good: an edge made 250 calls in 12 s to a revoked shield.
 Without mutual TLS nothing shows who answers, so no change of keys can shut out a host that others call. A signed reply would not do
 either, as nothing binds it to the connection. Such a host must be removed or replaced.
 
+The first case without mutual TLS no longer runs, as `rekey` refuses it. A copy that then used `remove` saw no call to the host after the reload.
+
 **Test.** `StolenHost.AHandshakeThatItKeepsUnfinishedDoesNotOutliveItsRevocation`.
 
 **Cost.** One more handshake for each dial that a reload interrupts.

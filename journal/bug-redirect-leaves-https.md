@@ -9,6 +9,8 @@
 anywhere, as before. `check` refuses routers with a `tls_port` if a site has no such name. A start does not: the nodes are safe, and
 refusing would stop origins and plain viewers too.
 
+The two first cases no longer run, as `check` refuses their files. In copies that started the nodes regardless, the newcomer got 503 and no playing viewer was moved to a bare address.
+
 **Tests.** `Redirecting.ANewcomerOnHttps...`, and `safe-defaults.test.mjs` for `check`.
 
 **Cost.** In such a cluster HTTPS newcomers get 503 from a router or a full edge. A certificate that names the address needs
