@@ -40,6 +40,10 @@ A second reader, and sweeps of fresh seeds, then found these. All are mended, wi
 | A run that counts from the time in seconds lost its init segment in any outage longer than its window | A restart would have a higher number |
 | 200 from another address's run, or for another address's bytes | Only the sender's own source answers |
 | Behind a proxy, a held playlist made a dead run outlive the next one's start | Only a new position extends a life, and a playlist that skips numbers begins a run |
+| Behind a proxy, two contents were no rivals once their origins had been taken for diverged copies | All from one address are |
+| "An operator has ended this event", of a diverged copy whose event had ended | Such a copy keeps its mark |
+| A diverged copy that lagged repeated a segment after its process died, or got 200 for a later file | It must outlive the good one by a segment. A 200 needs a file that was sent by the playlist's time |
+| A variant that was first heard after the end began the next event with an old segment, in named runs too | It joins its ladder, which has passed that segment |
 
 **What no rule can mend.** Each has a test that is expected to fail.
 - A process opens its init segment's upload at 0 s, sends it at 2 s and dies. The network holds it until 4 s, and loses the next process's, which lists a segment at 4.2 s. One process
@@ -47,6 +51,9 @@ A second reader, and sweeps of fresh seeds, then found these. All are mended, wi
 - A diverged copy that is first with a name brings what a good copy would, beside one that has died. Waiting for two equal copies would let one origin's failure stop the stream.
 
 A process's only segment is refused with no fault if all that shows of it is a connection from before its media, which closed before it was read. A process before it, on a slow network, brings just that.
+
+**Still open,** each with a test that is expected to fail, and no proof that it must be so. One process can be taken for two: after an outage that may leave a row of gaps, and beside a copy that lags it may put a diverged one on air.
+Behind a proxy, a file that is held up can still pass for the next process's, whose own is lost. An undated variant that is first heard many seconds late is numbered apart from the others, in named runs too.
 
 **Test.** `Unnamed.*`, `Backlogs.*` and `Rough/*`, whose oracle now excuses only those two kinds, no reply, and no "came too late" for a playlist that was published. It has ceilings for the costs.
 

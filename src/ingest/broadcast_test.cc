@@ -108,6 +108,12 @@ TEST(RareBroadcasts, GetOnlyTrueReplies) {
                                                 {"proxy", 201000048, false},
                                                 {"proxy", 202000126, false},
                                                 {"proxy", 202000373, false},
+                                                {"proxy", 204001115, false},
+                                                {"proxy", 204001344, false},
+                                                {"proxy", 204000648, true},
+                                                {"diverged", 204000629, false},
+                                                {"diverged", 204001137, false},
+                                                {"diverged", 204001559, false},
                                                 {"diverged", 200001387, false},
                                                 {"badlink", 111501649, false},
                                                 {"badlink", 120709066, false},
@@ -129,6 +135,27 @@ TEST(RareBroadcasts, GetOnlyTrueReplies) {
 TEST(RareBroadcasts, AnUnnamedRunsFirstSegmentIsNotRefusedOnAHealthyNetwork) {
   const Broadcast broadcast(202002040, kSettings.at("ordinary"), false);
   KNOWN_ISSUE("unnamed-first-segment-refused", { EXPECT_EQ(broadcast.findings.unlisted, 0); });
+}
+
+// With no dates, it sends what one would that began later and counts from the same number.
+TEST(RareBroadcasts, AVariantThatIsFirstHeardSecondsLateIsNumberedLikeTheOthers) {
+  const Broadcast broadcast(204001946, kSettings.at("proxy"), true);
+  KNOWN_ISSUE("late-variant-apart", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+}
+
+// In the first, a copy goes back to 0 while another lags, and the two pass for a restart. In the second, an
+// outage splits one process into two runs, and a row is left with only gaps.
+TEST(RareBroadcasts, OneUnnamedProcessIsNotTakenForTwo) {
+  for (const auto& [setting, seed] : {std::pair{"diverged", 204001274}, {"outage", 204008758}}) {
+    const Broadcast broadcast(seed, kSettings.at(setting), false);
+    KNOWN_ISSUE("unnamed-run-split", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+  }
+}
+
+// A row has segments of two processes.
+TEST(RareBroadcasts, AnUnnamedRestartBehindAProxyIsListedRightOrNotAtAll) {
+  const Broadcast broadcast(77000626, kSettings.at("proxy"), false);
+  KNOWN_ISSUE("unnamed-behind-proxy", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
 }
 
 TEST(RareBroadcasts, AnEndWaitsForANamedRunThatALateOneHoldsUp) {

@@ -160,7 +160,7 @@ class Reading {
       if (file.checksum() != use.checksum || !derived::feeds(channel_, file.route, run_)) return false;
       if (!is_own) return derived::is_within(file, from, sent_, feed_.segment);
       return file.times.sent + feed_.segment / 2 + kSlack >= from &&
-             derived::is_within(file, kLongAgo, run_.last, feed_.segment) && !has_restarted_since(file);
+             derived::is_within(file, kLongAgo, sent_, feed_.segment) && !has_restarted_since(file);
     });
   }
 
