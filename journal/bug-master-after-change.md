@@ -9,8 +9,8 @@ minutes.
 `BANDWIDTH`, and each codec at its higher profile. Naming a codec twice was not tried: a player may take it for two streams. A named run with another
 kind of codec begins a new event, as no session's master can learn of it.
 
-The first case of this bug waits for six entries in one playlist, which two events do not give. It was run again as
-`Entries.AnotherCodecBeginsANewEvent`.
+The first case of this bug waits for six entries in one playlist, which two events do not give. A changed copy was run, in which H.264 High at
+4 Mbit/s is followed by Baseline at 1 Mbit/s: it failed before and passes now. The change of codec is `Entries.AnotherCodecBeginsANewEvent`.
 
 **Tests.** `NewMaster.CoversTheOldSegmentsForAsLongAsTheyAreListed`, and the two `Entries.AnotherCodec...`.
 
