@@ -5,7 +5,8 @@ import { writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
 
-import { Operator, printed } from "./support/operator.mjs";
+import { HlsJs, openPage } from "./support/browser.mjs";
+import { Operator, pidOf, printed } from "./support/operator.mjs";
 import { ROOT, until } from "./support/process.mjs";
 
 const WRITTEN_BY_HAND = ["data-folder", "http", "ingest", "scenarios", "terms"].map(
@@ -34,13 +35,18 @@ function commands(page) {
   return blocks(page, "sh").flatMap((block) => block.replaceAll("\\\n", " ").trim().split("\n"));
 }
 
-/** Each must succeed. `up` stays running, and clusters get free ports. @param {Operator} operator @param {string[]} lines */
+/**
+ * Each must succeed. `up` stays running and is returned, and clusters get free ports.
+ * @param {Operator} operator @param {string[]} lines
+ */
 async function type(operator, lines) {
   assert.ok(lines.length > 0);
+  let up;
   for (const line of lines) {
-    if (line.startsWith("tidewave up ")) await operator.up(line.slice("tidewave up ".length));
+    if (line.startsWith("tidewave up ")) up = await operator.up(line.slice("tidewave up ".length));
     else await operator.run(line.replace("--base-port 9000", "--base-port 0"));
   }
+  return up;
 }
 
 test("the references are current; `make docs` rewrites them", async (t) => {
@@ -100,9 +106,9 @@ test("the demo plays, and leaves nothing behind", async (t) => {
   assert.deepEqual(readdirSync(operator.path(".")), []);
 });
 
-test("the README's commands make a cluster and push a stream to it", async (t) => {
+test("the README's commands make a cluster and push a stream that plays while nodes are killed", async (t) => {
   const operator = await Operator.begin(t);
-  await type(
+  const up = await type(
     operator,
     commands("README.md").filter((line) => /^tidewave (init|up) /.test(line)),
   );
@@ -111,13 +117,31 @@ test("the README's commands make a cluster and push a stream to it", async (t) =
     blocks("README.md", "sh").find((block) => block.includes("\nffmpeg ")) ?? assert.fail("no ffmpeg");
   await writeFile(
     operator.path("push"),
-    push.replace("127.0.0.1:9000", new URL(nodes[0].url).host).replace("\nffmpeg", "\nexec ffmpeg"),
+    push
+      .replace(/127\.0\.0\.1:900([036])/g, (_, port) => new URL(nodes[port / 3].url).host)
+      .replace("\nffmpeg", "\nexec ffmpeg"),
   );
   operator.start("bash push");
+  const url = `${nodes.at(-1).url}/live/match/master.m3u8`;
   await until("six renditions at an edge", async () => {
-    const master = await (await fetch(`${nodes.at(-1).url}/live/match/master.m3u8`)).text();
+    const master = await (await fetch(url)).text();
     return master.match(/EXT-X-STREAM-INF/g)?.length === 6;
   });
+
+  const player = await HlsJs.play(await openPage(t), url);
+  for (const name of ["origin-0", "origin-1", "origin-2", "shield-0", "shield-1"]) {
+    const pid = pidOf(up ?? assert.fail("no up"), name);
+    process.kill(pid, "SIGKILL");
+    await printed(up, RegExp(`${name} died`));
+    await until("its repair", async () =>
+      (await operator.status("--config local/cluster.toml")).nodes.every(
+        ({ state, figures }) => state === "ready" && !figures.copies_missing,
+      ),
+    );
+    await player.playFor(2);
+  }
+  // More than it can have had in its buffer.
+  await player.playFor(10);
 });
 
 test("the runbook's commands work on a live stream", async (t) => {

@@ -1,7 +1,6 @@
 // Commands check before they stop anything, and succeed only if their change is in force.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import { chmod, readFile, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
 import { describe, test } from "node:test";
@@ -10,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, ask, editAndReload } from "./support/edge.mjs";
 import { nodesIn } from "./support/fleet.mjs";
-import { Operator, printed } from "./support/operator.mjs";
+import { Operator, pidOf, printed } from "./support/operator.mjs";
 import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
 
 /** @param {import("node:test").TestContext} t @param {import("./support/cluster.mjs").ClusterOptions} [options] */
@@ -23,14 +22,6 @@ async function running(t, options = { edges: 2 }) {
 async function stopped(t) {
   const cluster = await Cluster.create(await Workspace.open(t), { edges: 2 });
   return { cluster, operator: new Operator(cluster.workspace, "cluster") };
-}
-
-/** @param {import("./support/process.mjs").Child} up @param {string} name */
-function pidOf({ process: { pid } }, name) {
-  const children = readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8").split(" ").filter(Boolean);
-  const isIt = (/** @type {string} */ child) =>
-    readFileSync(`/proc/${child}/cmdline`, "utf8").endsWith(`\0${name}\0`);
-  return Number(children.find(isIt) ?? NaN);
 }
 
 /** @param {Cluster} cluster */

@@ -1,5 +1,6 @@
 // Does what an operator does: types commands in a cluster's folder.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { dirname } from "node:path";
 
 import { TIDEWAVE, Workspace, until } from "./process.mjs";
@@ -12,6 +13,14 @@ import { TIDEWAVE, Workspace, until } from "./process.mjs";
 export async function printed(child, pattern) {
   await until(`${pattern}`, () => !child?.running || pattern.test(child.output));
   return child?.output.match(pattern) ?? assert.fail(`ended without printing ${pattern}:\n${child?.output}`);
+}
+
+/** Of a node under `tidewave up`, or NaN. @param {import("./process.mjs").Child} up @param {string} name */
+export function pidOf({ process: { pid } }, name) {
+  const children = readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8").split(" ").filter(Boolean);
+  const isIt = (/** @type {string} */ child) =>
+    readFileSync(`/proc/${child}/cmdline`, "utf8").endsWith(`\0${name}\0`);
+  return Number(children.find(isIt) ?? NaN);
 }
 
 export class Operator {
