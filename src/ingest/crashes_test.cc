@@ -46,6 +46,18 @@ TEST_F(Crashes, TwoLanguagesThatEachHaveOneLongSegmentGoOn) {
   EXPECT_THAT(listed(2), EndsWith("fr3 fr4 fr5 fr6"));
 }
 
+// Only a sanitizer is sure to see this one.
+TEST_F(Crashes, AnOldFormatsDiscontinuityFreesNoEventThatIsBeingRead) {
+  settings.defaults.format = 2;
+  settings.defaults.operator_ends = true;
+  reconfigure();
+  const Encoder v{.rig = this, .tags = {{2, "#EXT-X-DISCONTINUITY"}}, .label = "@main.1"};
+  v.push(0);
+  v.upload(1);
+  EXPECT_EQ(v.push(2), 200);
+  EXPECT_EQ(listed(0), "v0 v1 | v2");
+}
+
 TEST_F(Crashes, NumbersThatAreFarApartDivideByNothing) {
   for (const int bits : {62, 53}) {
     channel = fmt::format("bits{}", bits);
