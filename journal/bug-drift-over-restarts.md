@@ -5,7 +5,7 @@
 **Cause.** Up to half a segment was forgotten at each period's end, and it was always the same family's.
 
 **Fix.** Each family carries what it falls short by, and fills it when that passes half a segment. At a takeover, a segment that lies across the start is taken
-if that brings the family nearer to the others.
+if that brings the family nearer to the others, and one that lies across the end is left out on the same terms.
 
 **Test.** `Alignment.AudioAndVideoDoNotDriftApartOverRestarts`. It failed without the fix.
 
