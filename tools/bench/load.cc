@@ -54,17 +54,24 @@ class Ticker final : public audience::Client {
 
   void settle(Duration now, Outcome outcome) override {
     listed_ = outcome == Outcome::kListed && !session_.playlist()->entries.empty();
-    sample_.joins += outcome == Outcome::kAdmitted ? 1 : 0;
-    if (listed_) return sample_.playlist_times.add(now - session_.asked_at());
-    if (outcome == Outcome::kAdmitted && joining_ != Load::Joining::kFirstTickAlone) return;
-    if (outcome == Outcome::kFetched) {
+    if (outcome == Outcome::kAdmitted) {
+      is_new_ = true;
+      return;
+    }
+    const bool has_joined = listed_ && std::exchange(is_new_, false);
+    sample_.joins += has_joined ? 1 : 0;
+    if (has_joined && joining_ == Load::Joining::kFirstTickAlone) {
+      listed_ = false;
+    } else if (listed_) {
+      return sample_.playlist_times.add(now - session_.asked_at());
+    } else if (outcome == Outcome::kFetched) {
       ++sample_.ticks;
       sample_.waits.add(open_for(now));
       sample_.slow_ticks += open_for(now) > kStall ? 1 : 0;
       sample_.segment_times.add(now - session_.asked_at());
       sample_.segment_time += now - session_.asked_at();
       sample_.received_kbit += shared_.plan.ladder[session_.entry().label.rendition].bits_per_second / 1000;
-    } else if (outcome != Outcome::kAdmitted) {
+    } else {
       ++sample_.failures;
       sample_.last_failure = session_.last_failure();
       session_.hang_up();
@@ -96,6 +103,8 @@ class Ticker final : public audience::Client {
   std::string playlist_target_;
   Sample& sample_;
   bool listed_ = false;
+  // It has yet to get a playlist. Until it asks for one, an edge with many connections may close this one.
+  bool is_new_ = false;
   std::vector<Duration> due_;
 };
 

@@ -32,6 +32,7 @@ struct Sample {
   audience::Tally tally;
   Duration busiest_thread{};  // How long the load's own busiest thread had work to do.
 
+  bool was_refused() const { return last_failure.starts_with("status 503"); }
   void merge(const Sample& other);
 };
 
@@ -39,7 +40,7 @@ class Load {
  public:
   // When a connection is opened and a session begun.
   enum class Joining : std::uint8_t {
-    kFirstTickAlone,  // In the first tick, which does nothing else.
+    kFirstTickAlone,  // In the first tick, which fetches no segment.
     kFirstTick,
     kEveryTick,
   };

@@ -59,7 +59,7 @@ class Audience {
           .and_then([&] { return play(kTick); })
           .and_then([&](auto) { return play(length); });
     }
-    const double most = kMostViewersPerPathCore * static_cast<double>(method.path_cores.size());
+    double most = kMostViewersPerPathCore * static_cast<double>(method.path_cores.size());
     const auto room_in = [&](const Window& window) {
       return std::min({method.busy / window.busy, kBusiestLoadThread / window.load_busy, most / viewers_});
     };
@@ -69,7 +69,12 @@ class Audience {
     double wanted = std::min(most, kFirstViewersPerCore * cores());
     for (int step = 1;; ++step) {
       Result<Window> window = grow_to(wanted).and_then([&] { return play(kTick); });
-      // An edge that refuses viewers looks less busy than it would be.
+      // An edge keeps a reserve, and may refuse viewers before it is as busy as asked.
+      if (window && window->sample.was_refused() && step < kMostSteps) {
+        wanted = most = (1 - 2 * kCloseEnough) * viewers_;
+        continue;
+      }
+      // An edge that fails viewers looks less busy than it would be.
       const bool is_last = step == kMostSteps || (window && window->sample.failures > 0);
       if (is_close(window) || (window && is_last)) window = play(length);
       if (!window || is_close(window) || is_last) return window;

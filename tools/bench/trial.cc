@@ -8,6 +8,7 @@
 
 #include "bench/outside_load.h"
 #include "bench/path_measures.h"
+#include "overload/tuning.h"
 
 namespace tidewave::bench {
 namespace {
@@ -82,7 +83,8 @@ class Trial {
       load.pace(rate, cadence ? static_cast<std::size_t>(rate * kSecondsPerTick) : connections_);
       const Result<Window> window = rig_.watch(load, kCalibrationStep);
       if (!window) return fail(window.error());
-      if (step == kCalibrationSteps) return {};
+      if (step == kCalibrationSteps)
+        return method_.measure == Measure::kJoins ? avoid_refusals(load, rate) : Result<>();
       const double room = std::min(busy / std::max(window->busy, 0.01),
                                    kBusiestLoadThread / std::max(window->load_busy, 0.01));
       // An edge that shares its core falls behind before it is ever that busy.
@@ -91,6 +93,21 @@ class Trial {
       // too far lowers its viewers.
       rate *= room > 3 && change > 1 ? change : std::pow(change, 0.6);
     }
+  }
+
+  // Those who join and leave at once keep their places for some seconds, so an edge is full before it is
+  // busy.
+  Result<> avoid_refusals(Load& load, double rate) {
+    constexpr int kMostHalvings = 4;
+    constexpr Duration kUntilPlacesAreFree = overload::kLinger + 1s;
+    for (int halvings = 0; halvings < kMostHalvings; ++halvings) {
+      const Result<Window> window = rig_.watch(load, kUntilPlacesAreFree);
+      if (!window) return fail(window.error());
+      if (!window->sample.was_refused()) break;
+      load.pace(rate /= 2, connections_);
+      if (const auto settled = rig_.watch(load, kUntilPlacesAreFree); !settled) return fail(settled.error());
+    }
+    return {};
   }
 
   Result<Figures> measure_cost(Load& load) {
