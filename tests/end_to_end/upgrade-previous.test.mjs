@@ -41,6 +41,8 @@ for (const underUp of [false, true]) {
       await stream.watch([edge, ...edges.filter((other) => other !== edge && other.site === edge.site)]);
 
     await install(TIDEWAVE);
+    await fleet.run("check");
+    for (const { host } of nodes) await operator.run(`./installed check --config ${host}/cluster.toml`);
     assert.match(await fleet.run("status"), /runs version 0\.1\.0/);
     await fleet.run("restart");
     for (const node of underUp ? nodes : []) {
