@@ -38,7 +38,8 @@ Nobody stalls by it. Earlier forms of the fix lowered 2 of 300 with two lossy re
 A second reader found two more cases.
 
 - When every later candidate hung, a full uplink was reported only after the probe's timeout of 2 s, so a second round was published at full size. The timeout is now
-  what the polls can take, about half a second. `SharedUplink.*ThoughNoNeighbourAnswers` failed in 200 seeds of 200 before, and in none after.
+  what the polls can take and 0.8 s, and the report comes after 1.6 s. `SharedUplink.*ThoughNoNeighbourAnswers` failed in every seed before. My first try allowed 0.2 s, which a lossy relay
+  needs to send its probe again: mixes of bad relays then lowered the site in 11 of 900 seeds, against none with 2 s. Now it is 2 of 900, and one more is late by 80 ms (`MixedFaultsOfRelays.*`).
 - A narrow first relay together with a lossy or starved shield lowers the site when the probe goes to that shield, which is bad for every neighbour: 50 of 200 seeds, all with two shields.
   Nobody was late. Polling only the shield that gives the sample left it at 50, and late rounds on halved shields' links went from 6 of 400 to 10, so I took that back. Accepting either of two shields
   would make a wrong handover on a full link likelier, and that stalls viewers, where this only lowers them. It is open: `ANarrowRelayAndALossyShield.LowerNobody`.

@@ -9,6 +9,8 @@ namespace {
 
 // As long as a probe takes on a quick, free way.
 constexpr Duration kLastCall = 200ms;
+// If the trouble is this edge's own, its link may lose the probe or the answer.
+constexpr Duration kResending = 800ms;
 constexpr Duration kBetweenProbes = 2s;
 // Each new try of its own link holds the cell up for most of a second.
 constexpr Duration kHelpedFor = 20s;
@@ -27,7 +29,7 @@ void Handover::ask(const Member& neighbour, const ProbeRequest& request) {
                                     {.method = http::Method::kPost,
                                      .target = std::string(kProbePath),
                                      .body = Bytes(codec::encode(request)),
-                                     .timeout = request.longest_time() + kLastCall},
+                                     .timeout = request.longest_time() + kResending},
                                     std::bind_front(&Handover::on_answer, this, neighbour, request)));
   ++unanswered_;
 }

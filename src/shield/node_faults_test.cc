@@ -166,6 +166,40 @@ TEST_P(NodeFaults, DelayNoSoundEdgeAndLowerNobody) {
 INSTANTIATE_TEST_SUITE_P(Random, NodeFaults, testing::ValuesIn(kFaults),
                          [](const auto& info) { return info.param.name; });
 
+// Up to four relays go bad, each at its own time and in its own way.
+void expect_no_harm_from_mixed_faults(std::uint64_t seed) {
+  Trial trial(seed, 8);
+  sim::World& world = trial.world;
+  for (sim::Host* host : trial.spoil_relays(static_cast<std::ptrdiff_t>(1 + world.below(4)))) {
+    const Duration at = world.between(0s, 10s);
+    const std::uint64_t kind = world.below(5);
+    const double share = trial.narrow_share();
+    world.schedule(at, [&, host, kind, share] {
+      if (kind == 0 || kind == 4) trial.narrow({host}, share);
+      if (kind == 1) trial.stutter(*host);
+      if (kind == 2) trial.lose_packets(*host, 0.2);
+      if (kind == 3) host->pause();
+      if (kind == 4) world.schedule(world.between(0s, 5s), [host] { host->pause(); });
+    });
+  }
+  trial.play(20);
+  EXPECT_LE(trial.slowest / 1ms, 4000) << seed;
+  EXPECT_FALSE(trial.lowered_after) << seed;
+}
+
+TEST(MixedFaultsOfRelays, DelayNoSoundEdgeAndLowerNobody) {
+  for (std::uint64_t seed = 0; seed < kSeeds; ++seed) expect_no_harm_from_mixed_faults(seed);
+}
+
+TEST(MixedFaultsOfRelays, DoNoHarmWhereAProbeIsSentAgain) {
+  for (const std::uint64_t seed : {108, 448, 458, 588}) expect_no_harm_from_mixed_faults(seed);
+}
+
+TEST(MixedFaultsOfRelays, DoNoHarmWhereTwoAreLossyAndMoreAreBad) {
+  for (const std::uint64_t seed : {191, 359})
+    KNOWN_ISSUE("lossy-relays", { expect_no_harm_from_mixed_faults(seed); });
+}
+
 TEST(AnEdgeThatWasCutOff, DoesNotTakeItsBacklogForAFullLink) {
   for (std::uint64_t seed = 0; seed < 4 * kSeeds; ++seed) {
     Trial trial(seed, 1);
