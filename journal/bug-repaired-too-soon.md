@@ -10,6 +10,9 @@ After a failed write it tries a small one each second, or an idle origin would s
 
 A second's grace for every object would have left the fault in place for a second after each cut. Our first rule for lag compared with the position first heard, and missed the entry after a snapshot.
 
+The outside check then caught it once more, in about 600 repairs, after a cut of 0.9 s. Messages that the cut had held up arrived first, counted as contact, and showed no lag.
+An origin is now ready only on a partner's message that answers one sent since their contact began. The answer can still be as old as a cut that is too short to notice, 300 ms.
+
 **Test.** `Repaired.*`.
 
 **Cost.** About 45 bytes of log for each upload. `copies_missing` is above zero for moments while a third copy crosses a slow link. While 5c03064 leads, its entries list no objects, and only the survey finds them.

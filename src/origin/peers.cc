@@ -30,6 +30,10 @@ std::optional<Duration> Peers::contact(std::size_t peer) const {
   return now - link.contact_since;
 }
 
+bool Peers::is_current(std::size_t peer) const {
+  return contact(peer) && links_[peer].echoed >= links_[peer].contact_since;
+}
+
 Duration Peers::round_trip(std::size_t peer) const {
   const Link& link = links_[peer];
   const Duration ended = std::ranges::min(link.round_trips);
@@ -81,6 +85,7 @@ Result<> Peers::receive(std::string_view encoded_message, std::string_view calle
   if (envelope.hears && now - envelope.echo.sent <= kOldestEcho) {
     if (!contact(peer)) link.contact_since = now;
     link.answered_at = now;
+    link.echoed = envelope.echo.sent;
     if (now - std::exchange(link.contact_until, now) > kOutage) listener_.reconnected(peer);
   } else {
     link.answered_at.reset();

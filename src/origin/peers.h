@@ -39,6 +39,8 @@ class Peers {
   // Whether messages have lately passed both ways, and if so for how long.
   std::optional<Duration> contact(std::size_t peer) const;
   bool any_contact() const { return contact(others()[0]) || contact(others()[1]); }
+  // In contact, and its last message was written since that began. One that an outage held up is old news.
+  bool is_current(std::size_t peer) const;
   // What a few calls have all taken, the last to end or some still under way. One lost packet does not count.
   Duration round_trip(std::size_t peer) const;
 
@@ -62,6 +64,7 @@ class Peers {
     bool takes_parcels = true;
     std::optional<Instant> heard_at;
     std::optional<Instant> answered_at;  // When it last said that it hears this origin.
+    Instant echoed;                      // When the message left here that it then had.
     Instant contact_since;
     Instant contact_until;
 

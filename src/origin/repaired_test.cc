@@ -41,6 +41,21 @@ TEST_F(Repaired, NotAfterACutUntilItHasWhatItMissed) {
   }
 }
 
+// What the peers sent early in a short cut can be the first to arrive after it.
+TEST_F(Repaired, NotOnTheWordOfMessagesThatACutHeldUp) {
+  for (Duration rest = 0ms; rest < 1200ms; rest += 20ms) {
+    SCOPED_TRACE(rest / 1ms);
+    world.cut_both_ways(host(2), host(0));
+    world.cut_both_ways(host(2), host(1));
+    world.run_for(350ms);
+    ASSERT_EQ(publish(0).status / 100, 2);
+    world.run_for(rest);
+    world.heal();
+    expect_whole_when_it_first_says_so();
+    world.run_for(2s);
+  }
+}
+
 TEST_F(Repaired, NotAfterAFullDiskUntilItHasEvenWhatIsNotListedYet) {
   for (int round = 0; round < 5; ++round) {
     host(2).disk().full = true;

@@ -86,7 +86,7 @@ class Replica : private Peers::Listener {
   void tick();
   void advance();
   Result<> caught_up() const;
-  bool has_partner() const;
+  bool votes_within_reach(std::size_t peer) const;
   bool lags_behind(std::size_t peer) const;
   Result<> can_vote() const;
   bool shields_know_more() const;
