@@ -66,6 +66,10 @@ figures are MiB in the first origin: medians of minutes 15 to 20, and 35 to 40.
 We have not traced the half megabyte by which memory in use rose in both. The ledger's snapshot was 0.72 to 0.75 MB at
 minutes 39 to 45, and the first run, which went on, was level from minute 38 to 45.
 
+A later soak of 0.2.0 (`--soak --seconds 2100 --retention 60 --viewers 40 --crowd 20`, one run, on two cores that were too busy to judge any deadline) showed no lasting rise.
+The first origin's resident memory stayed between 36.3 and 36.8 MiB from minute 15 to 35. `flat` held for origins, shields and routers. It failed for two restarted edges, which grew to 43 and 45 MiB,
+where the edge that was never restarted also stood. No test runs under a cgroup's limit: those of memory use `RLIMIT_DATA`.
+
 Trimming sooner cost nothing that we could measure. In three alternate runs of `bench/origin.mjs --channels 1 --window 100` on
 tmpfs, the busiest origin took 0.043 to 0.049 cores before and 0.045 to 0.048 after, and a segment's median was 21 to 27 ms
 before and 23 to 25 after. On a shared disk the medians were 29 to 36 and 31 to 49 ms.
