@@ -39,6 +39,7 @@ TEST_F(ManyChannels, AClusterThatHasMoreKeepsThemAll) {
 
 TEST(ManyChannelsInOneRecord, DoNotPassTheLimit) {
   std::vector<Fact> facts;
+  facts.reserve(5);
   for (int nth = 0; nth < 5; ++nth)
     facts.push_back(
         {.channel = fmt::format("side-{}", nth), .what = Uploaded{"0.ts"}, .sender = {.max_channels = 3}});
