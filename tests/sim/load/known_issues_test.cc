@@ -7,20 +7,19 @@
 namespace tidewave::sim::load {
 namespace {
 
-const Case& named(std::string_view name) {
+void expect_always(std::string_view name, bool (*holds)(const Outcome&)) {
   const auto chosen = std::ranges::find(cases(), name, &Case::name);
   if (chosen == cases().end()) throw std::invalid_argument("there is no such case");
-  return *chosen;
+  for (std::uint64_t seed = 1; seed <= 1000; ++seed)
+    ASSERT_TRUE(holds(run(*chosen, seed, false))) << name << ", seed " << seed;
 }
 
 void expect_no_stall(std::string_view name) {
-  for (std::uint64_t seed = 1; seed <= 1000; ++seed)
-    ASSERT_EQ(run(named(name), seed, false).tally.stalls, 0) << name << ", seed " << seed;
+  expect_always(name, [](const Outcome& outcome) { return outcome.tally.stalls == 0; });
 }
 
 void expect_no_miss(std::string_view name) {
-  for (std::uint64_t seed = 1; seed <= 1000; ++seed)
-    ASSERT_EQ(run(named(name), seed, false).failure, "") << name << ", seed " << seed;
+  expect_always(name, [](const Outcome& outcome) { return outcome.failure.empty(); });
 }
 
 TEST(NobodyStalls, WhileNewcomersFillALinkOfUnknownWidth) {
@@ -53,6 +52,29 @@ TEST(NobodyStalls, WhenRequestsAreTheLimit) {
 
 TEST(NobodyStalls, WhoConnectsAgainAmongACrowd) {
   KNOWN_ISSUE("reconnecting-in-a-crowd", { expect_no_stall("reconnect-in-crowd"); });
+}
+
+TEST(NobodyStalls, WhoseEdgeHangsAfterTheFirstSegment) {
+  KNOWN_ISSUE("too-little-buffered", { expect_no_stall("hang-under-newcomers"); });
+}
+
+TEST(NobodyStalls, WhoMeetsTwoSilentEdgesInARow) {
+  KNOWN_ISSUE("too-little-buffered", { expect_no_stall("hang-two-edges"); });
+}
+
+TEST(NobodyIsRefused, WhoComesInASuddenCrowdThatFits) {
+  KNOWN_ISSUE("crowd-refused-with-room", { expect_no_miss("sudden-crowd"); });
+}
+
+TEST(NobodyIsRefused, FarBelowAQuotaThatCannotBeRead) {
+  KNOWN_ISSUE("crowd-refused-with-room",
+              { expect_always("crowd-quota", [](const Outcome& outcome) { return outcome.use >= 0.66; }); });
+}
+
+TEST(NobodyIsLowered, ByACrowdOnASmallEdge) {
+  KNOWN_ISSUE("crowd-lowers-a-site", {
+    expect_always("small-crowd-link", [](const Outcome& outcome) { return !outcome.lowered; });
+  });
 }
 
 TEST(AnEdge, NoticesWithinASecondThatItsLinkCarriesSevenTenthsOfTheDemand) {
