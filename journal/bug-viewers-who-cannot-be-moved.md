@@ -7,6 +7,9 @@
 **Fix.** Every half second of moving, a tenth of the excess must have left. Otherwise the room counts as none, and the site is lowered. This needs no list of the reasons
 for which a move can fail. Demanding a quarter lowered 1 site of 60 whose moves were working.
 
-**Test.** `stayers-link` and `stayers-processor`, with no stall in 80 seeds each.
+That was not enough. The trial takes a second, and `stayers-link` still stalled in 13 of 400 seeds. So each loop now also looks at one playlist request a tick, and notes whether a
+redirect could take that session anywhere. If over a quarter of the sessions could not go, the room counts as none from the start. Trying remains for all other reasons.
 
-**Cost.** They are lowered a second later than if the edge had known.
+**Test.** `stayers-link`, with no stall in those 400 seeds, `stayers-processor`, and `Redirecting.AnEdgeKnowsWhoCannotBeMovedBeforeItMustMoveAnybody`.
+
+**Cost.** Such an edge lowers its site even where moving the others would just have done.
