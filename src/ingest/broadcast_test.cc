@@ -144,9 +144,11 @@ TEST(RareBroadcasts, AVariantThatIsFirstHeardSecondsLateIsNumberedLikeTheOthers)
 }
 
 // In the first, a copy goes back to 0 while another lags, and the two pass for a restart. In the second, an
-// outage splits one process into two runs, and a row is left with only gaps.
+// outage splits one process into two runs, and a row is left with only gaps. In the third, a lagging copy's
+// playlist is answered from the wrong run.
 TEST(RareBroadcasts, OneUnnamedProcessIsNotTakenForTwo) {
-  for (const auto& [setting, seed] : {std::pair{"diverged", 204001274}, {"outage", 204008758}}) {
+  for (const auto& [setting, seed] :
+       {std::pair{"diverged", 204001274}, {"outage", 204008758}, {"diverged", 205025425}}) {
     const Broadcast broadcast(seed, kSettings.at(setting), false);
     KNOWN_ISSUE("unnamed-run-split", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
   }
