@@ -10,3 +10,5 @@ kept each record short, so the test only took very long. It now fails when a cha
 Its first long run under the sanitizers found two more, both in unreleased changes. With `operator_ends` and `format` 1 or 2, a discontinuity freed the event that the next line read
 (`Crashes.AnOldFormatsDiscontinuityFreesNoEventThatIsBeingRead`). No other change to the timeline is followed by a read of an older pointer. And an unnamed rendition that was numbered far below its run's first
 overflowed its age after a pause (`extreme`, seeds 15 and 21).
+
+After those, 2,400 broadcasts under ASan and UBSan took 64 minutes of processor time and found nothing (seeds 100000 to 100489, and 200000 to 200309).
