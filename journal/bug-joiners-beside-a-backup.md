@@ -21,6 +21,7 @@
 | A late variant that is cut otherwise began at number 0. | It begins at its ladder's number. |
 | In 3 of 2,000 rough broadcasts with a backup, a variant whose first playlist was held up beside a takeover left its ladder. | In a run's first 15 s it stays. A standby's variants part only if their lengths differ. |
 | A backup took over with its first audio, before its first video had come. That longer segment then began with no sound. | In its first 10 s, a backup waits for a variant. |
+| Undated audio joined just after an ad, and its number happened to be the video's from just before. It got a discontinuity of its own. | The packager's count of discontinuities keeps it out of that family. |
 
 **Tests.** `RareBroadcasts.KeepALadderTogether*`, `Joiners.*`, `RestartedVariant.*`, `Alignment.*` and `RareVariedBroadcasts.*`. Each failed without its fix.
 
