@@ -299,4 +299,123 @@ Of 200,000 simulator seeds from 80,000,000, with 2.2 million faults in 2,385 hou
 80148494 and 80168440, and 80077122 had an upload refused as too late. In the first and fourth, the packager restarted while an origin was paused. One rendition's first playlist timed out there,
 was held at the others, and then got 409. The rest were not read.
 
-A soak of 2,000 viewers needs more than 8 cores, or its clients on another machine.
+That soak needed more than 8 cores, mostly for its 20 client processes.
+
+## A fourth form: lags excuse less
+
+A second, harsher recorder broke 85 of 92 runs on 5c03064, where this check held in 45 of 52. Each change below has a spoilt record that fails it.
+
+| It | Now |
+|---|---|
+| Let one lag void every deadline of the next minute, and CI then skipped | A lag must fall into the miss, be as long, and belong to a tier that has a part in it |
+| Ran no round beyond the promises in CI | A second run has only such rounds |
+| Judged fetches for each origin, and allowed redirects to a dead edge for 4 s | It sums them, and allows 1 s |
+| Excused segments near any ceiling, bodies cut by a drain, time at silent origins, and 404s around an end | None of these |
+| Believed an origin that had kept running, and played more cleverly than the reference player | Neither |
+| Struck one node once, for 1 to 7 s | With `--harsh`, faults flap, repeat and aim at the leader and the relays |
+
+Both recorders had a fault of their own. A client that drew the source port of a cut-off node's failed call inherited its mark, and lost its packets.
+We showed that by hand. It probably explains one master of seed 42002, which stays in the counts.
+
+## The check during the fixes of 0.2.0
+
+The rows are those of [the list](../tests/outside/promises.md). Misses in brackets were near a lag. For P29 the second recorder counts runs, and this check seconds.
+
+- **Second recorder:** seeds 42001 to 42066, and three of them again, on eight builds from 015ed2d to f91e47f, with 7,360 faults. 46 held, 16 broke and 7 were void.
+  It is not in the repository.
+- **This check:** seeds 44101 to 44108 on f91e47f, with 322 faults and one upgrade from 919eca0. 5 held, 2 broke and 1 was void.
+- **Soak:** seed 43002 on 015ed2d, before most fixes of ingest. 61 minutes of 2,000 viewers and crowds of 700, with the full window, 557 faults and 10.4 million requests.
+  The clients had four cores, and the 13 nodes two more, which they shared with the packagers and probes. The folders were in memory.
+
+| Broken of judged | Second recorder | This check | Soak |
+|---|---|---|---|
+| P1 | 0 of 226,753 | 0 of 999,598 | 0 of 20,000,052 |
+| P2 | 0 of 812,867 | 0 of 502,038 | 0 of 10,181,089 |
+| P4 | 0 of 65,693 | 0 of 5,250 | 0 of 16,059 |
+| P5 | 0 of 127,957 | 0 of 22,650 | 0 of 55,611 |
+| P7 | 0 of 61,697 | 0 of 499,683 | 0 of 9,999,762 |
+| P8 | 0 (436) of 130,782 | **1** of 23,671 | 0 of 98,785 |
+| P9 | 0 of 689 | 0 of 79 | 0 of 190 |
+| P10 | **1** of 913 | 0 of 82 | 0 of 202 |
+| P11 | 0 of 21,915 |  |  |
+| P12 | **11** of 214,127 | 0 of 33,977 | 0 of 120,194 |
+| P13 | 0 of 310,404 | 0 of 589,331 | 0 of 3,306,208 |
+| P15 |  | 0 of 241 | 0 of 1,806 |
+| P16 | 0 of 72 | 0 of 533 | 0 of 131 |
+| P19 | 0 of 556,963 | 0 of 394,522 | 0 of 5,882,270 |
+| P20 | 0 of 4,876,660 | 0 of 117,471 | 0 of 54,618,071 |
+| P21 | 0 (41) of 10,364 | 0 of 35,843 | 0 of 116,825 |
+| P22 | **6** (45) of 867,345 | **1** of 50,708 | **4** (79) of 9,044,967 |
+| P24 | 0 of 5,577 | 0 of 332 | 0 of 1,741 |
+| P25 | **1** (66) of 5,590 | 0 (3) of 1,707 | **44** (78) of 179,830 |
+| P26 | 0 of 81,001 | 0 of 6,127 | 0 of 275,491 |
+| P27 | 0 of 47,106 | 0 of 4,118 | 0 of 238,987 |
+| P28 |  | 0 of 1,997 | 0 of 170,441 |
+| P29 | **11** (1) of 69 | 0 of 804 | 0 of 3,637 |
+| P30 | 0 (1) of 23,414 | 0 of 3,946 | **12** (2) of 197,689 |
+| P35 | 0 of 51,166 | 0 of 5,073 | 0 of 19,264 |
+| P37 |  |  | 0 of 23 |
+| P40 |  | 0 of 119 | 0 of 13 |
+| P41 | 0 of 102 |  |  |
+| P50 | 0 (21) of 3,750 |  |  |
+| P53 |  | 0 of 1 |  |
+| P54 | 0 of 5,381 | 0 of 825 |  |
+
+P34 held in the soak: start-up took 279 ms at p99, segment wait 106 ms at p99.9, and publish to fetched 567 ms at p99.
+
+| Row | What broke | State |
+|---|---|---|
+| P8 | With no fault, an unnamed restart's first playlist overtook its segment, had the last run's text, and was held for over 1.5 s (44106) | Open |
+| P10 | An origin called itself repaired just as a cut of 0.9 s healed (42037) | Fixed |
+| P12 | A dead unnamed process's upload lay at a paused or isolated origin, and the next run's file of that name was refused (42026, 42055) | Known issue |
+| P22 | Live segments took over 2 s at sound edges, while one shield's fault followed another's (42013 again, 42045) | Open |
+| P22 | In a crowd, a redirected newcomer waited over 2 s (44104). The manual allows 7 s, and this player gives up at 2 s | Open |
+| P25 | A viewer went from a paused edge to one whose links flapped, and stalled for 232 ms (42014 again) | Two faulty edges in a row |
+| P29 | Faults of relays and shields were taken for a full link. In the seven that we read, one edge found its fills late, and a second within 0.5 s, as members repeat their relay's word | The backlog after a cut is fixed. The rest is `lossy-relays` |
+| P30 | Routers that were cut off or lost packets sent newcomers to an edge that had been dead for up to 3.1 s | `cut-off-router-guesses` |
+
+Seeds 44001 to 44004 shared one core with another run, fell up to 35 s behind, and are left out above. In them a late unnamed run got a discontinuity, which is now a known issue.
+Two playlists were refused before the packager had sent their segments, which the judge wrongly counts. One gap, in a channel whose uploads were all late, was not traced.
+
+### The soak's stalls
+
+Of 14,121 stalls, 12,846 came in rounds beyond the promises, and 1,153 were no longer than their packager had been down, or than a wait that no buffer outlasts.
+The other 122 came in ten bursts, each when the viewers' edge had gone silent or stuttered. We read the longest stall of each burst.
+
+| Stalls | At, in seconds | Cause |
+|---|---|---|
+| 13 | 76, 3375 | The sessions had run dry in a round beyond the promises, and went on with no margin |
+| 61 | 248, 916, 2070, 3097, 3137, 3374 | Restarts of their packager had used up their margin. The judge counts only the time that it was down, and not the segment that it must then cut. At 2070 and 3374 the next edge was slow too |
+| 48 | 1050, 2276, 3532 | The next edge took 1 to 2 s over TLS handshakes, and tens of milliseconds over plain connections. The nodes' two cores were full, twice with an origin's repair. At 1050 the edge between was cut off |
+
+So the soak is valid for answers, losses, growth and the 4 s, and short of cores for a failover of 330 viewers at once. Of the 83 requests that got no answer, 81 came
+in the last two of those bursts or in one crowd, with the same cores full.
+
+### Rows that no recorder judges
+
+| Row | Shown by |
+|---|---|
+| P3 | Corrupt disks in every run. `FillerTest.WrongBytesAreNeverServed` |
+| P6 | The last sweep of every run, without one origin's disk. `Origins.AllLosingPowerLosesNothingAndAnyTwoHoldEverything` |
+| P14 | A run: a hole was listed after 2.9 s and a master after 7.4 s, with the 0.3 s for which edges hold news back. `Numbering.ARenditionThatFallsBehindIsRefusedOnlyForWhatWasReplaced` |
+| P17 | `backup.test.mjs`, `Copies.UploadsAfterTheEndBeginANewEventEvenWithTheSameBytes` |
+| P18 | A run: with all three disks filled to the reserve, uploads got 503, `take-down` took 27 ms, and files expired. Once another program had taken the reserve too, expiry stopped and masters were held |
+| P23 | `faithful` judges the windows. `Serving.ASessionWorksOnEveryEdgeWithTheSameText` |
+| P31 | `Admission.AnEdgeThatAloneIsCutOffClosesItsPortUntilItRefreshesAgain`, `Closing.AnEdgeThatHearsNoNodeAtAllClosesItsPort` |
+| P32 | `Cell.TheNextTwoStepInForBothRelaysAndStepBack`, `failover.test.mjs` |
+| P33 | The greedy and stopping clients of every run. `memory.test.mjs` |
+| P36 | `caching.test.mjs`, `FillerTest.AHerdCostsOneFetch` |
+| P37, its limits | `memory.test.mjs`, `StoreTest.RewindsEvictEachOtherButNeverTheLiveEnd` |
+| P38 | `ServerTest.RefusesMalformedAndOversizedRequestsAtOnce`, `Http2Test.HasTheSameLimitsAndKeepsTheConnection`, `Bounds.*` |
+| P39 | `IsolationTest.*`, `LargeEntries.NeitherTheyNorLargeFactsMoveTheLeadOrHoldUpAnotherChannel` |
+| P42 | `GatewayTest.AChannelsOwnKeyOpensThatChannelOnly`, `GatewayTest.ChecksThePackagersDigest` |
+| P43, P44 | `edge-sessions.test.mjs`, `paid-access.test.mjs`, and the runs with `--clocks` |
+| P45, P47 | `trust.test.mjs`, `keys.test.mjs`, `operations.test.mjs` |
+| P46 | `trust.test.mjs`. `stolen-edge.test.mjs` shows what is open |
+| P48 | `operations.test.mjs`, `GatewayTest.KeepsTheIngestAddressAndPasswordFromViewers` |
+| P49 | `TlsTest.RefusesPlainTextAndOldVersions`, `SiteTickets.*`, `proxies.test.mjs` |
+| P51 | `origins.test.mjs`, `StoredFormat.*` |
+| P52 | Drains, restarts and reloads among the faults. `safe-commands.test.mjs`, `manual.test.mjs` |
+| P55, P56 | `operations.test.mjs`, `Status.ALiveChannelIsStalledWhileNoOriginIsReady` |
+| P57 | A run of nine commands: each gave 0, 1 or 2 as promised. `rehearsal.test.mjs` |
+| P58 | `players.test.mjs`, `ffmpeg.test.mjs`, `shaka-packager.test.mjs`. `stock-players.test.mjs` shows what is open |
