@@ -20,3 +20,6 @@ its demands on speed are the cost below. Six planted bugs went with the lines th
 ([measured earlier](home-edge.md#measured)). Sessions from before an upgrade wait up to 0.46 s for a playlist until `format` is raised.
 
 **Not done.** Giving a newcomer an older first playlist, for more margin. The floor forbids a version older than δ, so the gain is under 0.3 s.
+
+**Measured beside 5c03064,** three alternated runs each, with all of this release's fixes. `make run`: publish to fetched 475 ms at p99 against 147, and start-up 147 ms against 12. Viewers per core are in
+docs/performance.md. The one clear loss there, 27% for small segments over TLS, was not traced, and an earlier series had not shown it (53,078 and 55,354 against 47,052 to 57,342).
