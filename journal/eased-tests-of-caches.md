@@ -9,4 +9,4 @@
 | The small scenarios of full links keep 71% and 80% | Real halvings are played beside them ([figures](bug-halved-links-stall.md)) |
 | The scenarios assert only three guards | Not restored. CI prints each run's missed guards. In one run of all 46, seven missed one: publish to fetched in four, the segment wait in two, and admission in `night` |
 
-With the fixes, the simulator played 32,500 fresh seeds from 92,000,000. Three failed, each with a visible refusal of an unnamed run's first segment (92009966, 92013971, 92028783).
+With the fixes, the simulator played 32,500 fresh seeds from 92,000,000. Four failed, each with a visible refusal of an unnamed run's first segment (92009966, 92013971, 92028783, 92030244).
