@@ -419,3 +419,51 @@ in the last two of those bursts or in one crowd, with the same cores full.
 | P55, P56 | `operations.test.mjs`, `Status.ALiveChannelIsStalledWhileNoOriginIsReady` |
 | P57 | A run of nine commands: each gave 0, 1 or 2 as promised. `rehearsal.test.mjs` |
 | P58 | `players.test.mjs`, `ffmpeg.test.mjs`, `shaka-packager.test.mjs`. `stock-players.test.mjs` shows what is open |
+
+## The check after the last fixes (da561eb)
+
+The second recorder's seeds 42073 to 42090, with 1,800 faults: 13 held and 5 broke. This check's seeds 44109 to 44116, with 274 faults and one upgrade from 919eca0:
+7 held and 1 broke. None was void.
+
+| Broken of judged | Second recorder | This check |
+|---|---|---|
+| P1 | 0 of 59,755 | 0 of 1,021,390 |
+| P2 | 0 of 206,764 | 0 of 512,828 |
+| P4 | 0 of 15,741 | 0 of 5,314 |
+| P5 | 0 of 31,550 | 0 of 22,576 |
+| P7 | 0 of 15,620 | 0 of 510,583 |
+| P8 | 0 of 28,255 | 0 of 25,241 |
+| P9 | 0 of 191 | 0 of 65 |
+| P10 | 0 of 304 | 0 of 67 |
+| P11 | 0 of 6,863 |  |
+| P12 | **2** of 58,648 | 0 of 32,864 |
+| P13 | **5** of 80,540 | 0 of 585,391 |
+| P15 |  | 0 of 283 |
+| P16 |  | 0 of 526 |
+| P19 | 0 of 140,683 | 0 of 404,533 |
+| P20 | 0 of 1,317,800 | 0 of 90,448 |
+| P21 | 0 of 2,452 | 0 of 37,402 |
+| P22 | **1** of 211,312 | **1** of 49,264 |
+| P24 | 0 of 1,479 | 0 of 337 |
+| P25 | 0 of 1,276 | 0 of 1,599 |
+| P26 | 0 of 19,765 | 0 of 5,901 |
+| P27 | 0 of 10,956 | 0 of 3,125 |
+| P28 |  | 0 of 1,712 |
+| P29 | **3** of 18 | 0 of 815 |
+| P30 | 0 of 5,121 | 0 of 3,588 |
+| P35 | 0 of 11,476 | 0 of 5,605 |
+| P40 |  | 0 of 112 |
+| P41 | 0 of 19 |  |
+| P50 | 0 of 727 |  |
+| P53 |  | 0 of 1 |
+| P54 | 0 of 1,309 | 0 of 840 |
+
+| Row | What broke |
+|---|---|
+| P12, P13 | **A wrong listing, which is open and has no test** (42086). An unnamed packager died while it sent its third segments to two origins. Both then restarted, one on an old disk. As the next run's third number, two renditions listed the dead process's files, and the third the new one's. The new run's playlists for those two got 409. There was no proxy. We did not find the cause |
+| P22 | An edge that could reach only one shield took over 2 s for a segment (42090). A router gave one newcomer no answer in 2 s (44109). Neither was traced |
+| P29 | Node faults alone lowered a site (42080, 42083, 42088) |
+
+Of the 137 repros of known bugs, 123 showed their bug fixed on f91e47f, four at a time on three cores. Three with real players showed faults there, and none when run alone on da561eb.
+Three that our setup had left unjudged passed on da561eb, one as a copy that signs its orders anew. Eight gave no verdict: four rest on behaviour that has changed,
+three are overload cases that we did not get to run, and in one a `take-down` failed among a thousand channels, which was not traced.
