@@ -52,3 +52,8 @@ Each on 200 to 400 seeds a case.
 | A quicker pace while segments wait | Fewer mass stalls among guests, but up to four times as many seeds with a stall |
 | Half the steps for newcomers | 36 against 37 |
 | Taking any pile for a suspicion | A loss at 70% full was noticed within a second in 398 of 400, but an edge with room beside it lowered its site in 187 of 200 |
+
+## The small `halve-site-link` can fail CI
+
+It stalled one of its 35 viewers in one full run of CI, and in 4 of 84 runs with 28 at a time on 32 cores. That is `sudden-loss` on small edges, at its simulated rate. The change that stops the pacer's rate
+from counting as the link's is not the cause: 3 of 42 stalled without it, and 1 of 42 with it. The test is unchanged, and the cause is not fixed.
