@@ -7,6 +7,8 @@ connections that had asked only for a master. The edge now closes those beyond h
 
 **Fix.** Both are the edge's right, so the load changed. Joins slow down until none is refused, the audience on the path shrinks by a fifth after a refusal, and the warm-up also asks for a playlist.
 
-**Test.** None in CI, since a round takes a minute and three quiet cores. Each failing command passed afterwards. The path was tried with a `max_viewers` that forced refusals.
+**Test.** A round takes a minute and three quiet cores, so `EdgeWithFewPlaces.*` give the search for a pace a model of an edge, and
+`LoadTest.AConnectionHasJoinedOnlyWhenItHasHadAPlaylist` uses real connections. Each of the three fails without its part of the fix. Each failing command passed afterwards.
+The path was tried with a `max_viewers` that forced refusals.
 
 **Cost.** Joins over plain HTTP are measured on a core that is only a quarter busy.

@@ -49,12 +49,33 @@ TEST(Meter, MissesNothingOfALoadOfKnownCost) {
   EXPECT_GT(check.measured, check.known - 0.02);
 }
 
-TEST(Load, FetchesTheLaddersMixFromALiveStream) {
-  const std::uint16_t port = ops::find_free_ports(1).value();
-  const auto source = Source::serve_on(port, {.byte_scale = 0.01}).value();
-  const audience::Plan plan{
-      .edges = {{.address = {"127.0.0.1", port}}}, .channels = {{kChannel}}, .urls_hold_checksums = false};
-  const auto load = Load::start({plan, 100, {allowed_cores().front()}}).value();
+class LoadTest : public testing::Test {
+ protected:
+  std::unique_ptr<Load> start(std::size_t connections) const {
+    const audience::Plan plan{
+        .edges = {{.address = {"127.0.0.1", port_}}}, .channels = {{kChannel}}, .urls_hold_checksums = false};
+    return Load::start({plan, connections, {allowed_cores().front()}}).value();
+  }
+
+  std::uint16_t port_ = ops::find_free_ports(1).value();
+  std::unique_ptr<Source> source_ = Source::serve_on(port_, {.byte_scale = 0.01}).value();
+};
+
+// Until then an edge may close it, as one that has shown no session.
+TEST_F(LoadTest, AConnectionHasJoinedOnlyWhenItHasHadAPlaylist) {
+  const auto load = start(100);
+  load->pace(200, 100);
+  Sample seen;
+  for (int tries = 0; tries < 3000 && seen.joins < 100; ++tries) {
+    ASSERT_TRUE(rest(10ms));
+    seen.merge(load->take_sample());
+    ASSERT_GE(seen.tally.total().requests, 2 * seen.joins);
+  }
+  EXPECT_GE(seen.joins, 100);
+}
+
+TEST_F(LoadTest, FetchesTheLaddersMixFromALiveStream) {
+  const auto load = start(100);
   load->pace(2000, 100);
   Sample seen;
   for (int tries = 0; tries < 300 && seen.ticks < 1500; ++tries) {

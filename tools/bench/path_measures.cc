@@ -1,9 +1,9 @@
 #include "bench/path_measures.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "bench/outside_load.h"
+#include "bench/pacing.h"
 #include "bench/series.h"
 
 namespace tidewave::bench {
@@ -11,20 +11,13 @@ namespace {
 
 using Figures = std::vector<Figure>;
 
-constexpr Duration kTick = from_seconds(kSecondsPerTick);
-constexpr double kFirstViewersPerCore = 300;
-// In one tick's time. A rush that fills the core would make an edge cautious for the whole measurement.
-constexpr double kMostJoinsPerCore = 150;
-// A path that cannot keep up is a full link, on which an edge refuses viewers and lowers renditions.
-constexpr double kMostViewersPerPathCore = 250;
 constexpr std::size_t kMostConnections = 19'000;  // Fits a limit of 20,000 descriptors.
 
 double milliseconds(Duration span) {
   return 1000 * to_seconds(span);
 }
 
-// Viewers who join as their number is raised.
-class Audience {
+class Audience : public Growth {
  public:
   static Result<Audience> start(Rig& rig) {
     const std::size_t connections =
@@ -33,67 +26,14 @@ class Audience {
         .map([&](std::unique_ptr<Load> load) { return Audience(rig, std::move(load), connections); });
   }
 
-  double viewers() const { return viewers_; }
   Load& load() { return *load_; }
-
-  // Returns when the newcomers have had their first tick. Those who were refused get a few more tries.
-  Result<> grow_to(double wanted) {
-    for (int tries_left = 3; tries_left > 0;) {
-      viewers_ = std::min(wanted, viewers_ + kMostJoinsPerCore * cores());
-      load_->pace(viewers_ / kSecondsPerTick, std::min(connections_, static_cast<std::size_t>(viewers_)));
-      const Result<Window> joined = play(kTick + kTick / 8);
-      if (!joined) return fail(joined.error());
-      if (viewers_ == wanted) tries_left = joined->sample.failures == 0 ? 0 : tries_left - 1;
-    }
-    return {};
-  }
-
-  // To the method's number, or until the edge is as busy as it asks or the load or the path as busy as it can
-  // be. Gives the last window, which is `length` long.
-  Result<Window> grow_as_asked(Duration length = kTick) {
-    constexpr int kMostSteps = 10;
-    constexpr double kCloseEnough = 0.1;
-    const Method& method = rig_.method();
-    if (method.viewers > 0) {
-      return grow_to(static_cast<double>(method.viewers))
-          .and_then([&] { return play(kTick); })
-          .and_then([&](auto) { return play(length); });
-    }
-    double most = kMostViewersPerPathCore * static_cast<double>(method.path_cores.size());
-    const auto room_in = [&](const Window& window) {
-      return std::min({method.busy / window.busy, kBusiestLoadThread / window.load_busy, most / viewers_});
-    };
-    const auto is_close = [&](const Result<Window>& window) {
-      return window && std::abs(room_in(*window) - 1) < kCloseEnough;
-    };
-    double wanted = std::min(most, kFirstViewersPerCore * cores());
-    for (int step = 1;; ++step) {
-      Result<Window> window = grow_to(wanted).and_then([&] { return play(kTick); });
-      // An edge keeps a reserve, and may refuse viewers before it is as busy as asked.
-      if (window && window->sample.was_refused() && step < kMostSteps) {
-        wanted = most = (1 - 2 * kCloseEnough) * viewers_;
-        continue;
-      }
-      // An edge that fails viewers looks less busy than it would be.
-      const bool is_last = step == kMostSteps || (window && window->sample.failures > 0);
-      if (is_close(window) || (window && is_last)) window = play(length);
-      if (!window || is_close(window) || is_last) return window;
-      wanted *= room_in(*window);
-    }
-  }
-
-  Result<Window> play(Duration length) { return rig_.watch(*load_, length); }
 
  private:
   Audience(Rig& rig, std::unique_ptr<Load> load, std::size_t connections)
-      : rig_(rig), load_(std::move(load)), connections_(connections) {}
+      : Growth(rig.controls(*load), rig.method(), rig.setup().edge_cores.size(), connections),
+        load_(std::move(load)) {}
 
-  double cores() const { return static_cast<double>(rig_.setup().edge_cores.size()); }
-
-  Rig& rig_;
   std::unique_ptr<Load> load_;
-  std::size_t connections_;  // Beyond so many viewers, a connection stands for more than one.
-  double viewers_ = 0;
 };
 
 Figures figures_of(const Window& window) {

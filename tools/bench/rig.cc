@@ -124,6 +124,10 @@ Result<Window> Rig::watch_during(Load& load, const std::function<Result<>()>& ev
   return window;
 }
 
+Controls Rig::controls(Load& load) {
+  return {std::bind_front(&Load::pace, &load), std::bind_front(&Rig::watch, this, std::ref(load))};
+}
+
 Result<> Rig::check_guards(const Sample& sample) const {
   if (sample.failures > 0 || sample.ticks == 0) {
     return fail("{} ticks failed and {} were served: {}", sample.failures, sample.ticks, sample.last_failure);

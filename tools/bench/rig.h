@@ -28,6 +28,12 @@ struct Window {
   path::Counts packets;
 };
 
+// Load::pace and Rig::watch, for one load.
+struct Controls {
+  std::function<void(double ticks_per_second, std::size_t connections)> pace;
+  std::function<Result<Window>(Duration length)> watch;
+};
+
 class Rig {
  public:
   // Both must outlive it.
@@ -52,6 +58,7 @@ class Rig {
   // These fail on what no edge may do at any time.
   Result<Window> watch(Load& load, Duration length);
   Result<Window> watch_during(Load& load, const std::function<Result<>()>& event);
+  Controls controls(Load& load);
   // Fails on a failed tick, a stall or too low a bitrate.
   Result<> check_guards(const Sample& sample) const;
 

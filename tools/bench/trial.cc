@@ -3,22 +3,16 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
-#include <cmath>
 #include <functional>
 
 #include "bench/outside_load.h"
+#include "bench/pacing.h"
 #include "bench/path_measures.h"
-#include "overload/tuning.h"
 
 namespace tidewave::bench {
 namespace {
 
 using Figures = std::vector<Figure>;
-
-constexpr Duration kCalibrationStep = 400ms;
-constexpr int kCalibrationSteps = 12;
-constexpr double kFirstTickRate = 4000;  // With small segments.
-constexpr Duration kBacklog = 100ms;
 
 std::size_t connections_for(const Setup& setup, const Method& method) {
   constexpr std::size_t kMost = 16'000;  // Fits a limit of 20,000 descriptors.
@@ -73,41 +67,8 @@ class Trial {
   }
 
  private:
-  // Moves the pace towards the one at which the edge is as busy as asked, or the load as busy as it can be.
   Result<> calibrate(Load& load, double busy) {
-    const bool cadence = method_.measure == Measure::kCadence;
-    double rate =
-        method_.measure == Measure::kJoins ? kFirstRate : kFirstTickRate / (setup_.cell.full_size ? 10 : 1);
-    for (int step = 0;; ++step) {
-      if (cadence) rate = std::min(rate, static_cast<double>(connections_) / kSecondsPerTick);
-      load.pace(rate, cadence ? static_cast<std::size_t>(rate * kSecondsPerTick) : connections_);
-      const Result<Window> window = rig_.watch(load, kCalibrationStep);
-      if (!window) return fail(window.error());
-      if (step == kCalibrationSteps)
-        return method_.measure == Measure::kJoins ? avoid_refusals(load, rate) : Result<>();
-      const double room = std::min(busy / std::max(window->busy, 0.01),
-                                   kBusiestLoadThread / std::max(window->load_busy, 0.01));
-      // An edge that shares its core falls behind before it is ever that busy.
-      const double change = window->sample.waits.quantile(0.5) > kBacklog ? 0.5 : std::clamp(room, 0.5, 2.0);
-      // Damped near the goal: a new segment's arrival shows in one step of five, and an edge that is pushed
-      // too far lowers its viewers.
-      rate *= room > 3 && change > 1 ? change : std::pow(change, 0.6);
-    }
-  }
-
-  // Those who join and leave at once keep their places for some seconds, so an edge is full before it is
-  // busy.
-  Result<> avoid_refusals(Load& load, double rate) {
-    constexpr int kMostHalvings = 4;
-    constexpr Duration kUntilPlacesAreFree = overload::kLinger + 1s;
-    for (int halvings = 0; halvings < kMostHalvings; ++halvings) {
-      const Result<Window> window = rig_.watch(load, kUntilPlacesAreFree);
-      if (!window) return fail(window.error());
-      if (!window->sample.was_refused()) break;
-      load.pace(rate /= 2, connections_);
-      if (const auto settled = rig_.watch(load, kUntilPlacesAreFree); !settled) return fail(settled.error());
-    }
-    return {};
+    return find_pace(rig_.controls(load), setup_.cell, method_.measure, connections_, busy);
   }
 
   Result<Figures> measure_cost(Load& load) {
