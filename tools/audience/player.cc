@@ -45,7 +45,8 @@ Player::Player(SharedState& shared, Link& link, const Viewer& viewer, Duration n
 
 void Player::arrive(Duration now) {
   ++shared_.tally.at(now).arrivals;
-  ++site().arrivals;
+  state_.arrived_at = session_.edge();
+  ++site_of(state_.arrived_at).arrivals;
 }
 
 void Player::restart(Duration now) {
@@ -145,7 +146,7 @@ void Player::settle(Duration now, Outcome outcome) {
       ++shared_.tally.at(now).admissions;
       shared_.tally.at(now).admitted_at.add(now % 1s);
       shared_.tally.at(now).long_joins += session_.join_redirects() > 1 ? 1 : 0;
-      ++site().admissions;
+      ++site_of(session_.edge()).admissions;
       round_.fill(session_.edge());
       break;
     case Outcome::kRefused:
@@ -172,7 +173,7 @@ void Player::settle(Duration now, Outcome outcome) {
 void Player::turn_away(Duration now) {
   if (std::exchange(state_.turned_away, true)) return;
   ++shared_.tally.at(now).turned_away;
-  ++site().turned_away;
+  ++site_of(state_.arrived_at).turned_away;
   state_.gave_up = quits_;
 }
 
@@ -249,8 +250,8 @@ void Player::on_failure(Duration now, Outcome outcome) {
   session_.move_to(shared_.another_edge(session_.edge()));
 }
 
-SiteFigures& Player::site() const {
-  return shared_.tally.sites[shared_.plan.edges[session_.edge()].site];
+SiteFigures& Player::site_of(std::size_t edge) const {
+  return shared_.tally.sites[shared_.plan.edges[edge].site];
 }
 
 }  // namespace tidewave::audience

@@ -50,8 +50,9 @@ class Player final : public Client {
     Duration listed_at{};   // When `next` was first listed.
     Duration buffer_end{};  // When playback will run out.
     Duration edge_lost_at = Duration::min();
-    std::uint64_t next = 0;   // The number to fetch, once `positioned`.
-    std::uint64_t known = 0;  // MediaPlaylist::next() at the last reload.
+    std::uint64_t next = 0;      // The number to fetch, once `positioned`.
+    std::uint64_t known = 0;     // MediaPlaylist::next() at the last reload.
+    std::size_t arrived_at = 0;  // The edge that it asked first.
     int errors_in_a_row = 0;
     int failures_in_a_row = 0;
     bool positioned = false;
@@ -78,7 +79,7 @@ class Player final : public Client {
   void on_fetched(Duration now);
   void on_failure(Duration now, Outcome outcome);
   void record_segment(Duration now);
-  SiteFigures& site() const;
+  SiteFigures& site_of(std::size_t edge) const;
 
   SharedState& shared_;
   Session session_;

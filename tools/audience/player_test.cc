@@ -123,6 +123,17 @@ TEST_F(Play, AsksARouterFirstAndFollowsItsRedirect) {
   EXPECT_EQ(seen.start_up.max(), 40ms);
 }
 
+TEST_F(Play, IsCountedAsTurnedAwayWhereItArrivedWhoeverRefusesIt) {
+  watch(1s, [](Exchange& it) {
+    if (it.edge == 0) return it.redirect(302, "http://far:80", "?via=a");
+    it.status = 503;
+  });
+  const SiteFigures& home = tally().sites[plan_.edges[0].site];
+  EXPECT_EQ(home.arrivals, 1);
+  EXPECT_EQ(home.turned_away, 1);
+  EXPECT_EQ(tally().sites["other"].turned_away, 0);
+}
+
 TEST_F(Play, AMovedPlayerTakesItsSegmentsAlongWhicheverUrlItReloads) {
   for (const auto& [lot, reloads_at_first_edge] : {std::pair{0.0, 1}, {0.000'000'7, 4}}) {
     const auto move = [](Exchange& it) {
