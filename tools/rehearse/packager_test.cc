@@ -56,6 +56,16 @@ TEST_F(PackagerTest, MovesPastOriginsThatHangOrFailWithinASecond) {
                                                         "/ingest/match/r0.m3u8"));
 }
 
+// The other origins take no time, so all of the delay is the packager's own.
+TEST_F(PackagerTest, WaitsOnlyOnceForAnOriginThatWakesForASegmentAndNotForItsPlaylist) {
+  world_.schedule(1900ms, [&] { origins_[0].hangs = true; });
+  world_.schedule(2550ms, [&] { origins_[0].held.at(0).send({.status = 201}); });
+  const std::vector<Acknowledgement> acknowledged = publish();
+  ASSERT_EQ(acknowledged.size(), 4);
+  EXPECT_EQ(origins_[0].held.size(), 2);
+  EXPECT_LT(acknowledged[1].at - options_.programme.due(0, 1), 1s);
+}
+
 TEST_F(PackagerTest, GoesOnAfterASegmentThatCameTooLate) {
   origins_[0].status = 409;
   world_.schedule(1s, [&] { origins_[0].status = 201; });
