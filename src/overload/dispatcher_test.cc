@@ -79,6 +79,27 @@ TEST_F(Dispatching, DealsASitesNewcomersByFreePlacesAndNoneToTheFullOrDead) {
   EXPECT_NEAR(sent["b0"], 120, 3);
 }
 
+// A crowd is let in over a second. Site b has 60% of the places and half of the edges, so it is drawn 55% of
+// the time, except by newcomers who have missed twice.
+TEST_F(Dispatching, NineTenthsOfTheFreePlacesAreDealtWithinASecond) {
+  const EdgeId passed[] = {edge_id("c0"), edge_id("c1")};
+  for (const bool by_places_alone : {true, false}) {
+    now_ += 10s;
+    start({"router"});
+    tell({{"a0", 100}, {"a1", 300}, {"a2", 0}, {"b0", 600}});
+    Counts sent;
+    for (int tenth = 0; tenth < 10; ++tenth, now_ += 100ms) {
+      for (const auto& [to, count] :
+           send(90, by_places_alone ? Newcomer{.constraints = {passed}} : Newcomer{}))
+        sent[to] += count;
+    }
+    EXPECT_EQ(sent.size(), 3);
+    EXPECT_NEAR(sent["a0"], by_places_alone ? 90 : 101, 3);
+    EXPECT_NEAR(sent["a1"], by_places_alone ? 270 : 304, 3);
+    EXPECT_NEAR(sent["b0"], by_places_alone ? 540 : 495, 3);
+  }
+}
+
 TEST_F(Dispatching, ASiteThatOverstatesItsRoomDrawsUnderTwiceItsShareOfTheEdges) {
   Counts free{{"a0", kMostFree}, {"a1", kMostFree}, {"a2", kMostFree}};
   for (const std::string site : {"b", "c", "d", "e", "f", "g", "h", "i", "j"}) {
@@ -157,7 +178,7 @@ TEST_F(Dispatching, OnlyRedirectsThatAreFollowedAreHeldToTheFreePlaces) {
     }
     return sent;
   };
-  flood(4s);
+  flood(3s);
   EXPECT_EQ(flood(1s), 10'000);
   arriving_ = 100;
   EXPECT_LE(flood(3s), 400);
