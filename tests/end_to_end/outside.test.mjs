@@ -464,6 +464,22 @@ test("long lags add up, and short ones or those of nodes side by side do not", (
   }
 });
 
+test("a lag counts only for what it took within the miss, and once if the disk's timer saw it too", () => {
+  const short = { t: 8100, end: 8300, ms: 200 };
+  const clients = { ...short, what: "clients" };
+  for (const { lags, exitCode = 1 } of [
+    { lags: [{ t: 7100, end: 8100, ms: 1000, what: "clients" }] },
+    { lags: [{ t: 8100, end: 8600, ms: 200, what: "origin-0" }] },
+    { lags: [clients, { ...short, what: "disk" }] },
+    { lags: [clients, { ...short, what: "origin-0" }], exitCode: 2 },
+  ]) {
+    const run = specimen();
+    run.put[9].end += 1300;
+    run.lag.push(...lags);
+    assert.equal(judge(run).exitCode, exitCode);
+  }
+});
+
 test("a lag of a second excuses no spoilt record from a distance, and no lag excuses a wrong answer, loss or crash", () => {
   for (const [check, what, spoil] of SPOILS) {
     const run = specimen();
