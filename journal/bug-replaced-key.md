@@ -26,10 +26,30 @@ A second reader's random broadcasts, with a key replaced every one to four segme
 | Only a lagging copy had a segment, which the first copy listed late, under its next key | Refused if that copy's key differs |
 | The content changed and changed back while a playlist was lost | Refused |
 
-**What is left.** Nothing in a playlist says which content a name means. A replacement that is lost looks like none. One copy's next key, when that copy has lost the segment before it, looks like
-this segment's key that the other copy lost. A key by a route that has brought no playlist looks like a second encoder's, or like the first key of a copy that lags. One test is expected to fail for these.
-A new name for each content has none of them.
+## Proof in place of the best guess
 
-**Test.** `KeyChanges.*`.
+That still listed the likelier content where two were possible. A second design replaced it, with three parts.
 
-**Cost.** One segment, when its playlist is lost just as the key changes.
+- **Try the key** (`key_trial.cc`). Each upload's fact carries 48 bytes of it, or all of a 16-byte key. The proposer decrypts the last block and checks its PKCS7 padding, which MPEG-TS
+  always has four bytes of. With less, the first block must begin as its format does. This works whichever origins the two came to.
+- **Note where each upload can take effect.** Its copy's playlists before and after it bound the first segment that it can be for (`Onset`). So does the time: no copy lists a segment before it is made.
+  A content is listed only if no other can follow it up to that segment. A packager that shows no sign of copies is ordered by time alone.
+- **Refuse the rest.** The cell stays open, so a later playlist or upload can still prove it.
+
+`Rotations.*` plays 16 segments with a change every 1 to 4, sent before or after the segment, with fresh or alternating contents. A lossy copy loses 15% of all requests, and retries none.
+
+FIGURES
+
+| Tried | Why not |
+|---|---|
+| Refuse every segment that no key opens | Nothing but the playlist says that it is encrypted, and test streams of random bytes would stop. It holds from a playlist's first segment that opens |
+| Refuse an unnamed run whenever another content has come from its address to another origin | That is also how a second encoder begins. The first then stopped for long enough that the two were no longer told apart (`Keeping.ABackupThatWasCutOffHasItsOwnInitSegment`). It holds once the run has used two origins or replaced the file |
+| Take a lagging copy's content for old if any copy has had it | Wrong where two contents alternate. The other copy's upload must be for the same place |
+
+**What cannot be known.** Take a packager that replaces its init segment, and whose upload of it reaches no origin. Its other requests are exactly those of one that keeps its init segment.
+To refuse the first is to refuse every stream, and an fMP4 fragment or a `SAMPLE-AES` segment holds nothing to try. The same goes for the time until a lagging copy brings the upload.
+That is `replacement-never-came`.
+
+**Tests.** `KeyChanges.*`, `KeyTrial.*` and `Rotations.*`.
+
+**Cost.** The refusals in the table. The origins' log holds uploaded keys, as their disks always did.

@@ -50,6 +50,7 @@ class FactTaker {
     if (!make_room_for_run(channel_, arrival_.label)) return too_many_runs();
     File file{uploaded.object, arrival_.route, arrival_.times, channel_.now(), stamp_};
     file.is_locked = uploaded.is_locked;
+    file.sample = uploaded.sample;
     const bool is_new = arrival_.label.start ? named::take_file(channel_, arrival_, uploaded.path, file)
                                              : derived::take_file(channel_, arrival_, uploaded.path, file);
     note_.uploads_counted += is_new ? 1 : 0;

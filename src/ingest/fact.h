@@ -69,6 +69,7 @@ struct Uploaded {
   std::string path;
   timeline::Object object;
   bool is_locked = false;  // No key that its origin had been sent makes MPEG-TS of it.
+  std::string sample;      // See key_trial.h.
 };
 
 struct ListedKey {

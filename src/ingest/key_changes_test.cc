@@ -1,6 +1,7 @@
 // Keys and init segments that are replaced under their name while requests race, lag or are lost.
 #include <gmock/gmock.h>
 
+#include "support/encrypted.h"
 #include "support/ingest_rig.h"
 #include "support/known_issue.h"
 
@@ -170,16 +171,57 @@ TEST_P(KeyChanges, ASegmentIsRefusedIfItsPlaylistWasLostAndTheKeyChangedAndChang
   EXPECT_EQ(pairs(), "v0:k0 v1:k0 v3:k0");
 }
 
-// The origins see what they would see if the second copy had lost this segment's key, and the first were
-// about to bring the segment.
+// Until the first copy lists something, it may as well be about to bring this segment, whose key the second
+// lost.
 TEST_P(KeyChanges, ASegmentThatOneCopyLostIsNotGivenThatCopysNextKey) {
   for (const OriginIndex origin : {0, 1}) put_key(0, origin);
   broadcast({encoder, encoder.at(1)}, 0, 2);
   wait(2s);
   put_key(1);
   wait(200ms);
-  encoder.at(1).push(2);
-  KNOWN_ISSUE("replaced-key-in-doubt", { EXPECT_EQ(pairs(), expected(3, 3)); });
+  EXPECT_GE(encoder.at(1).push(2), 400);
+  EXPECT_EQ(pairs(), expected(2, 3));
+}
+
+TEST_P(KeyChanges, AKeyThatOpensTheSegmentEndsAllDoubt) {
+  const auto key = [](int number) { return fmt::format("key {:12}", number); };
+  const auto push = [&](int number, int key_number, OriginIndex origin) {
+    put(encoder.segment_path(number), sealed(fmt::format("{:188}", number), key(key_number)), origin,
+        GetParam());
+    return encoder.at(origin).list(number);
+  };
+  for (const OriginIndex origin : {0, 1}) put("k.key", key(0), origin, GetParam());
+  wait(2s);
+  for (const OriginIndex origin : {0, 1}) push(0, 0, origin);
+  wait(2s);
+  put("k.key", key(1), 0, GetParam());
+  EXPECT_EQ(push(1, 0, 1), 200);
+  EXPECT_THAT(pairs(), testing::EndsWith(key(0)));
+  // Its key has reached no origin.
+  wait(2s);
+  EXPECT_GE(push(2, 2, 0), 400);
+  EXPECT_EQ(event().tracks[0]->next, 2);
+}
+
+TEST_P(KeyChanges, ACopyThatHasDivergedDoesNotLendItsKey) {
+  for (const OriginIndex origin : kEveryOrigin) put_key(0, origin);
+  broadcast({encoder, encoder.at(1), encoder.at(2)}, 0, 2);
+  for (int number = 2; number < 6; ++number) {
+    wait(2s);
+    for (const OriginIndex origin : {0, 1}) encoder.at(origin).push(number);
+    encoder.at(2).holding("odd").start_push(number);
+    if (number == 3) put_key(1, 2);
+  }
+  EXPECT_EQ(pairs(), expected(6, 6));
+}
+
+// Its twin: the packager keeps its init segment, and sends these very requests.
+TEST_P(KeyChanges, ASegmentIsNotGivenAnInitSegmentWhoseReplacementReachedNoOrigin) {
+  Encoder mp4 = encoder;
+  mp4.head = "#EXT-X-MAP:URI=\"k.key\"\n";
+  put_key(0);
+  broadcast({mp4}, 0, 3);
+  KNOWN_ISSUE("replacement-never-came", { EXPECT_EQ(pairs(), expected(2, 2)); });
 }
 
 INSTANTIATE_TEST_SUITE_P(, KeyChanges, testing::Values("@main.1", ""),

@@ -176,8 +176,7 @@ const File* own_file(ChannelDraft& channel, const Place& place, const NameNote& 
   return best;
 }
 
-std::vector<const File*> shared_uploads(const ChannelDraft& channel, const Place& place,
-                                        std::string_view path) {
+std::vector<const File*> shared_uploads(ChannelDraft& channel, const Place& place, std::string_view path) {
   std::vector<const File*> uploads;
   for (const auto& [id, run] : channel.runs) {
     const Feed* feed = run.label == place.run.label ? find_note(run.feeds, place.path) : nullptr;
@@ -187,6 +186,13 @@ std::vector<const File*> shared_uploads(const ChannelDraft& channel, const Place
   if (const NameNote* name = channel.name(place.run.label, path)) {
     for (const File& file : name->files) uploads.push_back(&file);
   }
+  // A copy that has diverged may have its own.
+  Run* root = place.run.parent == 0 ? &place.run : find_note(channel.runs, place.run.parent);
+  const auto is_anothers = [&](const File* file) {
+    return root != nullptr && branch_at(channel, *root, file->route, kNever).id != place.run.id &&
+           file != find_note(place.feed.shared, path);
+  };
+  if (!std::ranges::all_of(uploads, is_anothers)) std::erase_if(uploads, is_anothers);
   return uploads;
 }
 

@@ -1,35 +1,14 @@
 #include "ingest/segment_reader.h"
 
-#include <openssl/evp.h>
-
-#include <memory>
-
 #include "hls/signature.h"
+#include "ingest/key_trial.h"
 #include "ingest/limits.h"
 
 namespace tidewave::ingest {
 namespace {
 
-constexpr std::size_t kBlockSize = 16;  // That of a key too.
 constexpr std::size_t kPacketSize = 188;
 constexpr std::size_t kLongestTags = 2048;  // Of those before packed audio that are read past.
-
-// With no IV, the first block comes out wrong and all others right.
-std::string decrypted(std::string_view blocks, std::string_view key) {
-  const auto bytes = [](std::string_view text) {
-    return reinterpret_cast<const unsigned char*>(text.data());
-  };
-  const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher(EVP_CIPHER_CTX_new(),
-                                                                          EVP_CIPHER_CTX_free);
-  std::string plain(blocks.size() + kBlockSize, '\0');
-  int size = 0;
-  EVP_DecryptInit_ex(cipher.get(), EVP_aes_128_cbc(), nullptr, bytes(key), bytes(key));
-  EVP_CIPHER_CTX_set_padding(cipher.get(), 0);
-  EVP_DecryptUpdate(cipher.get(), reinterpret_cast<unsigned char*>(plain.data()), &size, bytes(blocks),
-                    static_cast<int>(blocks.size()));
-  plain.resize(size);
-  return plain;
-}
 
 bool opens_transport_stream(std::string_view key, std::string_view upload) {
   const std::string start = decrypted(upload.substr(0, 4 * kPacketSize), key);
@@ -42,10 +21,10 @@ bool opens_transport_stream(std::string_view key, std::string_view upload) {
 }  // namespace
 
 SegmentReader::Reading SegmentReader::read(const std::string& channel, std::string_view upload) {
-  if (upload.size() == kBlockSize) keep_key(channel, upload);
+  if (upload.size() == kCipherBlock) keep_key(channel, upload);
   const std::uint32_t signature = hls::media_signature(upload);
   const auto keys = keys_.find(channel);
-  if (signature != 0 || keys == keys_.end() || upload.size() % kBlockSize != 0) return {signature};
+  if (signature != 0 || keys == keys_.end() || upload.size() % kCipherBlock != 0) return {signature};
   for (const std::string& key : keys->second) {
     if (opens_transport_stream(key, upload))
       return {hls::media_signature(std::string_view(decrypted(upload, key)).substr(kPacketSize))};

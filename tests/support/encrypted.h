@@ -22,4 +22,11 @@ inline std::string encrypted(std::string plain, std::string_view key, int size =
   return sealed;
 }
 
+// With PKCS7 padding. The IV is 16 times 0x76.
+inline std::string sealed(std::string plain, std::string_view key) {
+  const std::size_t padding = 16 - plain.size() % 16;
+  plain.append(padding, static_cast<char>(padding));
+  return encrypted(plain, key, static_cast<int>(plain.size()));
+}
+
 }  // namespace tidewave

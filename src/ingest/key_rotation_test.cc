@@ -1,0 +1,178 @@
+// Random broadcasts whose key or init segment is replaced under one name, while requests lag, roam or are
+// lost.
+//
+// TIDEWAVE_FIRST_SEED and TIDEWAVE_SEEDS choose the seeds. TIDEWAVE_TRACE=1 tells each broadcast's story.
+#include <gmock/gmock.h>
+
+#include "support/encrypted.h"
+#include "support/ingest_rig.h"
+#include "support/seeds.h"
+#include "support/varied_features.h"
+
+namespace tidewave::ingest {
+namespace {
+
+enum class Way : std::uint8_t { kOneOrigin, kCopies, kRoaming, kFailingOver };
+constexpr std::array<std::string_view, 4> kWayNames = {"one_origin", "copies", "roaming", "failing_over"};
+constexpr int kSegments = 16;
+
+struct Findings {
+  int wrong = 0;
+  int twins = 0;  // Wrong, but the same requests can come from a broadcast in which it is right.
+  int listable = 0;
+  int refused = 0;
+};
+
+class Rotation {
+ public:
+  Rotation(std::uint64_t seed, Way way, bool is_named, bool is_lossy)
+      : roll_(seed, "rotation"), way_(way), label_(is_named ? "@main.1" : "") {
+    for (int number = 0, turn = 0, left = 1 + roll_.below(4); number < kSegments; ++number) {
+      if (left-- == 0) std::tie(turn, left) = std::tuple(turn + 1, roll_.below(4));
+      turns_.push_back(turn);
+    }
+    for (int copy = 0, copies = way == Way::kCopies ? 2 + roll_.below(2) : 1; copy < copies; ++copy)
+      plan(copy, is_lossy);
+    std::ranges::stable_sort(requests_, {}, &Request::at);
+  }
+
+  Findings play() {
+    for (const Request& each : requests_) {
+      rig_.wait(each.at - rig_.world.elapsed());
+      rig_.start_put(each.path, each.body, each.origin, label_);
+      story += fmt::format("{} o{} {}\n", each.at / 1ms, each.origin, each.what);
+      came_.try_emplace(each.what, each.at);
+    }
+    rig_.wait(10s);
+    Findings found;
+    std::set<int> listed;
+    for (Number at = 0; rig_.has_event() && at < rig_.event().tracks[0]->next; ++at) {
+      const timeline::Slot& slot = rig_.event().tracks[0]->at(at);
+      if (slot.kind != timeline::Slot::Kind::kSegment) continue;
+      int number = 0;
+      while (Digest::of(segment(number)) != slot.object.digest) ++number;
+      listed.insert(number);
+      slot.decoding->for_each_object([&](const timeline::Object& object) {
+        const std::string& given = rig_.publisher.contents.at(object.digest);
+        story +=
+            fmt::format("segment {} of turn {} at {}: {}\n", number, turns_[number], slot.added / 1ms, given);
+        if (given == content(turns_[number])) return;
+        const bool could_be_tried = is_sealed_ && *listed.begin() < number && found.twins == 0;
+        const Duration whole = std::max(came("segment", number), listed_at(number));
+        const bool had_come = came("turn", turns_[number]) < whole && !may_be_anothers(turns_[number]);
+        ++(had_come || could_be_tried ? found.wrong : found.twins);
+      });
+    }
+    for (int number = 0; number < kSegments; ++number) {
+      if (std::max({came("segment", number), came("playlist", number), came("turn", turns_[number])}) ==
+          kNever)
+        continue;
+      ++found.listable;
+      found.refused += listed.contains(number) ? 0 : 1;
+    }
+    return found;
+  }
+
+  std::string story;
+
+ private:
+  struct Request {
+    Duration at{};
+    OriginIndex origin = 0;
+    std::string path, body, what;
+  };
+
+  // In an unnamed run, a content that went to another origin than the one that had had all playlists so far.
+  bool may_be_anothers(int turn) const {
+    std::set<OriginIndex> origins;
+    for (const Request& each : requests_) {
+      if (each.what.starts_with("playlist")) origins.insert(each.origin);
+      if (each.what == fmt::format("turn {}", turn))
+        return label_.empty() && way_ != Way::kCopies && origins.size() == 1 &&
+               !origins.contains(each.origin);
+    }
+    return false;
+  }
+  Duration listed_at(int number) const {
+    return std::min({came("playlist", number), came("playlist", number + 1), came("playlist", number + 2)});
+  }
+  Duration came(std::string_view kind, int number) const {
+    const Duration* at = find_note(came_, fmt::format("{} {}", kind, number));
+    return at == nullptr ? kNever : *at;
+  }
+  std::string content(int turn) const { return fmt::format("content {:8}", alternates_ ? turn % 2 : turn); }
+  std::string segment(int number) const {
+    const std::string plain = fmt::format("segment {}", number);
+    return is_sealed_ ? sealed(fmt::format("{:188}", plain), content(turns_[number])) : plain;
+  }
+
+  void plan(int copy, bool is_lossy) {
+    const Duration lag = copy == 0 || roll_.percent(50) ? roll_.between(0s, 300ms) : roll_.between(0s, 12s);
+    const int loss = is_lossy && roll_.percent(70) ? 15 : 0;
+    const Encoder encoder{.head = is_sealed_ ? "#EXT-X-KEY:METHOD=AES-128,URI=\"shared\"\n"
+                                             : "#EXT-X-MAP:URI=\"shared\"\n"};
+    auto origin = static_cast<OriginIndex>(copy);
+    const auto send = [&](Duration at, std::string path, std::string body, std::string_view kind,
+                          int number) {
+      if (way_ == Way::kRoaming || (way_ == Way::kFailingOver && roll_.percent(10))) origin = roll_.below(3);
+      if (roll_.percent(loss)) return;
+      requests_.push_back(
+          {at + lag, origin, std::move(path), std::move(body), fmt::format("{} {}", kind, number)});
+    };
+    for (int number = 0; number < kSegments; ++number) {
+      const Duration made = 2s * (number + 1) + 200ms;
+      if (number == 0 || turns_[number] != turns_[number - 1])
+        send(made + sent_at_, "shared", content(turns_[number]), "turn", turns_[number]);
+      send(made, encoder.segment_path(number), segment(number), "segment", number);
+      send(made + 40ms, encoder.path(), encoder.playlist(number), "playlist", number);
+    }
+  }
+
+  varied::Dice roll_;
+  const Way way_;
+  const std::string label_;
+  const bool is_sealed_ = roll_.percent(25);
+  const bool alternates_ = roll_.percent(30);
+  // Just after the last playlist, just before its segment, or just after that.
+  const Duration sent_at_ = roll_.among<Duration>({-1940ms, -20ms, 20ms});
+  std::vector<int> turns_;  // Of each segment.
+  std::vector<Request> requests_;
+  Table<Duration> came_;
+  Rig rig_;
+};
+
+class Rotations : public testing::TestWithParam<std::tuple<Way, bool, bool>> {};
+
+TEST_P(Rotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
+  const auto [way, is_named, is_lossy] = GetParam();
+  Findings all;
+  for (const std::uint64_t seed : seeds(100)) {
+    Rotation rotation(seed, way, is_named, is_lossy);
+    const Findings found = rotation.play();
+    if (std::getenv("TIDEWAVE_TRACE") != nullptr) fmt::print("{}", rotation.story);
+    EXPECT_EQ(found.wrong, 0) << "seed " << seed;
+    all = {all.wrong + (found.wrong > 0), all.twins + (found.twins > 0), all.listable + found.listable,
+           all.refused + found.refused};
+  }
+  fmt::print("total: wrong {} twins {} listable {} refused {}\n", all.wrong, all.twins, all.listable,
+             all.refused);
+  const bool keeps_to_its_origins = way == Way::kOneOrigin || (way == Way::kCopies && !is_lossy);
+  if (!is_lossy) {
+    EXPECT_LE(all.twins, is_named || keeps_to_its_origins ? 0 : all.listable / kSegments / 10);
+  }
+  EXPECT_LE(all.refused, keeps_to_its_origins ? 0 : all.listable / (way == Way::kCopies ? 15 : 100));
+}
+
+INSTANTIATE_TEST_SUITE_P(, Rotations,
+                         testing::Combine(testing::Values(Way::kOneOrigin, Way::kCopies, Way::kRoaming,
+                                                          Way::kFailingOver),
+                                          testing::Bool(), testing::Bool()),
+                         [](const auto& info) {
+                           return fmt::format("{}_{}_{}",
+                                              kWayNames.at(static_cast<int>(std::get<0>(info.param))),
+                                              std::get<1>(info.param) ? "named" : "unnamed",
+                                              std::get<2>(info.param) ? "lossy" : "healthy");
+                         });
+
+}  // namespace
+}  // namespace tidewave::ingest
