@@ -75,8 +75,13 @@ class FactTaker {
     const std::size_t most = std::max(channel_.runs.size(), kMostRuns);
     Run& run = (arrival_.label.start ? named::run_of : derived::run_of)(channel_, arrival_, playlist);
     if (channel_.runs.size() > most) return too_many_runs();
+    if (run.is_named() && channel_.upload_time() < arrival_.times.done + kPatience &&
+        is_clock_unknown(run, arrival_.route, playlist)) {
+      run.feeds.erase(playlist.path);
+      return {Kind::kUndecided, "this copy's dates cannot yet be compared with the others'"};
+    }
     const RunId id = run.id;
-    const auto redated = run.is_named() ? on_clock_of(run, arrival_.route, playlist) : playlist;
+    const auto redated = run.is_named() ? on_clock_of(run, arrival_, playlist) : playlist;
     describe(channel_, run, redated, arrival_);
     settled();
     return {.kind = Kind::kPlaced, .run = id, .clock = channel_.now()};

@@ -4,6 +4,8 @@
 #include "base/text.h"
 #include "support/ingest_rig.h"
 #include "support/known_issue.h"
+#include "support/seeds.h"
+#include "support/varied_features.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -204,13 +206,44 @@ TEST_F(Entries, RenditionsHaveOneClockWhicheverCopyBringsThemFirst) {
   }
 }
 
-// So far the second route may as well be another machine's, whose rendition began 2 s later.
 TEST_F(Entries, RenditionsHaveOneClockThoughEachCopyBringsOneFirst) {
   broadcast(
       {dating(run(1, "a"), 0), dating(run(1).at(1), 2), dating(run(1, "a").at(1), 2), dating(run(1), 0)}, 0,
       3);
-  KNOWN_ISSUE("copies-dated-apart",
-              { EXPECT_EQ(values("#EXT-X-PROGRAM-DATE-TIME:", 0), values("#EXT-X-PROGRAM-DATE-TIME:", 1)); });
+  EXPECT_EQ(values("#EXT-X-PROGRAM-DATE-TIME:", 0), values("#EXT-X-PROGRAM-DATE-TIME:", 1));
+}
+
+// Each copy has a clock and a lag of its own, and may lose a rendition's first playlist.
+TEST_F(Entries, CopiesWithClocksOfTheirOwnKeepALadderInStep) {
+  for (const std::uint64_t seed : seeds(200)) {
+    varied::Dice roll(seed, "clocks");
+    Rig own;
+    own.put("master.m3u8", master_of("avc1", "a") + "#EXT-X-STREAM-INF:BANDWIDTH=2000,CODECS=\"avc1\"\nv.m3u8\n", 0, "@main.1");
+    const bool is_healthy = roll.percent(50);
+    for (const OriginIndex origin : kEveryOrigin) {
+      const int clock = roll.below(6);
+      const Duration lag = is_healthy ? 0s : roll.between(0s, 1500ms);
+      for (const char* name : {"a", "v"}) {
+        Encoder encoder = dating(run(1, name).at(origin), clock);
+        encoder.rig = &own;
+        for (int number = !is_healthy && roll.percent(30) ? 1 : 0; number < 8; ++number)
+          own.world.schedule(2s * (number + 1) + lag + roll.between(0s, 100ms), [=] { encoder.start_push(number); });
+      }
+    }
+    own.wait(25s);
+    const timeline::Track& one = *own.event().tracks.at(0);
+    const timeline::Track& other = *own.event().tracks.at(1);
+    const auto is_in_step = [&](Number number) {
+      const auto index = [&](const timeline::Track& track) { return own.publisher.contents.at(track.at(number).object.digest).back(); };
+      return one.has(number) && other.has(number) && one.at(number).date == other.at(number).date && index(one) == index(other) &&
+             one.at(number).placement.family == other.at(number).placement.family;
+    };
+    for (Number number = std::max(one.first, other.first); number < std::max(one.next, other.next); ++number) {
+      if (is_in_step(number)) continue;
+      ADD_FAILURE() << "seed " << seed << " number " << number << ": " << own.listed(0) << " and " << own.listed(1);
+      break;
+    }
+  }
 }
 
 TEST_F(Entries, DatesThatBeginAgainAfterAnOutageGoOnFromTheLast) {

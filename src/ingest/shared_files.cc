@@ -123,10 +123,7 @@ class History {
   // each.
   bool has_copies() const {
     const auto shows_copies = [&](const auto& feed) {
-      return comes_in_copies(feed.second, listed_.begun) ||
-             std::ranges::any_of(feed.second.newest, [&](const auto& each) {
-               return each.second.lags && is_recent(&each.second);
-             });
+      return comes_in_copies(feed.second, listed_.begun) || feed.second.doubled + kMostLag > listed_.begun;
     };
     const auto are_copies = [&](const File* one, const File* other) {
       return one->checksum() == other->checksum() && one->route != other->route &&

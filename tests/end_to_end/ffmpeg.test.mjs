@@ -1,7 +1,7 @@
 // The ways in which ffmpeg really pushes HLS. They run side by side, each on its own channel of one cluster.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { mkdir, readFile, writeFile } from "node:fs/promises";
+import { mkdir, readFile, rename, writeFile } from "node:fs/promises";
 import { connect } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -112,6 +112,27 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
       await cluster.put("keyless@main.1/key.bin", key);
       await cluster.command("end", "keyless");
       await assertPlaysWhole("keyless");
+    }),
+
+    // ffmpeg reads the key anew for each segment, so an upload may come a whole segment before its turn.
+    t.test("a key that is rotated under one name goes with the segments that it opens", async () => {
+      let turn = 0;
+      const rotate = async () => {
+        const key = Buffer.alloc(16, ++turn);
+        await cluster.put("rotating@main.1/turn.key", key);
+        await writeFile(workspace.path(`turn${turn}.key`), key);
+        await writeFile(workspace.path("next.info"), `turn.key\nturn${turn}.key\n`);
+        await rename(workspace.path("next.info"), workspace.path("turn.info"));
+      };
+      await rotate();
+      const ended = live(
+        clip,
+        words(`${ONE_RENDITION} -hls_key_info_file turn.info -hls_flags periodic_rekey`),
+        `${cluster.ingestUrl("rotating@main.1")}/index.m3u8`,
+      ).finished();
+      while (turn < 8) await sleep(500).then(rotate);
+      await ended;
+      await assertPlaysWhole("rotating");
     }),
 
     t.test("byte ranges are refused by name", async () => {
