@@ -38,7 +38,21 @@ That still listed the likelier content where two were possible. A second design 
 
 `Rotations.*` plays 16 segments with a change every 1 to 4, sent before or after the segment, with fresh or alternating contents. A lossy copy loses 15% of all requests, and retries none.
 
-FIGURES
+A quarter are encrypted with `AES-128`. Each row is 2,000 fresh broadcasts, named and then unnamed.
+
+| Packager | Network | Wrong though the content had come | Wrong, with a twin | Segments refused whose files all came |
+|---|---|---|---|---|
+| One origin | Healthy | 0, 0 | 0, 0 | 0, 0 |
+| One origin | Lossy | 0, 0 | 731, 716 | 0, 0 |
+| Two or three copies | Healthy, lag to 12 s | 0, 0 | 0, 0 | 0, 0 |
+| Two or three copies | Lossy | 3, 5 | 392, 384 | 3.2%, 3.3% |
+| Each request to any origin | Healthy | 0, 0 | 0, 25 | 0.03%, 0.04% |
+| Each request to any origin | Lossy | 0, 0 | 709, 717 | 0.04%, 0.07% |
+| Changes origin now and then | Healthy | 0, 0 | 0, 1 | 0.01%, 0.08% |
+| Changes origin now and then | Lossy | 0, 1 | 710, 700 | 0.02%, 0.17% |
+
+The third column is what is left of `replaced-key-in-doubt`. Those that were read are in a run's first three segments, when copies have each lost so much that they look like one packager that roams,
+or an unnamed run is taken for two.
 
 | Tried | Why not |
 |---|---|
@@ -48,7 +62,7 @@ FIGURES
 
 **What cannot be known.** Take a packager that replaces its init segment, and whose upload of it reaches no origin. Its other requests are exactly those of one that keeps its init segment.
 To refuse the first is to refuse every stream, and an fMP4 fragment or a `SAMPLE-AES` segment holds nothing to try. The same goes for the time until a lagging copy brings the upload.
-That is `replacement-never-came`.
+That is `replacement-never-came`, the fourth column. It also counts an unnamed run's first replacement that goes to an origin of its own, as a second encoder's would.
 
 **Tests.** `KeyChanges.*`, `KeyTrial.*` and `Rotations.*`.
 

@@ -30,7 +30,8 @@ Duration offset_by(const FeedClock& clock, RouteId route) {
 // By how much the playlist's dates lie before the other feed's, if both began with their run.
 std::optional<Duration> offset_at_start(const Run& run, const Feed& other, const MediaPlaylist& playlist) {
   const std::optional<WallTime> date = playlist.segments.front().date;
-  if (!date || !other.end_date || other.by_arrival || playlist.first != run.first_sequence) return std::nullopt;
+  if (!date || !other.end_date || other.by_arrival || playlist.first != run.first_sequence)
+    return std::nullopt;
   return *other.end_date - other.end - *date;
 }
 
@@ -67,7 +68,8 @@ void tie_to_run(Run& run, const Arrival& arrival, const MediaPlaylist& playlist)
     if (feed.clock.is_loose) {
       // It began just when the other did, so dates that say otherwise are from another clock.
       const UploadTime began = arrival.times.sent - duration_from(playlist, playlist.first);
-      if (is_new && !likely && may_be_copy(other, arrival.route) && std::chrono::abs(began - other.zero) <= kJitter)
+      if (is_new && !likely && may_be_copy(other, arrival.route) &&
+          std::chrono::abs(began - other.zero) <= kJitter)
         likely = offset_at_start(run, other, playlist);
       continue;
     }
@@ -115,7 +117,8 @@ MediaPlaylist on_clock_of(Run& run, const Arrival& arrival, MediaPlaylist playli
   }
   const bool is_newest = playlist.next() - 1 > clock.sequence || !clock.date;
   if (is_newest)
-    clock = {playlist.next() - 1, playlist.segments.back().date, route, std::move(clock.offsets), clock.is_loose};
+    clock = {playlist.next() - 1, playlist.segments.back().date, route, std::move(clock.offsets),
+             clock.is_loose};
   return playlist;
 }
 

@@ -218,7 +218,9 @@ TEST_F(Entries, CopiesWithClocksOfTheirOwnKeepALadderInStep) {
   for (const std::uint64_t seed : seeds(200)) {
     varied::Dice roll(seed, "clocks");
     Rig own;
-    own.put("master.m3u8", master_of("avc1", "a") + "#EXT-X-STREAM-INF:BANDWIDTH=2000,CODECS=\"avc1\"\nv.m3u8\n", 0, "@main.1");
+    own.put("master.m3u8",
+            master_of("avc1", "a") + "#EXT-X-STREAM-INF:BANDWIDTH=2000,CODECS=\"avc1\"\nv.m3u8\n", 0,
+            "@main.1");
     const bool is_healthy = roll.percent(50);
     for (const OriginIndex origin : kEveryOrigin) {
       const int clock = roll.below(6);
@@ -227,20 +229,26 @@ TEST_F(Entries, CopiesWithClocksOfTheirOwnKeepALadderInStep) {
         Encoder encoder = dating(run(1, name).at(origin), clock);
         encoder.rig = &own;
         for (int number = !is_healthy && roll.percent(30) ? 1 : 0; number < 8; ++number)
-          own.world.schedule(2s * (number + 1) + lag + roll.between(0s, 100ms), [=] { encoder.start_push(number); });
+          own.world.schedule(2s * (number + 1) + lag + roll.between(0s, 100ms),
+                             [=] { encoder.start_push(number); });
       }
     }
     own.wait(25s);
     const timeline::Track& one = *own.event().tracks.at(0);
     const timeline::Track& other = *own.event().tracks.at(1);
     const auto is_in_step = [&](Number number) {
-      const auto index = [&](const timeline::Track& track) { return own.publisher.contents.at(track.at(number).object.digest).back(); };
-      return one.has(number) && other.has(number) && one.at(number).date == other.at(number).date && index(one) == index(other) &&
+      const auto index = [&](const timeline::Track& track) {
+        return own.publisher.contents.at(track.at(number).object.digest).back();
+      };
+      return one.has(number) && other.has(number) && one.at(number).date == other.at(number).date &&
+             index(one) == index(other) &&
              one.at(number).placement.family == other.at(number).placement.family;
     };
-    for (Number number = std::max(one.first, other.first); number < std::max(one.next, other.next); ++number) {
+    for (Number number = std::max(one.first, other.first); number < std::max(one.next, other.next);
+         ++number) {
       if (is_in_step(number)) continue;
-      ADD_FAILURE() << "seed " << seed << " number " << number << ": " << own.listed(0) << " and " << own.listed(1);
+      ADD_FAILURE() << "seed " << seed << " number " << number << ": " << own.listed(0) << " and "
+                    << own.listed(1);
       break;
     }
   }

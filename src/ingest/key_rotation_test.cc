@@ -6,6 +6,7 @@
 
 #include "support/encrypted.h"
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
 #include "support/seeds.h"
 #include "support/varied_features.h"
 
@@ -161,6 +162,12 @@ TEST_P(Rotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
     EXPECT_LE(all.twins, is_named || keeps_to_its_origins ? 0 : all.listable / kSegments / 10);
   }
   EXPECT_LE(all.refused, keeps_to_its_origins ? 0 : all.listable / (way == Way::kCopies ? 15 : 100));
+}
+
+// One copy has lost its first segment and the other its first playlist, so they look like one that roams.
+TEST(RareRotations, CopiesAreNotTakenForOnePackager) {
+  KNOWN_ISSUE("replaced-key-in-doubt",
+              { EXPECT_EQ(Rotation(301817, Way::kCopies, true, true).play().wrong, 0); });
 }
 
 INSTANTIATE_TEST_SUITE_P(, Rotations,
