@@ -21,6 +21,9 @@ constexpr std::string_view kGrant = "grant";
 constexpr std::string_view kVia = "via";
 // A turn can add a second. ExoPlayer, the least patient, gives a master playlist 8 s.
 constexpr Duration kLongestWait = 6s;
+// Players leave a silent connection after 2 s. Whoever has waited for room here has had that much of its
+// turn.
+constexpr Duration kLatestTurn = 1500ms;
 
 // The request's target without one parameter, and ending in "?" or "&".
 std::string target_without(const http::Request& request, std::string_view name) {
@@ -107,7 +110,8 @@ Result<Join> Redirector::read_join(const http::Request& request, std::string_vie
             .client = request.client,
             .approach = approach_of(request),
             .grant = grant ? grants_.read(channel, *grant, loop_.wall_time()) : Grant{},
-            .stays = has_flag(request, "stay")};
+            .stays = has_flag(request, "stay"),
+            .read_at = loop_.now()};
   if (join.grant.has_access || !configuration_->channel(channel).require_entry) return join;
   Result<std::string> subject = access_tokens_.check(access_token_of(request), channel, loop_.wall_time());
   if (!subject) return fail("this channel needs an access token, and {}", subject.error().message);
@@ -123,7 +127,6 @@ void Redirector::note_arrival(Join& join) {
 std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now) {
   if (join.turn_at > now) return std::nullopt;
   const bool has_waited = std::exchange(join.turn_at, std::nullopt).has_value();
-  const Instant since = *(join.waiting_since = join.waiting_since.value_or(now));
   const bool is_router = configuration_->site.empty();
   if (!is_router && join.stays) return std::nullopt;
   if (!is_router && !has_waited) balancer_.note_turned_away(join.grant.is_valid);
@@ -139,11 +142,13 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
        .max_sites = static_cast<std::size_t>(configuration_->channel(join.channel).max_sites),
        .has_waited = std::exchange(join.has_turn, false),
        // An edge cannot afford to hold a crowd, but those who were sent to it are few.
-       .may_wait_long = (is_router || join.grant.is_valid) && now < since + kLongestWait},
+       .may_wait_long = (is_router || join.grant.is_valid) && now < join.read_at + kLongestWait},
       now);
   if (choice.wait > 0s) {
     join.turn_at = now + choice.wait;
     join.has_turn = choice.is_turn;
+    if (join.has_turn && join.grant.is_valid)
+      join.turn_at = std::clamp(join.read_at + kLatestTurn, now, *join.turn_at);
   }
   if (!choice.destination) return std::nullopt;
 

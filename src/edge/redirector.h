@@ -35,9 +35,9 @@ struct Join {
   Approach approach;
   Grant grant;  // What it brought, and what this node has checked.
   bool stays = false;
+  Instant read_at;
   std::optional<Instant> turn_at;  // Once it has been told to wait.
   bool has_turn = false;           // At that time, and not only another try.
-  std::optional<Instant> waiting_since;
   bool has_arrived = false;
 };
 

@@ -51,6 +51,31 @@ class Redirecting : public testing::Test {
     return sessions.share_that_cannot_move();
   }
 
+  // How long a full edge holds a redirected newcomer, when the last place elsewhere has just been promised.
+  Duration time_to_redirect(Duration waited_for_room) {
+    const auto configuration = std::make_shared<const Configuration>(
+        Configuration{.name = "self",
+                      .site = "north",
+                      .keys = {{"session key"}, {"entry key"}},
+                      .directory = std::make_shared<const overload::Directory>(overload::Directory{
+                          {"north", {{}, {{.name = "self"}, {.name = "e", .url = "http://e.example"}}}}})});
+    Balancer balancer;
+    balancer.reconfigure(*configuration);
+    Redirector redirector(host_, balancer, metrics_, configuration);
+    const Instant arrived = host_.now();
+    Join join = redirector.read_join({.target = "/live/a/master.m3u8"}, "a").value();
+    join.grant.is_valid = true;
+    world_.run_for(waited_for_room);
+    balancer.dispatcher().update(
+        {{.site = "north", .edges = {{.id = overload::edge_id("e"), .free = 1}}, .free = 1}}, 1, host_.now());
+    EXPECT_TRUE(balancer.dispatcher().place_newcomer({}, host_.now()).destination);
+    while (!redirector.send_elsewhere(join, host_.now())) {
+      if (!join.turn_at) return Duration::max();
+      world_.run_for(10ms);
+    }
+    return host_.now() - arrived;
+  }
+
  private:
   sim::World world_;
   sim::Host& host_ = world_.add_host("router");
@@ -71,6 +96,11 @@ TEST_F(Redirecting, ANewcomerOnHttpsIsSentOnlyToANameThatACertificateHas) {
   EXPECT_THAT(sent_to(floating, true, "https://north.example"), StartsWith("https://north.example/"));
   EXPECT_THAT(sent_to(floating, false), StartsWith("http://192.0.2.1:80/"));
   EXPECT_THAT(sent_to({.name = "e", .url = "https://e.example"}, false), StartsWith("https://e.example/"));
+}
+
+TEST_F(Redirecting, TheWaitsForRoomAndForATurnEndBeforeAPlayerGivesUp) {
+  EXPECT_NEAR(to_seconds(time_to_redirect(0s)), 1, 0.02);
+  EXPECT_NEAR(to_seconds(time_to_redirect(1200ms)), 1.5, 0.02);
 }
 
 TEST_F(Redirecting, AnEdgeKnowsWhoCannotBeMovedBeforeItMustMoveAnybody) {

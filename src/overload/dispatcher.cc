@@ -32,10 +32,6 @@ bool allows(const Constraints& constraints, const EdgeListing& edge, EdgeId id) 
   return *constraints.secure ? edge.has_https_name() : !is_https(edge.url);
 }
 
-bool allows_site_url(const Constraints& constraints, const SiteSettings& site) {
-  return !site.url.empty() && (constraints.secure != true || is_https(site.url));
-}
-
 std::uint64_t rank(std::uint64_t channel, std::uint64_t site) {
   std::uint64_t mixed = (channel ^ site) * 0x9e3779b97f4a7c15;
   return (mixed ^ (mixed >> 32)) * 0xd6e8feb86659fd93;
@@ -199,6 +195,7 @@ void Dispatcher::update_boost(Site& site, const SitePlaces& places, Instant now)
 
 void Dispatcher::update_site(Site& site, const SitePlaces& places) {
   site.for_newcomers = {.cursor = site.for_newcomers.cursor};
+  site.for_the_patient = {};
   // The site's own name would lead a viewer back to the edge that it is at.
   const bool by_site_name = &site != own_site_ && !site.listing->settings.url.empty();
   std::size_t late = 0;
@@ -209,6 +206,7 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
     if (is_named || by_site_name) site.vacant += edge.vacant;
     if (!is_named) continue;
     site.for_newcomers.add(*target, edge.free);
+    site.for_the_patient.add(*target, edge.vacant);
     if (&site != own_site_) continue;
     site.alive.push_back(*target);
     for_viewers_.add(*target, edge.spare);
@@ -314,13 +312,11 @@ Choice Dispatcher::try_by_weight(std::span<Site* const> sites, const Newcomer& n
 }
 
 Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patience, bool late, Instant now) {
-  if (patience == kWithoutTurn) return wait_without_turn(site, now);
+  if (patience == kWithoutTurn) return wait_without_turn(site, newcomer.constraints, now);
   if (site.free == 0 || site.late != late) return {};
   const double cursor = site.for_newcomers.cursor;
   const Target* target = site.for_newcomers.pick(newcomer.constraints);
-  if (target == nullptr &&
-      (&site == own_site_ || !allows_site_url(newcomer.constraints, site.listing->settings)))
-    return {};
+  if (target == nullptr && !can_go_by_name(site, newcomer.constraints)) return {};
   const std::optional<Duration> wait =
       newcomer.has_waited ? site.turns.take(0s, now) : site.budget.take(patience, now);
   if (wait == 0s) return {destination(site, target)};
@@ -330,8 +326,15 @@ Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patie
   return {.wait = wait.value_or(0s)};
 }
 
+bool Dispatcher::can_go_by_name(const Site& site, const Constraints& constraints) const {
+  const std::string& url = site.listing->settings.url;
+  return &site != own_site_ && !url.empty() && (constraints.secure != true || is_https(url));
+}
+
 // Each of those who wait asks once in a period.
-Choice Dispatcher::wait_without_turn(Site& site, Instant now) {
+Choice Dispatcher::wait_without_turn(Site& site, const Constraints& constraints, Instant now) const {
+  if (site.vacant == 0) return {};
+  if (site.for_the_patient.pick(constraints) == nullptr && !can_go_by_name(site, constraints)) return {};
   if (now >= site.counted_since + kShortWait) {
     site.counted_since = now;
     site.without_turn = 0;

@@ -128,6 +128,7 @@ class Dispatcher {
 
     std::vector<Target> alive;
     WeightedEdges for_newcomers;
+    WeightedEdges for_the_patient;  // By the places that they would fill in the end.
     double free = 0;
     double vacant = 0;        // This node's share.
     double without_turn = 0;  // Newcomers that it told to wait for those, in the period that began at:
@@ -150,7 +151,8 @@ class Dispatcher {
   Choice try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience, bool late,
                        Instant now);
   Choice try_site(Site& site, const Newcomer& newcomer, Duration patience, bool late, Instant now);
-  static Choice wait_without_turn(Site& site, Instant now);
+  Choice wait_without_turn(Site& site, const Constraints& constraints, Instant now) const;
+  bool can_go_by_name(const Site& site, const Constraints& constraints) const;
   Destination destination(const Site& site, const Target* target) const;
 
   mutable std::mutex mutex_;

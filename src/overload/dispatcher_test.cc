@@ -157,6 +157,20 @@ TEST_F(Dispatching, ACrowdThatTheEdgesCannotTakeSoFastWaitsAsFarAsTheyHavePlaces
   EXPECT_FALSE(dispatcher_.place_newcomer({.may_wait_long = true}, now_).is_turn);
 }
 
+TEST_F(Dispatching, NobodyWaitsForPlacesThatItCannotBeSentTo) {
+  directory_["a"].edges[2].url = "http://e";
+  start({"a0", "a"});
+  vacant_ = 10;
+  tell({{"a1", 0}, {"a2", 0}});
+  const EdgeId passed[] = {edge_id("a1"), edge_id("a2")};
+  const auto answer_to = [&](const Constraints& constraints) {
+    return name_of(dispatcher_.place_newcomer({.constraints = constraints, .may_wait_long = true}, now_));
+  };
+  EXPECT_EQ(answer_to({passed}), "refused");
+  EXPECT_EQ(answer_to({.passed = std::span(passed).first(1), .secure = true}), "refused");
+  EXPECT_EQ(answer_to({std::span(passed).first(1)}), "wait");
+}
+
 TEST_F(Dispatching, AClientThatAsksOverAndOverCostsOthersNoRefusal) {
   start({"router"});
   for (int round = 0; round < 5000; ++round) {
