@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/world/world.h"
+#include "support/known_issue.h"
 
 namespace tidewave::router {
 namespace {
@@ -22,9 +23,12 @@ class Turns : public testing::Test {
  protected:
   Turns() {
     balancer_.reconfigure(*configuration_);
-    balancer_.dispatcher().update(
-        {{.site = "north", .edges = {{.id = overload::edge_id("e"), .free = 20}}, .free = 20}}, 1,
-        host_.now());
+    tell_of_vacant(0);
+  }
+
+  void tell_of_vacant(std::uint32_t places) {
+    const overload::EdgePlaces edge{.id = overload::edge_id("e"), .free = 20, .vacant = places};
+    balancer_.dispatcher().update({{.site = "north", .edges = {edge}, .free = 20}}, 1, host_.now());
   }
 
   std::shared_ptr<Client> ask(int times, bool via_proxy = false) {
@@ -68,6 +72,15 @@ TEST_F(Turns, ATrustedProxysRequestsEachTakeTheirOwn) {
   const auto newcomer = ask(1);
   world_.run_until([&] { return !newcomer->statuses.empty(); }, 2s);
   EXPECT_EQ(std::ranges::count(proxy->statuses, 302), 30);
+}
+
+TEST_F(Turns, ACrowdThatFitsIsSentOnWithinTwoSeconds) {
+  tell_of_vacant(1000);
+  const auto crowd = ask(100, true);
+  world_.run_for(2s);
+  KNOWN_ISSUE("crowd-starts-slowly", { EXPECT_EQ(crowd->statuses.size(), 100); });
+  world_.run_for(5s);
+  EXPECT_EQ(std::ranges::count(crowd->statuses, 302), 100);
 }
 
 }  // namespace
