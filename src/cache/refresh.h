@@ -21,6 +21,9 @@ inline constexpr Duration kRefreshInterval = 50ms;
 // A cache whose newest refresh is older than this cannot do its job.
 inline constexpr Duration kCutOffAge = 1500ms;
 
+// By site: as Readiness::through() says, for the relay that is furthest.
+using ReadySites = std::map<std::string, timeline::Position, std::less<>>;
+
 struct Query {
   std::string cluster_id;
   std::string from;              // The asking node's name.
@@ -31,6 +34,7 @@ struct Query {
   // While it waits for a snapshot: it wants the entries after this one, if it cannot have those after
   // `known`.
   timeline::Position collected = 0;
+  ReadySites ready;
 };
 
 // What is committed, as far as the answering node knows.

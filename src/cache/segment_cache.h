@@ -41,6 +41,7 @@ class SegmentCache {
  private:
   void watch_fills();
   void follow_relays();
+  std::optional<timeline::Position> vouch();
   bool is_late_itself() const { return filler_.late() && handover_.link_is_shared(); }
   bool shares_full_link() const;
   bool is_above_ceiling(const ObjectRef& ref) const;
@@ -54,6 +55,7 @@ class SegmentCache {
   timeline::State state_;
   Ranking shields_;
   Filler filler_;
+  Readiness readiness_;
   LinkWarmer warmer_;
   Handover handover_;
   bool has_neighbour_ = false;

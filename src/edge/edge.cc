@@ -10,6 +10,7 @@
 #include "edge/status.h"
 #include "edge/watch_list.h"
 #include "edge/worker.h"
+#include "timeline/release.h"
 
 namespace tidewave::edge {
 namespace {
@@ -137,8 +138,12 @@ class RunningEdge final : public Edge {
     for (const auto& [name, channel] : next.channels()) {
       const timeline::Event& event = channel->newest();
       const timeline::Event* before = state_.event(name, event.id);
-      if (before == nullptr || before->last_published == event.last_published) continue;
-      const Duration travel = std::max<Duration>(0s, loop_.wall_time() - event.last_published);
+      if (before == nullptr || before == &event) continue;
+      const timeline::Slot* newest = timeline::newest_released(event, configuration_->site);
+      const timeline::Slot* last = timeline::newest_released(*before, configuration_->site);
+      if (newest == nullptr || (last != nullptr && last->position == newest->position)) continue;
+      const Duration travel =
+          std::max<Duration>(0s, loop_.wall_time() - timeline::published_at(event, *newest));
       last_publish_delay_ = travel + ReadBarrier::settling_time(event.policy.delta);
       publish_delay_.Observe(to_seconds(*last_publish_delay_));
     }

@@ -10,9 +10,10 @@ constexpr Duration kLongestUneven = 3s;
 // Shaka Player waits 10 s for a reply.
 constexpr Duration kLongestGap = 8s;
 
-bool has_gap_for(Player player, const timeline::Event& event) {
+bool has_gap_for(Player player, const timeline::Event& event, std::string_view site) {
   return timeline::has_passing_gap(
-      event, {.keeps_its_init = keeps_its_init(player), .skips_gaps = player == Player::kChromium});
+      event,
+      {.site = site, .keeps_its_init = keeps_its_init(player), .skips_gaps = player == Player::kChromium});
 }
 
 }  // namespace
@@ -20,9 +21,9 @@ bool has_gap_for(Player player, const timeline::Event& event) {
 // Players hang or give up if they start at a gap. Chromium starts each playlist three entries from its own
 // end, so its sound is out of step for good if they are uneven, or go on between its first two requests.
 Duration StartGate::patience(const timeline::Event& event, const Group& group) const {
-  if (has_gap_for(group.player, event)) return kLongestGap;
-  if (group.player != Player::kChromium) return 0s;
   const std::string& site = context_.configuration->site;
+  if (has_gap_for(group.player, event, site)) return kLongestGap;
+  if (group.player != Player::kChromium) return 0s;
   const bool is_stale = group.stale_end && timeline::end_beside_sound(event, site) == group.stale_end;
   if (!is_stale && !timeline::is_uneven(event, site)) return 0s;
   return group.met_gap ? kLongestGap : kLongestUneven;
@@ -32,8 +33,8 @@ void StartGate::pass(PendingRequest& pending, const timeline::Event& event, Inst
   const bool is_robust = pending.player == Player::kOther || pending.player == Player::kFfmpeg;
   if (is_robust || pending.options.head_only || !event.policy.spares_players())
     return start_(pending, &event);
-  Group group{pending.where.channel, event.id, pending.player, has_gap_for(pending.player, event)};
   const std::string& site = context_.configuration->site;
+  Group group{pending.where.channel, event.id, pending.player, has_gap_for(pending.player, event, site)};
   if (group.player == Player::kChromium && !timeline::is_uneven(event, site))
     group.stale_end = timeline::end_beside_sound(event, site);
   if (patience(event, group) == 0s) return start_(pending, &event);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cache/segment_cache.h"
+#include "timeline/release.h"
 
 namespace tidewave::edge {
 namespace {
@@ -48,22 +49,30 @@ bool WatchList::note(const Observation::Demand& demand, Instant now) {
 
 std::vector<cache::ObjectRef> WatchList::news(const timeline::State& state, Instant now) {
   std::vector<cache::ObjectRef> objects;
+  const bool ceilings_changed = ceilings_ != state.ceilings();
+  if (ceilings_changed) ceilings_ = state.ceilings();
   for (auto entry = watches_.begin(); entry != watches_.end();) {
     auto& [id, watch] = *entry;
     const timeline::Event* event = state.event(id.channel, id.event);
-    const auto version = event == nullptr ? std::nullopt : timeline::playlist_version(*event, id.view());
+    timeline::View view = id.view();
+    view.ahead = true;
+    const auto version = event == nullptr ? std::nullopt : timeline::playlist_version(*event, view);
     if (!version || now - watch.asked_at >
                         std::chrono::seconds(kWatchedForTargetDurations * event->policy.target_duration)) {
       entry = watches_.erase(entry);
       continue;
     }
     const timeline::Number end = version->next;
+    if (ceilings_changed && watch.next) watch.next = std::min(*watch.next, watch.released);
+    watch.released = timeline::released_end(*event, id.track, id.site);
     if (watch.next != end) {
-      const timeline::Number recent = end - std::min(end, watch.next ? kMostNewSegments : 1);
+      const timeline::Number recent = watch.next
+                                          ? end - std::min(end, kMostNewSegments)
+                                          : std::max<timeline::Number>(std::min(end, watch.released), 1) - 1;
       const timeline::Number first =
-          std::max({watch.next.value_or(0), recent, timeline::first_listed(*event, id.view())});
+          std::max({watch.next.value_or(0), recent, timeline::first_listed(*event, view)});
       for (timeline::Number number = first; number < end; ++number) {
-        add_objects(state, id, timeline::listed_slot(*event, id.view(), number), number, objects);
+        add_objects(state, id, timeline::listed_slot(*event, view, number), number, objects);
       }
       watch.next = end;
     }

@@ -15,7 +15,7 @@ class WatchList {
  public:
   // Says whether the playlist was not watched before.
   bool note(const Observation::Demand& demand, Instant now);
-  // What the watched playlists have newly come to list. Forgets those that nobody has asked for lately.
+  // What the watched playlists are newly about to list. Forgets those that nobody has asked for lately.
   std::vector<cache::ObjectRef> news(const timeline::State& state, Instant now);
   // The variants of the watched events, with an estimate of the viewers who ask for each.
   std::vector<overload::Rung> ladder(const timeline::State& state, Instant now) const;
@@ -27,12 +27,14 @@ class WatchList {
     Instant asked_at;
     double requests = 0;  // As of `asked_at`. Each fades with age.
     std::optional<timeline::Number> next;
+    timeline::Number released = 0;  // A ceiling may yet change what is listed from here on.
 
     double requests_at(Instant now) const;
     double viewers_at(const timeline::Event& event, Instant now) const;
   };
 
   std::map<PlaylistId, Watch> watches_;
+  timeline::State::Ceilings ceilings_;  // As of the last news.
 };
 
 }  // namespace tidewave::edge

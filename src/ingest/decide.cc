@@ -130,6 +130,10 @@ class FactTaker {
     return {Kind::kFailed, "a ceiling has no channel"};
   }
 
+  Verdict operator()(const timeline::Release& /*release*/) {
+    return {Kind::kFailed, "a release has no channel"};
+  }
+
  private:
   Verdict settled() {
     note_.active = channel_.now();
@@ -165,12 +169,16 @@ class FactTaker {
   const Arrival arrival_;
 };
 
+Verdict add_for_all_channels(Draft& draft, const auto& change) {
+  const Result<> added = draft.add({"", change});
+  return added ? Verdict{} : Verdict{Kind::kFailed, added.error().message};
+}
+
 Verdict set_ceiling(Draft& draft, const timeline::SetCeiling& change) {
   const timeline::Ceiling* known = find_note(draft.state.ceilings(), change.site);
   const timeline::Ceiling before = known == nullptr ? timeline::Ceiling{} : *known;
   if (change.bandwidth == (change.by_operator ? before.by_operator : before.automatic)) return {};
-  const Result<> added = draft.add({"", change});
-  return added ? Verdict{} : Verdict{Kind::kFailed, added.error().message};
+  return add_for_all_channels(draft, change);
 }
 
 Verdict take_upload(Draft& draft, const Fact& fact) {
@@ -202,6 +210,8 @@ Verdict take_order(Draft& draft, const Fact& fact) {
 Verdict take_fact(Draft& draft, const Fact& fact) {
   if (const auto* ceiling = std::get_if<timeline::SetCeiling>(&fact.what))
     return set_ceiling(draft, *ceiling);
+  if (const auto* release = std::get_if<timeline::Release>(&fact.what))
+    return add_for_all_channels(draft, *release);
   if (!timeline::is_channel_name(fact.channel) || fact.stamp.origin >= kOrigins) {
     return {Kind::kFailed, "the fact names no channel, or no origin"};
   }

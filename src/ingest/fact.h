@@ -157,9 +157,11 @@ struct OrderMark {
 };
 
 struct Fact {
-  std::string channel;  // Empty for a ceiling.
-  std::variant<Uploaded, MediaPlaylist, MasterPlaylist, Order, timeline::SetCeiling, Switch> what;
-  Stamp stamp;  // A ceiling needs none.
+  std::string channel;  // Empty for a ceiling or a release.
+  std::variant<Uploaded, MediaPlaylist, MasterPlaylist, Order, timeline::SetCeiling, Switch,
+               timeline::Release>
+      what;
+  Stamp stamp;  // Those two need none.
   Sender sender;
   std::optional<OrderMark> order;  // None for uploads, and from an earlier release.
 };

@@ -7,7 +7,7 @@ namespace tidewave::ingest {
 void ChannelSettings::describe(SettingVisitor& visitor) {
   visitor.duration("delta", delta, {0s, 2s},
                    "How stale a playlist may be. A segment is listed 1.2 times this long after it is "
-                   "published. Fixed while the channel has any event.");
+                   "released. Fixed while the channel has any event.");
   visitor.duration("live_window", live_window, {1s, 1h}, "How much a live playlist lists.");
   visitor.duration("rewind_window", rewind_window, {0s, 6h},
                    "How much a rewind playlist lists. Zero: the channel has none.");

@@ -10,6 +10,18 @@ struct Settings {
   ingest::Settings ingest;
   ByteSize scrub_rate{std::uint64_t{128} << 20};
   ByteSize log_history{std::uint64_t{16} << 20};
+  Duration release_within = kLongestHold;
+
+  // With a change of leader and the settling, it must fit into the 4 s from publication to listing.
+  static constexpr Duration kLongestHold = 2s;
+
+  // As the gateway needs them.
+  ingest::Settings for_ingest() const {
+    ingest::Settings all = ingest;
+    all.defaults.awaits_release = release_within > 0s;
+    for (auto& [name, channel] : all.channels) channel.awaits_release = all.defaults.awaits_release;
+    return all;
+  }
 
   void describe(SettingVisitor& visit) {
     ingest.describe(visit);
@@ -21,6 +33,11 @@ struct Settings {
         "Log entries of the last five minutes kept in memory for an origin that falls behind. One that is "
         "further behind copies a snapshot. What an origin in contact lacks is kept up to 64 MiB in any case. "
         "A change needs a restart.");
+    visit.duration(
+        "release_within", release_within, {0s, kLongestHold},
+        "From `format` 4, a site lists a segment once it has fetched it, or is about to, and at the "
+        "latest after this long. Until then a link that has just shrunk can still lower it. Zero: "
+        "new events do not wait, and such a link stalls viewers.");
   }
 };
 

@@ -66,6 +66,11 @@ void Refresher::pass_on(overload::Report report) {
   reports_[edge] = std::move(report);
 }
 
+void Refresher::pass_on_ready(const std::string& site, timeline::Position through) {
+  timeline::Position& furthest = ready_[site];
+  furthest = std::max(furthest, through);
+}
+
 bool Refresher::suspect(std::size_t origin) const {
   return scheduler_.now() < origins_[origin].suspect_until;
 }
@@ -91,6 +96,7 @@ void Refresher::start_round() {
 
   cache::Query query = replica_.query(cluster_id_, name_);
   for (auto& [edge, report] : std::exchange(reports_, {})) query.reports.push_back(std::move(report));
+  query.ready = std::exchange(ready_, {});
   query.places = places_.ask(last_start_);
   const Call call = cache::to_call(query);
   for (std::size_t i = 0; i < origins_.size(); ++i) {

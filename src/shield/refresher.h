@@ -44,6 +44,8 @@ class Refresher {
   void hurry();
   // Sends `report` to the origins with the next round, in place of an earlier one from the same edge.
   void pass_on(overload::Report report);
+  // Likewise, unless another of the site's relays is further.
+  void pass_on_ready(const std::string& site, timeline::Position through);
 
   // Whether the origin at this place in the fleet has lately been failing, or much slower than the others.
   bool suspect(std::size_t origin) const;
@@ -88,6 +90,7 @@ class Refresher {
   std::optional<Instant> began_;
   std::optional<Error> lost_history_;
   std::map<std::string, overload::Report> reports_;  // By edge.
+  cache::ReadySites ready_;
   overload::PlacesTable places_;
   Handle timer_;
 };

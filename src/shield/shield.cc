@@ -8,8 +8,8 @@
 namespace tidewave::shield {
 namespace {
 
-// A shield's hedge costs an origin fetch, so it waits for as long as it can: edges list a segment 360 ms
-// after they hear of it.
+// A shield's hedge costs an origin fetch, so it waits for as long as it can: a segment is to be listed and
+// fetched within a second.
 constexpr cache::FillPolicy kPolicy{
     .patience = 300ms, .prefetch_patience = 300ms, .pause = 500ms, .rewind_places = 8};
 // A shield that catches up does not prefetch what the edges have long had.
@@ -85,6 +85,10 @@ http::Response Shield::answer_refresh(const http::Request& request) {
   if (!query) return http::text_response(400, query.error().message);
   overload::check_reports(query->reports, *request.caller, sites_);
   for (overload::Report& report : query->reports) refresher_.pass_on(std::move(report));
+  for (const auto& [site, through] : query->ready) {
+    if (request.caller->speaks_for(site) && sites_.edges_in(site) != 0)
+      refresher_.pass_on_ready(site, through);
+  }
   const std::optional<Duration> age = refresher_.age();
   if (!age) return cache::cut_off_response();
   refreshes_.Increment();

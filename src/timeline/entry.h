@@ -98,6 +98,7 @@ struct Policy {
   Duration retention = 600s;      // The least time for which a segment stays after it was published.
   Duration hold_back{};  // How far behind live players should stay. Never less than three target durations.
   std::uint32_t format = kFirstFormat;
+  bool awaits_release = false;  // As release.h says. Only from format 4.
 
   // Gaps show as gaps.h says, and not as a plain EXT-X-GAP.
   bool smooths_gaps() const { return format >= 2; }
@@ -260,18 +261,25 @@ struct ForgetEvent {
 struct TakeDown {};
 
 // Limits a site's playing viewers to variants of at most `bandwidth` (or else the lowest), on every channel,
-// for the segments that are published from now on. The lower of the two kinds of ceiling holds.
+// for the segments that are published from now on. One that falls also covers those that are not yet
+// released. The lower of the two kinds of ceiling holds.
 struct SetCeiling {
   std::string site;
   std::uint64_t bandwidth = 0;  // In bit/s. Zero lifts it.
   bool by_operator = false;
 };
 
+// Lets playlists list the slots that entries up to `through` added, on every channel.
+struct Release {
+  Position through = 0;
+  std::map<std::string, Position, std::less<>> held;  // By site: a lower position for its playlists.
+};
+
 struct Change {
-  // Changes apply to this channel's newest event, unless they name another. SetCeiling has no channel.
+  // Changes apply to this channel's newest event, unless they name another. The last two have no channel.
   std::string channel;
   std::variant<OpenEvent, AddTrack, SetMaster, AddSegment, AddStandIn, AddDiscontinuity, EndEvent, Trim,
-               ForgetEvent, TakeDown, SetCeiling>
+               ForgetEvent, TakeDown, SetCeiling, Release>
       what;
 };
 

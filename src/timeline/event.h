@@ -97,6 +97,7 @@ struct Event {
   WallTime last_published{};                // By the proposer's clock. For dashboards only.
   std::uint32_t first_target_duration = 0;  // Zero: it has not risen.
   std::shared_ptr<const std::vector<EarlierVariant>> earlier_variants;  // Null: none.
+  Release released;                                                     // See release.h.
 
   // The first number that no track has reached.
   Number frontier() const;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "timeline/gaps.h"
+#include "timeline/release.h"
 
 namespace tidewave::timeline {
 namespace {
@@ -95,7 +96,8 @@ std::vector<Trim> due_trims(const Event& event, const Policy& policy, StreamCloc
     const Number oldest = (*std::ranges::min_element(group.tracks, {}, &Track::first))->first;
     const Number retained = reached_by(group, clock - retention(policy));
     Number next = reached_by(group, clock - grace(policy));
-    for (const TrackId id : group.ids) next = std::min(next, listable_end(event, id));
+    for (const TrackId id : group.ids)
+      next = std::min(next, listable_end(event, id, released_everywhere(event, id)));
     const Number listed = lowest_listed(group, policy.listed_span(true), next, oldest);
     Number first = std::min(retained, listed);
     first = std::max(oldest, kept_for_gaps(group, first));

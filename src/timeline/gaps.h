@@ -15,8 +15,8 @@ inline constexpr Number kMostRepeats = 3;
 
 // One past the last number that the track's playlist may list. Shaka Player stops for good at an EXT-X-GAP
 // that nothing follows, so a few wait for the next segment, unless the packager declared them. So does a
-// closing segment.
-Number listable_end(const Event& event, TrackId track);
+// closing segment. With `before`, later slots do not count.
+Number listable_end(const Event& event, TrackId track, std::optional<Number> before = {});
 
 // What a playlist lists at a number.
 struct Shown {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "timeline/gaps.h"
+#include "timeline/release.h"
 
 namespace tidewave::timeline {
 namespace {
@@ -28,14 +29,16 @@ Number listed_end(const Event& event, const View& view) {
 }
 
 // By how many entries the track is ahead of the shortest one that is cut alike.
-Number lead_of(const Event& event, const Track& track) {
-  Number shortest = track.next;
+Number lead_of(const Event& event, const View& view) {
+  const Track& track = *event.tracks[view.track];
+  const Number end = released_end(event, view.track, view.site);
+  Number shortest = end;
   for (const TrackId id : offered_media(event)) {
     const Track& other = *event.tracks[id];
     if (other.newest().placement.family == track.newest().placement.family)
-      shortest = std::min(shortest, other.next);
+      shortest = std::min(shortest, released_end(event, id, view.site));
   }
-  return std::min(track.next - shortest, kMostAhead);
+  return std::min(end - shortest, kMostAhead);
 }
 
 bool is_gap_to(const Event& event, const View& view, Number number) {
@@ -77,10 +80,11 @@ bool has_passing_gap(const Event& event, View view) {
     view.track = id;
     const Track& track = *event.tracks[id];
     // A player chooses its start in one playlist, and takes the same time in the others.
-    const Number entries = kStartingEntries + lead_of(event, track);
+    const Number entries = kStartingEntries + lead_of(event, view);
+    const Number end = released_end(event, id, view.site);
     Number gaps = 0;
-    for (Number back = 1; back <= entries && track.has(track.next - back); ++back)
-      gaps += is_gap_to(event, view, track.next - back) ? 1 : 0;
+    for (Number back = 1; back <= entries && track.has(end - back); ++back)
+      gaps += is_gap_to(event, view, end - back) ? 1 : 0;
     return gaps > 0 && gaps < kStartingEntries;
   });
 }

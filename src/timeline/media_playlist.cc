@@ -9,6 +9,7 @@
 #include "timeline/gaps.h"
 #include "timeline/names.h"
 #include "timeline/playlist.h"
+#include "timeline/release.h"
 
 namespace tidewave::timeline {
 namespace {
@@ -29,17 +30,18 @@ Policy listed_policy(const Event& event, TrackId track, Number next) {
 
 // A lowered number is listed once both tracks have it, for only then is it known whether they can be spliced.
 Number next_in_both(const Event& event, const View& view) {
-  const Number own_end = listable_end(event, view.track);
+  const Track& own = *event.tracks[view.track];
+  const Number released = view.ahead ? own.next : released_end(event, view.track, view.site);
+  const Number own_end = listable_end(event, view.track, released);
   const auto steps = event.lowering.find(view.site);
   if (steps == event.lowering.end()) return own_end;
-  const Track& own = *event.tracks[view.track];
   Number next = own_end;
   for (const LoweringStep& step : steps->second) {
     if (const auto source = step.sources.find(view.track); source != step.sources.end()) {
       next = std::min(next, event.tracks[source->second]->next);
     }
   }
-  for (next = std::max(next, own.first); next < own.next; ++next) {
+  for (next = std::max(next, own.first); next < released; ++next) {
     if (next >= event.tracks[event.lowering_source(view.site, view.track, next)]->next) break;
     const bool is_lowered = event.lowered(view.site, view.track, next) != view.track;
     if (next >= own_end && (!is_lowered || own.at(next).placement.closing)) break;

@@ -18,6 +18,7 @@ struct View {
   bool rewind = false;          // List the rewind window instead of the live one.
   bool keeps_its_init = false;  // The player decodes all segments with the first init segment that it got.
   bool skips_gaps = false;      // The player gives a gap no time, so its sound and pictures would part.
+  bool ahead = false;           // For caches, and no player: what it will list once every slot is released.
 };
 
 // How far a playlist has come. It never falls as the timeline grows, and equal versions have equal text.

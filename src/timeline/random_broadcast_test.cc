@@ -40,6 +40,7 @@ class RandomBroadcast : public Broadcast {
     clock += 3s;
     if (one_in(12)) return commit({SetCeiling{"north", one_of(0UL, 1UL, 2'000'000UL)}});
     if (!event().policy.has_placements() && one_in(12)) return commit({AddDiscontinuity{event().frontier()}});
+    if (event().policy.awaits_release && one_in(4)) return release();
     if (one_in(10)) return expire();
     Placement placement = event().tracks[track]->newest().placement;
     placement.discontinuity_sequence += one_in(40) ? 1 : 0;
@@ -56,6 +57,12 @@ class RandomBroadcast : public Broadcast {
   }
 
  private:
+  // Also one that was decided long ago.
+  void release() {
+    const auto lately = [&] { return state.position() - one_of(0UL, 1UL, 3UL, 7UL); };
+    commit({one_in(2) ? Release{lately()} : Release{lately(), {{"north", lately()}}}});
+  }
+
   AddSegment segment(TrackId track, Placement placement) {
     AddSegment segment = next_segment(track, one_in(12) ? one_of(500ms, 6000ms) : 2s);
     segment.placement = placement;
@@ -200,9 +207,8 @@ void expect_no_step_back(const Event& before, const Event& after, const View& vi
   }
 }
 
-RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ()) {
-  RandomBroadcast match(
-      {.live_window = 6s, .rewind_window = 0s, .retention = 0s, .format = one_of(2U, 3U, kNewestFormat)});
+void expect_no_step_back_ever(const Policy& policy) {
+  RandomBroadcast match(policy);
   const View for_one_player =
       one_of(View{.track = 2, .keeps_its_init = true}, View{.track = 2, .site = "north", .skips_gaps = true});
   for (int step = 0; step < 200; ++step) {
@@ -216,6 +222,19 @@ RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ())
     }
   }
   RC_ASSERT(State::from_snapshot(match.state.snapshot()).has_value());
+}
+
+RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ()) {
+  expect_no_step_back_ever(
+      {.live_window = 6s, .rewind_window = 0s, .retention = 0s, .format = one_of(2U, 3U, kNewestFormat)});
+}
+
+RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsThoughCeilingsReachBackToTheLastRelease, ()) {
+  expect_no_step_back_ever({.live_window = 6s,
+                            .rewind_window = 0s,
+                            .retention = 0s,
+                            .format = kNewestFormat,
+                            .awaits_release = true});
 }
 
 }  // namespace

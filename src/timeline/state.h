@@ -21,6 +21,7 @@ struct Ceiling {
   std::uint64_t by_operator = 0;
 
   std::uint64_t in_force() const;
+  bool operator==(const Ceiling&) const = default;
 };
 
 class State {
