@@ -44,14 +44,8 @@ test("the built-in scenarios keep the promises", { concurrency: AT_ONCE }, async
   await Promise.all(names.map((name) => t.test(name, (subtest) => checkScenario(subtest, name))));
 });
 
-// Promise 4 is left out: at one half, 2 s of media take the whole 4 s.
-test("viewers outlast a halved uplink if segments are listed later", async (t) => {
-  const later = '[fleet.channels]\ndelta = "1s"\n';
-  const { output, result } = await rehearseWithShare(await Workspace.open(t), "site-uplink", 0.5, later);
-  assert.deepEqual(
-    brokenPromises(result).filter((number) => number !== 4),
-    [],
-    output,
-  );
+test("viewers outlast an uplink that keeps under a third", async (t) => {
+  const { output, result } = await rehearseWithShare(await Workspace.open(t), "site-uplink", 0.3);
+  assert.deepEqual(brokenPromises(result), [], output);
   assert.ok(result.figures.substituted_segments > 0, output);
 });

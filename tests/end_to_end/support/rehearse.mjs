@@ -46,11 +46,10 @@ export function brokenPromises(result) {
  * @param {import("./process.mjs").Workspace} workspace
  * @param {"shield-links" | "site-uplink"} name
  * @param {number} share
- * @param {string} [more] Further tables of the scenario.
  */
-export async function rehearseWithShare(workspace, name, share, more = "") {
+export async function rehearseWithShare(workspace, name, share) {
   const scenario = await readFile(new URL(`../../../scenarios/${name}.toml`, import.meta.url), "utf8");
   const file = workspace.path("scenario.toml");
-  await writeFile(file, scenario.replace(/^small_share = .*$/m, `small_share = ${share}`) + more);
+  await writeFile(file, scenario.replace(/^share = .*$/m, `share = ${share}`));
   return rehearse(workspace, [file, "--small"]);
 }
