@@ -471,6 +471,7 @@ test("a lag counts only for what it took within the miss, and once if the disk's
     { lags: [{ t: 7100, end: 8100, ms: 1000, what: "clients" }] },
     { lags: [{ t: 8100, end: 8600, ms: 200, what: "origin-0" }] },
     { lags: [clients, { ...short, what: "disk" }] },
+    { lags: [{ t: 8100, end: 8500, ms: 400, what: "disk" }], exitCode: 2 },
     { lags: [clients, { ...short, what: "origin-0" }], exitCode: 2 },
   ]) {
     const run = specimen();
