@@ -1,20 +1,17 @@
-// Every built-in scenario at its small size, several at a time. Asserts the promises and the recovery, and
-// leaves the guards' timings to runs on a quiet machine.
+// Every built-in scenario at its small size, several at a time. Asserts the promises, the guards and
+// the recovery.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { availableParallelism } from "node:os";
 import { test } from "node:test";
 
+import { NOT_UNDER_OVERLOAD, UPLOAD, WAIT, knownMiss, lagToMiss } from "./support/guards.mjs";
+import { watchDisk } from "./support/lags.mjs";
 import { TIDEWAVE, Workspace } from "./support/process.mjs";
 import { brokenPromises, rehearse, rehearseWithShare } from "./support/rehearse.mjs";
 
 // A small run takes half a core to a whole one.
 const AT_ONCE = Math.min(availableParallelism(), 16);
-const UNTIMED_GUARDS = [
-  "A returned origin has full copies",
-  "Crashes and failed commands",
-  "The scenario's own limits",
-];
 
 const listing = execFileSync(TIDEWAVE, ["rehearse", "--list"], { encoding: "utf8" });
 const names = listing
@@ -25,23 +22,50 @@ const names = listing
 /**
  * @param {import("node:test").TestContext} t
  * @param {string} name
+ * @param {(since: number) => number} diskLag
  */
-async function checkScenario(t, name) {
-  const { code, output, result } = await rehearse(await Workspace.open(t), [name, "--small"]);
+async function checkScenario(t, name, diskLag) {
+  const began = performance.now();
+  const { code, output, result, waitedForACore } = await rehearse(await Workspace.open(t), [name, "--small"]);
+  const lag = Math.round(diskLag(began) + waitedForACore);
   assert.deepEqual(brokenPromises(result), [], output);
   // A late audience on a busy machine can only have made the promises harder to keep.
   assert.ok(code === 0 || result.summary.includes("the audience ran late"), output);
-  t.diagnostic(`${name}: ${result.summary}`);
-  for (const guard of result.guards.filter((check) => UNTIMED_GUARDS.includes(check.name))) {
-    assert.equal(guard.state, "held", output);
+  t.diagnostic(`${name}: ${result.summary} The machine lagged by ${lag} ms.`);
+  const unshown = code === 0 ? [] : [result.summary];
+  for (const guard of result.guards.filter(({ state }) => state !== "held")) {
+    if (guard.state === "unjudged" && NOT_UNDER_OVERLOAD.includes(guard.name)) continue;
+    assert.equal(guard.state, "broken", output);
+    const miss = `${guard.name}: ${guard.measured}`;
+    const issue = knownMiss(name, guard);
+    // An audience that is late makes all that it times late.
+    const isExplained = lagToMiss(guard) <= (code === 0 ? lag : Number.MAX_VALUE);
+    if (issue) t.diagnostic(`known issue ${issue}: ${miss}`);
+    else if (isExplained) unshown.push(`The machine's lags explain ${miss}.`);
+    else assert.fail(`${miss}, with lags of ${lag} ms\n${output}`);
   }
   assert.ok(result.figures.segments_in_last_seconds > 0, output);
-  if (code !== 0) t.skip(result.summary);
+  if (unshown.length > 0) t.skip(unshown.join(" "));
 }
 
-test("the built-in scenarios keep the promises", { concurrency: AT_ONCE }, async (t) => {
+test("the built-in scenarios keep the promises and guards", { concurrency: AT_ONCE }, async (t) => {
   assert.ok(names.includes("kick-off"));
-  await Promise.all(names.map((name) => t.test(name, (subtest) => checkScenario(subtest, name))));
+  const diskLag = await watchDisk(t);
+  await Promise.all(names.map((name) => t.test(name, (subtest) => checkScenario(subtest, name, diskLag))));
+});
+
+test("a lag explains a miss that is no longer than itself, and no lost segment or crash", () => {
+  /** @param {string} name @param {string} measured @param {string} limit */
+  const guard = (name, measured, limit) => ({ name, state: "broken", measured, limit });
+  const slow = guard(UPLOAD, "at most 1300 ms", "under 1 s");
+  const lost = guard(UPLOAD, "at most 90 ms, and 1 segments were refused as too late", "under 1 s");
+  const waits = "p99.9 40 ms, in the worst step 700 ms; 2 on stopped edges, at most 12.0 s";
+  assert.equal(lagToMiss(slow), 300);
+  assert.equal(lagToMiss(guard(WAIT, waits, "p99.9 under 500 ms")), 200);
+  assert.equal(lagToMiss(lost), Infinity);
+  assert.equal(lagToMiss(guard("Crashes and failed commands", "1", "0")), Infinity);
+  assert.equal(knownMiss("kick-off", slow), undefined);
+  assert.equal(knownMiss("origin-links", lost), undefined);
 });
 
 test("viewers outlast an uplink that keeps under a third", async (t) => {

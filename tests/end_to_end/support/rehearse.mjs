@@ -1,10 +1,11 @@
 // Runs `tidewave rehearse` for a test, and reads its result.
 import { readFile, writeFile } from "node:fs/promises";
 
+import { waitsForACore } from "./lags.mjs";
 import { TIDEWAVE } from "./process.mjs";
 
 /**
- * @typedef {{name: string, state: string, measured: string}} Check
+ * @typedef {{name: string, state: string, measured: string, limit: string}} Check
  * @typedef {{outcome: string, summary: string, promises: Check[], guards: Check[],
  *   figures: Record<string, number>}} Result
  */
@@ -26,11 +27,11 @@ export function startRehearsal(workspace, args) {
  */
 export async function rehearse(workspace, args) {
   const child = startRehearsal(workspace, args);
-  const code = await child.ended;
+  const [code, waitedForACore] = await Promise.all([child.ended, waitsForACore(child)]);
   const json = await readFile(workspace.path("result.json"), "utf8").catch(() => {
     throw new Error(`the rehearsal left no result:\n${child.output}`);
   });
-  return { code, output: child.output, result: /** @type {Result} */ (JSON.parse(json)) };
+  return { code, waitedForACore, output: child.output, result: /** @type {Result} */ (JSON.parse(json)) };
 }
 
 /**

@@ -1,0 +1,26 @@
+# CI passed while scenarios missed their guards
+
+**How it showed.** `scenarios.test.mjs` asserted three of eleven guards. It passed with a second origin fetch while healthy, a slow publish, a segment refused as
+too late, and needless refusals or lowering. In one run 7 of 46 scenarios missed a guard.
+
+**Cause.** The guards had been left out as a matter of busy machines. They were not: each of the seven missed again on quiet cores.
+
+| Scenarios | Guard | Why | Now |
+|---|---|---|---|
+| `night` | Viewers admitted | [The audience miscounted](bug-rehearsal-blames-another-site.md) | Fixed |
+| Those that overload a link or a processor | Publish to listed and fetched | The probes fetch through what is full, as viewers do | `slow-when-full` |
+| `share-greedy` | Segment wait, and at times publish to listed and fetched | The greedy downloads keep the link full. Not traced further | `slow-when-full` |
+| `home-links` | Segment wait | [Slow start](home-edge.md) | `slow-start` |
+| `origin-links`, `origin-stalls`, `slow-origin`, `slow-both` | Upload to acknowledgement, and publish to listed and fetched | See below | `packager-moves-late` |
+
+The packager leaves a silent origin after 600 ms. It moves over connections that had been idle, so its run, which has no name, was then held 250 ms for proof that it
+lives, and its six masters were committed one after another. If only some renditions have to move, the probes are timed from the first rendition's reply, so they count the move too.
+
+**Fix.** Every guard is asserted in every scenario, but for those misses, which CI prints. A segment refused as too late is never excused.
+
+The test measures the machine apart from the product: how late a timer and a synced write are, and how long a node waits for a core. A timed guard that is missed by
+no more than that makes the scenario a skip, which CI names. So does a second origin fetch, a refusal or a lowering beside a lag of 250 ms, since a node that is held up counts as faulty.
+
+**Test.** With shields that hedge after 1 ms, `herd` fails for its second origin fetch. The old test passed that.
+
+**Limits.** A lag counts for the whole run of 40 s, since a guard does not say when it was missed. On two busy cores most runs have one of 250 ms.
