@@ -348,10 +348,18 @@ export function admission(history, expect) {
   }
 }
 
-/** After an `end` or `take-down` has succeeded, no edge serves the channel as live. @type {Check} */
+/** After an `end` or `take-down` has succeeded, no edge serves the channel as live, and no origin publishes for it. @type {Check} */
 export function ordersHold({ run }, expect) {
-  for (const { t, order, defiant } of run.bar.filter(({ done }) => done))
+  for (const { t, order, defiant, taken } of run.bar.filter(({ done }) => done)) {
     expect(!defiant.length, t, () => `${defiant} went on serving after ${order}`);
+    expect(!taken, t, () => `${taken} segments were published after ${order}`);
+  }
+}
+
+/** A range, a compressed playlist and a delta say what the plain reply does. @type {Check} */
+export function formsAgree({ run }, expect) {
+  for (const { t, path, differs } of run.form)
+    expect(!differs, t, () => `In another form of ${path}, ${differs}`);
 }
 
 /** An origin says that it is repaired only when its files are whole. @type {Check} */

@@ -63,17 +63,29 @@ export function keepLookingCold(stage, random) {
 export function keepBarring(stage, cluster, random) {
   const channel = "ruled";
   return withChannel(stage, random, channel, async (aside) => {
+    /** Segments, in the order of their first uploads. */
+    const sent = new Set();
+    aside.moments.on("upload", (sha) => sent.add(sha));
     while ((await aside.rest(random.between(7000, 12_000))) && aside.left > 2 * SHOWN_MS) {
       const client = new Client(aside, "probe", channel);
       const variant = await joinAnywhere(aside, client);
       if (variant) {
         const [t, order] = [now(), random.pick(["end", "take-down"])];
         const done = await cluster.order(order, channel);
+        const sentBefore = sent.size;
         await aside.rest(SHOWN_MS);
         const edges = aside.all("edge");
         const lists = await Promise.all(edges.map((edge) => client.playlist(edge, variant)));
         const defiant = edges.filter((_, i) => lists[i] && !(order === "end" && lists[i].ended));
-        stage.record.add("bar", { t, end: now(), order, done, defiant: defiant.map(({ name }) => name) });
+        const taken = [...sent].slice(sentBefore).filter((sha) => aside.published.has(sha)).length;
+        stage.record.add("bar", {
+          t,
+          end: now(),
+          order,
+          done,
+          defiant: defiant.map(({ name }) => name),
+          taken,
+        });
         while (!(await cluster.order("allow", channel)) && (await aside.rest(200)));
       }
       client.close();

@@ -5,10 +5,11 @@ import { once } from "node:events";
 import fs from "node:fs";
 import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import { now, sha256 } from "./record.mjs";
 import { request } from "./request.mjs";
 
-/** @typedef {import("./types.js").Node & { command: string[], data_dir: string, group?: number, env?: NodeJS.ProcessEnv, small?: boolean }} LocalNode */
+/** @typedef {import("./types.js").Node & { command: string[], data_dir: string, group?: number, env?: NodeJS.ProcessEnv, small?: boolean, syncMs?: number }} LocalNode */
 
 /** All faked clocks run ahead by this, because libfaketime delays timers when a clock is set behind the real one. */
 const CLOCKS_AHEAD_S = 4000 * 86_400;
@@ -48,6 +49,11 @@ export function describe(path) {
 
 /** @param {string} dir */
 export const authorityIn = (dir) => fs.readFileSync(join(dir, "secrets/authority.pem"), "utf8");
+
+/** @param {LocalNode} node @param {string} library @param {NodeJS.ProcessEnv} settings */
+function preload(node, library, settings) {
+  node.env = { ...node.env, ...settings, LD_PRELOAD: `${node.env?.LD_PRELOAD ?? ""} ${library}` };
+}
 
 export class LocalCluster {
   /** @type {Map<string, import("node:child_process").ChildProcess>} */
@@ -129,7 +135,7 @@ export class LocalCluster {
     if (child?.kill(signal)) await once(child, "exit");
   }
 
-  /** @param {LocalNode} node @param {"SIGSTOP" | "SIGCONT"} signal */
+  /** @param {LocalNode} node @param {"SIGSTOP" | "SIGCONT" | "SIGHUP"} signal */
   signal(node, signal) {
     this.#running.get(node.name)?.kill(signal);
   }
@@ -184,21 +190,44 @@ export class LocalCluster {
 
   /** Sets a node's wall clock off, by libfaketime, from its next start on. @param {LocalNode} node @param {number} seconds */
   shiftClock(node, seconds) {
-    const file = join(this.dir, `${node.name}.clock`);
-    fs.writeFileSync(`${file}.new`, `+${CLOCKS_AHEAD_S + seconds}\n`);
-    fs.renameSync(`${file}.new`, file);
-    const first = !node.env;
-    node.env = {
-      LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    const file = this.#set(`${node.name}.clock`, `+${CLOCKS_AHEAD_S + seconds}`);
+    if (node.env?.FAKETIME_TIMESTAMP_FILE) return;
+    preload(node, "/usr/$LIB/faketime/libfaketimeMT.so.1", {
       FAKETIME_TIMESTAMP_FILE: file,
       FAKETIME_CACHE_DURATION: "1",
       FAKETIME_DONT_FAKE_MONOTONIC: "1",
-    };
-    if (
-      first &&
-      Number(execFileSync("/bin/date", ["+%s"], { env: node.env })) < now() / 1000 + CLOCKS_AHEAD_S / 2
-    )
+    });
+    if (Number(execFileSync("/bin/date", ["+%s"], { env: node.env })) < now() / 1000 + CLOCKS_AHEAD_S / 2)
       throw new Error("Wrong clocks need libfaketime");
+  }
+
+  /** Before the start: gives the origins disks that take `ms` over a sync, and that `slowDisk` can change. @param {number} ms */
+  fitSlowDisks(ms) {
+    const library = join(this.dir, "slow-disk.so");
+    execFileSync("cc", [
+      "-shared",
+      "-fPIC",
+      "-o",
+      library,
+      fileURLToPath(new URL("slow-disk.c", import.meta.url)),
+    ]);
+    for (const node of this.all("origin")) {
+      node.syncMs = ms;
+      preload(node, library, { SLOW_DISK: this.slowDisk(node, ms) });
+    }
+  }
+
+  /** Each sync takes `ms` from now on, or fails with -1. Gives the file that says so. @param {LocalNode} node @param {number} ms */
+  slowDisk(node, ms) {
+    return this.#set(`${node.name}.sync`, `${ms}`);
+  }
+
+  /** Replaces a file that a running node reads, and gives its path. @param {string} name @param {string} line */
+  #set(name, line) {
+    const file = join(this.dir, name);
+    fs.writeFileSync(`${file}.new`, `${line}\n`);
+    fs.renameSync(`${file}.new`, file);
+    return file;
   }
 
   /** @param {LocalNode} node */

@@ -500,6 +500,15 @@ export function repairedInTime(history, expect) {
   }
 }
 
+/** A shield, edge or router is ready 4 s after its fault, unaided. @type {Check} */
+export function readyInTime(history, expect) {
+  for (const { t, end, node, ready } of history.run.comeback) {
+    if (!history.covered(t, end)) continue;
+    const text = () => `${node} was ${ready ? "" : "not "}ready ${Math.round(end - t)} ms after its fault`;
+    expect(ready && end - t < 4000, t, text, late(t, t + 4000, ready ? end : Infinity));
+  }
+}
+
 /** Bytes that go bad under a running origin show in 15 s. @type {Check} */
 export function rotShows({ run }, expect) {
   for (const { t, end, node, unnoticed } of run.rot)

@@ -9,7 +9,7 @@ import { FIRST_SITE } from "./stage.mjs";
 /** @import { Random } from "./random.mjs" */
 
 export const CALM_START_MS = 10_000;
-const CALM_END_MS = 12_000;
+export const CALM_END_MS = 12_000;
 const REPAIR_LIMIT_MS = 60_000;
 const SCRUB_MS = 15_000;
 /** An origin that runs may take this long over a new file, and still call itself whole. */
@@ -32,7 +32,10 @@ const HARSH_CUTS = {
   "cut-large-packets": { action: "meta length > 1200 drop" },
   "cut-but-one-link": {},
 };
-const ALL_CUTS = { ...CUTS, ...HARSH_CUTS };
+const RELENTLESS_CUTS = { "cut-from-peers": {}, "cut-from-above": {}, "cut-from-below": {} };
+const ALL_CUTS = { ...CUTS, ...HARSH_CUTS, ...RELENTLESS_CUTS };
+/** What each sync of a disk in trouble may take, in milliseconds. With -1 it fails. */
+const SYNCS_MS = { "slow-disk": [50, 200, 600, 1500], "hung-disk": [60_000], "failing-disk": [-1] };
 const HARSH_LENGTHS_MS = [60, 200, 600, 1500, 3000, 6000, 12_000];
 const CLOCK_ERRORS_S = [30, 3600, 2 * 86_400, 3650 * 86_400];
 /** Edges' clocks must agree to within a session's lifetime. */
@@ -55,10 +58,11 @@ export class Faults {
   /**
    * @param {import("./stage.mjs").Stage} stage @param {LocalCluster} cluster
    * @param {import("./network.mjs").Network} [network]
-   * @param {{ drains?: boolean, harsh?: boolean }} [habits] Whether the operator also drains shields and edges, and
-   *   whether faults also flap, repeat, last from a moment to 12 s, and aim at the leader and the relays.
+   * @param {{ drains?: boolean, harsh?: boolean, relentless?: boolean }} [habits] Whether the operator also drains shields and edges,
+   *   whether faults also flap, repeat, last from a moment to 12 s, and aim at the leader and the relays, and whether they come in lanes.
    */
-  constructor(stage, cluster, network, { drains, harsh } = {}) {
+  constructor(stage, cluster, network, { drains, harsh, relentless } = {}) {
+    this.relentless = relentless;
     this.drains = drains;
     this.harsh = harsh;
     this.stage = stage;
@@ -69,7 +73,7 @@ export class Faults {
   /** @param {Random} seed @param {number} beyondPercent */
   async run(seed, beyondPercent) {
     const { stage } = this;
-    await Promise.all([stage.rest(CALM_START_MS), sleep(CALM_START_MS / 2).then(() => this.#backUp())]);
+    await Promise.all([stage.rest(CALM_START_MS), sleep(CALM_START_MS / 2).then(() => this.backUp())]);
     for (let round = 0; stage.open && stage.left > CALM_END_MS; round++) {
       const random = seed.fork(round);
       if (this.network && stage.setup.fullSize && random.fork("thin").chance(25)) {
@@ -78,26 +82,35 @@ export class Faults {
       }
       const victims = random.chance(beyondPercent)
         ? this.#beyond(random)
-        : await this.#aim(this.#covered(random), random.fork("aim"));
+        : await this.aim(this.#covered(random), random.fork("aim"));
       const together = random.chance(40);
       const struck = victims.map(async (node, i) => {
         const own = random.fork(i);
         await sleep(together ? 0 : own.between(0, 2000));
         // Two bad disks at once may lose what was published.
-        const [kind, length] = [own.pick(this.#kinds(node, i === 0)), own.between(1000, 7000)];
-        const again = this.harsh && !stage.setup.soak && own.chance(30) && kind !== "rot" && kind !== "drain";
-        const more = again ? own.pick([["pause"], ["slow"], ["kill"], ["kill", "kill", "kill"]]) : [];
-        await this.#strike(
-          node,
-          [kind, ...more],
-          this.harsh ? own.pick(HARSH_LENGTHS_MS) / (1 + more.length) : length,
-          own,
-        );
+        await this.afflict(node, i === 0, own);
       });
       await Promise.all(struck);
-      await this.#backUp();
+      await this.backUp();
       await stage.rest(random.between(this.harsh ? 0 : 1000, stage.setup.soak ? 20_000 : 3000));
     }
+  }
+
+  /** Gives a node a fault, or several in a row, and waits for its recovery. @param {LocalNode} node @param {boolean} disk Whether its disk may suffer. @param {Random} random */
+  async afflict(node, disk, random) {
+    const [kind, length] = [random.pick(this.#kinds(node, disk)), random.between(1000, 7000)];
+    const again =
+      this.harsh && !this.stage.setup.soak && random.chance(30) && kind !== "rot" && kind !== "drain";
+    const more = again ? random.pick([["pause"], ["slow"], ["kill"], ["kill", "kill", "kill"]]) : [];
+    const lengths = this.relentless
+      ? HARSH_LENGTHS_MS.flatMap((ms) => (ms < 2000 ? [ms, ms] : [ms]))
+      : HARSH_LENGTHS_MS;
+    await this.#strike(
+      node,
+      [kind, ...more],
+      this.harsh ? random.pick(lengths) / (1 + more.length) : length,
+      random,
+    );
   }
 
   /** @param {import("./network.mjs").Network} network @param {Random} random */
@@ -126,7 +139,7 @@ export class Faults {
   }
 
   /** In a harsh run, mostly takes the leader and the relays for victims. @param {LocalNode[]} victims @param {Random} random */
-  async #aim(victims, random) {
+  async aim(victims, random) {
     if (!this.harsh || random.chance(35)) return victims;
     const { cluster } = this;
     /** @type {LocalNode[]} */
@@ -154,19 +167,23 @@ export class Faults {
     const hasDisk = disk && node.role === "origin";
     const applies = (/** @type {string} */ cut) =>
       /from-site|but-one/.test(cut) ? node.role === "edge" : cut !== "silent-death" || !spared;
+    const inner = this.relentless && /origin|shield/.test(node.role);
+    const cuts = { ...CUTS, ...(this.harsh ? HARSH_CUTS : {}), ...(inner ? RELENTLESS_CUTS : {}) };
     return [
       ...["pause", "pause", "slow"],
-      ...(this.network ? Object.keys(this.harsh ? ALL_CUTS : CUTS).filter(applies) : []),
+      ...(this.network ? Object.keys(cuts).filter(applies) : []),
+      ...(this.relentless && !spared ? ["restart"] : []),
+      ...(hasDisk && node.syncMs !== undefined ? Object.keys(SYNCS_MS) : []),
       ...(spared ? [] : STOPS),
       ...(hasDisk ? ["rot"] : []),
       ...(hasDisk && node.small ? Array(5).fill("full-disk") : []),
       ...(this.drains && /shield|edge/.test(node.role) ? Array(4).fill("drain") : []),
-      ...(node.env ? Array(5).fill("wrong-clock") : []),
+      ...(node.env?.FAKETIME_TIMESTAMP_FILE ? Array(5).fill("wrong-clock") : []),
       ...(hasDisk && !spared ? [...DISKS, ...DISKS] : []),
     ];
   }
 
-  async #backUp() {
+  async backUp() {
     for (const origin of this.cluster.all("origin")) await disks.backUp(origin.data_dir);
   }
 
@@ -183,7 +200,10 @@ export class Faults {
       );
       this.stage.record.add("fault", { t, end: now(), kind, nodes: [node.name], down });
     }
-    await (node.role === "origin" ? this.#awaitRepair(node, kinds[0]) : this.cluster.ready([node]));
+    if (node.role === "origin") return this.#awaitRepair(node, kinds[0]);
+    const t = now();
+    const ready = await this.cluster.ready([node]);
+    if (this.relentless) this.stage.record.add("comeback", { t, end: now(), node: node.name, ready });
   }
 
   /**
@@ -210,6 +230,13 @@ export class Faults {
       await cluster.order("drain", node.name);
       await sleep(length);
       while (!(await cluster.order("undrain", node.name)) && this.stage.open) await sleep(200);
+    } else if (kind === "restart") {
+      if (node.role === "origin") await cluster.countFetches(node);
+      await cluster.order("restart", node.name);
+    } else if (kind in SYNCS_MS) {
+      cluster.slowDisk(node, random.pick(SYNCS_MS[/** @type {keyof SYNCS_MS} */ (kind)]));
+      await sleep(length);
+      cluster.slowDisk(node, Number(node.syncMs));
     } else if (kind === "full-disk") {
       const free = await disks.fill(node.data_dir);
       await sleep(length);
@@ -235,6 +262,9 @@ export class Faults {
           "cut-one-link": [link],
           "cut-but-one-link": others.filter((one) => one !== link),
           "cut-from-site": neighbours,
+          "cut-from-peers": others.filter(({ role }) => role === node.role),
+          "cut-from-above": parents,
+          "cut-from-below": others.filter(({ role }) => role !== "origin" && role !== node.role),
         }[kind] ?? others;
       const [until, flaps] = [now() + length, kind === "cut-flapping"];
       do {

@@ -58,7 +58,7 @@ export const replyOf = (get) => `${get.edge} gave a ${get.who} ${get.status} ${g
 const LEAVES_LIVE = /one-link|from-site|clock/;
 const LEAVES_REACHABLE = /^cut-|lossy|clock/;
 /** A node that is asked to stop finishes its replies. */
-const ORDERLY = /drain|terminate|upgrade/;
+const ORDERLY = /drain|terminate|upgrade|restart/;
 
 export class History {
   /** When each segment was acknowledged as published. @type {Map<Made, number>} */
@@ -241,7 +241,9 @@ export class History {
         const follows = (/** @type {Span} */ one) => Math.abs(one.t - end) < 100;
         const repair = this.run.repair.find((one) => one.node === node && follows(one));
         const again = this.run.fault.find((one) => one.t > t && one.nodes.includes(node) && follows(one));
-        return { t, end: repair?.end ?? again?.t ?? end + SETTLE_MS[role], kind, node, role, down };
+        const back = this.run.comeback.find((one) => one.node === node && follows(one));
+        const settled = Math.min(end + SETTLE_MS[role], back?.end ?? Infinity);
+        return { t, end: repair?.end ?? again?.t ?? settled, kind, node, role, down };
       }),
     );
   }

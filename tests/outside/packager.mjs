@@ -17,6 +17,7 @@ import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
  * @property {number} phase When it cuts its first segment.
  * @property {"main" | "backup"} [source] If the channel has two encoders. They die in turn.
  * @property {boolean} [fullSize]
+ * @property {boolean} [dawdles] Whether it often needs a segment's time to restart, as an encoder does.
  */
 
 /** What stands for the reply to an upload whose own process died. */
@@ -75,7 +76,7 @@ export class Packager {
 
   async run() {
     const { stage, random } = this;
-    const { rough, loops, source, phase } = this.habits;
+    const { rough, loops, source, phase, dawdles } = this.habits;
     const slots = Math.floor(stage.duration / SEGMENT_MS);
     const endAt = Math.round((Math.min(slots, SLOTS_BETWEEN_ENDS) * random.between(35, 55)) / 100);
     let zero = stage.began + phase;
@@ -95,7 +96,8 @@ export class Packager {
         await this.#die("end", true, 8000);
         zero = now() - slot * SEGMENT_MS;
       } else if (mayStumble && stage.left > 8000 && random.chance(loops ? 30 : 8)) {
-        await this.#die("restart", random.chance(50), random.between(100, 300));
+        const [ends, downFor] = [random.chance(50), random.between(100, 300)];
+        await this.#die("restart", ends, dawdles && !ends && random.chance(70) ? SEGMENT_MS : downFor);
         zero = now() - slot * SEGMENT_MS;
       }
     }
@@ -123,6 +125,7 @@ export class Packager {
     if (ends) await this.#sendEnds();
     this.#process.agent.destroy();
     this.#process = { ...this.#process };
+    stage.moments.emit("death");
     await stage.rest(downFor);
     this.#start();
     stage.record.add("downtime", { t, end: now(), channel: habits.channel, source: habits.source, kind });
@@ -245,7 +248,10 @@ export class Packager {
     const { stage } = this;
     const { channel } = this.habits;
     const process = this.#process;
-    if (file.what === "segment") this.#sent.add(file.shas[0]);
+    if (file.what === "segment") {
+      this.#sent.add(file.shas[0]);
+      stage.moments.emit("upload", file.shas[0]);
+    }
     const reply = await request(`${origin.url}/ingest/${process.folder}/${name}`, {
       method: "PUT",
       headers: { authorization: `Bearer ${stage.token}` },

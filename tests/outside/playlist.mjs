@@ -20,6 +20,7 @@ export function parseMedia(text) {
   /** @param {string} tag */
   const value = (tag) => Number(new RegExp(`^#EXT-X-${tag}:(\\d+)$`, "m").exec(text)?.[1] ?? 0);
   const first = value("MEDIA-SEQUENCE");
+  const shown = first + Number(/^#EXT-X-SKIP:SKIPPED-SEGMENTS=(\d+)/m.exec(text)?.[1] ?? 0);
   /** @type {Entry[]} */
   const entries = [];
   let period = value("DISCONTINUITY-SEQUENCE");
@@ -33,7 +34,7 @@ export function parseMedia(text) {
     else if (line === "#EXT-X-GAP") gap = true;
     else if (line && !line.startsWith("#")) {
       entries.push({
-        number: first + entries.length,
+        number: shown + entries.length,
         uri: line,
         checksum: checksumIn(line),
         duration,
@@ -46,7 +47,7 @@ export function parseMedia(text) {
     }
   }
   const ended = /^#EXT-X-ENDLIST$/m.test(text);
-  return { first, last: first + entries.length - 1, entries, ended, target: value("TARGETDURATION") };
+  return { first, last: shown + entries.length - 1, entries, ended, target: value("TARGETDURATION") };
 }
 
 /** The audio group's one playlist comes first, and has no bandwidth. @param {string} text */

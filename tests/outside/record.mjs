@@ -52,6 +52,8 @@ export function emptyRun() {
     ...clients,
     ...cluster,
     bar: [],
+    form: [],
+    comeback: [],
     coldLook: [],
     rot: [],
     fetches: [],

@@ -6,6 +6,8 @@ import { keepBarring, keepLookingCold } from "./asides.mjs";
 import { authorityIn, describe, LocalCluster } from "./cluster.mjs";
 import { empty, hasFile, mountSmall } from "./disks.mjs";
 import { CALM_START_MS, Faults, keepLowering } from "./faults.mjs";
+import { keepComparingForms } from "./forms.mjs";
+import { runLanes } from "./lanes.mjs";
 import { Network } from "./network.mjs";
 import { keepSampling, watchForLag } from "./observe.mjs";
 import { keepSwitching, Packager } from "./packager.mjs";
@@ -20,7 +22,7 @@ import { keepBlocking, keepRewinding } from "./viewers.mjs";
 
 /**
  * Times are in milliseconds.
- * @typedef {{ out: string, seed: string, duration: number, viewers: number, crowd?: number, rough?: number, retention: number, soak: boolean, fullSize?: boolean }} Options
+ * @typedef {{ out: string, seed: string, duration: number, viewers: number, crowd?: number, rough?: number, retention: number, soak: boolean, fullSize?: boolean, relentless?: boolean }} Options
  */
 
 /** Long enough for the last segment's deadline to pass. */
@@ -30,7 +32,7 @@ const LAST_LOOK_MS = 5000;
  * @param {Stage} stage @param {Random} random @param {Options} options
  * @param {{ cluster?: LocalCluster, faults?: Promise<unknown>, upgraded?: Promise<unknown>, suffix?: string }} place
  */
-async function perform(stage, random, { out, viewers, crowd, rough: more = 0 }, place) {
+async function perform(stage, random, { out, viewers, crowd, rough: more = 0, relentless }, place) {
   const { cluster, faults, upgraded, suffix = "" } = place;
   stage.record.add("setup", stage.setup);
   const [match, rough, quiet, pair] = ["match", "rough", "quiet", "pair"].map((name) => name + suffix);
@@ -50,6 +52,7 @@ async function perform(stage, random, { out, viewers, crowd, rough: more = 0 }, 
       dates: own.chance(50),
       rough: channel.startsWith(rough),
       loops: i % 2 === 0,
+      dawdles: relentless,
       fmp4: i >= 0 ? i % 3 !== 0 : channel === pair && own.chance(50),
       named: channel === match ? !upgraded && own.chance(50) : channel !== quiet && (i < 0 || i % 4 < 2),
       fullSize: channel === match && stage.setup.fullSize,
@@ -99,7 +102,7 @@ function openRecord(out) {
  */
 export async function recordLocal(options) {
   const { out, seed, duration, viewers, retention, soak, program, cuts, clocks, fullDisks, beyond } = options;
-  const { upgradeFrom, fullSize, harsh } = options;
+  const { upgradeFrom, fullSize, harsh, relentless } = options;
   const random = new Random(seed);
   const record = openRecord(out);
   const maxViewers = 40 + Math.ceil(viewers / 3);
@@ -110,6 +113,7 @@ export async function recordLocal(options) {
   const counts = { ...shape, sites, ...(upgradeFrom ? {} : { routers: 2 }) };
   const cluster = LocalCluster.create(installed, join(out, "cluster"), record, counts);
   if (harsh) cluster.vary(random.fork("settings"));
+  if (relentless) cluster.fitSlowDisks(random.fork("syncs").pick([0, 10, 30, 30]));
   const network = cuts ? new Network(cluster) : undefined;
   try {
     await network?.prepare();
@@ -134,12 +138,11 @@ export async function recordLocal(options) {
     const upgraded = upgradeFrom
       ? sleep(CALM_START_MS).then(() => upgrade(stage, cluster, program))
       : undefined;
+    const causes = new Faults(stage, cluster, network, { drains: options.orders, harsh, relentless });
     const faults = Promise.resolve(upgraded).then(() =>
       Promise.all([
-        new Faults(stage, cluster, network, { drains: options.orders, harsh }).run(
-          random.fork("faults"),
-          beyond,
-        ),
+        relentless ? runLanes(causes, random.fork("lanes")) : causes.run(random.fork("faults"), beyond),
+        relentless && keepComparingForms(stage, random.fork("forms")),
         options.orders && keepLowering(stage, cluster, random.fork("ceilings")),
         harsh && keepBarring(stage, cluster, random.fork("bars")),
         harsh && keepLookingCold(stage, random.fork("idle")),

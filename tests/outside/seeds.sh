@@ -15,8 +15,11 @@ options() {
     6) echo --rough 2 --beyond 0 --retention 30 --viewers 200 ;;
     7) echo --full-size --rough 2 ;;
   esac
-  # Each set of options comes in turn without and with the harsh faults.
-  [ $(($1 / 8 % 2)) -eq 0 ] || echo --harsh
+  # Each set of options comes in turn with plain, harsh and relentless faults.
+  case $(($1 / 8 % 3)) in
+    1) echo --harsh ;;
+    2) echo --relentless ;;
+  esac
 }
 
 mkdir -p "$folder"

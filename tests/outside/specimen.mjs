@@ -72,7 +72,9 @@ export function specimen() {
   run.ceiling.push({ t: -900, end: -800, bandwidth: 6_000_000, done: true });
   run.repair.push({ t: 45_000, end: 46_000, node: origin, lacked: 0, whole: true });
   run.rot.push({ t: 47_000, end: 50_000, node: origin, unnoticed: 0 });
-  run.bar.push({ t: 5000, end: 9500, order: "end", done: true, defiant: [] });
+  run.bar.push({ t: 5000, end: 9500, order: "end", done: true, defiant: [], taken: 0 });
+  run.form.push({ t: 5000, path: "/live/match/1/0.m3u8", differs: "" });
+  run.comeback.push({ t: 50_000, end: 50_200, node: edge, ready: true });
   run.coldLook.push({ t: 5000, end: 5500, edge, came: true });
   run.sweep.push({ t: 61_000, end: 62_000 });
   return run;

@@ -1,4 +1,5 @@
 // What the actors of one run share: the nodes, the record and the running time.
+import { EventEmitter } from "node:events";
 import { createSecureContext } from "node:tls";
 import { now } from "./record.mjs";
 
@@ -24,6 +25,8 @@ export class Stage {
   followed = [];
   /** Called when a playlist is acknowledged, with its newest segment. @type {(sha: string, rendition: number) => void} */
   onPublished = () => {};
+  /** Packagers tell of each "upload" of a segment, with its SHA-256, and of each "death". */
+  moments = new EventEmitter().setMaxListeners(0);
 
   /**
    * @param {Pick<import("./record.mjs").RecordWriter, "add" | "intern">} record

@@ -129,8 +129,12 @@ export interface Events {
   copies: { t: number; sha: string; count: number };
   /** The operator set the site's ceiling, or lifted it with 0. An order that is not `done` may still have arrived. */
   ceiling: Span & { bandwidth: number; done: boolean };
-  /** An `end` or `take-down`, and the edges that still gave a live playlist 4 s after it. */
-  bar: Span & { order: string; done: boolean; defiant: string[] };
+  /** An `end` or `take-down`, the edges that still gave a live playlist 4 s after it, and how many segments were sent and published meanwhile. */
+  bar: Span & { order: string; done: boolean; defiant: string[]; taken: number };
+  /** How a range, a compressed playlist or a delta differed from the plain reply, if it did. */
+  form: { t: number; path: string; differs: string };
+  /** From the end of a shield's, edge's or router's fault until it was ready, or the wait was given up. */
+  comeback: Span & { node: string; ready: boolean };
   /** From the publication of an idle channel's segment until one edge gave it, or the look was given up. */
   coldLook: Span & { edge: string; came: boolean };
   fault: Fault;
