@@ -460,7 +460,7 @@ The second recorder's seeds 42073 to 42090, with 1,800 faults: 13 held and 5 bro
 
 | Row | What broke |
 |---|---|
-| P12, P13 | **A wrong listing, which is open and has no test** (42086). An unnamed packager died while it sent its third segments to two origins. Both then restarted, one on an old disk. As the next run's third number, two renditions listed the dead process's files, and the third the new one's. The new run's playlists for those two got 409. There was no proxy. We did not find the cause |
+| P12, P13 | **A wrong listing** (42086). An unnamed packager died while it sent its third segments to two origins. Both then restarted, one on an old disk. As the next run's third number, two renditions listed the dead process's files, and the third the new one's. The new run's playlists for those two got 409. There was no proxy. [The cause](bug-restarted-origin-misdates.md) was found later |
 | P22 | An edge that could reach only one shield took over 2 s for a segment (42090). A router gave one newcomer no answer in 2 s (44109). Neither was traced |
 | P29 | Node faults alone lowered a site (42080, 42083, 42088) |
 

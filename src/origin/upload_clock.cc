@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "ingest/limits.h"
+
 namespace tidewave::origin {
 namespace {
 
@@ -18,8 +20,12 @@ constexpr Duration kSureFor = 5min;
 UploadClock::UploadClock(const ingest::Ledger& ledger, ingest::OriginIndex self, Instant now,
                          WallTime wall_time)
     : ledger_(ledger), self_(self), zero_(now - ledger.upload_time()) {
-  if (const auto offset = ledger.clocks().wall_offsets.at(self))
-    zero_ = std::min(zero_, now - (wall_time.time_since_epoch() + *offset));
+  zero_ = std::min(zero_, zero_by_wall(now, wall_time).value_or(zero_));
+}
+
+std::optional<Instant> UploadClock::zero_by_wall(Instant now, WallTime wall_time) const {
+  const std::optional<Duration> offset = ledger_.clocks().wall_offsets.at(self_);
+  return offset ? std::optional(now - (wall_time.time_since_epoch() + *offset)) : std::nullopt;
 }
 
 ingest::UploadTime UploadClock::count(Instant now) const {
@@ -30,18 +36,35 @@ bool UploadClock::is_sure(Instant now) const {
   return !history_.empty() && now < history_.back().at + kSureFor;
 }
 
-void UploadClock::hear(ingest::OriginIndex peer, const Reading& reading, Instant now) {
+// A reading may have been long on its way, so a count that it allows is better than its own.
+void UploadClock::hear(ingest::OriginIndex peer, const Reading& reading, Duration age, Instant now,
+                       WallTime wall_time) {
   if (reading.is_sure) wall_offsets_.at(peer) = reading.time - reading.wall_time.time_since_epoch();
   const Instant zero = now - reading.time;
+  Bounds bounds{zero - age, zero, now};
   if (is_sure(now)) {
     if (reading.is_sure) zero_ = std::min(zero_, zero);
   } else if (reading.is_sure) {
-    zero_ = zero;
+    if (told_) {
+      bounds.latest = std::min(bounds.latest, told_->latest);
+      bounds.earliest = std::min(std::max(bounds.earliest, told_->earliest), bounds.latest);
+      bounds.since = told_->since;
+    }
+    told_ = bounds;
+    const std::optional<Instant> own = zero_by_wall(now, wall_time);
+    zero_ = own && bounds.allow(*own) ? *own : bounds.latest;
     history_.clear();
-    is_told_ = true;
   } else {
-    guesses_.at(peer) = zero;
+    guesses_.at(peer) = bounds.allow(zero_) ? zero_ : zero;
   }
+}
+
+// A count that is behind makes a run seem older than it is, and a dead process's files its own. So where
+// readings are all that it has, it gives a fresher one time to come.
+bool UploadClock::awaits_better(Instant now) const {
+  if (!told_ || zero_ != told_->latest) return false;
+  const Duration doubt = told_->latest - told_->earliest;
+  return doubt > ingest::kSlack && now < told_->since + 2 * doubt;
 }
 
 // The middle of three guesses, or the lower count of two.
@@ -56,9 +79,10 @@ void UploadClock::settle_guesses() {
 }
 
 void UploadClock::in_touch(Instant now) {
-  if (!is_sure(now) && !is_told_) settle_guesses();
+  if (awaits_better(now)) return;
+  if (!is_sure(now) && !told_) settle_guesses();
   guesses_ = {};
-  is_told_ = false;
+  told_.reset();
   zero_ = now - count(now);
   if (!history_.empty() && now < history_.back().at + kInterval) return;
   if (history_.size() == kLongestHistory) history_.pop_front();

@@ -2,9 +2,8 @@
 // the time between two uploads is the time that passed for their packager.
 //
 // Each origin counts on its own monotonic clock, and takes over a peer's higher count. One that has just
-// started, or has long been alone, takes the count of a peer that has not. If there is no such peer, each
-// one's wall clock tells how long it was down, and one that is wrong is outvoted. Does no I/O and reads no
-// clock.
+// started, or has long been alone, counts by its wall clock, unless a peer that has not disproves that. If
+// there is no such peer, a wall clock that is wrong is outvoted. Does no I/O and reads no clock.
 #pragma once
 
 #include <deque>
@@ -26,7 +25,8 @@ class UploadClock {
   UploadClock(const ingest::Ledger& ledger, ingest::OriginIndex self, Instant now, WallTime wall_time);
 
   Reading read(Instant now, WallTime wall_time) const { return {count(now), wall_time, is_sure(now)}; }
-  void hear(ingest::OriginIndex peer, const Reading& reading, Instant now);
+  // The peer took the reading no more than `age` ago.
+  void hear(ingest::OriginIndex peer, const Reading& reading, Duration age, Instant now, WallTime wall_time);
   // Call whenever a peer is heard with which this origin could commit.
   void in_touch(Instant now);
 
@@ -41,6 +41,17 @@ class UploadClock {
     ingest::UploadTime time{};
   };
 
+  // Between which instants the count was zero, by what peers have said.
+  struct Bounds {
+    Instant earliest;
+    Instant latest;
+    Instant since;  // When the first of them was heard.
+
+    bool allow(Instant zero) const { return earliest <= zero && zero <= latest; }
+  };
+
+  std::optional<Instant> zero_by_wall(Instant now, WallTime wall_time) const;
+  bool awaits_better(Instant now) const;
   ingest::UploadTime count(Instant now) const;
   bool is_sure(Instant now) const;
   void settle_guesses();
@@ -50,10 +61,9 @@ class UploadClock {
   Instant zero_;
   std::deque<Past> history_;  // Of the moments when it was in touch.
   std::array<std::optional<Duration>, ingest::kOrigins> wall_offsets_;
-  // While it is unsure: the zeros of peers that are too, and whether it has taken the count of one that is
-  // not.
+  // While it is unsure: the zeros of peers that are too, and what those that are not have said.
   std::array<std::optional<Instant>, ingest::kOrigins> guesses_;
-  bool is_told_ = false;
+  std::optional<Bounds> told_;
 };
 
 }  // namespace tidewave::origin

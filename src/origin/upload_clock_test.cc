@@ -12,7 +12,7 @@ class UploadClockTest : public testing::Test {
  protected:
   void SetUp() override {
     UploadClock leader(ledger, 0, start, wall);
-    leader.hear(1, {100s, wall + 24h, true}, start);
+    leader.hear(1, {100s, wall + 24h, true}, 0s, start, wall);
     ingest::Record record = ingest::empty_record(ledger, 90s, wall);
     record.clocks = leader.note(90s, start, wall);
     ASSERT_TRUE(ledger.apply(record));
@@ -35,9 +35,9 @@ TEST_F(UploadClockTest, NeverGoesBackWithTheWallClock) {
 
 TEST_F(UploadClockTest, APeerThatStayedUpOverrulesTheWallClock) {
   UploadClock clock(ledger, 0, start, wall + 1h);
-  clock.hear(1, {105s, wall, true}, start);
+  clock.hear(1, {105s, wall, true}, 0s, start, wall);
   clock.in_touch(start);
-  clock.hear(2, {2h, wall, false}, start);
+  clock.hear(2, {2h, wall, false}, 0s, start, wall);
   EXPECT_EQ(clock.read(start, wall).time, 105s);
 }
 
@@ -47,7 +47,7 @@ TEST_F(UploadClockTest, OneWrongWallClockIsOutvotedWhenAllHaveBeenDown) {
       const auto off = [&](int origin) { return origin == wrong ? error : 0s; };
       UploadClock clock(ledger, 0, start, wall + 7s + off(0));
       for (const ingest::OriginIndex peer : {1, 2})
-        clock.hear(peer, {std::max<Duration>(107s + off(peer), 100s), wall, false}, start);
+        clock.hear(peer, {std::max<Duration>(107s + off(peer), 100s), wall, false}, 0s, start, wall);
       clock.in_touch(start);
       EXPECT_EQ(clock.read(start, wall).time, 107s) << wrong;
     }
@@ -56,17 +56,46 @@ TEST_F(UploadClockTest, OneWrongWallClockIsOutvotedWhenAllHaveBeenDown) {
 
 TEST_F(UploadClockTest, OfTwoThatAreUnsureTheLowerCounts) {
   UploadClock clock(ledger, 0, start, wall + 7s);
-  clock.hear(1, {9h, wall, false}, start);
+  clock.hear(1, {9h, wall, false}, 0s, start, wall);
   clock.in_touch(start);
   EXPECT_EQ(clock.read(start, wall).time, 107s);
 }
 
 TEST_F(UploadClockTest, APeerThatStayedUpOverrulesBothThatDidNot) {
   UploadClock clock(ledger, 0, start, wall + 1h);
-  clock.hear(1, {105s, wall, true}, start);
-  clock.hear(2, {2h, wall, false}, start);
+  clock.hear(1, {105s, wall, true}, 0s, start, wall);
+  clock.hear(2, {2h, wall, false}, 0s, start, wall);
   clock.in_touch(start);
   EXPECT_EQ(clock.read(start, wall).time, 105s);
+}
+
+TEST_F(UploadClockTest, AStaleReadingDoesNotOverruleAWallClockThatItAllows) {
+  for (const bool is_sure : {true, false}) {
+    UploadClock clock(ledger, 0, start, wall + 7s);
+    clock.hear(1, {106200ms, wall, is_sure}, 900ms, start, wall + 7s);
+    clock.in_touch(start);
+    EXPECT_EQ(clock.at(start), 107s) << is_sure;
+  }
+}
+
+TEST_F(UploadClockTest, WithAWrongWallClockNothingIsDatedByAStaleReadingIfAFreshOneFollows) {
+  UploadClock clock(ledger, 0, start, wall + 1h);
+  clock.hear(1, {106200ms, wall, true}, 900ms, start, wall + 1h);
+  clock.in_touch(start);
+  EXPECT_EQ(clock.at(start), std::nullopt);
+  clock.hear(2, {107100ms, wall, true}, 2ms, start + 100ms, wall + 1h);
+  clock.hear(1, {106300ms, wall, true}, 900ms, start + 100ms, wall + 1h);
+  clock.in_touch(start + 100ms);
+  EXPECT_EQ(clock.at(start), 107s);
+}
+
+TEST_F(UploadClockTest, DoesNotWaitForEverForAFreshReading) {
+  UploadClock clock(ledger, 0, start, wall + 1h);
+  for (const Duration after : {0ms, 400ms}) {
+    clock.hear(1, {107s + after, wall, true}, 200ms, start + after, wall + 1h);
+    clock.in_touch(start + after);
+  }
+  EXPECT_EQ(clock.at(start), 107s);
 }
 
 TEST_F(UploadClockTest, DatesWhatCameDuringAnOutageByRealTime) {
