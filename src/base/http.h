@@ -78,6 +78,7 @@ struct SocketCounters {
   Duration output_age{};            // Since bytes were last sent to it, or else since it connected.
   std::uint32_t retransmitted = 0;  // Bytes. Wraps around.
   bool peer_closed = false;
+  Duration round_trip{};  // The shortest so far.
 };
 
 // Where replies go: a connection, or the simulator's stand-in for one.

@@ -34,7 +34,7 @@ class Outbox {
   // Whether `size` more bytes fit under `limit`, of which one channel may have half.
   bool has_room(const std::string& channel, std::size_t size, std::size_t limit) const;
   // Gives an upload its place in line, in the order of the stamps. One of the next two calls must follow.
-  Id reserve(PendingUpload upload, http::Responder responder);
+  Id reserve(PendingUpload upload, const http::Responder& responder);
   // `size` is the memory that the upload holds from now on.
   void send(Id id, decltype(Fact::what) what, std::size_t size);
   // Ends it with no fact: refused, or with nothing to publish.
@@ -51,6 +51,8 @@ class Outbox {
     std::vector<Id> blocked;
     bool is_released = false;  // It has had its effect, and holds up nothing.
     std::string obstacle = "long playlists are waiting to be read";
+    std::optional<Instant> dated_sent;  // What its fact's `sent` stands for.
+    Handle doubt;
     Handle retry;
     Handle reply_deadline;
   };
@@ -67,12 +69,15 @@ class Outbox {
 
   void set_size(PendingUpload& upload, std::size_t size);
   void wait_for_earlier(Id id, Job& job);
+  void watch_sender(Job& job, const http::Responder& responder);
+  bool await_proof(Job& job, std::function<void()> then);
   void begin(Id id);
   void attempt(Id id);
   void submit(Id id);
+  void confirm(Id id);
   void end_submission(const std::string& channel, std::size_t weight);
   void store(Id id, VerifiedBody body);
-  bool date(PendingUpload& upload) const;
+  bool date(Job& job) const;
   void await_reply(Id id, const Verdict& placed, Instant since);
   Duration pause_after_reading(const Fact& fact);
   void conclude(Id id, const Verdict& verdict);

@@ -7,7 +7,7 @@
 namespace tidewave::ingest {
 namespace {
 
-// A request that is later than this can reach into the life of the next process.
+// A request that is later than this has met trouble, which may delay the close too.
 constexpr Duration kOverdue = 1s;
 // A delayed acknowledgement and a round trip.
 constexpr Duration kCloseTime = 250ms;
@@ -17,7 +17,7 @@ struct Connection : http::ConnectionState {
   Instant alive;  // The client was, at least until then.
   Instant last;   // When its last request came.
   Duration usual_pause = 2s;
-  Instant in_doubt_until;
+  Instant troubled_until;
 };
 
 bool has_closed(const http::SocketCounters& socket) {
@@ -45,19 +45,25 @@ LocalTimes times_of(const http::Request& request, const http::Responder& respond
   }
   auto& connection = static_cast<Connection&>(*state);
   const Duration pause = done - std::exchange(connection.last, done);
-  if (pause > connection.usual_pause + kOverdue) connection.in_doubt_until = done + kCloseTime;
+  if (pause > connection.usual_pause + kOverdue) connection.troubled_until = done + kCloseTime;
   if (pause > kOverdue) connection.usual_pause = pause;
   // The kernel of a client that has died still delivers what it had written.
   if (has_closed(socket)) return {connection.opened, connection.alive, done, done};
-  if (now < connection.in_doubt_until)
-    return {connection.opened, done, done, done, {{connection.in_doubt_until, connection.alive}}};
+  const Instant until = std::max(connection.troubled_until,
+                                 std::min(now, done + kTick) + std::min(2 * socket.round_trip, kCloseTime));
+  if (now < until)
+    return {connection.opened, connection.alive, done, done, until, until == connection.troubled_until};
   connection.alive = done;
   return {connection.opened, done, done, done};
 }
 
 void end_doubt(LocalTimes& times, const http::Responder& responder) {
-  if (times.doubt && has_closed(responder.socket_counters())) times.sent = times.doubt->sent;
-  times.doubt.reset();
+  if (!std::exchange(times.in_doubt_until, {}) || has_closed(responder.socket_counters())) return;
+  times.sent = times.done;
+  if (const auto& state = responder.connection_state()) {
+    Instant& alive = static_cast<Connection&>(*state).alive;
+    alive = std::max(alive, times.done);
+  }
 }
 
 }  // namespace tidewave::ingest

@@ -11,18 +11,15 @@ struct LocalTimes {
   Instant sent;
   Instant latest;
   Instant done;
-  // An overdue request may be a dead client's, which its kernel has sent again. The close then follows a
-  // round trip later.
-  struct Doubt {
-    Instant until;
-    Instant sent;  // If the connection has closed by then.
-  };
-  std::optional<Doubt> doubt;
+  // A request on a connection that was kept open may be a dead client's, which its kernel has sent again. The
+  // close then follows a round trip later. If it has not come by this time, `sent` is `done`.
+  std::optional<Instant> in_doubt_until;
+  bool is_overdue = false;  // So that time is far longer than a round trip.
 };
 
 // Call for every request of a connection, before it is answered.
 LocalTimes times_of(const http::Request& request, const http::Responder& responder, Instant now);
-// Call at Doubt::until.
+// Call at `in_doubt_until`.
 void end_doubt(LocalTimes& times, const http::Responder& responder);
 
 }  // namespace tidewave::ingest

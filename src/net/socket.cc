@@ -151,7 +151,8 @@ http::SocketCounters Socket::counters() const {
           .input_age = std::chrono::milliseconds(info.tcpi_last_data_recv),
           .output_age = std::chrono::milliseconds(info.tcpi_last_data_sent),
           .retransmitted = static_cast<std::uint32_t>(info.tcpi_bytes_retrans),
-          .peer_closed = info.tcpi_state != kEstablished};
+          .peer_closed = info.tcpi_state != kEstablished,
+          .round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
 }
 
 void Socket::limit_unsent(std::size_t bytes) const {
