@@ -18,6 +18,7 @@ struct Options {
   bool verbose = false;
   bool pool = false;
   bool unnamed = false;
+  bool abrupt = false;
   std::string expect;
 };
 
@@ -36,7 +37,8 @@ Totals play_all(const Options& options) {
     for (std::uint64_t index = taken++; index < options.seeds; index = taken++) {
       const tidewave::sim::Outcome outcome =
           options.pool ? tidewave::sim::play_pool(options.first + index, options.verbose)
-                       : tidewave::sim::play_match(options.first + index, options.verbose, !options.unnamed);
+                       : tidewave::sim::play_match(options.first + index, options.verbose,
+                                                   {!options.unnamed, options.abrupt});
       const std::lock_guard lock(mutex);
       totals.sum.faults += outcome.faults;
       totals.sum.segments += outcome.segments;
@@ -68,6 +70,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--verbose", options.verbose, "Tell what happens");
   app.add_flag("--pool", options.pool, "Play kick-offs that need redirects, in place of matches with faults");
   app.add_flag("--unnamed", options.unnamed, "No packager names its runs. Otherwise half do");
+  app.add_flag("--abrupt", options.abrupt, "A packager's restart takes no time");
   app.add_option("--expect", options.expect,
                  "For planted bugs: succeed at the first violation of this kind (a|b)");
   CLI11_PARSE(app, argc, argv);

@@ -13,7 +13,12 @@ struct Outcome {
   double seconds = 0;  // Simulated.
 };
 
+struct Habits {
+  bool may_name_runs = true;
+  bool restarts_at_once = false;  // Which no real process can.
+};
+
 // If `verbose`, tells the story of the run on standard error.
-Outcome play_match(std::uint64_t seed, bool verbose, bool may_name_runs);
+Outcome play_match(std::uint64_t seed, bool verbose, Habits habits);
 
 }  // namespace tidewave::sim

@@ -26,12 +26,13 @@ std::string master_playlist() {
 
 }  // namespace
 
-Packager::Packager(Tree& tree, Judge& judge, Mode mode, bool may_name_runs)
+Packager::Packager(Tree& tree, Judge& judge, Mode mode, Habits habits)
     : tree_(tree),
       judge_(judge),
       host_(tree.world().add_host("packager")),
       mode_(mode),
-      names_runs_(tree.world().chance(0.5) && may_name_runs) {
+      restarts_at_once_(habits.restarts_at_once),
+      names_runs_(tree.world().chance(0.5) && habits.may_name_runs) {
   host_.token = kIngestToken;
   const std::size_t first = tree.world().below(kOrigins);
   for (std::size_t copy = 0; copy < (mode == Mode::kEveryOrigin ? kOrigins : 1); ++copy) {
@@ -55,6 +56,7 @@ void Packager::make_segments() {
     count_ = 0;
     ++starts_;
     late_.clear();
+    if (restarts_at_once_) return make_segments();
     timer_ =
         host_.after(std::max(Duration(), busy_until_ + kStartUp + kSegmentLength - tree_.world().elapsed()),
                     [this] { make_segments(); });

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "sim/judge.h"
+#include "sim/match.h"
 #include "sim/tree.h"
 
 namespace tidewave::sim {
@@ -18,7 +19,7 @@ class Packager {
     kEveryOrigin,  // Sends a copy of the stream to each. A copy that cannot be delivered falls behind.
   };
 
-  Packager(Tree& tree, Judge& judge, Mode mode, bool may_name_runs = true);
+  Packager(Tree& tree, Judge& judge, Mode mode, Habits habits = {});
 
   // The next segments have the names and numbers of the first ones.
   void restart() { restart_due_ = true; }
@@ -65,7 +66,8 @@ class Packager {
   Judge& judge_;
   Host& host_;
   Mode mode_;
-  bool names_runs_;
+  const bool restarts_at_once_;
+  const bool names_runs_;
   std::size_t starts_ = 1;
   Duration busy_until_{};  // When an upload was last acknowledged.
   std::list<Lane> lanes_;
