@@ -22,6 +22,8 @@ foreach(name IN LISTS folders)
       PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
   endif()
 endforeach()
+# The rough broadcasts date uploads with the origins' own clock.
+target_link_libraries(ingest_test PRIVATE tidewave_origin)
 
 file(GLOB sim_sources CONFIGURE_DEPENDS tests/sim/*.cc)
 list(FILTER sim_sources EXCLUDE REGEX "/main\\.cc$")

@@ -52,9 +52,7 @@ A second reader, and sweeps of fresh seeds, then found these. All are mended, wi
 
 A process's only segment is refused with no fault if all that shows of it is a connection from before its media, which closed before it was read. A process before it, on a slow network, brings just that.
 
-**Still open,** each with a test that is expected to fail, and no proof that it must be so. One process can be taken for two: after an outage that may leave a row of gaps, and beside a copy that lags it may put a diverged one on air.
-Such a copy can also hear "came too late" of a published segment. Answering "in doubt" to any playlist whose media are older than its run mended that, but took the true cause from a segment that was late, and was undone.
-Behind a proxy, a file that is held up can still pass for the next process's, whose own is lost. An undated variant that is first heard many seconds late is numbered apart from the others, in named runs too.
+Later work: [one process taken for two](bug-unnamed-run-split.md), [proxies](bug-unnamed-behind-proxy.md), [refusals](bug-unnamed-refusals.md), [a restarted origin's clock](bug-restarted-origin-misdates.md) and [late closes](bug-dead-sender-seems-alive.md).
 
 **Test.** `Unnamed.*`, `Backlogs.*` and `Rough/*`, whose oracle now excuses only those two kinds, no reply, and no "came too late" for a playlist that was published. It has ceilings for the costs.
 

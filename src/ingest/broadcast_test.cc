@@ -37,6 +37,7 @@ TEST_P(Broadcasts, ComeOutInOrderOnceEachAndAligned) {
       fmt::print("wrong: {} seed {}: {}\n", GetParam(), seed, fmt::join(found.wrong, ", "));
     if (!found.twins.empty())
       fmt::print("twin: {} seed {}: {}\n", GetParam(), seed, fmt::join(found.twins, ", "));
+    if (found.uneven > 0) fmt::print("uneven: {} seed {}\n", GetParam(), seed);
     EXPECT_TRUE(found.wrong.empty());
     wrong += found.wrong.empty() ? 0 : 1;
     twins += found.twins.empty() ? 0 : 1;
@@ -80,6 +81,9 @@ TEST(RareBroadcasts, ComeOutRight) {
            {"it is the old run's last playlist, which is late", "stall", 70063794},
            {"three copies make more fences than are kept", "stall", 70044162},
            {"a copy sends other bytes under a published name", "diverged", 70019945},
+           {"a dead process's first segment is opened as its init segment ends", "badlink", 300003048},
+           {"so is a later one", "diverged", 300001894},
+           {"a copy that lags goes back as its process dies", "diverged", 310006762},
        }) {
     EXPECT_EQ(Broadcast(seed, kSettings.at(setting), false).findings.wrong, std::set<std::string>()) << kind;
   }
@@ -143,21 +147,28 @@ TEST(RareBroadcasts, AVariantThatIsFirstHeardSecondsLateIsNumberedLikeTheOthers)
   KNOWN_ISSUE("late-variant-apart", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
 }
 
-// In the first, a copy goes back to 0 while another lags, and the two pass for a restart. In the second, an
-// outage splits one process into two runs, and a row is left with only gaps. In the third, a lagging copy's
-// playlist is answered from the wrong run.
+// Its first playlists are late, so nothing shows that another rendition may stand in for its last segment.
+TEST(RareBroadcasts, ARenditionThatIsLateEndsWithTheOthers) {
+  const Broadcast broadcast(300000650, kSettings.at("badlink"), true);
+  KNOWN_ISSUE("late-rendition-ends-short", { EXPECT_EQ(broadcast.findings.uneven, 0); });
+}
+
+// In the first, a copy goes back to 0 while another lags. In the second, an outage brings a run's playlists
+// last first. In the third, a lagging copy's playlist comes among a diverged one's files. In the last two,
+// the playlists that come only just join on to each other.
 TEST(RareBroadcasts, OneUnnamedProcessIsNotTakenForTwo) {
-  for (const auto& [setting, seed] :
-       {std::pair{"diverged", 204001274}, {"outage", 204008758}, {"diverged", 205025425}}) {
-    const Broadcast broadcast(seed, kSettings.at(setting), false);
-    KNOWN_ISSUE("unnamed-run-split", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+  for (const auto& [setting, seed] : {std::pair{"diverged", 204001274},
+                                      {"outage", 204008758},
+                                      {"diverged", 205025425},
+                                      {"stall", 300000254},
+                                      {"lingering", 300002897}}) {
+    EXPECT_EQ(Broadcast(seed, kSettings.at(setting), false).findings.wrong, std::set<std::string>()) << seed;
   }
 }
 
-// A row has segments of two processes.
 TEST(RareBroadcasts, AnUnnamedRestartBehindAProxyIsListedRightOrNotAtAll) {
-  const Broadcast broadcast(77000626, kSettings.at("proxy"), false);
-  KNOWN_ISSUE("unnamed-behind-proxy", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+  for (const int seed : {77000626, 300000531, 300000648, 300001017, 310000845})
+    EXPECT_EQ(Broadcast(seed, kSettings.at("proxy"), false).findings.wrong, std::set<std::string>()) << seed;
 }
 
 TEST(RareBroadcasts, AnEndWaitsForANamedRunThatALateOneHoldsUp) {
@@ -169,7 +180,8 @@ INSTANTIATE_TEST_SUITE_P(Rough, Broadcasts,
                                          "named_outage", "named_diverged", "named_backup", "named_proxy",
                                          "derived_ordinary", "derived_frozen", "derived_badlink",
                                          "derived_stall", "derived_outage", "derived_diverged",
-                                         "derived_backup", "derived_rivals", "derived_proxy"),
+                                         "derived_backup", "derived_rivals", "derived_proxy",
+                                         "named_restarted", "derived_restarted", "derived_lingering"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

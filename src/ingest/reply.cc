@@ -92,11 +92,22 @@ class Reading {
     if (const auto absent = never_uploaded(segment);
         absent && cell != nullptr && now_ >= std::min(cell->listed, feed_begun()) + kReplyBy)
       return incomplete(*absent);
-    if (const auto refusal = refusal_of_run()) return *refusal;
+    if (const auto refusal = refusal_of_run())
+      return refusal->kind == Kind::kDiverged && !differs(*name, sequence)
+                 ? in_doubt(Kind::kLate, segment.path)
+                 : *refusal;
     if (cell == nullptr && position < feed_.aired_from && !is_published) {
       return {run_.label.source.empty() ? Kind::kUnnamedStandby : Kind::kStandby,
               fmt::format("standby: {} is from before this source went on air", segment.path)};
     }
+    const auto is_own = [&](const File& file) {
+      return run_.is_named() || (derived::is_within(file, run_.alive_from(), sent_, feed_.segment) &&
+                                 derived::feeds(channel_, file.route, run_));
+    };
+    // If all that has come may be another process's, the run's own may be waiting behind this reply.
+    const bool has_own = std::ranges::any_of(name->files, is_own);
+    if (cell != nullptr && !cell->bytes && !has_own && now_ >= came_ + kDoubt)
+      return in_doubt(Kind::kLate, segment.path);
     const bool is_overdue = now_ >= (cell == nullptr ? came_ : cell->listed) + kReplyBy;
     if (cell != nullptr && !is_overdue)
       return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
@@ -106,17 +117,13 @@ class Reading {
       return in_doubt(Kind::kIncomplete, shared_paths(segment).back());
     if (is_listed_twice(*name, sequence))
       return {Kind::kLate, fmt::format("{} is listed twice, with no discontinuity between", segment.path)};
-    const auto is_own = [&](const File& file) {
-      return run_.is_named() || (derived::is_within(file, run_.alive_from(), sent_, feed_.segment) &&
-                                 derived::feeds(channel_, file.route, run_));
-    };
-    // A run that was never on air may be only another's playlist that lags.
+    // A run that was never on air, or began within another's life, may be only that one's playlist that lags.
+    const bool may_lag = run_.turn == 0 || run_.contradicts || run_.ahead_of_real_time;
     const auto is_on_air = [&](const File& file) {
-      return (is_own(file) || (run_.turn == 0 && file.times.sent + kMostLag >= began_)) &&
+      return (is_own(file) || (may_lag && file.times.sent + kMostLag >= began_)) &&
              name->was_published(file.checksum());
     };
-    if (is_published || std::ranges::any_of(name->files, is_on_air) ||
-        std::ranges::none_of(name->files, is_own))
+    if (is_published || std::ranges::any_of(name->files, is_on_air) || !has_own)
       return in_doubt(Kind::kLate, segment.path);
     return {Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", segment.path)};
   }
@@ -190,16 +197,21 @@ class Reading {
       return file.route == route_ && file.came <= came_ && name.was_given_to(run_.id, file.checksum()) &&
              (run_.is_named() || file.times.latest >= began_);
     });
-    // In a ring of names, a file from an earlier turn may have come too late for that.
+    // The file of an earlier process, or of an earlier turn in a ring of names, may have come too late for
+    // that.
     const auto is_replaced = [&](const File& file) {
-      return run_.is_named() && is_published && std::ranges::any_of(name.files, [&](const File& later) {
-               return later.route == route_ && later.times.latest > file.times.done && later.came <= came_ &&
+      return is_published && std::ranges::any_of(name.files, [&](const File& later) {
+               const bool is_between =
+                   run_.is_named() ? later.times.latest > file.times.done
+                                   : later.times.sent > file.times.done && later.times.latest <= sent_;
+               return later.route == route_ && is_between && later.came <= came_ &&
                       name.was_published(later.checksum());
              });
     };
     return std::ranges::any_of(name.files, [&](const File& file) {
       if (file.came > came_ || name.was_published(file.checksum()) || is_replaced(file)) return false;
       if (!is_published) return !is_earlier_process(name, file, sequence);
+      if (is_on_dead_connection(name, file)) return false;
       const bool is_own = file.route == route_;
       const bool is_recent =
           file.times.latest >= (run_.ahead_of_real_time ? run_.born : std::min(run_.born, began_));
@@ -207,10 +219,25 @@ class Reading {
     });
   }
 
+  // The kernel of a process that has died delivers its last upload whenever the network lets it. That comes
+  // on a connection from before the restart, unlike the run's own.
+  bool is_on_dead_connection(const NameNote& name, const File& file) const {
+    if (run_.is_named() || run_.parent != 0 || run_.ahead_of_real_time) return false;
+    const Run* before = derived::run_before(channel_, run_);
+    if (before == nullptr || file.times.sent >= run_.alive_from() - kSlack ||
+        file.times.opened > before->last || !derived::has_restarted(channel_, run_, *before))
+      return false;
+    return std::ranges::any_of(name.files, [&](const File& own) {
+      return own.times.opened > before->last && name.was_given_to(run_.id, own.checksum());
+    });
+  }
+
   // Whether one route has shown a restart, and the file came sooner than the new process could have made it.
   // Until the run has gone on air, it may as well be a copy that has diverged.
   bool is_earlier_process(const NameNote& name, const File& file, Sequence sequence) const {
     if (run_.is_named() || run_.turn == 0 || run_.parent != 0 || run_.ahead_of_real_time) return false;
+    if (file.times.done >= run_.born) return false;
+    if (came_before_its_forerunner(file, sequence)) return true;
     const Run* before = derived::run_before(channel_, run_);
     if (before == nullptr || !follows(run_, *before)) return false;
     // One process sends one file under a name.
@@ -220,11 +247,38 @@ class Reading {
     };
     if (std::ranges::any_of(name.files, is_its_own)) return false;
     const Duration making = listed_ - duration_from(whole_, sequence + 1);
-    return file.times.done < std::min(run_.born, before->last + making) &&
+    return file.times.done < before->last + making &&
            derived::is_fenced(channel_, run_, before->born, before->last, [&](const Fence& fence) {
              return fence.earlier.route == fence.later.route && fence.earlier.sent <= before->last &&
                     fence.later.sent <= sent_;
            });
+  }
+
+  // A process sends its segments in order. So a file is not its own if it came before an earlier one was sent
+  // the same way, or sooner than any copy could be ahead.
+  bool came_before_its_forerunner(const File& file, Sequence sequence) const {
+    for (Sequence earlier = whole_.first; earlier < sequence; ++earlier) {
+      const NameNote* name = channel_.name(run_.label, whole_.at(earlier).path);
+      const auto came_later = [&](const File& own) {
+        const Duration lead = own.route == file.route ? kSlack : kMostLag;
+        return own.times.sent > file.times.done + lead && name->was_given_to(run_.id, own.checksum());
+      };
+      if (name != nullptr && std::ranges::any_of(name->files, came_later)) return true;
+    }
+    return false;
+  }
+
+  // Whether other bytes were published at this number than this route has brought while its sender lived.
+  bool differs(const NameNote& name, Sequence sequence) const {
+    if (run_.is_named() || run_.parent != 0) return true;
+    return std::ranges::any_of(name.files, [&](const File& file) {
+      const auto is_other = [&](const Use& use) {
+        return use.published && use.sequence == sequence && use.checksum != file.checksum() &&
+               use.given >= began_;
+      };
+      return file.route == route_ && file.times.latest >= began_ && !name.was_published(file.checksum()) &&
+             std::ranges::any_of(name.uses, is_other);
+    });
   }
 
   bool is_listed_twice(const NameNote& name, Sequence sequence) const {
@@ -288,7 +342,11 @@ class Reading {
     if (feed_.shared.empty() && !shared_paths(playlist_.segments.back()).empty() &&
         alive_until(channel_, *air) < came_)
       return std::nullopt;
-    return Verdict{Kind::kUnnamedStandby, "another encoder is on air, and this one stands by"};
+    const auto is_here = [&](RouteId route) { return address_of(route) == address_of(route_); };
+    return Verdict{
+        Kind::kUnnamedStandby,
+        fmt::format("another {} is on air, and this one stands by",
+                    std::ranges::any_of(air->routes, is_here) ? "stream from this address" : "encoder")};
   }
 
   const ChannelDraft& channel_;

@@ -49,7 +49,7 @@ class Unnamed : public testing::Test, public Rig {
          {std::pair{encoder.segment_path(number), encoder.content + std::to_string(number)},
           {encoder.path(), encoder.playlist(number)}}) {
       const auto reply = std::make_shared<Reply>();
-      const std::string target = fmt::format("/ingest/match{}/{}", encoder.label, path);
+      const std::string target = fmt::format("/ingest/{}{}/{}", channel, encoder.label, path);
       gateways.at(encoder.origin)
           ->handle({http::Method::kPut, target, headers, Bytes(body), nullptr,
                     IpAddress::parse(address).value_or(IpAddress{}), false, via_proxy},
@@ -97,6 +97,14 @@ TEST_F(Unnamed, APauseThatIsLongerThanTheRunsLifeCostsItsInitSegment) {
   wait(20min);
   expect_refusal(mp4.start_push(2), 412);
   EXPECT_EQ(with_inits(), "a0:x a1:x");
+}
+
+TEST_F(Unnamed, ARunWhoseInitSegmentIsInDoubtRecoversWithoutARestart) {
+  put("init.mp4", "x");
+  broadcast({mp4}, 0, 2);
+  wait(20s);
+  broadcast({mp4}, 2, 22);
+  KNOWN_ISSUE("unnamed-run-stays-refused", { EXPECT_THAT(with_inits(), EndsWith("a21:x")); });
 }
 
 TEST_F(Unnamed, ARunKeepsItsInitSegmentThroughAPauseIfItsNumbersOrDatesShowThatItWentOn) {
@@ -303,6 +311,119 @@ TEST_F(Unnamed, AQuickRestartMayListAtAnOriginThatLastSawTheOldRunsFirstPlaylist
   b.upload(0);
   EXPECT_EQ(b.at(1).list(0), 200);
   EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
+}
+
+// The kernel sends it again after its process has died, and the close comes a round trip later.
+TEST_F(Unnamed, AFileThatOutlivesItsProcessOnAnOpenConnectionIsNotTheNextRuns) {
+  struct Distant : Reply {
+    http::SocketCounters socket_counters() const override {
+      return {.peer_closed = has_closed, .round_trip = 40ms};
+    }
+  };
+  for (const bool has_died : {true, false}) {
+    channel = has_died ? "died" : "lives";
+    const auto connection = std::make_shared<Distant>();
+    next_connection = connection;
+    start_put("poster.jpg", "opens the connection");
+    wait(2500ms);
+    next_connection = connection;
+    start_put("v0.ts", "a0");
+    wait(40ms);
+    connection->has_closed = has_died;
+    wait(100ms);
+    EXPECT_EQ(a.list(0), has_died ? 409 : 200);
+    EXPECT_EQ(listed(0), has_died ? "" : "a0");
+  }
+}
+
+TEST_F(Unnamed, ADeadProcesssLateUploadDrawsNoRefusal) {
+  for (const int comes_before : {2, 3}) {
+    channel = fmt::format("before{}", comes_before);
+    const auto connection = start_put("poster.jpg", "opens the connection");
+    broadcast({a}, 0, 2);
+    wait(2s);
+    for (int number = 0; number < 5; ++number) {
+      wait(1s);
+      if (number == comes_before) {
+        connection->has_closed = true;
+        next_connection = connection;
+        start_put("v2.ts", "a2");
+      }
+      wait(1s);
+      EXPECT_EQ(b.push(number), 200) << comes_before << ' ' << number;
+    }
+    EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3 b4");
+  }
+}
+
+TEST_F(Unnamed, APlaylistThatOvertakesItsSegmentIsNotHeldForAFileFromTwoProcessesAgo) {
+  broadcast({a}, 0, 8);
+  wait(2s);
+  a.upload(8);
+  broadcast({a.holding("c")}, 0, 2);
+  wait(1s);
+  broadcast({b}, 0, 8);
+  wait(2s);
+  const auto reply = start_put("v.m3u8", b.playlist(8));
+  wait(50ms);
+  EXPECT_EQ(reply->response.status, 202);
+  b.upload(8);
+  EXPECT_THAT(listed(0), EndsWith("b7 b8"));
+}
+
+// Its twin: one process whose first playlist is 2.2 s late. A 202 would tell that one that its segment had
+// not come.
+TEST_F(Unnamed, AFirstPlaylistThatOvertakesItsSegmentDoesNotHoldItUpForADeadProcesssFile) {
+  a.upload(0);
+  wait(2200ms);
+  const Duration sent = world.elapsed();
+  const int status = b.list(0);
+  EXPECT_LT(world.elapsed() - sent, 600ms);
+  b.upload(0);
+  EXPECT_EQ(listed(0), "b0");
+  KNOWN_ISSUE("unnamed-replies-in-doubt", { EXPECT_EQ(status, 202); });
+}
+
+// The origins see the same of both. In one, the dash muxer opens its first segment's upload as that begins,
+// and its playlist takes 200 ms. In the other, a process opens the upload of a finished segment and dies. The
+// network holds that for 2 s, and loses the upload of the next process, which began 200 ms later.
+TEST_F(Unnamed, AFirstSegmentIsNotRefusedThoughItsUploadWasOpenedBeforeItsMedia) {
+  for (const char* bytes : {"dead", "own"}) {
+    channel = bytes;
+    wait(2s);
+    put_slowly("v0.ts", bytes, 2s);
+    wait(200ms);
+    a.list(0);
+  }
+  KNOWN_ISSUE("unnamed-first-segment-refused", { EXPECT_EQ(listed(0), "own"); });
+  channel = "dead";
+  EXPECT_EQ(listed(0), "");
+}
+
+// The origins see the same of both: one process, and a dead one whose playlist is lost and whose segment the
+// proxy holds until the next one's, which is lost too, would have come.
+TEST_F(Unnamed, BehindAProxyAFirstSegmentIsNotThatOfADeadProcessThatLeftNoOtherTrace) {
+  for (const char* bytes : {"own", "dead"}) {
+    channel = bytes;
+    push_from("192.0.2.1", true, a.holding(bytes), 0);
+  }
+  KNOWN_ISSUE("unnamed-behind-proxy", { EXPECT_EQ(listed(0), ""); });
+  channel = "own";
+  EXPECT_EQ(listed(0), "own0");
+}
+
+// A process finishes its init segment and dies. The next begins 500 ms later, and loses its own. The origins
+// see what they would see of one dash muxer whose playlists are 500 ms late.
+TEST_F(Unnamed, AnInitSegmentIsNotThatOfADeadProcessThatFinishedItJustBefore) {
+  for (const char* init : {"own", "dead"}) {
+    channel = init;
+    put("init.mp4", init);
+    wait(2500ms);
+    mp4.push(0);
+  }
+  KNOWN_ISSUE("unnamed-init-in-doubt", { EXPECT_EQ(with_inits(), ""); });
+  channel = "own";
+  EXPECT_EQ(with_inits(), "a0:own");
 }
 
 // A process opens the upload, sends it 2 s later and dies. The network holds it for 2 s, and loses the next

@@ -1,0 +1,22 @@
+# Unnamed runs were refused, or held up, with no fault of their own
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Playlists got 409 for as long as they listed a name under which a dead process's upload had come late | Any recent unpublished file might be the one meant | Not if the route has brought the published one since, or if it came on a connection from before a proved restart |
+| A playlist that overtook its segment was held for 3.5 s, and the segment behind it came too late | A file of that name from two processes ago might be the run's | Not if it came before the run sent an earlier segment. The reply is 202 at once |
+| The same, for a run's first playlist | Nothing shows whose the file is | The reply is 409 after 0.5 s, so the segment is in time |
+
+**Test.** `Unnamed.ADeadProcesssLateUploadDrawsNoRefusal`, `Unnamed.A*PlaylistThatOvertakesItsSegment*`. The rough oracle now demands every reply within 1 s where there is no fault.
+
+## What no rule can mend
+
+Each has a test that is expected to fail. In each, two histories bring the same requests at the same times.
+
+| Refusal | The healthy history | Its twin |
+|---|---|---|
+| A first segment | The `dash` muxer opens the upload as the segment begins, and its playlist takes 200 ms. Or the upload is on a connection from before the media, and the process dies before it is read | A process opens the upload of a finished segment, and dies. The network holds it for 2 s, and loses the upload of the next process |
+| 409 for a first playlist that overtakes its segment | A dead process left a file of that name 2.2 s before | The file is the sender's own, and its playlist is 2.2 s late. A 202 would say that all that has come is published |
+| 202 for a rewritten segment's playlist | One process wrote a name twice | A restart whose first segments were lost |
+| An fMP4 run after a long pause | It paused | A restart whose init segment and first segments were lost |
+
+The bytes do not help with a first segment: every process gives it the same timestamps. Taking it on an init segment's evidence was wrong in 2 of 600 broadcasts with stalls, so the twin does occur.
