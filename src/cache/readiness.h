@@ -4,7 +4,6 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 
 #include "timeline/entry.h"
 
@@ -12,30 +11,32 @@ namespace tidewave::cache {
 
 // The fetches that players are about to need, of slots that the relay has not vouched for.
 struct Backlog {
-  std::optional<timeline::Position> first;  // Of their slots. None: there are none.
-  std::uint64_t missing = 0;                // In bytes.
-  std::uint64_t received = 0;               // From the shields, ever.
+  timeline::Position first = 0;  // Of their slots.
+  std::uint64_t missing = 0;     // In bytes. Zero: there are none.
+  Duration age{};                // Of the oldest.
+  std::uint64_t received = 0;    // From the shields, in that time.
 };
 
 class Readiness {
  public:
   void follow(timeline::Position position, Instant now);
-  // Call once for each poll. Only entries that came at least `known_for` ago count.
-  void update(const Backlog& backlog, Duration known_for, Instant now);
+  // Only entries that had come by `known_since` count.
+  void update(const Backlog& backlog, Instant known_since);
+  // True once, if the last update was held up by a backlog and the next will not be.
+  bool has_caught_up(const Backlog& backlog);
+  bool is_behind() const { return is_behind_; }
   // What entries up to here have published is fetched, if it is wanted, or about to be. It never falls.
   timeline::Position through() const { return through_; }
 
  private:
-  struct Mark {
-    std::uint64_t count = 0;
+  struct Receipt {
+    timeline::Position position = 0;
     Instant at;
   };
 
-  bool is_on_course(const Backlog& backlog, Instant now);
-
   timeline::Position through_ = 0;
-  std::deque<Mark> positions_;  // Those after `through_`, and when they came.
-  std::deque<Mark> received_;   // Since there has been a backlog.
+  bool is_behind_ = false;
+  std::deque<Receipt> positions_;  // Those after `through_`.
 };
 
 }  // namespace tidewave::cache

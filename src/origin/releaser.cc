@@ -7,7 +7,7 @@
 namespace tidewave::origin {
 namespace {
 
-constexpr Duration kTick = 25ms;
+constexpr Duration kTick = 20ms;
 // Near sites have all vouched by then, so that one entry serves them all.
 constexpr Duration kSoonest = 200ms;
 // Relays speak twenty times a second, but a full link holds them up.
@@ -35,8 +35,9 @@ void Releaser::tick() {
   is_ticking_ = any_event(timeline::has_unreleased);
   if (!is_ticking_) return;
   tick_ = scheduler_.after(kTick, [this] { tick(); });
-  if (!replica_.leads() || is_unanswered_) return;
+  if (is_unanswered_) return;
   timeline::Release change = due(scheduler_.now());
+  if (!replica_.leads()) limit_to_lifting_holds(change);
   if (!any_event([&](const timeline::Event& event) { return timeline::releases_any(event, change); })) return;
   is_unanswered_ = true;
   replica_.submit(ingest::Fact{.what = std::move(change)},
@@ -52,6 +53,20 @@ timeline::Release Releaser::due(Instant now) {
     if (through < change.through) change.held[name] = through;
   }
   return change;
+}
+
+// The leader may be cut off from the shields. So may this origin, so it speaks only for sites that it hears.
+void Releaser::limit_to_lifting_holds(timeline::Release& change) const {
+  Position released = 0;
+  for (const auto& [name, channel] : log_.state().channels()) {
+    const timeline::Event& event = channel->newest();
+    if (event.ended) continue;
+    released = std::max(released, event.released.through);
+    for (const auto& [site, position] : event.released.held) {
+      if (!sites_.contains(site)) change.held[site] = 0;
+    }
+  }
+  change.through = std::min(change.through, released);
 }
 
 Duration Releaser::soonest() const {

@@ -37,6 +37,7 @@ class Releaser {
 
   void tick();
   timeline::Release due(Instant now);
+  void limit_to_lifting_holds(timeline::Release& change) const;
   Duration soonest() const;
   Position committed_by(Instant time) const;
 

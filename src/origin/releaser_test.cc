@@ -33,7 +33,7 @@ class Releasing : public testing::Test, public Trio {
 
   void tell() {
     for (std::size_t at = 0; at < kOrigins; ++at) {
-      if (host(at).running()) refresh(at, {.ready = ready});
+      if (host(at).running() && at != deaf) refresh(at, {.ready = ready});
     }
   }
 
@@ -47,6 +47,7 @@ class Releasing : public testing::Test, public Trio {
   }
 
   std::size_t witness = 0;
+  std::size_t deaf = kOrigins;  // No shield reaches it.
   cache::ReadySites ready;
   Duration published_at{};
 };
@@ -94,6 +95,21 @@ TEST_F(Releasing, ALeaderThatDiesBeforeARoundIsDueAddsUnderASecond) {
   }
   host(leader()).cut_power();
   EXPECT_LT(listed_after("pier"), 3000);
+}
+
+TEST_F(Releasing, ALeaderThatIsCutOffFromTheShieldsHoldsNobodyUp) {
+  begin();
+  publish_beside(0);
+  deaf = leader();
+  ready["pier"] = origin(witness).state().position();
+  EXPECT_LT(listed_after("pier"), 300);
+}
+
+TEST_F(Releasing, AFollowerThatIsCutOffFromTheShieldsReleasesNothing) {
+  begin();
+  deaf = (leader() + 2) % kOrigins;
+  publish_beside(0);
+  EXPECT_GT(listed_after("pier"), 1900);
 }
 
 TEST_F(Releasing, NothingWaitsBeforeFormat4) {

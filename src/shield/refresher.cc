@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "timeline/release.h"
 
 namespace tidewave::shield {
 namespace {
@@ -69,6 +70,10 @@ void Refresher::pass_on(overload::Report report) {
 void Refresher::pass_on_ready(const std::string& site, timeline::Position through) {
   timeline::Position& furthest = ready_[site];
   furthest = std::max(furthest, through);
+  // Every moment counts for a site that the origins are waiting for.
+  timeline::Position& told = told_ready_[site];
+  if (through > told && timeline::is_held_below(state(), site, through)) hurry();
+  told = std::max(told, std::min(through, state().position()));
 }
 
 bool Refresher::suspect(std::size_t origin) const {

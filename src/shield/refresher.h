@@ -90,7 +90,8 @@ class Refresher {
   std::optional<Instant> began_;
   std::optional<Error> lost_history_;
   std::map<std::string, overload::Report> reports_;  // By edge.
-  cache::ReadySites ready_;
+  cache::ReadySites ready_;                          // For the next round.
+  cache::ReadySites told_ready_;
   overload::PlacesTable places_;
   Handle timer_;
 };

@@ -55,6 +55,13 @@ WallTime published_at(const Event& event, const Slot& slot) {
   return event.last_published - (last - slot.added);
 }
 
+bool is_held_below(const State& state, std::string_view site, Position through) {
+  return std::ranges::any_of(state.channels(), [&](const auto& channel) {
+    const Event& event = channel.second->newest();
+    return released_through(event, site) < std::min(through, event.released.through);
+  });
+}
+
 bool has_unreleased(const Event& event) {
   return releases_any(event, {.through = kEverything});
 }

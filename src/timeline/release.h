@@ -7,7 +7,7 @@
 
 #include <string_view>
 
-#include "timeline/event.h"
+#include "timeline/state.h"
 
 namespace tidewave::timeline {
 
@@ -22,6 +22,8 @@ const Slot* newest_released(const Event& event, std::string_view site);
 // By the proposer's clock, for one of the event's last slots. For dashboards only.
 WallTime published_at(const Event& event, const Slot& slot);
 
+// Whether the site lacks some slot up to `through` that others have been given.
+bool is_held_below(const State& state, std::string_view site, Position through);
 // Whether some site has yet to be given some slot.
 bool has_unreleased(const Event& event);
 // Whether it gives some site some slot.
