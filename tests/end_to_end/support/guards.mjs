@@ -23,6 +23,12 @@ const KNOWN_MISSES = [
   { issue: "slow-when-full", guards: [PUBLISH, WAIT, START_UP], scenarios: /^share-greedy$/ },
   { issue: "slow-start", guards: [WAIT, PUBLISH], scenarios: /^home-links$/ },
   {
+    issue: "late-release",
+    guards: [PUBLISH],
+    scenarios: /^(slow-(shield|everything)|storm|faulty-relay)$/,
+    byAtMostMs: 150,
+  },
+  {
     issue: "packager-moves-late",
     guards: [UPLOAD, PUBLISH],
     scenarios: /^(origin-(links|stalls)|slow-(both|origin))$/,
@@ -32,8 +38,10 @@ const KNOWN_MISSES = [
 /** The name of the known issue, if this miss is one. @param {string} scenario @param {Check} guard */
 export function knownMiss(scenario, guard) {
   if (lagToMiss(guard) === Infinity) return undefined;
-  return KNOWN_MISSES.find(({ guards, scenarios }) => guards.includes(guard.name) && scenarios.test(scenario))
-    ?.issue;
+  return KNOWN_MISSES.find(
+    ({ guards, scenarios, byAtMostMs = Infinity }) =>
+      guards.includes(guard.name) && scenarios.test(scenario) && lagToMiss(guard) <= byAtMostMs,
+  )?.issue;
 }
 
 /** @param {string} text */

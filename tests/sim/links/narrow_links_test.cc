@@ -176,6 +176,23 @@ TEST(SoundLinks, GiveEverySegmentWithinASecond) {
   }
 }
 
+// A release waits for the bytes to come down, and for the relay's word to go up again.
+TEST(SoundLinks, OfEightyMillisecondsGiveEverySegmentWithinASecond) {
+  Match match(0, {});
+  for (const std::string& shield : match.tree.shields()) {
+    for (const std::string& node : match.tree.nodes()) {
+      if (node.starts_with("shield")) continue;
+      const Host& far = match.tree.host(node);
+      match.world.link(match.tree.host(shield), far).delay = 40ms;
+      match.world.link(far, match.tree.host(shield)).delay = 40ms;
+    }
+  }
+  const std::int64_t slowest = match.play(10s);
+  EXPECT_LT(slowest, 2000);
+  EXPECT_FALSE(match.tree.has_ceiling());
+  KNOWN_ISSUE("late-release", { EXPECT_LT(slowest, 1000); });
+}
+
 // Long enough for the ceiling to be raised in vain.
 TEST(NarrowLinks, AHalvedUplinkStallsNobody) {
   expect_no_stall({}, 60s, [](Match& match, Tree& tree) { match.narrow(tree.shields(), tree.edges(), 0.5); });
