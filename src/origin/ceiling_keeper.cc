@@ -8,7 +8,11 @@ namespace tidewave::origin {
 
 void CeilingKeeper::hear(std::span<const overload::Report> reports) {
   for (const overload::Report& report : reports) governor_.hear(report, scheduler_.now());
-  if (std::ranges::any_of(reports, &overload::Report::strained)) submit_changes();
+  // Several edges that are only short or delayed can lower a site too.
+  const auto is_urgent = [](const overload::Report& one) {
+    return one.strained || one.is_short || one.is_delayed;
+  };
+  if (std::ranges::any_of(reports, is_urgent)) submit_changes();
 }
 
 void CeilingKeeper::tick() {
