@@ -93,6 +93,8 @@ class ReplySink {
   virtual SocketCounters socket_counters() const { return {}; }
   // Lets the connection send only this many more bytes, until the next call. No value lifts the limit.
   virtual void limit_output(std::optional<std::size_t> /*bytes*/) {}
+  // Sends again what this machine's own queue had no room for. TCP tries only twice a second.
+  virtual void retry_output() {}
 
   std::unique_ptr<ConnectionState> state;
   bool favoured = false;  // Closed last under memory pressure, as long as it reads its replies.
@@ -109,6 +111,7 @@ class Responder {
   bool client_gone() const { return !sink_->wants(ticket_); }
   bool keep(const std::shared_ptr<void>& state) const { return sink_->keep(ticket_, state); }
   void limit_output(std::optional<std::size_t> bytes) const { sink_->limit_output(bytes); }
+  void retry_output() const { sink_->retry_output(); }
   SocketCounters socket_counters() const { return sink_->socket_counters(); }
   std::unique_ptr<ConnectionState>& connection_state() const { return sink_->state; }
   void favour_connection() const { sink_->favoured = true; }

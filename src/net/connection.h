@@ -72,6 +72,8 @@ class Connection final : private Protocol::Carrier {
   void wake() override;
   http::SocketCounters socket_counters() const override;
   void limit_output(std::optional<std::size_t> bytes) override;
+  // Taking the cork out makes the kernel send what it may, also if there was none.
+  void retry_output() override { socket_.cork(false); }
   const IpAddress& peer() const override { return peer_; }
 
   bool is_stranger() const;

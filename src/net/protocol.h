@@ -46,6 +46,7 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
     virtual const IpAddress& peer() const = 0;
     virtual http::SocketCounters socket_counters() const { return {}; }
     virtual void limit_output(std::optional<std::size_t> bytes) = 0;
+    virtual void retry_output() {}
   };
 
   Protocol(Service& service, Carrier& carrier) : service_(service), carrier_(&carrier) {}
@@ -70,6 +71,9 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
   }
   void limit_output(std::optional<std::size_t> bytes) override {
     if (attached()) carrier_->limit_output(bytes);
+  }
+  void retry_output() override {
+    if (attached()) carrier_->retry_output();
   }
 
   bool is_urgent() const { return is_urgent_; }
