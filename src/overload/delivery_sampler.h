@@ -30,7 +30,8 @@ class DeliverySampler {
     double end = 0;  // The socket's count of acknowledged bytes when it has arrived.
     double bytes = 0;
     double left = 0;
-    double weight = 1;                   // How many segments it stands for.
+    double weight = 1;                   // How many times its own bytes it stands for.
+    std::optional<Duration> usual;       // For its connection.
     std::optional<Duration> late_after;  // Until it has voted, as for the next.
     std::optional<Duration> played_after;
     std::optional<double> usual_loss;  // Of its connection, as a share of the bytes.
@@ -39,15 +40,23 @@ class DeliverySampler {
     bool is_held_by_link = false;
   };
 
+  // Segments that advance a player are sampled apart from the rest, such as its audio, which is far quicker.
+  struct Stratum {
+    double sent = 0;           // In this tick.
+    double sent_per_tick = 0;  // Smoothed.
+    double unsampled = 0;
+    double unsampled_bytes = 0;
+  };
+
+  static double claim(const Sample& sample, Duration taken);
   // Says whether the sample is finished with.
   static bool follow(Sample& sample, Usage& usage, Instant now);
 
   std::vector<Sample> samples_;
   Votes in_loop_;
   double released_ = 0;
-  double sent_ = 0;           // In this tick.
-  double sent_per_tick_ = 0;  // Smoothed.
-  double unsampled_ = 0;
+  Stratum advancing_;
+  Stratum others_;
 };
 
 }  // namespace tidewave::overload

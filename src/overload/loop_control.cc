@@ -119,6 +119,7 @@ void LoopControl::vacate(const Connection& connection, Instant now) {
 
 void LoopControl::apply(const Rates& rates) {
   pacer_.set_rate(rates.segments);
+  if (rates.link_is_idle) pacer_.forgive();
   spare_.set_rate(rates.excess);
 }
 

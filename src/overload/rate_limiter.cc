@@ -12,11 +12,11 @@ void RateLimiter::set_rate(double bytes_per_second) {
   rate_ = bytes_per_second;
 }
 
-// No more than a harmless burst is saved up.
+// No more than a harmless burst is saved up. But those who wait lose nothing by a timer that is late.
 bool RateLimiter::has_credit(Instant now) {
   const double elapsed = to_seconds(now - std::exchange(credited_at_, now));
-  credit_ =
-      rate_ == kUnlimited ? 0 : std::min(credit_ + rate_ * elapsed, rate_ * to_seconds(kQueueDelay) / 2);
+  const Duration saved = queue_.empty() ? 2 * kPaceStep : kRecent;
+  credit_ = rate_ == kUnlimited ? 0 : std::min(credit_ + rate_ * elapsed, rate_ * to_seconds(saved));
   return rate_ == kUnlimited || credit_ > 0;
 }
 
@@ -27,9 +27,10 @@ bool RateLimiter::take(double bytes, Instant now) {
 }
 
 void RateLimiter::wait(Instant needed_by, Waiter waiter) {
+  has_credit(loop_.now());
   waiting_bytes_ += waiter.bytes;
   queue_.emplace(needed_by, std::move(waiter));
-  if (!timer_) timer_ = loop_.after(kTick / 10, [this] { pump(); });
+  if (!timer_) timer_ = loop_.after(kPaceStep, [this] { pump(); });
 }
 
 void RateLimiter::release(Queue::iterator place) {
@@ -44,7 +45,7 @@ void RateLimiter::pump() {
   timer_ = nullptr;
   const Instant now = loop_.now();
   for (std::size_t left = queue_.size(); left > 0 && has_credit(now); --left) release(queue_.begin());
-  if (!queue_.empty() && !timer_) timer_ = loop_.after(kTick / 10, [this] { pump(); });
+  if (!queue_.empty() && !timer_) timer_ = loop_.after(kPaceStep, [this] { pump(); });
 }
 
 Duration RateLimiter::tick(Duration longest, Instant now) {

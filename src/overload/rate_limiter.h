@@ -1,6 +1,7 @@
 // Lets replies go at a given rate, the most urgent first. Belongs to one loop.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 
@@ -28,6 +29,8 @@ class RateLimiter {
   bool take(double bytes, Instant now);
   // For a reply that went without asking.
   void charge(double bytes) { credit_ -= bytes; }
+  // For when the replies that went have taken less time than the rate allowed for.
+  void forgive() { credit_ = std::max(credit_, 0.0); }
   void wait(Instant needed_by, Waiter waiter);
   // Drops the waiters that are not wanted, reminds the rest, and releases any that has waited for `longest`.
   // Gives the longest wait that is left.

@@ -73,6 +73,7 @@ struct Usage {
 
   double released_bytes = 0;   // Of all segments, to the link.
   double delivered_bytes = 0;  // Likewise, as acknowledged by the viewers.
+  double claimed_rate = 0;     // What those still under way would take of a wide link, in bytes a second.
   double quickest_late = 0;    // The best rate at which a late segment arrived, in bytes a second.
   double paced_bytes = 0;      // Waiting for the link.
   Duration paced_for{};        // The longest that any of them has waited.
@@ -87,6 +88,7 @@ struct Usage {
 struct Rates {
   double segments = kUnlimited;
   double excess = kUnlimited;  // Each request counts as kRequestBytes more.
+  bool link_is_idle = false;   // The next segment need not wait for the time that the last was given.
 };
 
 }  // namespace tidewave::overload
