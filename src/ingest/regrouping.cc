@@ -97,6 +97,22 @@ void forget_leavers(ChannelDraft& channel, Family& family) {
   for (auto& [path, track] : channel.tracks) track.number = track.family == family.id ? end : track.number;
 }
 
+// The positions that audio or subtitles have passed in other runs were those of the tracks that they have parted
+// from. Their own times will tell what is left of those runs.
+void forget_positions(ChannelDraft& channel, const Family& family) {
+  const auto period = std::ranges::find(channel.note.periods, family.period, &Period::id);
+  if (period == channel.note.periods.end() || has_variants(channel, family.id)) return;
+  for (auto& [id, run] : channel.runs) {
+    if (id == period->run || !run.is_named()) continue;
+    for (auto& [path, feed] : run.feeds) {
+      if (channel.tracks.at(path).family != family.id || feed.own_numbers) continue;
+      const Position first = feed.cells.empty() ? feed.high + 1 : feed.cells.begin()->first;
+      feed.floor = std::min(feed.floor, first);
+      run.next[family.id] = std::min(run.next_of(family.id), first);
+    }
+  }
+}
+
 // Moves tracks into a copy of their family. The first must be the furthest on.
 Family& split_off(ChannelDraft& channel, const std::vector<std::string>& paths) {
   const Track& first = channel.tracks.at(paths.front());
@@ -108,8 +124,10 @@ Family& split_off(ChannelDraft& channel, const std::vector<std::string>& paths) 
   for (auto& [run_id, run] : channel.runs) run.next[id] = run.next_of(old.id);
   take_back(channel, family, first.number);
   for (const std::string& path : paths) channel.tracks.at(path).family = id;
-  forget_leavers(channel, family);
-  forget_leavers(channel, old);
+  for (Family* each : {&family, &old}) {
+    forget_leavers(channel, *each);
+    forget_positions(channel, *each);
+  }
   return family;
 }
 
@@ -121,10 +139,15 @@ class Fitting {
 
   bool regroup() {
     const bool is_misfit = find_misfit();
+    if (!is_misfit && has_overtaken()) {
+      split_off(channel_, {path_});
+      return true;
+    }
     if (size_of(channel_, family_.id) == 1 || !(is_misfit || breaks_first())) return false;
     if (is_misfit && renumber()) return true;
     feed_->own_numbers |= is_misfit && !track_.id && run_->is_named() && has_other_date(cell(), row());
-    if (feed_->own_numbers && may_yet_be_renumbered()) return false;
+    if (feed_->own_numbers && may_yet_be_renumbered()) return renumber_by_cells();
+    if (feed_->own_numbers && may_only_be_held_up()) return false;
     if (!join_another()) found_family();
     feed_->floor = std::min(feed_->floor, position_);
     return true;
@@ -176,7 +199,13 @@ class Fitting {
   // A run that is cut otherwise may have none in common with the rows, however long it goes on.
   bool shares_no_position(Position position) const {
     const auto [shorter, longer] = std::minmax(feed_->segment, family_.usual);
-    return number_ == track_.number && feed_->estimated && !feed_->ended &&
+    // A variant's only segment may be a short one. Its ladder shows better how the run is cut.
+    const auto has_fitted = [&](const auto& each) {
+      const Cell* theirs = find_note(each.second.cells, position);
+      return is_sibling(channel_.tracks.at(each.first)) &&
+             (each.second.published_to != kNoPosition || (theirs != nullptr && fits(each.second, *theirs, row())));
+    };
+    return std::ranges::none_of(run_->feeds, has_fitted) && number_ == track_.number && feed_->estimated && !feed_->ended &&
            feed_->published_to == kNoPosition && std::abs(feed_->high - position) > 1 && !feed_->doubted &&
            track_.id && longer - shorter > longer / 4;
   }
@@ -205,9 +234,10 @@ class Fitting {
     if (!has_sibling_in_place()) return false;
     for (const auto& [position, cell] : feed_->cells) {
       const auto row = std::ranges::find_if(family_.rows, [&, &cell = cell](const Row& each) {
-        return each.run == run_->id && each.position && each.date && cell.segment.date &&
-               !has_other_date(cell, each) && std::chrono::abs(cell.start - each.start) <= 2 * kTolerance &&
-               fits(*feed_, cell, each);
+        if (each.run != run_->id || !each.position || !each.date || !cell.segment.date) return false;
+        const bool is_same_time = std::chrono::abs(cell.start - each.start) <= 2 * kTolerance ||
+                                  (feed_->estimated && std::chrono::abs(*cell.segment.date - *each.date) <= kTolerance);
+        return is_same_time && fits(*feed_, cell, each);
       });
       if (row == family_.rows.end()) continue;
       const Position by = row->position.value_or(position) - position;
@@ -219,12 +249,63 @@ class Fitting {
     return false;
   }
 
-  // It may be a little ahead of the others.
+  bool renumber_by_cells() {
+    return run_->is_named() && std::ranges::any_of(run_->feeds, [&](const auto& each) {
+      if (!is_sibling(channel_.tracks.at(each.first)) || each.second.own_numbers) return false;
+      const std::optional<Position> by = shift_between(*feed_, each.second);
+      if (by) give_numbers(*feed_, *by);
+      return by.has_value();
+    });
+  }
+
+  // Only a row for its own time can show where it belongs, and a run that is not on air makes none.
   bool may_yet_be_renumbered() {
     const Cell& first = feed_->cells.begin()->second;
-    const Row& newest = family_.rows.back();
-    return first.segment.date && newest.date && newest.run == run_->id && newest.end() < first.middle() &&
-           has_sibling_in_place() && !channel_.reached(first.listed + kPatience);
+    const auto is_past = [&](const Row& each) {
+      return each.run == run_->id && each.position && (!each.date || each.end() >= first.middle());
+    };
+    if (!first.segment.date || !has_sibling_in_place() || std::ranges::any_of(family_.rows, is_past)) return false;
+    return (run_->is_named() && run_->id != channel_.note.air) || !channel_.reached(first.listed + kPatience);
+  }
+
+  // With no dates, old numbers may be a variant's own or those of a playlist that was held up. In that case its
+  // next one shows it, or its ladder is in trouble too.
+  bool may_only_be_held_up() {
+    const Cell& first = feed_->cells.begin()->second;
+    if (first.segment.date || !feed_->by_arrival || feed_->published_to != kNoPosition || !has_sibling_in_place())
+      return false;
+    const auto is_on_time = [&](const auto& each) {
+      const Feed& other = each.second;
+      return is_sibling(channel_.tracks.at(each.first)) && !other.own_numbers && other.due() + kSilence > first.listed &&
+             other.made - other.end < other.zero + kPatience;
+    };
+    const auto is_ahead = [&](const auto& each) {
+      return is_sibling(channel_.tracks.at(each.first)) && each.second.high >= feed_->high;
+    };
+    const bool has_old_numbers = feed_->cells.begin()->first + feed_->shift == run_->first_sequence || std::ranges::any_of(run_->feeds, is_ahead);
+    if (feed_->fed > first.listed + kLongestAwaited || !has_old_numbers) return false;
+    const Cell& newest = feed_->cells.rbegin()->second;
+    const bool keeps_pace = &newest == &first || newest.listed > std::next(feed_->cells.rbegin())->second.listed + newest.segment.duration / 2;
+    return !keeps_pace || std::ranges::none_of(run_->feeds, is_on_time) || !channel_.reached(first.listed + kPatience);
+  }
+
+  // Audio or subtitles that have no segment for a position, which another track that lags is yet to bring. In one
+  // family, either would have to wait for long or the other lose it.
+  bool has_overtaken() {
+    Run* run = channel_.air();
+    const Feed* feed = run == nullptr ? nullptr : find_note(run->feeds, path_);
+    if (feed == nullptr || !track_.is_alternative || feed->own_numbers || feed->doubted) return false;
+    const Position next = run->next_of(family_.id);
+    const auto whole = std::find_if(feed->cells.lower_bound(next), feed->cells.end(),
+                                    [](const auto& each) { return each.second.is_whole(); });
+    const auto lags = [&](const auto& each) {
+      const Feed& other = each.second;
+      return channel_.tracks.at(each.first).family == family_.id && !other.ended && !other.own_numbers &&
+             other.high < next &&
+             channel_.now() < other.fed + other.target * 3 / 2 + kTolerance;
+    };
+    return whole != feed->cells.end() && whole->first > next && std::ranges::any_of(run->feeds, lags) &&
+           channel_.reached(whole->second.whole.value_or(kNever) + kPatience);
   }
 
   // Into a family that has just the row for it, as when a whole ladder leaves its audio.
@@ -263,7 +344,7 @@ class Fitting {
     std::vector<std::string> paths{path_};
     if (is_ladders_row()) return paths;
     for (const auto& [path, other] : channel_.tracks) {
-      if (is_sibling(other) && other.number <= track_.number) paths.push_back(path);
+      if (is_sibling(other) && (other.number <= track_.number || !other.id)) paths.push_back(path);
     }
     // With no other track to leave, a sibling that has no tag here would only make the same row again.
     if (paths.size() == size_of(channel_, family_.id) && cell().segment.discontinuity) paths.resize(1);
@@ -272,6 +353,10 @@ class Fitting {
 
   void found_family() {
     const std::vector<std::string> paths = leavers();
+    for (const std::string& path : paths) {
+      Number& number = channel_.tracks.at(path).number;
+      number = std::min(number, track_.number);
+    }
     Family& family = split_off(channel_, paths);
     // What it has passed of the run at these positions was not its own time.
     for (Row& passed : family.rows) {
