@@ -54,5 +54,17 @@ TEST_P(ShortLastSegment, AGapThatComesWithTheRestartRepeatsIt) {
 
 INSTANTIATE_TEST_SUITE_P(Formats, ShortLastSegment, testing::Range(3U, kNewestFormat + 1));
 
+TEST(HeldGaps, AreAllListedThoughTheyOutlastTheWindow) {
+  Broadcast match({.live_window = 6s, .format = kNewestFormat});
+  for (Number number = 1; number < 8; ++number) {
+    const Number listed = playlist_version(match.event(), {0})->next;
+    const Number first = first_listed(match.event(), {0});
+    match.commit({AddStandIn{0, number, std::nullopt, 2s}});
+    EXPECT_LE(first_listed(match.event(), {0}), listed);
+    EXPECT_GE(first_listed(match.event(), {0}), first);
+  }
+  EXPECT_EQ(first_listed(match.event(), {0}), 5);
+}
+
 }  // namespace
 }  // namespace tidewave::timeline

@@ -18,6 +18,9 @@ inline constexpr Number kMostRepeats = 3;
 // closing segment. With `before`, later slots do not count.
 Number listable_end(const Event& event, TrackId track, std::optional<Number> before = {});
 
+// Where it ended before the entry of the log that brought this number. The track must have the number.
+Number listable_end_before(const Event& event, TrackId track, Number number);
+
 // What a playlist lists at a number.
 struct Shown {
   Object object;

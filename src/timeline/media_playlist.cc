@@ -73,6 +73,20 @@ Number start_of_span(const Event& event, const View& view, Number next, Duration
   return next;
 }
 
+// Gaps that were held back, or that came together, may last longer than a short window. Each is listed once.
+Number with_unlisted_gaps(const Event& event, const View& view, Number first, Number next) {
+  constexpr Number kMostExtra = 8;
+  const Track& own = *event.tracks[view.track];
+  const auto is_gap = [&](Number number) { return own.has(number) && listed_slot(event, view, number).kind == Slot::Kind::kGap; };
+  if (first >= next || !own.has(next - 1) || !is_gap(first - 1)) return first;
+  const Number unlisted = listable_end_before(event, view.track, next - 1);
+  if (unlisted >= first || first - unlisted > kMostExtra) return first;
+  for (Number number = unlisted; number < first; ++number) {
+    if (!is_gap(number)) return first;
+  }
+  return unlisted;
+}
+
 std::string key_lines(const std::vector<Key>& keys, TrackId source) {
   std::string lines;
   for (const Key& key : keys) {
@@ -252,7 +266,8 @@ Number first_listed(const Event& event, const View& view) {
   const Number next = next_listed(event, view);
   // A higher target duration may ask for a longer playlist, but what has slid out does not come back.
   const Number raised_from = event.tracks[view.track]->raised_from;
-  return std::max(first_before(next), next > raised_from ? first_before(raised_from) : 0);
+  const Number first = std::max(first_before(next), next > raised_from ? first_before(raised_from) : 0);
+  return event.policy.format >= 4 ? with_unlisted_gaps(event, view, first, next) : first;
 }
 
 const Slot& listed_slot(const Event& event, const View& view, Number number) {
