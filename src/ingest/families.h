@@ -19,6 +19,9 @@ bool is_out_of_place(const ChannelDraft& channel, std::string_view path, const F
 // Until when a run that has no playlist for the track may only be making its first segment.
 StreamClock first_playlist_due(const ChannelDraft& channel, const Run& run, std::string_view path);
 
+// Whether one of the family's feeds keeps coming, but has yet to list the position of its next row.
+bool has_laggard(const ChannelDraft& channel, const Run& run, FamilyId family);
+
 // Makes room for new tracks: forgets those that viewers never got, and that have long listed nothing.
 void forget_idle_tracks(ChannelDraft& channel);
 

@@ -97,8 +97,8 @@ void forget_leavers(ChannelDraft& channel, Family& family) {
   for (auto& [path, track] : channel.tracks) track.number = track.family == family.id ? end : track.number;
 }
 
-// The positions that audio or subtitles have passed in other runs were those of the tracks that they have parted
-// from. Their own times will tell what is left of those runs.
+// The positions that audio or subtitles have passed in other runs were those of the tracks that they have
+// parted from. Their own times will tell what is left of those runs.
 void forget_positions(ChannelDraft& channel, const Family& family) {
   const auto period = std::ranges::find(channel.note.periods, family.period, &Period::id);
   if (period == channel.note.periods.end() || has_variants(channel, family.id)) return;
@@ -148,6 +148,7 @@ class Fitting {
     feed_->own_numbers |= is_misfit && !track_.id && run_->is_named() && has_other_date(cell(), row());
     if (feed_->own_numbers && may_yet_be_renumbered()) return renumber_by_cells();
     if (feed_->own_numbers && may_only_be_held_up()) return false;
+    if (feed_->own_numbers && goes_on_for_ladder()) return true;
     if (!join_another()) found_family();
     feed_->floor = std::min(feed_->floor, position_);
     return true;
@@ -203,11 +204,12 @@ class Fitting {
     const auto has_fitted = [&](const auto& each) {
       const Cell* theirs = find_note(each.second.cells, position);
       return is_sibling(channel_.tracks.at(each.first)) &&
-             (each.second.published_to != kNoPosition || (theirs != nullptr && fits(each.second, *theirs, row())));
+             (each.second.published_to != kNoPosition ||
+              (theirs != nullptr && fits(each.second, *theirs, row())));
     };
-    return std::ranges::none_of(run_->feeds, has_fitted) && number_ == track_.number && feed_->estimated && !feed_->ended &&
-           feed_->published_to == kNoPosition && std::abs(feed_->high - position) > 1 && !feed_->doubted &&
-           track_.id && longer - shorter > longer / 4;
+    return std::ranges::none_of(run_->feeds, has_fitted) && number_ == track_.number && feed_->estimated &&
+           !feed_->ended && feed_->published_to == kNoPosition && std::abs(feed_->high - position) > 1 &&
+           !feed_->doubted && track_.id && longer - shorter > longer / 4;
   }
 
   // Discontinuities show whether a feed that is doubted only lags.
@@ -235,8 +237,9 @@ class Fitting {
     for (const auto& [position, cell] : feed_->cells) {
       const auto row = std::ranges::find_if(family_.rows, [&, &cell = cell](const Row& each) {
         if (each.run != run_->id || !each.position || !each.date || !cell.segment.date) return false;
-        const bool is_same_time = std::chrono::abs(cell.start - each.start) <= 2 * kTolerance ||
-                                  (feed_->estimated && std::chrono::abs(*cell.segment.date - *each.date) <= kTolerance);
+        const bool is_same_time =
+            std::chrono::abs(cell.start - each.start) <= 2 * kTolerance ||
+            (feed_->estimated && std::chrono::abs(*cell.segment.date - *each.date) <= kTolerance);
         return is_same_time && fits(*feed_, cell, each);
       });
       if (row == family_.rows.end()) continue;
@@ -251,11 +254,23 @@ class Fitting {
 
   bool renumber_by_cells() {
     return run_->is_named() && std::ranges::any_of(run_->feeds, [&](const auto& each) {
-      if (!is_sibling(channel_.tracks.at(each.first)) || each.second.own_numbers) return false;
-      const std::optional<Position> by = shift_between(*feed_, each.second);
-      if (by) give_numbers(*feed_, *by);
-      return by.has_value();
-    });
+             if (!is_sibling(channel_.tracks.at(each.first)) || each.second.own_numbers) return false;
+             const std::optional<Position> by = shift_between(*feed_, each.second);
+             if (by) give_numbers(*feed_, *by);
+             return by.has_value();
+           });
+  }
+
+  // It begins where the last row ends, and its ladder has brought nothing since.
+  bool goes_on_for_ladder() {
+    const auto& [position, first] = *feed_->cells.begin();
+    const Row& last = family_.rows.back();
+    if (!run_->is_named() || !has_sibling_in_place() || last.run != run_->id || !last.position ||
+        !last.date || !first.segment.date ||
+        std::chrono::abs(*last.date + last.duration - *first.segment.date) > kTolerance)
+      return false;
+    give_numbers(*feed_, *last.position + 1 - position);
+    return true;
   }
 
   // Only a row for its own time can show where it belongs, and a run that is not on air makes none.
@@ -264,33 +279,39 @@ class Fitting {
     const auto is_past = [&](const Row& each) {
       return each.run == run_->id && each.position && (!each.date || each.end() >= first.middle());
     };
-    if (!first.segment.date || !has_sibling_in_place() || std::ranges::any_of(family_.rows, is_past)) return false;
+    if (!first.segment.date || !has_sibling_in_place() || std::ranges::any_of(family_.rows, is_past))
+      return false;
     return (run_->is_named() && run_->id != channel_.note.air) || !channel_.reached(first.listed + kPatience);
   }
 
-  // With no dates, old numbers may be a variant's own or those of a playlist that was held up. In that case its
-  // next one shows it, or its ladder is in trouble too.
+  // With no dates, old numbers may be a variant's own or those of a playlist that was held up. In that case
+  // its next one shows it, or its ladder is in trouble too.
   bool may_only_be_held_up() {
     const Cell& first = feed_->cells.begin()->second;
-    if (first.segment.date || !feed_->by_arrival || feed_->published_to != kNoPosition || !has_sibling_in_place())
+    if (first.segment.date || !feed_->by_arrival || feed_->published_to != kNoPosition ||
+        !has_sibling_in_place())
       return false;
     const auto is_on_time = [&](const auto& each) {
       const Feed& other = each.second;
-      return is_sibling(channel_.tracks.at(each.first)) && !other.own_numbers && other.due() + kSilence > first.listed &&
-             other.made - other.end < other.zero + kPatience;
+      return is_sibling(channel_.tracks.at(each.first)) && !other.own_numbers &&
+             other.due() + kSilence > first.listed && other.made - other.end < other.zero + kPatience;
     };
     const auto is_ahead = [&](const auto& each) {
       return is_sibling(channel_.tracks.at(each.first)) && each.second.high >= feed_->high;
     };
-    const bool has_old_numbers = feed_->cells.begin()->first + feed_->shift == run_->first_sequence || std::ranges::any_of(run_->feeds, is_ahead);
+    const bool has_old_numbers = feed_->cells.begin()->first + feed_->shift == run_->first_sequence ||
+                                 std::ranges::any_of(run_->feeds, is_ahead);
     if (feed_->fed > first.listed + kLongestAwaited || !has_old_numbers) return false;
     const Cell& newest = feed_->cells.rbegin()->second;
-    const bool keeps_pace = &newest == &first || newest.listed > std::next(feed_->cells.rbegin())->second.listed + newest.segment.duration / 2;
-    return !keeps_pace || std::ranges::none_of(run_->feeds, is_on_time) || !channel_.reached(first.listed + kPatience);
+    const bool keeps_pace =
+        &newest == &first ||
+        newest.listed > std::next(feed_->cells.rbegin())->second.listed + newest.segment.duration / 2;
+    return !keeps_pace || std::ranges::none_of(run_->feeds, is_on_time) ||
+           !channel_.reached(first.listed + kPatience);
   }
 
-  // Audio or subtitles that have no segment for a position, which another track that lags is yet to bring. In one
-  // family, either would have to wait for long or the other lose it.
+  // Audio or subtitles that have no segment for a position, which another track that lags is yet to bring. In
+  // one family, either would have to wait for long or the other lose it.
   bool has_overtaken() {
     Run* run = channel_.air();
     const Feed* feed = run == nullptr ? nullptr : find_note(run->feeds, path_);
@@ -298,13 +319,7 @@ class Fitting {
     const Position next = run->next_of(family_.id);
     const auto whole = std::find_if(feed->cells.lower_bound(next), feed->cells.end(),
                                     [](const auto& each) { return each.second.is_whole(); });
-    const auto lags = [&](const auto& each) {
-      const Feed& other = each.second;
-      return channel_.tracks.at(each.first).family == family_.id && !other.ended && !other.own_numbers &&
-             other.high < next &&
-             channel_.now() < other.fed + other.target * 3 / 2 + kTolerance;
-    };
-    return whole != feed->cells.end() && whole->first > next && std::ranges::any_of(run->feeds, lags) &&
+    return whole != feed->cells.end() && whole->first > next && has_laggard(channel_, *run, family_.id) &&
            channel_.reached(whole->second.whole.value_or(kNever) + kPatience);
   }
 

@@ -77,7 +77,9 @@ Number start_of_span(const Event& event, const View& view, Number next, Duration
 Number with_unlisted_gaps(const Event& event, const View& view, Number first, Number next) {
   constexpr Number kMostExtra = 8;
   const Track& own = *event.tracks[view.track];
-  const auto is_gap = [&](Number number) { return own.has(number) && listed_slot(event, view, number).kind == Slot::Kind::kGap; };
+  const auto is_gap = [&](Number number) {
+    return own.has(number) && listed_slot(event, view, number).kind == Slot::Kind::kGap;
+  };
   if (first >= next || !own.has(next - 1) || !is_gap(first - 1)) return first;
   const Number unlisted = listable_end_before(event, view.track, next - 1);
   if (unlisted >= first || first - unlisted > kMostExtra) return first;
