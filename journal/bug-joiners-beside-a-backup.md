@@ -27,6 +27,4 @@
 
 **Cost.** The language that comes back waits for as long as the other lags. A standby holds up to 10 s more at its start.
 
-**Left.** The setting `all_at_once` still has wrong broadcasts. In those that were read, a rendition joins, comes back or lags while the source changes. It loses a segment or two
-whose time was filled with gaps before anything had told of it, or a variant stays apart from its ladder, as nothing merges families. Two are expected failures.
-The last sweep also found one broadcast whose audio began 6 s late and still came before the first video, which was then refused. No fix was tried. It is an expected failure too.
+**Left.** See [bug-changes-at-once.md](bug-changes-at-once.md).

@@ -141,10 +141,10 @@ TEST(RareBroadcasts, AnUnnamedRunsFirstSegmentIsNotRefusedOnAHealthyNetwork) {
   KNOWN_ISSUE("unnamed-first-segment-refused", { EXPECT_EQ(broadcast.findings.unlisted, 0); });
 }
 
-// With no dates, it sends what one would that began later and counts from the same number.
+// With no dates, its first playlist is that of one that began later and counts from the same number.
 TEST(RareBroadcasts, AVariantThatIsFirstHeardSecondsLateIsNumberedLikeTheOthers) {
-  const Broadcast broadcast(204001946, kSettings.at("proxy"), true);
-  KNOWN_ISSUE("late-variant-apart", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+  for (const int seed : {204001946, 7101385, 7102473, 7105399, 7108209, 7110052, 7112694, 7201438, 7202404})
+    EXPECT_EQ(Broadcast(seed, kSettings.at("proxy"), true).findings.wrong, std::set<std::string>()) << seed;
 }
 
 // Its first playlists are late, so nothing shows that another rendition may stand in for its last segment.

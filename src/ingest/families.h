@@ -33,6 +33,10 @@ Number joining_number(const Family& beside);
 std::size_t size_of(const ChannelDraft& channel, FamilyId family);
 // Whether they are two variants, of which one might be listed in place of the other.
 bool share_ladder(const Track& track, const Track& other);
+// Whether they are also in one family.
+bool are_siblings(const Track& track, const Track& other);
+// Whether the run has a feed for a sibling of the track, and that has the family's numbers.
+bool has_sibling_in_place(const ChannelDraft& channel, const Run& run, const Track& track);
 // Whether two feeds of a run show, with no row to judge by, that their tracks are cut at different times.
 bool is_cut_apart(const ChannelDraft& channel, const Run& run, const std::string& path,
                   const std::string& other_path);

@@ -130,6 +130,25 @@ Duration live_end(const ChannelDraft& channel, const Run& run, const Feed& feed)
   return leader == nullptr ? feed.end : live_end(*leader, feed.made);
 }
 
+// A track that drifts does so little by little. A jump comes from playlists that were lost.
+bool is_guess(const Feed& feed, const Cell& cell, const Row& row) {
+  return feed.estimated || row.estimated || std::chrono::abs(cell.start - row.start) > 2 * kTolerance;
+}
+
+// Each rendition's dates may come from its own reading of the clock.
+bool has_other_date(const Cell& cell, const Row& row) {
+  return cell.segment.date && row.date &&
+         std::chrono::abs(*cell.segment.date - *row.date) > std::max(row.duration / 2, kTolerance);
+}
+
+bool fits(const Feed& feed, const Cell& cell, const Row& row) {
+  const Duration error =
+      is_guess(feed, cell, row) ? cell.segment.duration - row.duration : cell.end() - row.end();
+  // A last segment may be cut short.
+  return !has_other_date(cell, row) && (row.last || error <= kTolerance) &&
+         (cell.last || error >= -kTolerance);
+}
+
 void move_in_time(Feed& feed, Duration by) {
   feed.end += by;
   feed.zero -= by;

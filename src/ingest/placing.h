@@ -26,6 +26,12 @@ void place_in(const ChannelDraft& channel, const Run& run, Feed& feed, Sequence 
 // Where the feed would end if it lagged no more than the others.
 Duration live_end(const ChannelDraft& channel, const Run& run, const Feed& feed);
 
+// Whether the cell's or the row's start is only an estimate.
+bool is_guess(const Feed& feed, const Cell& cell, const Row& row);
+bool has_other_date(const Cell& cell, const Row& row);
+// Whether the two cover the same time.
+bool fits(const Feed& feed, const Cell& cell, const Row& row);
+
 void move_in_time(Feed& feed, Duration by);
 // Moves all that the family has of the run: its feeds and its rows.
 void move_in_time(ChannelDraft& channel, Run& run, Family& family, Duration by);

@@ -7,52 +7,12 @@
 #include "ingest/feeds.h"
 #include "ingest/limits.h"
 #include "ingest/placing.h"
+#include "ingest/renumbering.h"
 
 namespace tidewave::ingest {
 namespace {
 
 constexpr FamilyId kNoFamily = std::numeric_limits<FamilyId>::max();
-
-// A track that drifts does so little by little. A jump comes from playlists that were lost.
-bool is_guess(const Feed& feed, const Cell& cell, const Row& row) {
-  return feed.estimated || row.estimated || std::chrono::abs(cell.start - row.start) > 2 * kTolerance;
-}
-
-// Each rendition's dates may come from its own reading of the clock.
-bool has_other_date(const Cell& cell, const Row& row) {
-  return cell.segment.date && row.date &&
-         std::chrono::abs(*cell.segment.date - *row.date) > std::max(row.duration / 2, kTolerance);
-}
-
-bool fits(const Feed& feed, const Cell& cell, const Row& row) {
-  const Duration error =
-      is_guess(feed, cell, row) ? cell.segment.duration - row.duration : cell.end() - row.end();
-  // A last segment may be cut short.
-  return !has_other_date(cell, row) && (row.last || error <= kTolerance) &&
-         (cell.last || error >= -kTolerance);
-}
-
-// What gives a feed the numbers that another has for the same dates, once both have listed one moment.
-std::optional<Position> shift_between(const Feed& feed, const Feed& other) {
-  const auto position_ending_at = [](const Feed& each, WallTime date) -> std::optional<Position> {
-    for (const auto& [position, cell] : each.cells) {
-      if (cell.segment.date &&
-          std::chrono::abs(*cell.segment.date + cell.segment.duration - date) <= kTolerance)
-        return position;
-    }
-    return std::nullopt;
-  };
-  if (!feed.end_date || !other.end_date) return std::nullopt;
-  if (const auto theirs = position_ending_at(other, *feed.end_date)) return *theirs - feed.high;
-  if (const auto own = position_ending_at(feed, *other.end_date)) return other.high - *own;
-  return std::nullopt;
-}
-
-void give_numbers(Feed& feed, Position by) {
-  shift_positions(feed, by);
-  if (!feed.cells.empty()) feed.floor = feed.cells.begin()->first;
-  feed.own_numbers = feed.doubted = false;
-}
 
 // As if the family had made no rows from `end` on.
 void take_back(ChannelDraft& channel, Family& family, Number end) {
@@ -144,11 +104,13 @@ class Fitting {
       return true;
     }
     if (size_of(channel_, family_.id) == 1 || !(is_misfit || breaks_first())) return false;
-    if (is_misfit && renumber()) return true;
+    Renumbering renumbering(channel_, *run_, path_);
+    if (is_misfit && (feed_->own_numbers || has_other_date(cell(), row())) && renumbering.by_rows())
+      return true;
     feed_->own_numbers |= is_misfit && !track_.id && run_->is_named() && has_other_date(cell(), row());
-    if (feed_->own_numbers && may_yet_be_renumbered()) return renumber_by_cells();
-    if (feed_->own_numbers && may_only_be_held_up()) return false;
-    if (feed_->own_numbers && goes_on_for_ladder()) return true;
+    if (feed_->own_numbers && renumbering.awaits_row()) return renumbering.by_cells();
+    if (feed_->own_numbers && renumbering.may_only_be_held_up()) return false;
+    if (feed_->own_numbers && renumbering.after_last_row()) return true;
     if (!join_another()) found_family();
     feed_->floor = std::min(feed_->floor, position_);
     return true;
@@ -221,94 +183,7 @@ class Fitting {
     return has_break || (!feed_->doubted && can_break_before(channel_, family_, number_));
   }
 
-  bool is_sibling(const Track& other) const {
-    return other.family == family_.id && share_ladder(track_, other);
-  }
-  bool has_sibling_in_place() const {
-    return std::ranges::any_of(run_->feeds, [&](const auto& each) {
-      return is_sibling(channel_.tracks.at(each.first)) && !each.second.own_numbers;
-    });
-  }
-
-  // To the numbers that its ladder has for the same dates. An unnamed run's shifts also tell it from others.
-  bool renumber() {
-    if (!feed_->own_numbers && !has_other_date(cell(), row())) return false;
-    if (!has_sibling_in_place()) return false;
-    for (const auto& [position, cell] : feed_->cells) {
-      const auto row = std::ranges::find_if(family_.rows, [&, &cell = cell](const Row& each) {
-        if (each.run != run_->id || !each.position || !each.date || !cell.segment.date) return false;
-        const bool is_same_time =
-            std::chrono::abs(cell.start - each.start) <= 2 * kTolerance ||
-            (feed_->estimated && std::chrono::abs(*cell.segment.date - *each.date) <= kTolerance);
-        return is_same_time && fits(*feed_, cell, each);
-      });
-      if (row == family_.rows.end()) continue;
-      const Position by = row->position.value_or(position) - position;
-      if (by == 0 ? !feed_->own_numbers : !run_->is_named()) return false;
-      if (!track_.id) track_.number = family_.first + (row - family_.rows.begin());
-      give_numbers(*feed_, by);
-      return true;
-    }
-    return false;
-  }
-
-  bool renumber_by_cells() {
-    return run_->is_named() && std::ranges::any_of(run_->feeds, [&](const auto& each) {
-             if (!is_sibling(channel_.tracks.at(each.first)) || each.second.own_numbers) return false;
-             const std::optional<Position> by = shift_between(*feed_, each.second);
-             if (by) give_numbers(*feed_, *by);
-             return by.has_value();
-           });
-  }
-
-  // It begins where the last row ends, and its ladder has brought nothing since.
-  bool goes_on_for_ladder() {
-    const auto& [position, first] = *feed_->cells.begin();
-    const Row& last = family_.rows.back();
-    if (!run_->is_named() || !has_sibling_in_place() || last.run != run_->id || !last.position ||
-        !last.date || !first.segment.date ||
-        std::chrono::abs(*last.date + last.duration - *first.segment.date) > kTolerance)
-      return false;
-    give_numbers(*feed_, *last.position + 1 - position);
-    return true;
-  }
-
-  // Only a row for its own time can show where it belongs, and a run that is not on air makes none.
-  bool may_yet_be_renumbered() {
-    const Cell& first = feed_->cells.begin()->second;
-    const auto is_past = [&](const Row& each) {
-      return each.run == run_->id && each.position && (!each.date || each.end() >= first.middle());
-    };
-    if (!first.segment.date || !has_sibling_in_place() || std::ranges::any_of(family_.rows, is_past))
-      return false;
-    return (run_->is_named() && run_->id != channel_.note.air) || !channel_.reached(first.listed + kPatience);
-  }
-
-  // With no dates, old numbers may be a variant's own or those of a playlist that was held up. In that case
-  // its next one shows it, or its ladder is in trouble too.
-  bool may_only_be_held_up() {
-    const Cell& first = feed_->cells.begin()->second;
-    if (first.segment.date || !feed_->by_arrival || feed_->published_to != kNoPosition ||
-        !has_sibling_in_place())
-      return false;
-    const auto is_on_time = [&](const auto& each) {
-      const Feed& other = each.second;
-      return is_sibling(channel_.tracks.at(each.first)) && !other.own_numbers &&
-             other.due() + kSilence > first.listed && other.made - other.end < other.zero + kPatience;
-    };
-    const auto is_ahead = [&](const auto& each) {
-      return is_sibling(channel_.tracks.at(each.first)) && each.second.high >= feed_->high;
-    };
-    const bool has_old_numbers = feed_->cells.begin()->first + feed_->shift == run_->first_sequence ||
-                                 std::ranges::any_of(run_->feeds, is_ahead);
-    if (feed_->fed > first.listed + kLongestAwaited || !has_old_numbers) return false;
-    const Cell& newest = feed_->cells.rbegin()->second;
-    const bool keeps_pace =
-        &newest == &first ||
-        newest.listed > std::next(feed_->cells.rbegin())->second.listed + newest.segment.duration / 2;
-    return !keeps_pace || std::ranges::none_of(run_->feeds, is_on_time) ||
-           !channel_.reached(first.listed + kPatience);
-  }
+  bool is_sibling(const Track& other) const { return are_siblings(track_, other); }
 
   // Audio or subtitles that have no segment for a position, which another track that lags is yet to bring. In
   // one family, either would have to wait for long or the other lose it.
@@ -344,7 +219,7 @@ class Fitting {
 
   // Whether the row is a sibling's, and not only that of audio or subtitles.
   bool is_ladders_row() const {
-    if (feed_->own_numbers || feed_->doubted) return has_sibling_in_place();
+    if (feed_->own_numbers || feed_->doubted) return has_sibling_in_place(channel_, *run_, track_);
     return std::ranges::any_of(run_->feeds, [&](const auto& each) {
       const Track& other = channel_.tracks.at(each.first);
       if (!is_sibling(other) || each.second.own_numbers) return false;
@@ -424,10 +299,8 @@ void regroup_standby(ChannelDraft& channel, Run& run, const std::string& path) {
   for (auto& [other_path, other] : run.feeds) {
     const Track& mate = channel.tracks.at(other_path);
     if (&mate == &track || mate.family != track.family) continue;
-    if (run.is_named() && share_ladder(track, mate) && feed.own_numbers != other.own_numbers) {
-      Feed& joiner = feed.own_numbers ? feed : other;
-      if (const auto by = shift_between(joiner, feed.own_numbers ? other : feed)) give_numbers(joiner, *by);
-    }
+    if (share_ladder(track, mate) && feed.own_numbers != other.own_numbers)
+      Renumbering(channel, run, feed.own_numbers ? path : other_path).by_cells();
     // Rows will tell of variants whose lengths agree. Their places may have been guessed.
     if (share_ladder(track, mate) && std::chrono::abs(feed.segment - other.segment) <= kTolerance) continue;
     if (!is_cut_apart(channel, run, path, other_path)) continue;
