@@ -22,8 +22,6 @@
 | A run whose audio was all gaps counted as silent before its first video, and the event ended. | A declared gap shows life. |
 | Four long gaps came at once and outlasted a 20 s window, so the first was never listed. | In format 4 the playlist reaches back to it once. |
 
-FIGURES
-
 **Tried.** A family for every audio and subtitle rendition from the start would remove the fourth root whole. It was not built: players that are known to work get equal numbers today.
 Listing a late segment with a shorter `EXTINF` would keep the sum of lengths right, but playlists keep the packager's lengths.
 

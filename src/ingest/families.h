@@ -10,6 +10,8 @@ namespace tidewave::ingest {
 void choose_family(ChannelDraft& channel, Run& run, const std::string& path);
 // Notes whether the feed's numbers mean the same times as those of the others in its family.
 void check_numbers(ChannelDraft& channel, Run& run, const std::string& path);
+// For the first playlist since an earlier release, which took equal numbers for equal times, had the feed.
+void review_place(ChannelDraft& channel, Run& run, const std::string& path);
 // For each later playlist that adds something, `pause` after the last. A feed that stays far behind the
 // others has left and come back, and goes on at the live end. One that has caught up is no longer doubted.
 void watch_lag(ChannelDraft& channel, Run& run, const std::string& path, Duration pause);

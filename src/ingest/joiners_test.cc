@@ -142,6 +142,23 @@ TEST_F(Joiners, ALanguageThatComesBackAheadCostsOneThatLagsNothing) {
   EXPECT_THAT(listing("a2"), testing::Not(HasSubstr("gap")));
 }
 
+// An earlier release lined it up by its numbers, and noted no doubt.
+TEST_F(Joiners, OneFromBeforeAnUpgradeAddsNoDiscontinuity) {
+  has_dates = false;
+  play("main.1", 0, {{.name = "v1", .lengths = "2*10 |2*8", .delay = 0.1}, {"v2", "2*7 |2*8", 6}});
+  wait(13s);
+  NoteEdits edits;
+  for (auto [key, feed] : publisher.ledger().notes().tables().feeds) {
+    feed.doubted = feed.by_arrival = false;
+    feed.zero = kNever;
+    edits.feeds[key] = feed;
+  }
+  publisher.apply({state().next_entry(publisher.clock(), {}, {}), encode_notes(edits)});
+  finish();
+  for (const std::string_view name : {"v1", "v2"})
+    EXPECT_THAT(listing(name), testing::ContainsRegex(fmt::format("^[^|]*:18 \\| main.1:{}:20[^|]*$", name)));
+}
+
 class RestartedVariant : public testing::TestWithParam<std::tuple<bool, int>>, public ScriptedRuns {};
 
 TEST_P(RestartedVariant, LeavesTheOthersWhole) {
