@@ -11,6 +11,7 @@ CellServer::CellServer(Scheduler& scheduler, metrics::Registry& metrics, const F
     : scheduler_(scheduler),
       site_(std::move(site)),
       follower_(follower),
+      segments_(segments),
       fills_(scheduler, metrics, segments.filler(),
              {.state = [this]() -> const timeline::State& { return follower_.feed().state(); },
               // Behind a full link it is stale but still fetching, and the others would only swamp that link.
@@ -51,6 +52,7 @@ void CellServer::handle(const http::Request& request, http::Responder responder)
 http::Response CellServer::answer_refresh(const http::Request& request) {
   auto query = read_query(request, cluster_id_);
   if (!query) return http::text_response(400, query.error().message);
+  segments_.hear_from(request.caller->name);
   overload::check_reports(query->reports, *request.caller, own_site_);
   for (overload::Report& report : query->reports) follower_.report(std::move(report));
   const std::optional<Duration> age = follower_.age();

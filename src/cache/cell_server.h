@@ -29,6 +29,7 @@ class CellServer final : public http::Handler {
   std::string site_;
   SiteDirectory own_site_;
   Follower& follower_;
+  SegmentCache& segments_;
   FillServer fills_;
   PathProbe probe_;
 };

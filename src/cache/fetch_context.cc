@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "cache/hedged_fetch.h"
+#include "cache/link_warmer.h"
 
 namespace tidewave::cache {
 namespace {
@@ -13,6 +14,7 @@ constexpr std::size_t kLeastPiece = 4 << 10;
 constexpr Duration kBurstGap = 50ms;
 // Requests that are overdue leave the window without any event.
 constexpr Duration kLookAgain = 10ms;
+constexpr Duration kBetweenGreetings = 250ms;
 
 const metrics::CounterDef kRequests{
     "tidewave_cache_upstream_requests_total",
@@ -67,9 +69,21 @@ void FetchContext::share_window() {
     share_timer_ = scheduler.after(0us, [this] { share_window_now(); });
 }
 
+void FetchContext::greet(const Address& shield) {
+  const Instant now = scheduler.now();
+  Greeting& greeting = greetings_[shield];
+  if (now < greeting.next_at) return;
+  greeting.next_at = now + kBetweenGreetings + links.round_trip(shield).value_or(0s);
+  greeting.call = transport.send(shield, {.target = std::string(kGreetingPath)},
+                                 [this, shield, now](const Result<http::Response>& response) {
+                                   if (response) links.answered(shield, now);
+                                 });
+}
+
 void FetchContext::note_poll(const Address& shield, Instant sent) {
   const Instant now = scheduler.now();
   links.note_contact(now);
+  links.answered(shield, sent);
   links.transferred(shield, now - sent, now);
   const Duration time = stalls.running_since(sent);
   if (time > *links.round_trip(shield) + ParentLinks::kQueueTarget / 2) poll_queued_at[shield] = now;

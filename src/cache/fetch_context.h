@@ -31,8 +31,6 @@ struct Source {
   Duration first_patience{};
   // While an earlier source may still deliver, this one is not asked before the fetch is this old.
   Duration not_before{};
-  // This shield is known to be within reach, so it goes next when those before it are silent.
-  bool answers_polls = false;
 };
 using Route = std::vector<Source>;
 
@@ -67,6 +65,8 @@ struct FetchContext {
   }
   // Soon gives the room in the window to the fetches that wait for it, the most urgent first.
   void share_window();
+  // Finds out whether a silent shield would answer by now: see ParentLinks::last_answered().
+  void greet(const Address& shield);
   // A shield has just answered a poll that left at `sent`.
   void note_poll(const Address& shield, Instant sent);
 
@@ -78,6 +78,8 @@ struct FetchContext {
   OriginTally origins;
   Instant told_congested_until = Instant::min();  // By a neighbour that fetches for this cache.
   std::map<Address, Instant> poll_queued_at;      // By shield.
+  // It gave the newest refresh, so it goes next when the shields that a fetch has asked are silent.
+  std::optional<Address> polled_shield;
   Instant silence_excused_until = Instant::min();
   std::map<std::pair<bool, int>, UsualTime> usual_times;
   FillWindow window;
@@ -94,6 +96,12 @@ struct FetchContext {
  private:
   void share_window_now();
 
+  struct Greeting {
+    Instant next_at = Instant::min();
+    Handle call;
+  };
+
+  std::map<Address, Greeting> greetings_;
   Instant busy_at_ = Instant::min();
   bool share_is_due_ = false;
   Handle share_timer_;

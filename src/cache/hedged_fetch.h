@@ -5,7 +5,8 @@
 // window has room. A further shield takes on pieces that nobody is fetching yet, so a hedge adds a link, and
 // repeats only a piece that is stuck.
 //
-// Invariant: a source that has failed is not asked again. Destroying a fetch cancels its requests. Belongs to
+// Invariant: no source is asked again after wrong bytes or a long silence, and an origin never is.
+// Destroying a fetch cancels its requests. Belongs to
 // one loop.
 #pragma once
 
@@ -42,9 +43,11 @@ class HedgedFetch {
   // The bytes that it has yet to get from the shields.
   std::size_t outstanding(Instant now) const;
 
+  // Whether some of it has lately come from a shield.
+  bool is_arriving(Instant now) const;
   bool waits_for(const Address& source) const;
-  // Of the shields that it is asking, the one that has given most. Null if there is none.
-  const Address* busiest_shield() const;
+  // The two shields that have given most, the busiest first. If it has asked only one, also the next.
+  std::vector<Address> busiest_shields() const;
 
   // For FetchContext::share_window(). The second says whether a piece is still waiting for room.
   void count_in(WindowUse& use, Instant now) const;
@@ -64,12 +67,14 @@ class HedgedFetch {
   };
   // All that is asked of one source.
   struct Attempt {
-    const Source& source;
+    Source source;
     Progress progress;
     std::optional<Request> request;
     std::size_t delivered = 0;
     bool failed = false;
     bool unreachable = false;
+    std::optional<Instant> refused_at;
+    Instant moved_at = Instant::min();  // When bytes of the object last came.
   };
 
   void ask_next_source(Instant now);
@@ -85,6 +90,7 @@ class HedgedFetch {
   void give_up(Attempt& attempt, Error error);
 
   void advance();
+  void ask_again_if_lost(Attempt& attempt, Instant now);
   void skip_to_origin(Instant now);
   void skip_silent_shields(Instant now);
   void consider_next_source(Instant now);
@@ -93,6 +99,8 @@ class HedgedFetch {
   bool running() const;
   bool awaits_spare_fetch(Instant now) const;
   bool shields_are_silent(Instant now) const;
+  bool is_unanswered(Instant now) const;
+  bool is_only_way_left(const Source& source, Instant now) const;
   bool is_from_shields(Instant now) const;
   Duration patience_with(const Attempt& attempt) const;
   Instant gone_at(const Attempt& attempt, Instant now) const;

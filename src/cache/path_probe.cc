@@ -10,7 +10,6 @@
 namespace tidewave::cache {
 namespace {
 
-constexpr std::size_t kMostShields = 2;
 constexpr Duration kLongestRoundTrip = 2s;
 constexpr Duration kNoQueue = ParentLinks::kQueueTarget / 4;
 constexpr int kPolls = 4;
@@ -21,9 +20,15 @@ constexpr int kSampleRoundTrips = 3;
 // The sample is this much more than the neighbour's link carries in the time allowed.
 constexpr Duration kSampleExcess = 75ms;
 constexpr double kLeastSample = 4 << 10;
+// It is taken this often in a row, since a shaped link that has rested lets a burst through.
+constexpr int kSamples = 4;
 
 Duration time_for_sample(Duration round_trip) {
   return kSampleRoundTrips * round_trip + kNoQueue;
+}
+
+http::Response no_better() {
+  return http::text_response(503, "the way from here is no better");
 }
 
 }  // namespace
@@ -58,6 +63,14 @@ Duration ProbeRequest::longest_time() const {
          (kPolls - 1) * (kBetweenPolls + round_trip + kNoQueue);
 }
 
+std::vector<Address> ProbeRequest::shields_named_in(std::string_view answer) const {
+  const auto named = codec::decode<std::vector<Address>>(answer).value_or(shields);
+  std::vector<Address> free;
+  std::ranges::copy_if(shields, std::back_inserter(free),
+                       [&](const Address& one) { return std::ranges::count(named, one) > 0; });
+  return free;
+}
+
 void PathProbe::serve(const http::Request& request, http::Responder responder) {
   auto asked = ProbeRequest::read(request.body.view(), shields_);
   if (!asked)
@@ -68,7 +81,7 @@ void PathProbe::serve(const http::Request& request, http::Responder responder) {
   const auto probe = probes_.insert(probes_.end(), {std::move(responder), asked->round_trip});
   if (asked->shields.empty()) {
     probe->paths.push_back({asked->holder});
-    return take_sample(probe, std::move(asked->sample));
+    return take_sample(probe, asked->sample);
   }
   for (const Address& shield : asked->shields) probe->paths.push_back({shield});
   for (Path& path : probe->paths) poll(probe, path);
@@ -76,33 +89,44 @@ void PathProbe::serve(const http::Request& request, http::Responder responder) {
 
 void PathProbe::poll(Probes::iterator probe, Path& path) {
   Call call = poll_();
-  call.timeout = path.polls == 0 ? kFirstRoundTrips * probe->round_trip + ParentLinks::kQueueTarget
-                                 : probe->round_trip + kNoQueue;
+  call.timeout = path.answers == 0 ? kFirstRoundTrips * probe->round_trip + ParentLinks::kQueueTarget
+                                   : probe->round_trip + kNoQueue;
   path.next = transport_.send(
       path.shield, std::move(call), [this, probe, &path](const Result<http::Response>& response) {
-        if (!read_reply(response)) return finish(probe, false);
-        if (++path.polls < kPolls) {
-          path.next = scheduler_.after(std::max<Duration>(0s, kBetweenPolls - probe->round_trip),
-                                       [this, probe, &path] { poll(probe, path); });
-        } else if (std::ranges::all_of(probe->paths, [](const Path& one) { return one.polls == kPolls; })) {
-          finish(probe, true);
-        }
+        path.failed = !read_reply(response);
+        if (path.failed || ++path.answers == kPolls) return finish_polls(probe);
+        path.next = scheduler_.after(std::max<Duration>(0s, kBetweenPolls - probe->round_trip),
+                                     [this, probe, &path] { poll(probe, path); });
       });
 }
 
-void PathProbe::take_sample(Probes::iterator probe, std::string target) {
-  Path& path = probe->paths.front();
-  path.next = transport_.send(path.shield,
-                              {.target = std::move(target), .timeout = time_for_sample(probe->round_trip)},
-                              [this, probe](const Result<http::Response>& response) {
-                                finish(probe, response && response->status == kStatusPiece);
-                              });
+void PathProbe::finish_polls(Probes::iterator probe) {
+  std::vector<Address> free;
+  for (const Path& path : probe->paths) {
+    if (path.failed) continue;
+    if (path.answers < kPolls) return;
+    free.push_back(path.shield);
+  }
+  finish(probe, free.empty() ? no_better() : http::Response{.body = Bytes(codec::encode(free))});
 }
 
-void PathProbe::finish(Probes::iterator probe, bool is_free) {
+void PathProbe::take_sample(Probes::iterator probe, const std::string& target) {
+  Path& path = probe->paths.front();
+  path.next =
+      transport_.send(path.shield, {.target = target, .timeout = time_for_sample(probe->round_trip)},
+                      [this, probe, &path, target](const Result<http::Response>& response) {
+                        const int status = response ? response->status : 0;
+                        if (status == 404)
+                          return finish(probe, http::text_response(404, "the shield lacks the sample"));
+                        if (status != kStatusPiece) return finish(probe, no_better());
+                        ++path.answers < kSamples ? take_sample(probe, target) : finish(probe, {});
+                      });
+}
+
+void PathProbe::finish(Probes::iterator probe, http::Response answer) {
   const http::Responder responder = std::move(probe->responder);
   probes_.erase(probe);
-  responder.send(is_free ? http::Response{} : http::text_response(503, "the way from here is no better"));
+  responder.send(std::move(answer));
 }
 
 }  // namespace tidewave::cache

@@ -1,8 +1,9 @@
 // An edge's check, for a neighbour whose fills are slow, of whether its own way to the same shields is
 // better.
 //
-// The neighbour POSTs a ProbeRequest to kProbePath. 200 says that every call came back in time, and any other
-// answer that one did not. Belongs to one loop.
+// The neighbour POSTs a ProbeRequest to kProbePath. 200 says that the sample came in time, or every poll of
+// the shields that its body names. 404 says that the shield lacks the sample, and any other answer that the
+// way is no better. Belongs to one loop.
 #pragma once
 
 #include <functional>
@@ -17,6 +18,8 @@ namespace tidewave::cache {
 inline constexpr std::string_view kProbePath = "/probe";
 
 struct ProbeRequest {
+  static constexpr std::size_t kMostShields = 2;
+
   // For a cache that gets `bytes_per_second`, and part of that for `object` from `holder`.
   static ProbeRequest of(std::vector<Address> shields, Duration round_trip, double bytes_per_second,
                          const ObjectRef& object, const Address& holder);
@@ -24,6 +27,9 @@ struct ProbeRequest {
   static std::optional<ProbeRequest> read(std::string_view body, const std::vector<Member>& shields);
   // By then an edge that runs has answered.
   Duration longest_time() const;
+  // By a 200. An edge of an earlier release names none, and has found them all free.
+  std::vector<Address> shields_named_in(std::string_view answer) const;
+  ProbeRequest for_sample_from(const Address& shield) const { return {{}, round_trip, shield, sample}; }
 
   // Each is polled a few times, which costs next to nothing, and finds most queues.
   std::vector<Address> shields;
@@ -46,7 +52,8 @@ class PathProbe {
  private:
   struct Path {
     Address shield;
-    int polls = 0;
+    int answers = 0;
+    bool failed = false;
     Handle next;
   };
   struct Probe {
@@ -57,8 +64,9 @@ class PathProbe {
   using Probes = std::list<Probe>;
 
   void poll(Probes::iterator probe, Path& path);
-  void take_sample(Probes::iterator probe, std::string target);
-  void finish(Probes::iterator probe, bool is_free);
+  void finish_polls(Probes::iterator probe);
+  void take_sample(Probes::iterator probe, const std::string& target);
+  void finish(Probes::iterator probe, http::Response answer);
 
   Scheduler& scheduler_;
   Transport& transport_;

@@ -29,6 +29,11 @@ std::vector<const Member*> Ranking::order(std::uint64_t key) const {
   return ordered;
 }
 
+const Member* Ranking::find(std::string_view name) const {
+  const auto found = std::ranges::find(members_, name, &Member::name);
+  return found == members_.end() ? nullptr : &*found;
+}
+
 Spread Spread::of(std::size_t edges, std::size_t shields, std::uint64_t segment_size) {
   // Answering a request costs a shield about as much as sending this many bytes.
   constexpr double kRequestCost = 32 << 10;

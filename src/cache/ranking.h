@@ -22,6 +22,7 @@ class Ranking {
 
   // All members, best first. The pointers live as long as this ranking.
   std::vector<const Member*> order(std::uint64_t key) const;
+  const Member* find(std::string_view name) const;
 
  private:
   std::vector<Member> members_;

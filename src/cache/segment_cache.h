@@ -36,13 +36,15 @@ class SegmentCache {
   void prefetch(const ObjectRef& ref, Filler::Done done = nullptr) { filler_.prefetch(ref, std::move(done)); }
   // Whether a full link above this edge makes the live end late, so that its site must be lowered.
   bool late() const;
+  // This edge has been polled by that one.
+  void hear_from(std::string_view edge) { handover_.hear_from(edge); }
   Filler& filler() { return filler_; }
 
  private:
   void watch_fills();
   void follow_relays();
   std::optional<timeline::Position> vouch();
-  bool is_late_itself() const { return filler_.late() && handover_.link_is_shared(); }
+  bool is_late_itself() const;
   bool shares_full_link() const;
   bool is_above_ceiling(const ObjectRef& ref) const;
   Route route(const ObjectRef& ref) const;

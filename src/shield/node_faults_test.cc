@@ -196,8 +196,7 @@ TEST(MixedFaultsOfRelays, DoNoHarmWhereAProbeIsSentAgain) {
 }
 
 TEST(MixedFaultsOfRelays, DoNoHarmWhereTwoAreLossyAndMoreAreBad) {
-  for (const std::uint64_t seed : {191, 359})
-    KNOWN_ISSUE("lossy-relays", { expect_no_harm_from_mixed_faults(seed); });
+  for (const std::uint64_t seed : {191, 359}) expect_no_harm_from_mixed_faults(seed);
 }
 
 TEST(AnEdgeThatWasCutOff, DoesNotTakeItsBacklogForAFullLink) {
@@ -229,10 +228,22 @@ TEST(ThreeLossyRelays, DelayNoSoundEdge) {
   }
 }
 
-TEST(ThreeLossyRelays, LowerNobody) {
+class ThirtySeedsOfThreeLossyRelays : public testing::TestWithParam<int> {};
+
+TEST_P(ThirtySeedsOfThreeLossyRelays, LowerNobody) {
+  for (int seed = GetParam(); seed < GetParam() + 30; ++seed) {
+    Trial trial(seed, 6);
+    play_with_three_lossy_relays(trial);
+    EXPECT_FALSE(trial.lowered_after) << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Random, ThirtySeedsOfThreeLossyRelays, testing::Range(0, 300, 30));
+
+TEST(ALossyRelayWhoseNeighboursAreMostlyLossyToo, LowersNobody) {
   KNOWN_ISSUE("lossy-relays", {
     for (std::uint64_t seed = 0; seed < 300; ++seed) {
-      Trial trial(seed, 6);
+      Trial trial(seed, 4);
       play_with_three_lossy_relays(trial);
       ASSERT_FALSE(trial.lowered_after) << seed;
     }
@@ -254,13 +265,11 @@ TEST(ANarrowRelayAndALossyShield, DelayNoSoundEdge) {
 }
 
 TEST(ANarrowRelayAndALossyShield, LowerNobody) {
-  KNOWN_ISSUE("lossy-relays", {
-    for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
-      Trial trial(seed, 6);
-      play_with_a_narrow_relay_and_a_lossy_shield(trial);
-      ASSERT_FALSE(trial.lowered_after) << seed;
-    }
-  });
+  for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Trial trial(seed, 6);
+    play_with_a_narrow_relay_and_a_lossy_shield(trial);
+    ASSERT_FALSE(trial.lowered_after) << seed;
+  }
 }
 
 TEST(SharedUplink, IsFoundFullBeforeTheNextRoundAndIsNotHandedFromRelayToRelay) {

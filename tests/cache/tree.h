@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <memory>
 #include <optional>
 
 #include "cache/cell_server.h"
@@ -78,6 +79,14 @@ class Tree {
     node.shield.reset();
     node.host.start();
     start(node);
+  }
+
+  void restart(EdgeNode& node) {
+    sim::Host& host = node.host;
+    host.kill();
+    std::destroy_at(&node);
+    host.start();
+    std::construct_at(&node, host, fleet);
   }
 
   ShieldNode& ranked(const ObjectRef& ref, std::size_t rank) {

@@ -221,10 +221,8 @@ TEST(NarrowLinks, FourHalvedShieldsStallNobody) {
 }
 
 TEST(NarrowLinks, TwelveHalvedShieldsOfFourSitesStallNobody) {
-  KNOWN_ISSUE("narrow-uplink", {
-    expect_no_stall({.shields = 12, .sites = 4, .edges = 8}, 10s,
-                    [](Match& match, Tree&) { halve_shields(match, 4); });
-  });
+  expect_no_stall({.shields = 12, .sites = 4, .edges = 8}, 10s,
+                  [](Match& match, Tree&) { halve_shields(match, 4); });
 }
 
 }  // namespace
