@@ -16,7 +16,7 @@ the origin dates nothing for twice their width, or until a fresher reading comes
 Only a first segment may be finished before half of its media is made, and only on a connection opened in the run's life. No file counts that the run could have made so soon only by beginning while another was alive.
 A file from the very edge of the life gives way to any other.
 
-**Test.** `Dating.*` and `UploadClockTest.*`. The rough setting `restarted` dates uploads with the origins' own clock.
+**Test.** `Dating.*` and `UploadClockTest.*`. The rough setting `restarted` dates uploads with the origins' own clock. With the old clock and the old choice of files, 10 of its first 1,000 broadcasts were wrong, one of them among CI's.
 
 **Cost.** An origin that restarts with a wrong wall clock, behind a slow link, answers its first uploads up to 4 s later.
 

@@ -83,6 +83,8 @@ TEST(RareBroadcasts, ComeOutRight) {
            {"a copy sends other bytes under a published name", "diverged", 70019945},
            {"a dead process's first segment is opened as its init segment ends", "badlink", 300003048},
            {"so is a later one", "diverged", 300001894},
+           {"an origin that has restarted hears a stale time", "restarted", 200},
+           {"so a dead process's file seems to be from the next one's life", "restarted", 634},
            {"a copy that lags goes back as its process dies", "diverged", 310006762},
        }) {
     EXPECT_EQ(Broadcast(seed, kSettings.at(setting), false).findings.wrong, std::set<std::string>()) << kind;

@@ -313,6 +313,21 @@ TEST_F(Unnamed, AQuickRestartMayListAtAnOriginThatLastSawTheOldRunsFirstPlaylist
   EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
 }
 
+TEST_F(Unnamed, AReplacedKeyDoesNotMakeARestartOfACopyThatLags) {
+  a.head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n";
+  put("k.key", "first");
+  wait(2s);
+  a.list(0);
+  put("k.key", "second");
+  broadcast({a}, 1, 2);
+  wait(2s);
+  put("k.key", "first", 1);
+  wait(2s);
+  a.at(1).push(0);
+  wait(3s);
+  EXPECT_EQ(with_inits(), "a1:second");
+}
+
 // The kernel sends it again after its process has died, and the close comes a round trip later.
 TEST_F(Unnamed, AFileThatOutlivesItsProcessOnAnOpenConnectionIsNotTheNextRuns) {
   struct Distant : Reply {
@@ -360,7 +375,7 @@ TEST_F(Unnamed, APlaylistThatOvertakesItsSegmentIsNotHeldForAFileFromTwoProcesse
   broadcast({a}, 0, 8);
   wait(2s);
   a.upload(8);
-  broadcast({a.holding("c")}, 0, 2);
+  broadcast({a.holding("c").at(1)}, 0, 2);
   wait(1s);
   broadcast({b}, 0, 8);
   wait(2s);
