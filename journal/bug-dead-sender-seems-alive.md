@@ -11,7 +11,9 @@ a round trip later. Only playlists that were a second overdue waited for it. The
 **Fix.** No guess at which requests were held up. Each on a kept connection is in doubt for two of that connection's shortest round trips, and an overdue one still for 250 ms. A playlist waits for that.
 A file is entered and answered at once, with the last time at which its sender was proved alive, and entered again if the connection stays open. An overdue master does not wait.
 
-**Test.** `Unnamed.AFileThatOutlivesItsProcessOnAnOpenConnectionIsNotTheNextRuns`, and the rough setting `lingering`.
+The first version left the doubt to a timer. On real processes a playlist could take longer to read than two round trips, and was then dated before the timer fired. Outside seed 250 showed that as a 409 with no fault.
+
+**Test.** `Unnamed.AFileThatOutlivesItsProcessOnAnOpenConnectionIsNotTheNextRuns`, `Unnamed.APlaylistThatTakesLongerToRead*`, and the rough setting `lingering`.
 
 **Cost.** An unnamed run's playlist on a kept connection waits two round trips, up to 250 ms. Where that outlasts storing, each of its files takes two entries in the log.
 

@@ -44,6 +44,7 @@ class Outbox {
   struct Job {
     PendingUpload upload;
     std::optional<http::Responder> responder;  // Until it is answered.
+    http::Responder sender;                    // Only to look at its connection.
     Instant received;
     std::optional<Instant> stored;  // When the call that last stored its body was made.
     MediaPlaylist whole;            // Before it was condensed. The reply is about all of it.
@@ -69,7 +70,7 @@ class Outbox {
 
   void set_size(PendingUpload& upload, std::size_t size);
   void wait_for_earlier(Id id, Job& job);
-  void watch_sender(Job& job, const http::Responder& responder);
+  void watch_sender(Job& job);
   bool await_proof(Job& job, std::function<void()> then);
   void begin(Id id);
   void attempt(Id id);

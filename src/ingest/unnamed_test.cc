@@ -351,6 +351,28 @@ TEST_F(Unnamed, AFileThatOutlivesItsProcessOnAnOpenConnectionIsNotTheNextRuns) {
   }
 }
 
+TEST_F(Unnamed, APlaylistThatTakesLongerToReadThanARoundTripStillShowsThatItsSenderLives) {
+  struct Near : Reply {
+    http::SocketCounters socket_counters() const override {
+      if (std::exchange(is_busy, false)) world->run_for(1ms);
+      return {.round_trip = 50us};
+    }
+    sim::World* world = nullptr;
+    mutable bool is_busy = false;
+  };
+  const auto connection = std::make_shared<Near>();
+  connection->world = &world;
+  for (const int number : {0, 1}) {
+    wait(2s);
+    a.upload(number);
+    connection->is_busy = true;
+    connection->response.status = 0;
+    next_connection = connection;
+    EXPECT_EQ(a.list(number), 200);
+  }
+  EXPECT_EQ(listed(0), "a0 a1");
+}
+
 TEST_F(Unnamed, ADeadProcesssLateUploadDrawsNoRefusal) {
   for (const int comes_before : {2, 3}) {
     channel = fmt::format("before{}", comes_before);
