@@ -4,7 +4,7 @@
 |---|---|---|
 | Playlists got 409 for as long as they listed a name under which a dead process's upload had come late | Any recent unpublished file might be the one meant | Not if the route has brought the published one since, or if it came on a connection from before a proved restart |
 | A playlist that overtook its segment was held for 3.5 s, and the segment behind it came too late | A file of that name from two processes ago might be the run's | Not if it came before the run sent an earlier segment. The reply is 202 at once |
-| The same, for a run's first playlist | Nothing shows whose the file is | The reply is 409 after 0.5 s, so the segment is in time |
+| The same, for a run's first playlist | Nothing shows whose the file is | The reply is 409 after 0.5 s, so the segment is in time. A rendition that the run before lacks is still held, as that run may yet prove to be its own |
 
 **Test.** `Unnamed.ADeadProcesssLateUploadDrawsNoRefusal`, `Unnamed.A*PlaylistThatOvertakesItsSegment*`. The rough oracle now demands every reply within 1 s where there is no fault.
 

@@ -106,7 +106,7 @@ class Reading {
     };
     // If all that has come may be another process's, the run's own may be waiting behind this reply.
     const bool has_own = std::ranges::any_of(name->files, is_own);
-    if (cell != nullptr && !cell->bytes && !has_own && now_ >= came_ + kDoubt)
+    if (cell != nullptr && !cell->bytes && !has_own && now_ >= came_ + kDoubt && !may_join_the_run_before())
       return in_doubt(Kind::kLate, segment.path);
     const bool is_overdue = now_ >= (cell == nullptr ? came_ : cell->listed) + kReplyBy;
     if (cell != nullptr && !is_overdue)
@@ -279,6 +279,13 @@ class Reading {
       return file.route == route_ && file.times.latest >= began_ && !name.was_published(file.checksum()) &&
              std::ranges::any_of(name.uses, is_other);
     });
+  }
+
+  // A rendition whose first playlist is late seems a run of its own, until the others' next playlists come.
+  bool may_join_the_run_before() const {
+    const Run* before = run_.turn > 0 ? nullptr : derived::run_before(channel_, run_);
+    return before != nullptr && !before->feeds.contains(playlist_.path) &&
+           before->last + kReplyBy + feed_.segment > sent_;
   }
 
   bool is_listed_twice(const NameNote& name, Sequence sequence) const {

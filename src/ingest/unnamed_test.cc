@@ -408,6 +408,19 @@ TEST_F(Unnamed, APlaylistThatOvertakesItsSegmentIsNotHeldForAFileFromTwoProcesse
   EXPECT_THAT(listed(0), EndsWith("b7 b8"));
 }
 
+TEST_F(Unnamed, ARenditionWhoseFirstPlaylistIsLateWaitsForTheOthersToShowThatItIsTheirs) {
+  const Encoder late{.rig = this, .name = "w"};
+  wait(2s);
+  late.upload(0);
+  a.push(0);
+  wait(2500ms);
+  const auto reply = start_put(late.path(), late.playlist(0));
+  wait(800ms);
+  a.push(1);
+  EXPECT_EQ(await(reply).status, 200);
+  EXPECT_EQ(listed(1), "w0");
+}
+
 // Its twin: one process whose first playlist is 2.2 s late. A 202 would tell that one that its segment had
 // not come.
 TEST_F(Unnamed, AFirstPlaylistThatOvertakesItsSegmentDoesNotHoldItUpForADeadProcesssFile) {
