@@ -20,7 +20,8 @@ class Link : public testing::Test {
                    .delivered_bytes = delivered * to_seconds(kTick),
                    .claimed_rate = claimed,
                    .on_link = votes,
-                   .lossy = drops ? votes : Votes{.clear = 20}},
+                   .lossy = drops ? votes : Votes{.clear = 20},
+                   .real_time = {.clear = in_time}},
                   now);
     estimator.update({kDemand, kDemand}, now);
   }
@@ -32,6 +33,7 @@ class Link : public testing::Test {
   LinkEstimator estimator;
   Instant now{1h};
   bool drops = true;
+  double in_time = 0;  // A few such votes in each tick make it a small edge, which measures for longer.
 };
 
 TEST_F(Link, ThatCarriesAllThatThePacerGivesItIsNotTakenForNarrow) {
@@ -54,6 +56,14 @@ TEST_F(Link, ThatIsHalvedIsFoundNarrow) {
     least = std::min({least, estimator.carried_while_late(), estimator.capacity()});
   }
   EXPECT_LT(least, (1 - kLateShare) * kDemand);
+}
+
+TEST_F(Link, ThatHasJustBeenHalvedIsNotCreditedWithWhatItCarriedBefore) {
+  for (int nth = 0; nth < 8; ++nth) tick(kDemand, kDemand / 2, nth > 5);
+  for (int nth = 0; nth < 20; ++nth) {
+    tick(kDemand / 4, kDemand / 2, true);
+    ASSERT_LT(estimator.capacity(), 0.6 * kDemand) << nth;
+  }
 }
 
 TEST_F(Link, GetsNothingMoreWhileThoseUnderWayHaveUseForAllOfIt) {
@@ -85,6 +95,8 @@ TEST_F(Link, ThatDropsNothingGetsLessBeforeItIsKnownToBeFull) {
 
 TEST_F(Link, ThatABurstFillsIsAsWideAsItThenCarried) {
   drops = false;
+  in_time = 1;
+  for (int nth = 0; nth < 20; ++nth) tick(kDemand, kDemand, false);
   for (int nth = 0; nth < 8; ++nth) tick(kDemand / 2, kDemand / 2, true);
   for (int nth = 0; nth < 20 && !estimator.is_full(); ++nth) tick(4 * kDemand, 2 * kDemand, true);
   EXPECT_GT(estimator.capacity(), 1.7 * kDemand);
