@@ -1,7 +1,8 @@
 #include "cache/catch_up.h"
 
 #include <algorithm>
-#include <limits>
+
+#include "base/log.h"
 
 namespace tidewave::cache {
 namespace {
@@ -39,7 +40,7 @@ void CatchUp::download(const Address& parent) {
   downloads_[parent].call = transport_.send(parent,
                                             {.target = std::string(kSnapshotPath),
                                              .timeout = kLongestDownload,
-                                             .max_reply_size = std::numeric_limits<std::size_t>::max(),
+                                             .max_reply_size = kLargestSnapshot,
                                              .on_progress = moved},
                                             std::bind_front(&CatchUp::on_response, this, parent));
   if (!silence_) await_bytes();
@@ -54,10 +55,8 @@ void CatchUp::await_bytes() {
 void CatchUp::on_response(const Address& parent, const Result<http::Response>& response) {
   const Result<Bytes> body = http::body_of(response);
   downloads_.erase(parent);
-  if (!body) {
-    if (downloads_.empty()) finish(fail(body.error()));
-    return;
-  }
+  // The next download then waits its turn. At every poll, each would cost the parent a socket's worth.
+  if (!body) return log::warn("no snapshot of the timeline", {{"reason", body.error().message}});
   downloads_.clear();
   silence_.reset();
   decoding_ = std::make_shared<CatchUp*>(this);

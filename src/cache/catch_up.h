@@ -1,5 +1,5 @@
-// Gets a snapshot of the timeline for a cache that is too far behind for entries, however large it is and
-// however long it takes. A parent keeps entries only for seconds, so those that follow the snapshot are
+// Gets a snapshot of the timeline for a cache that is too far behind for entries, however long
+// it takes. A parent keeps entries only for seconds, so those that follow the snapshot are
 // collected meanwhile.
 //
 // Destroying it cancels all of that. Belongs to one loop.
@@ -17,6 +17,10 @@ namespace tidewave::cache {
 
 class CatchUp {
  public:
+  // More than 1,000 channels of six renditions need for a day. The transport also keeps it to what fits in
+  // this machine's memory.
+  static constexpr std::size_t kLargestSnapshot = std::size_t{64} << 30;
+
   // The encoded entries that follow on the snapshot come with it. The callee may destroy this object.
   using Done = std::function<void(Result<timeline::State> snapshot, std::deque<Bytes> entries)>;
 

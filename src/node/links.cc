@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "config/folder.h"
 #include "config/machine_tls.h"
+#include "node/vitals.h"
 
 namespace tidewave::node {
 namespace {
@@ -39,6 +40,9 @@ Result<std::unique_ptr<Links>> Links::open(net::Loop& loop, const Setup& setup) 
 }
 
 Handle Links::send(const Address& to, Call call, Done done) {
+  // Only snapshots may be larger than usual.
+  if (call.max_reply_size > Call().max_reply_size)
+    call.max_reply_size = std::min(call.max_reply_size, Allotment::read().largest_snapshot());
   call.headers += credentials_.headers_for(to);
   return transport_->send(to, std::move(call), std::move(done));
 }

@@ -18,6 +18,8 @@ struct Allotment {
 
   // What clients' connections may hold of it.
   std::size_t memory_for_connections() const { return static_cast<std::size_t>(std::min(memory / 4, 1e18)); }
+  // A snapshot of the timeline must fit twice: as it comes, and decoded.
+  std::size_t largest_snapshot() const { return static_cast<std::size_t>(std::min(memory / 2, 1e18)); }
 
   // `root` is where /proc and /sys are found.
   static Allotment read(const std::filesystem::path& root = "/");

@@ -41,6 +41,7 @@ TEST_F(Allotments, FollowTheTightestGroupAbove) {
   write("sys/fs/cgroup/slice/edge/memory.stat", "anon 3000\nfile 1500\nsock 500\n");
   EXPECT_EQ(Allotment::read(root).cores, 0.25);
   EXPECT_EQ(Allotment::read(root).memory_left, 1500);
+  EXPECT_EQ(Allotment::read(root).largest_snapshot(), 2500);
 }
 
 TEST_F(Allotments, TimeThatIsNeitherIdleNorATasksIsInterrupts) {

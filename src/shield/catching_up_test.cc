@@ -57,6 +57,41 @@ TEST_F(CatchingUp, ASnapshotMayBeOfAnySize) {
   EXPECT_TRUE(is_ready_within(300ms, 100ms));
 }
 
+TEST(Snapshots, AreLimitedAboveWhatTheSettingsAllow) {
+  constexpr std::size_t kSegments = 1000;
+  Broadcast broadcast;
+  for (std::size_t i = 0; i < kSegments; ++i) broadcast.publish();
+  constexpr std::size_t kInADay = std::size_t{1000} * 6 * (24h / 2s);
+  EXPECT_LT(broadcast.state().snapshot().size() / kSegments * kInADay, CatchUp::kLargestSnapshot / 2);
+}
+
+// Its snapshot never ends.
+struct EndlessParent : Transport {
+  explicit EndlessParent(Scheduler& scheduler) : scheduler(scheduler) {}
+
+  Handle send(const Address& /*to*/, Call call, Done done) override {
+    limits.push_back(call.max_reply_size);
+    return scheduler.after(1ms, [done = std::move(done)] { done(fail("the reply is too long")); });
+  }
+
+  Scheduler& scheduler;
+  std::vector<std::size_t> limits;
+};
+
+TEST(Snapshots, ThatAreTooLargeAreRefusedAndNotAskedForAtEveryPoll) {
+  sim::World world;
+  sim::Host& host = world.add_host("edge");
+  EndlessParent parent(host);
+  metrics::Registry metrics;
+  Replica replica(host, parent, metrics);
+  for (Duration at{}; at < 4s; at += kRefreshInterval) {
+    EXPECT_TRUE(replica.absorb({.position = 5000}, {"relay", 80}));
+    world.run_for(kRefreshInterval);
+  }
+  EXPECT_THAT(parent.limits, testing::Each(testing::Le(CatchUp::kLargestSnapshot)));
+  EXPECT_THAT(parent.limits.size(), testing::AllOf(testing::Ge(4), testing::Le(10)));
+}
+
 TEST_F(CatchingUp, AParentThatHangsOverItsSnapshotIsPassedOver) {
   for (std::size_t hung = 0; hung < 3; ++hung) {
     for (std::size_t i = 0; i < 3; ++i) tree.origins[i].snapshot_time = i == hung ? 1h : 1ms;
