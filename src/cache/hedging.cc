@@ -14,11 +14,11 @@ void UsualTime::add(Duration sample) {
   usual_ = *quartile;
 }
 
-Duration UsualTime::patience(Duration least) const {
+Duration UsualTime::patience(Duration least, Duration distance) const {
   // A small fetch takes one round trip, and three on a new TLS connection.
   constexpr int kTimesUsual = 3;
   constexpr Duration kMostExtra = 2s;
-  return least + std::min(kTimesUsual * usual_, kMostExtra);
+  return least + std::min(kTimesUsual * std::max(usual_, distance), kMostExtra);
 }
 
 Instant Progress::slow_at(Duration patience) const {

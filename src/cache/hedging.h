@@ -14,7 +14,8 @@ class UsualTime {
  public:
   void add(Duration sample);
   // How long to wait for a parent: `least` on a quick network, and more with distance, size or load.
-  Duration patience(Duration least) const;
+  // `distance` is a round trip that such a fetch is known to take.
+  Duration patience(Duration least, Duration distance = {}) const;
   bool known() const { return added_ > 0; }
 
  private:

@@ -129,6 +129,14 @@ TEST(OriginBound, IsOneWhenAHealthyOriginIsFarAway) {
   tree.world.run_for(5s);
   const ObjectRef ref = tree.broadcast.publish(0, 1000);
   ASSERT_TRUE(tree.serve_everywhere({ref}, 4s));
+  EXPECT_EQ(tree.origin_fetches(ref), 1);
+}
+
+TEST(OriginBound, IsOneWhenAHealthyOriginIsSlowForOnce) {
+  Tree tree(1, 2, 4);
+  for (Parent& origin : tree.origins) origin.read_time = 400ms;
+  const ObjectRef ref = tree.broadcast.publish(0, 1000);
+  ASSERT_TRUE(tree.serve_everywhere({ref}, 4s));
   KNOWN_ISSUE("slow-counts-as-faulty", { EXPECT_EQ(tree.origin_fetches(ref), 1); });
 }
 

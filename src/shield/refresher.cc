@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kShortestInterval = 10ms;
 constexpr std::size_t kMaxOpenRounds = 256;
+// More than can be under way when this shield is paused.
+constexpr std::size_t kRoundTripsKept = 32;
 constexpr std::size_t kMaxReports = 4096;
 // An origin whose answers are this far behind another's is passed over for kSuspectFor.
 constexpr Duration kLaggingBy = 140ms;
@@ -80,6 +82,10 @@ bool Refresher::suspect(std::size_t origin) const {
   return scheduler_.now() < origins_[origin].suspect_until;
 }
 
+Duration Refresher::round_trip() const {
+  return round_trips_.empty() ? 0s : std::ranges::min(round_trips_);
+}
+
 std::vector<std::string> Refresher::errors() const {
   std::vector<std::string> errors;
   for (const Origin& origin : origins_) {
@@ -118,6 +124,8 @@ void Refresher::on_reply(std::size_t index, std::uint64_t round, const Result<ca
     places_.hear(reply->places, scheduler_.now());
     if (!std::exchange(origin.error, {}).empty())
       log::info("an origin answers again", {{"origin", member.name}});
+    round_trips_.push_back(scheduler_.now() - sent);
+    if (round_trips_.size() > kRoundTripsKept) round_trips_.pop_front();
     origin.answered_round = std::max(origin.answered_round, sent);
     if (const auto open = open_rounds_.find(round); open != open_rounds_.end()) {
       open->second.accepted.push_back(reply->accepted);

@@ -8,6 +8,7 @@
 // one loop.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -49,6 +50,8 @@ class Refresher {
 
   // Whether the origin at this place in the fleet has lately been failing, or much slower than the others.
   bool suspect(std::size_t origin) const;
+  // The quickest of the origins' last answers. One that is slow does not lengthen it.
+  Duration round_trip() const;
   // What is wrong with each origin whose last answer was no use.
   std::vector<std::string> errors() const;
 
@@ -83,6 +86,7 @@ class Refresher {
   std::vector<Bytes> new_entries_;
 
   std::vector<Origin> origins_;
+  std::deque<Duration> round_trips_;
   std::map<std::uint64_t, Round> open_rounds_;
   std::uint64_t rounds_started_ = 0;
   Instant last_start_;

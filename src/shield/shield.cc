@@ -105,6 +105,7 @@ bool Shield::has_spare_fetch(const Digest& digest) const {
 void Shield::on_advanced(const std::vector<Bytes>& entries) {
   const timeline::State& state = refresher_.state();
   filler_.follow(state);
+  filler_.set_origins_distance(refresher_.round_trip());
   for (auto encoded = entries.rbegin(); encoded != entries.rend(); ++encoded) {
     const auto entry = timeline::decode_entry(encoded->view());
     if (!entry || state.clock() - entry->clock > kPrefetchHorizon) break;
