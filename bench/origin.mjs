@@ -2,7 +2,7 @@
 // of the whole window. That needs h2load, from nghttp2-client.
 //
 //   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20] [--unnamed] [--isolation]
-//                         [--priority] [--folder DIR]
+//                         [--priority] [--faults] [--folder DIR]
 //
 // The first channel has segments of `scale` times the full size, and the others of a hundredth. Every channel
 // first gets `window` segments of each rendition as fast as they are taken. Then all publish at the same
@@ -10,6 +10,7 @@
 // suffers from the others: while a shield restarts, while they are spread over the 2 s as independent encoders are,
 // and while four of them list 24 hours in each playlist. --isolation stops after that, and --priority gives that
 // channel priority. --folder keeps the cluster there, so that the next run with that folder need not fill the window.
+// --faults only times every channel while the leading origin is killed, paused or emptied, and while it returns.
 import { once } from "node:events";
 import { existsSync, mkdirSync, mkdtempSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -28,7 +29,7 @@ const CHANNELS_FILLED_AT_ONCE = 51;
 const text = /** @type {const} */ ({ type: "string" });
 const options = { channels: text, window: text, scale: text, seconds: text, folder: text };
 const flag = /** @type {const} */ ({ type: "boolean" });
-const { values } = parseArgs({ options: { ...options, unnamed: flag, isolation: flag, priority: flag } });
+const { values } = parseArgs({ options: { ...options, unnamed: flag, isolation: flag, priority: flag, faults: flag } });
 const channels = [...Array(Number(values.channels ?? 51)).keys()];
 const window = Number(values.window ?? 300);
 const scale = Number(values.scale ?? 1);
@@ -175,6 +176,34 @@ async function timeIsolation() {
   );
 }
 
+/**
+ * Shows the slowest publish of any channel, through a sound origin.
+ * @param {"killed" | "paused" | "emptied"} fault
+ * @param {boolean} spread
+ */
+async function timeFault(fault, spread) {
+  const leads = await Promise.all(origins.map(async (origin) => JSON.parse(await call(`${origin.entry.admin_url}/status`)).status.figures.leader));
+  const victim = origins[leads.findIndex(Boolean)];
+  if (!victim) throw new Error("no origin leads");
+  publisher.target.url = origins[victim === origins[0] ? 1 : 0].url;
+  /** @param {string} phase @param {() => unknown} begin @param {() => Promise<boolean>} isOver */
+  const time = async (phase, begin, isOver = async () => true) => {
+    const begun = sleep(100).then(begin);
+    let slowest = 0;
+    for (let round = 0; round < 3 || !(await isOver()); round++) {
+      const [times] = await Promise.all([spread ? publishSpread(next++) : publishRound(channels, next++), sleep(2000)]);
+      slowest = Math.max(slowest, ...times.flat());
+    }
+    await begun;
+    show(`${spread ? "spread" : "at_once"}_${fault}_${phase}_ms_max`, slowest);
+  };
+  await time("before", () => {});
+  await time("away", () => (fault === "paused" ? victim.pause() : victim.kill()));
+  if (fault === "emptied") rmSync(victim.entry.data_dir ?? "", { recursive: true });
+  const isRepaired = async () => (await victim.isReady()) && (await victim.metric("tidewave_origin_copies_missing")) === 0;
+  await time("returning", () => (fault === "paused" ? victim.resume() : victim.start()), isRepaired);
+}
+
 /** Gives the edge's processor time for each request, while the stream goes on. */
 async function timePlaylist() {
   const caches = [...cluster.shields, ...cluster.edges];
@@ -223,10 +252,16 @@ async function timeReturn(empty) {
 try {
   await Promise.all(origins.map((origin) => origin.restart()));
   if (!isFilled) await fillWindow();
-  await timeIngest();
-  await timeIsolation();
+  if (values.faults) {
+    for (const spread of [true, false]) {
+      for (const fault of /** @type {const} */ (["killed", "paused", "emptied"])) await timeFault(fault, spread);
+    }
+  } else {
+    await timeIngest();
+    await timeIsolation();
+  }
   show("uploads_refused", refused);
-  if (!values.isolation) {
+  if (!values.isolation && !values.faults) {
     await timePlaylist();
     await timeReturn(false);
     await timeReturn(true);
