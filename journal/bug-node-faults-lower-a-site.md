@@ -33,8 +33,8 @@ directly after another. Three tests that were expected to fail now pass.
 
 | Lowered | Before | After |
 |---|---|---|
-| `FaultStorm`, seeds 10000 to 11999, 40 s each | 199 | 10 |
-| Real processes, faults of shields and edges, 24 seeds of 80 s | 5, one of them by a stuttering edge's processor | 0 |
+| `FaultStorm`, seeds 10000 to 11999, 40 s each | 199 | 3 |
+| Real processes, faults of shields and edges, 24 seeds of 80 s | 5, one of them by a stuttering edge's processor | 0, on an earlier form of the fix |
 
 **Left.** A lossy relay whose running neighbours are mostly faulty too, mainly in cells of two to four: `lossy-relays`. Each of them does meet a bad way, and a shared link that drops packets looks the same.
 

@@ -21,11 +21,12 @@ Nothing is sent again once its reply has begun, or while transfers queue. A seco
 | `FaultStorm`, seeds 10000 to 11999: from commit to a live edge | Before | After |
 |---|---|---|
 | Over 2.36 s, when a player gives up | 31 | 5 |
-| Over 3 s | 16 | 0 |
+| Over 3 s | 16 | 1 |
 
 Seed 40 took 4.1 s before.
 
-**Left.** The five took up to 2.8 s. In those like them that were traced, an edge waited for a lossy relay that kept answering, and said that its links were congested.
+**Left.** The five took up to 3.2 s. Three were traced. In one an edge waited for a lossy relay that kept answering, and said that its links were congested. In one both the edge and the second keeper
+waited for a lossy keeper that trickled. In one the edge could reach a single shield, and I did not find the cause.
 
 **Cost.** Up to four greetings a second to a shield that a fetch finds silent, and now and then a piece twice.
 
