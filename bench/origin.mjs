@@ -176,12 +176,17 @@ async function timeIsolation() {
   );
 }
 
+/** @param {import("../tests/end_to_end/support/cluster.mjs").Node} origin */
+const isRepaired = async (origin) =>
+  (await origin.isReady()) && (await origin.metric("tidewave_origin_copies_missing")) === 0;
+
 /**
  * Shows the slowest publish of any channel, through a sound origin.
  * @param {"killed" | "paused" | "emptied"} fault
  * @param {boolean} spread
  */
 async function timeFault(fault, spread) {
+  for (const origin of origins) await until("the repair", () => isRepaired(origin), 600);
   const leads = await Promise.all(origins.map(async (origin) => JSON.parse(await call(`${origin.entry.admin_url}/status`)).status.figures.leader));
   const victim = origins[leads.findIndex(Boolean)];
   if (!victim) throw new Error("no origin leads");
@@ -200,8 +205,7 @@ async function timeFault(fault, spread) {
   await time("before", () => {});
   await time("away", () => (fault === "paused" ? victim.pause() : victim.kill()));
   if (fault === "emptied") rmSync(victim.entry.data_dir ?? "", { recursive: true });
-  const isRepaired = async () => (await victim.isReady()) && (await victim.metric("tidewave_origin_copies_missing")) === 0;
-  await time("returning", () => (fault === "paused" ? victim.resume() : victim.start()), isRepaired);
+  await time("returning", () => (fault === "paused" ? victim.resume() : victim.start()), () => isRepaired(victim));
 }
 
 /** Gives the edge's processor time for each request, while the stream goes on. */
