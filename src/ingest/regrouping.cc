@@ -63,7 +63,7 @@ void forget_positions(ChannelDraft& channel, const Family& family) {
   const auto period = std::ranges::find(channel.note.periods, family.period, &Period::id);
   if (period == channel.note.periods.end() || has_variants(channel, family.id)) return;
   for (auto& [id, run] : channel.runs) {
-    if (id == period->run || !run.is_named()) continue;
+    if ((id == period->run && !family.rows.empty()) || !run.is_named()) continue;
     for (auto& [path, feed] : run.feeds) {
       if (channel.tracks.at(path).family != family.id || feed.own_numbers) continue;
       const Position first = feed.cells.empty() ? feed.high + 1 : feed.cells.begin()->first;

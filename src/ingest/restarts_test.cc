@@ -327,6 +327,22 @@ TEST_F(Restarts, TheSecondOfTwoCopiesDoesNotEndARunThatItHasYetToReach) {
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2");
 }
 
+// As Shaka Packager does when it reads files, and its thread for subtitles is the quickest.
+TEST_F(Restarts, SubtitlesThatARestartSendsAgainBeforeAnyVideoAreListed) {
+  const Encoder text{.rig = this, .name = "text", .window = 10};
+  for (const int ahead : {1, 2, 3, 6}) {
+    channel = fmt::format("ahead{}", ahead);
+    for (const auto& [run, count] : {std::pair{'a', 6}, {'b', 2}}) {
+      wait(300ms);
+      for (int number = 0; number < ahead; ++number, wait(20ms)) EXPECT_EQ(text.push(number), 200);
+      for (int number = 0; number < count; ++number, wait(20ms)) EXPECT_EQ(lo(run).push(number), 200);
+      for (int number = ahead; number < 6; ++number, wait(20ms)) EXPECT_EQ(text.push(number), 200);
+    }
+    EXPECT_THAT(listed(0), testing::StartsWith("text0 text1 text2 text3 text4 text5 | text0 text1")) << ahead;
+    EXPECT_EQ(listed(1), "a0 a1 a2 a3 a4 a5 | b0 b1");
+  }
+}
+
 TEST_F(Restarts, AStaleUploadAndItsRetryAreNoRestartOnTheSameInput) {
   broadcast({lo('a').at(1)}, 0, 1);
   broadcast({lo('b').at(1)}, 0, 2);
