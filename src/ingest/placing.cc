@@ -58,8 +58,10 @@ Placing place_newcomer(const ChannelDraft& channel, const Run& run, const Feed& 
   const Feed* dated = leader_of(channel, run, feed, true);
   if (const auto end = dated_end(dated, it.end_date)) {
     // Each rendition's dates may come from its own reading of the clock.
-    if (counts_from_start && std::chrono::abs(*end - it.listed) < std::min(it.segment, dated->segment) / 2)
-      return {it.listed};
+    Duration shortest = it.segment;
+    for (const auto& [path, other] : run.feeds)
+      shortest = other.end_date ? std::min(shortest, other.segment) : shortest;
+    if (counts_from_start && std::chrono::abs(*end - it.listed) < shortest / 2) return {it.listed};
     // Dates that are further apart are not from one clock, or have jumped.
     if (std::chrono::abs(*end - by_arrival) <= kMostLag) return {*end, dated->by_arrival};
   }
