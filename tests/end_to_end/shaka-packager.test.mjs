@@ -11,6 +11,7 @@ import { Session, download } from "./support/viewer.mjs";
 
 const PACKAGER = join(ROOT, `node_modules/shaka-packager/bin/packager-linux-${process.arch}`);
 const SECONDS = 12;
+const NAMES = ["lo", "hi", "en", "fr", "text"];
 const KEY = "0123456789abcdef0123456789abcdef";
 const ROTATING_KEYS = `--enable_raw_key_encryption --keys key_id=${KEY}:key=${KEY} --iv ${KEY} --protection_scheme cbcs
   --clear_lead 0 --crypto_period_duration 4`;
@@ -59,17 +60,23 @@ test("Shaka Packager", { concurrency: true }, async (t) => {
     return session;
   }
 
+  /**
+   * The packager's threads race to make their folders, and the loser gives up.
+   * @param {string} folder
+   */
+  async function foldersIn(folder) {
+    for (const name of NAMES) await mkdir(workspace.path(`${folder}/${name}`), { recursive: true });
+    return workspace.path(folder);
+  }
+
   const formats = /** @type {const} */ (["ts", "m4s"]).map((extension) =>
     t.test(`two languages and subtitles arrive byte for byte, and play: ${extension}`, async () => {
-      // The packager's threads race to make this folder, and the loser gives up.
-      await mkdir(workspace.path(extension));
-      await workspace.start(packagerCommand(clip, workspace.path(extension), extension)).finished();
+      await workspace.start(packagerCommand(clip, await foldersIn(extension), extension)).finished();
       const session = await broadcast(extension, extension, [clip]);
-      const names = ["lo", "hi", "en", "fr", "text"];
       for (const [index, { entries }] of session.all.entries()) {
         assert.ok(entries.length >= SECONDS / 2);
         for (const { number, bytes } of entries) {
-          const file = `${extension}/${names[index]}/${number + 1}.${names[index] === "text" ? "vtt" : extension}`;
+          const file = `${extension}/${NAMES[index]}/${number + 1}.${NAMES[index] === "text" ? "vtt" : extension}`;
           assert.deepEqual(bytes, await readFile(workspace.path(file)), file);
         }
       }
@@ -93,7 +100,9 @@ test("Shaka Packager", { concurrency: true }, async (t) => {
 
     t.test("rotating keys and ad cues reach viewers as the packager wrote them", async () => {
       const options = words(`${ROTATING_KEYS} --ad_cues 4`);
-      await workspace.start([...packagerCommand(clip, workspace.path("keys"), "m4s"), ...options]).finished();
+      await workspace
+        .start([...packagerCommand(clip, await foldersIn("keys"), "m4s"), ...options])
+        .finished();
       const tags = (/** @type {string} */ text) =>
         text.match(/^#EXT-X-(KEY|PLACEMENT-OPPORTUNITY|DISCONTINUITY$).*|^#EXTINF/gm)?.join("\n");
       const session = await broadcast("keys", "m4s", [clip], options);
