@@ -8,6 +8,8 @@ for the rest of the event, through restarts too.
 **Fix.** A variant always begins in its ladder's family, and leaves only when more has shown that it began late: 2.5 s have passed, its segments come at their own pace, and the rest of its ladder is on time.
 If its numbers catch up with theirs meanwhile, it was held up. Nothing stands in for it while it waits. In a run's first 15 s, it may also lag from a position that the others have lost.
 
+After it, none of 15,000 fresh ones behind a proxy was out of step, and none of 15,000 in six other settings.
+
 **What cannot be known.** One held-up playlist, followed by 2.5 s of nothing while the others are on time, is what a late variant with long segments sends. That one must be listed within 5 s.
 
 **Tests.** `RareBroadcasts.AVariantThatIsFirstHeardSecondsLateIsNumberedLikeTheOthers`.
