@@ -28,6 +28,8 @@ class SiteDirectory {
   std::span<const std::string> neighbours_of(std::string_view edge) const;
   // 0 if the fleet has no such site.
   std::uint32_t edges_in(std::string_view site) const;
+  // How many sites it has.
+  std::size_t size() const { return sites_.size(); }
 
  private:
   struct Listing {

@@ -16,7 +16,7 @@ class FillerTest : public testing::Test {
     const Route route{{first.member().address, Source::Tier::kOrigin},
                       {second.member().address, Source::Tier::kOrigin}};
     filler.emplace(
-        host, host, metrics, policy, [route](const ObjectRef&) { return Filler::Plan{route}; }, 1 << 30);
+        host, host, metrics, policy, [this, route](const ObjectRef&) { return Filler::Plan{.route = route, .last = lowered}; }, 1 << 30);
   }
   void SetUp() override { make_filler(kPolicy); }
 
@@ -45,6 +45,7 @@ class FillerTest : public testing::Test {
   std::optional<Filler> filler;
   int served = 0;
   int refused = 0;
+  bool lowered = false;
 };
 
 TEST_F(FillerTest, AHerdCostsOneFetch) {
@@ -56,6 +57,25 @@ TEST_F(FillerTest, AHerdCostsOneFetch) {
   EXPECT_EQ(first.fetches[ref.digest()], 1);
   EXPECT_TRUE(second.fetches.empty());
   EXPECT_EQ(filler->lookups(Lookup::kCollapsed), 999);
+}
+
+TEST_F(FillerTest, ACeilingStopsAPrefetchUntilAPlayerAsks) {
+  first.read_time = 20ms;
+  const ObjectRef unwanted = broadcast.publish();
+  const ObjectRef wanted = broadcast.publish();
+  for (const ObjectRef& ref : {unwanted, wanted}) filler->prefetch(ref);
+  lowered = true;
+  filler->demote();
+  int errors = 0;
+  filler->prefetch(unwanted, [&](const Result<VerifiedBody>& body) { errors += body ? 0 : 1; });
+  world.run_for(500ms);
+  EXPECT_EQ(errors, 0);
+  EXPECT_FALSE(filler->stored(unwanted) || filler->stored(wanted));
+  EXPECT_LT(time_to_get(wanted), 100ms);
+  world.run_for(1s);
+  EXPECT_EQ(errors, 1);
+  EXPECT_FALSE(filler->stored(unwanted));
+  EXPECT_LT(time_to_get(unwanted), 100ms);
 }
 
 TEST_F(FillerTest, AFailureIsSharedAndRemembered) {

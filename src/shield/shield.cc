@@ -1,5 +1,7 @@
 #include "shield/shield.h"
 
+#include "cache/segment_cache.h"
+
 #include <fmt/ranges.h>
 
 #include "cache/cell.h"
@@ -114,6 +116,14 @@ void Shield::on_advanced(const std::vector<Bytes>& entries) {
   fills_.on_advanced();
 }
 
+// If it is the shields' links that are full, a shield that has yet to meet a queue would fill another's.
+bool Shield::is_mostly_lowered(const timeline::Event& event, timeline::TrackId track) const {
+  const std::size_t lowered = std::ranges::count_if(refresher_.state().ceilings(), [&](const auto& site) {
+    return cache::exceeds_ceiling(event, track, site.second.automatic);
+  });
+  return 2 * lowered > sites_.size();
+}
+
 void Shield::prefetch_new_segments(const timeline::Entry& entry) {
   const timeline::State& state = refresher_.state();
   // The second copies can be half of what the shields send, and no viewer needs them.
@@ -127,7 +137,7 @@ void Shield::prefetch_new_segments(const timeline::Entry& entry) {
     if (rank >= copies) continue;
     const auto name = timeline::ObjectName::of(added->track, added->number, added->object);
     const auto ref = cache::ObjectRef::find(state, change.channel, channel->newest().id, name);
-    if (!ref) continue;
+    if (!ref || (rank > 0 && is_mostly_lowered(channel->newest(), added->track))) continue;
     // In a spread, others wait for the second copy.
     if (rank == 0 || cache::Spread::of(cells_, shields_, added->object.size).width > 1) {
       filler_.prefetch(*ref);

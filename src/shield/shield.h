@@ -36,6 +36,7 @@ class Shield final : public http::Handler, public Node {
   http::Response answer_refresh(const http::Request& request);
   bool has_spare_fetch(const Digest& digest) const;
   void on_advanced(const std::vector<Bytes>& entries);
+  bool is_mostly_lowered(const timeline::Event& event, timeline::TrackId track) const;
   void prefetch_new_segments(const timeline::Entry& entry);
 
   Scheduler& scheduler_;
