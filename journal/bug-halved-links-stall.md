@@ -1,32 +1,64 @@
-# Viewers stall when a link above the edges is halved
+# Viewers stalled when a link above the edges was halved
 
-**Open.** It is the README's `narrow-uplink`.
+**How it showed.** A round that was listed as the link shrank could not be lowered any more. At one half it takes 4 s by arithmetic, and the reference player had 4.36 s at worst.
+Real processes at 10% of the bytes, on a machine with a load average of about 50. Stalls are read from `result.json`: the first "N stalls" of the output is a line of progress, and once misled me for an hour.
 
-**How it shows.** A round that is listed as the link shrinks cannot be lowered any more. At one half it takes 4 s by arithmetic, and the reference player has 4.36 s at worst:
-4 s of buffer, and the 0.36 s by which fills lead the listing. Real processes, 10% of the bytes, a machine with a load average of about 50:
+| Links | Before: slowest segment | Runs with stalls | After: slowest segment | Runs with stalls |
+|---|---|---|---|---|
+| One cell's uplink, halved | 4.0 to 4.8 s | 6 of 24 | 1.9 to 2.2 s | 0 of 6 |
+| The same, cut to 30% | | Expected to fail | 3.0 to 3.1 s | 0 of 4 |
+| Three cells' uplink, halved | 4.9 to 5.0 s | 3 of 3 | 2.2 s | 0 of 1 |
+| Four shields' links, halved | 2.6 to 5.4 s | 4 of 30 | 1.5 to 2.4 s | 0 of 26 |
 
-| Links halved | `delta` | Caught round | Runs with stalls |
-|---|---|---|---|
-| One cell's uplink, 175 viewers behind it | 300 ms | 4.0 to 4.8 s | 5 of 20, 1 to 5 viewers |
-| | 1 s | 4.0 to 4.6 s | 0 of 20 |
-| Three cells' uplink, 500 viewers | 300 ms | 4.9, 5.0 s | 2 of 2, 9 and 16 viewers |
-| | 1 s | 4.9 s | 0 of 2 |
-| Four shields' links, 350 viewers | 300 ms | 2.6 to 5.4 s | 4 of 26, 6 to 20 viewers |
-| | 5c03064 | 3.0 to 5.5 s | 1 of 6, 26 viewers |
-| | 1 s | 2.3 to 5.8 s | 1 of 20, 17 viewers |
-| Twelve shields' links, four cells, 500 viewers | 300 ms or 1 s | 14 s | 4 of 4, 419 to 509 stalls |
+**Cause.** Nobody knows that a link has shrunk until a round crosses it, and by then that round was listed.
 
-The last row is arithmetic too: four copies of the top rendition cross the three links that hold it, and each keeps half of a twelfth of the whole.
+**Fix.** From format 4 a slot is listed only once the origins have committed its *release*, and a ceiling that falls covers all that its site has not been given.
 
-For an hour I believed that none of these runs had stalled. My script took the first "N stalls" of the output, which is a line of progress. The figures above are from `result.json`.
+- Each relay says in every poll how far it has fetched what its cell wants, or will have in 0.4 s. The leader releases a slot to a site on that word, 0.2 s after its commit at the soonest.
+- Without that word the slot waits for 2 s, and a full link lowers its site in about 1 s. A site that is silent for 1 s is not waited for. An end or a new master releases everything.
+- Any origin that hears the word may lift a hold. With the leader alone, one that was cut off from the shields cost a round 1.24 s.
+- A raise still begins with the next round, so a raise that fails is caught in the same way.
+- A ceiling stops the prefetches that it makes needless, and the second keepers' copies of those renditions once most sites are lowered.
 
-**Done.** [Listed segments go first](bug-listed-segment-goes-last.md), and every session now has [the 0.36 s](bug-failover-is-held.md).
+Promise 3 needs nothing new. A release is an entry like any other, so a playlist is still a pure function of the timeline, and the read barrier orders its versions.
 
-**Tried, and not made the default.** A longer `delta` releases every round later, with no new mechanism. At 1 s it cures a halved uplink, but not the shields' links. It also puts every
-segment over the guard of 1 s from publication to listing, and every end over its 4 s, since an end waits 3 s first. At 600 ms both would just hold, but 3 of the 46 runs above took longer than the 4.72 s that it gives.
+**Cost.** Publish to listed and fetched, p99, in small scenarios:
 
-**Left to try.** The origins commit a release of each round about 1.5 s after it, and a ceiling begins at the first round that is not released. That lowers the caught round itself, and an end could be released at once.
-It needs a new playlist format, and costs the 1 s guard.
+| | 198580a | Now |
+|---|---|---|
+| No fault | 467 ms | 705 ms |
+| A slow shield (`slow-shield`, `storm`) | 467, 483 ms | 754 to 999 ms |
+| Shields 80 ms from both tiers | 541 ms | 885 to 916 ms, and 1,063 ms in virtual time at 10% of the bytes |
 
-**Tests.** `tests/known_issues/narrow-uplink.test.mjs` plays both halvings and is expected to fail. `scenarios.test.mjs` plays the halved uplink with `delta = "1s"`, and allows no stall.
-`ShieldLinks.ThatAreHalved*` holds in virtual time for CI's 32 seeds, and misses the 4 s in 6 of 400. The small scenarios keep their 71% and 80%, at which all five promises must hold.
+So the guard of 1 s has lost its margin under a fault, which is the README's `late-release`. The timeline has one or two more entries for each round. A stolen relay can delay its own site's playlists by 2 s, and no other's.
+Edges of 198580a cannot read a release, so that build must not share a cluster at format 4 with this one.
+
+**What failed.**
+
+| Attempt | Outcome |
+|---|---|
+| A longer `delta` | At 1 s it cured a halved uplink only, and put every end over its 4 s. |
+| A release after 350 ms, unless a relay raises an alarm | Built first. It cured the uplink. With full shields' links the alarm waits in the very queue that it reports, and the round was released unlowered. A word that must arrive fails on the safe side. |
+| Vouching 1 s ahead of the bytes | The small renditions come over several links at once, and the largest then has one to itself: 3.3 s in one seed of 30. |
+| Starting sessions one segment further behind | Reasoned only. It costs every viewer 2 s, and fixes one more full round before an edge's own link can be relieved. |
+| A release after a fixed 1.5 s | Reasoned only. As safe, but every segment would miss the guard. |
+
+## Twelve shields and four cells
+
+This took 14 s, and I had put that down to four copies of the top rendition on three links. There were three causes.
+
+1. A second relay whose own two shields were idle denied that the links were full, so its site was lowered a round late. In virtual time 9 of 30 seeds took over 4 s, and none once it took the first relay's word.
+2. Prefetches and second copies of the renditions above the ceiling went on, as above.
+3. The scenario does not halve the shields. `share` caps each at half of what *it* sent in the last 4 s, and among twelve, several have had no large segment in that time. At full size one such link passed
+   11 KB in 7 s, less than its polls need. Those shields are as good as lost, and they are the next rounds' keepers.
+
+TWELVE
+
+## What is left
+
+The higher renditions of the caught round still need 2 s divided by the link's share, which no rule of listing changes. Under one half they miss the 4 s, for the sessions that cannot be lowered. That is the README's `narrow-uplink`.
+
+The first relay of a site to vouch speaks for all its cells, and a link that shrinks between the word and the last byte is caught for up to 0.4 s of its old rate.
+
+**Tests.** `scenarios.test.mjs` plays `site-uplink` and `shield-links` at one half, where they had 71% and 80%, and the uplink at 30%. `NarrowLinks.*` plays the whole tree in virtual time. `Releases.*`,
+`NeverGoesBackwardsThoughCeilingsReachBack*`, `Releasing.*`, `Vouching.*`, `LoweredSite.*` and `ACeilingStopsAPrefetch*` hold the parts.

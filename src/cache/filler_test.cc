@@ -16,7 +16,8 @@ class FillerTest : public testing::Test {
     const Route route{{first.member().address, Source::Tier::kOrigin},
                       {second.member().address, Source::Tier::kOrigin}};
     filler.emplace(
-        host, host, metrics, policy, [this, route](const ObjectRef&) { return Filler::Plan{.route = route, .last = lowered}; }, 1 << 30);
+        host, host, metrics, policy,
+        [this, route](const ObjectRef&) { return Filler::Plan{.route = route, .last = lowered}; }, 1 << 30);
   }
   void SetUp() override { make_filler(kPolicy); }
 

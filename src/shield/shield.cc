@@ -1,10 +1,9 @@
 #include "shield/shield.h"
 
-#include "cache/segment_cache.h"
-
 #include <fmt/ranges.h>
 
 #include "cache/cell.h"
+#include "cache/segment_cache.h"
 #include "overload/check_reports.h"
 
 namespace tidewave::shield {
