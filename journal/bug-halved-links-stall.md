@@ -45,14 +45,17 @@ Edges of 198580a cannot read a release, so that build must not share a cluster a
 
 ## Twelve shields and four cells
 
-This took 14 s, and I had put that down to four copies of the top rendition on three links. There were three causes.
+This took 14 s, and I had put that down to four copies of the top rendition on three links. It is still open, as the README's `many-narrow-shields`. Four causes showed, and the first two are fixed.
 
 1. A second relay whose own two shields were idle denied that the links were full, so its site was lowered a round late. In virtual time 9 of 30 seeds took over 4 s, and none once it took the first relay's word.
 2. Prefetches and second copies of the renditions above the ceiling went on, as above.
 3. The scenario does not halve the shields. `share` caps each at half of what *it* sent in the last 4 s, and among twelve, several have had no large segment in that time. At full size one such link passed
    11 KB in 7 s, less than its polls need. Those shields are as good as lost, and they are the next rounds' keepers.
+4. With equal links of 450 kbit/s, about half of their mean use, 4 of 6 real runs still stalled (18 to 751 stalls, 6.6 to 14.6 s), and 2 of 2 with 198580a. The sites are lowered in time. On the
+   narrowest links of the third case the kernel showed a full queue of 256 KiB, a dozen connections with 10 to 48 KB each, and timeouts backed off to 6 s. I take this case to be the same, but did not look: every cell and
+   every copying shield has a window of its own, and nothing bounds their sum at one shield. Virtual time has no TCP, and passes.
 
-TWELVE
+Left to try: a shield that bounds its own unacknowledged bytes, as an edge's pacer does, and a third shield that asks an origin for a small segment when both keepers are jammed.
 
 ## What is left
 

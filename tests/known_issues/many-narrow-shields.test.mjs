@@ -1,0 +1,29 @@
+// A segment uses three shields' links, so among many narrow ones its first pieces alone can jam those.
+import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+
+import { knownIssue } from "../end_to_end/support/known_issue.mjs";
+import { Workspace } from "../end_to_end/support/process.mjs";
+import { rehearse } from "../end_to_end/support/rehearse.mjs";
+
+const SCENARIO = `title = "Twelve shields of four sites keep half of what each was sending"
+length = "36s"
+overload = true
+fleet = { shields = 12, edges = 28, sites = 4 }
+stream = { byte_scale = 0.1, side_channels = 2 }
+audience = { curve = [["0s", 0], ["10s", 500]] }
+
+[[step]]
+at = "16s"
+do = "cap"
+on = "all shields"
+share = 0.5
+for = "14s"
+`;
+
+knownIssue("many-narrow-shields", async (t) => {
+  const workspace = await Workspace.open(t);
+  await writeFile(workspace.path("scenario.toml"), SCENARIO);
+  const { result } = await rehearse(workspace, [workspace.path("scenario.toml")]);
+  assert.equal(result.figures.stalls, 0);
+});
