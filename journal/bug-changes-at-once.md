@@ -17,6 +17,7 @@
 | At a takeover, a rendition that was behind its row got a gap at once, though its source lived. | It gets its usual wait. |
 | Two lost uploads in a row held long subtitles up for 20 s, as the playlist kept coming. | A listed segment that is missing waits 2.5 s, as in the video's family. |
 | A date that was half a long segment after the run's start passed for the start. | Half of the shorter segment is allowed. |
+| Gaps had the usual length, so a rendition that is cut like uneven video came back out of place. | They take the video's lengths, if its last row did. |
 | An ad marker came with a stand-in, and again with the variant's next segment. | A stand-in takes the place of the markers that were kept for it. |
 | A dead variant waited at a gap as its event ended, so viewers who were lowered to it missed the last segment. | It goes on to the stand-in. |
 | A run whose audio was all gaps counted as silent before its first video, and the event ended. | A declared gap shows life. |
