@@ -1,0 +1,93 @@
+# Eased tests, narrowed promises and unsteady tests
+
+What had been eased between releases 919eca0 and 5c03064, and how each stands now. Each row was checked against the code or the manual.
+*Strict* is the old form or a stricter one. *Both* keeps the eased form, with the strict one as an expected failure of the known issue named.
+
+## Tests
+
+| # | Test | State | Evidence |
+|---|---|---|---|
+| C1 | Eleven deleted restart cases | Ten restored, two of them with [other expectations](bug-restart-tests-deleted.md). One was wrong | `Backlogs.*`. `ARefusalThatNobodyWaitedForIsGivenAgain` demanded 200 for a playlist that lists a segment which was refused, and a 200 says that all are published |
+| C2 | A window that is sent once more | Strict | `Copies.UploadsSentOnceMoreAreANoOp` |
+| C3 | Facts that come again later | Both, `late-unnamed-run-gets-a-discontinuity` | `Copies.FactsThatComeAgain*` |
+| C4 | Replies that may be any 2xx | Pinned, but for one in `restarts_test.cc`. Both where the reply is still 202, `unnamed-replies-in-doubt` | `Copies.ARewrittenSegmentGets200`, `ARestartMayGoToAnotherOriginAtOnce` |
+| C5 | Rivals and proxies in the rough oracle | Strict | No setting may have a wrong broadcast |
+| C6 | The rough oracle's losses and twins | **In part** | Each count has a ceiling, but 2% of prompt segments may go unlisted, and 70% of an unnamed run's behind a proxy |
+| C7 | Allowances in `simulate_overload` | **In part.** Cases that allow misses remain | `kCases` in `tests/sim/load/cases.cc`. Other blocks of seeds can still fail |
+| C8 | Small `halve-site-processor` | The share is 0.59 again. It keeps 600 viewers, as 35 cost less than an idle edge | `scenarios/small/` |
+| C9 | `site-uplink` | Strict | 0.5 at both sizes, and CI also plays 0.3 |
+| C10 | Small `shield-links` | Strict | 0.5 at both sizes |
+| C11 | Small `overload-processor` and `halve-site-spinner` | **Still eased** | No refused viewer retries, and 10,000 come in 14 s. The small spinner has 35 viewers, who fill no core |
+| C12 | `share-greedy` | Strict | A crowd of 100 |
+| C13 | The rehearsal's packager | The old one was wrong | [Below](#the-rehearsals-packager) |
+| C14 | The simulator's packager | **In part.** CI plays 1,000 more seeds with unnamed runs, but its packager still takes time to restart | `simulate --abrupt` restarts at once, and is not in CI. A repeated 409 passes, as a 2xx would be untrue |
+| C15 | Relays on full links, and origin fetches | Strict for the relays. Both for the fetches, `slow-counts-as-faulty` | `FullLinks.EveryEdgeSaysSo*` |
+| C16 | A cycle of relays, and the dispatcher's figures | Strict, for today's design | [Below](#cycles-and-the-dispatcher) |
+| C17 | 28 tests of the pacer and of pressure | **In part.** Two demands are back, and the new estimator, sampler and pacer have exact tests of their own | `halving-is-noticed`, `link-is-forgotten` |
+| C18 | A lag's shadow | Strict | `tests/outside/lags.mjs`: a lag excuses a miss that it fell into, and no more than its length. Each of nine changes to that rule fails a test |
+| C19 | `reserveIsKept`, `retriesAreShort` | Deadlines still, but excused only by a lag of 2 s or 1 s just before | Each has a spoilt record that fails |
+| C20 | `faithful`, `admission` | The needless discontinuity is a check of its own, `late-unnamed-run-gets-a-discontinuity`. A 404 is allowed only until an event is listed | `lateRunsStayWhole`, `admission` |
+| C21 | Thin links | 55% is tried, though not in CI. Above a ceiling the 4 s hold for what is listed in the segment's place | `THIN_LINKS`, `fourSeconds` |
+| C22 | The outside check in CI | Strict | A second run is all beyond the promises, with cuts |
+| C23 | Planted bugs | Strict | 2,000 seeds, as in CI's real run |
+| C24 | ThreadSanitizer | Unchanged, with reason | The other folders' tests have one thread |
+| C25 | `backup.test.mjs` | Unchanged, with reason | hls.js does the same on a file server |
+| C26 | Void runs of the outside check | Strict | It fails if lags leave over half of a deadline's cases open, and else is a named skip |
+| C27 | Void rehearsals | A named skip, once the promises have held | `scenarios.test.mjs` |
+| C28 | The scenarios' guards | All are asserted. Both for the timed guards that some scenarios miss | [Figures](bug-guards-not-asserted.md) |
+| C29 | A loss or crash in a void rehearsal | Strict | `conclude` in `tools/rehearse/judge.cc` |
+| C30 | Skips without root or IPv6 | Counted and named | `.ci/run`. The upgrades from earlier programs are always among them |
+
+## Promises
+
+| # | Narrowed | State |
+|---|---|---|
+| B1 | "Apart from the known faults" | The old words are back. The known issues are stated as bugs |
+| B2 | One segment buffered, or two silent edges | No longer an assumption, but `too-little-buffered`. The outside check still excuses it |
+| B3 | A packager's own lateness | The sentence is gone. "The packager delivers each segment in real time" is assumed, and the outside check excuses as much |
+| B4 | Each node runs as one process | The old words are back: each origin |
+| B5 | Exact only for named runs | **Still narrowed.** An unnamed run may be refused, and has known issues |
+| B6 | "Keep their copies identical" | Gone. What is left is `diverged-copy-first` |
+| B7 | What a 202 means | **Still narrowed.** It may mean "cannot be shown to be this run's", or "stands by" |
+| B8 | A name always means the same bytes | Gone |
+| B9 | Not under 55% of the bitrate | Gone. What is left is `narrow-uplink` |
+| B10 | Rates of stalls | Out of the promises, and in the known issues |
+| B11 | Refusals at two thirds of a core. A dead edge seems alive for two seconds | One second is back, but for `cut-off-router-guesses`. Newcomers stop at 70%, **not at three quarters** |
+| B12 | Small edges notice lost processor time late | The sentence is gone |
+| B13 | "Set `max_viewers` where the link is the limit" | **Still advised**, and `unknown-link` |
+| B14 | One deadline for a segment and its playlist. `priority` | **Both still advised.** No origin can mend the first. Channels are limited to 256 |
+| B15 | The target duration rises once | **Still so**, as `entry-over-target` |
+| B16 | hls.js does not end on fMP4 after a restart | **Still so.** It is the player's fault |
+
+## Tests that failed now and then
+
+The runs here are few. They show no rate.
+
+| Test | State |
+|---|---|
+| Small `lowering`, small `overload-link` | No stall in three runs each. `sudden-loss` and `unknown-link` are still open |
+| Small `halve-site-processor` | **Not cured.** It stalled in one of four runs, on two cores that three rehearsals shared |
+| Small `overload-link-tls` | Unchanged. CI asserts a refusal and the promises, and not how many were admitted |
+| Small `halve-edge-processor`, which was not on the list | Its site was lowered, and nobody moved, in one run of CI's tests |
+| Chromium's start on fMP4 | [A cause that fits](bug-chromium-cannot-start.md) is fixed |
+| The old `playbin` | Unchanged. `playbin.js` still sets `connection-speed` |
+| `backup.test.mjs` | As C25 |
+| `outside.test.mjs` | As C18 and C26 |
+| The simulators' fixed seeds | **Still so.** Other seeds can meet known issues |
+
+## The rehearsal's packager
+
+It gave an origin 600 ms for each request, and now gives it 600 ms for a segment and its playlist together. The old form measured the packager's patience and not the origins:
+if one wakes for the segment and not for the playlist, it takes 1.15 s although the other two answer in no time at all.
+`PackagerTest.WaitsOnlyOnceForAnOriginThatWakes*` plays that against such ideal origins, and fails with the old form.
+
+The new form could hide a sound origin that needs over 600 ms, by leaving it. The simulator's packager waits 1.2 s and the outside check judges each reply, and both demand 1 s of a sound origin.
+
+## Cycles and the dispatcher
+
+The old test made two relays ask each other, through a call that is gone. Edges now ask only those ahead of them, and
+`Cell.EdgesStandInOneOrderWhateverTheirListsSay` shows that 200 lists which disagree make no cycle. One kind is left: a relay that hands over asks an edge behind it. That ends when
+the other edge hears of the handover, and without that step two tests in `node_faults_test.cc` fail. Forced without the handover's signal, the cycle does not end by itself in 20 s, so that signal is its only guard.
+
+The flood is 3 s again, and passes. The 900 newcomers are back too, over one second, since a crowd is let in gradually on purpose. They are dealt in the old proportion where free places alone
+count, and otherwise exactly by the cap on a site's share.
