@@ -13,8 +13,10 @@ The record holds no internal state, so the first is inferred: no other path move
 **Fix.** A reading only bounds the count, between its own value and that plus the age of the message that it echoes. The wall clock stands if it is within those bounds. If it is not, and the bounds are over 50 ms apart,
 the origin dates nothing for twice their width, or until a fresher reading comes.
 
-Only a first segment may be finished before half of its media is made, and only on a connection opened in the run's life. No file counts that the run could have made so soon only by beginning while another was alive.
+Only a first segment may be finished before half of its media is made, and only on a connection opened in the run's life. No file counts that the run could have made so soon only by beginning while another process was alive.
 A file from the very edge of the life gives way to any other.
+
+At first that last test went by one rendition's late playlists, and took a paused run for another process. It held playlists for 3.5 s in 2 of 6,000 seeds of `simulate --unnamed` (8002995 and 8003927).
 
 **Test.** `Dating.*` and `UploadClockTest.*`. The rough setting `restarted` dates uploads with the origins' own clock. With the old clock and the old choice of files, 10 of its first 1,000 broadcasts were wrong, one of them among CI's.
 

@@ -8,6 +8,9 @@
 
 **Test.** `Unnamed.ADeadProcesssLateUploadDrawsNoRefusal`, `Unnamed.A*PlaylistThatOvertakesItsSegment*`. The rough oracle now demands every reply within 1 s where there is no fault.
 
+**Cost.** With no fault, 5 of 6,000 rough broadcasts got a 409 for a `dash` first segment that the next playlist then proves and publishes. Before, none of 9,000 did: the one that we traced was held for 2 s and got 200.
+In 3 more a reply took over 1 s. The one that we traced had processes of one segment, which was refused.
+
 ## What no rule can mend
 
 Each has a test that is expected to fail. In each, two histories bring the same requests at the same times.

@@ -421,6 +421,22 @@ TEST_F(Unnamed, ARenditionWhoseFirstPlaylistIsLateWaitsForTheOthersToShowThatItI
   EXPECT_EQ(listed(1), "w0");
 }
 
+TEST_F(Unnamed, ASegmentIsNotTooSoonBecauseItsRenditionsPlaylistsAreLate) {
+  const Encoder old{.rig = this, .name = "w", .content = "old"};
+  const Encoder late = old.holding("w");
+  broadcast({a, old}, 0, 3);
+  wait(2200ms);
+  b.push(0);
+  wait(1300ms);
+  late.push(0);
+  wait(700ms);
+  b.push(1);
+  late.upload(1);
+  wait(1300ms);
+  EXPECT_EQ(late.list(1), 200);
+  EXPECT_THAT(listed(1), EndsWith("| w0 w1"));
+}
+
 // Its twin: one process whose first playlist is 2.2 s late. A 202 would tell that one that its segment had
 // not come.
 TEST_F(Unnamed, AFirstPlaylistThatOvertakesItsSegmentDoesNotHoldItUpForADeadProcesssFile) {
