@@ -5,7 +5,7 @@
 **Fix.** The limit is 64 GiB, which is over twice what the settings' largest values need for plain segments: 1,000 channels of six renditions for 24 hours. No fixed number above those protects an ordinary machine. So the node's
 transport also keeps it to half of the memory that the process may use, as a snapshot must fit both as it came and decoded. A reply that announces more is refused at its head. After a failed download the next waits its turn of 400 ms, where it began at the next poll.
 
-**Tests.** `Snapshots.*`, `Allotments.FollowTheTightestGroupAbove`, `Client.RefusesAReplyOverTheLimit`.
+**Tests.** `Snapshots.*`, `Allotments.FollowTheTightestGroupAbove`, `Client.RefusesAReplyOverTheLimit`. A real shield with a data limit of 120 MB refused the snapshot of 256 channels, and named the limit.
 
 **Left.** A stolen relay can still fill its cell's memory with a snapshot just under the limit, or with entries: `stolen-edge-misleads-its-site`.
 
