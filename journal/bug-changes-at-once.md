@@ -23,6 +23,9 @@
 | A run whose audio was all gaps counted as silent before its first video, and the event ended. | A declared gap shows life. |
 | Four long gaps came at once and outlasted a 20 s window, so the first was never listed. | In format 4 the playlist reaches back to it once. |
 
+**Left.** On the last code, 4 of 8,000 fresh broadcasts with all features were wrong, and none of 4,200 in the nine other settings. Two of the four lost a subtitle, one had a variant apart, and one a discontinuity
+too many. They were not traced. In earlier sweeps such a discontinuity came from a source that was taken for silent, left the air and came back. The oracle excuses that only after an operator's switch.
+
 **Tried.** A family for every audio and subtitle rendition from the start would remove the fourth root whole. It was not built: players that are known to work get equal numbers today.
 Listing a late segment with a shorter `EXTINF` would keep the sum of lengths right, but playlists keep the packager's lengths.
 
