@@ -23,3 +23,7 @@ its demands on speed are the cost below. Six planted bugs went with the lines th
 
 **Measured beside 5c03064,** three alternated runs each, with all of this release's fixes. `make run`: publish to fetched 475 ms at p99 against 147, and start-up 147 ms against 12. Viewers per core are in
 docs/performance.md. The one clear loss there, 27% for small segments over TLS, was not traced, and an earlier series had not shown it (53,078 and 55,354 against 47,052 to 57,342).
+That series had 1,538 against 1,677 on the path. On loopback it had 2,721 against 2,691 (full size, TLS), 9,891 against 10,692 (plain), 41,082 against 56,225 (small, TLS) and 69,234 against 66,528 (plain).
+
+A third series, on 77095b5, did not show the loss either: 57,995 against 54,387. It includes [the release of rounds](bug-halved-links-stall.md), and had publish to fetched at 655 ms at the median and 803 at p99.
+On the path the benchmark settled at 817 viewers and a core 53% busy, against 1,115 and 69%. It backs off after a refusal, which is the likely reason. One of 5c03064's rounds failed on a 503.
