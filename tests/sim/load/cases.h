@@ -25,6 +25,8 @@ struct Case {
   // name, and by known_issues_test.cc.
   double known_misses = 0;
   double known_stalls = 0;  // The part of that in which anybody may stall.
+  // It takes more seeds to tell a share of them from chance.
+  std::size_t seeds = known_misses > 0 ? 200 : 40;
 };
 
 std::span<const Case> cases();

@@ -1,5 +1,6 @@
 // The cases that the controller still fails, with the promises' own demand: they hold in every seed.
 #include <algorithm>
+#include <set>
 
 #include "sim/load/cases.h"
 #include "support/known_issue.h"
@@ -7,11 +8,30 @@
 namespace tidewave::sim::load {
 namespace {
 
-void expect_always(std::string_view name, bool (*holds)(const Outcome&)) {
+const Case& named(std::string_view name) {
   const auto chosen = std::ranges::find(cases(), name, &Case::name);
   if (chosen == cases().end()) throw std::invalid_argument("there is no such case");
+  return *chosen;
+}
+
+void expect_always(std::string_view name, bool (*holds)(const Outcome&)) {
   for (std::uint64_t seed = 1; seed <= 1000; ++seed)
-    ASSERT_TRUE(holds(run(*chosen, seed, false))) << name << ", seed " << seed;
+    ASSERT_TRUE(holds(run(named(name), seed, false))) << name << ", seed " << seed;
+}
+
+// The cases whose allowances one issue explains. It is not fixed until none of them needs one.
+using Names = std::vector<std::string_view>;
+const Names kSuddenLoss{"halve-small-site", "halve-site-link", "halve-twice-link", "halve-one-of-many", "audio-halve-link"};
+const Names kUnknownLink{"stay-full-site", "stay-full-edge", "crowd-link", "cold-crowd-link", "audio-crowd-link", "audio-ramp-link", "link-widens", "pause"};
+const Names kHungEdge{"lose-edge-processor", "lose-edge-link"};
+const Names kGuests{"guests"};
+const Names kDelays{"longer-path", "hiccup", "hiccup-small", "congested-provider"};
+
+void expect_no_allowance_needed(const Names& names) {
+  for (const std::string_view name : names) {
+    for (std::uint64_t seed = 1; seed <= 1000; ++seed)
+      ASSERT_EQ(run(named(name), seed, false).failure, "") << name << ", seed " << seed;
+  }
 }
 
 void expect_no_stall(std::string_view name) {
@@ -20,6 +40,34 @@ void expect_no_stall(std::string_view name) {
 
 void expect_no_miss(std::string_view name) {
   expect_always(name, [](const Outcome& outcome) { return outcome.failure.empty(); });
+}
+
+TEST(EveryAllowance, HasAStrictForm) {
+  std::set<std::string_view> strict;
+  for (const Names& names : {kSuddenLoss, kUnknownLink, kHungEdge, kGuests, kDelays})
+    strict.insert(names.begin(), names.end());
+  for (const Case& one : cases())
+    EXPECT_EQ(strict.contains(one.name), one.known_misses > 0 && one.known_misses < 1) << one.name;
+}
+
+TEST(NoAllowanceIsNeeded, ForASuddenLoss) {
+  KNOWN_ISSUE("sudden-loss", { expect_no_allowance_needed(kSuddenLoss); });
+}
+
+TEST(NoAllowanceIsNeeded, ForALinkOfUnknownWidth) {
+  KNOWN_ISSUE("unknown-link", { expect_no_allowance_needed(kUnknownLink); });
+}
+
+TEST(NoAllowanceIsNeeded, ForAHungEdge) {
+  KNOWN_ISSUE("hung-edge-in-full-site", { expect_no_allowance_needed(kHungEdge); });
+}
+
+TEST(NoAllowanceIsNeeded, ForGuests) {
+  KNOWN_ISSUE("cannot-be-lowered", { expect_no_allowance_needed(kGuests); });
+}
+
+TEST(NoAllowanceIsNeeded, ForDelays) {
+  KNOWN_ISSUE("delay-looks-like-a-full-link", { expect_no_allowance_needed(kDelays); });
 }
 
 TEST(NobodyStalls, WhileNewcomersFillALinkOfUnknownWidth) {
@@ -60,6 +108,16 @@ TEST(NobodyStalls, WhoseEdgeHangsAfterTheFirstSegment) {
 
 TEST(NobodyStalls, WhoMeetsTwoSilentEdgesInARow) {
   KNOWN_ISSUE("too-little-buffered", { expect_no_stall("hang-two-edges"); });
+}
+
+TEST(NobodyStalls, BecauseHalfOfTheOthersHaveASlowProvider) {
+  KNOWN_ISSUE("slow-provider", { expect_no_stall("throttled-half"); });
+}
+
+TEST(NobodyIsLowered, BecauseSomeHaveASlowProvider) {
+  KNOWN_ISSUE("slow-provider", {
+    expect_always("throttled-provider", [](const Outcome& outcome) { return !outcome.lowered; });
+  });
 }
 
 TEST(NobodyIsRefused, WhoComesInASuddenCrowdThatFits) {
