@@ -53,7 +53,42 @@ Each on 200 to 400 seeds a case.
 | Half the steps for newcomers | 36 against 37 |
 | Taking any pile for a suspicion | A loss at 70% full was noticed within a second in 398 of 400, but an edge with room beside it lowered its site in 187 of 200 |
 
-## The small `halve-site-link` can fail CI
+## The second attempt
 
-It stalled one of its 35 viewers in one full run of CI, and in 4 of 84 runs with 28 at a time on 32 cores. That is `sudden-loss` on small edges, at its simulated rate. The change that stops the pacer's rate
-from counting as the link's is not the cause: 3 of 42 stalled without it, and 1 of 42 with it. The test is unchanged, and the cause is not fixed.
+The small `halve-site-link` stalled in about 5% of real runs. [Its causes](bug-stuck-transfers-starve.md) are fixed, and the figures above are from before that. On the same 1,000 seeds, from 2600001:
+
+| Seeds with a stall | Before | After |
+|---|---|---|
+| `halve-site-link`; `narrow-site-link`; `link-returns` | 6; 3; 2 | None |
+| `audio-halve-link` | 40 | 13 |
+| `halve-small-site` | 52 | 31 |
+| `halve-twice-link` | 29 | 14 |
+| `halve-one-of-many` | 11 | 6, with 152 viewers in all |
+| `stay-full-site`; `cold-crowd-link`; `crowd-link` | 87; 16; 2 | 53; 9; 2 |
+| `audio-ramp-link`; `audio-crowd-link`; `ramp-link`; `pause` | 9; 7; 0; 3 | 2; 1; 1; 1 |
+| `lose-edge-link`; `lose-edge-processor` | 40; 94 | 18; 94 |
+| `stayers-link`; `halve-edge-link`; `link-is-forgotten`; `greedy-token` | 5; 1; 2; 0 | 1, with 93 viewers; 1; 0; 2 |
+| `guests` | 85 | 69, with 82 viewers each |
+
+The other cases were not played on these seeds again. `link-returns` and `halve-twice-link` were still lowered at their end in 1 and 3 seeds, which was not traced.
+Three allowances are gone and eight are lower. Every one that remains has a strict form that is expected to fail. Other blocks of seeds can still fail cases that allow no miss.
+
+**Most of what remains is one burst that is dropped three or four times.** The model sends the whole burst again, and needs room for all of it. In a scratch copy in which one packet's room was enough
+after a timeout, as for TCP, 4 of 1,500 runs of five cases stalled, against 29. The model was left as it is. The rest are small edges that take 1.3 to 1.8 s to be sure, and halvings that meet a probe's hold.
+
+| Tried, on 150 to 400 seeds a case | Result |
+|---|---|
+| The true capacity as the pace, from 0.6 s after the loss | No better. The order of transfers matters more than the estimate |
+| Earlier turns for slow paths, or for large segments | Small sites stalled in 18 seeds against 12, and 14 against 9. A deadline already counts from a slow viewer's request |
+| Claims that hold up every edge of a site that was just lowered | Small sites 8 against 12, but uneven ones came closer to a stall |
+| A pace that climbs by 0.1, 0.2 or 0.4% a tick while segments wait | A slow climb is better for halvings, and a quick one for guests, whose link is often underrated. It is 0.2% |
+| A pace above the demand on a late link that has never fallen behind | Longer paths lowered 34 sites against 38, and a slow ramp stalled in 2 |
+| Lowering once a segment has waited 0.6 s | No fewer stalls, and a pause lowered twice as often |
+
+**Left to try.** The origins could put off a site's next release while a third of its edges are delayed, so that a ceiling still catches that round. A ceiling forced after 0.6 s, not 1.1, stalled 4 of 200 small sites against 17.
+
+**Guests** cannot be lowered without breaking another promise. Their playlists may depend only on their own site's ceiling, and an edge may not affect another site.
+The least breach would let an edge lower a site whose sessions it serves and of which no edge is alive. It was not built.
+
+**The small `halve-edge-processor` can fail on a busy machine.** It was lowered with no move in one run of CI. With 12 runs side by side, 3 of 6 were lowered before this work and none of 6 after.
+By reading, one neighbour that lags offers no room for a moment, half of the site then counts as short, and the overloaded edge asks for a ceiling at once. That is not fixed.

@@ -12,3 +12,6 @@ and moves viewers, but does not ask for a ceiling for the processor's sake. Fewe
 **Test.** The case `stutter` of `simulate_overload`: none of 1,000 is lowered.
 
 **Cost.** Real overload within 4 s of a pause is reported up to two ticks later. An edge that runs for less than a tick at a time still counts as overloaded.
+
+**A second fix.** A second reader saw 2 of about 60 real runs lowered by such an edge with a handful of viewers. Below 6.4 MB/s an edge's time is mostly that of its idle loops, which lowering does not
+save, so it no longer asks for a ceiling for its processor's sake. The case `stutter-briefly` was lowered in 201 of 1,000 seeds before, and in none after. Those real runs were not played again.

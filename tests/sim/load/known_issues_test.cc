@@ -21,8 +21,10 @@ void expect_always(std::string_view name, bool (*holds)(const Outcome&)) {
 
 // The cases whose allowances one issue explains. It is not fixed until none of them needs one.
 using Names = std::vector<std::string_view>;
-const Names kSuddenLoss{"halve-small-site", "halve-site-link", "halve-twice-link", "halve-one-of-many", "audio-halve-link"};
-const Names kUnknownLink{"stay-full-site", "stay-full-edge", "crowd-link", "cold-crowd-link", "audio-crowd-link", "audio-ramp-link", "link-widens", "pause"};
+const Names kSuddenLoss{"halve-small-site", "halve-site-link", "halve-twice-link", "halve-one-of-many",
+                        "audio-halve-link"};
+const Names kUnknownLink{"stay-full-site",   "stay-full-edge",  "crowd-link",  "cold-crowd-link",
+                         "audio-crowd-link", "audio-ramp-link", "link-widens", "pause"};
 const Names kHungEdge{"lose-edge-processor", "lose-edge-link"};
 const Names kGuests{"guests"};
 const Names kDelays{"longer-path", "hiccup", "hiccup-small", "congested-provider"};

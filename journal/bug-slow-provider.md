@@ -1,0 +1,13 @@
+# A slow provider stalled the viewers of other providers
+
+**How it showed.** A second reader throttled the own paths of 30% of the viewers to 480 kbit/s, on a link that was 60% used. The others stalled in 38 of 100 seeds.
+
+**Cause.** A quarter of deliveries being late means a full link. The slow viewers' bytes then looked like its queue, and the pacer halved everybody's rate to drain it.
+
+**Fix.** A queue on the link makes nearly everybody late, or drops packets. Unless one of these was seen in the last 8 s, the pace stays at nine tenths of the demand or more.
+An edge with under about 80 viewers has too few deliveries to tell in time, and is left as it was: applied to all edges, the rule stalled 4 or 5 of 100 small halved sites, against 1.
+
+**Test.** The case `throttled-provider` of `simulate_overload`. Nobody else stalls in 1,000 seeds.
+
+**Open,** as `slow-provider`. The site is still lowered in 72% of them. With half of the viewers throttled, the others stall in 35 of 200 seeds.
+The second reader also throttled a quarter on a link that a crowd had filled, and on one that had just narrowed: 10 and 33 of 100 stalled, about as before.
