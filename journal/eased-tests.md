@@ -13,7 +13,7 @@ What had been eased between releases 919eca0 and 5c03064, and how each stands no
 | C4 | Replies that may be any 2xx | Pinned, but for one in `restarts_test.cc`. Both where the reply is still 202, `unnamed-replies-in-doubt` | `Copies.ARewrittenSegmentGets200`, `ARestartMayGoToAnotherOriginAtOnce` |
 | C5 | Rivals and proxies in the rough oracle | Strict | No setting may have a wrong broadcast |
 | C6 | The rough oracle's losses and twins | **In part** | Each count has a ceiling, but 2% of prompt segments may go unlisted, and 70% of an unnamed run's behind a proxy |
-| C7 | Allowances in `simulate_overload` | **In part.** Cases that allow misses remain | `kCases` in `tests/sim/load/cases.cc`. Other blocks of seeds can still fail |
+| C7 | Allowances in `simulate_overload` | Both. Three allowances are gone and eight are lower. **Other blocks of seeds can still fail** | `EveryAllowance.HasAStrictForm` |
 | C8 | Small `halve-site-processor` | The share is 0.59 again. It keeps 600 viewers, as 35 cost less than an idle edge | `scenarios/small/` |
 | C9 | `site-uplink` | Strict | 0.5 at both sizes, and CI also plays 0.3 |
 | C10 | Small `shield-links` | Strict | 0.5 at both sizes |
