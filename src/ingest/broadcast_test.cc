@@ -155,6 +155,15 @@ TEST(RareBroadcasts, ARenditionThatIsLateEndsWithTheOthers) {
   KNOWN_ISSUE("late-rendition-ends-short", { EXPECT_EQ(broadcast.findings.uneven, 0); });
 }
 
+// In the first, one process is two runs, and a row has only gaps. In the second, a dead process's init
+// segment takes the place of the run's own.
+TEST(RareBroadcasts, AnUnnamedRunComesOutRightAfterNoOriginWasInReach) {
+  for (const int seed : {340002556, 340001434}) {
+    const Broadcast broadcast(seed, kSettings.at("stall"), false);
+    KNOWN_ISSUE("unnamed-after-a-stall", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+  }
+}
+
 // In the first, a copy goes back to 0 while another lags. In the second, an outage brings a run's playlists
 // last first. In the third, a lagging copy's playlist comes among a diverged one's files. In the last two,
 // the playlists that come only just join on to each other.
