@@ -1,5 +1,6 @@
-// Asks one edge for a range, a compressed playlist or a delta, and compares that with what another gives for a plain request.
+// Asks for a range, a compressed playlist or a delta, and compares that with the reply to a plain request.
 import { gunzipSync } from "node:zlib";
+import { Client } from "./client.mjs";
 import { parseMedia } from "./playlist.mjs";
 import { now } from "./record.mjs";
 import { request } from "./request.mjs";
@@ -51,15 +52,24 @@ async function comparePlaylist(ask, path, random) {
 
 /** @param {Stage} stage @param {Random} random */
 export async function keepComparingForms(stage, random) {
-  /** @type {Ask} */
-  const ask = (path, headers) =>
-    request(random.pick(stage.all("edge")).url + path, { patience: 1000, headers });
+  const edges = stage.all("edge");
+  const rewinder = new Client(stage, "rewinder", "");
+  rewinder.patience = 5000;
   while ((await stage.rest(200)) && stage.left > 0) {
-    const [t, ranged] = [now(), random.chance(50)];
-    const known = ranged ? [...stage.listed.values()] : stage.followed.filter((one) => one.t > t);
+    const [t, ranged, edge] = [now(), random.chance(50), random.pick(edges)];
+    const known = ranged
+      ? [...stage.listed.values()].filter((one) => t - one.t < stage.setup.retention)
+      : stage.followed.filter((one) => one.t > t);
     if (!known.length) continue;
-    const { path } = random.pick(known);
+    const { channel, path } = random.pick(known);
+    rewinder.channel = channel;
+    // A segment takes a place at its edge, which the judge must know of.
+    if (ranged && !(await rewinder.segment(edge, path))) continue;
+    /** @type {Ask} */
+    const ask = (target, headers) =>
+      request((ranged ? edge : random.pick(edges)).url + target, { patience: 1000, headers });
     const differs = await (ranged ? compareRange : comparePlaylist)(ask, path, random);
     if (differs !== undefined) stage.record.add("form", { t, path, differs });
   }
+  rewinder.close();
 }
