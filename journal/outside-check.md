@@ -467,3 +467,143 @@ The second recorder's seeds 42073 to 42090, with 1,800 faults: 13 held and 5 bro
 Of the 137 repros of known bugs, 123 showed their bug fixed on f91e47f, four at a time on three cores. Three with real players showed faults there, and none when run alone on da561eb.
 Three that our setup had left unjudged passed on da561eb, one as a copy that signs its orders anew. Eight gave no verdict: four rest on behaviour that has changed,
 three are overload cases that we did not get to run, and in one a `take-down` failed among a thousand channels, which was not traced.
+
+## A second soak (198580a)
+
+Seed 43003: 61 minutes of 2,000 viewers and crowds of 700, with the full window, 495 faults and 10.3 million requests. Four client processes had a core each, and the
+14 nodes could use those and three more. The folders were in memory, and the rest of the machine was busy. The counts are in [the table below](#broken-and-judged).
+P34 held: start-up took 1,179 ms at p99, segment wait 349 ms at p99.9, and publish to fetched 537 ms at p99.
+
+Of 20,047 stalls, 19,120 came in rounds beyond the promises, and 761 were no longer than their packager had been down, or than a wait that no buffer outlasts.
+The other 166 came in nine bursts. We read the longest stall of each, and in five of them each process's use of the cores.
+
+| Stalls | At, in seconds | Cause |
+|---|---|---|
+| 101 | 796, 3462 | Two faulty edges in a row: a paused one and then one that was cut off, or one that was cut off and then one that stuttered (`too-little-buffered`). At 796 the third edge's handshakes added up to 1.2 s |
+| 27 | 354, 371, 1653, 3588 | A restart of their packager had used up their margin, and then their edge went silent or was cut off. The judge excuses only the time that the packager was down. At 354 and 371 they had also played through a round beyond the promises |
+| 35 | 2176 | A failover met an empty origin's repair, all seven cores were nearly full, and the clients ran up to 490 ms late. This burst shows the machine, and so do the 5 unanswered requests in it |
+| 3 | 200, 1206 | A silent edge cost 2 s, and the next one 0.7 to 1.1 s over a new connection ([`failover-handshakes`](bug-failover-handshakes.md)) |
+
+All of a failed edge's 330 viewers go to one other edge, which has one loop. So more cores did not end the stalls: at 796 that loop was full while other cores were idle.
+
+Of the 25 redirects to a dead edge, 20 came from routers that were cut off, up to 4.7 s after the death. Five came from sound nodes after 1.002 to 1.092 s, four of them near a lag.
+Both routers refused four newcomers 1.5 s after the cluster's start, with all nodes ready and under 30 of 3,600 places taken. That was not traced.
+One edge refused a greedy client for its processor, with 574 of 600 places taken, 5 s after it had stuttered through a failover.
+
+## A held newcomer is the product's fault
+
+The check's players leave a master after 2 s, and the manual let a newcomer be held for 7. P22 covers only admitted viewers, and P26 allows a refusal. But P34 gives start-up 2 s at p99,
+and the reference player leaves after 2 s. In seed 44104 an edge held a newcomer for longer while another had room, and start-up missed P34 in three of that build's and the next one's runs with a crowd.
+So the check is unchanged. An edge now answers a redirected newcomer in 1.5 s. What is left is `crowd-starts-slowly`: the waits of several hops add up.
+
+## Relentless faults
+
+`--relentless` adopts what only the second recorder had: faults in lanes that never rest, slow, hung and failing disks, syncs that take time, cuts from one tier, restarts by order and reloads.
+Origins fail while an upload is under way or as a packager dies, which is the kind behind seed 42086. New checks judge ranges, gzip and deltas, a node's return in 4 s, and uploads against an order.
+Still only in the second recorder: a `delta` of 0, edge caches of 1 MiB, and faults that aim at a session's first edge.
+
+On 198580a, with eight stumbling packagers and on busy cores, 8 of 17 runs broke and 3 were void. None showed the wrong listing of 42086 itself. Six showed a new fault, which lost segments:
+an unnamed run's playlist that overtook its segment was held while a dead process's file of that name lay about, and the segment waited behind it until it was given up.
+In seed 45004 that file was 46 s old, and no origin was down. The other two runs had a needless ceiling.
+
+## Runs by hand
+
+All on 198580a, but P39 on 07329b2. Each was one run with real processes, and none broke its row.
+
+| Row | What we did | What we saw |
+|---|---|---|
+| P18 | Filled all three disks to the reserve by uploads, killed the origins, emptied one, and took the channel down with the leader dead. Then another program took every free byte, and we took a second channel down | The orders took 346 and 80 ms, and until the second step a small channel kept publishing. Space came back within 75 s on one origin, and within 105 s on the others. Meanwhile `status` said that too few origins were ready to publish |
+| P39 | Beside a channel of 1 MB segments: 60 MiB segments, 2,400 tiny files a second, 7 MB playlists, a backlog, a new run with each upload, and changing masters. Each also with an origin's death | The slowest upload took 120 ms, and the slowest segment was fetched 913 ms after its 200 |
+| P47 | Rotated and retired session and ingest keys, and rekeyed an edge, while a node was paused, dead or out of the command's reach | A command that exited with 0 held everywhere. The others named the node, and `status --check` failed until it had reloaded. No upload failed |
+| P52 | Two runs of 200 s of random `add`, `remove`, `replace-origin`, `restart`, `rotate` and `rekey` under `up`. During most, a node was killed or paused, or the command was killed | No error, changed entry, step back or discontinuity in 12,878 playlists |
+| P53, P54 | Gave `take-down`, `end` and `ceiling` under 919eca0, 5c03064 and 198580a. Upgraded the first two while an origin was killed. Then emptied each origin in turn, and killed all nodes twice, the second time after everything had expired | Every order still held. Under 919eca0 an `end` never held against a running encoder |
+
+The tests that [the earlier table](#rows-that-no-recorder-judges) names for the other rows all still exist.
+
+## Broken and judged
+
+Misses in brackets were near a lag. For P29 the second recorder counts runs, and this check seconds. The second recorder had one core for each run. This check had two or three,
+which is fewer than its crowds need, and other work kept the machine busy. So many runs are void.
+
+| | Build | Seeds | Faults | Held | Broke | Void |
+|---|---|---|---|---|---|---|
+| Soak | 198580a | 43003 | 495 | | 1 | |
+| Second recorder, during the fixes | 07329b2, 8070ae9, d6f0491 | 46001 to 46031 | 2,805 | 19 | 7 | 5 |
+| This check, during the fixes | The same | 45101 to 45112 | 804 | 6 | 4 | 2 |
+| Second recorder, after the last fix | dd5f546 | 46032 to 46048, without three that we stopped | 1,408 | 8 | 3 | 3 |
+| This check, after the last fix | dd5f546 | 45113 to 45116 | 189 | 1 | 1 | 2 |
+
+| Broken of judged | Soak | Second recorder, during | This check, during | Second recorder, after | This check, after |
+|---|---|---|---|---|---|
+| P1 | 0 of 19,805,042 | 0 of 109,161 | **3** of 1,507,092 | 0 of 40,885 | 0 of 585,404 |
+| P2 | 0 of 10,083,907 | 0 of 361,823 | 0 of 756,956 | 0 of 132,995 | 0 of 293,844 |
+| P4 | 0 of 16,843 | 0 of 26,848 | 0 of 8,237 | 0 of 11,839 | 0 of 3,284 |
+| P5 | 0 of 56,201 | 0 of 59,107 | 0 of 36,336 | 0 of 25,002 | 0 of 15,097 |
+| P7 | 0 of 9,902,249 | 0 of 30,208 | 0 of 753,396 | 0 of 9,371 | 0 of 292,702 |
+| P8 | 0 of 98,339 | **6** (94) of 61,231 | 0 (40) of 43,425 | 0 (93) of 22,156 | 0 (311) of 16,816 |
+| P9 | 0 of 172 | 0 of 397 | 0 of 124 | 0 of 109 | 0 of 29 |
+| P10 | 0 of 181 | 0 of 430 | 0 of 127 | 0 of 196 | 0 of 31 |
+| P11 |  | 0 of 17,590 |  | 0 of 3,939 |  |
+| P12 | 0 of 120,561 | **7** of 91,873 | 0 of 54,177 | 0 of 43,027 | **1** of 21,631 |
+| P13 | 0 of 3,370,616 | 0 of 145,634 | **42** of 897,575 | **4** of 54,194 | 0 of 349,601 |
+| P15 | 0 of 1,739 |  | 0 of 496 |  | 0 of 155 |
+| P16 | 0 of 169 | 0 of 34 | 0 of 785 | 0 of 12 | 0 of 408 |
+| P19 | 0 of 5,823,718 | 0 of 244,949 | 0 of 591,066 | 0 of 89,456 | 0 of 231,751 |
+| P20 | 0 of 54,238,904 | 0 of 2,524,053 | 0 of 164,788 | 0 of 772,421 | 0 of 54,589 |
+| P21 | 0 of 114,023 | 0 (23) of 5,423 | 0 of 55,766 | 0 (9) of 1,728 | 0 (42) of 22,511 |
+| P22 | 0 (5) of 8,943,219 | 0 (12) of 390,555 | 0 (79) of 76,567 | 0 (5) of 135,357 | **1** (70) of 24,226 |
+| P23 |  |  | 0 of 1,026 |  | 0 of 153 |
+| P24 | 0 of 1,738 | 0 of 2,318 | 0 of 483 | 0 of 774 | 0 of 178 |
+| P25 | **93** (73) of 180,156 | 0 (21) of 2,796 | **1** (3) of 2,560 | **1** (19) of 946 | 0 (4) of 824 |
+| P26 | 0 of 276,308 | 0 of 36,544 | 0 of 10,052 | 0 of 13,940 | 0 of 3,678 |
+| P27 | **5** of 236,707 | 0 of 24,044 | **1** of 6,232 | 0 of 7,522 | 0 of 2,444 |
+| P28 | 0 of 171,069 |  | 0 of 2,657 |  | 0 of 895 |
+| P29 | 0 of 3,639 | **3** of 31 | 0 of 1,254 | **1** of 14 | 0 of 428 |
+| P30 | **19** (6) of 194,500 | **2** of 10,114 | **34** (3) of 6,322 | 0 of 5,144 | 0 of 2,210 |
+| P35 | 0 of 18,831 | 0 of 24,896 | 0 of 9,426 | 0 of 8,573 | 0 of 3,768 |
+| P37 | 0 of 23 |  |  |  |  |
+| P40 | 0 of 14 |  | 0 of 164 |  | 0 of 59 |
+| P41 |  | 0 of 27 |  | 0 of 10 |  |
+| P50 |  | 0 (8) of 1,517 | 0 of 315 | 0 (7) of 561 | 0 of 61 |
+| P53 |  |  | 0 of 3 |  | 0 of 1 |
+| P54 |  | 0 of 2,207 | 0 of 473 | 0 of 1,083 | 0 of 41 |
+
+Upgrades from 919eca0, 5c03064 and 198580a broke no row. Only the last was repeated on dd5f546.
+P34 is no part of a verdict. Of this check's 16 runs, start-up missed it in 7, segment wait in 10 and publish to fetched in 8. Start-up missed it in all four on dd5f546, by 0.1 to 3.8 s.
+These runs cannot tell the product's share from that of the missing cores.
+
+### What broke after the last fix
+
+| Row | Seed | What broke | State |
+|---|---|---|---|
+| P13 | 46046 | **A wrong listing.** With two origins faulty, an unnamed packager without dates died with its uploads 6 s behind. Two renditions of its next run were listed one number apart, for both of that run's segments. Their first playlists had come in the same millisecond | Open. Not traced, and no test |
+| P12 | 45114 | A restart's first playlist overtook its segment and got 409 after 0.5 s. The segment was then published | `unnamed-replies-in-doubt` |
+| P22 | 45114 | An edge gave a redirected newcomer no answer in 2 s. The clients lagged by up to 409 ms meanwhile | Open. Not traced |
+| P25 | 46033 | A viewer with one segment stalled for 1.6 s on an edge that stuttered | Like `too-little-buffered` |
+| P29 | 46040 | Node faults alone lowered a site for 31 s | Not traced. Like `lossy-relays` |
+
+### What broke during the fixes
+
+| Row | Seed | What broke |
+|---|---|---|
+| P8, P12 | 46020 | A restart [lost a rendition's first segments](bug-retried-first-playlist.md), three times. The seed held when run again on 198580a and d6f0491, and 170 scripted restarts without a faulty origin did not show it. Open |
+| P12 | 46007, 46021 | A dead process's file put the next run's in doubt, before d77619e. And a playlist that came 3.8 s after its segment was too late, while the clients lagged |
+| P1, P13 | 45103 | After all origins had been faulty, a variant without dates got three gaps in place of stand-ins. The three of P1 are those gaps' empty bodies, which this player fetches. That was before ff8c0cd |
+| P25 | 45106 | A viewer stalled for 1.1 s behind a link at 55% of the bitrate, on two cores |
+| P27 | 45109 | The check's own fault: its requests for ranges took places that it did not record. It now records them |
+| P29 | 46010 to 46012 | Node faults alone lowered a site, before 4074e0f. After it that was 1 of 33 runs |
+| P30 | 45105 | `cut-off-router-guesses` |
+| P30 | 46011, 46023 | A redirect to an edge in a crash loop, which the recorder counts as dead throughout. It may have been up for a moment |
+
+### The repros of known bugs
+
+All 137 ran once: 111 on c5f2908 and the rest on 8070ae9. 128 showed their bug fixed.
+
+| The other nine | Then |
+|---|---|
+| `net-5.plain`, `net-8.clear`, `net-8.certificate`, `players-9` and `promises-5` gave no verdict, as they rest on behaviour that has changed | Copies that go by today's commands showed them fixed, on 8070ae9 |
+| `stress-6.channels` gave none, as a `take-down` failed. Its clocks run twenty times as fast, and the machine was overloaded | It showed its bug fixed on a quieter one |
+| `players-4.variants` and `players-7` showed Chromium's sound 2 to 8 s off, on three cores that their 18 players filled. So they did again on dd5f546, and `players-7` on 198580a | On seven cores both showed their bug fixed, on dd5f546, in one run each |
+| `players-4` ended with an error and no verdict, while the machine was overloaded | It was not run again |
+
+`promises-3` and `promises-4` look for a ceiling under a name that has changed, so they cannot see one. Copies that read the new name saw none.
