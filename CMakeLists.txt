@@ -2,7 +2,13 @@ cmake_minimum_required(VERSION 3.25)
 project(tidewave VERSION 0.2.0 LANGUAGES CXX)
 
 option(TIDEWAVE_TESTS "Build the tests" ON)
+# Searches for inputs that break the parsers: three minutes found a fault in the HTTP server's that 20 s had
+# not. Off, as it needs clang and slows the code by an amount that was not measured. CI turns it on; do so
+# after changing a parser. See journal/http-server.md.
 option(TIDEWAVE_FUZZ "Link the fuzz targets with libFuzzer (needs clang)" OFF)
+# Stops at memory errors, undefined behaviour and races that tests would pass over. Off, as it slows the
+# program, by an amount that was not measured. CI sets it; do so to trace a crash, and never for a release.
+# See journal/random-packager.md and journal/bug-distant-numbers-overflow.md.
 set(TIDEWAVE_SANITIZE "" CACHE STRING "A value for -fsanitize, such as address,undefined")
 
 set(CMAKE_CXX_STANDARD 20)

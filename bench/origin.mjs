@@ -28,6 +28,9 @@ const CHANNELS_FILLED_AT_ONCE = 51;
 
 const text = /** @type {const} */ ({ type: "string" });
 const options = { channels: text, window: text, scale: text, seconds: text, folder: text };
+// The flags choose what is timed, so they have no gain of their own, and are off for the plain case. The head
+// of this file says when to give each. See journal/channel-isolation.md, which has the figures for
+// --priority.
 const flag = /** @type {const} */ ({ type: "boolean" });
 const { values } = parseArgs({ options: { ...options, unnamed: flag, isolation: flag, priority: flag, faults: flag } });
 const channels = [...Array(Number(values.channels ?? 51)).keys()];

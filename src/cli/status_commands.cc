@@ -56,7 +56,11 @@ void add_status(CLI::App& app) {
   CLI::App& status =
       *app.add_subcommand("status", "Show the state of the whole cluster, worst problem first");
   add_config_option(status, arguments->config);
+  // Gives every node, in a form for programs. There is no figure to measure. Off, as a person needs the worst
+  // problems and not thousands of nodes. Give it in scripts. See journal/fleet-status.md.
   status.add_flag("--json", arguments->json, "Print it as JSON, with every node");
+  // Puts the cluster's health into the exit code. There is no figure to measure. Off, as the code otherwise
+  // says whether the command worked. Give it in monitors and before a change. See journal/fleet-status.md.
   status.add_flag("--check", arguments->fail_if_critical, "Exit with 1 if a problem is critical");
   status
       .add_option("--timeout", arguments->timeout_seconds,

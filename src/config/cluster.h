@@ -34,8 +34,10 @@ struct NodeConfig {
   std::string name;
   Role role = Role::kEdge;
   std::string host = "127.0.0.1";  // Its machine, as others call it.
-  bool drained = false;            // Shields only. Other nodes then do not use it.
-  std::string site;                // Edges only.
+  // Takes a shield out of service and leaves it running. The gain was not measured. Off, as a shield is there
+  // to serve. `tidewave drain` turns it on, before maintenance. See journal/changing-a-running-cluster.md.
+  bool drained = false;  // Shields only. Other nodes then do not use it.
+  std::string site;      // Edges only.
 
   std::uint16_t port = 0;          // Viewers at an edge, packagers at an origin, other nodes at a shield.
   std::uint16_t tls_port = 0;      // The same over HTTPS, at an edge or an origin.
@@ -48,7 +50,13 @@ struct NodeConfig {
   std::optional<PublicKey> public_key;  // Other nodes know it by this.
   Values settings;                      // These override the role's.
 
-  std::string public_url;        // Edges only. Where redirects to this edge point.
+  // Lets a redirect lead to a name, as a certificate needs. The gain was not measured. Off, as the name must
+  // exist in DNS. Set it for an edge that serves HTTPS on a floating address. See journal/redirects.md and
+  // journal/bug-redirect-leaves-https.md.
+  std::string public_url;  // Edges only. Where redirects to this edge point.
+  // Viewers who were redirected to this node outlive it: through a kill, a return and a move no picture stood
+  // for over 0.2 s. Off, as it needs a spare address and keepalived. Set it wherever redirects lead between
+  // machines. See journal/redirects.md.
   std::string floating_address;  // Edges and routers. Another machine takes it over when this node fails.
 
   // Where this node is called in its role: by other nodes, or by viewers if it is an edge.

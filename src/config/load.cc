@@ -178,6 +178,9 @@ Result<Cluster> read_cluster(const std::filesystem::path& file, NodeBatches text
   cluster.file = std::filesystem::absolute(file).lexically_normal();
   cluster.id = read_name(root, "id");
   cluster.mutual_tls = root.flag("mutual_tls", true);
+  // Later formats carry the fixes that change playlists' text; their gains are in CHANGELOG.md. A file that
+  // names none gets the first, as nodes of different releases must write the same text during an upgrade.
+  // `init` writes the newest. Raise it once every node is upgraded. See journal/playlist-format.md.
   cluster.format =
       static_cast<std::uint32_t>(root.number("format", {kFirstFormat, kNewestFormat}, kFirstFormat));
   cluster.admin_key = read_public_key(root, "admin_public_key");

@@ -20,11 +20,29 @@ Result<> check_base_url(std::string_view setting, std::string_view text);
 
 struct Settings {
   std::int64_t loops = 0;
+  // Keeps an edge from filling a link whose width it has not measured yet: in 1,000 simulated crowds none
+  // stalled with it, against 0.2 to 5.3% on such a link without (docs/sizing.md). Off, as only the operator
+  // knows the capacity. Set it where the link is the limit. See journal/admission.md and
+  // journal/bug-stalls-under-overload.md.
   std::int64_t max_viewers = 0;
   ByteSize cache_memory{std::uint64_t{512} << 20};
+  // Gives hls.js and Shaka Player a second place to go when this edge fails or drains. The gain was not
+  // measured. Off, as it needs a URL, and a site's name gives every player failover without it. Set it if
+  // there is no such name or floating address. No journal entry covers it; journal/redirects.md has those
+  // other ways.
   std::string backup_url;
+  // Shows who asked for what, at a line for each request. Neither gain nor cost was measured. Off, as that is
+  // two lines for each viewer and segment, with the viewer's address. Turn it on to trace a player or an
+  // account. See journal/access-tokens.md and journal/bug-tokens-in-access-log.md.
   bool access_log = false;
+  // Behind an HTTP proxy, tells viewers apart by their own addresses, and lets a crowd share one connection
+  // to a router. The gain was not measured. Off, as any client can write X-Forwarded-For. Set it to your
+  // proxies' networks alone. See journal/addresses-and-names.md and
+  // journal/bug-one-client-takes-routers-turns.md.
   std::string trusted_proxies;
+  // Gives the viewers' own addresses behind a TCP balancer. The gain was not measured. Off, as a balancer
+  // that sends no PROXY header would pass on a client's own. Set it for balancers that always send one. See
+  // journal/addresses-and-names.md.
   std::string proxy_protocol_from;
 
   // The defaults for a machine or container with so many bytes.
@@ -66,12 +84,29 @@ struct Settings {
 };
 
 struct ChannelSettings {
+  // Keeps the channel from all who have no access token. There is no figure to measure. Off, as it needs a
+  // backend that hands tokens out. Turn it on for a paid channel. See journal/access-tokens.md and
+  // journal/bug-paid-channel-open.md.
   bool require_entry = false;
   Duration session_lifetime = 24h;
+  // Fewer edges fetch the channel. The saving was not measured. Off, as viewers are then sent past nearer
+  // sites. Set it for a channel with a small, scattered audience. No journal entry covers it;
+  // journal/redirects.md has how sites are chosen.
   std::int64_t max_sites = 0;
+  // A stolen edge then holds no key that makes access tokens. There is no figure to measure. Off, as the
+  // backend must sign with a key pair of its own. Set it for a paid channel whose edges stand in other
+  // people's racks. See journal/access-tokens.md.
   std::string entry_public_keys;
+  // Lets a backend change over to its key pair with no gap, which was not measured. Off, as any edge can make
+  // access tokens while it is on. Turn it on only for that change. See journal/access-tokens.md.
   bool entry_shared_keys_too = false;
+  // Admits tokens whose `aud` names this, and no others of the same key. There is no figure to measure. Off,
+  // as only the backend knows the name. Set it if tokens have an `aud`, as when the key signs for other
+  // services too. See journal/access-tokens.md.
   std::string entry_audience;
+  // Lets the listed pages' players send cookies or other credentials. Off, as every reply's head is then
+  // copied, where all otherwise share one. Neither gain nor cost was measured. Set it if a player sends
+  // credentials. See journal/access-tokens.md.
   std::string web_origins;
 
   Result<> check() const;

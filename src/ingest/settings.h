@@ -18,11 +18,30 @@ struct ChannelSettings {
   Duration live_window = 30s;
   Duration rewind_window = 600s;
   Duration retention = 600s;
+  // Asks players to stay further behind live, with more buffered. The gain was not measured. Off, as it adds
+  // delay, and only hls.js and Shaka Player follow it. Set it where delay matters less than stalls. No
+  // journal entry covers it; journal/players.md has what players do near the live edge.
   Duration hold_back{};
+  // Keeps ExoPlayer from giving up when the first segments are shorter than the rest, as with ffmpeg's
+  // -hls_init_time, and keeps entries within the tag. The gain was not measured. Off, as the packager's first
+  // playlist is usually right. Set it to the longest segment if it is not. See journal/playlist-text.md and
+  // journal/bug-entry-over-target.md.
   Duration target_duration{};
+  // An encoder that is stopped by mistake cannot end the event for every viewer. The gain was not measured.
+  // Off, as viewers then wait for `tidewave end`, and so does a last segment under a second. Turn it on for
+  // an event that an operator watches. See journal/bug-short-last-loops.md.
   bool operator_ends = false;
+  // Gives a channel with a key server its lowering and stand-ins back. The gain was not measured. Off, as we
+  // cannot see into such segments, and variants that differ would give silence or wrong sound. Turn it on if
+  // all have the same PIDs and audio. See journal/splicing.md.
   bool splice_encrypted = false;
+  // Beside 500 channels that upload at one instant, the slowest publish took 83 to 150 ms with it, and 691 to
+  // 1,070 ms without. Off, as an origin sees no audience, and so cannot tell which channel matters. Turn it
+  // on for the main event among hundreds. See journal/channel-isolation.md.
   bool priority = false;
+  // The channel's encoder then needs no token that is good for other channels. There is no figure to measure.
+  // Off, as it needs a key to be made and handed out. Set it where channels have different owners. See
+  // journal/bug-empty-ingest-key.md.
   std::string ingest_key_sha256;
 
   void describe(SettingVisitor& visitor);

@@ -148,6 +148,9 @@ Result<config::Cluster> read_hosts_file(const std::filesystem::path& file) {
   read_settings_tables(root, cluster);
   for (auto& [role, settings] : cluster.settings) settings.try_emplace("listen", "::");
 
+  // `tls` adds HTTPS, so that tokens do not travel in the clear; docs/performance.md has its cost. Off, as it
+  // needs a certificate that clients trust. Turn it on wherever viewers or packagers come over a network that
+  // is not yours. See journal/tls-records.md.
   Placement placement(cluster, root.number("base_port", {1, 65535}, kDefaultBasePort),
                       root.flag("tls", false));
   for (TableReader& group : root.tables("hosts")) read_group(group, placement, cluster);

@@ -15,6 +15,10 @@ const { values, positionals } = parseArgs({
     viewers: { type: "string", default: "16" },
     crowd: { type: "string" },
     retention: { type: "string", default: "600" },
+    // Each boolean adds faults, load or checks that a plain run lacks; README.md says which. Their gains were
+    // not measured one by one. They are off, as they need root, libfaketime, more cores or more time, or make
+    // the run too harsh to tell one fault's effect. Turn them on before a release, and after changing what
+    // they aim at. See journal/outside-check.md.
     soak: { type: "boolean", default: false },
     program: { type: "string", default: process.env.TIDEWAVE ?? "build/tidewave" },
     beyond: { type: "string", default: "15" },

@@ -67,9 +67,17 @@ int main(int argc, char** argv) try {
   app.add_option("--seed", options.first, "The first seed. With --verbose, replays one failure");
   app.add_option("--seeds", options.seeds, "How many seeds to run");
   app.add_option("--jobs", options.jobs, "Threads")->check(CLI::PositiveNumber);
+  // None of these switches has a measured gain. This one explains a failure. Off, as it floods a sweep: give
+  // it with one seed. See journal/simulation.md.
   app.add_flag("--verbose", options.verbose, "Tell what happens");
+  // Tests redirects. Off, as it takes the place of the faults. CI gives it in a run of its own; do so after
+  // changing redirects. See journal/redirects.md.
   app.add_flag("--pool", options.pool, "Play kick-offs that need redirects, in place of matches with faults");
+  // Doubles the share of unnamed runs. Off, as named ones then go untested. CI gives it in a run of its own;
+  // do so after changing ingest. See journal/eased-tests.md, C14.
   app.add_flag("--unnamed", options.unnamed, "No packager names its runs. Otherwise half do");
+  // Tries the restarts that are hardest to tell from a pause. Off, as ingest does not pass every seed of it.
+  // Give it to work on unnamed runs. See journal/eased-tests.md, C14.
   app.add_flag("--abrupt", options.abrupt, "A packager's restart takes no time");
   app.add_option("--expect", options.expect,
                  "For planted bugs: succeed at the first violation of this kind (a|b)");

@@ -139,6 +139,9 @@ void add_bench(CLI::App& app) {
       ->check(CLI::Range(1.0, 1000.0))
       ->capture_default_str();
   add("--loss", links.loss, "SHARE", "Of the packets to each viewer, at random")->check(CLI::Range(0.0, 0.5));
+  // Shows how an edge's sending fares beside another download in the home. It changes the load, and has no
+  // gain to measure. Off, as the manual's figures are for links with one viewer. Give it to compare
+  // congestion controls. See journal/realistic-path.md.
   command.add_flag("--shared", links.shared, "Each link also carries a download that never ends");
   add("--sysctl", arguments->sysctls, "NAME=VALUE", "For every edge on the path, on top of the package's");
   add("--viewers", options.method.viewers, "N", "On the path: so many, instead of as many as --busy allows")

@@ -108,6 +108,8 @@ void run_packager(const Arguments& arguments) {
 void add_scenario_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--viewers", arguments.size.viewers, "Scale the audience to this peak")
       ->check(CLI::Range(1, 100'000'000));
+  // Plays a scenario in 40 s on a few cores. Off, as so small a run says nothing about capacity. Give it in
+  // tests and for a quick look. See journal/rehearsal.md.
   command.add_flag("--small", arguments.size.small, "Shrink the scenario to 40 s and a few hundred viewers");
   command.add_option("--out", arguments.results, "The folder for results (default: out/NAME)");
 }
@@ -154,6 +156,8 @@ void add_commands(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(kRehearse.name, kRehearse.description);
   command.add_option("scenario", arguments->scenario,
                      "A file, or a built-in scenario's name (default: the kick-off, sized to this machine)");
+  // Only lists, so it has no gain to measure, and is off as nothing is then played. Give it to choose a
+  // scenario. No journal entry covers it.
   command.add_flag("--list", arguments->list, "Name the built-in scenarios");
   command.add_option("--shields", arguments->size.shields, "Use this many shields")
       ->check(CLI::Range(1, 1000));

@@ -69,6 +69,8 @@ struct Step {
   std::string text;  // For people.
   Target on;
   // The stream may stop during the step and just after it, though it must still give no wrong answer.
+  // It lets a scenario try more faults than the promises cover, and has no gain to measure. Off, as it
+  // excuses missed deadlines. Set it only for such a step. See journal/rehearsal.md.
   bool beyond_promises = false;
 
   // Each action reads those of the following that it needs.
@@ -100,6 +102,8 @@ struct Scenario {
   std::string name;
   std::string title;
   Duration length = 60s;
+  // Lets a scenario go past the fleet's capacity, and has no gain to measure. Off, as a missed guard then
+  // fails no run. Set it only where capacity is short on purpose. See journal/scenario-results.md.
   bool overload = false;  // Capacity is short on purpose, so the viewers' guards are only reported.
   std::uint64_t seed = 1;
 
@@ -107,6 +111,8 @@ struct Scenario {
   int edges = 8;
   int sites = 1;
   int routers = 0;  // With any, viewers ask them first.
+  // Makes the viewers use HTTPS, as real ones do. Off, as it takes over three times the processor for each
+  // full-size viewer (docs/performance.md). Set it to size a fleet. See journal/tls-records.md.
   bool tls = false;
   int edge_descriptors = 0;  // 0: as many as the machine allows.
   std::map<config::Role, config::Values> settings;
