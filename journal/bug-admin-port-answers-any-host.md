@@ -1,5 +1,7 @@
 # The loopback admin port answered any `Host`
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A web page could read `/status`, `/metrics` and the dashboard by pointing a name of its own at 127.0.0.1.
 
 **Cause.** Listening on loopback was taken for enough.

@@ -1,5 +1,7 @@
 # With a separate audio track, an edge did not see that its link was full
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A link for 150 viewers admitted 300, about 230 stalled, and nobody was lowered. In simulation, 29 of 40 seeds of `audio-ramp-link` stalled.
 
 **Cause.** A session had one counter for all its tracks, and the first segment of each number cast its vote. hls.js usually asks for the audio first,

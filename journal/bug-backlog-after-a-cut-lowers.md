@@ -1,5 +1,7 @@
 # An edge that came back from a cut got its site lowered
 
+**Found by:** the check from outside.
+
 **How it showed.** The outside check saw a ceiling of 20 to 30 s with no full link, in 2 of 9 runs. Each time one edge had just got its links back. It logged "fills are late",
 and a second edge of its cell repeated that within 135 ms, which made the governor's two witnesses.
 

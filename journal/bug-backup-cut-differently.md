@@ -1,5 +1,7 @@
 # A backup that cut its audio differently had no audio, or no video
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** The main cut all at 2 s, and the backup had audio of 6 s. After the takeover the audio froze for 30 s and then listed only gaps, with 409.
 
 **Cause.** Both tracks were in one family, which was checked only where a segment and a row had the same position. These had none in common.

@@ -1,5 +1,7 @@
 # A backup that had been cut off never went on air, or got the main's init segment
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A named fMP4 backup was out of reach for 12 minutes, and then the main died. The backup was told that it stood by, and the channel stayed off the air. An unnamed one
 got an untrue 412 after 45 s. After 12 minutes its segments were listed under the main's init segment.
 

@@ -1,5 +1,7 @@
 # A live backup did not take over, or took as long as the main's longest segment
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** After one segment of 30 s the main's `TARGETDURATION` was 30, and a later failover took 32 s. After one of 3,600 s the backup waited for the hour.
 A backup that had replaced its init segment before its first playlist did not keep the event from ending.
 

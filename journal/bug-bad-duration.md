@@ -1,5 +1,7 @@
 # One bad EXTINF took the channel off the air
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Every playlist that held a negative length got 400, so the channel stood still until that entry slid out.
 
 **Cause.** The parser failed on the whole playlist, and ffmpeg reads no reply.

@@ -1,5 +1,7 @@
 # Rounds of the benchmark failed on refusals and closed connections
 
+**Found by:** a developer, in runs of the project's own tests and tools.
+
 **How it showed.** `--measure joins` failed with 503, over TLS only since the reserve grew to 30%. `--measure cadence` with full-size TLS failed in every round.
 
 **Cause.** A newcomer that fetches one segment and leaves keeps its place for 7 s, so the edge was full before it was two thirds busy. And the warm-up left 16,000

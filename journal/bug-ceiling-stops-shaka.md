@@ -1,5 +1,7 @@
 # A ceiling stopped Shaka Player
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Under a ceiling below every variant that it could play, Shaka Player failed with error 1002 or froze, and newcomers did not start.
 One audio-only variant on any watched channel was enough, as the automatic ceiling goes down to the site's lowest rung.
 

@@ -1,5 +1,7 @@
 # `rekey` left certificates valid
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** It revoked nothing if the host's folder had been moved, and missed a certificate that had been renewed. Without
 mutual TLS, others went on calling the thief.
 

@@ -1,5 +1,7 @@
 # Chromium could not play the manual's fMP4 command
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** It showed one picture, switched up, and gave up with "Segment queue never had any data", on a plain server too. The players' test
 had failed once at Chromium's start on fMP4, on busy cores.
 

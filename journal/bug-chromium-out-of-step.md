@@ -1,5 +1,7 @@
 # Chromium's sound was 2 s off for good
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** It happened to whoever joined while a variant waited for a stand-in, and to all after a gap in the sound or the pictures. On busy
 cores it also happened with no fault, in 11 of 36 starts, and in 7 of 36 on a plain server.
 

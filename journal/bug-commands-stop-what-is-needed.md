@@ -1,5 +1,7 @@
 # Commands stopped a node that the stream needed
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A refused `replace-origin` had already stopped the origin. Another stopped the only origin that both others
 reached. `drain` took the last working shield. `restart` took origins in a new order, and stranded one.
 

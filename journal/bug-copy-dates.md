@@ -1,5 +1,7 @@
 # After an origin's outage, entries were dated 1970
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** With the manual's fMP4 command, dates jumped between now and 1970. Shaka Player froze.
 
 **Cause.** ffmpeg's `dash` muxer dates each copy by itself, and begins again at 0 once a copy's playlist has not been written for a whole window. Each

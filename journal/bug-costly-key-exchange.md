@@ -1,5 +1,7 @@
 # Ten small ClientHellos a second stopped any node with a TLS port
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A hello that asks for ffdhe8192 cost the loop 105 to 135 ms, and its sender nothing. At 10 to 20 a second, publishing
 took up to 11 s, and a segment reached a viewer after 5 s. Mutual TLS did not help: the key exchange comes before the certificate.
 

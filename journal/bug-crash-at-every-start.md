@@ -1,5 +1,7 @@
 # Five playlists killed two origins, and again at every start
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Playlists of one channel, numbered from 0 and from 2^62, ended origins with SIGFPE. Any channel's key was enough.
 
 **Cause.** The difference of the numbers fell below the lowest position, so a feed was left without a segment length. The division by it came from a stored deadline,

@@ -1,5 +1,7 @@
 # A date range in force vanished after 4,096 others
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A ten-hour programme range left the playlist after about two hours of short ranges.
 
 **Cause.** The oldest ranges made room, whether or not they were over.

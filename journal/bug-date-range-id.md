@@ -1,5 +1,7 @@
 # One date range ID had two start dates
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A packager numbered its breaks from 1 at each start. The joined playlist was invalid, and hls.js dropped the second break.
 
 **Cause.** A range was known by its whole line. Nothing compared the attributes under one `ID`.

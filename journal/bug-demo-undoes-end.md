@@ -1,5 +1,7 @@
 # The demo undid an operator's end
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** After `tidewave end demo`, the death of ffmpeg or its origin put the channel on air again.
 
 **Cause.** The demo started a new run whenever ffmpeg ended.

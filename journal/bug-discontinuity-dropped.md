@@ -1,5 +1,7 @@
 # The packager's discontinuity was dropped
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Audio was cut differently from video, and one upload was lost just before an ad. A variant listed `w3 w4 | gap w5` instead of `w3 | w4 w5`.
 
 **Cause.** A row was made without a look at its tag. A track honoured the tag only when it got there, and gave up if another family had begun a later period

@@ -1,5 +1,7 @@
 # `drain` ended playback on one machine, and did nothing to a router
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** On the cluster that `init` writes, `drain edge-0` made ffmpeg exit, while edge-1 was empty. `drain router-0`
 printed "Draining" and changed nothing.
 

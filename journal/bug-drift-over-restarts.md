@@ -1,5 +1,7 @@
 # Audio and video drifted apart at each restart or takeover
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Video had 2 s and audio 1 s. After three restarts the next run began at 12 s of the video playlist, and at 15 s of the audio playlist.
 
 **Cause.** Up to half a segment was forgotten at each period's end, and it was always the same family's.

@@ -1,5 +1,7 @@
 # With default settings an edge outgrew its memory cap
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** With 400 MiB and one viewer it ended with `std::bad_alloc` after 200 segments of 2 MB. With 600 MiB it lived, but took
 its own cache for pressure, and refused newcomers with no viewer left.
 

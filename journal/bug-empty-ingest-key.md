@@ -1,5 +1,7 @@
 # The checksum of an empty ingest key was accepted
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** The manual's command with `$KEY` unset gives the checksum of nothing. An empty password could then upload.
 
 **Cause.** Only the checksum's form was checked.

@@ -1,5 +1,7 @@
 # An operator's end did not hold
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** An unnamed encoder was back on air, in a new event, at its next own discontinuity if that playlist was 80 ms late. A backup that had been cut off for
 ten minutes came back on air. `allow` published up to a minute of media that had got 409.
 

@@ -1,5 +1,7 @@
 # The end of an event took listed entries back
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** With no fault, the sound ended on a segment of under a second and the pictures ran on for three more. The sound's playlist
 listed up to number 6. The next reply, with the end marker, listed up to 3.
 

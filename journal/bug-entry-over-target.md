@@ -1,5 +1,7 @@
 # An entry can exceed the target duration
 
+**Found by:** the review of release 5c03064.
+
 **How it shows.** A packager with segments of 2 s sends one of 6 s. It is listed under `EXT-X-TARGETDURATION:2`. If more follow, the tag rises once.
 RFC 8216 forbids both.
 

@@ -1,5 +1,7 @@
 # An expired HTTPS certificate replaced a good one
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** `check` and `reload` succeeded, and `status` saw nothing.
 
 **Cause.** Nothing read its dates.

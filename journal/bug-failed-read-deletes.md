@@ -1,5 +1,7 @@
 # A failed read made an origin delete a good copy
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Origins that were short of descriptors for 20 s lost good files: of 200 published segments, 18 and 49 were left with one copy.
 If the packager sent published bytes again meanwhile, all three origins deleted them.
 

@@ -1,5 +1,7 @@
 # Viewers of a silent edge stall in the next edge's handshakes
 
+**Found by:** the soak of the check from outside.
+
 **Open.** It is the README's `failover-handshakes`.
 
 **How it shows.** In a soak with 2,000 viewers on six edges of one loop each, the check's clients all go to the same next edge. About 220 of them use TLS, and bring no ticket.

@@ -1,5 +1,7 @@
 # A viewer whose edge went silent was held at the next edge
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** 3,000 viewers on ten edges that were paused in turn: 6, 9 and 0 stalled. A player that has waited 2 s for its silent edge can have
 0.2 s left, and the neighbour then held its playlist for 0.2 to 0.3 s.
 

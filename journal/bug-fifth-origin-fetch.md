@@ -1,5 +1,7 @@
 # Five origin fetches for one segment under congestion
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** One shield was far from the origins, one origin failed its reads, and one edge had a lossy link. Both keepers asked twice, and the third shield once.
 
 **Cause.** On congested links the third shield asks an origin, to spare the keepers' links. That was 2 + 2 + 1.

@@ -1,5 +1,7 @@
 # A fleet's first router listened on loopback
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** `add router` on a fleet that began with none gave a router that nobody could reach, without the hosts file's
 `[router]` settings.
 

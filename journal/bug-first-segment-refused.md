@@ -1,5 +1,7 @@
 # A run's first subtitle or audio segment was refused
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** After a restart the first subtitles of 10 s got 409, and gaps stood in their place. So did audio whose segments had become longer.
 
 **Cause.** A rendition with no playlist in the new run was overdue after the last run's longest segment. And any last segment was taken to fit any row, so one

@@ -1,5 +1,7 @@
 # Links that came and went were taken for a full link
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** An edge had one sound shield, and its links to the others flapped. Its site was lowered, and segments took up to 6 s.
 
 **Cause.** Replies that TCP delivered after a cut counted as queueing. An edge that thinks itself congested asks only three shields, and the one that it hears could stand

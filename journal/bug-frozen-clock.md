@@ -1,5 +1,7 @@
 # A thawed machine sent playlists backwards
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** An edge was frozen for 4 s together with its monotonic clock. Its first reply afterwards was two numbers behind what the session had read
 elsewhere, 5 times of 5.
 

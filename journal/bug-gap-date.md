@@ -1,5 +1,7 @@
 # A gap after a discontinuity had the old run's date
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A restarted encoder's first segment of sound was lost. Its gap was dated 4 s before the pictures, and Shaka Player played the sound
 that much late.
 

@@ -1,5 +1,7 @@
 # One gap froze a stood-in variant for 30 s
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** One variant's encoder had died and another stood in. When that listed one EXT-X-GAP, the first stopped, and so did every viewer who was
 lowered to it.
 

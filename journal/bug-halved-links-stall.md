@@ -1,5 +1,7 @@
 # Viewers stalled when a link above the edges was halved
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A round that was listed as the link shrank could not be lowered any more. At one half it takes 4 s by arithmetic, and the reference player had 4.36 s at worst.
 Real processes at 10% of the bytes, on a machine with a load average of about 50. Stalls are read from `result.json`: the first "N stalls" of the output is a line of progress, and once misled me for an hour.
 

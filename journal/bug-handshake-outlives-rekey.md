@@ -1,5 +1,7 @@
 # A stolen host stayed a parent after `rekey` and a reload
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** The thief showed its certificate, and withheld the handshake's last byte until after the reload. The connection then
 joined the pool for good: an edge made 250 calls in 12 s to a revoked shield.
 

@@ -1,5 +1,7 @@
 # Under `up`, a hung node could be neither replaced nor removed
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A paused origin's successor never started. `remove` said "Removed" of a paused edge that lived on.
 
 **Cause.** `up` waited for a stop order that no hung node takes.

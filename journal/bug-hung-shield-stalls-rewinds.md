@@ -1,5 +1,7 @@
 # One hung shield stalled rewinding viewers
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** One shield had restarted, and the other hung. Of 100 viewers of old segments, 16 to 80 fell over 6 s behind.
 
 **Cause.** A shield has eight places for rewinds. Each fetch held one while it waited 300 ms afresh for the hung keeper, which allows 26 a second.

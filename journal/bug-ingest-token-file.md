@@ -1,5 +1,7 @@
 # `ingest.token` broke encoders after a rotation, and did not count after an edit
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** After `rotate ingest` the file had two lines, so `$(cat ...)` made every upload malformed, and nothing said so.
 A token that was replaced by hand stayed valid through `export` and `reload`.
 

@@ -1,5 +1,7 @@
 # An edge that was cut off from all nodes kept its port open
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Viewers still reached it, and it held every playlist request. Players that move only when refused stayed and stalled. A dead neighbour in a small site did the same.
 
 **Cause.** It closed only when most of its neighbours said that they were steady, so silence counted as "stale too".

@@ -1,5 +1,7 @@
 # Newcomers who joined near a gap gave up or hung
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** For 4 to 6 s after a lost segment of sound, Chromium gave up, hls.js showed nothing, and `playbin3` never started.
 
 **Cause.** They started at the `EXT-X-GAP`. Its forms had been tried only on players that were already playing.

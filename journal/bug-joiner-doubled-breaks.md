@@ -1,5 +1,7 @@
 # A rendition that joined late damaged the others at every later ad
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A language joined, 1.3 s ahead of the video. For two discontinuities sent, the video got four, and repeated a segment at each.
 
 **Cause.** The joiner's arrival was taken for its media time, for good, and time alone put segments into periods.

@@ -1,5 +1,7 @@
 # Renditions that join beside a backup or a restart lost segments, or their ladder
 
+**Found by:** a developer, in sweeps of simulated broadcasts.
+
 **How it showed.** Each setting of the varied broadcasts has a few features. With all of them at once, 16 broadcasts of 300 were wrong.
 
 **Causes and fixes.** Most came from one root: a track was lined up with the run that first brought it, and only against that run's rows.

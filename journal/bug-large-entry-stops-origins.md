@@ -1,5 +1,7 @@
 # One large entry ended all contact between the origins
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Sixteen playlists of 2 MB made an entry of 35 MB. No channel published again, also after restarts, and `take-down` could not commit.
 
 **Cause.** Every heartbeat carried the whole proposal, and up to 1 MiB of entries and 512 KiB of facts. None arrived within the 300 ms that contact needs.

@@ -1,5 +1,7 @@
 # A date range in a dying run's last playlist was lost
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A range that came with no new segment, or before one that never came, was never listed if the run then died.
 
 **Cause.** It waited for its own run's next segment.

@@ -1,5 +1,7 @@
 # An old upload put the end off, and an end cut a run off
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** TCP delivered a given-up upload after the end marker, and the end showed after 7.4 s. A diverged copy that was still finishing did the same. An end marker could also cut off an unnamed
 run that waited behind a late one.
 

@@ -1,5 +1,7 @@
 # A length that the next playlist corrects was published as 0
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A packager lists the segment that it is still making with `EXTINF:0`. Every entry was listed as 0 s.
 
 **Cause.** An entry is copied when it is first listed, and published as soon as its bytes come.

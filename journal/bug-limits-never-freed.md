@@ -1,5 +1,7 @@
 # Four limits were used up by the past
 
+**Found by:** the review of release 5c03064.
+
 **How it showed, cause and fix.**
 
 | Limit | Was used up by | Now |

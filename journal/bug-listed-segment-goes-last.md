@@ -1,5 +1,7 @@
 # A segment that was listed before a ceiling was fetched last
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** On a full link, a segment that lowered viewers still had to play was passed by every later one: 8.0 s, where the link needed 2 s. It is probably the
 case that [full-links.md](full-links.md) left open.
 

@@ -1,5 +1,7 @@
 # An edge that could reach a shield was never served
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** The edges ahead of it answered, but reached no shield. It reached two of four, though not its own first two, and stayed stale for the whole cut.
 
 **Cause.** With two neighbours answering and stale, an edge guessed that the origins were down, and did not search.

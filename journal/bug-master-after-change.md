@@ -1,5 +1,7 @@
 # After a change of encoder the master was untrue of what was listed
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** H.264 at 4 Mbit/s was followed by HEVC at 1 Mbit/s. The master offered only the latter, for a playlist that listed both for ten
 minutes.
 

@@ -1,5 +1,7 @@
 # Each new leader put the raise of a ceiling off
 
+**Found by:** not recorded; it came to light while other bugs were being fixed.
+
 **How it showed.** Under faults of origins a ceiling stayed for 58 s after its cause had gone.
 
 **Cause.** Only the leader's governor looked at the ceilings in force, so a new leader began its 20 s anew.

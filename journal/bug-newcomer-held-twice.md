@@ -1,5 +1,7 @@
 # A redirected newcomer was held until its player gave up
 
+**Found by:** the check from outside.
+
 **How it showed.** Outside seed 44104: a crowd of 260 for about 220 places. One newcomer was redirected after 0.5 s, heard nothing from the next edge for 2 s,
 left, and was admitted by a third in 11 ms. Start-up's p99 was over 2 s in 3 of 12 runs with a crowd. CI's seed has a crowd too, so it could have failed.
 

@@ -1,5 +1,7 @@
 # Faults of relays and shields lowered a site
 
+**Found by:** the check from outside.
+
 **How it showed.** With one fault after another and no full link, a site was lowered in 8 of 46 real runs, and after a further fix in 3 of 18.
 
 **Cause.** Two earlier fixes ([the handover](bug-relays-hold-up-their-cell.md), [the backlog after a cut](bug-backlog-after-a-cut-lowers.md)) kept one rule: a relay

@@ -1,5 +1,7 @@
 # A named run whose numbers or names began again
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A packager that outlived its input and numbered from 0 with new names got 409 until it had caught up with itself. A ring of names, or a thumbnail
 that no playlist lists, gave a discontinuity at each reuse.
 

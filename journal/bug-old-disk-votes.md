@@ -1,5 +1,7 @@
 # An origin with an old disk voted, and acknowledged segments vanished
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Two origins published while the third was down. One of the two came back with an older folder, or with zeros at its journal's end, beside the third.
 The other started 4 s later. Of 6 acknowledged segments 2 or 3 were lost, and `status` advised emptying the only folder that had them.
 

@@ -1,5 +1,7 @@
 # Init segments, keys and slates were forgotten after ten minutes
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A channel came back from an ad break to its own init segment or key. Every playlist then got 412, "never uploaded", for a file that had got 200, and the channel
 stayed off the air. A slate or an ad that was listed after eleven minutes was never shown.
 

@@ -1,5 +1,7 @@
 # An ended run's master replaced the live one
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** An encoder whose event had been ended kept sending its master. The next event's H.264 was offered as `hvc1`.
 
 **Cause.** One master was kept for each source and origin, whichever run had sent it.

@@ -1,5 +1,7 @@
 # An old order was obeyed again
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** An origin paused just as `take-down` or `end` reached it. The command went on to the next origin and
 succeeded. When the first woke, it took the next event down. A `drain` of a paused edge failed, and took effect later.
 

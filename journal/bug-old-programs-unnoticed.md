@@ -1,5 +1,7 @@
 # An upgrade left old programs running, without a word
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** `restart` skipped a drained edge and succeeded. It left `up` on the old program, which could not read the
 raised `format`, so a replaced origin's successor never started. `status` advised emptying the last old origin's folder.
 

@@ -1,5 +1,7 @@
 # One channel's playlists stopped every channel
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Either of these was within the documented limits, and stopped all publishing, in some runs also after a restart of all origins:
 
 - 64 playlists of 1.5 MB, whose segments had not come.

@@ -1,5 +1,7 @@
 # One client made a router refuse newcomers while every edge was empty
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A client kept masters waiting on 30 HTTP/2 connections, and showed one grant to an edge by HEAD 50 times a second.
 Of 80 real newcomers, 11 and 18 got 503.
 

@@ -1,5 +1,7 @@
 # The token of one order was good for any order, for ever
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A stolen origin kept the token of a `reload`. After `rekey` and a rebuild, it ordered a `take-down` there.
 
 **Cause.** The token signed only the node's name.

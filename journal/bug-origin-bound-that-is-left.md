@@ -1,5 +1,7 @@
 # Where the bound on origin fetches is still broken
 
+**Found by:** the review of release 5c03064.
+
 ## Distant origins: fixed
 
 **How it showed.** With healthy origins 350 ms away, a segment cost three fetches and not one. On a long real path that was 2 of 816 segments.

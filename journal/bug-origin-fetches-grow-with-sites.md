@@ -1,5 +1,7 @@
 # One faulty shield made origin fetches grow with the number of sites
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A shield's link passed small packets and lost large ones. One segment cost 13 origin fetches with 8 sites, and 21 with 16. The bound is 4.
 
 **Cause.** A shield forgot a failed fetch within a second, and each later request made it ask the origins again.

@@ -1,5 +1,7 @@
 # An origin under a memory cap died where it should have refused
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** With 1 GiB, default settings and its peers down, it aborted after 700 MB of uploads.
 
 **Cause.** `max_buffered` was 1 GiB whatever the cap.

@@ -1,5 +1,7 @@
 # ffmpeg and GStreamer got segments that they could not decode
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** On fMP4 a stand-in gave them decoder errors and broken pictures. So did lowering, for mpv and for ffmpeg with its own `User-Agent`.
 
 **Cause.** They keep their first init segment. Stand-ins were listed for all sessions, and the two were known only by name.

@@ -1,5 +1,7 @@
 # A channel with keys for access tokens was open to all
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** With `entry_public_keys` and `entry_audience` but no `require_entry`, `check` passed, and a forged token got 200.
 
 **Cause.** Settings were checked one at a time, so nothing related two.

@@ -1,5 +1,7 @@
 # A first playlist that came twice began two runs
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** An unnamed packager's first playlist waited at a faulty origin and was sent to another. When the first try came too, a segment that had its 200 was never listed, and playlists
 were held and then got 409. In simulation publishing paused for 1.9 to 3.0 s.
 

@@ -1,5 +1,7 @@
 # The README's push ended with its origin
 
+**Found by:** a developer, in runs of the project's own tests and tools.
+
 **How it showed.** With the README's commands, killing origin-0 stopped the stream for good, though `up` had it back in a second. So it did on 5c03064.
 
 **Cause.** The push went to one origin, and ffmpeg's HLS muxer exited after its connections were refused, in spite of `-ignore_io_errors`. The manual's remedy, one name with

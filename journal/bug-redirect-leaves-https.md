@@ -1,5 +1,7 @@
 # Viewers on HTTPS were redirected to plain HTTP, or to a name without a certificate
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Where edges had no `tls_port`, a router sent a newcomer to `http://...?entry=JWT`. With a `floating_address` and no
 `public_url`, newcomers and playing viewers were sent to `https://ADDRESS`, which no site's certificate names, so their players failed.
 

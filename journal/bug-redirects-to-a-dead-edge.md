@@ -1,5 +1,7 @@
 # Newcomers were sent to an edge that had died 6 s ago
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A shield was paused, an edge died, and the shield woke. A router then sent newcomers to that edge for a second. A cut that heals did the same.
 
 **Cause.** Figures carried an age, which each hop counted from when it read them. Time in sockets was left out.

@@ -1,5 +1,7 @@
 # A rehearsal blamed a site for another site's crowd
 
+**Found by:** a developer, in runs of the project's own tests and tools.
+
 **How it showed.** The small `night` missed "Viewers admitted" in every run, at 94 to 96%, although no regular viewer arrived while anybody was refused.
 
 **Cause.** A crowd excuses refusals only in its own site. The audience counted an arrival where it began, but a refusal at the edge that gave it. So members

@@ -1,5 +1,7 @@
 # The rehearsal's report said untrue things
 
+**Found by:** the review of release 5c03064.
+
 | How it showed | Cause | Fix | Test, which failed before |
 |---|---|---|---|
 | After every edge had paused for 2 s, segments that viewers got were "on no edge", and promise 4 broke | A probe does not time a segment near its edge's outage, and a segment that nobody timed counted as unseen | It is unseen only if no probe left one untimed before the next timed segment came | `Judge.ASegmentThatCameWhileNoEdgeWasLive*` |

@@ -1,5 +1,7 @@
 # A rehearsal passed after a crash, and gave no verdict on a loss
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** By reading. A node that died unprompted was only a missed guard, so `make run` exited with 0. A segment that the last sweep could not fetch gave "no verdict" if the
 audience had been late, though the sweep begins after the audience has gone.
 

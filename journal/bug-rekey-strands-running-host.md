@@ -1,5 +1,7 @@
 # `rekey` put a running host beyond the reach of any command
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** The host went on showing its revoked certificate, also after SIGHUP.
 
 **Cause.** A reload never read the machine's certificate again.

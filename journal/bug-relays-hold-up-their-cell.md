@@ -1,5 +1,7 @@
 # Sound edges waited for relays whose own links were bad
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** With both relays' own links at a third of the bitrate, a sound edge got segments after 8 s, and the site was lowered. With only the first relay's link
 narrow, that relay did not get some renditions in 24 s. Lossy relays gave 6.9 s. Two relays that were waiting for a snapshot made their whole cell stale.
 

@@ -1,5 +1,7 @@
 # Repair never ended on a slow link
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A segment of 60 MB at 80 Mbit/s was still missing after 45 s and 400 MB.
 
 **Cause.** Each fetch had 5 s for all its bytes, sixteen ran at once whatever their size, and after 1 s each was asked of the other peer too.

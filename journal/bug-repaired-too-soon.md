@@ -1,5 +1,7 @@
 # An origin said that it was repaired while it lacked segments
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** After a cut or a full disk, `/readyz` was 200 and `copies_missing` 0 for up to 3.6 s too early. With no `fsync` returning for 15 s it stayed so, and `replace-origin` stopped a healthy origin.
 
 **Cause.** Missing copies were looked for every 4 s, a write under way counted as a copy, and readiness ignored the disk and the peers' lead.

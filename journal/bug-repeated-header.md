@@ -1,5 +1,7 @@
 # Sixteen HTTP/2 connections stalled every viewer of a loop
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A client put one 4 KB header in the HPACK table and named it 16,000 times in each head. At 10 Mbit/s, with no session,
 segments took 8 to 10 s to reach a playing viewer.
 

@@ -1,5 +1,7 @@
 # A restart's subtitles were lost if they all came before its video
 
+**Found by:** a developer, in runs of the project's own tests and tools.
+
 **How it showed.** The test of Shaka Packager's restart failed now and then on a busy machine: 5 of 36 runs. The second process's subtitles got 200, and were never listed.
 
 **Cause.** Reading from files, the packager sent all of its subtitles, with the same bytes as before, ahead of any video. The last of those playlists was the same as the first process's last.

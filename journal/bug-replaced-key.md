@@ -1,5 +1,7 @@
 # A replaced key or init segment went with the wrong segments
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Every reply was 2xx, in named runs too. With the next key sent 10 ms after each playlist, 10 of 10 segments were listed with it. With one copy
 lagging by more than a key's life, 4 of 9 got an old key. A segment whose playlist was lost just before a change got the new key.
 

@@ -1,5 +1,7 @@
 # Restart cases that an earlier release got right had been deleted or bent
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Ten deleted tests failed when put back. A window that was sent once more got a needless discontinuity, and a restart that reached two origins of three waited for the dead one.
 
 **Cause.** Those two were faults. The other cases sent a dead process's requests as new ones, or restarted within a millisecond, which no packager does.

@@ -1,5 +1,7 @@
 # A restarted main was taken for dead before its first video was due
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Video had 6 s and audio 2 s. The main restarted beside a live backup. Its first audio went on air, and 2.8 s later the backup took over.
 
 **Cause.** The run's deadline came from the feed of its first segment, which may be audio or subtitles. For the same reason an event could end between a

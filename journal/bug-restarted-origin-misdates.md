@@ -1,5 +1,7 @@
 # An origin that had just restarted let a dead process's files into the next run
 
+**Found by:** the check from outside.
+
 **How it showed.** Recorder seed 42086. An unnamed packager died while it sent its third segments. The next process began 13 ms later, and sent its first playlist to an origin that had been
 restarted and cut off, and had rejoined about 70 ms before. As the new run's third number, two renditions listed the dead process's files.
 

@@ -1,5 +1,7 @@
 # A longer retention was accepted and ignored
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** `retention` went from 10 s to an hour, `reload` succeeded, and a later segment got 404 after 30 s.
 
 **Cause.** An event took its whole policy when it opened.

@@ -1,5 +1,7 @@
 # A restart lost its first segments when its first playlist had to be sent again
 
+**Found by:** the check from outside.
+
 **Open, with no known cause and no test.**
 
 **How it shows.** Second recorder, seed 46020, on 8070ae9, three times in one run. An unnamed fMP4 packager with dates sends each request to any origin, and restarts after 2 s.

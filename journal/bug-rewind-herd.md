@@ -1,5 +1,7 @@
 # A herd of requests for one old segment cost over 100 origin fetches
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** With caches that the live end filled, 500 requests at once for an old segment cost 9 to 105 origin fetches.
 
 **Cause.** A body that found no room was not kept, at the edge or the shield. Requests beyond their session's share are let go one at a time, and each began a new fetch.

@@ -1,5 +1,7 @@
 # A roll-back erased all that was published since the upgrade
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Three upgraded origins were started on 919eca0 again. They got ready and wrote their journals anew, and 5 of 8 acknowledged segments were gone.
 
 **Cause.** Only an unreadable checkpoint was refused. An entry or frame with a right checksum that did not apply counted as damage, and three "damaged" origins join.

@@ -1,5 +1,7 @@
 # After a command as root no node could start
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** `export` as root left `node.keys` to root, with mode 0600.
 
 **Cause.** A file was replaced by a new one of the caller's, even if it was the same.

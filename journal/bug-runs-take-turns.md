@@ -1,5 +1,7 @@
 # Two silent runs took turns on air for ever
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Eleven uploads with ordinary numbers left two origins spinning until they were killed.
 
 **Cause.** Each run had only audio waiting. The one on air yielded, as audio does not count as life, and the other took over, as audio was enough for that.

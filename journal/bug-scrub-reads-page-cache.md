@@ -1,5 +1,7 @@
 # The scrub never read the disk
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** In 35 s an origin read 126 MB, and none of it came from the device.
 
 **Cause.** The scrub kept every page in use. It also read at most 1,000 files a second, whatever `scrub_rate` was.

@@ -1,5 +1,7 @@
 # Encrypted packed audio was spliced unchecked
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** By reading: mono at 24 kHz could stand in for stereo at 48 kHz, if both were packed audio under AES-128.
 
 **Cause.** The origin decrypts without the IV, which spoils the first block. Packed audio has the size of its ID3 tag there, so it counted as unknown,

@@ -1,5 +1,7 @@
 # For 20 s after a raise of the ceiling, a new loss was not answered
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A link halved, came back, and halved again just after its ceiling was lifted. Nearly everybody stalled, in 40 of 40 seeds of `halve-twice-link`.
 A link that stayed narrow stalled in 21 of 40, from failed raises.
 

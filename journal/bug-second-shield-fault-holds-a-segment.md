@@ -1,5 +1,7 @@
 # A second fault held a live segment up for seconds
 
+**Found by:** the check from outside.
+
 **How it showed.** In 3 of 87 real runs a viewer of a sound edge waited over 2 s for a listed segment. In two, one shield's fault directly followed another's. In the third (42090)
 the edge had just lost all shields but one, and the segment came after 3.1 s, when the cut had healed.
 

@@ -1,5 +1,7 @@
 # Traffic secrets of closed TLS connections stayed in memory
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** After 50 connections had closed, the TLS 1.3 secrets of 18 were still in an edge's memory ([TLS records](tls-records.md)).
 
 **Cause.** OpenSSL 3.0 frees a connection without wiping them.

@@ -1,5 +1,7 @@
 # A short `log_history` paused publishing
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** With `log_history = "1 KiB"`, publishing paused for over 1 s in 4 of 92 random runs. In virtual time, a follower 40 ms away took 61 snapshots in 3 s.
 
 **Cause.** The history dropped entries that a sound follower still lacked. A snapshot comes from the disk, and was itself behind the history on arrival.

@@ -1,5 +1,7 @@
 # With operator_ends, Chromium looped a short last segment
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** It played the last half second again at each reload, and once never ended.
 
 **Cause.** Such a segment waits for the end marker, but not on channels that only an operator ends.

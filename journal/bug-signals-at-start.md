@@ -1,5 +1,7 @@
 # A reload during a start ended the node
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** SIGHUP during `restart` killed the process, and systemd counted that as clean. SIGTERM while an origin read its
 folder gave exit 1.
 

@@ -1,5 +1,7 @@
 # Strangers on `control_port` took the descriptors kept for files
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** With a limit of 1,024, silent connections to two origins left no descriptor for the journal or for objects. An upload
 got 503, and the stream stopped for 9 s.
 

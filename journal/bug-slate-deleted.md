@@ -1,5 +1,7 @@
 # A slate was listed after all three origins had deleted it
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A backup listed its slate while it stood by, took over, and listed it again 80 s later. The playlist got 200, and viewers never got the segment.
 The same followed `take-down` and `allow`.
 

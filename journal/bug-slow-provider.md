@@ -1,5 +1,7 @@
 # A slow provider stalled the viewers of other providers
 
+**Found by:** a second reader of another fix.
+
 **How it showed.** A second reader throttled the own paths of 30% of the viewers to 480 kbit/s, on a link that was 60% used. The others stalled in 38 of 100 seeds.
 
 **Cause.** A quarter of deliveries being late means a full link. The slow viewers' bytes then looked like its queue, and the pacer halved everybody's rate to drain it.

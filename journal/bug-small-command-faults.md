@@ -1,5 +1,7 @@
 # Three small faults of the commands
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** `rotate everything` without `admin.token` replaced the secrets of running nodes. `keepalived` named
 `/usr/share` under any prefix. The settings page gave the wrong `format` for `init`.
 

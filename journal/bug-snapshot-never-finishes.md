@@ -1,5 +1,7 @@
 # A cache that needed a large snapshot never caught up
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A restarted or long-paused shield or edge stayed unready for good, so a rolling restart would have stopped every channel. That took a
 timeline over 256 MiB (683 channels, or 20 with a rewind window of six hours), or a snapshot that took longer than its parent keeps entries: with 60 channels
 on 12 Mbit/s an edge took four snapshots in 70 s, and was never ready.

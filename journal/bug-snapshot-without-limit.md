@@ -1,5 +1,7 @@
 # A cache took a snapshot of any size
 
+**Found by:** a developer, by reading.
+
 **How it showed.** By reading. [The fix for large timelines](bug-snapshot-never-finishes.md) had removed the limit, so a parent or relay that never stopped sending would fill the cache's memory.
 
 **Fix.** The limit is 64 GiB, which is over twice what the settings' largest values need for plain segments: 1,000 channels of six renditions for 24 hours. No fixed number above those protects an ordinary machine. So the node's

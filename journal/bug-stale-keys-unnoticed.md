@@ -1,5 +1,7 @@
 # A retired key stayed in force on one edge, unnoticed
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** An edge that was paused during `rotate`, or missed its copy, still took the retired key. Every command
 succeeded, and `status` saw nothing. So it was with a missed `require_entry`.
 

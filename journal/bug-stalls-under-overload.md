@@ -1,5 +1,7 @@
 # Playing viewers stalled when a link filled or narrowed
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Nine cases of `simulate_overload` allowed stalls, in up to 20% of seeds. Of 300 fresh seeds, 14 stalled when a site's links halved, 87 when seven small ones did, and 16 in a crowd.
 
 **Cause.** Edges were filled to 85%, a rush of newcomers was what found a link's width, and a ceiling waited for proof.

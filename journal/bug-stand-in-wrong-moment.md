@@ -1,5 +1,7 @@
 # A stand-in showed the wrong moment of the match
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A variant joined 8 s into the event, numbered from 0, and lost a segment. Its viewers played seconds 14, 16, 10 and 20. Lowering paired the
 same numbers.
 

@@ -1,5 +1,7 @@
 # Relays that were short of processor time lowered their site
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Both relays were stopped for 300 ms at a time, with every link free. The site fell to its lowest rendition in 6 runs of 6, and sound edges waited up to 5.3 s.
 
 **Cause.** A transfer's time included the time for which the relay itself had not run, so it reported a queue above.

@@ -1,5 +1,7 @@
 # A stranger could put a terminal control into `tidewave status`
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A refused upload with U+009B in its path was printed as it came.
 
 **Cause.** Only controls of one byte were replaced.

@@ -1,5 +1,7 @@
 # On a halved link, old transfers starved beside new ones
 
+**Found by:** a developer, in runs of the project's own tests and tools.
+
 **How it showed.** The small `halve-site-link` stalled one of its 35 viewers in about 5% of real runs. With a share of 0.52 in place of 0.59, 2 of 8 did.
 
 **Causes,** from a log of every delivery in those runs. The link could carry all that was listed within 3.5 s, so the fault was the order.

@@ -1,5 +1,7 @@
 # An edge that only stuttered lowered its site
 
+**Found by:** the check from outside.
+
 **How it showed.** In a check from outside, one edge with few viewers was paused and resumed again and again, and its site fell to the lowest rendition.
 In simulation that happened in 48 of 200 runs. Two real rehearsals with a stutter of 900 ms a second did not show it.
 

@@ -1,5 +1,7 @@
 # A takeover made two discontinuities
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Both sources had video of 6 s and audio of 1 s. At the takeover 3 s of audio were lost, and equal moments had different discontinuity
 numbers.
 

@@ -1,5 +1,7 @@
 # Whole tokens reached the access log
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A client that percent-encoded the `/` or `?` after a session or access token had all of it logged.
 
 **Cause.** A long part of a path lost only its last 26 characters, which are the signature only if nothing follows it.

@@ -1,5 +1,7 @@
 # A cluster took more channels than it could publish in time
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** The limit was 1,000 channels. With 510 that upload at one instant, a publish took up to 1.1 s, and the lead kept changing hands.
 
 **Cause.** One loop on each origin carries every channel, and the limit had no relation to the deadline.

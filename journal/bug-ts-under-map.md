@@ -1,5 +1,7 @@
 # MPEG-TS was listed under an fMP4 init segment
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** An fMP4 encoder restarted with MPEG-TS, or its backup sent that. The new entries stood under the old `EXT-X-MAP`, and lost it when
 the last fMP4 entry slid out. ffmpeg played half of the frames.
 

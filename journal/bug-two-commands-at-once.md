@@ -1,5 +1,7 @@
 # Two commands at once stopped two origins, or lost a key
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** Two `replace-origin` both passed the health check. Two `add` lost a node or a private key. `export` of an older
 file, or with an unreadable `node.keys`, deleted live keys.
 

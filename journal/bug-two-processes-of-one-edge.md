@@ -1,5 +1,7 @@
 # Two processes of one edge sent playlists backwards
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** With an edge's replacement started before the old machine was stopped, 43 of 6,558 replies listed less than the one before. The
 guarantees called it an assumption.
 

@@ -1,5 +1,7 @@
 # Behind a proxy, an unnamed restart was listed with another process's files
 
+**Found by:** a developer, in sweeps of simulated broadcasts.
+
 **How it showed.** 8 of 5,400 rough broadcasts were wrong, and 5 of 2,100 others.
 
 | Cause | Fix |

@@ -1,5 +1,7 @@
 # Unnamed runs were refused, or held up, with no fault of their own
 
+**Found by:** not recorded; it came to light while other bugs were being fixed.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | Playlists got 409 for as long as they listed a name under which a dead process's upload had come late | Any recent unpublished file might be the one meant | Not if the route has brought the published one since, or if it came on a connection from before a proved restart |

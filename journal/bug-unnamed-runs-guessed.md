@@ -1,5 +1,7 @@
 # Unnamed runs were listed on guesses
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** In 137,500 rough broadcasts, 764 had another process's init segment or segment, renditions out of step, or an untrue 200. The oracle called 761 of them
 twins, though most could have been refused. With two unnamed encoders 57 of 100 broadcasts were wrong, and behind a proxy 42. CI judged neither.
 

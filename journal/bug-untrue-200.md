@@ -1,5 +1,7 @@
 # A playlist got 200 though a segment was never published
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A segment that never came, or came too late, earned 200 once it was 12 entries back. A playlist with 4,200 new segments got 200 and lost 104.
 An end marker in an empty playlist got 200 and was ignored. A good copy that had lost one upload got 200 when a diverged copy's file had filled the place.
 

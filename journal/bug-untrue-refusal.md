@@ -1,5 +1,7 @@
 # "Came too late" for a segment that had not
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** An unnamed packager restarted quickly, and sent its segment and playlist to different origins. The playlist got 409 at once. Once the rough oracle judged refusals,
 3 to 42% of broadcasts with a fault had a "came too late" for a playlist whose segments were all published.
 

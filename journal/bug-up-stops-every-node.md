@@ -1,5 +1,7 @@
 # `up` stopped every node when it could not print, or got SIGHUP
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** One edge died while the output was closed, and all nodes stopped. So did they on SIGHUP, and when one origin's
 folder was unusable at the start.
 

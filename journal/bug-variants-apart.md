@@ -1,5 +1,7 @@
 # Variants that were cut alike were separated for the rest of the event
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** After a takeover by a backup with longer segments, or a join with a short first segment, a lost upload was a gap though a sibling had the
 segment, and nothing could be lowered.
 

@@ -1,5 +1,7 @@
 # Viewers who could not be moved waited 3 s for a ceiling
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** With `?stay`, behind a proxy, or on another scheme than their neighbours' names, the viewers of a halved edge stalled: 13 and 15 of 60 seeds, on a link and a processor.
 
 **Cause.** The controller counted the site's room for 3 s, whether or not anybody could use it.

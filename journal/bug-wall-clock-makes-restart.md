@@ -1,5 +1,7 @@
 # One origin's wrong wall clock made a restart out of nothing
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** All origins were killed, and one started 9 hours ahead. An unnamed packager that had never paused got a discontinuity.
 
 **Cause.** Origins that have all been down guess the outage from their wall clocks, and the highest guess won.

@@ -1,5 +1,7 @@
 # The watch page understated the delay after a reload
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** After 30 s of an encoder's silence, a page that was opened then showed 6 s.
 
 **Cause.** The silence was counted from when the page first got the playlist.

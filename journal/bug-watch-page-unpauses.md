@@ -1,5 +1,7 @@
 # The watch page played on after an outage, though it was paused
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** A paused page played at the live end once its edge was back.
 
 **Cause.** Each new player attached to a `<video autoplay>`.

@@ -1,5 +1,7 @@
 # What a stolen edge can do, and keeps
 
+**Found by:** the review of release 5c03064.
+
 **How it shows.** `tests/known_issues/stolen-edge.test.mjs`. An edge's folder makes sessions for a paid channel that other edges
 serve, also after `rekey`. Until the reload, one edge can lower its site, and as a relay it can give its cell a false timeline.
 

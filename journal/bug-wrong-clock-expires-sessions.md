@@ -1,5 +1,7 @@
 # One edge's wrong clock made sound edges refuse its viewers
 
+**Found by:** the review of release 5c03064.
+
 **How it showed.** An edge whose clock was two days behind admitted viewers. When it died, every other edge gave them 403, "the session has expired".
 
 **Cause.** Each edge wrote and judged the expiry by its own wall clock.
