@@ -1,6 +1,6 @@
 # CI passed while scenarios missed their guards
 
-**Found by:** not recorded; it came to light while other bugs were being fixed.
+**Found by:** the review of release 5c03064.
 
 **How it showed.** `scenarios.test.mjs` asserted three of eleven guards. It passed with a second origin fetch while healthy, a slow publish, a segment refused as
 too late, and needless refusals or lowering. In one run 7 of 46 scenarios missed a guard.

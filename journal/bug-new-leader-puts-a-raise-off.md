@@ -1,6 +1,6 @@
 # Each new leader put the raise of a ceiling off
 
-**Found by:** not recorded; it came to light while other bugs were being fixed.
+**Found by:** the review of release 5c03064.
 
 **How it showed.** Under faults of origins a ceiling stayed for 58 s after its cause had gone.
 

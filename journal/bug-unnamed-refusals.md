@@ -1,6 +1,6 @@
 # Unnamed runs were refused, or held up, with no fault of their own
 
-**Found by:** not recorded; it came to light while other bugs were being fixed.
+**Found by:** the review of release 5c03064.
 
 | How it showed | Cause | Fix |
 |---|---|---|
