@@ -184,6 +184,16 @@ TEST_F(GatewayTest, RotatesKeysAndWritesOutTheIvThatWasTheNumber) {
   EXPECT_THAT(media_playlist(0), HasSubstr(v.tags[43] + "\n"));
 }
 
+TEST_F(GatewayTest, WritesOutTheIvForEveryMethodThatTakesItFromTheNumber) {
+  v.first = 100;
+  for (const char* method : {"AES-256", "AES-256-CTR"}) {
+    channel = method;
+    v.head = fmt::format("#EXT-X-KEY:METHOD={},URI=\"https://keys.test/k\"\n", method);
+    broadcast({v}, 100, 101);
+    EXPECT_THAT(media_playlist(0), HasSubstr("IV=0x00000000000000000000000000000064")) << method;
+  }
+}
+
 TEST_F(GatewayTest, DatesEverySegmentAndPassesEachMarkerOnOnce) {
   const std::string range = R"(#EXT-X-DATERANGE:ID="ad",START-DATE="2027-01-04T20:30:02Z",DURATION=4)";
   v.window = 10;
