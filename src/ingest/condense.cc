@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ingest/feeds.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
 
@@ -68,16 +69,30 @@ void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes)
   drop_before(playlist, first);
 }
 
-void find_in_subfolders(MediaPlaylist& playlist, const Fact& fact, const Notes& notes) {
+bool find_in_subfolders(MediaPlaylist& playlist, const Fact& fact, const Notes& notes, UploadTime sent) {
   const auto& names = notes.tables().names;
+  const auto is_its = [track = short_checksum(playlist.path)](const Use& use) { return use.track == track; };
+  bool is_found = false;
+  bool is_confirmed = false;
+  Duration since = duration_from(playlist, playlist.first);
   for (ListedSegment& segment : playlist.segments) {
+    const UploadTime begun = sent - std::exchange(since, since - segment.duration);
     const std::string key = name_key(fact.channel, fact.sender.label, segment.path);
     const auto below = [&](auto file) { return file != names.end() && file->first.starts_with(key); };
     const auto file = names.lower_bound(key);
-    if (!below(file) || file->first == key || below(std::next(file))) continue;
+    if (!below(file)) continue;
+    const NameNote& name = file->second;
+    // This packager lists its files by their paths.
+    if (file->first == key && !name.files.empty()) break;
+    if (file->first == key || below(std::next(file)) || !std::ranges::all_of(name.uses, is_its)) continue;
     const std::string folder = std::string(folder_of(segment.path)) + file->first.substr(key.size());
-    if (!has_track(notes, fact.channel, folder)) segment.path = folder + std::string(name_of(segment.path));
+    is_confirmed |= !name.uses.empty();
+    const bool is_fresh = !name.files.empty() && name.files.back().times.done > begun;
+    if (has_track(notes, fact.channel, folder) || !(is_confirmed || is_fresh)) continue;
+    segment.path = folder + std::string(name_of(segment.path));
+    is_found = true;
   }
+  return is_confirmed || !is_found;
 }
 
 }  // namespace tidewave::ingest

@@ -14,7 +14,9 @@ void drop_oldest(MediaPlaylist& playlist);
 void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes);
 
 // ffmpeg lists a segment by its bare name even when it uploads it to a folder below the playlist. Corrects
-// such a path where only one file can be meant.
-void find_in_subfolders(MediaPlaylist& playlist, const Fact& fact, const Notes& notes);
+// such a path where only one file can be meant: no other playlist lists it, and this one's earlier segments
+// are not where it says. False if no earlier playlist confirms the correction, so that an upload that is on
+// its way may yet refute it.
+bool find_in_subfolders(MediaPlaylist& playlist, const Fact& fact, const Notes& notes, UploadTime sent);
 
 }  // namespace tidewave::ingest
