@@ -48,13 +48,35 @@ inline void require(bool condition) {
   if (!condition) throw Malformed();
 }
 
+// Protozero cuts a length to 32 bits, and a snapshot can be longer.
+inline void write_length(std::string& out, std::size_t tag, std::uint64_t length) {
+  protozero::add_varint_to_buffer(&out, tag << 3 | static_cast<std::size_t>(Wire::length_delimited));
+  protozero::add_varint_to_buffer(&out, length);
+}
+
+inline void write_bytes(std::string& out, std::size_t tag, std::string_view bytes) {
+  write_length(out, tag, bytes.size());
+  out += bytes;
+}
+
+inline protozero::data_view read_bytes(protozero::pbf_reader& in) {
+  require(in.wire_type() == Wire::length_delimited);
+  const char* begin = in.data().data();
+  const char* end = begin + in.length();
+  const std::uint64_t length = protozero::decode_varint(&begin, end);
+  const auto left = static_cast<std::size_t>(end - begin);
+  if (length > left) throw protozero::end_of_buffer_exception();
+  in = protozero::pbf_reader(begin + length, left - length);
+  return {begin, length};
+}
+
 template <class T>
 std::string write_message(const T& value);
 template <class T>
 void read_message(protozero::pbf_reader in, T& value);
 
 template <class T>
-void write_field(protozero::pbf_writer& out, std::size_t tag, const T& value) {
+void write_field(std::string& out, std::size_t tag, const T& value) {
   if constexpr (std::is_enum_v<T>) {
     write_field(out, tag, static_cast<std::underlying_type_t<T>>(value));
   } else if constexpr (kIs<T, std::chrono::duration>) {
@@ -62,22 +84,21 @@ void write_field(protozero::pbf_writer& out, std::size_t tag, const T& value) {
   } else if constexpr (kIs<T, std::chrono::time_point>) {
     write_field(out, tag, value.time_since_epoch());
   } else if constexpr (std::is_floating_point_v<T>) {
-    out.add_double(tag, value);
+    protozero::pbf_writer(out).add_double(tag, value);
   } else if constexpr (std::is_signed_v<T>) {
-    out.add_sint64(tag, value);
+    protozero::pbf_writer(out).add_sint64(tag, value);
   } else if constexpr (std::is_unsigned_v<T>) {
-    out.add_uint64(tag, value);
+    protozero::pbf_writer(out).add_uint64(tag, value);
   } else if constexpr (kIsByteArray<T> || std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>) {
-    out.add_bytes(tag, reinterpret_cast<const char*>(value.data()), value.size());
+    write_bytes(out, tag, {reinterpret_cast<const char*>(value.data()), value.size()});
   } else {
-    out.add_bytes(tag, write_message(value));
+    write_bytes(out, tag, write_message(value));
   }
 }
 
 template <class T>
 std::string write_message(const T& value) {
-  std::string bytes;
-  protozero::pbf_writer out(bytes);
+  std::string out;
   if constexpr (kIs<T, std::variant>) {
     std::visit([&](const auto& held) { write_field(out, value.index() + 1, held); }, value);
   } else if constexpr (kIs<T, std::optional> || kIs<T, std::shared_ptr>) {
@@ -91,7 +112,7 @@ std::string write_message(const T& value) {
     boost::pfr::for_each_field(value,
                                [&](const auto& field, std::size_t at) { write_field(out, at + 1, field); });
   }
-  return bytes;
+  return out;
 }
 
 template <class T>
@@ -122,8 +143,7 @@ void read_field(protozero::pbf_reader& in, T& value) {
     value = static_cast<T>(number);
     require(static_cast<Widest>(value) == number);
   } else {
-    require(in.wire_type() == Wire::length_delimited);
-    const protozero::data_view bytes = in.get_view();
+    const protozero::data_view bytes = read_bytes(in);
     if constexpr (kIsByteArray<T>) {
       require(bytes.size() == value.size());
       std::copy_n(bytes.data(), bytes.size(), value.begin());
@@ -177,7 +197,7 @@ void read_message(protozero::pbf_reader in, T& value) {
     });
     for (; more; more = in.next()) {
       require(in.tag() > boost::pfr::tuple_size_v<T>);
-      in.skip();
+      in.wire_type() == Wire::length_delimited ? void(read_bytes(in)) : in.skip();
     }
   }
 }

@@ -1,6 +1,7 @@
 #include "base/codec.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include "base/digest.h"
 #include "base/time.h"
@@ -47,6 +48,34 @@ TEST(Codec, AddedFieldsAreReadByOldAndNewPrograms) {
   EXPECT_EQ(decode<Old>(encode(New{"a", 1}))->name, "a");
 }
 
+// The long field is of pages that are never touched.
+TEST(Codec, AFieldMayBeLongerThanFourGibibytes) {
+  struct Pair {
+    Old first;
+    Old second;
+  };
+  constexpr std::uint64_t kLength = (std::uint64_t{4} << 30) + 5;
+  std::string inner = encode(Old{"a"});
+  detail::write_length(inner, 2, kLength);
+  std::string head;
+  detail::write_length(head, 1, inner.size() + kLength);
+  head += inner;
+  std::string tail;
+  detail::write_field(tail, 2, Old{"b"});
+
+  const std::size_t size = head.size() + kLength + tail.size();
+  void* pages =
+      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  ASSERT_NE(pages, MAP_FAILED);
+  char* bytes = static_cast<char*>(pages);
+  std::ranges::copy(head, bytes);
+  std::ranges::copy(tail, bytes + size - tail.size());
+  const auto got = decode<Pair>({bytes, size});
+  munmap(pages, size);
+  ASSERT_TRUE(got) << got.error().message;
+  EXPECT_EQ(got->first.name + got->second.name, "ab");
+}
+
 TEST(Codec, RefusesMalformedBytes) {
   struct Wide {
     std::uint64_t value;
@@ -55,6 +84,7 @@ TEST(Codec, RefusesMalformedBytes) {
     std::uint8_t value;
   };
   EXPECT_FALSE(decode<Old>("\x0a\xff\xff\xff\x7f"));
+  EXPECT_FALSE(decode<Old>("\x0a\x81\x80\x80\x80\x10x"));  // Its length is 1 in 32 bits.
   EXPECT_FALSE(decode<Old>(encode(Old{"a"}) + "x"));
   EXPECT_FALSE(decode<Old>(encode(Wide{5})));
   EXPECT_FALSE(decode<Narrow>(encode(Wide{256})));

@@ -9,6 +9,8 @@ namespace tidewave::origin {
 namespace {
 
 constexpr std::uint64_t kMostNeeded = 64 << 20;
+// One of this size is read and stored before contact lapses.
+constexpr std::uint64_t kQuickSnapshot = 4 << 20;
 
 }  // namespace
 
@@ -18,16 +20,22 @@ Result<LogEntry> CommittedLog::append(const Bytes& entry) {
   if (const auto applied = ledger_.apply(decoded->record); !applied) return fail(applied.error());
   history_.push_back({entry, state().clock()});
   history_size_ += entry.size();
-  const auto is_too_long = [this] {
-    const bool is_needed = position() - history_.size() >= needed_after_ && history_size_ <= kMostNeeded;
-    return (history_size_ > history_limit_ && !is_needed) ||
-           state().clock() - history_.front().clock > kOldestHistory;
-  };
-  while (history_.size() > 1 && is_too_long()) {
+  while (history_.size() > 1 && !keeps_oldest()) {
     history_size_ -= history_.front().entry.size();
     history_.pop_front();
   }
   return decoded;
+}
+
+// An origin is silent while it reads or stores a large snapshot. If the entries of that time were dropped, it
+// would need the next, for ever. So they stay for as long as they are less to copy than a snapshot.
+bool CommittedLog::keeps_oldest() const {
+  const Position before = position() - history_.size();
+  if (before >= needs_.anywhere && needs_.snapshot_size > kQuickSnapshot &&
+      history_size_ <= needs_.snapshot_size)
+    return true;
+  if (state().clock() - history_.front().clock > kOldestHistory) return false;
+  return history_size_ <= history_limit_ || (before >= needs_.in_contact && history_size_ <= kMostNeeded);
 }
 
 Result<bool> CommittedLog::load(const JournalContent& journal) {

@@ -29,8 +29,13 @@ class CommittedLog {
   // changes nothing, if its snapshot cannot be read.
   Result<bool> load(const JournalContent& journal);
 
-  // From now on the history keeps the entries after `position` beyond its limit, within reason.
-  void keep_after(Position position) { needed_after_ = position; }
+  // What others still lack. The history keeps that beyond its limits, within reason.
+  struct Needs {
+    Position in_contact = std::numeric_limits<Position>::max();  // The lowest of those in contact.
+    Position anywhere = std::numeric_limits<Position>::max();
+    std::uint64_t snapshot_size = 0;  // What they would have to copy instead.
+  };
+  void keep(const Needs& needs) { needs_ = needs; }
   bool has_entries_after(Position position) const { return position + history_.size() >= this->position(); }
   // Stops once they hold `budget` bytes.
   std::vector<Bytes> entries_after(Position position, std::size_t budget) const;
@@ -41,11 +46,13 @@ class CommittedLog {
     timeline::StreamClock clock{};
   };
 
+  bool keeps_oldest() const;
+
   ingest::Ledger ledger_;
   std::deque<Past> history_;
   std::uint64_t history_size_ = 0;
   std::uint64_t history_limit_;
-  Position needed_after_ = std::numeric_limits<Position>::max();
+  Needs needs_;
 };
 
 // The same journal with its updates folded into its checkpoint. Takes long, and is safe on any thread.

@@ -47,7 +47,8 @@ void Journal::load(std::function<void(Result<JournalContent>)> done) {
     if (!content || !file->has_value()) return done(std::move(content));
     if (!content->whole) damage_.Increment();
     size_ = (*file)->size();
-    compact_at_ = worth_compacting_at(content->snapshot.size());
+    compact_size_ = content->snapshot.size();
+    compact_at_ = worth_compacting_at(compact_size_);
     // The peers will be told of the last frame, which a killed process may have left unsynced.
     disk_.sync(kLane, kPath, [this, done, content = std::move(*content)](const Result<>& synced) {
       appendable_ = synced && content.appendable;
@@ -96,6 +97,7 @@ Disk::Done Journal::begin_replacement(const char* draft, std::size_t size, Disk:
   ++rewrites_;
   appendable_ = true;
   size_ = 0;
+  compact_size_ = size;
   compact_at_ = worth_compacting_at(size);
   const Disk::Done finish = begin_write(size, std::move(done));
   const Disk::Done give_up = [this, draft, finish](const Result<>& failure) {

@@ -4,6 +4,7 @@
 // readable. One write at a time.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "base/metrics.h"
@@ -23,6 +24,9 @@ class Journal {
   bool busy() const { return busy_; }
   // True unless the file is known to be whole.
   bool needs_checkpoint() const { return !appendable_; }
+
+  // About what the file has grown to when it is next compacted.
+  std::size_t largest_size() const { return std::max(size_, 2 * compact_size_); }
 
   // Replaces the file.
   void write(const Checkpoint& checkpoint, Disk::Done done);
@@ -55,6 +59,7 @@ class Journal {
   bool busy_ = false;
   bool appendable_ = false;
   std::size_t size_ = 0;  // Of what is synced.
+  std::size_t compact_size_ = 0;
   std::size_t compact_at_ = 0;
   std::uint64_t rewrites_ = 0;  // Begun so far.
   std::optional<Compaction> compaction_;

@@ -80,7 +80,7 @@ class Replica : private Peers::Listener {
   void hear(std::size_t peer, PeerState peer_state);
   bool catch_up(Position first_entry, const std::vector<Bytes>& entries);
   void install_snapshot(std::string_view journal);
-  Position slowest_reader() const;
+  CommittedLog::Needs needs() const;
   Result<> commit(const Bytes& entry);
 
   void tick();
@@ -112,6 +112,8 @@ class Replica : private Peers::Listener {
   std::array<Heard, kOrigins> heard_;
 
   Instant started_at_;
+  Instant jumped_at_ =
+      Instant::min();  // A peer that has heard nothing since cannot tell what is lacking here.
   std::pair<Position, Digest> known_to_shields_;
   Vote announced_;  // As leader.
   bool announced_leaderless_ = false;

@@ -31,7 +31,8 @@ struct Settings {
     visit.size(
         "log_history", log_history, {1 << 10, 1 << 30},
         "Log entries of the last five minutes kept in memory for an origin that falls behind. One that is "
-        "further behind copies a snapshot. What an origin in contact lacks is kept up to 64 MiB in any case. "
+        "further behind copies a snapshot. What another lacks is kept up to the size of a large journal, and "
+        "up to 64 MiB while in contact. "
         "A change needs a restart.");
     visit.duration(
         "release_within", release_within, {0s, kLongestHold},

@@ -16,6 +16,9 @@ class SnapshotFetch {
       : scheduler_(scheduler), transport_(transport), peers_(peers), install_(std::move(install)) {}
 
   bool active() const { return call_ != nullptr; }
+  // Why the last fetch failed, until none is needed.
+  const std::optional<Error>& failure() const { return failure_; }
+  void failed(const Error& cause);
   // `peer` has said that only a snapshot will do.
   void offered(std::size_t peer);
   void no_longer_needed();
@@ -25,8 +28,6 @@ class SnapshotFetch {
  private:
   static constexpr Duration kFirstPatience = 700ms;
 
-  void drop();
-
   Scheduler& scheduler_;
   Transport& transport_;
   const Peers& peers_;
@@ -34,10 +35,12 @@ class SnapshotFetch {
   Handle call_;
   std::size_t source_ = 0;
   Instant begun_;
+  Instant moved_at_;
   std::size_t received_ = 0;
   // Doubles with each drop, so that any size and link succeed in the end.
   Duration patience_ = kFirstPatience;
   Instant source_avoided_until_;
+  std::optional<Error> failure_;
 };
 
 }  // namespace tidewave::origin
