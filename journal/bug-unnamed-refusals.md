@@ -10,8 +10,15 @@
 
 **Test.** `Unnamed.ADeadProcesssLateUploadDrawsNoRefusal`, `Unnamed.A*PlaylistThatOvertakesItsSegment*`. The rough oracle now demands every reply within 1 s where there is no fault.
 
-**Cost.** With no fault, 5 of 6,000 rough broadcasts got a 409 for a `dash` first segment that the next playlist then proves and publishes. Before, none of 9,000 did: the one that we traced was held for 2 s and got 200.
-In 3 more a reply took over 1 s. The one that we traced had processes of one segment, which was refused.
+**What the quick 409 broke.** With no fault, about 1 broadcast in 1,500 got it for a `dash` first segment that the next playlist then proved. That muxer opens the upload as the media begin, so a playlist that is 50 ms late
+puts it before the run's life. Two changes mend that:
+
+- A segment that counts as the run's own shows that the run was alive when its upload was opened. No other process was alive just before that, so the other renditions' count too.
+- Otherwise the reply waits for the next playlist, as it used to, if the upload was opened just before the life and finished within it. Nothing sooner can tell it from its twin below.
+
+`Unnamed.AFirstSegmentMayBeOpenedJustBeforeAnotherRenditions` and `Unnamed.ALateFirstPlaylistIsNotRefused*` show them. Holding for every upload that finished in the life slowed a reply in 1 of 200 healthy broadcasts, and proved nothing.
+
+**Cost.** A reply that waits for the next playlist takes a segment's time. So does one in a process of one segment that follows another such process.
 
 ## What no rule can mend
 

@@ -15,7 +15,6 @@
 | "These segments differ" and "another encoder is on air" were said where neither was known. The oracle judged neither | The first needs other bytes by that route. The second names an encoder only for another address. Both are judged |
 | The `dash` muxer's allowance for a first segment served any segment, and won over a file that was proved | It serves only the first, and gives way |
 
-**Still open,** with no proof and no attempt yet. In `stall` seed 340002556 one process is two runs, and a row has only gaps. In 340001434 a dead process's init segment takes the place of the run's own,
-which it did not before these changes and those to replaced keys. Both are in a test that is expected to fail.
+One more is in [wrong listings after a stall](bug-unnamed-after-a-stall.md).
 
 **Test.** `RareBroadcasts.OneUnnamedProcessIsNotTakenForTwo`, `RareBroadcasts.ComeOutRight`, `Unnamed.AReplacedKeyDoesNot*` and `Rough/*`.

@@ -586,7 +586,7 @@ These runs cannot tell the product's share from that of the missing cores.
 
 | Row | Seed | What broke |
 |---|---|---|
-| P8, P12 | 46020 | A restart [lost a rendition's first segments](bug-retried-first-playlist.md), three times. The seed held when run again on 198580a and d6f0491, and 170 scripted restarts without a faulty origin did not show it. Open |
+| P8, P12 | 46020 | A restart [lost a rendition's first segments](bug-retried-first-playlist.md), three times. The seed held when run again on 198580a and d6f0491, and 170 scripted restarts without a faulty origin did not show it. d6f0491 had mended it |
 | P12 | 46007, 46021 | A dead process's file put the next run's in doubt, before d77619e. And a playlist that came 3.8 s after its segment was too late, while the clients lagged |
 | P1, P13 | 45103 | After all origins had been faulty, a variant without dates got three gaps in place of stand-ins. The three of P1 are those gaps' empty bodies, which this player fetches. That was before ff8c0cd |
 | P25 | 45106 | A viewer stalled for 1.1 s behind a link at 55% of the bitrate, on two cores |

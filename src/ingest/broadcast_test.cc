@@ -85,6 +85,8 @@ TEST(RareBroadcasts, ComeOutRight) {
            {"so is a later one", "diverged", 300001894},
            {"an origin that has restarted hears a stale time", "restarted", 200},
            {"so a dead process's file seems to be from the next one's life", "restarted", 634},
+           {"a dead process's lagging copy opens a segment as its init segment ends", "badlink", 500001075},
+           {"a rendition's first playlists are from before an outage", "badlink", 500016208},
            {"a copy that lags goes back as its process dies", "diverged", 310006762},
        }) {
     EXPECT_EQ(Broadcast(seed, kSettings.at(setting), false).findings.wrong, std::set<std::string>()) << kind;
@@ -137,10 +139,12 @@ TEST(RareBroadcasts, GetOnlyTrueReplies) {
 }
 
 // The dash muxer opens this upload as its media begin. Its playlist's delay and the origins' skew put that
-// before the run's life, where a dead process may have opened it.
+// before the run's life, but another rendition's upload shows that the run was alive.
 TEST(RareBroadcasts, AnUnnamedRunsFirstSegmentIsNotRefusedOnAHealthyNetwork) {
-  const Broadcast broadcast(202002040, kSettings.at("ordinary"), false);
-  KNOWN_ISSUE("unnamed-first-segment-refused", { EXPECT_EQ(broadcast.findings.unlisted, 0); });
+  EXPECT_EQ(Broadcast(202002040, kSettings.at("ordinary"), false).findings.unlisted, 0);
+  for (const int seed : {500005657, 500006455})
+    EXPECT_EQ(Broadcast(seed, kSettings.at("ordinary"), false).findings.wrong, std::set<std::string>())
+        << seed;
 }
 
 // With no dates, its first playlist is that of one that began later and counts from the same number.
@@ -155,12 +159,11 @@ TEST(RareBroadcasts, ARenditionThatIsLateEndsWithTheOthers) {
   KNOWN_ISSUE("late-rendition-ends-short", { EXPECT_EQ(broadcast.findings.uneven, 0); });
 }
 
-// In the first, one process is two runs, and a row has only gaps. In the second, a dead process's init
-// segment takes the place of the run's own.
+// In the first, one process is two runs, and the one on air must keep its files. In the second, a dead
+// process's init segment came by another route than the run's own.
 TEST(RareBroadcasts, AnUnnamedRunComesOutRightAfterNoOriginWasInReach) {
   for (const int seed : {340002556, 340001434}) {
-    const Broadcast broadcast(seed, kSettings.at("stall"), false);
-    KNOWN_ISSUE("unnamed-after-a-stall", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+    EXPECT_EQ(Broadcast(seed, kSettings.at("stall"), false).findings.wrong, std::set<std::string>()) << seed;
   }
 }
 
@@ -184,6 +187,10 @@ TEST(RareBroadcasts, AnUnnamedRestartBehindAProxyIsListedRightOrNotAtAll) {
 
 TEST(RareBroadcasts, AnEndWaitsForANamedRunThatALateOneHoldsUp) {
   EXPECT_EQ(Broadcast(111501649, kSettings.at("badlink"), true).findings.wrong, std::set<std::string>());
+}
+
+TEST(RareBroadcasts, AnEarlierRunsBacklogBeginsNoEventAfterALaterOnesEnd) {
+  EXPECT_EQ(Broadcast(8109728, kSettings.at("proxy"), true).findings.wrong, std::set<std::string>());
 }
 
 INSTANTIATE_TEST_SUITE_P(Rough, Broadcasts,

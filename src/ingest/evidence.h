@@ -36,6 +36,9 @@ const std::vector<Fence>& fences_of(const ChannelDraft& channel, const Run& run)
 // The run may have lived for `beyond` after its last playlist.
 bool is_fenced(const ChannelDraft& channel, const Run& run, UploadTime since, UploadTime after,
                const std::function<bool(const Fence&)>& counts, Duration beyond = kSlack);
+inline bool any_fence(const Fence& /*fence*/) {
+  return true;
+}
 bool has_bytes(const ChannelDraft& channel, const Run& run, const Fence& fence, const Fence::Post& post);
 
 // The run of the same source that was alive last before this one, or else the one that it diverged from.

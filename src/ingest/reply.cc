@@ -106,7 +106,8 @@ class Reading {
     };
     // If all that has come may be another process's, the run's own may be waiting behind this reply.
     const bool has_own = std::ranges::any_of(name->files, is_own);
-    if (cell != nullptr && !cell->bytes && !has_own && now_ >= came_ + kDoubt && !may_join_the_run_before())
+    if (cell != nullptr && !cell->bytes && !has_own && now_ >= came_ + kDoubt && !may_join_the_run_before() &&
+        !may_be_proved(*name))
       return in_doubt(Kind::kLate, segment.path);
     const bool is_overdue = now_ >= (cell == nullptr ? came_ : cell->listed) + kReplyBy;
     if (cell != nullptr && !is_overdue)
@@ -278,6 +279,16 @@ class Reading {
       };
       return file.route == route_ && file.times.latest >= began_ && !name.was_published(file.checksum()) &&
              std::ranges::any_of(name.uses, is_other);
+    });
+  }
+
+  // The dash muxer opens an upload as its segment begins. If this playlist is late, that seems to be before
+  // the run's life, until the next one comes on time.
+  bool may_be_proved(const NameNote& name) const {
+    return std::ranges::any_of(name.files, [&](const File& file) {
+      return file.times.latest < run_.born && file.times.done >= run_.born &&
+             derived::feeds(channel_, file.route, run_) &&
+             derived::is_within(file, run_.alive_from() - feed_.segment / 4, sent_, feed_.segment);
     });
   }
 

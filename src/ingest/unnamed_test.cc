@@ -139,6 +139,44 @@ TEST_F(Unnamed, AFirstSegmentMayBeLateIfItsUploadWasOpenedWithTheInitSegment) {
   EXPECT_EQ(with_inits(), "a0:x");
 }
 
+// The first shows that the run was alive, and so that no other process can have opened the second.
+TEST_F(Unnamed, AFirstSegmentMayBeOpenedJustBeforeAnotherRenditions) {
+  const Encoder other{.rig = this, .name = "w"};
+  wait(3s);
+  put_slowly("v0.ts", "a0", 2040ms);
+  put_slowly("w0.ts", "w0", 2080ms);
+  EXPECT_EQ(a.list(0), 200);
+  EXPECT_EQ(other.list(0) / 100, 2);
+  EXPECT_EQ(listed(1), "w0");
+}
+
+TEST_F(Unnamed, ALateFirstPlaylistIsNotRefusedForASegmentThatTheNextOneProves) {
+  wait(3s);
+  put_slowly("v0.ts", "a0", 2s);
+  wait(200ms);
+  const auto reply = start_put("v.m3u8", a.playlist(0));
+  wait(1800ms);
+  EXPECT_EQ(a.push(1), 200);
+  EXPECT_EQ(await(reply).status, 200);
+  EXPECT_EQ(listed(0), "a0 a1");
+}
+
+TEST_F(Unnamed, ARestartKeepsAFirstSegmentWhosePlaylistHadToBeSentAgain) {
+  const Encoder old{.rig = this, .name = "w", .content = "old", .head = "#EXT-X-MAP:URI=\"w.mp4\"\n"};
+  const Encoder retried = old.holding("w");
+  put("init.mp4", "x");
+  put("w.mp4", "x");
+  broadcast({mp4, old}, 0, 8);
+  wait(2050ms);
+  put("init.mp4", "y", 2);
+  put("w.mp4", "y", 2);
+  retried.upload(0);
+  mp4.holding("b").at(2).start_push(0);
+  wait(1130ms);
+  EXPECT_EQ(retried.at(2).list(0), 200);
+  EXPECT_THAT(listed(1), EndsWith("old7 | w0"));
+}
+
 TEST_F(Unnamed, AnInitSegmentMayComeEarlyOnThePlaylistsConnection) {
   next_connection = start_put("init.mp4", "x");
   const auto connection = std::exchange(next_connection, {});
