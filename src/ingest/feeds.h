@@ -57,7 +57,8 @@ struct Place {
 
 // Whether the feed has these bytes at another place, so that they cannot be this cell's own upload.
 bool is_spent(const Place& place, const NameNote& name, const File& file);
-// The upload that a name means when it is listed again with no new one: a slate, or empty subtitles.
+// The upload that a name means when it is listed again with no new bytes: a replay, empty subtitles, or the
+// same bytes uploaded once more.
 const File* reused_file(const Place& place, const NameNote& name);
 
 // Makes the cell whole, unless one of the files is no longer kept. With no file, takes its bytes away again.

@@ -1,15 +1,22 @@
 // Which upload a playlist means, where several have the same name.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include <regex>
 
 #include "support/ingest_rig.h"
 
 namespace tidewave::ingest {
 namespace {
 
+using testing::EndsWith;
+
 // The parameter is the URL's label.
 class FileNames : public testing::TestWithParam<std::string>, public Rig {
  protected:
-  void upload(const std::string& path, const std::string& content) { put(path, content, 0, GetParam()); }
+  void upload(const std::string& path, const std::string& content) {
+    has_replaced_ |= contents_.try_emplace(path, content).first->second != content;
+    put(path, content, 0, GetParam());
+  }
   void pace() { wait(2s - world.elapsed() % 2s); }
 
   // Adds an entry to the playlist, and sends that.
@@ -23,16 +30,39 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
         .next = next,
         .file = [&](int at) { return all[at].first; },
         .tags = [&](int at) { return all[at].second ? "#EXT-X-DISCONTINUITY\n" : ""; }};
-    return start_put(playlist, text.text(), 0, GetParam());
+    return is_lost ? nullptr : start_put(playlist, text.text(), 0, GetParam());
   }
   int list(const std::string& playlist, const std::string& path, bool breaks = false) {
     return await(start_list(playlist, path, breaks)).status;
   }
 
+  // One entry at the pace of a broadcast. Gives what it should add to listed().
+  std::string play(const std::string& path, const std::string& content, bool breaks = false,
+                   bool uploads = true) {
+    pace();
+    if (uploads) upload(path, content);
+    const int status = list("v.m3u8", path, breaks);
+    // In an unnamed run, other bytes under an old name may be another process's.
+    EXPECT_TRUE(status == 200 || (status == 202 && has_replaced_ && GetParam().empty()))
+        << channel << ": " << content << " got " << status;
+    return (breaks ? " | " : " ") + content;
+  }
+
+  void begin_channel(std::string name, int size) {
+    channel = std::move(name);
+    window = size;
+    entries_.clear();
+    contents_.clear();
+    has_replaced_ = false;
+  }
+
   int window = 3;
+  bool is_lost = false;  // Playlists are.
 
  private:
   Table<std::vector<std::pair<std::string, bool>>> entries_;
+  Table<std::string> contents_;
+  bool has_replaced_ = false;
 };
 
 TEST_P(FileNames, ALateSegmentIsNotAnotherRenditionsFromASubfolder) {
@@ -81,6 +111,95 @@ TEST_P(FileNames, OnlyTheFirstPlaylistWithBareNamesWaits) {
     EXPECT_LT(world.elapsed() % 2s, number == 0 ? 600ms : 100ms);
   }
   EXPECT_EQ(listed(0), "0 1 2 3 4");
+}
+
+TEST_P(FileNames, AnAdThatIsPlayedAgainIsListedWhole) {
+  for (const int size : {1, 5, 30}) {
+    for (const std::string again : {"kept", "uploaded", "replaced"}) {
+      begin_channel(fmt::format("{}{}", again, size), size);
+      std::string expected;
+      int number = 0;
+      for (int round = 0; round < 3; ++round) {
+        // A file must not change while it is listed.
+        for (int at = 0; at < (again == "replaced" ? size : 3); ++at, ++number)
+          expected += play(fmt::format("{}.ts", number), std::to_string(number), round > 0 && at == 0);
+        const auto name = [](int at) { return fmt::format("ad{}.ts", at); };
+        const auto ad = [&](int at) { return fmt::format("ad{}.{}", again == "replaced" ? round : 0, at); };
+        for (int at = 0; at < 15 && again == "replaced"; ++at) upload(name(at), ad(at));
+        const bool uploads = again == "uploaded" || (again == "kept" && round == 0);
+        for (int at = 0; at < 15; ++at) expected += play(name(at), ad(at), at == 0, uploads);
+      }
+      EXPECT_EQ(" " + listed(0), expected) << channel;
+    }
+  }
+}
+
+TEST_P(FileNames, AnAdThatIsPlayedAgainOutlastsLostPlaylists) {
+  for (int at = 0; at < 12; ++at) play(fmt::format("ad{}.ts", at), std::to_string(at));
+  for (int at = 0; at < 12; ++at) {
+    pace();
+    is_lost = at >= 2 && at < 6;
+    start_list("v.m3u8", fmt::format("ad{}.ts", at), at == 0);
+  }
+  wait(5s);
+  EXPECT_THAT(listed(0), EndsWith("11 | 0 1 | 4 5 6 7 8 9 10 11"));
+}
+
+// Number 7 or, as the ring closes, number 5 is late or lost. A discontinuity may be before it, or at it.
+TEST_P(FileNames, InARingASegmentIsNeverTheLastTurns) {
+  for (const char* extension : {"ts", "vtt"}) {
+    for (const auto& [odd, breaks] : {std::pair{7, -1}, {5, -1}, {7, 6}, {5, 4}, {7, 7}, {5, 1}, {12, 12}}) {
+      for (const auto& [comes, size] : {std::pair{true, 3}, {false, 3}, {true, odd == breaks ? 2 : 1}}) {
+        begin_channel(fmt::format("{}{}at{}{}{}", extension, odd, breaks, comes, size), size);
+        std::string expected;
+        for (int number = 0; number < 16; ++number) {
+          const std::string name = fmt::format("{}.{}", number % 5, extension);
+          pace();
+          if (number != odd) upload(name, std::to_string(number));
+          const auto reply = start_list("v.m3u8", name, number == breaks);
+          if (number == odd) {
+            wait(100ms);
+            EXPECT_EQ(reply->response.status, 202) << channel;
+            if (comes) upload(name, std::to_string(number));
+          }
+          if (number != odd || comes) expected += fmt::format(" {}", number);
+        }
+        wait(5s);
+        EXPECT_EQ(std::regex_replace(" " + listed(0), std::regex(" \\|"), ""), expected) << channel;
+      }
+    }
+  }
+}
+
+TEST_P(FileNames, ARingMayComeRoundToTheSameBytesButOnlyByAnUpload) {
+  for (const char* extension : {"ts", "vtt"}) {
+    begin_channel(extension, 3);
+    const auto name = [&](int number) { return fmt::format("{}.{}", number % 4, extension); };
+    std::string expected;
+    for (int number = 0; number < 14; ++number) expected += play(name(number), std::to_string(number % 4));
+    pace();
+    EXPECT_EQ(list("v.m3u8", name(14)), 202);
+    upload(name(14), "new");
+    EXPECT_EQ(" " + listed(0), expected + " new");
+  }
+}
+
+TEST_P(FileNames, ASlateMayComeWithEachTurnOfARing) {
+  std::string expected;
+  for (int number = 0; number < 16; ++number) {
+    expected += play(fmt::format("{}.ts", number % 4), std::to_string(number), number > 0 && number % 4 == 0);
+    if (number % 4 == 3) expected += play("slate.ts", "slate", true, number == 3);
+  }
+  EXPECT_EQ(" " + listed(0), expected);
+}
+
+TEST_P(FileNames, OneFileMayStandForAllEmptySubtitles) {
+  std::string expected;
+  for (int number = 0; number < 12; ++number) {
+    expected += number < 2 || number > 7 ? play("empty.vtt", "empty", false, number == 0)
+                                         : play(fmt::format("{}.vtt", number), std::to_string(number));
+  }
+  EXPECT_EQ(" " + listed(0), expected);
 }
 
 INSTANTIATE_TEST_SUITE_P(, FileNames, testing::Values("@main.1", ""),

@@ -159,7 +159,8 @@ bool is_own(ChannelDraft& channel, const Place& place, const NameNote& name, con
   const bool is_parents =
       name.was_published(file.checksum()) && name.was_given_to(run.parent, file.checksum());
   // In a ring of names, one that came too late for its own turn.
-  const bool is_left_over = !place.cell.tag && was_listed_before(name, run, place.sequence()) &&
+  const bool is_left_over = (!place.cell.tag || place.cell.needs_upload) &&
+                            was_listed_before(name, run, place.sequence()) &&
                             file.times.done < place.cell.made - 2 * place.feed.segment;
   return owner == run.id && !is_parents && !is_left_over && !is_spent(place, name, file);
 }

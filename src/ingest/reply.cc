@@ -86,7 +86,7 @@ class Reading {
     const bool is_published = std::ranges::any_of(name->uses, is_its);
     if (run_.via_proxy) return read_behind_proxy(*name, segment, cell);
     if (!has_unpublished_file(*name, sequence, is_published) &&
-        (is_published || !is_listed_twice(*name, sequence)))
+        (is_published || !may_repeat(*name, sequence, cell)))
       return is_proved ? Verdict{} : missing(segment.path, cell);
     // A backup must hear of this before it is needed.
     if (const auto absent = never_uploaded(segment);
@@ -299,11 +299,25 @@ class Reading {
            before->last + kReplyBy + feed_.segment > sent_;
   }
 
-  bool is_listed_twice(const NameNote& name, Sequence sequence) const {
+  bool was_published_before(const NameNote& name, Sequence sequence) const {
     return std::ranges::any_of(name.uses, [&](const Use& use) {
       return use.run == run_.id && use.track == short_checksum(playlist_.path) && use.sequence < sequence &&
              use.published;
     });
+  }
+
+  bool is_listed_twice(const NameNote& name, Sequence sequence) const {
+    if (!was_published_before(name, sequence)) return false;
+    for (Sequence at = sequence; at > whole_.first && !whole_.at(at).discontinuity; --at) {
+      if (whole_.at(at - 1).path == whole_.at(sequence).path) return true;
+    }
+    return false;
+  }
+
+  // Otherwise the name is a ring's, and its upload is awaited like any other.
+  bool may_repeat(const NameNote& name, Sequence sequence, const Cell* cell) const {
+    return cell != nullptr && (cell->bytes || !cell->needs_upload) ? was_published_before(name, sequence)
+                                                                   : is_listed_twice(name, sequence);
   }
 
   Verdict missing(const std::string& path, const Cell* cell) const {

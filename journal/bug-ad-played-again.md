@@ -1,0 +1,16 @@
+# An ad that was played again was cut off
+
+**Found by:** a tester of packagers and players, and a tester of the core.
+
+**How it showed.** With no fault, an ad that was listed a second time lost every segment beyond the packager's window, and beyond 12. Playlists got an untrue 409, "listed twice".
+Uploading the files again did not help. A ring of names that came round to equal bytes stopped for good.
+
+**Cause.** Old bytes were allowed only while the discontinuity was in the playlist at hand, and a new upload of equal bytes counted as used up.
+
+**Fix.** `repeats.cc`. A feed remembers its *replay*, which begins at a discontinuity and lasts until the packager uploads new segments as it lists them.
+Equal bytes also count if they were uploaded just as the segment was finished, by the playlist's own copy. Remembering only the discontinuity would have been
+simpler, but would have given a ring [the last turn's bytes](bug-last-turn-of-a-ring.md) long after it.
+
+**Test.** `FileNames.AnAdThatIsPlayedAgain*` and `ARingMayComeRoundToTheSameBytesButOnlyByAnUpload`. They failed without the fix.
+
+**Cost.** None known. Which files are kept beyond 10 minutes is unchanged: an ad that is longer than the window must be uploaded again if its first replay comes later.

@@ -1,0 +1,19 @@
+# In a ring of names, a late segment got the last turn's bytes
+
+**Found by:** a tester of packagers and players, and a tester of the core.
+
+**How it showed.** A playlist overtook its segment, or the upload was lost. It got 200, and viewers got what the name had held a turn before: always for WebVTT, and for
+any format while a discontinuity was in the playlist. Otherwise the reply was held for 2.5 s and was then 409, so a packager that waited for it lost the segment.
+
+**Cause.** Any WebVTT name that came again was taken for one shared empty file, and any name after a discontinuity for a slate. The reply took any name that had been
+published before for one that is listed twice.
+
+**Fix.** Old bytes are used only within a [replay](bug-ad-played-again.md), or for subtitles that one playlist lists twice, which no ring does. No replay begins at a name
+that comes round behind the same name as last time, if that has new bytes. All else waits for its upload with 202.
+
+**Test.** `FileNames.InARingASegmentIsNeverTheLastTurns`, which failed without the fix. `ASlateMayComeWithEachTurnOfARing` and `OneFileMayStandForAllEmptySubtitles` guard the other side.
+
+**Cost.** A shared empty file that no playlist has yet listed twice is awaited for 2.5 s, and then becomes a gap, which is empty too.
+
+**What is left.** The late segment is the very one after a discontinuity, and its name is the first of the ring as that closes, or has stood at a discontinuity before, or the playlist has no other
+entry. Up to then a packager that plays an old segment again sends the same requests, and the manual says that such a name repeats its bytes.

@@ -1,0 +1,129 @@
+#include "ingest/repeats.h"
+
+#include <algorithm>
+
+#include "ingest/limits.h"
+
+namespace tidewave::ingest {
+namespace {
+
+bool has_one_content(const NameNote& name) {
+  return std::ranges::all_of(
+      name.files, [&](const File& file) { return file.checksum() == name.files.back().checksum(); });
+}
+
+// The last number below this one at which the run has listed the name.
+std::optional<Sequence> last_turn(const NameNote& name, const Run& run, Sequence sequence) {
+  std::optional<Sequence> last;
+  for (const Use& use : name.uses) {
+    if (use.run == run.id && use.sequence < sequence) last = std::max(last, std::optional(use.sequence));
+  }
+  return last;
+}
+
+// It came as the segment was finished, after its bytes were last used, and not from a copy that lags.
+bool is_uploaded_again(const Place& place, const NameNote& name, const File& file) {
+  const Cell& cell = place.cell;
+  const auto is_later = [&](const Use& use) {
+    return use.checksum == file.checksum() && use.run == place.run.id && use.given >= file.times.done;
+  };
+  return file.times.done > cell.made - cell.segment.duration * 3 / 4 &&
+         file.times.done < cell.made + kPatience && is_spent(place, name, file) &&
+         (file.route == cell.route || !comes_in_copies(place.feed, cell.sent)) &&
+         std::ranges::none_of(name.uses, is_later);
+}
+
+}  // namespace
+
+ReplayFinder::ReplayFinder(ChannelDraft& channel, const Run& run, Feed& feed, const MediaPlaylist& playlist)
+    : channel_(channel), run_(run), feed_(feed), playlist_(playlist) {
+  if (!feed.replay || playlist.first <= feed.replay->began) return;
+  // Playlists that were lost may have ended it, and then a name that has had other bytes is a ring's.
+  const NameNote* name = name_at(playlist.first);
+  if (playlist.first <= feed.replay->last + 1 ||
+      (feed.replay->last == feed.high + feed.shift && name != nullptr && has_one_content(*name)))
+    began_ = feed.replay->began;
+  if (playlist.first > feed.replay->last) live_ = feed.replay->live;
+}
+
+std::optional<Sequence> ReplayFinder::next(Sequence sequence, UploadTime made) {
+  note_filler(sequence);
+  const Cell* cell = find_note(feed_.cells, sequence - feed_.shift);
+  if (playlist_.at(sequence).discontinuity) {
+    const bool is_replay = cell != nullptr ? !cell->needs_upload : !is_in_ring(sequence, made);
+    began_ = is_replay ? std::optional(sequence) : std::nullopt;
+  } else if (began_ && !goes_on(sequence, made)) {
+    began_.reset();
+  }
+  if (!began_) return std::nullopt;
+  live_ = live_upload(sequence, made);
+  if (!feed_.replay || feed_.replay->last < sequence) feed_.replay = {*began_, sequence, live_};
+  return began_;
+}
+
+const NameNote* ReplayFinder::name_at(Sequence sequence) const {
+  return channel_.name(run_.label, playlist_.at(sequence).path);
+}
+
+// When the segment's upload came, if that is new and was sent just in time. Subtitles are often the same
+// again.
+std::optional<UploadTime> ReplayFinder::live_upload(Sequence sequence, UploadTime made) const {
+  const NameNote* name = name_at(sequence);
+  if (name == nullptr || name->files.empty()) return std::nullopt;
+  const ListedSegment& segment = playlist_.at(sequence);
+  const File& file = name->files.back();
+  const auto had_it = [&](const Use& use) {
+    return use.checksum == file.checksum() && use.sequence != sequence;
+  };
+  const bool is_new = segment.format == timeline::Format::kVtt || std::ranges::none_of(name->uses, had_it);
+  if (!is_new || file.times.done < made - 2 * std::max(feed_.segment, segment.duration)) return std::nullopt;
+  return file.times.done;
+}
+
+bool ReplayFinder::goes_on(Sequence sequence, UploadTime made) const {
+  if (!live_) return true;
+  // An ad's files may be replaced all at once.
+  const NameNote* name = name_at(sequence);
+  if (name == nullptr || name->files.empty() || !last_turn(*name, run_, sequence)) return false;
+  const UploadTime done = name->files.back().times.done;
+  const Duration length = playlist_.at(sequence).duration;
+  return done > *live_ - length && done < made - length / 2;
+}
+
+// Whether the name comes round behind the same one as last time, and that has new bytes.
+bool ReplayFinder::is_in_ring(Sequence sequence, UploadTime made) const {
+  const NameNote* name = name_at(sequence);
+  if (sequence == playlist_.first || name == nullptr ||
+      (name->at_break && (name->reusable || has_one_content(*name))) ||
+      !live_upload(sequence - 1, made - playlist_.at(sequence).duration))
+    return false;
+  const std::optional<Sequence> turn = last_turn(*name, run_, sequence);
+  return turn && last_turn(*name_at(sequence - 1), run_, sequence - 1) == *turn - 1;
+}
+
+// No ring is shorter than its playlist.
+void ReplayFinder::note_filler(Sequence sequence) {
+  const ListedSegment& segment = playlist_.at(sequence);
+  if (segment.discontinuity) subtitles_.clear();
+  if (segment.format != timeline::Format::kVtt || segment.gap || subtitles_.insert(segment.path).second)
+    return;
+  if (const NameNote* name = name_at(sequence); name != nullptr && !name->is_filler)
+    channel_.edit_name(run_.label, segment.path).is_filler = true;
+}
+
+const File* reused_file(const Place& place, const NameNote& name) {
+  for (const File& file : name.files) {
+    if (is_uploaded_again(place, name, file)) return &file;
+  }
+  if (name.files.empty()) return nullptr;
+  const File& file = name.files.back();
+  const Cell& cell = place.cell;
+  const auto is_repeated = [&](const Use& use) {
+    if (use.checksum != file.checksum() || use.sequence == place.sequence()) return false;
+    if (name.is_filler && use.run == place.run.id && has_one_content(name)) return true;
+    return cell.tag && !cell.needs_upload && (use.run != place.run.id || use.sequence < cell.tag);
+  };
+  return std::ranges::any_of(name.uses, is_repeated) ? &file : nullptr;
+}
+
+}  // namespace tidewave::ingest

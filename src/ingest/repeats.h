@@ -1,0 +1,35 @@
+// A name that a playlist lists again may mean its old bytes, as for an ad that is played twice, or an upload
+// that is yet to come, as in a ring of names.
+#pragma once
+
+#include "ingest/feeds.h"
+
+namespace tidewave::ingest {
+
+// Reads a playlist from the top. A replay begins at a discontinuity, and lasts until the packager uploads new
+// segments as it lists them.
+class ReplayFinder {
+ public:
+  ReplayFinder(ChannelDraft& channel, const Run& run, Feed& feed, const MediaPlaylist& playlist);
+
+  // The discontinuity at which this segment's replay began, if it may be part of one. Call it for each in
+  // turn, before it has a cell. `made`: when the packager finished it.
+  std::optional<Sequence> next(Sequence sequence, UploadTime made);
+
+ private:
+  const NameNote* name_at(Sequence sequence) const;
+  std::optional<UploadTime> live_upload(Sequence sequence, UploadTime made) const;
+  bool goes_on(Sequence sequence, UploadTime made) const;
+  bool is_in_ring(Sequence sequence, UploadTime made) const;
+  void note_filler(Sequence sequence);
+
+  ChannelDraft& channel_;
+  const Run& run_;
+  Feed& feed_;
+  const MediaPlaylist& playlist_;
+  std::optional<Sequence> began_;
+  std::optional<UploadTime> live_;        // The live_upload() of the segment before.
+  std::set<std::string_view> subtitles_;  // Since the last discontinuity.
+};
+
+}  // namespace tidewave::ingest
