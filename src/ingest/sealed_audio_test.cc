@@ -26,12 +26,13 @@ std::string packed_audio(std::string_view header, std::string_view more = "") {
 }
 
 // What the higher of two variants lists for a segment that it has lost.
-timeline::Slot::Kind in_place_of_lost(std::string_view lower, std::string_view higher, std::string_view key) {
+timeline::Slot::Kind in_place_of_lost(std::string_view lower, std::string_view higher,
+                                      OriginIndex keys_origin = 0) {
   Rig rig;
   const auto put = [&](std::string_view path, std::string body) {
     rig.put(path, std::move(body), 0, "@main.1");
   };
-  put("k.key", std::string(kKey));
+  rig.put("k.key", std::string(kKey), keys_origin, "@main.1");
   put("master.m3u8",
       "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1,CODECS=\"mp4a.40.2\"\na.m3u8\n"
       "#EXT-X-STREAM-INF:BANDWIDTH=2,CODECS=\"mp4a.40.2\"\nb.m3u8\n");
@@ -39,7 +40,8 @@ timeline::Slot::Kind in_place_of_lost(std::string_view lower, std::string_view h
     rig.wait(2s);
     for (const auto& [name, header] : {std::pair{"a", lower}, {"b", higher}}) {
       const auto file = [&, name = name](int each) { return fmt::format("{}{}.aac", name, each); };
-      if (file(number) != "b2.aac") put(file(number), encrypted(packed_audio(header) + file(number), key));
+      if (file(number) != "b2.aac")
+        put(file(number), sealed(fmt::format("{:256}", packed_audio(header) + file(number)), kKey));
       const PackagerPlaylist playlist{
           .next = number + 1, .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n", .file = file};
       put(fmt::format("{}.m3u8", name), playlist.text());
@@ -49,15 +51,17 @@ timeline::Slot::Kind in_place_of_lost(std::string_view lower, std::string_view h
 }
 
 TEST(SealedAudio, StandsInForItsLike) {
-  EXPECT_EQ(in_place_of_lost(kStereo, kStereo, kKey), timeline::Slot::Kind::kStandIn);
+  EXPECT_EQ(in_place_of_lost(kStereo, kStereo), timeline::Slot::Kind::kStandIn);
 }
 
 TEST(SealedAudio, DoesNotForAnotherRateOrOtherChannels) {
-  EXPECT_EQ(in_place_of_lost(kMono, kStereo, kKey), timeline::Slot::Kind::kGap);
+  EXPECT_EQ(in_place_of_lost(kMono, kStereo), timeline::Slot::Kind::kGap);
 }
 
 TEST(SealedAudio, DoesNotIfItCannotBeRead) {
-  EXPECT_EQ(in_place_of_lost(kStereo, kStereo, "another key, too"), timeline::Slot::Kind::kGap);
+  // The origin that takes the segments does not have their key.
+  EXPECT_EQ(in_place_of_lost(kStereo, kStereo, 1), timeline::Slot::Kind::kGap);
+  EXPECT_EQ(in_place_of_lost("00000000", "00000000"), timeline::Slot::Kind::kGap);
 }
 
 TEST(SealedAudio, IsReadPastOtherFramesAndPadding) {

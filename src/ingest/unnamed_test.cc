@@ -217,7 +217,7 @@ TEST_F(Unnamed, AKeyFromBeforeTheRunMustOpenItsTransportStream) {
     channel = key.substr(0, 1);
     put("k.key", key.substr(0, 16));
     wait(1min);
-    put("v0.ts", encrypted(packets, "the run's own key", 4 * 188));
+    put("v0.ts", sealed(packets, "the run's own key"));
     EXPECT_EQ(a.list(0), channel == "t" ? 200 : 412);
     EXPECT_EQ(has_event(), channel == "t");
   }

@@ -8,25 +8,19 @@
 
 namespace tidewave {
 
-// It is cut or padded to `size` bytes first.
-inline std::string encrypted(std::string plain, std::string_view key, int size = 256) {
-  plain.resize(size);
+// With PKCS7 padding. The IV is 16 times 0x76.
+inline std::string sealed(const std::string& plain, std::string_view key) {
   const std::string iv(16, 'v');
   const auto data = [](std::string_view text) { return reinterpret_cast<const unsigned char*>(text.data()); };
-  std::string sealed(plain.size(), '\0');
+  std::string whole(plain.size() / 16 * 16 + 16, '\0');
+  auto* const out = reinterpret_cast<unsigned char*>(whole.data());
   int written = 0;
   EVP_CIPHER_CTX* cipher = EVP_CIPHER_CTX_new();
   EVP_EncryptInit_ex(cipher, EVP_aes_128_cbc(), nullptr, data(key), data(iv));
-  EVP_EncryptUpdate(cipher, reinterpret_cast<unsigned char*>(sealed.data()), &written, data(plain), size);
+  EVP_EncryptUpdate(cipher, out, &written, data(plain), static_cast<int>(plain.size()));
+  EVP_EncryptFinal_ex(cipher, out + written, &written);
   EVP_CIPHER_CTX_free(cipher);
-  return sealed;
-}
-
-// With PKCS7 padding. The IV is 16 times 0x76.
-inline std::string sealed(std::string plain, std::string_view key) {
-  const std::size_t padding = 16 - plain.size() % 16;
-  plain.append(padding, static_cast<char>(padding));
-  return encrypted(plain, key, static_cast<int>(plain.size()));
+  return whole;
 }
 
 }  // namespace tidewave
