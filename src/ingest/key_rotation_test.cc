@@ -58,10 +58,9 @@ class Rotation {
         story +=
             fmt::format("segment {} of turn {} at {}: {}\n", number, turns_[number], slot.added / 1ms, given);
         if (given == content(turns_[number])) return;
-        const bool could_be_tried = is_sealed_ && *listed.begin() < number && found.twins == 0;
         const Duration whole = std::max(came("segment", number), listed_at(number));
         const bool had_come = came("turn", turns_[number]) < whole && !may_be_anothers(turns_[number]);
-        ++(had_come || could_be_tried ? found.wrong : found.twins);
+        ++(had_come || is_sealed_ ? found.wrong : found.twins);
       });
     }
     for (int number = 0; number < kSegments; ++number) {
@@ -164,10 +163,35 @@ TEST_P(Rotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
   EXPECT_LE(all.refused, keeps_to_its_origins ? 0 : all.listable / (way == Way::kCopies ? 15 : 100));
 }
 
-// One copy has lost its first segment and the other its first playlist, so they look like one that roams.
-TEST(RareRotations, CopiesAreNotTakenForOnePackager) {
-  KNOWN_ISSUE("replaced-key-in-doubt",
-              { EXPECT_EQ(Rotation(301817, Way::kCopies, true, true).play().wrong, 0); });
+// Each kind is too rare for the sweep above to meet it.
+TEST(RareRotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
+  for (const auto& [kind, seed] : {
+           std::pair{"one copy has lost its first segment, and the other its first playlist", 301817},
+           {"one has lost two segments, and the other two playlists", 506622},
+           {"a key fails to open a segment, before any has opened one", 303820},
+           {"only the second key has come when the first segments are listed", 301121},
+           {"a copy that lags brings a change that the other has lost", 301282},
+           {"a copy that is a moment behind has lost a playlist", 411385},
+           {"a copy that lags is first heard with the first content", 300176},
+           {"that content is then given to the first segment", 403050},
+           {"the copy then loses its playlists", 405073},
+           {"the other had lost that content", 408604},
+           {"a segment comes after a later one has been listed", 300918},
+           {"the first copy has replaced the content before any playlist has come", 408078},
+       }) {
+    for (const bool is_named : {true, false})
+      EXPECT_EQ(Rotation(seed, Way::kCopies, is_named, true).play().wrong, 0) << kind;
+  }
+}
+
+// The copy that is ahead has lost its first segment and playlists, and replaced the content. In an unnamed
+// run a process that died before it listed anything, and its restart, send the same.
+TEST(RareRotations, ACopyThatLagsIsNotGivenTheContentOfOneThatHasListedNothing) {
+  for (const int seed : {413286, 513905}) {
+    EXPECT_EQ(Rotation(seed, Way::kCopies, true, true).play().wrong, 0) << seed;
+    KNOWN_ISSUE("replaced-key-in-doubt",
+                { EXPECT_EQ(Rotation(seed, Way::kCopies, false, true).play().wrong, 0); });
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, Rotations,

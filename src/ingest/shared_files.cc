@@ -52,15 +52,20 @@ Onset onset_of(const Feed& feed, const File& file) {
   return onset;
 }
 
+bool overlap(const Onset& one, const Onset& other) {
+  return std::max(one.earliest, other.earliest) <= std::min(one.latest, other.latest);
+}
+
 // Until when no copy can have listed the segment of this name, which ends at `end` in the run's media time.
-UploadTime unlisted_until(const Feed& feed, const NameNote* name, Duration end, UploadTime listed) {
+UploadTime unlisted_until(const Feed& feed, const NameNote* name, const ListedSegment& segment, Duration end,
+                          UploadTime listed) {
   UploadTime made = std::min(listed, feed.zero + end);
   if (name != nullptr) {
     for (const File& file : name->files) {
       if (file.times.done + kMostLag > listed) made = std::min(made, file.times.done);
     }
   }
-  return made - feed.segment / 4;
+  return made - std::max(feed.segment, segment.duration) / 4;
 }
 
 class History {
@@ -81,8 +86,12 @@ class History {
     if (uploads_.empty()) return nullptr;
     const File* last = last_before(listed_);
     const auto is_alike = [&](const File* file) { return file->checksum() == uploads_.front()->checksum(); };
-    if (std::ranges::all_of(uploads_, is_alike))
-      return !is_surely_meant(*uploads_.front()) ? nullptr : last == nullptr ? uploads_.front() : last;
+    if (std::ranges::all_of(uploads_, is_alike)) {
+      const File* only = last == nullptr ? uploads_.front() : last;
+      if (!has_had_another(*only)) return only;
+      if (!came_in_time(*uploads_.front())) return nullptr;
+      return in_force_ == nullptr && has_copies() ? among_copies() : only;
+    }
     return has_copies() || (last != nullptr && may_begin_a_copy(*last)) ? among_copies() : in_one_line(last);
   }
 
@@ -93,11 +102,13 @@ class History {
     return last;
   }
 
-  // For the run's only content. If the name has had no other, it may also be uploaded late, by hand.
-  bool is_surely_meant(const File& file) const {
+  // If the name has had no other content, it may also be uploaded late, by hand.
+  bool has_had_another(const File& file) const {
     const auto is_alike = [&](const File& each) { return each.checksum() == file.checksum(); };
-    if (name_ == nullptr || (name_->replaced.empty() && std::ranges::all_of(name_->files, is_alike)))
-      return true;
+    return name_ != nullptr && !(name_->replaced.empty() && std::ranges::all_of(name_->files, is_alike));
+  }
+
+  bool came_in_time(const File& file) const {
     const Duration skew = file.stamp.origin == segment_.stamp.origin ? 0s : kSlack;
     return precedes({file.times.latest - skew, file.stamp}, moment_of(segment_)) ||
            (!place_.cell.is_listed_late && precedes(moment_of(file), listed_));
@@ -131,11 +142,15 @@ class History {
                  std::max(one->times.latest + place_.feed.segment / 2, place_.run.first_listed) &&
              other->times.latest + kMostLag > listed_.begun;
     };
-    const auto is_copy = [&](const File& each) {
-      return each.checksum() == segment_.checksum() && each.route != segment_.route;
+    // An unnamed run's uploads leave out those of a copy that it does not know yet.
+    const auto has_a_copy = [&](const File* upload) {
+      return name_ != nullptr && std::ranges::any_of(name_->files, [&](const File& each) {
+               const bool is_earlier = each.times.latest < upload->times.latest;
+               return std::chrono::abs(each.times.latest - upload->times.latest) < 2 * place_.feed.segment &&
+                      (is_earlier ? are_copies(&each, upload) : are_copies(upload, &each));
+             });
     };
-    return std::ranges::any_of(place_.run.feeds, shows_copies) ||
-           std::ranges::any_of(segments_.files, is_copy) ||
+    return std::ranges::any_of(place_.run.feeds, shows_copies) || std::ranges::any_of(uploads_, has_a_copy) ||
            std::ranges::adjacent_find(uploads_, are_copies) != uploads_.end();
   }
 
@@ -144,34 +159,46 @@ class History {
     const auto has_listed = [&](const auto& feed) {
       return is_recent(find_note(feed.second.newest, file.route));
     };
+    // One packager does not replace a content that no segment has had.
+    const auto may_be_its_own = [&](const File* each) {
+      return each->checksum() != file.checksum() &&
+             each->times.latest + place_.feed.segment + kPatience > place_.cell.made;
+    };
+    if ((in_force_ == nullptr || place_.sequence() <= place_.run.first_sequence) &&
+        file.route != place_.cell.route && std::ranges::any_of(uploads_, may_be_its_own) &&
+        (place_.run.is_named() || precedes(moment_of(segment_), moment_of(file))))
+      return true;
     if (file.route == segment_.route || std::ranges::any_of(place_.run.feeds, has_listed) ||
         (in_force_ != nullptr && in_force_->stamp == file.stamp))
       return false;
+    // What an unnamed run found as it began may be a dead process's.
     const auto is_rival = [&](const File* each) {
-      return each->route != file.route && each->checksum() != file.checksum();
+      return each->route != file.route && each->checksum() != file.checksum() &&
+             (in_force_ != nullptr || place_.run.is_named() || each->times.sent > place_.run.first);
     };
-    if ((in_force_ == nullptr && !place_.run.is_named()) || std::ranges::none_of(uploads_, is_rival))
-      return false;
+    if (std::ranges::none_of(uploads_, is_rival)) return false;
     const auto came_before = [&](const File* each) {
       return each->stamp != file.stamp && each->checksum() == file.checksum();
     };
+    if (was_replaced(file) || std::ranges::any_of(uploads_, came_before))
+      return listed_.begun < file.times.latest + kMostLag;
     const bool roams = segment_.route != place_.cell.route || place_.run.routes.size() > 1;
-    if (roams && place_.feed.copied == kLongAgo && !was_replaced(file) &&
-        std::ranges::none_of(uploads_, came_before))
-      return false;
-    return listed_.begun < file.times.latest + 2 * place_.feed.segment;
+    return !(roams && place_.feed.copied == kLongAgo) &&
+           listed_.begun < file.times.latest + 2 * place_.feed.segment;
   }
 
   // Packagers send a new key before its segment or just after it. So where the segment's own playlist was
   // lost, a change since the segment may be for this one or for the next.
   const File* in_one_line(const File* last) const {
     if (last == nullptr || !place_.cell.is_listed_late) return last;
-    const Moment uploaded = moment_of(segment_);
-    const File* before = precedes(uploaded, listed_) ? last_before(uploaded) : in_force_;
+    // An upload that came later still says nothing of when the segment was made.
+    const Moment uploaded = precedes(moment_of(segment_), listed_)
+                                ? moment_of(segment_)
+                                : Moment{place_.cell.made - place_.feed.segment / 4};
+    const File* before = last_before(uploaded);
     const auto differs = [&](const File* file) { return file->checksum() != last->checksum(); };
     const bool has_changed =
-        (before == nullptr ? precedes(uploaded, listed_) : differs(before)) ||
-        std::ranges::any_of(uploads_, [&](const File* file) {
+        before == nullptr || differs(before) || std::ranges::any_of(uploads_, [&](const File* file) {
           return differs(file) && precedes(uploaded, moment_of(*file)) && precedes(moment_of(*file), listed_);
         });
     return has_changed ? nullptr : last;
@@ -185,7 +212,8 @@ class History {
   // What one copy has lost, another may have brought. So each has a say.
   const File* among_copies() const {
     const Sequence sequence = place_.sequence();
-    const UploadTime unlisted = unlisted_until(place_.feed, &segments_, place_.cell.end(), listed_.begun);
+    const UploadTime unlisted =
+        unlisted_until(place_.feed, &segments_, place_.cell.segment, place_.cell.end(), listed_.begun);
     std::map<RouteId, Contender> lasts;  // Of each copy, up to this segment.
     std::vector<const File*> open;       // They may be for this segment, or for a later one.
     for (const File* file : uploads_) {
@@ -194,6 +222,7 @@ class History {
       if ((segment != nullptr && precedes(moment_of(*file), moment_of(*segment))) ||
           file->times.latest < unlisted)
         onset.latest = std::min(onset.latest, sequence);
+      if (may_be_ahead(*file)) onset = {};
       if (onset.earliest > sequence || is_outdated(*file, onset)) continue;
       if (onset.latest > sequence) {
         open.push_back(file);
@@ -212,6 +241,16 @@ class History {
     return best == nullptr || std::ranges::any_of(open, differs) ? nullptr : best;
   }
 
+  // A copy that has listed nothing, but has already replaced a content, may be beyond the run's first
+  // segments.
+  bool may_be_ahead(const File& file) const {
+    return in_force_ == nullptr && !place_.feed.newest.contains(file.route) &&
+           std::ranges::any_of(uploads_, [&](const File* each) {
+             return each->route == file.route && each->checksum() != file.checksum() &&
+                    each->times.latest + kMostLag > listed_.begun;
+           });
+  }
+
   // Whether `one` may have replaced the content of `other`.
   bool may_follow(const Contender& one, const Contender& other,
                   const std::map<RouteId, Contender>& all) const {
@@ -224,24 +263,27 @@ class History {
   }
 
   bool is_outdated(const File& file, const Onset& onset) const {
-    // A copy that lags is at a change that the others have brought.
+    // A copy that lags, and has lost no playlist since its last, is at a change that the others have brought.
     const PlaylistSummary* newest = find_note(place_.feed.newest, file.route);
     const auto is_same_change = [&](const File* each) {
       const PlaylistSummary* theirs = find_note(place_.feed.newest, each->route);
       return (each->checksum() == file.checksum() || was_replaced(file)) && theirs != nullptr &&
              precedes(moment_of(*each), moment_of(*theirs)) && each->route != file.route &&
-             onset_of(place_.feed, *each).latest >= onset.earliest;
+             overlap(onset_of(place_.feed, *each), onset);
     };
     const auto came_since = [&](const File* each) {
       return each->route == file.route && each->stamp != file.stamp &&
              precedes(moment_of(*newest), moment_of(*each));
     };
     if (newest != nullptr && newest->lags && std::ranges::none_of(uploads_, came_since) &&
+        file.times.latest < newest->times.latest + place_.feed.segment * 3 / 2 &&
         newest->next == onset.earliest && onset.earliest < place_.sequence() &&
         std::ranges::any_of(uploads_, is_same_change))
       return true;
-    // Earlier releases noted no onsets.
-    if (in_force_ == nullptr || file.times.latest >= in_force_->times.latest) return false;
+    // Earlier releases noted no onsets. A run's first uploads have none either.
+    if (in_force_ == nullptr ||
+        in_force_->times.latest <= std::max(file.times.latest, place_.run.first_listed + kMostLag))
+      return false;
     const Onset settled = onset_of(place_.feed, *in_force_);
     return onset.earliest == kNoPosition && settled.earliest == kNoPosition &&
            onset.latest <= settled.latest && settled.latest <= place_.sequence();
@@ -256,12 +298,24 @@ class History {
   std::vector<const File*> uploads_;
 };
 
+// A packager that roams sends a file once, and before the playlist that needs it.
+void note_copies(const Place& place, const NameNote& name, const File& file) {
+  const auto is_copy = [&](const File& each) {
+    return each.checksum() == file.checksum() && each.route != file.route;
+  };
+  const UploadTime listed = moment_of(place.cell).begun;
+  if ((file.route != place.cell.route && file.times.latest > listed + kDoubt) ||
+      (!name.shared && std::ranges::any_of(name.files, is_copy)))
+    place.feed.doubled = std::max({place.feed.doubled, file.times.latest, listed});
+}
+
 }  // namespace
 
 void note_onsets(const ChannelDraft& channel, const Label& label, Feed& feed, const MediaPlaylist& playlist,
                  RouteId route, const PlaylistSummary& summary, Duration end) {
+  const ListedSegment& last = playlist.segments.back();
   const UploadTime unlisted =
-      unlisted_until(feed, channel.name(label, playlist.segments.back().path), end, summary.times.sent);
+      unlisted_until(feed, channel.name(label, last.path), last, end, summary.times.sent);
   std::vector<Onset> onsets;
   const auto note = [&](const File& file) {
     if (std::ranges::count(onsets, file.stamp, &Onset::file) > 0) return;
@@ -271,7 +325,7 @@ void note_onsets(const ChannelDraft& channel, const Label& label, Feed& feed, co
     if (file.route == route) narrow(onset, file, summary);
     if (!is_new_copy && file.times.latest < unlisted) onset.latest = std::min(onset.latest, summary.next - 1);
   };
-  std::vector<std::string_view> paths = shared_paths(playlist.segments.back());
+  std::vector<std::string_view> paths = shared_paths(last);
   for (const auto& [path, file] : feed.shared) {
     paths.emplace_back(path);
     note(file);
@@ -282,9 +336,10 @@ void note_onsets(const ChannelDraft& channel, const Label& label, Feed& feed, co
   feed.onsets = std::move(onsets);
 }
 
-const File* shared_file_of(const ChannelDraft& channel, const Place& place, std::string_view path,
+const File* shared_file_of(ChannelDraft& channel, const Place& place, std::string_view path,
                            std::vector<const File*> uploads, const File& segment,
                            std::span<const File* const> strays) {
+  note_copies(place, *channel.name(place.run.label, place.cell.segment.path), segment);
   const auto trial = [&](const File& key) {
     return try_key(place.cell.segment, path, segment.sample, key.sample);
   };
@@ -293,12 +348,15 @@ const File* shared_file_of(const ChannelDraft& channel, const Place& place, std:
   if (const NameNote* name = channel.name(place.run.label, path)) {
     for (const File& file : name->files) all.push_back(&file);
   }
-  if (const auto key = std::ranges::find_if(all, opens); key != all.end()) {
-    place.feed.is_sealed = true;
-    return *key;
-  }
+  if (const auto key = std::ranges::find_if(all, opens); key != all.end()) return *key;
   const File* meant = History(channel, place, path, std::move(uploads), segment).meant();
-  if (meant == nullptr || (place.feed.is_sealed && trial(*meant) == Trial::kFails)) return nullptr;
+  if (meant == nullptr || trial(*meant) == Trial::kFails) return nullptr;
+  if (const NameNote* name = channel.name(place.run.label, path)) note_copies(place, *name, *meant);
+  // If it is a copy's for the next segment, the playlist's own copy is about to bring it too.
+  const File* in_force = find_note(place.feed.shared, path);
+  if (in_force != nullptr && in_force->checksum() != meant->checksum() && meant->route != place.cell.route &&
+      precedes(moment_of(segment), moment_of(*meant)) && !channel.reached(place.cell.listed + kDoubt))
+    return nullptr;
   const auto may_replace_it = [&](const File* stray) {
     const bool is_replaced = precedes(moment_of(*stray), moment_of(*meant)) &&
                              (!place.cell.is_listed_late || precedes(moment_of(*meant), moment_of(segment)));

@@ -16,7 +16,7 @@ void note_onsets(const ChannelDraft& channel, const Label& label, Feed& feed, co
 
 // `uploads` are the run's under that path, and `segment` is the cell's own file. `strays` may be the run's or
 // another's. Null if there is none, or for as long as another content may be meant.
-const File* shared_file_of(const ChannelDraft& channel, const Place& place, std::string_view path,
+const File* shared_file_of(ChannelDraft& channel, const Place& place, std::string_view path,
                            std::vector<const File*> uploads, const File& segment,
                            std::span<const File* const> strays = {});
 
