@@ -18,6 +18,9 @@ std::string forked_source(const Run& run, RouteId route);
 bool is_superseded(const ChannelDraft& channel, const Run& run);
 // Whether it may be a process that was alive when an operator ended its event.
 bool is_barred(const ChannelDraft& channel, const Run& run);
+// For a run's first playlist: whether its process may be older than an operator's end.
+bool began_before_the_end(const ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist,
+                          UploadTime sent);
 void bar_runs(ChannelDraft& channel);
 // What they sent meanwhile was refused, and stays unpublished.
 void lift_bars(ChannelDraft& channel);

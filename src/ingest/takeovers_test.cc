@@ -75,6 +75,61 @@ TEST_F(Takeovers, AnEndHoldsAgainstABackupThatWasCutOff) {
   }
 }
 
+TEST_F(Takeovers, AnEndHoldsAgainstABackupThatHadNeverBeenHeard) {
+  for (const char* label : {"@backup.1", "@backup"}) {
+    for (const int first : {0, 1, 1'800'000'000}) {
+      channel = fmt::format("from{}-{}", first, std::string_view(label).size());
+      broadcast({main}, 0, 4);
+      ASSERT_TRUE(command({"end", {{"channel", channel}}}));
+      wait(16s);
+      backup.first = first;
+      EXPECT_FALSE(broadcast({backup.as(label)}, first + 12, first + 16));
+      EXPECT_TRUE(event().ended) << channel;
+    }
+  }
+}
+
+TEST_F(Takeovers, ARestartAfterAnEndMayLoseItsFirstRequestsOrListSeveralSegmentsAtOnce) {
+  for (const int first : {0, 1, 1'800'000'000}) {
+    channel = fmt::format("from{}", first);
+    broadcast({main}, 0, 4);
+    ASSERT_TRUE(command({"end", {{"channel", channel}}}));
+    backup.first = first;
+    for (int number = first; number < first + 4; ++number) {
+      wait(2s);
+      if (first > 1) backup.upload(number);
+    }
+    broadcast({backup}, first + 4, first + 8);
+    EXPECT_FALSE(event().ended) << channel;
+  }
+}
+
+TEST_F(Takeovers, ASwitchIsObeyedWhateverTheTwoSourcesSegmentsLast) {
+  for (const auto& [own, wanted] : {std::pair{1, 4}, {2, 2}, {2, 6}, {2, 10}, {4, 10}, {6, 2}}) {
+    for (int phase = 0; phase < 4 * std::max(own, wanted); ++phase) {
+      SCOPED_TRACE(fmt::format("{} s, {} s, phase {}", own, wanted, phase));
+      Rig rig;
+      const Encoder on_air{.rig = &rig, .content = "b", .seconds = own, .label = "@backup.1"};
+      const Encoder standby{.rig = &rig, .content = "m", .seconds = wanted, .label = "@main.1"};
+      const Duration ordered = 24s + phase * 250ms;
+      const Duration standby_from = 1s + phase % 3 * 750ms + own * 1s;
+      Duration advanced = ordered;
+      Number listed = 0;
+      for (Duration now = 250ms; now <= ordered + wanted * 2s + own * 1s + 2s; now += 250ms) {
+        if (now % (own * 1s) == 0s) on_air.start_push(now / (own * 1s) - 1);
+        if (now > standby_from && (now - standby_from) % (wanted * 1s) == 0s)
+          standby.start_push((now - standby_from) / (wanted * 1s) - 1);
+        ASSERT_TRUE(now != ordered || rig.command({"switch", {{"channel", "match"}, {"source", "main"}}}));
+        rig.wait(now + 250ms - rig.world.elapsed());
+        if (now < ordered || rig.listed(0).find('m') != std::string::npos) continue;
+        if (std::exchange(listed, rig.event().frontier()) != rig.event().frontier()) advanced = now;
+        ASSERT_LE(now - advanced, own * 1s + 3s);
+      }
+      EXPECT_THAT(rig.listed(0), testing::ContainsRegex("^[b0-9 ]+\\| m[m0-9 ]+$"));
+    }
+  }
+}
+
 TEST_F(Takeovers, WhatWasRefusedAfterAnEndStaysUnpublished) {
   broadcast({main}, 0, 3);
   order("end");

@@ -1,0 +1,21 @@
+# `end` did not hold against a backup that no origin had heard
+
+Found by: a tester of the operator's commands.
+
+**How it showed.** A backup began 8 s before `tidewave end`, with its link down. The link came back 16 s after it, and the backup opened a new event.
+
+**Cause.** A run that was first heard after the end was barred only if the media in its playlist reached back to the end. A window slides.
+
+**Fix.** `began_before_the_end`. While no event is live, a first playlist of three or more segments, whose oldest was never uploaded, is from a packager that was cut off.
+It is barred unless its numbers are too low to be from before the end.
+
+| Not used | Why |
+|---|---|
+| `START` in the URL | It need only grow. As a time it would be the encoder's wall clock, which may be wrong |
+| The numbers alone | They may come from a clock, and some packagers list several segments in their first playlist. Each of their restarts would be refused |
+
+**What cannot be known.** A packager that kept its requests, and sends them in order when its link is back, sends what a restart does that is faster than real time.
+
+**Tests.** `Takeovers.AnEndHoldsAgainstABackupThatHadNeverBeenHeard`, which failed before, and `ARestartAfterAnEndMayLoseItsFirstRequestsOrListSeveralSegmentsAtOnce`.
+
+**Cost.** After an operator's end, a restart that numbers from a clock and loses its first two segments and playlists is refused until `tidewave allow`.
