@@ -1,6 +1,6 @@
 # `end` did not hold against a backup that no origin had heard
 
-Found by: a tester of the operator's commands.
+Found by: a tester of the operator's tools.
 
 **How it showed.** A backup began 8 s before `tidewave end`, with its link down. The link came back 16 s after it, and the backup opened a new event.
 

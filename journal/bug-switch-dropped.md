@@ -1,6 +1,6 @@
 # `switch` said "done", held the playlists, and was dropped
 
-Found by: a tester of the operator's commands.
+Found by: a tester of the operator's tools.
 
 **How it showed.** With 2 s segments on air and 6 s segments standing by, both healthy, `tidewave switch` listed nothing for 5.3 s in one of three tries. Then the source on air went on for good.
 

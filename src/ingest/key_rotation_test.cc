@@ -176,6 +176,7 @@ TEST(RareRotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
            {"that content is then given to the first segment", 403050},
            {"the copy then loses its playlists", 405073},
            {"the other had lost that content", 408604},
+           {"that content is not known to be old, and its copy is silent for some segments", 602165},
            {"a segment comes after a later one has been listed", 300918},
            {"the first copy has replaced the content before any playlist has come", 408078},
        }) {

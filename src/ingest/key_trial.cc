@@ -11,8 +11,6 @@
 namespace tidewave::ingest {
 namespace {
 
-using timeline::Format;
-
 constexpr std::size_t kSegmentSample = 3 * kCipherBlock;
 // A wrong key gives so many bytes of padding once in 2^32 times. MPEG-TS never has fewer.
 constexpr std::size_t kSurePadding = 4;
@@ -30,13 +28,13 @@ std::optional<std::string> iv_of(const ListedSegment& listed, std::string_view p
   return from_hex(digits.substr(digits.size() - 2 * kCipherBlock));
 }
 
-bool begins_as(Format format, std::string_view block) {
-  if (format == Format::kTs) return false;
-  if (format == Format::kVtt) return block.find("WEBVTT") != std::string_view::npos;
-  if (format == Format::kMp4)
-    return std::ranges::all_of(block.substr(4, 4), [](char each) { return 'a' <= each && each <= 'z'; });
+// As WebVTT, fMP4 or packed audio. A file's name need not tell which it is.
+bool begins_as_media(std::string_view block) {
+  const bool is_box =
+      std::ranges::all_of(block.substr(4, 4), [](char each) { return 'a' <= each && each <= 'z'; });
   const bool is_mpeg_frame = block[0] == '\xff' && (block[1] & 0xe0) == 0xe0;
-  return block.starts_with("ID3") || block.starts_with("\x0b\x77") || is_mpeg_frame;
+  return block.find("WEBVTT") != std::string_view::npos || is_box || block.starts_with("ID3") ||
+         block.starts_with("\x0b\x77") || is_mpeg_frame;
 }
 
 }  // namespace
@@ -58,7 +56,10 @@ Trial try_key(const ListedSegment& listed, std::string_view path, std::string_vi
   if (padding == 0 || padding > kCipherBlock || !plain.ends_with(std::string(padding, plain.back())))
     return Trial::kFails;
   const std::string_view first = std::string_view(plain).substr(kCipherBlock, kCipherBlock);
-  return padding >= kSurePadding || begins_as(listed.format, first) ? Trial::kOpens : Trial::kFails;
+  if (padding >= kSurePadding || begins_as_media(first)) return Trial::kOpens;
+  // A file whose name tells nothing is taken for MPEG-TS.
+  const bool is_known = listed.format != timeline::Format::kTs || listed.path.ends_with(".ts");
+  return is_known ? Trial::kFails : Trial::kNotPossible;
 }
 
 std::string decrypted(std::string_view blocks, std::string_view key) {

@@ -13,8 +13,10 @@ using timeline::Format;
 constexpr std::string_view kKey = "0123456789abcdef";
 const std::string kAttributes = "METHOD=AES-128,IV=0x76767676767676767676767676767676";
 
-Trial trial(Format format, const std::string& upload, std::string_view key, const std::string& attributes) {
-  return try_key({.format = format, .keys = {{attributes, "k"}}}, "k", sample_of(upload), sample_of(key));
+Trial trial(Format format, const std::string& upload, std::string_view key, const std::string& attributes,
+            const std::string& path = "s.ts") {
+  return try_key({.path = path, .format = format, .keys = {{attributes, "k"}}}, "k", sample_of(upload),
+                 sample_of(key));
 }
 
 TEST(KeyTrial, OnlyTheRightKeyOpensASegmentOfAnyFormatAndLength) {
@@ -32,6 +34,17 @@ TEST(KeyTrial, OnlyTheRightKeyOpensASegmentOfAnyFormatAndLength) {
       for (int other = 0; other < 200; ++other)
         ASSERT_EQ(trial(format, upload, fmt::format("{:16}", other), kAttributes), Trial::kFails);
     }
+  }
+}
+
+TEST(KeyTrial, TheRightKeyNeverFailsForASegmentWhoseNameTellsNothing) {
+  for (std::size_t size = 20; size < 36; ++size) {
+    const auto with = [&](std::string plain) {
+      plain.resize(size);
+      return trial(Format::kTs, sealed(plain, kKey), kKey, kAttributes, "s.adts");
+    };
+    EXPECT_EQ(with("ID3"), Trial::kOpens) << size;
+    EXPECT_NE(with("?"), Trial::kFails) << size;
   }
 }
 

@@ -68,6 +68,11 @@ UploadTime unlisted_until(const Feed& feed, const NameNote* name, const ListedSe
   return made - std::max(feed.segment, segment.duration) / 4;
 }
 
+bool has_had_another(const NameNote& name, const File& file) {
+  const auto is_alike = [&](const File& each) { return each.checksum() == file.checksum(); };
+  return !name.replaced.empty() || !std::ranges::all_of(name.files, is_alike);
+}
+
 class History {
  public:
   History(const ChannelDraft& channel, const Place& place, std::string_view path,
@@ -88,9 +93,13 @@ class History {
     const auto is_alike = [&](const File* file) { return file->checksum() == uploads_.front()->checksum(); };
     if (std::ranges::all_of(uploads_, is_alike)) {
       const File* only = last == nullptr ? uploads_.front() : last;
-      if (!has_had_another(*only)) return only;
+      // A name's only content may also be uploaded late, by hand.
+      if (name_ == nullptr || !has_had_another(*name_, *only)) return only;
       if (!came_in_time(*uploads_.front())) return nullptr;
-      return in_force_ == nullptr && has_copies() ? among_copies() : only;
+      // A copy that is ahead may have sent it for its next segment.
+      const File* own = only->route == place_.cell.route ? nullptr : segment_by(only->route);
+      const bool is_behind_it = own != nullptr && precedes(moment_of(*own), moment_of(*only));
+      return in_force_ == nullptr && is_behind_it && has_copies() ? among_copies() : only;
     }
     return has_copies() || (last != nullptr && may_begin_a_copy(*last)) ? among_copies() : in_one_line(last);
   }
@@ -100,12 +109,6 @@ class History {
     const File* last = nullptr;
     for (const File* file : uploads_) last = precedes(moment_of(*file), moment) ? file : last;
     return last;
-  }
-
-  // If the name has had no other content, it may also be uploaded late, by hand.
-  bool has_had_another(const File& file) const {
-    const auto is_alike = [&](const File& each) { return each.checksum() == file.checksum(); };
-    return name_ != nullptr && !(name_->replaced.empty() && std::ranges::all_of(name_->files, is_alike));
   }
 
   bool came_in_time(const File& file) const {
@@ -183,8 +186,9 @@ class History {
     if (was_replaced(file) || std::ranges::any_of(uploads_, came_before))
       return listed_.begun < file.times.latest + kMostLag;
     const bool roams = segment_.route != place_.cell.route || place_.run.routes.size() > 1;
+    const bool may_be_its_first = file.times.latest < place_.run.first_listed + kMostLag;
     return !(roams && place_.feed.copied == kLongAgo) &&
-           listed_.begun < file.times.latest + 2 * place_.feed.segment;
+           listed_.begun < file.times.latest + (may_be_its_first ? kMostLag : 2 * place_.feed.segment);
   }
 
   // Packagers send a new key before its segment or just after it. So where the segment's own playlist was
@@ -345,13 +349,14 @@ const File* shared_file_of(ChannelDraft& channel, const Place& place, std::strin
   };
   const auto opens = [&](const File* key) { return trial(*key) == Trial::kOpens; };
   std::vector<const File*> all = uploads;
-  if (const NameNote* name = channel.name(place.run.label, path)) {
+  const NameNote* name = channel.name(place.run.label, path);
+  if (name != nullptr) {
     for (const File& file : name->files) all.push_back(&file);
   }
   if (const auto key = std::ranges::find_if(all, opens); key != all.end()) return *key;
   const File* meant = History(channel, place, path, std::move(uploads), segment).meant();
   if (meant == nullptr || trial(*meant) == Trial::kFails) return nullptr;
-  if (const NameNote* name = channel.name(place.run.label, path)) note_copies(place, *name, *meant);
+  if (name != nullptr && has_had_another(*name, *meant)) note_copies(place, *name, *meant);
   // If it is a copy's for the next segment, the playlist's own copy is about to bring it too.
   const File* in_force = find_note(place.feed.shared, path);
   if (in_force != nullptr && in_force->checksum() != meant->checksum() && meant->route != place.cell.route &&
