@@ -149,8 +149,11 @@ class Reading {
   }
 
   Verdict in_doubt(Kind kind, std::string_view path) const {
-    if (run_.is_named())
-      return {kind, fmt::format("{} has had other bytes too, and nothing shows which are meant", path)};
+    if (run_.is_named()) {
+      return {kind, fmt::format("{} has had other bytes too and nothing shows which are meant, or it is a "
+                                "key that does not open the segment",
+                                path)};
+    }
     return {kind,
             fmt::format("nothing shows which upload of {} is this run's, if any: name the runs, as in {}",
                         path, named_url(channel_name_, run_.label.source))};
