@@ -23,18 +23,28 @@ class EdgeProbe {
   // Asks the next few edges.
   void ask_some();
   void forget();
-  // `known` is what was last heard. It decides where no edge answers.
-  overload::Places guess(const overload::Places& known) const;
+  // Those of the edges last `heard` of that are still alive, with their figures. Once these have expired, all
+  // that are. Where no edge shows any life, `heard` decides among those that do not refuse connections.
+  overload::Places guess(const overload::PlacesTable& heard) const;
 
  private:
-  enum class Health : std::uint8_t { kSilent, kUnknown, kUnsteady, kSteady };  // From worst to best.
+  enum class Health : std::uint8_t {
+    kRefusing,
+    kSilent,
+    kUnknown,
+    kUnsteady,
+    kSteady
+  };  // From worst to best.
   struct Edge {
     Member member;
     overload::EdgeId id = 0;
     Health health = Health::kUnknown;
     Instant ask_at;
+    Instant answered_at = Instant::min();
     Handle call;
   };
+
+  Health health_of(const Edge& edge, Instant measured_at, Duration lifetime) const;
 
   Scheduler& loop_;
   Transport& transport_;

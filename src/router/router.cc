@@ -7,7 +7,7 @@ const metrics::GaugeDef kFreePlaces{"tidewave_router_free_places",
                                     "Newcomers that the edges would admit now, as far as this router knows."};
 
 constexpr Duration kCutOffAfter = 3s;
-constexpr Duration kTick = 200ms;
+constexpr Duration kTick = 100ms;
 
 }  // namespace
 
@@ -29,15 +29,14 @@ Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, Transpo
 void Router::guess_if_cut_off() {
   timer_ = loop_.after(kTick, [this] { guess_if_cut_off(); });
   const overload::PlacesTable& places = follower_.places();
-  if (loop_.now() < places.heard_at() + places.lifetime()) {
+  // Early, so that the edges have answered before their figures expire.
+  if (loop_.now() < places.heard_at() + places.lifetime() / 3) {
     if (std::exchange(is_guessing_, false)) probe_.forget();
     return;
   }
   // A router that has only just started hears within a tick.
   if (std::exchange(is_guessing_, true)) probe_.ask_some();
-  const bool has_heard = places.heard_at() != Instant::min();
-  balancer_.dispatcher().update(probe_.guess(has_heard ? places.live() : overload::Places()), loop_.random(),
-                                loop_.now());
+  balancer_.dispatcher().update(probe_.guess(places), loop_.random(), loop_.now());
 }
 
 void Router::follow_places() {

@@ -1,6 +1,7 @@
 // Redirects as an HTTP client sees them, from routers and from full edges.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, ask, editAndReload, listed } from "./support/edge.mjs";
@@ -93,6 +94,27 @@ describe("redirects", { concurrency: true }, () => {
     await until("its return to be noticed", async () => (await edgeFor("2001:db8::1")) === east.url);
     await west.kill();
     await until("the other's death too", async () => (await edgeFor("192.0.2.1")) === east.url);
+  });
+
+  test("a router that reaches no live edge still sends nobody to one that has died", async (t) => {
+    const cluster = await Cluster.start(t, { shields: 1, edges: 2, init: ["--routers", "1"] });
+    const [dead, other] = cluster.edges;
+    await RandomChannel.start(cluster);
+    const sendsToDead = async () => {
+      const { headers } = await ask(cluster.masterUrl("match", cluster.routers[0]));
+      return `${headers.location}`.startsWith(dead.url);
+    };
+    await until("a redirect to the first edge", sendsToDead);
+    await until("one to the other", async () => !(await sendsToDead()));
+
+    // To the router, a paused node is like one behind a cut link.
+    const unreachable = [cluster.shields[0], other];
+    unreachable.forEach((node) => node.pause());
+    await dead.kill();
+    await sleep(3000);
+    const misled = await Promise.all(Array.from({ length: 10 }, sendsToDead));
+    unreachable.forEach((node) => node.resume());
+    assert.ok(!misled.includes(true), "a newcomer is sent to an edge that died 3 s ago");
   });
 
   test("a router refuses when the fleet is full, but not on figures that it can no longer renew", async (t) => {

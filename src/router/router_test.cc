@@ -1,0 +1,152 @@
+// Where a router sends newcomers once it has lost the shields.
+#include "router/router.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "cache/feed.h"
+#include "edge/site_watch.h"
+#include "sim/world/world.h"
+#include "support/known_issue.h"
+
+namespace tidewave::router {
+namespace {
+
+using testing::ElementsAre;
+
+const std::vector<std::string> kKeys{"session key"};
+
+struct Newcomer : http::ReplySink {
+  void reply(std::uint64_t /*ticket*/, http::Response response) override {
+    sent_to = response.status == 302 ? response.header("Location").substr(7, 1) : "refused";
+  }
+  bool wants(std::uint64_t /*ticket*/) const override { return true; }
+
+  std::string sent_to;
+};
+
+// It stands in for the shield, and for the edges a and b.
+class CutOffRouter : public testing::Test, public http::Handler {
+ protected:
+  CutOffRouter() {
+    for (sim::Host* host : {&shield_, &a_, &b_}) host->serve(80, *this);
+    world_.run_for(2s);
+  }
+
+  void handle(const http::Request& request, http::Responder responder) override {
+    const Result<cache::Query> query = cache::read_query(request, "");
+    if (!query) return responder.send(edge::site_health_reply(request, kKeys, true));
+    overload::PlacesQuery places = query->places;
+    places.heard = {{"north"}};
+    for (const sim::Host* edge : {&a_, &b_}) {
+      if (edge->running()) places.heard[0].edges.push_back({overload::edge_id(edge->name()), free_});
+    }
+    responder.send(
+        cache::to_response({.update = feed_.since(*query), .places = table_.answer(places, shield_.now())}));
+  }
+
+  // Of newcomers who come one after another.
+  std::set<std::string> destinations(Duration span) {
+    std::vector<std::shared_ptr<Newcomer>> newcomers;
+    for (Duration at{}; at < span; at += 25ms) {
+      const http::Responder responder(newcomers.emplace_back(std::make_shared<Newcomer>()), 0);
+      router_.worker(0).handle({.target = "/live/match/master.m3u8"}, responder);
+      world_.run_for(25ms);
+    }
+    std::set<std::string> found;
+    for (const auto& newcomer : newcomers) found.insert(newcomer->sent_to);
+    return found;
+  }
+
+  void cut_off_from(const sim::Host& other) { world_.cut_both_ways(host_, other); }
+
+  sim::World world_;
+  sim::Host& shield_ = world_.add_host("shield");
+  sim::Host& a_ = world_.add_host("a");
+  sim::Host& b_ = world_.add_host("b");
+  std::uint32_t free_ = 500;
+
+ private:
+  static Fleet make_fleet() {
+    Fleet fleet;
+    fleet.shields = {{"shield", {"shield", 80}}};
+    for (const std::string name : {"a", "b"}) fleet.edges.push_back({name, {name, 80}, "north"});
+    return fleet;
+  }
+
+  sim::Host& host_ = world_.add_host("router");
+  Fleet fleet_ = make_fleet();
+  cache::Feed feed_;
+  overload::PlacesTable table_{fleet_};
+  metrics::Registry metrics_;
+  Router router_{{&host_},
+                 host_,
+                 host_,
+                 fleet_,
+                 {.name = "router",
+                  .keys = {kKeys, {"entry key"}},
+                  .routers = 1,
+                  .directory = std::make_shared<const overload::Directory>(
+                      overload::Directory{{"north", {.edges = {{"a", "http://a"}, {"b", "http://b"}}}}})},
+                 metrics_};
+};
+
+TEST_F(CutOffRouter, GoesOnUsingEveryEdgeThatAnswers) {
+  cut_off_from(shield_);
+  for (int round = 0; round < 50; ++round) ASSERT_THAT(destinations(100ms), ElementsAre("a", "b")) << round;
+}
+
+TEST_F(CutOffRouter, LeavesOutAnEdgeThatWentSilentJustBeforeTheCut) {
+  a_.cut_power();
+  world_.run_for(500ms);
+  cut_off_from(shield_);
+  world_.run_for(650ms);
+  EXPECT_THAT(destinations(5s), ElementsAre("b"));
+}
+
+TEST_F(CutOffRouter, LeavesOutAnEdgeThatGoesSilentLater) {
+  cut_off_from(shield_);
+  world_.run_for(3s);
+  for (int round = 0; round < 6; ++round) {
+    a_.pause();
+    world_.run_for(1150ms);
+    ASSERT_THAT(destinations(1s), ElementsAre("b")) << round;
+    a_.resume();
+    world_.run_for(2s + round * 100ms);
+    ASSERT_THAT(destinations(100ms), ElementsAre("a", "b")) << round;
+  }
+}
+
+TEST_F(CutOffRouter, PrefersAnEdgeThatItCannotReachToOneThatRefuses) {
+  cut_off_from(shield_);
+  cut_off_from(b_);
+  a_.kill();
+  world_.run_for(1s);
+  EXPECT_THAT(destinations(5s), ElementsAre("b"));
+}
+
+TEST_F(CutOffRouter, RefusesNobodyThoughItReachesNoEdge) {
+  for (const sim::Host* other : {&shield_, &a_, &b_}) cut_off_from(*other);
+  EXPECT_THAT(destinations(5s), ElementsAre("a", "b"));
+}
+
+TEST_F(CutOffRouter, LeavesOutASilentMachineThoughItReachesNoEdge) {
+  cut_off_from(shield_);
+  cut_off_from(b_);
+  a_.cut_power();
+  world_.run_for(3s);
+  KNOWN_ISSUE("cut-off-router-guesses", { EXPECT_THAT(destinations(1s), ElementsAre("b")); });
+}
+
+TEST_F(CutOffRouter, BelievesThatEdgesAreFullUntilTheirFiguresExpire) {
+  free_ = 0;
+  world_.run_for(1s);
+  cut_off_from(shield_);
+  EXPECT_THAT(destinations(800ms), ElementsAre("refused"));
+  world_.run_for(500ms);
+  EXPECT_THAT(destinations(1s), ElementsAre("a", "b"));
+}
+
+}  // namespace
+}  // namespace tidewave::router
