@@ -134,6 +134,35 @@ TEST_F(Serving, ACeilingLowersSessionsByWhereTheyBeganNotWhereTheyPlay) {
   EXPECT_THAT(get(southern).header("CMSD-Dynamic"), Not(HasSubstr("ceiling=")));
 }
 
+TEST_F(Serving, ABackupsPlaylistsAreLoweredByTheSiteThatCarriesThem) {
+  const std::string backup_url = "https://south.example";
+  const auto join_backup = [&](std::uint32_t format) {
+    reconfigure([&](Configuration& configuration) {
+      configuration.format = format;
+      configuration.settings.backup_url = backup_url;
+      configuration.directory = std::make_shared<const overload::Directory>(
+          overload::Directory{{"north", {}}, {"south", {.settings = {.url = backup_url}}}});
+    });
+    const std::vector<std::string> variants = uris(get(kMaster));
+    return std::pair(beside(kMaster, variants[2]), variants.back().substr(backup_url.size()));
+  };
+  const std::string older_backup = join_backup(3).second;
+  const auto [main, backup] = join_backup(4);
+  shield.commit({timeline::SetCeiling{"south", 1'000'000}});
+  publish();
+  shield.commit({timeline::SetCeiling{"south", 0}});
+  shield.commit({timeline::SetCeiling{"north", 1'000'000}});
+  publish();
+  for (current = 0; current < edges.size(); ++current) {
+    EXPECT_THAT(uris(get(backup)),
+                testing::ElementsAre(StartsWith("2-0-"), StartsWith("0-1-"), StartsWith("2-2-")));
+    for (const std::string& northern : {main, older_backup}) {
+      EXPECT_THAT(uris(get(northern)),
+                  testing::ElementsAre(StartsWith("2-0-"), StartsWith("2-1-"), StartsWith("0-2-")));
+    }
+  }
+}
+
 TEST_F(Serving, APlayerThatWouldMissANewInitSegmentIsNotLowered) {
   const Headers ffmpeg{{"User-Agent", "Lavf/59.27.100"}};
   const std::string on_ts = join(kMaster, ffmpeg);
