@@ -34,6 +34,7 @@ Connection& LoopControl::carry(const http::Responder& responder, SessionId sessi
 bool LoopControl::charge_request(const http::Responder& responder, SessionId session, Instant now) {
   carry(responder, session, now);
   const bool is_within_share = shares_.charge(session, now);
+  ++usage_.reloads;
   usage_.requests += is_within_share ? 1 : 0;
   return is_within_share;
 }

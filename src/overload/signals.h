@@ -59,6 +59,7 @@ struct Usage {
   Duration elapsed{};
   LoopTotals totals;
   double joins = 0;          // Newcomers that asked for their first segment.
+  double reloads = 0;        // Playlist requests that were not redirected.
   double reconnections = 0;  // New connections of sessions that had begun earlier.
 
   // Requests within their sessions' shares, and the segment bytes that those asked for.
