@@ -145,6 +145,29 @@ TEST_F(FollowerTest, RefusesAForkWhetherBehindLevelOrAhead) {
   EXPECT_THAT(follower->last_error(), testing::HasSubstr("timeline differs"));
 }
 
+TEST_F(FollowerTest, RefusesTheSnapshotOfAForkThatListsOtherSegments) {
+  Broadcast fork(1, "other");
+  broadcast.publish();
+  start(1);
+  world.run_for(175ms);
+  ASSERT_FALSE(refreshes.empty());
+  refreshes.clear();
+  for (int i = 0; i < 4; ++i) fork.publish();
+  fork.feed.reset(fork.state());  // As in a shield that has just restarted.
+  shields[0].broadcast = &fork;
+  world.run_for(20s);
+  EXPECT_TRUE(refreshes.empty());
+  EXPECT_THAT(follower->last_error(), testing::HasSubstr("timeline differs"));
+  EXPECT_LE(shields[0].snapshots, 5);
+
+  for (int i = 0; i < 4; ++i) broadcast.publish();
+  broadcast.feed.reset(broadcast.state());
+  shields[0].broadcast = &broadcast;
+  world.run_for(6s);
+  ASSERT_FALSE(refreshes.empty());
+  EXPECT_EQ(refreshes.back().state.chain(), broadcast.state().chain());
+}
+
 TEST_F(FollowerTest, AnotherClusterGivesNoRefresh) {
   start(1);
   shields[0].cluster_id = "other";

@@ -28,7 +28,8 @@ class Replica {
   bool is_catching_up() const { return catch_up_.has_value(); }
   // The fields of a query that say what this copy has and lacks.
   Query query(std::string cluster_id, std::string from) const;
-  // Fails on a fork. If the update starts too far ahead, asks its sender for a snapshot instead.
+  // Fails on a fork. If the update starts too far ahead, asks its sender for a snapshot instead, and fails
+  // for a while if that was a fork's.
   Result<> absorb(const Update& update, const Address& sender);
   // Counts a fork that `evidence` shows, and says what to do about it.
   Error refuse_fork(std::string_view evidence);
@@ -46,6 +47,8 @@ class Replica {
 
   std::deque<timeline::State> history_{1};  // Consecutive positions. Never empty.
   std::optional<CatchUp> catch_up_;
+  std::string forked_snapshot_;  // What the last refused one contradicted.
+  Instant next_snapshot_ = Instant::min();
 };
 
 }  // namespace tidewave::cache
