@@ -1,5 +1,6 @@
 #include "ingest/settings.h"
 
+#include "base/object_size.h"
 #include "ingest/limits.h"
 
 namespace tidewave::ingest {
@@ -40,7 +41,7 @@ Result<> ChannelSettings::check() const {
 }
 
 void Settings::describe(SettingVisitor& visitor) {
-  visitor.size("max_upload", max_upload, {std::uint64_t{1} << 10, std::uint64_t{256} << 20},
+  visitor.size("max_upload", max_upload, {std::uint64_t{1} << 10, kLargestObject},
                "The largest segment that a packager may upload.");
   visitor.size("max_buffered", max_buffered, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
                "Memory for uploads that are not yet on two origins. One channel may fill half of it. Unless "

@@ -46,6 +46,25 @@ TEST_F(DiskTest, WritesAppendsRenamesAndRemoves) {
   EXPECT_FALSE(read("a/final"));
 }
 
+TEST_F(DiskTest, AFileWhoseLengthIsCorruptReadsAsDamagedAndNotAsWhole) {
+  ASSERT_TRUE(run(&Disk::write, "file", Bytes("bytes")));
+  std::filesystem::resize_file(folder_ / "data/file", (std::uint64_t{1} << 40) + 5);
+  for (int appended = 0; appended < 2; ++appended) {
+    const Bytes found = read("file").value_or(Bytes());
+    EXPECT_TRUE(found.view().starts_with(std::string("bytes\0\0\0", 8)));
+    EXPECT_LT(found.size(), 16 << 20);
+    ASSERT_TRUE(run(&Disk::append, "file", Bytes("more")));
+  }
+}
+
+// Some file systems store zeros so.
+TEST_F(DiskTest, HolesThatAnUploadCouldHaveAreRead) {
+  ASSERT_TRUE(run(&Disk::write, "file", Bytes("bytes")));
+  std::filesystem::resize_file(folder_ / "data/file", 32 << 20);
+  ASSERT_TRUE(run(&Disk::append, "file", Bytes("more")));
+  EXPECT_TRUE(read("file").value_or(Bytes()).view().ends_with("more"));
+}
+
 TEST_F(DiskTest, AMissingFileIsAnErrorOnlyForASync) {
   EXPECT_TRUE(run(&Disk::remove, "none"));
   EXPECT_TRUE(run<std::vector<Disk::File>>(&Disk::list, "none").value().empty());

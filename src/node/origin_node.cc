@@ -1,6 +1,7 @@
 // Wires an Origin to its process: a data folder, and the ports for packagers.
 #include <algorithm>
 
+#include "base/object_size.h"
 #include "base/text.h"
 #include "ingest/monitor.h"
 #include "net/disk.h"
@@ -24,7 +25,7 @@ const metrics::GaugeDef kSource{
     "tidewave_origin_source_state",
     "An encoder of a live event, by `channel` and `source`: 2 on air, 1 standing by, 0 silent."};
 
-constexpr std::size_t kLargestUpload = std::size_t{256} << 20;  // The gateway has its own, lower limit.
+constexpr std::size_t kLargestUpload = kLargestObject;  // The gateway has its own, lower limit.
 
 Result<origin::Settings> read_settings(const Setup& setup) {
   const auto max_buffered = max_buffered_of(setup.cluster, setup.self, Allotment::read().memory);
