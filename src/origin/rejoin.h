@@ -11,6 +11,7 @@ namespace tidewave::origin {
 struct StartUp {
   Duration waited{};         // Since the origin opened its port.
   bool shields_know_more{};  // A shield holds a committed entry that no origin heard so far has.
+  bool has_heard_all_shields{};
   std::array<std::string_view, kOrigins> names;
 };
 

@@ -41,6 +41,55 @@ class Starting : public testing::Test, public Trio {
   sim::MemoryDisk::Image old_;
 };
 
+// All three folders are a backup's or empty, and a shield that has run throughout calls a little late.
+class Restoring : public testing::TestWithParam<bool>, public Trio {
+ protected:
+  void SetUp() override {
+    fleet.shields = {{"caller", {"caller", 1}}, {"other", {"other", 1}}};
+    ASSERT_TRUE(form());
+    ASSERT_LT(keep_publishing(0, 1s), 1s);
+    std::array<sim::MemoryDisk::Image, kOrigins> backup;
+    for (std::size_t at = 0; at < kOrigins && GetParam(); ++at) backup[at] = host(at).disk().image();
+    ASSERT_LT(keep_publishing(0, 1s), 1s);
+    world.run_for(1s);
+    newest_ = {.from = "other", .known = origin(0).state().position(), .chain = origin(0).state().chain()};
+    for (std::size_t at = 0; at < kOrigins; ++at) {
+      host(at).kill();
+      own_[at] = host(at).disk().image();
+      host(at).disk().restore(backup[at]);
+    }
+    for (std::size_t at = 0; at < kOrigins; ++at) start(at);
+    world.run_for(100ms);
+    // A shield that has just started knows nothing, and cannot speak for the other.
+    for (std::size_t at = 0; at < kOrigins; ++at) refresh(at, {.from = "caller"});
+    world.run_for(600ms);
+    for (std::size_t at = 0; at < kOrigins; ++at) refresh(at, newest_);
+    world.run_for(1min);
+  }
+
+  cache::Query newest_;
+  std::array<sim::MemoryDisk::Image, kOrigins> own_;
+};
+INSTANTIATE_TEST_SUITE_P(FromABackupOrNothing, Restoring, testing::Bool());
+
+TEST_P(Restoring, OriginsWaitUntilAFolderWithTheShieldsEntriesIsBack) {
+  for (std::size_t at = 0; at < kOrigins; ++at) {
+    const Result<> ready = origin(at).ready();
+    EXPECT_THAT(ready ? "" : ready.error().message, HasSubstr("a shield knows"));
+  }
+  host(0).kill();
+  host(0).disk().restore(own_[0]);
+  start(0);
+  EXPECT_TRUE(repaired_within(10s)) << summary();
+}
+
+TEST_P(Restoring, OnlyANewStartWithNoShieldGivesTheEntriesUp) {
+  EXPECT_EQ(upload(1, "other.ts", "other").status, 503);
+  for (std::size_t at = 0; at < kOrigins; ++at) host(at).kill();
+  ASSERT_TRUE(form());
+  EXPECT_EQ(upload(1, "other.ts", "other").status, 200);
+}
+
 TEST_F(Starting, AnOldDiskThatNobodyCanExposeLosesNothing) {
   host(1).disk().restore(old_);
   expect_a_wait_for_origin_0();

@@ -20,14 +20,19 @@ Repair::Repair(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher, m
     : scheduler_(scheduler), store_(store), fetcher_(fetcher), repaired_(registry.counter(kRepaired)) {}
 
 void Repair::want(const Digest& digest, std::uint64_t size) {
-  missing_[digest] = scheduler_.now();
+  missing_[digest].wanted_at = scheduler_.now();
   if (claimed_.insert(digest).second) queue_.emplace_back(digest, size);
 }
 
 void Repair::forget(std::uint8_t first_byte, Instant wanted_before) {
   auto at = missing_.lower_bound(Digest{.bytes = {first_byte}});
   while (at != missing_.end() && at->first.bytes[0] == first_byte)
-    at = at->second < wanted_before ? missing_.erase(at) : std::next(at);
+    at = at->second.wanted_at < wanted_before ? missing_.erase(at) : std::next(at);
+}
+
+std::size_t Repair::unobtainable_since(Instant time) const {
+  if (!fetcher_.has_source()) return 0;
+  return std::ranges::count_if(missing_, [&](const auto& one) { return one.second.failing_since < time; });
 }
 
 void Repair::start_batches() {
@@ -78,7 +83,12 @@ void Repair::continue_batch(const Shared& batch) {
   const std::size_t at = batch->next++;
   if (batch->bodies[at]) return store(batch, batch->bodies[at]);
   fetcher_.fetch(batch->digests[at], /*urgent=*/false,
-                 [this, batch](const std::optional<VerifiedBody>& body) { store(batch, body); });
+                 [this, batch, at](const std::optional<VerifiedBody>& body) {
+                   if (const auto one = missing_.find(batch->digests[at]); one != missing_.end())
+                     one->second.failing_since =
+                         body ? Instant::max() : std::min(one->second.failing_since, scheduler_.now());
+                   store(batch, body);
+                 });
 }
 
 void Repair::store(const Shared& batch, const std::optional<VerifiedBody>& body) {

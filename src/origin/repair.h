@@ -23,10 +23,16 @@ class Repair {
   void forget(std::uint8_t first_byte, Instant wanted_before);
   bool is_missing(const Digest& digest) const { return missing_.contains(digest); }
   std::size_t missing() const { return missing_.size(); }
+  // Those that no peer has given since before then, though it was asked.
+  std::size_t unobtainable_since(Instant time) const;
   // Call a few times a second.
   void start_batches();
 
  private:
+  struct Missing {
+    Instant wanted_at;
+    Instant failing_since = Instant::max();
+  };
   struct Batch {
     std::vector<Digest> digests;
     PeerFetcher::Bodies bodies;  // By place in `digests`.
@@ -43,7 +49,7 @@ class Repair {
   ObjectStore& store_;
   PeerFetcher& fetcher_;
   metrics::Counter& repaired_;
-  std::map<Digest, Instant> missing_;                   // With when each was last wanted.
+  std::map<Digest, Missing> missing_;
   std::set<Digest> claimed_;                            // Queued or in a batch.
   std::deque<std::pair<Digest, std::uint64_t>> queue_;  // With their sizes.
   std::size_t batches_ = 0;

@@ -41,6 +41,21 @@ TEST_F(Repaired, NotAfterACutUntilItHasWhatItMissed) {
   }
 }
 
+TEST_F(Repaired, AFileThatAllHaveLostIsACriticalProblemButOneThatIsRepairedIsNone) {
+  const auto names_a_loss = [&] {
+    return std::ranges::any_of(origin(0).status().problems, [](const Problem& problem) {
+      return problem.severity == Problem::Severity::kCritical &&
+             problem.text.starts_with("lacks 1 of the files");
+    });
+  };
+  ASSERT_LT(keep_publishing(0, 1s), 1s);
+  world.run_for(2s);
+  host(0).disk().corrupt(file_of(0));
+  EXPECT_FALSE(world.run_until(names_a_loss, 40s));
+  for (std::size_t at = 0; at < kOrigins; ++at) host(at).disk().corrupt(file_of(0));
+  EXPECT_TRUE(world.run_until(names_a_loss, 40s));
+}
+
 // What the peers sent early in a short cut can be the first to arrive after it.
 TEST_F(Repaired, NotOnTheWordOfMessagesThatACutHeldUp) {
   for (Duration rest = 0ms; rest < 1200ms; rest += 20ms) {

@@ -9,6 +9,7 @@
 #include "origin/election.h"
 #include "origin/journal.h"
 #include "origin/proposer.h"
+#include "origin/shield_contact.h"
 #include "origin/snapshot_fetch.h"
 #include "origin/submissions.h"
 
@@ -36,6 +37,7 @@ class Replica : private Peers::Listener {
     std::size_t self;
     Observer& observer;
     metrics::Registry& registry;
+    const ShieldContact& shields;
   };
 
   // `context.log` has been loaded. `stored` is none if the journal's votes are lost.
@@ -97,6 +99,7 @@ class Replica : private Peers::Listener {
   Journal& journal_;
   CommittedLog& log_;
   Observer& observer_;
+  const ShieldContact& shields_;
   metrics::Counter& campaigns_;
   metrics::Counter& snapshots_;
   metrics::Gauge& position_;

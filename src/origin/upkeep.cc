@@ -68,6 +68,10 @@ std::size_t Upkeep::count_missing() const {
   return missing;
 }
 
+std::size_t Upkeep::count_unobtainable() const {
+  return repair_.unobtainable_since(scheduler_.now() - 3 * kSurveyInterval);
+}
+
 void Upkeep::fetch_overdue() {
   std::erase_if(awaited_, [this](const auto& awaited) {
     const auto& [digest, copy] = awaited;
@@ -123,11 +127,11 @@ void Upkeep::continue_survey(std::size_t budget) {
 }
 
 void Upkeep::find_missing(std::uint8_t slice, std::span<const timeline::Object> in_use) {
-  repair_.forget(slice, survey_.begun);
   for (const timeline::Object& object : in_use) {
     if (store_.holds(object.digest) || awaited_.contains(object.digest)) continue;
     store_.writing(object.digest) ? expect({&object, 1}) : repair_.want(object.digest, object.size);
   }
+  repair_.forget(slice, survey_.begun);
 }
 
 void Upkeep::delete_unused(std::uint8_t slice, std::span<const timeline::Object> in_use) {

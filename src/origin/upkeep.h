@@ -36,6 +36,8 @@ class Upkeep {
   // An object counts from its entry until it is synced here, but for a write's usual time. A copy from before
   // this process counts until it has been checked. Also brings the metric up to date.
   std::size_t count_missing() const;
+  // Those of them that the peers have failed to give for so long that they cannot just have expired.
+  std::size_t count_unobtainable() const;
 
  private:
   // One comparison of the store with the ledger, in steps: by channel, then by a checksum's first byte.

@@ -1,0 +1,28 @@
+# Origins that were restored from a backup rewrote listed entries
+
+**Found by:** a tester of the operator's tools, and for empty folders also a tester of the core.
+
+**How it showed.** All three origins were started on a backup, or on empty folders, while shields and edges ran. The manual says that they wait. They joined in 16 of 20 starts
+(6 of 8 on empty folders) and began a second history. Once a shield had restarted, an edge that had not restarted gave a session other segments under numbers that it had been shown.
+
+**Causes.**
+
+1. The second of patience for the shields applied only when two folders were empty and the third was not. Three old folders agreed with each other before any shield had called.
+2. Entries carry the checksum of the one before, but a snapshot was taken on trust. A restarted shield has no entries to offer, so its edges all took one.
+
+**Fix.**
+
+1. While no origin votes, a starting one waits until every shield has called, or for 1 s. Waiting the full second always was simpler, but slows the start of every new cluster.
+2. A cache compares a snapshot with what it holds: no track may be shorter, its newest slot must be the same, and an end must stay (`timeline/lineage.h`). After a refusal it waits 5 s for the next.
+
+**Not changed.** Origins that have heard such a shield go on waiting after it has stopped or restarted, where the manual said that they would join. A shield that crashes looks just like one that was stopped,
+and forgetting its word would give up acknowledged segments that a folder put back could still save. So the page was wrong: the operator gives the entries up by starting the origins again. The runbook has the steps.
+An origin that had heard no peer yet also advised giving the entries up, though nothing was lost. It now names the peers that it waits for.
+
+**What is left:** `sessions-outlive-a-restore`. If every node is stopped and the origins start on a backup, nothing in the cluster remembers the later entries, and a player need not say what it has seen.
+Its requests are then the same as those of a session that paused before the backup, which must be served. So no rule can refuse only the first, and the runbook ends both by replacing the session key.
+On empty folders a new history could be told from the old if tokens named it, but that is a case of the same loss with the same remedy, and needs a new form of token.
+
+**Tests.** `Restoring.*` and `FollowerTest.RefusesTheSnapshotOfAForkThatListsOtherSegments`. With the fix the tester's script joined in 0 of 15 and 0 of 8 starts.
+
+**Cost.** With a shield down, a start of all three origins takes 1 s longer.

@@ -1,0 +1,75 @@
+// Ceilings while one origin hears no shield, though it reaches its peers.
+#include <gtest/gtest.h>
+
+#include "support/origin_trio.h"
+
+namespace tidewave::origin {
+namespace {
+
+// The parameter says which origin is deaf, counted from the leader.
+class OneDeafOrigin : public testing::TestWithParam<std::size_t>, public Trio {
+ protected:
+  static constexpr std::uint64_t kLowest = 400'000;
+
+  void SetUp() override {
+    fleet.shields = {{"shield-0", {"shield-0", 1}}, {"shield-1", {"shield-1", 1}}};
+    ASSERT_TRUE(form());
+    world.run_for(2s);
+    leader_ = leader();
+  }
+  void TearDown() override { EXPECT_EQ(leader(), leader_); }
+
+  void cut() { deaf_ = (leader_ + GetParam()) % kOrigins; }
+
+  std::uint64_t ceiling() {
+    const auto& ceilings = origin(leader_).state().ceilings();
+    return ceilings.contains("pier") ? ceilings.at("pier").automatic : 0;
+  }
+
+  // Polls as a shield does, and says whether the ceiling stayed as it was.
+  bool report_for(Duration span, std::optional<bool> strained) {
+    const std::uint64_t before = ceiling();
+    cache::Query query{.from = "shield-0"};
+    if (strained) query.reports = {{"edge-0", "pier", *strained, {{kLowest, 10}, {5'000'000, 1000}}}};
+    for (const Duration end = world.elapsed() + span; world.elapsed() < end; world.run_for(50ms)) {
+      for (std::size_t at = 0; at < kOrigins; ++at) {
+        if (at != deaf_) refresh(at, query);
+      }
+      if (ceiling() != before) return false;
+    }
+    return true;
+  }
+
+  std::size_t leader_ = 0;
+  std::size_t deaf_ = kOrigins;
+};
+INSTANTIATE_TEST_SUITE_P(LeaderOrFollower, OneDeafOrigin, testing::Values(0, 1));
+
+TEST_P(OneDeafOrigin, AStrainedSiteIsLoweredAndRaisedOnceItIsCalm) {
+  cut();
+  EXPECT_TRUE(report_for(5s, false));
+  report_for(400ms, true);
+  ASSERT_EQ(ceiling(), kLowest);
+  EXPECT_TRUE(report_for(19s, false));
+  report_for(8s, false);
+  EXPECT_EQ(ceiling(), 0);
+}
+
+TEST_P(OneDeafOrigin, ACeilingStaysWhileTheStrainLasts) {
+  report_for(400ms, true);
+  ASSERT_EQ(ceiling(), kLowest);
+  cut();
+  EXPECT_TRUE(report_for(1min, true));
+}
+
+TEST_P(OneDeafOrigin, TheCeilingOfASiteThatHasGoneSilentIsLifted) {
+  report_for(400ms, true);
+  ASSERT_EQ(ceiling(), kLowest);
+  cut();
+  EXPECT_TRUE(report_for(20s, std::nullopt));
+  report_for(10s, std::nullopt);
+  EXPECT_EQ(ceiling(), 0);
+}
+
+}  // namespace
+}  // namespace tidewave::origin
