@@ -209,6 +209,11 @@ class RunningEdge final : public Edge {
            });
   }
 
+  // Most players that have been moved go on asking here first.
+  bool is_depended_on(Instant now) const {
+    return (balancer_.is_moving() || now < asked_at_ + kLongestReload) && is_players_only_way();
+  }
+
   Room room() const {
     // An edge that has met no limit yet is not trusted with more than this.
     const auto count = [](double places) {
@@ -253,9 +258,7 @@ class RunningEdge final : public Edge {
     // Players that follow content steering are given the time to move by themselves.
     const Duration notice = configuration_->settings.backup_url.empty() ? 0s : 2 * kSteeringPeriod;
     CloseReason reason = CloseReason::kNone;
-    // Most players that have been moved go on asking here first.
-    const bool has_callers = balancer_.is_moving() || now < asked_at_ + kLongestReload;
-    if (draining_since_ && now - *draining_since_ >= notice && !(has_callers && is_players_only_way()))
+    if (draining_since_ && now - *draining_since_ >= notice && !is_depended_on(now))
       reason = CloseReason::kDrained;
     if (reason == CloseReason::kNone && freshness_.stale_for(kCutOffAfter, now))
       reason = CloseReason::kCutOff;
@@ -282,6 +285,7 @@ class RunningEdge final : public Edge {
         .viewers_above_ceiling = watched_.viewers_above(ceiling().in_force(), state_, loop_.now()),
         .refusing = sessions_.refuses(loop_.now()),
         .draining = draining_since_.has_value(),
+        .is_depended_on = is_depended_on(loop_.now()),
         .close_reason = close_reason_};
     if (const auto began = freshness_.newest_began()) status.refresh_age = loop_.now() - *began;
     for (const std::size_t waiting : waiting_) status.waiting += waiting;

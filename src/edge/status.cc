@@ -71,6 +71,7 @@ NodeStatus describe(const EdgeStatus& edge) {
                                 {"pressure", edge.decision.level()},
                                 {"waiting", edge.waiting},
                                 {"draining", edge.draining},
+                                {"depended_on", edge.is_depended_on},
                                 {"ceiling", edge.ceiling},
                                 {"position", edge.position}},
                     .problems = problems(edge)};

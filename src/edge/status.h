@@ -25,6 +25,7 @@ struct EdgeStatus {
   double viewers_above_ceiling = 0;
   bool refusing = false;
   bool draining = false;
+  bool is_depended_on = false;  // By players that know no other address.
   CloseReason close_reason = CloseReason::kNone;
 };
 

@@ -34,6 +34,9 @@ class Orders {
   // Origins first and edges last. Nodes that are stopped are left out: they read the files when they start.
   // Fails, once the rest have reloaded, if any but `excused` is silent.
   Result<> reload(const NodeList& nodes, const NodeList& excused = {});
+  // Call before a change that ends in a reload, as an edit by hand may make nodes refuse that. On one machine
+  // it reloads those that run on another file than this. On many, the operator gives the reload.
+  Result<> try_reload(const NodeList& excused = {});
   // One origin or shield, or one edge of each site, at a time. Stops at the first that does not come back.
   // What was draining is drained again.
   Result<> restart_in_turn(const NodeList& nodes);
@@ -64,6 +67,7 @@ class Orders {
   Result<> reload_answering(const NodeList& nodes);
   void name_waiting_settings(const NodeList& origins);
   Result<> restart_together(const NodeList& nodes);
+  Result<> can_restart(const NodeList& round);
   Result<> restart_an_origin(NodeList& waiting);
 
   const config::Cluster& cluster_;

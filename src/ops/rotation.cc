@@ -204,7 +204,8 @@ Result<> rekey(const Cluster& cluster, const NodeList& nodes, bool force) {
     return fail("these nodes still hold shared tokens; run `tidewave rotate role-tokens` first");
   auto orders = Orders::open(cluster);
   if (!orders) return fail(orders.error());
-  if (!spans_machines(cluster)) return change_with_new_keys(cluster, {}, nodes);
+  if (!spans_machines(cluster))
+    return orders->try_reload().and_then([&] { return change_with_new_keys(cluster, {}, nodes); });
 
   std::set<std::string> hosts;
   for (const NodeConfig* node : nodes) hosts.insert(node->host);

@@ -31,7 +31,9 @@ std::string last_line(const std::filesystem::path& log) {
 }
 
 Supervisor::Supervisor(config::Cluster cluster, std::string host)
-    : cluster_(std::move(cluster)), host_(std::move(host)) {}
+    : cluster_(std::move(cluster)), host_(std::move(host)) {
+  for (const config::NodeConfig& node : cluster_.nodes) first_nodes_.insert(node.name);
+}
 
 Supervisor::~Supervisor() {
   const auto deadline = Clock::now() + kStopGrace;
@@ -60,23 +62,28 @@ void Supervisor::follow_file() {
   const auto time = std::filesystem::last_write_time(cluster_.file, error);
   if (error || std::exchange(file_time_, time) == time) return;
   auto loaded = config::load(cluster_.file);
-  if (!loaded) return warn("Keeping to the nodes that were listed before: {}", loaded.error().message);
-  note_leavers(*loaded);
+  // Where all nodes are on one machine, another `host` can only be another name for it.
+  const auto host = loaded.and_then([&](const config::Cluster& next) {
+    return spans_machines(next) ? Result<std::string>(host_) : local_host(next);
+  });
+  if (!host) return warn("Keeping to the nodes that were listed before: {}", host.error().message);
+  note_leavers(*loaded, *host);
+  host_ = *host;
   cluster_ = std::move(*loaded);
 }
 
-void Supervisor::note_leavers(const config::Cluster& next) {
+void Supervisor::note_leavers(const config::Cluster& next, const std::string& next_host) {
   for (const config::NodeConfig& node : cluster_.nodes) {
     if (node.host != host_) continue;
     const auto after = next.find(node.name);
-    if (!after || (*after)->host != host_)
+    if (!after || (*after)->host != next_host)
       leavers_.try_emplace(node.name, Leaver{node, Clock::now() + kLeaveGrace});
     else if (is_successor(node, **after))
       leavers_.try_emplace(node.name, Leaver{node, Clock::now()});
   }
   for (const config::NodeConfig& node : next.nodes) {
     const auto leaver = leavers_.find(node.name);
-    if (node.host != host_ || leaver == leavers_.end() || leaver->second.told) continue;
+    if (node.host != next_host || leaver == leavers_.end() || leaver->second.told) continue;
     // It has been put back, or else a new node is waiting for its name.
     if (leaver->second.was == node)
       leavers_.erase(leaver);
@@ -91,6 +98,7 @@ void Supervisor::end_leavers() {
     NodeProcess& child = children_[name];
     child.reap();
     if (Clock::now() >= leaver.end_at && !std::exchange(leaver.told, true)) {
+      if (child.pid()) say("Ending {}, as cluster.toml no longer has it on this machine as it was.", name);
       child.remove();
       child.signal(SIGCONT);
     }
@@ -99,9 +107,14 @@ void Supervisor::end_leavers() {
       ++next;
     } else {
       children_.erase(name);
+      first_nodes_.erase(name);
       next = leavers_.erase(next);
     }
   }
+}
+
+bool Supervisor::is_first_start(const config::NodeConfig& node) const {
+  return first_nodes_.contains(node.name) && Clock::now() < began_ + kStartPhase;
 }
 
 // The operator can mend or replace one origin while the machine's other nodes run.
@@ -118,7 +131,7 @@ std::optional<Supervisor::Failure> Supervisor::keep_running(const config::NodeCo
     if (*status != 1)
       return Failure{fmt::format("{} died with status {}; see {}", node.name, *status, log.string())};
     return Failure{fmt::format("{} failed. Its log ends:\n{}", node.name, last_line(log)),
-                   child.starts() == 1 && Clock::now() < began_ + kStartPhase && !can_go_on_without(node)};
+                   child.starts() == 1 && is_first_start(node) && !can_go_on_without(node)};
   }
   if (!child.is_due(node)) return {};
   const Result<> started = child.start(
@@ -126,7 +139,7 @@ std::optional<Supervisor::Failure> Supervisor::keep_running(const config::NodeCo
       Process::Options{.command = node_command(cluster_, node),
                        .log = log,
                        .environment = {fmt::format("{}={}", config::kUpFormatVariable, kNewestFormat)}});
-  if (!started) return Failure{started.error().message, Clock::now() < began_ + kStartPhase};
+  if (!started) return Failure{started.error().message, is_first_start(node)};
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -47,7 +48,8 @@ class Supervisor {
   };
 
   void follow_file();
-  void note_leavers(const config::Cluster& next);
+  void note_leavers(const config::Cluster& next, const std::string& next_host);
+  bool is_first_start(const config::NodeConfig& node) const;
   void end_leavers();
   bool can_go_on_without(const config::NodeConfig& node);
   std::optional<Failure> keep_running(const config::NodeConfig& node, NodeProcess& child);
@@ -57,6 +59,7 @@ class Supervisor {
   std::filesystem::file_time_type file_time_;
   std::map<std::string, NodeProcess> children_;
   std::map<std::string, Leaver> leavers_;
+  std::set<std::string> first_nodes_;  // Those that the file had at the start.
   std::string failed_origin_;
   Clock::time_point began_ = Clock::now();
 };

@@ -32,6 +32,14 @@ const allReady = (cluster) =>
     30,
   );
 
+/** @param {import("node:test").TestContext} t */
+async function takenPort(t) {
+  const server = createServer().listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  return /** @type {import("node:net").AddressInfo} */ (server.address()).port;
+}
+
 describe("commands", { concurrency: 3 }, () => {
   test("that run at the same time lose no node and no key", async (t) => {
     const { cluster, operator } = await stopped(t);
@@ -67,10 +75,7 @@ describe("commands", { concurrency: 3 }, () => {
 
   test("a replace-origin that cannot succeed stops nothing", async (t) => {
     const { cluster, operator } = await running(t);
-    const stranger = createServer();
-    await once(stranger.listen(0, "127.0.0.1"), "listening");
-    t.after(() => stranger.close());
-    const { port } = /** @type {import("node:net").AddressInfo} */ (stranger.address());
+    const port = await takenPort(t);
     for (const taken of [new URL(cluster.edges[0].url).port, port]) {
       assert.match(
         await operator.run(`tidewave replace-origin origin-2 --base-port ${taken}`, 1),
@@ -131,6 +136,89 @@ describe("commands", { concurrency: 3 }, () => {
     await until("the move", async () => (await reload()) === staying.url, 20);
     for (let turn = 0; turn < 15; turn++, await sleep(200)) await reload();
     assert.equal(await leaving.metric("tidewave_edge_port_closed"), 0);
+  });
+
+  test("on one machine remove leaves an edge that players still call, unless given --wait", async (t) => {
+    const { cluster, operator } = await running(t);
+    const { playlist } = await (await RandomChannel.start(cluster)).join();
+    const removal = operator.run("tidewave remove edge-0", 1);
+    let isOver = false;
+    removal.finally(() => (isOver = true)).catch(() => {});
+    for (; !isOver; await sleep(500)) assert.match(await (await fetch(playlist)).text(), /#EXTINF/);
+    assert.match(await removal, /nothing was removed, as players .* edge-0/);
+    assert.match(await (await fetch(playlist)).text(), /#EXTINF/);
+    const forced = await operator.run("tidewave remove edge-0 --wait 1");
+    assert.match(forced, /will lose the stream[^]*Removed edge-0/);
+  });
+
+  test("that end in a reload change nothing while an edit waits for a restart", async (t) => {
+    const { cluster, operator } = await running(t);
+    const edited = (await readFile(cluster.config, "utf8"))
+      .replace("[edge]\n", "[edge]\naccess_log = true\n")
+      .replace("[origin]\n", '[origin]\nlog_history = "32 MiB"\n');
+    await writeFile(cluster.config, edited);
+    for (const line of [
+      "rekey edge",
+      "replace-origin origin-2",
+      "add edge",
+      "drain shield-0",
+      "remove edge-1",
+    ]) {
+      assert.match(await operator.run(`timeout 20 tidewave ${line}`, 1), /nothing was changed.*restart/);
+      assert.equal(await readFile(cluster.config, "utf8"), edited);
+    }
+    await allReady(cluster);
+  });
+
+  test("restart stops neither the last ready shield nor a node that could not listen again", async (t) => {
+    const { cluster, operator } = await running(t);
+    await cluster.shields[1].kill();
+    assert.match(await operator.run("tidewave restart shield-0", 1), /no other shield is ready/);
+    const text = await readFile(cluster.config, "utf8");
+    const port = `port = ${new URL(cluster.edges[0].url).port}\n`;
+    for (const edited of [
+      text.replace("[edge]\n", '[edge]\nlisten = "192.0.2.1"\n'),
+      text.replace(`\n${port}`, `\nport = ${await takenPort(t)}\n`),
+    ]) {
+      await writeFile(cluster.config, edited);
+      assert.match(await operator.run("timeout 20 tidewave restart edge-0", 1), /cannot listen on/);
+      assert.ok(await cluster.edges[0].isReady());
+    }
+  });
+
+  test("drain does the rest when one node hangs", async (t) => {
+    const { cluster, operator } = await running(t);
+    cluster.edges[0].pause();
+    assert.match(await operator.run("tidewave drain edge-0 shield-1", 1), /edge-0/);
+    assert.match(await readFile(cluster.config, "utf8"), /drained = true/);
+  });
+
+  test("add refuses a port that is taken, and up outlives a new node that cannot start", async (t) => {
+    const { cluster, operator } = await stopped(t);
+    const up = await operator.up();
+    const port = await takenPort(t);
+    assert.match(await operator.run(`timeout 20 tidewave add edge --base-port ${port}`, 1), /is in use/);
+    const text = await readFile(cluster.config, "utf8");
+    const table = `[[node]]\nname = "late"\nrole = "shield"\nport = ${port}\nadmin_port = ${await takenPort(t)}\n`;
+    await writeFile(cluster.config, `${text}\n${table}`);
+    await operator.run("tidewave export");
+    await until("its failure", () => /late failed[^]*Starting it again/.test(up.output), 20);
+    await allReady(cluster);
+  });
+
+  test("up keeps its nodes when their machine gets another name", async (t) => {
+    const { cluster, operator } = await stopped(t);
+    const up = await operator.up();
+    const before = pidOf(up, "origin-0");
+    const text = await readFile(cluster.config, "utf8");
+    const renamed = text.replaceAll('host = "127.0.0.1"', 'host = "localhost"');
+    assert.notEqual(renamed, text);
+    await writeFile(cluster.config, renamed);
+    await operator.run("tidewave reload");
+    process.kill(pidOf(up, "edge-0"), "SIGKILL");
+    await sleep(1000);
+    await allReady(cluster);
+    assert.equal(pidOf(up, "origin-0"), before);
   });
 
   test("restart refuses origins in another order, as reload does", async (t) => {
