@@ -1,0 +1,52 @@
+// All three origins go back to a backup, with no shield or edge left to tell.
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { cp, rm } from "node:fs/promises";
+import { test } from "node:test";
+
+import { Cluster } from "../end_to_end/support/cluster.mjs";
+import { RandomChannel, ask, listed } from "../end_to_end/support/edge.mjs";
+import { knownIssue } from "../end_to_end/support/known_issue.mjs";
+import { until } from "../end_to_end/support/process.mjs";
+
+/**
+ * Gives a session's playlist URL, and the segment that it listed last before the restore.
+ * @param {import("node:test").TestContext} t
+ * @param {string[][]} commands Given while all nodes are stopped.
+ */
+async function restore(t, commands) {
+  const cluster = await Cluster.start(t, {});
+  const [data, backup] = ["cluster/data", "backup"].map((name) => cluster.workspace.path(name));
+  const stop = () => Promise.all(cluster.nodes.map((node) => node.kill()));
+  const start = () => Promise.all(cluster.nodes.map((node) => node.restart()));
+  const channel = await RandomChannel.start(cluster);
+  await stop();
+  await cp(data, backup, { recursive: true });
+  await start();
+  await channel.publish();
+  const { playlist, segment } = await channel.join();
+
+  await stop();
+  await rm(data, { recursive: true });
+  await cp(backup, data, { recursive: true });
+  for (const command of commands) await cluster.command(...command);
+  await start();
+  await cluster.packager("match").publish("low", 3, randomBytes(1000));
+  const [fresh] = await listed(cluster.masterUrl("match"));
+  await until("the other segment", async () => (await listed(fresh)).length > 3);
+  return { playlist, segment };
+}
+
+knownIssue("sessions-outlive-a-restore", async (t) => {
+  const { playlist, segment } = await restore(t, []);
+  const isEnded = (await ask(playlist)).status !== 200;
+  assert.ok(isEnded || (await listed(playlist)).includes(segment), "a listed entry has changed");
+});
+
+test("the runbook's restore ends the sessions that could see an entry change", async (t) => {
+  const { playlist } = await restore(t, [
+    ["rotate", "session"],
+    ["rotate", "session", "--retire"],
+  ]);
+  assert.equal((await ask(playlist)).status, 403);
+});
