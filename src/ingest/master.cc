@@ -194,7 +194,11 @@ void publish_master(ChannelDraft& channel, bool may_wait) {
 
   channel.note.master_stale = false;
   if (part.master.variants.empty()) {
-    if (event->master || event->tracks.size() != 1) return;
+    const auto has_track = [](const timeline::Alternative& one) { return one.track.has_value(); };
+    // Players read a master once, so sound or subtitles must not be offered as the only variant.
+    if (event->master || event->tracks.size() != 1 ||
+        std::ranges::any_of(part.master.alternatives, has_track))
+      return;
     part.master = sole_variant(*event->tracks.front());
   }
   if (!event->master || *event->master != part.master)
