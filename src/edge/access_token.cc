@@ -67,8 +67,8 @@ const std::vector<JwsKey>& AccessTokens::keys_of(const ChannelSettings& settings
   return keys;
 }
 
-Result<std::string> AccessTokens::check(std::string_view token, std::string_view channel,
-                                        WallTime now) const {
+Result<AccessClaims> AccessTokens::check(std::string_view token, std::string_view channel,
+                                         WallTime now) const {
   if (token.empty()) return fail("there is none: add ?entry=<JWT> to the URL");
   if (token.size() > kLongestToken) return fail("it is longer than {} bytes", kLongestToken);
   const ChannelSettings& settings = configuration_->channel(channel);
@@ -83,7 +83,13 @@ Result<std::string> AccessTokens::check(std::string_view token, std::string_view
   }
   return check_audience(claims["aud"], settings.entry_audience)
       .and_then([&] { return check_times(claims["exp"], claims["nbf"], now); })
-      .and_then([&] { return read_subject(claims["sub"]); });
+      .and_then([&] { return read_subject(claims["sub"]); })
+      .map([&](std::string subject) {
+        constexpr double kFarOff = 8e9;  // In seconds, and within the range of a WallTime.
+        const auto seconds = static_cast<std::int64_t>(std::min(claims["exp"].get<double>(), kFarOff));
+        return AccessClaims{.expires = WallTime(std::chrono::seconds(seconds)),
+                            .subject = std::move(subject)};
+      });
 }
 
 }  // namespace tidewave::edge

@@ -35,8 +35,8 @@ class AccessTokens {
   explicit AccessTokens(std::shared_ptr<const Configuration> configuration)
       : configuration_(std::move(configuration)) {}
 
-  // Gives the token's "sub", which may be empty, if it admits to this channel at `now`.
-  Result<std::string> check(std::string_view token, std::string_view channel, WallTime now) const;
+  // Gives the token's "sub" and "exp", if it admits to this channel at `now`.
+  Result<AccessClaims> check(std::string_view token, std::string_view channel, WallTime now) const;
 
  private:
   const std::vector<JwsKey>& keys_of(const ChannelSettings& settings) const;

@@ -31,6 +31,7 @@ struct Grant {
       false;  // If not, only `hops` is set: they still end a loop between edges whose clocks differ.
   bool has_access = false;
   std::string subject;
+  WallTime expires = WallTime::max();  // No later than the token or grant that it stands for.
 
   bool operator==(const Grant&) const = default;
 };

@@ -7,7 +7,7 @@ namespace {
 
 const std::vector<std::string> kKeys{"a key"};
 const WallTime kNow{1'800'000'000s};
-const Grant kPaid{{7, 0xffffffff}, true, true, "viewer.1\r\n"};
+const Grant kPaid{{7, 0xffffffff}, true, true, "viewer.1\r\n", kNow + Grants::kLifetime};
 
 TEST(Grant, ComesBackAsItWasWritten) {
   const Grants grants(kKeys);

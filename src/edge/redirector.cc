@@ -113,10 +113,11 @@ Result<Join> Redirector::read_join(const http::Request& request, std::string_vie
             .stays = has_flag(request, "stay"),
             .read_at = loop_.now()};
   if (join.grant.has_access || !configuration_->channel(channel).require_entry) return join;
-  Result<std::string> subject = access_tokens_.check(access_token_of(request), channel, loop_.wall_time());
-  if (!subject) return fail("this channel needs an access token, and {}", subject.error().message);
+  Result<AccessClaims> claims = access_tokens_.check(access_token_of(request), channel, loop_.wall_time());
+  if (!claims) return fail("this channel needs an access token, and {}", claims.error().message);
   join.grant.has_access = true;
-  join.grant.subject = std::move(*subject);
+  join.grant.subject = std::move(claims->subject);
+  join.grant.expires = claims->expires;
   return join;
 }
 

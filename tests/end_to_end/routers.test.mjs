@@ -23,6 +23,26 @@ async function redirect(url, options) {
 }
 
 describe("redirects", { concurrency: true }, () => {
+  test("a redirect admits to a paid channel no longer than its token does", async (t) => {
+    const toml = "[channels.match]\nrequire_entry = true\n";
+    const cluster = await Cluster.start(t, { shields: 1, edges: 2, init: ["--routers", "1"], toml });
+    await RandomChannel.start(cluster);
+    const master = `${cluster.routers[0].url}/live/match/master.m3u8`;
+    /** @param {string} seconds */
+    const bearer = async (seconds) => ({
+      headers: {
+        Authorization: `Bearer ${(await cluster.command("entry", "match", "--seconds", seconds)).trim()}`,
+      },
+    });
+    await redirect(master, await bearer("600"));
+    const brief = await bearer("8");
+    const { to } = await redirect(master, brief);
+    const renewed = (await redirect(master + to.search)).to;
+    for (const url of [to, renewed]) assert.equal((await ask(url.href)).status, 200);
+    await until("the token's end", async () => (await ask(master, brief)).status === 403, 15);
+    for (const url of [to, renewed]) assert.equal((await ask(url.href)).status, 403);
+  });
+
   test("a paid channel and rewind.m3u8 work through a router and through an edge", async (t) => {
     const toml = '[channels.match]\nrequire_entry = true\nweb_origins = "https://tv.example"\n';
     const init = ["--routers", "1", "--tls"];
