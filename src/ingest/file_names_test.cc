@@ -15,7 +15,7 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
  protected:
   void upload(const std::string& path, const std::string& content) {
     has_replaced_ |= contents_.try_emplace(path, content).first->second != content;
-    put(path, content, 0, GetParam());
+    put(path, content, origin, GetParam());
   }
   void pace() { wait(2s - world.elapsed() % 2s); }
 
@@ -57,7 +57,8 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
   }
 
   int window = 3;
-  bool is_lost = false;  // Playlists are.
+  OriginIndex origin = 0;  // For segments.
+  bool is_lost = false;    // Playlists are.
 
  private:
   Table<std::vector<std::pair<std::string, bool>>> entries_;
@@ -202,6 +203,46 @@ TEST_P(FileNames, OneFileMayStandForAllEmptySubtitles) {
   EXPECT_EQ(" " + listed(0), expected);
 }
 
+class NamedRing : public FileNames {};
+
+TEST_P(NamedRing, MayGoRoundForEverWithSegmentsAtAnotherOrigin) {
+  origin = 1;
+  std::string expected;
+  for (int number = 0; number < 100; ++number)
+    expected += play(fmt::format("{}.ts", number % 3), std::to_string(number), number % 29 == 28);
+  EXPECT_EQ(" " + listed(0), expected);
+}
+
+TEST_P(NamedRing, MayBeUploadedAhead) {
+  const auto name = [](int number) { return fmt::format("{}.ts", number % 12); };
+  const auto is_missing = [](int number) { return number == 5 || number == 30; };
+  std::string expected;
+  for (int number = -4; number < 60; ++number) {
+    pace();
+    if (!is_missing(number + 4)) upload(name(number + 4), std::to_string(number + 4));
+    if (number < 0) continue;
+    const bool lacks_one = is_missing(number) || is_missing(number - 1) || is_missing(number - 2);
+    EXPECT_EQ(list("v.m3u8", name(number), number == 27), lacks_one ? 202 : 200) << number;
+    if (!is_missing(number))
+      expected += fmt::format("{} {}", number == 27 || is_missing(number - 1) ? " |" : "", number);
+  }
+  EXPECT_EQ(" " + listed(0), expected);
+}
+
+TEST_P(NamedRing, ASegmentThatMissedItsTurnDoesNotTakeTheNext) {
+  const auto name = [](int number) { return fmt::format("{}.ts", number % 4); };
+  for (int number = 0; number < 12; ++number) {
+    pace();
+    if (number != 5 && number != 9) upload(name(number), std::to_string(number));
+    start_list("v.m3u8", name(number));
+    wait(700ms);
+    if (number == 7) upload(name(5), "5");
+    if (number == 9) upload(name(9), "9");
+  }
+  EXPECT_EQ(listed(0), "0 1 2 3 4 | 6 7 8 9 10 11");
+}
+
+INSTANTIATE_TEST_SUITE_P(, NamedRing, testing::Values("@main.1"));
 INSTANTIATE_TEST_SUITE_P(, FileNames, testing::Values("@main.1", ""),
                          [](const auto& info) { return info.param.empty() ? "unnamed" : "named"; });
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/limits.h"
+#include "ingest/repeats.h"
 #include "ingest/shared_files.h"
 #include "ingest/sources.h"
 
@@ -158,11 +159,7 @@ bool is_own(ChannelDraft& channel, const Place& place, const NameNote& name, con
   // A copy that has diverged may still bring a segment from before it did.
   const bool is_parents =
       name.was_published(file.checksum()) && name.was_given_to(run.parent, file.checksum());
-  // In a ring of names, one that came too late for its own turn.
-  const bool is_left_over = (!place.cell.tag || place.cell.needs_upload) &&
-                            was_listed_before(name, run, place.sequence()) &&
-                            file.times.done < place.cell.made - 2 * place.feed.segment;
-  return owner == run.id && !is_parents && !is_left_over && !is_spent(place, name, file);
+  return owner == run.id && !is_parents && !is_left_over(place, name, file) && !is_spent(place, name, file);
 }
 
 // The last that the playlist's route brought before it, or else the first.

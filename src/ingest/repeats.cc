@@ -21,6 +21,15 @@ std::optional<Sequence> last_turn(const NameNote& name, const Run& run, Sequence
   return last;
 }
 
+// How far ahead of its playlist the name was last uploaded, or else the feed's last segment.
+Duration lead_of(const NameNote& name, const Run& run, const Feed& feed, Sequence sequence) {
+  Duration lead = last_turn(name, run, sequence) ? feed.lead : 0s;
+  for (const Use& use : name.uses) {
+    if (use.run == run.id && use.sequence < sequence) lead = use.lead.value_or(lead);
+  }
+  return lead;
+}
+
 // It came as the segment was finished, after its bytes were last used, and not from a copy that lags.
 bool is_uploaded_again(const Place& place, const NameNote& name, const File& file) {
   const Cell& cell = place.cell;
@@ -76,7 +85,9 @@ std::optional<UploadTime> ReplayFinder::live_upload(Sequence sequence, UploadTim
     return use.checksum == file.checksum() && use.sequence != sequence;
   };
   const bool is_new = segment.format == timeline::Format::kVtt || std::ranges::none_of(name->uses, had_it);
-  if (!is_new || file.times.done < made - 2 * std::max(feed_.segment, segment.duration)) return std::nullopt;
+  if (!is_new || file.times.done < made - lead_of(*name, run_, feed_, sequence) -
+                                       2 * std::max(feed_.segment, segment.duration))
+    return std::nullopt;
   return file.times.done;
 }
 
@@ -109,6 +120,16 @@ void ReplayFinder::note_filler(Sequence sequence) {
     return;
   if (const NameNote* name = name_at(sequence); name != nullptr && !name->is_filler)
     channel_.edit_name(run_.label, segment.path).is_filler = true;
+}
+
+bool is_left_over(const Place& place, const NameNote& name, const File& file) {
+  const std::optional<Sequence> turn = last_turn(name, place.run, place.sequence());
+  if (!turn || (place.cell.tag && !place.cell.needs_upload)) return false;
+  const bool was_missed = std::ranges::any_of(name.uses, [&](const Use& use) {
+    return use.run == place.run.id && use.sequence == turn && use.checksum == 0;
+  });
+  const UploadTime due = place.cell.made - lead_of(name, place.run, place.feed, place.sequence());
+  return file.times.done < due - (was_missed ? 1 : 2) * place.feed.segment;
 }
 
 const File* reused_file(const Place& place, const NameNote& name) {

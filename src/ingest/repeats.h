@@ -32,4 +32,7 @@ class ReplayFinder {
   std::set<std::string_view> subtitles_;  // Since the last discontinuity.
 };
 
+// In a ring of names, whether the upload came too late for an earlier turn, and so is not this one's.
+bool is_left_over(const Place& place, const NameNote& name, const File& file);
+
 }  // namespace tidewave::ingest
