@@ -94,6 +94,10 @@ struct ListedSegment {
   // The packager's discontinuity sequence number, which some count only within each playlist. None: from an
   // earlier release.
   std::optional<std::uint64_t> piece;
+  std::uint32_t site = 0;  // If its URL is on another host, a checksum of that without the file's name.
+  // The decoded paths of such URLs, until base_url.h has followed them.
+  std::string url_path;
+  std::string init_url_path;
 
   bool operator==(const ListedSegment&) const = default;
 };

@@ -28,6 +28,7 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
     const PackagerPlaylist text{
         .first = std::max(0, next - window),
         .next = next,
+        .head = head,
         .file = [&](int at) { return all[at].first; },
         .tags = [&](int at) { return all[at].second ? "#EXT-X-DISCONTINUITY\n" : ""; }};
     return is_lost ? nullptr : start_put(playlist, text.text(), 0, GetParam());
@@ -57,6 +58,7 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
   }
 
   int window = 3;
+  std::string head;
   OriginIndex origin = 0;  // For segments.
   bool is_lost = false;    // Playlists are.
 
@@ -201,6 +203,45 @@ TEST_P(FileNames, OneFileMayStandForAllEmptySubtitles) {
                                          : play(fmt::format("{}.vtt", number), std::to_string(number));
   }
   EXPECT_EQ(" " + listed(0), expected);
+}
+
+TEST_P(FileNames, ABaseUrlMayLeadIntoEachRenditionsFolder) {
+  for (int number = 0; number < 6; ++number) {
+    pace();
+    const auto path = [&](std::string_view rendition) { return fmt::format("{}/{}.m4s", rendition, number); };
+    for (const std::string rendition : {"lo", "hi"}) {
+      if (number == 0) upload(fmt::format("inits/{}/init.mp4", rendition), "init of " + rendition);
+      if (number != 3 || rendition == "lo") upload(path(rendition), rendition + std::to_string(number));
+    }
+    for (const std::string rendition : {"lo", "hi"}) {
+      head = fmt::format("#EXT-X-MAP:URI=\"https://cdn.test/live/inits/{}/init.mp4\"\n", rendition);
+      EXPECT_EQ(list(rendition + ".m3u8", "https://cdn.test/live/" + path(rendition)),
+                number == 3 && rendition == "hi" ? 202 : 200);
+    }
+    if (number == 3) upload(path("hi"), "hi3");
+  }
+  EXPECT_EQ(listed(0), "lo0 lo1 lo2 lo3 lo4 lo5");
+  EXPECT_EQ(listed(1), "hi0 hi1 hi2 hi3 hi4 hi5");
+  EXPECT_THAT(media_playlist(1), testing::HasSubstr(Digest::of("init of hi").hex().substr(0, 16)));
+}
+
+TEST_P(FileNames, AnAdOnAnotherHostIsNotTheProgrammeOfTheSameName) {
+  for (const std::string base : {"", "https://cdn.test/live/"}) {
+    begin_channel(base.empty() ? "bare" : "based", 3);
+    for (int number = 0; number < 12; ++number) {
+      const bool is_ad = number == 5 || number == 6;
+      const std::string name = fmt::format("{}.ts", is_ad ? number - 5 : number % 10);
+      pace();
+      if (!is_ad && number < 10) upload(name, std::to_string(number));
+      const auto reply = start_list("v.m3u8", (is_ad ? "https://ads.test/spot/" : base) + name,
+                                    number == 5 || number == 7 || number == 10);
+      if (is_ad) {
+        EXPECT_EQ(await(reply).status, 202);
+      }
+    }
+    wait(3s);
+    EXPECT_EQ(listed(0), "0 1 2 3 4 | 7 8 9 | 0 1");
+  }
 }
 
 class NamedRing : public FileNames {};
