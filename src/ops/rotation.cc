@@ -112,17 +112,20 @@ NodeList still_running(const Cluster& cluster) {
 }
 
 // Until its new folder is in place a rekeyed host is out.
-Result<> keeps_two_origins(Orders& orders, const Cluster& cluster, const NodeList& rekeyed) {
-  const NodeList ready =
-      orders.those_that(cluster.with_role(config::Role::kOrigin),
-                        [](const NodeReport& report) { return report.waiting_for.empty(); });
-  const auto staying =
-      std::ranges::count_if(ready, [&](const auto* node) { return std::ranges::count(rekeyed, node) == 0; });
-  if (staying >= 2 || staying == std::ssize(ready)) return {};
-  return fail(
-      "nothing was changed, as the stream would stop with {} of 3 origins left. Bring the other back "
-      "first, or give --force",
-      staying);
+Result<> keeps_the_stream(Orders& orders, const Cluster& cluster, const NodeList& rekeyed) {
+  const NodeList origins = cluster.with_role(config::Role::kOrigin);
+  const NodeList leaving = only(rekeyed, config::Role::kOrigin);
+  const auto is_ready = [](const NodeReport& report) { return report.waiting_for.empty(); };
+  Result<> spared;
+  if (!orders.those_that(leaving, is_ready).empty()) {
+    spared = leaving.size() > 1 ? fail("it needs two origins")
+                                : can_spare_origin(origins, orders.reports(origins), *leaving.front());
+  }
+  if (spared && !orders.can_do_without(rekeyed, config::Role::kShield))
+    spared = fail("no other shield is ready");
+  if (spared) return {};
+  return fail("nothing was changed, as the stream would stop ({}). Mend that first, or give --force",
+              spared.error().message);
 }
 
 using Step = std::function<Result<>(const Cluster&)>;
@@ -217,7 +220,7 @@ Result<> rekey(const Cluster& cluster, const NodeList& nodes, bool force) {
         "nothing was changed: without mutual_tls others would go on calling whoever answers for that "
         "host. Use `tidewave remove` or `tidewave replace-origin`, or give --force if it is not stolen");
   }
-  if (auto spare = force ? Result<>() : keeps_two_origins(*orders, cluster, on_them); !spare) return spare;
+  if (auto spare = force ? Result<>() : keeps_the_stream(*orders, cluster, on_them); !spare) return spare;
 
   auto issued = IssuedCertificates::read(cluster);
   if (!issued) return fail(issued.error());

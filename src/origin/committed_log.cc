@@ -18,6 +18,7 @@ Result<LogEntry> CommittedLog::append(const Bytes& entry) {
   auto decoded = codec::decode<LogEntry>(entry.view());
   if (!decoded) return decoded;
   if (const auto applied = ledger_.apply(decoded->record); !applied) return fail(applied.error());
+  authors_.add(position(), decoded->author);
   history_.push_back({entry, state().clock()});
   history_size_ += entry.size();
   while (history_.size() > 1 && !keeps_oldest()) {
@@ -38,14 +39,25 @@ bool CommittedLog::keeps_oldest() const {
   return history_size_ <= history_limit_ || (before >= needs_.in_contact && history_size_ <= kMostNeeded);
 }
 
-Result<bool> CommittedLog::load(const JournalContent& journal) {
+Result<CommittedLog::Loaded> CommittedLog::load(const JournalContent& journal) {
   auto ledger = ingest::Ledger::from_snapshot(journal.snapshot.view());
   if (!ledger) return fail(ledger.error());
   ledger_ = std::move(*ledger);
+  authors_ = journal.authors;
   history_.clear();
   history_size_ = 0;
-  return std::ranges::all_of(journal.committed,
-                             [this](const Bytes& entry) { return append(entry).has_value(); });
+  for (const Bytes& entry : journal.committed) {
+    if (!append(entry))
+      return is_out_of_place(entry) ? Loaded::kUpToOneOutOfPlace : Loaded::kUpToOneUnreadable;
+  }
+  return Loaded::kAll;
+}
+
+bool CommittedLog::is_out_of_place(const Bytes& entry) const {
+  const auto decoded = codec::decode<LogEntry>(entry.view()).and_then([](const LogEntry& read) {
+    return timeline::decode_entry(read.record.entry);
+  });
+  return decoded && decoded->position != 0 && decoded->previous != state().chain();
 }
 
 std::vector<Bytes> CommittedLog::entries_after(Position position, std::size_t budget) const {
@@ -61,9 +73,9 @@ std::vector<Bytes> CommittedLog::entries_after(Position position, std::size_t bu
 Result<Bytes> compacted(std::string_view journal, const JournalHeader& header) {
   const auto content = decode_journal(journal, header);
   CommittedLog log(0);
-  if (!content || !content->whole || !log.load(*content).value_or(false))
+  if (!content || !content->whole || log.load(*content) != CommittedLog::Loaded::kAll)
     return fail("the journal does not replay");
-  return Bytes(encode_journal(header, {Bytes(log.ledger().snapshot()), content->hard_state}));
+  return Bytes(encode_journal(header, log.checkpoint(content->hard_state)));
 }
 
 Result<Digest> chain_after(std::string_view entry) {

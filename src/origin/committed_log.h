@@ -20,14 +20,19 @@ class CommittedLog {
 
   const ingest::Ledger& ledger() const { return ledger_; }
   const timeline::State& state() const { return ledger_.state(); }
+  const Authors& authors() const { return authors_; }
   std::uint64_t history_limit() const { return history_limit_; }
   Position position() const { return state().position(); }
 
   // Applies an encoded LogEntry. Changes nothing if it fails.
   Result<LogEntry> append(const Bytes& entry);
-  // Replaces the ledger with a journal's, as far as its entries apply, and says whether all did. Fails, and
-  // changes nothing, if its snapshot cannot be read.
-  Result<bool> load(const JournalContent& journal);
+  // Replaces the ledger with a journal's, as far as its entries apply. Fails, and changes nothing, if its
+  // snapshot cannot be read.
+  enum class Loaded { kAll, kUpToOneOutOfPlace, kUpToOneUnreadable };
+  Result<Loaded> load(const JournalContent& journal);
+  Checkpoint checkpoint(const HardState& hard_state) const {
+    return {Bytes(ledger_.snapshot()), hard_state, authors_};
+  }
 
   // What others still lack. The history keeps that beyond its limits, within reason.
   struct Needs {
@@ -47,8 +52,10 @@ class CommittedLog {
   };
 
   bool keeps_oldest() const;
+  bool is_out_of_place(const Bytes& entry) const;
 
   ingest::Ledger ledger_;
+  Authors authors_;
   std::deque<Past> history_;
   std::uint64_t history_size_ = 0;
   std::uint64_t history_limit_;

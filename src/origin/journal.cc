@@ -57,6 +57,12 @@ void Journal::load(std::function<void(Result<JournalContent>)> done) {
   });
 }
 
+void Journal::note_damage() {
+  log::error("the journal is damaged, and will be rewritten from memory");
+  damage_.Increment();
+  appendable_ = false;
+}
+
 void Journal::write(const Checkpoint& checkpoint, Disk::Done done) {
   const Bytes file(encode_journal(header_, checkpoint));
   disk_.write(kLane, kDraftPath, file, begin_replacement(kDraftPath, file.size(), std::move(done)));
@@ -136,9 +142,7 @@ void Journal::read_back(std::function<void(std::optional<Bytes>)> done) {
   const auto conclude = [this, rewrites = rewrites_, done = std::move(done)](std::optional<Bytes> intact) {
     if (rewrites != rewrites_) return done(std::nullopt);
     if (intact) return done(std::move(intact));
-    log::error("the journal is damaged, and will be rewritten from memory");
-    damage_.Increment();
-    appendable_ = false;
+    note_damage();
     done(std::nullopt);
   };
   // The file can have hundreds of megabytes.

@@ -24,6 +24,8 @@ class Journal {
   bool busy() const { return busy_; }
   // True unless the file is known to be whole.
   bool needs_checkpoint() const { return !appendable_; }
+  // The next write replaces the file.
+  void note_damage();
 
   // About what the file has grown to when it is next compacted.
   std::size_t largest_size() const { return std::max(size_, 2 * compact_size_); }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "origin/authors.h"
 #include "origin/vote.h"
 
 namespace tidewave::origin {
@@ -25,6 +26,7 @@ struct JournalHeader {
 struct Checkpoint {
   Bytes snapshot;
   HardState hard_state;
+  Authors authors;  // Up to the snapshot.
 };
 
 struct Update {
@@ -39,6 +41,7 @@ struct JournalContent {
   std::vector<Bytes> committed;
   HardState hard_state;
   bool appendable = false;  // It is whole, not torn, and of today's version.
+  Authors authors;          // As in the checkpoint.
 };
 
 std::string encode_journal(const JournalHeader& header, const Checkpoint& checkpoint);

@@ -57,7 +57,7 @@ TEST(Journal, KeepsEveryAcknowledgedWriteThroughCompactionsFullDisksAndAPowerCut
     const std::string file = host.disk().image().at("journal");
     const JournalContent content = decode_journal(file, kHeader).value();
     CommittedLog log(0);
-    ASSERT_TRUE(content.whole && log.load(content).value());
+    ASSERT_TRUE(content.whole && log.load(content) == CommittedLog::Loaded::kAll);
     ASSERT_GE(log.position(), writer.acknowledged);
     ASSERT_EQ(content.hard_state.vote.accepted, log.position());
     ASSERT_LT(file.size(), 2'000'000U);

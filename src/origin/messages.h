@@ -44,7 +44,8 @@ struct LogEntry {
   ingest::Record record;
   std::vector<Receipt> receipts;
   std::vector<timeline::Object>
-      uploaded;  // By its facts, so that each origin can look for its copies at once.
+      uploaded;            // By its facts, so that each origin can look for its copies at once.
+  Incarnation author = 0;  // Zero: an earlier release.
 };
 
 // Names one message. The time is its sender's own, and only its sender compares it with a clock.
@@ -85,6 +86,9 @@ struct Message {
 
   // Unless it is zero, the submissions are those of the sender's last parcel, from this serial on.
   std::uint64_t parcelled_from = 0;
+
+  Incarnation author = 0;            // Of the entry at `peer_state.committed`. Zero: not known.
+  bool rules_out_addressee = false;  // The sender's authors show that the addressee has another history.
 };
 
 // What is too large for a message. It may come before or after the messages that leave it out.

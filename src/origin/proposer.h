@@ -27,8 +27,8 @@ struct Backlog {
 class Proposer {
  public:
   // `ledger` and `upload_clock` must outlive this.
-  Proposer(const ingest::Ledger& ledger, const UploadClock& upload_clock, Instant now)
-      : ledger_(ledger), upload_clock_(upload_clock), clock_set_at_(now), in_touch_at_(now) {}
+  Proposer(const ingest::Ledger& ledger, const UploadClock& upload_clock, Incarnation self, Instant now)
+      : ledger_(ledger), upload_clock_(upload_clock), self_(self), clock_set_at_(now), in_touch_at_(now) {}
 
   // How long it is until the ledger needs an entry though nothing is submitted.
   std::optional<Duration> until_deadline(Instant now) const;
@@ -68,6 +68,7 @@ class Proposer {
 
   const ingest::Ledger& ledger_;
   const UploadClock& upload_clock_;
+  Incarnation self_;
   Instant clock_set_at_;
   Instant in_touch_at_;
   std::optional<Made> made_;

@@ -67,6 +67,7 @@ class Replica : private Peers::Listener {
   struct Heard {
     std::vector<Submission> submissions;
     bool forked = false;
+    bool is_ruled_out = false;         // By this origin's authors.
     std::uint64_t parcelled_from = 0;  // As in Message.
     Parcel parcel;                     // The last proposal and submissions that came in parcels.
     Position misfit = 0;               // Of the last entry in a parcel that did not apply.

@@ -185,6 +185,14 @@ describe("keys", { concurrency: 3 }, () => {
     await fleet.run("status --check");
   });
 
+  test("rekey leaves the last ready shield, unless forced", async (t) => {
+    const fleet = await stoppedFleet(t);
+    await fleet.start();
+    await fleet.run("rekey shield-1");
+    assert.match(await fleet.run("rekey shield-0", 1), /the stream would stop.*no other shield/);
+    await fleet.run("rekey shield-0 --force");
+  });
+
   test("without mutual TLS, rekey does not pretend to shut out a parent", async (t) => {
     const fleet = new Fleet(await Workspace.open(t));
     await writeFile(

@@ -1,0 +1,92 @@
+// One origin comes back on a folder of a history that the cluster has given up.
+#include <gmock/gmock.h>
+
+#include "support/origin_trio.h"
+
+namespace tidewave::origin {
+namespace {
+
+struct Fork {
+  bool from_backup = false;  // Or else from empty folders.
+  bool is_longer = false;    // The history that was given up.
+  bool has_entries = false;  // Or else only a snapshot could close the gap.
+  bool all_restart = false;
+};
+
+class GivenUp : public testing::TestWithParam<int>, public Trio {
+ protected:
+  void stop_all() {
+    world.run_for(2s);
+    for (std::size_t at = 0; at < kOrigins; ++at) host(at).kill();
+  }
+
+  // Whether an origin has the segments of the history that it should.
+  bool lists(std::size_t at, std::size_t segments) {
+    const timeline::Channel* channel = origin(at).state().channel("match");
+    return channel != nullptr && channel->newest().frontier() == segments;
+  }
+
+  const Fork fork_{(GetParam() & 1) != 0, (GetParam() & 2) != 0, (GetParam() & 4) != 0,
+                   (GetParam() & 8) != 0};
+};
+INSTANTIATE_TEST_SUITE_P(EveryWay, GivenUp, testing::Range(0, 16));
+
+TEST_P(GivenUp, ItsOriginStaysOutAndKeepsItsFilesAndTheOthersGoOn) {
+  if (!fork_.has_entries) settings.log_history.bytes = 1 << 10;
+  ASSERT_TRUE(form());
+  ASSERT_LT(keep_publishing(0, 1s), 1s);
+  stop_all();
+  const sim::MemoryDisk::Image backup = fork_.from_backup ? host(0).disk().image() : sim::MemoryDisk::Image();
+  const std::size_t in_backup = fork_.from_backup ? published : 0;
+  ASSERT_TRUE(form());
+  ASSERT_LT(keep_publishing(0, fork_.is_longer ? 30s : 1s), 1s);
+  stop_all();
+  const sim::MemoryDisk::Image given_up = host(2).disk().image();
+  const std::size_t in_given_up = std::exchange(published, in_backup);
+  const Digest its_chain = origin(2).state().chain();
+
+  for (std::size_t at = 0; at < kOrigins; ++at) host(at).disk().restore(backup);
+  ASSERT_TRUE(form());
+  ASSERT_LT(keep_publishing(0, fork_.is_longer ? 1s : 30s), 1s);
+  world.run_for(2s);
+  fork_.all_restart ? stop_all() : host(2).kill();
+  host(2).disk().restore(given_up);
+  for (std::size_t at = fork_.all_restart ? 0 : 2; at < kOrigins; ++at) start(at);
+  world.run_for(5s);
+
+  EXPECT_TRUE(lists(0, published) && lists(1, published)) << summary();
+  EXPECT_LT(keep_publishing(0, 1s), 1s);
+  world.run_for(2min);
+  const Result<> ready = origin(2).ready();
+  EXPECT_THAT(ready ? "" : ready.error().message, testing::HasSubstr("another history than both"));
+  EXPECT_EQ(origin(2).state().chain(), its_chain);
+  EXPECT_TRUE(host(2).disk().has_synced(segment(in_given_up - 1)));
+  EXPECT_TRUE(has_full_copies(0) && has_full_copies(1));
+}
+
+TEST(OverwrittenJournal, WithEntriesMissingInItsMiddleItIsDamagedAndIsRepaired) {
+  Trio trio;
+  ASSERT_TRUE(trio.form());
+  const auto journal_after_a_while = [&] {
+    EXPECT_LT(trio.keep_publishing(0, 1s), 1s);
+    trio.world.run_for(1500ms);
+    return trio.host(1).disk().image().at("journal");
+  };
+  const std::string backup = journal_after_a_while();
+  const std::size_t overwritten_at = journal_after_a_while().size();
+  const std::string appended = journal_after_a_while().substr(overwritten_at);
+  trio.host(1).kill();
+  sim::MemoryDisk::Image image = trio.host(1).disk().image();
+  image.at("journal") = backup + appended;
+  trio.host(1).disk().restore(image);
+  for (int start = 0; start < 2; ++start) {
+    trio.start(1);
+    ASSERT_TRUE(trio.repaired_within(10s)) << trio.summary();
+    trio.world.run_for(2s);
+    EXPECT_EQ(trio.metric(1, "tidewave_origin_journal_damage_total"), start == 0 ? 1 : 0);
+    trio.host(1).kill();
+  }
+}
+
+}  // namespace
+}  // namespace tidewave::origin
