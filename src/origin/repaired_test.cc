@@ -56,6 +56,12 @@ TEST_F(Repaired, AFileThatAllHaveLostIsACriticalProblemButOneThatIsRepairedIsNon
   EXPECT_TRUE(world.run_until(names_a_loss, 40s));
 }
 
+TEST(Scrub, TheDefaultRateCoversOneRealChannelAndItsBackup) {
+  constexpr std::uint64_t kLadderBytesASecond = 19'000'000 / 8;
+  constexpr std::uint64_t kStored = kLadderBytesASecond * ((21min + 10min) / 1s);
+  EXPECT_GE(Settings().scrub_rate.bytes * 15, kStored);
+}
+
 // What the peers sent early in a short cut can be the first to arrive after it.
 TEST_F(Repaired, NotOnTheWordOfMessagesThatACutHeldUp) {
   for (Duration rest = 0ms; rest < 1200ms; rest += 20ms) {

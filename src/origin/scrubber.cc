@@ -8,7 +8,7 @@ constexpr std::size_t kTicksPerPass = 15s / kTick;
 // Small files cost more than their bytes. A pass reads this many in a tick, or more if the rate allows for
 // them.
 constexpr std::size_t kFilesPerTick = 250;
-constexpr std::size_t kCostOfAFile = 128 << 10;
+constexpr std::size_t kCostOfAFile = 512 << 10;
 constexpr std::size_t kMaxSyncs = 4;
 
 }  // namespace

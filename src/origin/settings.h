@@ -8,7 +8,7 @@ namespace tidewave::origin {
 
 struct Settings {
   ingest::Settings ingest;
-  ByteSize scrub_rate{std::uint64_t{128} << 20};
+  ByteSize scrub_rate{std::uint64_t{512} << 20};
   ByteSize log_history{std::uint64_t{16} << 20};
   Duration release_within = kLongestHold;
 

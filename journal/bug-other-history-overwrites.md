@@ -1,0 +1,25 @@
+# One folder of another history overwrote two sound origins
+
+**Found by:** a tester of the operator's tools.
+
+**How it showed.** A cluster had once been restored, or begun afresh, and was healthy. Then one origin came back on a folder from before that. Its log was the longer one, so both others took its snapshot, and 75 s later no origin
+had any of six acknowledged segments. No fork was reported. With a shorter log it deleted its own files instead, and with a longer one that still had its entries it joined and stopped the stream.
+
+**Cause.** A fork showed only in entries that did not fit, or at equal positions. A snapshot was taken on trust, and the origin that is ahead gets no entries at all.
+
+| Option | Outcome |
+|---|---|
+| A voting origin takes nothing from a starting one | Reasoned only. It fails when all three start together, and does not save the shorter folder |
+| Compare the listed segments, [as caches do](bug-restore-rewrites-entries.md) | Reasoned only. It sees nothing once those have expired, and needs the whole snapshot first |
+| An id for each history | Reasoned only. A backup has the same id, and cannot know that it is one |
+| Keep some old checksums of the chain | Reasoned only. A short branch falls between two that are kept |
+| **Each entry names the process that proposed it** | Chosen. Every fork begins with new processes, and the list grows only when the lead moves |
+
+Messages carry the author of the sender's last entry. The origin that is ahead looks that position up, and tells the other. A snapshot is checked in the same way. A stretch that an earlier release wrote rules nothing out.
+
+**A journal with a gap** came from the same tester: a backup was copied over a running origin, which went on adding to the file. Each frame was sound, so the origin blamed its release and never started again. An entry that does not
+follow the last is now damage, which the peers repair.
+
+**Tests.** `GivenUp.*`, of which 14 in 16 failed before, and `OverwrittenJournal.*`. With the fix the tester's script lost nothing on either side, and `status` named the fork.
+
+**Cost.** About ten bytes an entry. Caches still go by what they list.
