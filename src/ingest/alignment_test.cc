@@ -53,6 +53,42 @@ TEST_F(Alignment, AJoinerThatIsAheadOrBehindHarmsNobodyAtLaterAds) {
   }
 }
 
+TEST_F(Alignment, ARenditionMayLagFromTheStartOverDatesThatJump) {
+  int count = 0;
+  for (const double jump : {600, 20, 5, -7, -600}) {
+    for (const double lag : {5, 9}) {
+      for (const auto& [name, cuts] : {std::pair{"a", "2*3 |2*3 |2*6"}, {"s", "6 |6 |6*2"}}) {
+        channel = fmt::format("match{}", ++count);
+        date_jump = jump;
+        play("main.1", 0, {{.name = name, .lengths = cuts, .delay = lag}, {"v", "2*3 |2*3 |2*6"}});
+        finish();
+        SCOPED_TRACE(fmt::format("jump {}, lag {}: {}", jump, lag, listing(name)));
+        EXPECT_EQ(breaks_in("v"), 2) << listing("v");
+        EXPECT_EQ(entries("v").size(), 12);
+        EXPECT_EQ(entries(name).front().period, 0);
+        EXPECT_EQ(entries(name).back().period, 2);
+        EXPECT_THAT(listing(name), Not(HasSubstr("gap")));
+      }
+    }
+  }
+  EXPECT_THAT(refusals, IsEmpty());
+}
+
+TEST_F(Alignment, AMarkerIsListedOnceWheneverTheMainDies) {
+  for (const int before : {1, 6}) {
+    for (int after = 0; after < 4; ++after) {
+      channel = fmt::format("match{}-{}", before, after);
+      const std::string ad = after == 0 ? "" : fmt::format("|2*{}", after);
+      play("main.1", 0, {{"v", fmt::format("2*{} {}", before, ad)}});
+      play("backup.1", 0.1, {{"v", fmt::format("2*{} |2*9", before)}});
+      finish();
+      std::size_t markers = 0;
+      for (const Entry& entry : entries("v")) markers += entry.markers;
+      EXPECT_EQ(markers, 1) << channel << ": " << listing("v");
+    }
+  }
+}
+
 TEST_F(Alignment, VariantsStayTogetherWhenABackupHasLongerSegments) {
   play("main.1", 0, {{"a", "2*4"}, {"v1", "2*4"}, {"v2", "2*4"}});
   play("backup.1", 1.5, {{"a", "2*14"}, {"v1", "4*7"}, {.name = "v2", .lengths = "4*7", .lost = {5}}});

@@ -16,13 +16,17 @@ void review_place(ChannelDraft& channel, Run& run, const std::string& path);
 // others has left and come back, and goes on at the live end. One that has caught up is no longer doubted.
 void watch_lag(ChannelDraft& channel, Run& run, const std::string& path, Duration pause);
 
+// One that began later, and counted from the same number, would not have got to the others' last.
+void lift_doubts_at_the_end(ChannelDraft& channel);
+
 // Whether the feed must wait until it has been renumbered, or its track has left its family.
 bool is_out_of_place(const ChannelDraft& channel, std::string_view path, const Feed& feed);
 // Until when a run that has no playlist for the track may only be making its first segment.
 StreamClock first_playlist_due(const ChannelDraft& channel, const Run& run, std::string_view path);
 
-// Whether one of the family's feeds keeps coming, but has yet to list the position of its next row.
-bool has_laggard(const ChannelDraft& channel, const Run& run, FamilyId family);
+// Whether one of the family's feeds keeps coming, but has yet to list its next row, or a position before
+// `ready`.
+bool has_laggard(const ChannelDraft& channel, const Run& run, FamilyId family, Position ready);
 
 // Makes room for new tracks: forgets those that viewers never got, and that have long listed nothing.
 void forget_idle_tracks(ChannelDraft& channel);
@@ -43,6 +47,7 @@ bool has_sibling_in_place(const ChannelDraft& channel, const Run& run, const Tra
 bool is_cut_apart(const ChannelDraft& channel, const Run& run, const std::string& path,
                   const std::string& other_path);
 
+bool lacks_variants(const ChannelDraft& channel, const Run& run);
 bool has_variants(const ChannelDraft& channel, FamilyId family);
 // Whether the family's rows show that a source is alive: subtitles and audio alone do not.
 bool shows_health(const ChannelDraft& channel, FamilyId family);

@@ -199,5 +199,28 @@ TEST_F(Joiners, AnUndatedVariantThatBeganLateIsToldFromOneThatLags) {
   });
 }
 
+// The last upload of the second variant is lost, and all its playlists are late.
+TEST(LastSegments, AreStoodInForOnceTwoEndMarkersShowThatAVariantOnlyLagged) {
+  for (const int last : {5, 4}) {
+    Rig rig;
+    const Encoder v1{.rig = &rig, .name = "v1", .label = "@main.1"};
+    const Encoder v2{.rig = &rig, .name = "v2", .label = "@main.1"};
+    rig.put("master.m3u8",
+            "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv1.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nv2.m3u8\n", 0,
+            v1.label);
+    for (int number = 0; number <= 5; ++number) {
+      rig.wait(200ms);
+      v1.push(number);
+      if (number == 5) v1.end(number);
+      rig.wait(1800ms);
+      if (number < last) v2.push(number);
+      if (number == last) v2.end(number);
+    }
+    rig.wait(10s);
+    // With one segment fewer it may have begun that much later, and the stand-in would repeat a moment.
+    EXPECT_EQ(rig.event().tracks[1]->newest().kind == timeline::Slot::Kind::kStandIn, last == 5);
+  }
+}
+
 }  // namespace
 }  // namespace tidewave::ingest

@@ -15,6 +15,7 @@ struct Newcomer {
   Duration segment{};
   std::optional<WallTime> end_date;
   UploadTime sent{};
+  std::optional<std::uint64_t> piece;  // Of its last segment.
 };
 
 std::optional<WallTime> end_date_of(const MediaPlaylist& playlist) {
@@ -50,13 +51,42 @@ std::optional<Duration> dated_end(const Feed* leader, std::optional<WallTime> da
   return leader->end + (*date - *leader->end_date);
 }
 
+// Dates may jump at a discontinuity, so one that lags goes by what the others had at its own date.
+std::optional<Duration> end_by_history(const ChannelDraft& channel, const Run& run, const Feed& placed,
+                                       const Newcomer& it) {
+  if (!it.end_date || !it.piece) return std::nullopt;
+  const auto ends_in = [&](std::optional<WallTime> date, Duration length) {
+    return date && *it.end_date > *date + kTolerance && *it.end_date <= *date + length + kTolerance;
+  };
+  for (const auto& [path, feed] : run.feeds) {
+    for (const auto& [position, cell] : feed.cells) {
+      if (&feed != &placed && !feed.by_arrival && cell.segment.piece == it.piece &&
+          ends_in(cell.segment.date, cell.segment.duration))
+        return cell.start + (*it.end_date - cell.segment.date.value_or(WallTime()));
+    }
+  }
+  for (const auto& [id, family] : channel.families) {
+    for (const Row& row : family.rows) {
+      if (row.run != run.id || !ends_in(row.date, row.duration)) continue;
+      const auto period = std::ranges::find(channel.note.periods, row.period, &Period::id);
+      if (period != channel.note.periods.end() && period->piece == it.piece &&
+          !is_placed_by_arrival(channel, run, id))
+        return row.start + (*it.end_date - row.date.value_or(WallTime()));
+    }
+  }
+  return std::nullopt;
+}
+
 Placing place_newcomer(const ChannelDraft& channel, const Run& run, const Feed& feed, const Newcomer& it) {
   const Feed* leader = leader_of(channel, run, feed, false);
   if (leader == nullptr) return {it.listed};
   const Duration by_arrival = live_end(*leader, it.sent);
   const bool counts_from_start = it.first == run.first_sequence && !feed.own_numbers;
   const Feed* dated = leader_of(channel, run, feed, true);
-  if (const auto end = dated_end(dated, it.end_date)) {
+  std::optional<Duration> end = dated_end(dated, it.end_date);
+  if (const auto earlier = end_by_history(channel, run, feed, it); end && earlier && !dated->by_arrival)
+    end = earlier;
+  if (end) {
     // Each rendition's dates may come from its own reading of the clock.
     Duration shortest = it.segment;
     for (const auto& [path, other] : run.feeds)
@@ -76,7 +106,10 @@ Placing place_sequel(const ChannelDraft& channel, const Run& run, const Feed& fe
   const Duration added = duration_from(playlist, feed.high + feed.shift + 1);
   const Duration end = feed.end + added;
   const auto date = end_date_of(playlist);
-  if (date && feed.end_date && *date - *feed.end_date > added + feed.segment / 2) {
+  // Dates may jump at a discontinuity, also for one that lags. It has then not been silent.
+  const bool has_jumped =
+      last_tag(playlist) > feed.high + feed.shift && sent < feed.made + added + feed.segment / 2;
+  if (date && feed.end_date && !has_jumped && *date - *feed.end_date > added + feed.segment / 2) {
     const Feed* leader = leader_of(channel, run, feed, true);
     const Duration dated = dated_end(leader, date).value_or(end);
     // Unless the others have gone on without it, it is the dates of all that have jumped.
@@ -103,7 +136,7 @@ Placing place_playlist(const ChannelDraft& channel, const Run& run, const Feed& 
   if (feed.high == kNoPosition) {
     return place_newcomer(channel, run, feed,
                           {playlist.first, duration_from(playlist, playlist.first), longest_segment(playlist),
-                           end_date_of(playlist), sent});
+                           end_date_of(playlist), sent, playlist.segments.back().piece});
   }
   const Sequence unlisted = feed.high + feed.shift + 1;
   if (playlist.next() <= unlisted)
@@ -167,7 +200,8 @@ void move_in_time(ChannelDraft& channel, Run& run, Family& family, Duration by) 
 
 bool is_placed_by_arrival(const ChannelDraft& channel, const Run& run, FamilyId family) {
   return std::ranges::all_of(run.feeds, [&](const auto& each) {
-    return each.second.by_arrival || channel.tracks.at(each.first).family != family;
+    const Track* track = find_note(channel.tracks, each.first);
+    return each.second.by_arrival || track == nullptr || track->family != family;
   });
 }
 

@@ -8,7 +8,8 @@
 
 namespace tidewave::ingest {
 
-// Audio is cut at its own frames, up to 64 ms from the video's.
+// Audio is cut at its own frames, up to one of them from the video's.
+inline constexpr Duration kLongestFrame = 65ms;
 inline constexpr Duration kTolerance = 100ms;
 
 // Where a playlist ends in its run's media time.

@@ -65,7 +65,7 @@ void forget_positions(ChannelDraft& channel, const Family& family) {
   for (auto& [id, run] : channel.runs) {
     if ((id == period->run && !family.rows.empty()) || !run.is_named()) continue;
     for (auto& [path, feed] : run.feeds) {
-      if (channel.tracks.at(path).family != family.id || feed.own_numbers) continue;
+      if (channel.tracks.at(path).family != family.id || is_out_of_place(channel, path, feed)) continue;
       const Position first = feed.cells.empty() ? feed.high + 1 : feed.cells.begin()->first;
       feed.floor = std::min(feed.floor, first);
       run.next[family.id] = std::min(run.next_of(family.id), first);
@@ -101,6 +101,13 @@ class Fitting {
     const bool is_misfit = find_misfit();
     if (!is_misfit && has_overtaken()) {
       split_off(channel_, {path_});
+      return true;
+    }
+    if (const auto length = is_misfit ? std::nullopt : own_length()) {
+      Family& family = split_off(channel_, {path_});
+      if (family.rows.empty()) return true;
+      family.usual = family.rows.back().duration = *length;
+      family.reach = family.rows.back().end();
       return true;
     }
     if (size_of(channel_, family_.id) == 1 || !(is_misfit || breaks_first())) return false;
@@ -194,14 +201,46 @@ class Fitting {
     const Position next = run->next_of(family_.id);
     const auto whole = std::find_if(feed->cells.lower_bound(next), feed->cells.end(),
                                     [](const auto& each) { return each.second.is_whole(); });
-    return whole != feed->cells.end() && whole->first > next && has_laggard(channel_, *run, family_.id) &&
+    return whole != feed->cells.end() && whole->first > next &&
+           has_laggard(channel_, *run, family_.id, whole->first) &&
            channel_.reached(whole->second.whole.value_or(kNever) + kPatience);
+  }
+
+  // Of the first segment of audio that is more than a frame from the video's, though near enough to share its
+  // row. If it then stopped, gaps of the video's lengths would put it out of place.
+  std::optional<Duration> own_length() const {
+    const timeline::Event* event = channel_.event();
+    if (event == nullptr || !track_.is_alternative || !track_.id || track_.number <= family_.first ||
+        track_.number >= family_.next())
+      return std::nullopt;
+    const timeline::Track& own = *event->tracks.at(*track_.id);
+    const Row& next = family_.rows.at(track_.number - family_.first);
+    const Run* run = find_note(channel_.runs, next.run);
+    const Feed* feed = run == nullptr ? nullptr : find_note(run->feeds, path_);
+    if (feed == nullptr || !feed->cells.empty() || feed->published_to != feed->published_from + 1 ||
+        next.position != feed->published_to || next.period != track_.period ||
+        channel_.now() < feed->due() + kSilence || !own.has(track_.number - 1))
+      return std::nullopt;
+    const auto differs = [&](const auto& each) {
+      const Track& other = each.second;
+      if (other.is_alternative || other.family != family_.id || !other.id) return false;
+      const timeline::Track& slots = *event->tracks.at(*other.id);
+      return slots.has(track_.number - 1) &&
+             std::chrono::abs(slots.at(track_.number - 1).duration - own.newest().duration) > kLongestFrame;
+    };
+    return std::ranges::any_of(channel_.tracks, differs) ? std::optional(own.newest().duration)
+                                                         : std::nullopt;
   }
 
   // Into a family that has just the row for it, as when a whole ladder leaves its audio.
   bool join_another() {
     if (feed_->own_numbers || feed_->doubted) return false;
+    const bool goes_with_others = leavers().size() > 1;
     for (const auto& [id, family] : channel_.families) {
+      const auto is_its_ladders = [&, id = id](const auto& each) {
+        return each.second.family == id && share_ladder(track_, each.second);
+      };
+      if (goes_with_others && std::ranges::none_of(channel_.tracks, is_its_ladders)) continue;
       const auto row = std::ranges::find_if(
           family.rows, [&](const Row& each) { return each.run == run_->id && each.position == position_; });
       if (id == family_.id || row == family.rows.end() || !fits(*feed_, cell(), *row)) continue;
@@ -304,11 +343,15 @@ void regroup_standby(ChannelDraft& channel, Run& run, const std::string& path) {
     // Rows will tell of variants whose lengths agree. Their places may have been guessed.
     if (share_ladder(track, mate) && std::chrono::abs(feed.segment - other.segment) <= kTolerance) continue;
     if (!is_cut_apart(channel, run, path, other_path)) continue;
-    const Family& family = split_off(channel, {mate.is_alternative ? other_path : path});
+    Family& family = split_off(channel, {mate.is_alternative ? other_path : path});
     // The run may have been on air, and have passed positions that were not the leaver's time.
     const Feed& leaver = mate.is_alternative ? other : feed;
-    if (!leaver.cells.empty())
-      run.next[family.id] = std::min(run.next_of(family.id), leaver.cells.begin()->first);
+    if (leaver.cells.empty()) continue;
+    const Position first = leaver.cells.begin()->first;
+    run.next[family.id] = std::min(run.next_of(family.id), first);
+    for (Row& row : family.rows) {
+      if (row.run == run.id && row.position >= first) row.position.reset();
+    }
   }
 }
 

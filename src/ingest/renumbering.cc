@@ -108,10 +108,16 @@ bool Renumbering::may_only_be_held_up() {
   const bool has_old_numbers = feed_.cells.begin()->first + feed_.shift == run_.first_sequence ||
                                std::ranges::any_of(run_.feeds, is_ahead);
   if (feed_.fed > first.listed + kLongestAwaited || !has_old_numbers) return false;
+  // One that is held up comes in a rush or after a pause, and its second playlist may be overdue already.
   const Cell& newest = feed_.cells.rbegin()->second;
+  const Duration length = newest.segment.duration;
+  const bool may_be_overdue = !feed_.ended && feed_.due() + kDoubt <= first.listed + kPatience &&
+                              first.listed < run_.heard.value_or(kLongAgo) + kMostLag;
   const bool keeps_pace =
-      &newest == &first ||
-      newest.listed > std::next(feed_.cells.rbegin())->second.listed + newest.segment.duration / 2;
+      &newest == &first
+          ? !may_be_overdue
+          : std::chrono::abs(newest.listed - std::next(feed_.cells.rbegin())->second.listed - length) <
+                length / 2;
   return !keeps_pace || std::ranges::none_of(run_.feeds, is_on_time) ||
          !channel_.reached(first.listed + kPatience);
 }

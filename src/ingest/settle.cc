@@ -52,6 +52,7 @@ void settle(ChannelDraft& channel) {
   std::erase_if(note.retentions, [&](const auto& each) { return !channel.has_event(each.first); });
   classify_tracks(channel);
   derived::adopt_joiners(channel);
+  lift_doubts_at_the_end(channel);
   note.is_behind = !advance(channel);
   classify_tracks(channel);
   publish_master(channel, true);

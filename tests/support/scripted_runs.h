@@ -67,6 +67,7 @@ class ScriptedRuns : public Rig {
   }
 
   bool has_dates = true;
+  double date_jump = 0;  // At each discontinuity.
   std::vector<std::string> refusals;
 
  private:
@@ -111,6 +112,7 @@ class ScriptedRuns : public Rig {
     std::string text =
         fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n", target, script.first);
     double time = from + script.from;
+    Duration jumped{};
     for (int nth = 0; nth < std::ssize(cuts); ++nth) {
       const auto [length, breaks] = cuts[nth];
       const std::string file =
@@ -119,9 +121,10 @@ class ScriptedRuns : public Rig {
       if (breaks) text += "#EXT-X-DISCONTINUITY\n#EXT-X-CUE-OUT:30\n";
       if (script.gaps.contains(nth)) text += "#EXT-X-GAP\n";
       if (has_dates) {
-        text +=
-            fmt::format("#EXT-X-PROGRAM-DATE-TIME:{:%FT%T}.{:03}Z\n",
-                        fmt::gmtime(std::time_t{1'800'000'000} + span(time) / 1s), span(time) / 1ms % 1000);
+        jumped += breaks ? span(date_jump) : 0s;
+        const Duration date = 1h + span(time) + jumped;
+        text += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{:%FT%T}.{:03}Z\n",
+                            fmt::gmtime(std::time_t{1'799'996'400} + date / 1s), date / 1ms % 1000);
       }
       text += fmt::format("#EXTINF:{},\n{}\n", length, file);
       time += length;
