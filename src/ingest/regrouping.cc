@@ -142,11 +142,26 @@ class Fitting {
         continue;
       }
       position_ = *position;
-      if (!fits(*feed_, cell(), row()) || !breaks_alike()) return true;
+      if (!(fits(*feed_, cell(), row()) || is_like_a_siblings()) || !breaks_alike()) return true;
       if (is_guess(*feed_, cell(), row())) move_in_time(*feed_, row().start - cell().start);
       feed_->estimated = false;
     }
     return false;
+  }
+
+  // The row may be that of audio or subtitles which drift away, and which a sibling has fitted all the same.
+  bool is_like_a_siblings() const {
+    const timeline::Event* event = channel_.event();
+    const ListedSegment& own = cell().segment;
+    return event != nullptr && own.date && std::ranges::any_of(channel_.tracks, [&](const auto& each) {
+             if (!is_sibling(each.second) || !each.second.id ||
+                 !event->tracks.at(*each.second.id)->has(number_))
+               return false;
+             const timeline::Slot& slot = event->tracks.at(*each.second.id)->at(number_);
+             return slot.kind == timeline::Slot::Kind::kSegment && slot.date &&
+                    std::chrono::abs(*slot.date - *own.date) <= kLongestFrame &&
+                    std::chrono::abs(slot.duration - own.duration) <= kLongestFrame;
+           });
   }
 
   // A feed that is doubted, and leads only because the others are held up, must not put its discontinuity
@@ -197,7 +212,9 @@ class Fitting {
   bool has_overtaken() {
     Run* run = channel_.air();
     const Feed* feed = run == nullptr ? nullptr : find_note(run->feeds, path_);
-    if (feed == nullptr || !track_.is_alternative || feed->own_numbers || feed->doubted) return false;
+    if (feed == nullptr || !track_.is_alternative || feed->own_numbers || feed->doubted ||
+        channel_.note.periods.empty())
+      return false;
     const Position next = run->next_of(family_.id);
     const auto whole = std::find_if(feed->cells.lower_bound(next), feed->cells.end(),
                                     [](const auto& each) { return each.second.is_whole(); });
