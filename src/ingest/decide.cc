@@ -70,6 +70,8 @@ class FactTaker {
     if (!make_room_for_run(channel_, arrival_.label)) return too_many_runs();
     note_.operator_ends = playlist.operator_ends;
     take_policy(playlist.policy);
+    if (arrival_.label.start && named::may_be_beginning_again(channel_, arrival_, playlist))
+      return {Kind::kUndecided, "it is not yet clear whether this run has begun again"};
     // One label may begin many runs. The refusal undoes this one.
     if (channel_.runs.size() >= kMostRuns) forget_stale(channel_);
     const std::size_t most = std::max(channel_.runs.size(), kMostRuns);

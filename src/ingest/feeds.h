@@ -38,6 +38,8 @@ Duration longest_segment(const MediaPlaylist& playlist);
 
 // Whether several routes were each bringing the whole feed at that time.
 bool comes_in_copies(const Feed& feed, UploadTime time);
+// Whether it was uploaded under a named run's label before the numbers began again.
+bool is_of_earlier_life(const File& file, const Run& run);
 // Whether the run has listed the name at a lower number too.
 bool was_listed_before(const NameNote& name, const Run& run, Sequence sequence);
 

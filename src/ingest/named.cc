@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ingest/going_back.h"
 #include "ingest/limits.h"
 #include "ingest/repeats.h"
 #include "ingest/shared_files.h"
@@ -79,7 +80,9 @@ class Comparison {
   const File* upload_meant(const NameNote& name, Sequence sequence) const {
     const File* meant = nullptr;
     for (const File& file : name.files) {
-      if ((file.route == arrival_.route || (begins_again(sequence) && file.times.done > run_.last)) &&
+      if (is_of_earlier_life(file, run_)) continue;
+      if ((file.route == arrival_.route ||
+           (begins_again(sequence) && file.times.done > last_progress(run_))) &&
           file.times.latest <= arrival_.times.latest + kTick &&
           (meant == nullptr || file.times.latest >= meant->times.latest))
         meant = &file;
@@ -118,9 +121,16 @@ Run& choose_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlayli
   Run& root = root_of(channel, arrival);
   Run& run = branch_at(channel, root, arrival.route, arrival.times.latest);
   const Comparison comparison(channel, arrival, playlist, run);
-  const auto [file, sequence] = comparison.first_difference();
-  if (file == nullptr) return run;
-  const bool begins_again = comparison.begins_again(sequence);
+  const GoingBack going_back(channel, arrival, playlist, run);
+  const File* remade = going_back.remade_file();
+  const auto [file, sequence] =
+      remade != nullptr ? std::pair(remade, playlist.first) : comparison.first_difference();
+  if (file == nullptr) {
+    if (Feed* feed = find_note(run.feeds, playlist.path)) going_back.remember(*feed);
+    return run;
+  }
+  const bool begins_again =
+      remade != nullptr || comparison.begins_again(sequence) || going_back.is_in_all_copies();
   Run* branch = begins_again ? nullptr : fork_with(channel, root, playlist.at(sequence).path, *file);
   if (branch == nullptr) {
     branch = &add_run(channel, arrival, begins_again ? root.source : forked_source(root, arrival.route));
@@ -128,8 +138,8 @@ Run& choose_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlayli
     branch->barred = root.barred;
     // The other renditions' files came at about the same time.
     const UploadTime early = file->times.done - playlist.at(sequence).duration / 2;
-    branch->born = std::min(
-        {begins_again ? std::max(early, run.last + 1us) : early, file->times.done, arrival.times.latest});
+    branch->born = std::min({begins_again ? std::max(early, last_progress(run) + 1us) : early,
+                             file->times.done, arrival.times.latest});
   }
   if (!begins_again) root.forks[arrival.route] = branch->id;
   return *branch;
@@ -199,6 +209,17 @@ std::vector<const File*> shared_uploads(ChannelDraft& channel, const Place& plac
 bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string& path, File file) {
   file.run = branch_at(channel, root_of(channel, arrival), arrival.route, arrival.times.done).id;
   return note_file(channel, arrival.label, path, file);
+}
+
+bool may_be_beginning_again(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
+  Run* root = root_at(channel, arrival.label, arrival.times.latest);
+  if (root == nullptr) return false;
+  const Run& run = branch_at(channel, *root, arrival.route, arrival.times.latest);
+  const GoingBack going_back(channel, arrival, playlist, run);
+  if (!going_back.is_in_doubt() || going_back.remade_file() != nullptr) return false;
+  const Comparison comparison(channel, arrival, playlist, run);
+  const auto [file, sequence] = comparison.first_difference();
+  return file == nullptr || !(comparison.begins_again(sequence) || going_back.is_in_all_copies());
 }
 
 Run& run_of(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
