@@ -25,6 +25,7 @@ namespace asio = boost::asio;
 
 // How long connections are served before the loop's timers and other sockets get a turn.
 constexpr Duration kSlice = 2ms;
+constexpr Duration kLongestSlice = 25ms;
 // What new connections get of a round while the others are behind.
 constexpr Duration kCrowdSlice = kSlice / 8;
 // With fewer connections, clients that ask again as soon as they are answered would be slowed by gathering.
@@ -160,8 +161,9 @@ class EpollServer final : public Server, private Connection::Owner {
     const bool more_events = collect_events();
     const std::uint64_t requests_before = service_.stats.requests;
     serve_urgent();
-    const Instant end = loop_.now() + kSlice;
+    const Instant end = loop_.now() + slice();
     while (!ready_.empty() && loop_.now() < end) advance_first(ready_);
+    if (service_.options.takes_half_the_loop) yielded_at_ = loop_.now();
     if (connections_.size() >= kCrowdToGather && service_.stats.requests > requests_before + 1)
       loop_.gather_work();
     if (ready_.empty() && !more_events) {
@@ -201,6 +203,11 @@ class EpollServer final : public Server, private Connection::Owner {
     } else {
       await_events();
     }
+  }
+
+  Duration slice() const {
+    if (!service_.options.takes_half_the_loop || !was_behind_) return kSlice;
+    return std::clamp(loop_.now() - yielded_at_, kSlice, kLongestSlice);
   }
 
   bool is_connecting() const { return !handshakes_.empty() || !newcomers_.empty(); }
@@ -549,6 +556,7 @@ class EpollServer final : public Server, private Connection::Owner {
   Queue costly_;
   Unproven unproven_;                     // By `awaited_since`.
   std::optional<Instant> backlog_since_;  // No round since has served all that were ready.
+  Instant yielded_at_;
   Handle sweep_timer_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // For callbacks that Asio has already queued.
   bool may_accept_ = false;

@@ -59,6 +59,8 @@ struct ServerOptions {
   // Strangers get little beyond spare time.
   bool faces_strangers = false;
   bool screens_uploads = false;  // For a credential, so that one whose upload is taken is no stranger either.
+  // While requests wait, it gets as much of the loop as all else does. For one whose requests make that work.
+  bool takes_half_the_loop = false;
   std::shared_ptr<const TlsServer> tls;  // Plain HTTP without it.
   ServerLimits limits;
   std::optional<int> filter;       // See ack_filter.h.

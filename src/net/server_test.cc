@@ -362,5 +362,29 @@ TEST_F(ServerTest, AnUrgentRequestPassesThoseThatCameBeforeIt) {
   }
 }
 
+TEST_F(ServerTest, OneThatTakesHalfTheLoopIsNotStarvedByLongTasks) {
+  constexpr std::size_t kClients = 100;
+  options.takes_half_the_loop = true;
+  start();
+  std::list<RawClient> clients;
+  for (std::size_t i = 0; i < kClients; ++i) clients.emplace_back(loop, server->port()).ask(get("/first"));
+  handler.seen.clear();
+  handler.cost = 2ms;
+  for (RawClient& client : clients) client.send(get("/next"));
+  std::size_t tasks = 0;
+  bool has_ended = false;
+  std::function<void()> task = [&] {
+    has_ended = handler.seen.size() == kClients;
+    if (has_ended) return;
+    ++tasks;
+    std::this_thread::sleep_for(20ms);
+    loop.post(task);
+  };
+  loop.post(task);
+  ASSERT_TRUE(eventually([&] { return has_ended; }));
+  // With the usual slice, one request passes between two tasks.
+  EXPECT_LT(tasks, kClients * 3 / 4);
+}
+
 }  // namespace
 }  // namespace tidewave::net

@@ -129,6 +129,7 @@ class OriginService final : public Service, public Node {
         .address = address,
         .faces_strangers = true,
         .screens_uploads = true,
+        .takes_half_the_loop = true,
         .tls = std::move(tls),
         .limits = {.body_size = kLargestUpload},
         .is_urgent = [this](std::string_view path) { return origin_->has_priority(path); }};

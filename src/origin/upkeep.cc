@@ -14,11 +14,14 @@ const metrics::GaugeDef kStored{"tidewave_origin_stored_bytes",
 
 constexpr Duration kTick = 250ms;
 constexpr Duration kSurveyInterval = 4s;
+// While nothing is amiss, a large store is surveyed less often. It would take a fifth of the loop.
+constexpr Duration kSurveyIntervalPerObject = 40us;
 // The third copy of an upload may come this long after its entry.
 constexpr Duration kOnItsWay = 1s;
 // A survey goes in short steps, as uploads wait for each.
 constexpr Duration kStep = 20ms;
 constexpr std::size_t kSurveyedPerStep = 3000;
+constexpr int kRestsPerStep = 9;
 
 // Longer than from a put to the last moment at which its fact can be proposed.
 constexpr Duration kGrace = 60s;
@@ -82,10 +85,17 @@ void Upkeep::fetch_overdue() {
   });
 }
 
+Duration Upkeep::survey_interval() const {
+  if (repair_.missing() > 0 || !store_.works()) return kSurveyInterval;
+  return std::max(kSurveyInterval, kSurveyIntervalPerObject * std::ssize(store_.index()));
+}
+
 void Upkeep::tick() {
-  if (survey_.in_use.empty() && scheduler_.now() - survey_.begun >= kSurveyInterval) begin_survey();
+  if (survey_.in_use.empty() && scheduler_.now() - survey_.begun >= survey_interval()) begin_survey();
+  const Instant began = scheduler_.now();
   continue_survey(kSurveyedPerStep);
-  tick_ = scheduler_.after(survey_.in_use.empty() ? kTick : kStep, [this] { tick(); });
+  const Duration rest = std::clamp(kRestsPerStep * (scheduler_.now() - began), kStep, kTick);
+  tick_ = scheduler_.after(survey_.in_use.empty() ? kTick : rest, [this] { tick(); });
   fetch_overdue();
   repair_.start_batches();
   store_.probe();

@@ -54,6 +54,7 @@ class Upkeep {
     Instant since;
   };
 
+  Duration survey_interval() const;
   void tick();
   void fetch_overdue();
   void begin_survey();
