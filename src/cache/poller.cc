@@ -6,9 +6,6 @@ namespace {
 // Enough for the full rate at a round trip of 150 ms. Beyond it, a query goes only every kSlowInterval.
 constexpr std::size_t kFreelyOpen = 3;
 constexpr Duration kSlowInterval = 400ms;
-// Queries may overlap for this long after an answer. Each open query takes a connection, and more handshakes
-// do not help a parent that is too busy to answer one.
-constexpr Duration kAnswerCountsFor = 1s;
 constexpr Duration kTimeout = 2s;
 
 }  // namespace
@@ -25,7 +22,7 @@ bool Poller::ask(Call query, Done done) {
       transport_.send(parent_.address, std::move(query),
                       [this, id, sent, done = std::move(done)](const Result<http::Response>& response) {
                         open_.erase(id);
-                        if (response) answering_until_ = scheduler_.now() + kAnswerCountsFor;
+                        if (response) answered_at_ = scheduler_.now();
                         done(read_reply(response), sent);
                       });
   return true;

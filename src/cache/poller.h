@@ -23,20 +23,27 @@ class Poller {
 
   const Member& parent() const { return parent_; }
   // Whether it has lately given any answer, of use or not.
-  bool answering(Instant now) const { return now < answering_until_; }
+  bool answering(Instant now) const { return now < answered_at_ + kAnswerCountsFor; }
+
+  // When it last did.
+  Instant answered_at() const { return answered_at_; }
 
   // Sends `query`, made by to_call(), unless too many are open. Says whether it did: only then is `done`
   // called.
   bool ask(Call query, Done done);
 
  private:
+  // Queries may overlap for this long after an answer. Each open query takes a connection, and more
+  // handshakes do not help a parent that is too busy to answer one.
+  static constexpr Duration kAnswerCountsFor = 1s;
+
   Scheduler& scheduler_;
   Transport& transport_;
   Member parent_;
   std::map<std::uint64_t, Handle> open_;
   std::uint64_t asked_ = 0;
   Instant last_sent_;
-  Instant answering_until_ = Instant::min();
+  Instant answered_at_ = Instant::min();
 };
 
 }  // namespace tidewave::cache

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "cache/ranking.h"
 #include "hls/parse.h"
 #include "sim/tree.h"
 #include "support/known_issue.h"
@@ -54,6 +55,11 @@ class Match {
     for (const std::string& sender : from) {
       for (const std::string& receiver : to) world.link(tree.host(sender), tree.host(receiver)).pipe = pipe;
     }
+  }
+
+  void await_upload() {
+    const std::size_t before = uploaded_.size();
+    world.run_until([&] { return uploaded_.size() > before; }, 2 * kRound);
   }
 
   // The longest in milliseconds from an upload until a player had what its playlist lists for it.
@@ -223,6 +229,30 @@ TEST(NarrowLinks, FourHalvedShieldsStallNobody) {
 TEST(NarrowLinks, TwelveHalvedShieldsOfFourSitesStallNobody) {
   expect_no_stall({.shields = 12, .sites = 4, .edges = 8}, 10s,
                   [](Match& match, Tree&) { halve_shields(match, 4); });
+}
+
+// The uplink dips, so the site is given the round only when its hold ends. Just then the edge that is last to
+// become a relay loses its cell, and all shields but one.
+TEST(AHeldRound, ReachesAnEdgeThatLosesItsCellAsItIsReleased) {
+  constexpr std::size_t kShields = 40;
+  for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Match match(seed, {.shields = kShields, .edges = 8});
+    Tree& tree = match.tree;
+    const std::string last = std::ranges::max(tree.edges(), {}, cache::hash_name);
+    match.await_upload();
+    match.narrow(tree.shields(), tree.edges(), 0.02);
+    match.world.run_for(1950ms);
+    match.world.heal();
+    // It searches them in this order.
+    std::vector<Member> shields;
+    for (const std::string& shield : tree.shields()) shields.push_back({shield});
+    const std::string left =
+        cache::Ranking(shields).order(cache::hash_name(last)).at(kShields - 1 - 7 * seed)->name;
+    for (const std::string& node : tree.nodes()) {
+      if (node != left) match.world.cut_both_ways(tree.host(last), tree.host(node));
+    }
+    EXPECT_LE(match.play(4s), 4000) << seed;
+  }
 }
 
 }  // namespace
