@@ -27,7 +27,7 @@ Nothing is sent again once its reply has begun, or while transfers queue. A seco
 
 Seed 40 took 4.1 s before.
 
-**Left.** The five took up to 3.2 s. Three were traced. In one an edge waited for a lossy relay that kept answering, and said that its links were congested. In one both the edge and the second keeper
+**Left then.** The five took up to 3.2 s. Three were traced. In one an edge waited for a lossy relay that kept answering, and said that its links were congested. In one both the edge and the second keeper
 waited for a lossy keeper that trickled. In one the edge could reach a single shield, and I did not find the cause.
 
 **Cost.** Up to four greetings a second to a shield that a fetch finds silent, and now and then a piece twice.

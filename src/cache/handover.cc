@@ -53,15 +53,25 @@ std::size_t Handover::witnesses() const {
   return std::ranges::count_if(behind_, [since](const Neighbour& one) { return one.heard_at > since; });
 }
 
-void Handover::ask(const Member& neighbour, const ProbeRequest& request, Transport::Done done) {
+void Handover::ask(const Member& neighbour, ProbeRequest request, Transport::Done done) {
   Inquiry& inquiry = inquiry_.value();
   ++inquiry.unanswered;
-  inquiry.calls.push_back(transport_.send(neighbour.address,
-                                          {.method = http::Method::kPost,
-                                           .target = std::string(kProbePath),
-                                           .body = Bytes(codec::encode(request)),
-                                           .timeout = request.longest_time() + kResending},
-                                          std::move(done)));
+  request.id = scheduler_.random() | 1;
+  Call call{.method = http::Method::kPost,
+            .target = std::string(kProbePath),
+            .body = Bytes(codec::encode(request)),
+            .timeout = request.longest_time() + kResending};
+  inquiry.questions.push_back({neighbour.address, std::move(call), std::move(done)});
+  send(inquiry.questions.back(), request.longest_time() / 2);
+}
+
+void Handover::send(Question& question, Duration repeat_after) {
+  question.calls.push_back(
+      transport_.send(question.to, question.call, [&question](Result<http::Response> answer) {
+        const Question finished = std::move(question);
+        finished.done(std::move(answer));
+      }));
+  question.repeat = scheduler_.after(repeat_after, [=, this, &question] { send(question, repeat_after); });
 }
 
 void Handover::on_polled(const Member& neighbour, const Result<http::Response>& response) {

@@ -51,10 +51,18 @@ class Handover {
     Member member;
     Instant heard_at = Instant::min();
   };
+  // It is repeated until it is answered, since the link that is in doubt may lose it or the answer.
+  struct Question {
+    Address to;
+    Call call;
+    Transport::Done done;
+    std::vector<Handle> calls;
+    Handle repeat;
+  };
   struct Inquiry {
     ProbeRequest request;
     bool looks_full = false;
-    std::vector<Handle> calls;
+    std::deque<Question> questions;
     std::size_t unanswered = 0;
     std::size_t refusals = 0;
     std::set<std::string> failed_samplers;
@@ -63,7 +71,8 @@ class Handover {
   };
 
   std::size_t witnesses() const;
-  void ask(const Member& neighbour, const ProbeRequest& request, Transport::Done done);
+  void ask(const Member& neighbour, ProbeRequest request, Transport::Done done);
+  void send(Question& question, Duration repeat_after);
   void on_polled(const Member& neighbour, const Result<http::Response>& response);
   void ask_for_sample();
   void on_sampled(const Result<http::Response>& response);

@@ -46,6 +46,7 @@ class HedgedFetch {
   // Whether some of it has lately come from a shield.
   bool is_arriving(Instant now) const;
   bool waits_for(const Address& source) const;
+  bool waits_for_neighbour() const;
   // The two shields that have given most, the busiest first. If it has asked only one, also the next.
   std::vector<Address> busiest_shields() const;
 

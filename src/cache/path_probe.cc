@@ -22,9 +22,15 @@ constexpr Duration kSampleExcess = 75ms;
 constexpr double kLeastSample = 4 << 10;
 // It is taken this often in a row, since a shaped link that has rested lets a burst through.
 constexpr int kSamples = 4;
+constexpr std::size_t kMostRepeats = 32;
+constexpr std::size_t kAnswersKept = 4 * Cell::kCandidates;
 
 Duration time_for_sample(Duration round_trip) {
   return kSampleRoundTrips * round_trip + kNoQueue;
+}
+
+http::Response too_many() {
+  return http::text_response(503, "too many probes are under way");
 }
 
 http::Response no_better() {
@@ -76,15 +82,27 @@ void PathProbe::serve(const http::Request& request, http::Responder responder) {
   if (!asked)
     return responder.send(
         http::text_response(400, "a probe names a few of this cluster's shields, and a fill"));
-  if (probes_.size() >= Cell::kCandidates)
-    return responder.send(http::text_response(503, "too many probes are under way"));
-  const auto probe = probes_.insert(probes_.end(), {std::move(responder), asked->round_trip});
+  if (answer_repeat(asked->id, responder)) return;
+  if (probes_.size() >= Cell::kCandidates) return responder.send(too_many());
+  const auto probe = probes_.insert(probes_.end(), {asked->id, {std::move(responder)}, asked->round_trip});
   if (asked->shields.empty()) {
     probe->paths.push_back({asked->holder});
     return take_sample(probe, asked->sample);
   }
   for (const Address& shield : asked->shields) probe->paths.push_back({shield});
   for (Path& path : probe->paths) poll(probe, path);
+}
+
+bool PathProbe::answer_repeat(std::uint64_t id, const http::Responder& responder) {
+  if (id == 0) return false;
+  if (const auto probe = std::ranges::find(probes_, id, &Probe::id); probe != probes_.end()) {
+    probe->responders.size() < kMostRepeats ? probe->responders.push_back(responder)
+                                            : responder.send(too_many());
+    return true;
+  }
+  const auto answer = std::ranges::find_if(answers_, [id](const auto& one) { return one.first == id; });
+  if (answer != answers_.end()) responder.send(answer->second);
+  return answer != answers_.end();
 }
 
 void PathProbe::poll(Probes::iterator probe, Path& path) {
@@ -112,21 +130,24 @@ void PathProbe::finish_polls(Probes::iterator probe) {
 
 void PathProbe::take_sample(Probes::iterator probe, const std::string& target) {
   Path& path = probe->paths.front();
-  path.next =
-      transport_.send(path.shield, {.target = target, .timeout = time_for_sample(probe->round_trip)},
-                      [this, probe, &path, target](const Result<http::Response>& response) {
-                        const int status = response ? response->status : 0;
-                        if (status == 404)
-                          return finish(probe, http::text_response(404, "the shield lacks the sample"));
-                        if (status != kStatusPiece) return finish(probe, no_better());
-                        ++path.answers < kSamples ? take_sample(probe, target) : finish(probe, {});
-                      });
+  const Instant deadline = scheduler_.now() + time_for_sample(probe->round_trip);
+  path.next = transport_.send(
+      path.shield, {.target = target, .timeout = time_for_sample(probe->round_trip)},
+      [this, probe, &path, target, deadline](const Result<http::Response>& response) {
+        const int status = response ? response->status : 0;
+        if (status == 404 || (!response && scheduler_.now() < deadline))
+          return finish(probe, http::text_response(404, "the shield is down, or lacks the sample"));
+        if (status != kStatusPiece) return finish(probe, no_better());
+        ++path.answers < kSamples ? take_sample(probe, target) : finish(probe, {});
+      });
 }
 
-void PathProbe::finish(Probes::iterator probe, http::Response answer) {
-  const http::Responder responder = std::move(probe->responder);
+void PathProbe::finish(Probes::iterator probe, const http::Response& answer) {
+  const std::vector<http::Responder> responders = std::move(probe->responders);
+  if (answers_.size() == kAnswersKept) answers_.pop_front();
+  answers_.emplace_back(probe->id, answer);
   probes_.erase(probe);
-  responder.send(std::move(answer));
+  for (const http::Responder& responder : responders) responder.send(answer);
 }
 
 }  // namespace tidewave::cache

@@ -2,10 +2,11 @@
 // better.
 //
 // The neighbour POSTs a ProbeRequest to kProbePath. 200 says that the sample came in time, or every poll of
-// the shields that its body names. 404 says that the shield lacks the sample, and any other answer that the
-// way is no better. Belongs to one loop.
+// the shields that its body names. 404 says that the shield is down or lacks the sample, and any other answer
+// that the way is no better. A request that is repeated gets the answer of the first. Belongs to one loop.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <vector>
@@ -38,6 +39,7 @@ struct ProbeRequest {
   // in time.
   Address holder;
   std::string sample;
+  std::uint64_t id = 0;  // The same in repeats. Zero: from an earlier release.
 };
 
 class PathProbe {
@@ -57,7 +59,8 @@ class PathProbe {
     Handle next;
   };
   struct Probe {
-    http::Responder responder;
+    std::uint64_t id = 0;
+    std::vector<http::Responder> responders;
     Duration round_trip{};
     std::vector<Path> paths;
   };
@@ -66,13 +69,15 @@ class PathProbe {
   void poll(Probes::iterator probe, Path& path);
   void finish_polls(Probes::iterator probe);
   void take_sample(Probes::iterator probe, const std::string& target);
-  void finish(Probes::iterator probe, http::Response answer);
+  void finish(Probes::iterator probe, const http::Response& answer);
+  bool answer_repeat(std::uint64_t id, const http::Responder& responder);
 
   Scheduler& scheduler_;
   Transport& transport_;
   std::function<Call()> poll_;
   std::vector<Member> shields_;
   Probes probes_;
+  std::deque<std::pair<std::uint64_t, http::Response>> answers_;  // The last few, by id.
 };
 
 }  // namespace tidewave::cache

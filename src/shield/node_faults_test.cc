@@ -215,6 +215,21 @@ TEST(AnEdgeThatWasCutOff, DoesNotTakeItsBacklogForAFullLink) {
   }
 }
 
+// The second relay has met a queue too, so it would take the first one's last word for a full link.
+TEST(ARelayThatHasMetQueues, IsLeftOnceItHearsNoShield) {
+  for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Trial trial(seed, 2);
+    sim::Host& first = *trial.spoil_relays(1).front();
+    trial.world.link(trial.tree.shields[0].host, trial.sound[0]->host).delay = 80ms;
+    for (Tree::ShieldNode& shield : trial.tree.shields) trial.world.link(shield.host, first).delay = 120ms;
+    for (std::size_t track = 0; track < kSizes.size(); ++track) trial.tree.broadcast.publish(track, 1000);
+    trial.world.run_for(400ms);
+    for (Tree::ShieldNode& shield : trial.tree.shields) trial.world.cut_both_ways(shield.host, first);
+    trial.play(2);
+    EXPECT_LE(trial.slowest / 1ms, 2360) << seed;
+  }
+}
+
 Duration play_with_three_lossy_relays(Trial& trial) {
   for (sim::Host* relay : trial.spoil_relays(3)) trial.lose_packets(*relay, 0.2);
   trial.play(12);
