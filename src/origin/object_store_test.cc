@@ -32,6 +32,17 @@ class Store : public testing::Test {
   const sim::MemoryDisk::Image good{{path, "a slate"}};
 };
 
+TEST(HungDisk, HoldsNoMoreCopiesInMemoryThanTheOriginMayBuffer) {
+  constexpr std::size_t kCopy = 8 << 20;
+  Trio trio;
+  trio.settings.ingest.max_buffered.bytes = 8 * kCopy;
+  ASSERT_TRUE(trio.form());
+  trio.host(2).disk().sync_time = 1h;
+  for (char file = 'a'; file < 'm'; ++file)
+    ASSERT_EQ(trio.upload(0, fmt::format("{}.ts", file), std::string(kCopy, file)).status, 200);
+  EXPECT_GT(trio.metric(2, "tidewave_origin_write_failures_total"), 0);
+}
+
 TEST_F(Store, ACopyThatCannotBeReadSurvivesAPutThatFails) {
   host.disk().restore(good);
   open();
