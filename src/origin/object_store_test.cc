@@ -40,7 +40,7 @@ TEST(HungDisk, HoldsNoMoreCopiesInMemoryThanTheOriginMayBuffer) {
   trio.host(2).disk().sync_time = 1h;
   for (char file = 'a'; file < 'm'; ++file)
     ASSERT_EQ(trio.upload(0, fmt::format("{}.ts", file), std::string(kCopy, file)).status, 200);
-  EXPECT_GT(trio.metric(2, "tidewave_origin_write_failures_total"), 0);
+  EXPECT_GT(trio.metric(2, "tidewave_origin_object_write_failures_total"), 0);
 }
 
 TEST_F(Store, ACopyThatCannotBeReadSurvivesAPutThatFails) {
