@@ -21,6 +21,7 @@ An origin that had heard no peer yet also advised giving the entries up, though 
 
 **What is left:** `sessions-outlive-a-restore`. If every node is stopped and the origins start on a backup, nothing in the cluster remembers the later entries, and a player need not say what it has seen.
 Its requests are then the same as those of a session that paused before the backup, which must be served. So no rule can refuse only the first, and the runbook ends both by replacing the session key.
+Sessions that had expired work again too, as their expiry is a time on the stream clock.
 On empty folders a new history could be told from the old if tokens named it, but that is a case of the same loss with the same remedy, and needs a new form of token.
 
 **Tests.** `Restoring.*` and `FollowerTest.RefusesTheSnapshotOfAForkThatListsOtherSegments`. With the fix the tester's script joined in 0 of 15 and 0 of 8 starts.

@@ -607,3 +607,94 @@ All 137 ran once: 111 on c5f2908 and the rest on 8070ae9. 128 showed their bug f
 | `players-4` ended with an error and no verdict, while the machine was overloaded | It was not run again |
 
 `promises-3` and `promises-4` look for a ceiling under a name that has changed, so they cannot see one. Copies that read the new name saw none.
+
+## The check of 3f7d5cb, and three testers
+
+Three testers, models that had written none of the code, each had about an hour on the unchanged program: one for the core, one for packagers and players, and one for the operator's tools. They read the code for ways to break a promise,
+and showed each find on real processes with a control. **They made 41 reports, some with several parts and three of them twice.** Many needed no fault at all. Each bug's entry names its finder.
+The seeded runs below met none of them: their packagers and operators never did the things that mattered, such as playing an ad twice or restoring a backup.
+
+| | Held | Broke | Void |
+|---|---|---|---|
+| The second recorder (R), seeds from 871001 and 872001 | 38 | 9 | 5 |
+| `tests/outside` (O), seeds from 873000 | 7 | 6 | 10 |
+
+Each cell has the broken and the judged cases of a check. In brackets are misses near a lag, which are not counted. The power cuts dropped unsynced writes, on copies of ext4 images.
+
+| | Broken of judged |
+|---|---|
+| P1 | R bytes 0 of 175680; O bytes 0 of 2770514 |
+| P2 | R whole bodies 0 of 602138; O wholeBodies 0 of 1392005 |
+| P3 | Spot checks 0 of 120 |
+| P4 | R on two disks 0 of 51822; O storedTwice 0 of 15909; Power cuts 0 of 1370 |
+| P5 | R 200 is true 0 of 72051; R acknowledged is listed 0 of 32013; O repliesAreTrue 0 of 34210 |
+| P6 | Power cuts 0 of 533 |
+| P7 | R old segment in 4 s 0 of 48005; O noErrors 0 of 1384682 |
+| P8 | R upload in 1 s 0 of 106074 (+105); O publishing 0 of 88477 (+2827) |
+| P9 | R repaired in 30 s 0 of 598; O repairedInTime 0 of 180 (+1) |
+| P10 | R repaired means whole 0 of 711; O repairIsReal 0 of 180; O rotShows 0 of 1 |
+| P11 | R any two disks are enough 0 of 52; R nothing lost when all die 0 of 21308; O nothingLost 0 of 35736; Power cuts 0 of 1392 |
+| P12 | R not refused 0 of 185609; O neverRefused 18 of 108285 |
+| P13 | R faithful 0 of 225718; O faithful 48 of 1721029; O lateRunsStayWhole 0 of 7314 |
+| P14 | Spot checks 0 of 6 |
+| P15 | O backupTakesOver 0 of 1033 (+18) |
+| P16 | R end in 4 s 0 of 39; O endsAreReal 0 of 1134; O endsShow 0 of 511 |
+| P17 | Spot checks 0 of 24 |
+| P18 | Spot checks 0 of 5 |
+| P19 | R never backwards 0 of 403482; O neverBackwards 0 of 1089858 |
+| P20 | R entries stay 0 of 3693475; O entriesStay 0 of 267956 |
+| P21 | R fetchable in 4 s 0 of 7805 (+22); O fourSeconds 0 of 108789 (+762); O idleEdgesShow 2 of 185 (+4) |
+| P22 | R answered 1 of 264567; R playlist not refused 0 of 364123; O answered 0 of 156676 (+8332) |
+| P23 | Spot checks 0 of 483 |
+| P24 | R blocking reload 0 of 4085; O reloadsBlock 0 of 859; O formsAgree 0 of 2632; Spot checks 0 of 36 |
+| P25 | R no stalls 5 of 4329 (+5); O noStalls 0 of 5214 (+386) |
+| P26 | R master is 200, 302 or 503 0 of 63283; O admission 0 of 14268; O retriesAreShort 0 of 1507 |
+| P27 | R admitted while there is room 0 of 36053; O fleetIsUsed 0 of 9306 (+6); O roomIsUsed 0 of 1826 |
+| P28 | O reserveIsKept 0 of 4847 |
+| P29 | R no causeless lowering 0 of 310025; O bitrateIsKept 0 of 2336; O ceilingHolds 0 of 2013 |
+| P30 | R no redirect to an edge dead for 1 s 6 of 2708 (+1); R redirects are sound 0 of 19040; O redirectsAreSound 0 of 7968; O redirectsLeadToLife 0 of 5905 (+3) |
+| P31 | Spot checks 0 of 18 |
+| P32 | Spot checks 0 of 9 |
+| P33 | Not judged |
+| P34 | O Start-up (runs) 0 of 8 (+15); O Segment wait (runs) 0 of 7 (+16); O Publish to fetched (runs) 1 of 6 (+17) |
+| P35 | O fetchesAddUp 0 of 19093; O originFetches 0 of 159 |
+| P36 | Spot checks 0 of 3 |
+| P37 | Not judged |
+| P38 | Spot checks 0 of 21 |
+| P39 | Spot checks 0 of 22 |
+| P40 | O noCrashes 0 of 336 |
+| P41 | R recovers by itself 0 of 41; Spot checks 0 of 3 |
+| P42 | Spot checks 0 of 24 |
+| P43 | Spot checks 0 of 48 |
+| P44 | Spot checks 0 of 72 |
+| P45 | Spot checks 0 of 51 |
+| P46 | Not judged |
+| P47 | Spot checks 0 of 12 |
+| P48 | Spot checks 0 of 24 |
+| P49 | Spot checks 0 of 4 |
+| P50 | R a node is ready again in 4 s 0 of 3070 (+4); O readyInTime 0 of 749 (+5); Spot checks 0 of 33 |
+| P51 | Spot checks 0 of 9 |
+| P52 | Spot checks 0 of 22 |
+| P53 | Not judged |
+| P54 | R end holds 0 of 232; R orders succeed 0 of 341; R take-down holds 0 of 334; R uploads barred 0 of 3123; O ordersHold 0 of 192; O ordersSucceed 0 of 88 |
+| P55 | Spot checks 0 of 33 |
+| P56 | Spot checks 0 of 3 |
+| P57 | Spot checks 0 of 18 |
+| P58 | Not judged |
+
+None of the broken cases was reproduced by itself.
+
+| Row | Seeds | What it looked like |
+|---|---|---|
+| P12 | 873006, 873010, 873016 | `unnamed-first-segment-refused` |
+| P12, P21 | 873018, 873020, 873021 | Late packagers on an overloaded machine. Not traced |
+| P13 | 873021, 873018 | A lagging backup repeated media, which the manual allows. And the last audio segment was repeated while the main was on air for one segment |
+| P22 | 871016 | One master had no answer in 2 s. Not traced |
+| P25 | 871018, 872002, 872016, 872021 | Two faulty edges in a row, as in `too-little-buffered` |
+| P30 | 871015, 872011, 872014, 872018 | Redirects to an edge in a crash loop, which the recorder counts as dead throughout |
+| P34 | 873006 | Publish to fetched took 1,221 ms at p99 |
+
+Of 83 repros of earlier bugs, 80 showed them fixed and three gave no verdict.
+
+**Seen and not changed.** While all origins are down an edge lets the stream clock run on, so a session can expire and work again afterwards, for the time that the clock had stood still.
+By reading only: an origin that cannot join still takes copies and deletes none, and one whose reads hang stops scrubbing but stays ready.

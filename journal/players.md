@@ -193,3 +193,8 @@ For the faults that `docs/players.md` lists.
 | GStreamer, on fMP4 | When timestamps begin again it waits until they pass the old ones. | `qtdemux_parse_moof` prefers a segment's own time to the playlist's, and neither HLS demuxer shifts it at a discontinuity. |
 | GStreamer's old `playbin`, on fMP4 | It starts late by as much as has slid out of the playlist, so it can join only a young event. | `gst_m3u8_update` counts from 0 at the first entry, whatever the segments' own times. |
 | GStreamer's old `playbin`, on fMP4 | Up to 1 start in 70 hangs, if it switches rendition before its first picture. | Not found. |
+
+## A rewind that Shaka Player once ignored
+
+On a loaded machine, one run of the players' test set Shaka Player's position back and it went on playing at the live end. 101 further tries, five at a time on two busy cores, with every change of position logged, all rewound.
+The cause is not known.
