@@ -13,3 +13,12 @@ An edge with under about 80 viewers has too few deliveries to tell in time, and 
 
 **Open,** as `slow-provider`. The site is still lowered in 72% of them. With half of the viewers throttled, the others stall in 35 of 200 seeds.
 The second reader also throttled a quarter on a link that a crowd had filled, and on one that had just narrowed: 10 and 33 of 100 stalled, about as before.
+
+**A second attempt.** Among 20 votes, half being late passed for nearly all now and then. That now takes 60 votes. With half of the viewers throttled, the others stalled in 19 of 150 seeds against 32, and in 25 of 200 fresh ones.
+
+| Also tried, on 150 seeds | Lowered, at 30% slow | Others stall, at half | Why not |
+|---|---|---|---|
+| As it was | 107 | 32 | |
+| No ceiling while the fault may be a provider's | 53 | 36 | More stalls |
+| The link is not full while it may be | 2 | 12 | A link that had narrowed stalled once, and a crowd overfilled one |
+| Nor while under half are late | 9 | 30 | It saves only picture. By reasoning, a link that queues each flow apart makes just the large renditions late, and would go unnoticed |

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
+
 namespace tidewave::overload {
 namespace {
 
@@ -111,6 +113,57 @@ TEST_F(Control, AnEdgeThatItsViewersHaveJustFilledOffersNone) {
     run(3s, {viewers, 1, viewers < kFewestViewers});
     run(2s, {viewers, 0.2});
     EXPECT_EQ(decision_.spare, 0) << viewers;
+  }
+}
+
+TEST_F(Control, ALoopWhoseRequestsKeepWaitingAdmitsNobodyAndKeepsAReserve) {
+  situation_ = {.viewers = 10'000};
+  run(3s, {10'000, 1, true});
+  EXPECT_EQ(decision_.allowance.places_while_joining, 0);
+  EXPECT_LE(decision_.allowance.places, 8'500);
+}
+
+TEST_F(Control, TheRoomThatStopsHaveShownDoesNotGrowInLulls) {
+  situation_ = {.viewers = 10'000};
+  run(3s, {.serves = 10'000, .has_queue = true, .tick = 120ms});
+  situation_.viewers = 9'000;
+  const auto places_after_lulls = [&](int count) {
+    for (; count > 0; --count) {
+      run(kTick, {.serves = 9'000, .has_queue = true, .tick = 120ms});
+      run(5s, {9'000, 0.15});
+    }
+    return decision_.allowance.places;
+  };
+  EXPECT_LE(places_after_lulls(1), 10'000);
+  KNOWN_ISSUE("sudden-loss", { EXPECT_LE(places_after_lulls(10), 10'000); });
+}
+
+TEST_F(Control, TheRoomThatStopsHaveShownIsForgottenWhenAllDelayHasGone) {
+  situation_ = {.viewers = 10'000};
+  run(2s, {.serves = 10'000, .has_queue = true, .tick = 120ms});
+  situation_.viewers = 9'000;
+  run(11s, {9'000, 0.15});
+  KNOWN_ISSUE("crowd-refused-with-room", { EXPECT_GT(decision_.allowance.places, 40'000); });
+  run(11s, {9'000, 0.15});
+  EXPECT_GT(decision_.allowance.places, 40'000);
+}
+
+TEST_F(Control, NoRoomIsLearntFromAPauseOrASmallAudience) {
+  situation_ = {.viewers = 10'000};
+  run(5s, {10'000, 0.15});
+  run(5s, {.serves = 10'000, .has_queue = true, .tick = 5s});
+  run(3s, {10'000, 0.15});
+  EXPECT_GT(decision_.allowance.places, 40'000);
+  situation_.viewers = 100;
+  run(5s, {.serves = 100, .tick = 120ms});
+  EXPECT_GT(decision_.allowance.places, 100);
+}
+
+TEST_F(Control, AQuotaThatIsNearlySpentKeepsAReserve) {
+  for (const double quota : {0.5, 0.9}) {
+    situation_ = {.vitals = {.quota = quota}, .viewers = 1000};
+    run(3s, {1000, 0.1});
+    EXPECT_EQ(decision_.allowance.places > 1000, quota == 0.5);
   }
 }
 

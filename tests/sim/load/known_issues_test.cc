@@ -141,6 +141,16 @@ TEST(AnEdge, NoticesWithinASecondThatItsLinkCarriesSevenTenthsOfTheDemand) {
   KNOWN_ISSUE("sudden-loss", { expect_no_miss("mild-loss-is-noticed"); });
 }
 
+TEST(AnEdge, AsksForACeilingWithinASecondOfAHalving) {
+  for (const std::string_view name : {"halving-is-answered", "answered-after-a-rush"})
+    KNOWN_ISSUE("sudden-loss", { expect_no_miss(name); });
+}
+
+TEST(NobodyIsHeldUpForLong, WhenPathsGrowLonger) {
+  for (const std::string_view name : {"delay-a-fifth", "delay-most", "delay-all"})
+    KNOWN_ISSUE("delay-looks-like-a-full-link", { expect_no_miss(name); });
+}
+
 TEST(NobodyIsLowered, WhenAllPathsGrowLonger) {
   KNOWN_ISSUE("delay-looks-like-a-full-link", { expect_no_miss("longer-path"); });
 }
