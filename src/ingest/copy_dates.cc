@@ -22,6 +22,11 @@ std::optional<Duration> offset_of(const FeedClock& clock, const MediaPlaylist& p
          *segment.date;
 }
 
+// Otherwise that offset is a guess, as lengths vary and dates may jump.
+bool overlaps(const FeedClock& clock, const MediaPlaylist& playlist) {
+  return playlist.first <= clock.sequence && clock.sequence < playlist.next();
+}
+
 Duration offset_by(const FeedClock& clock, RouteId route) {
   const Duration* known = find_note(clock.offsets, route);
   return known == nullptr ? 0s : *known;
@@ -74,8 +79,11 @@ void tie_to_run(Run& run, const Arrival& arrival, const MediaPlaylist& playlist)
       continue;
     }
     // What the route's dates are off by on the feed's own clock.
-    if (const auto shown = offset_of(feed.clock, playlist); shown && !feed.newest.contains(arrival.route))
+    if (const auto shown = offset_of(feed.clock, playlist); shown && !feed.newest.contains(arrival.route)) {
+      feed.clock.is_loose = !overlaps(feed.clock, playlist);
+      if (feed.clock.is_loose) return;
       feed.clock.offsets[arrival.route] = std::chrono::abs(*shown) > kJitter ? *shown : 0s;
+    }
     return set_offset(feed, arrival.route, offset_by(other.clock, arrival.route));
   }
   if (likely) set_offset(feed, arrival.route, *likely);
@@ -102,9 +110,8 @@ MediaPlaylist on_clock_of(Run& run, const Arrival& arrival, MediaPlaylist playli
   const Duration* known = find_note(clock.offsets, route);
   Duration offset = known == nullptr ? 0s : *known;
   if (const std::optional<Duration> shown = offset_of(clock, playlist)) {
-    const bool overlaps = playlist.first <= clock.sequence && clock.sequence < playlist.next();
     const bool copies_differ =
-        overlaps && route != clock.route && std::chrono::abs(*shown - offset) > kJitter;
+        overlaps(clock, playlist) && route != clock.route && std::chrono::abs(*shown - offset) > kJitter;
     const bool is_set_right = offset > kLongestStepBack && offset - *shown > kLongestStepBack;
     if (copies_differ || is_set_right || *shown - offset > kLongestStepBack) {
       offset = *shown;

@@ -254,6 +254,33 @@ TEST_F(Entries, CopiesWithClocksOfTheirOwnKeepALadderInStep) {
   }
 }
 
+// Playlists with no entry in common cannot be compared, as lengths vary and dates may jump.
+TEST_F(Entries, OnePackagerBehindABalancerKeepsItsDatesThoughEachPlaylistHasOneEntry) {
+  for (const std::uint64_t seed : seeds(40)) {
+    varied::Dice roll(seed, "balancer");
+    Rig own;
+    std::vector<int> starts;
+    for (int number = 0, second = 0; number < 5; ++number) {
+      const int length = 1 + roll.below(3);
+      own.wait(length * 1s);
+      for (const char* name : {"a", "v"}) {
+        Encoder encoder = run(1, name).at(roll.below(kOrigins));
+        std::tie(encoder.window, encoder.seconds, encoder.tags[number]) = std::tuple(1, length, dated(second));
+        encoder.rig = &own;
+        encoder.start_push(number);
+      }
+      starts.push_back(std::exchange(second, second + length));
+    }
+    own.wait(3s);
+    for (const auto& track : own.event().tracks) {
+      std::vector<int> listed;
+      for (Number number = track->first; number < track->next; ++number)
+        listed.push_back(static_cast<int>(track->at(number).date.value().time_since_epoch() % 1min / 1s));
+      EXPECT_EQ(listed, starts) << "seed " << seed;
+    }
+  }
+}
+
 TEST_F(Entries, DatesThatBeginAgainAfterAnOutageGoOnFromTheLast) {
   broadcast({dating(run(1), 0)}, 0, 2);
   Encoder back = dating(run(1), 0, "1970-01-01T00:00");
