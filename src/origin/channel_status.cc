@@ -57,7 +57,7 @@ void add_lowering_problem(const std::string& name, const timeline::Event& event,
   if (stuck == nullptr) return;
   status.problems.push_back(
       {Problem::Severity::kNotice,
-       fmt::format("{}: cannot be lowered below {} bit/s, as lower variants have "
+       fmt::format("{}: cannot be lowered below {} bit/s, as lower variants lag, have "
                    "other PIDs, audio or segment lengths, or cannot be read (see `splice_encrypted`)",
                    name, stuck->bandwidth)});
 }

@@ -119,6 +119,8 @@ struct Policy {
   bool may_raise_target() const { return format >= 3; }
   // Nothing is lowered from or to a slot whose time is in doubt.
   bool heeds_doubt() const { return format >= 4; }
+  // Nothing is lowered to a variant that lags.
+  bool heeds_lag() const { return format >= 4; }
   // A gap after a discontinuity has the date of the other tracks, and not of its own last slot.
   bool dates_gaps_by_period() const { return format >= 4; }
   // A stand-in with another init segment is a gap to players that keep their first.

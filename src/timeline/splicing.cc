@@ -42,6 +42,19 @@ bool can_stand_in(const Event& event, TrackId track, TrackId source, Number numb
   return can_splice(own.at(number - 1), other.at(restarts ? number - 1 : number));
 }
 
+bool lags_behind(const Event& event, TrackId source, TrackId track) {
+  // A little more than a lost segment takes to get its stand-in.
+  constexpr Duration kLongestWait = 3s;
+  const Track& own = *event.tracks[track];
+  const Track& other = *event.tracks[source];
+  if (!event.policy.heeds_lag() || own.blocks.empty() || other.blocks.empty()) return false;
+  const auto has_waited = [&](Number number, StreamClock until) {
+    return number < own.next && own.at(std::max(number, own.first)).added + kLongestWait < until;
+  };
+  return own.newest().placement.family == other.newest().placement.family &&
+         (has_waited(other.next - 1, other.newest().added) || has_waited(other.next, own.newest().added));
+}
+
 const Variant& lowered_variant(const Event& event, const Variant& variant, std::uint64_t ceiling) {
   const Master& master = *event.master;
   if (!event.policy.checks_splices()) return master.within(variant, ceiling);
@@ -52,7 +65,8 @@ const Variant& lowered_variant(const Event& event, const Variant& variant, std::
   for (const Variant& other : master.variants) {
     const Slot& newest = event.tracks[other.track]->newest();
     if (ladder_of(other) != ladder_of(variant) || newest.placement.family != own.placement.family ||
-        own.placement.doubted || newest.placement.doubted || !can_splice(own, newest))
+        own.placement.doubted || newest.placement.doubted || !can_splice(own, newest) ||
+        lags_behind(event, other.track, variant.track))
       continue;
     const std::uint64_t peak = peak_bandwidth(master, other.track);
     if (best_peak <= ceiling ? peak <= ceiling && peak > best_peak : peak < best_peak) {

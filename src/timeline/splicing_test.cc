@@ -39,6 +39,34 @@ TEST_F(Splicing, LowersToTheLowestVariantWithTheSameSignature) {
   EXPECT_EQ(lowered_variant(event(), event().master->variants[1], 1).track, 1);
 }
 
+TEST_F(Splicing, PassesOverAVariantThatLagsUntilItHasCaughtUp) {
+  const auto publish_with = [&](int lowest) {
+    clock += 2s;
+    commit({next_segment(1), next_segment(2)});
+    for (int count = 0; count < lowest; ++count) commit({next_segment(0)});
+  };
+  for (const int lowest : {0, 0, 0, 1, 1}) publish_with(lowest);
+  commit({SetCeiling{"north", 1}});
+  for (const char* listed : {"2222221", "22222211"}) {
+    publish_with(1);
+    EXPECT_EQ(sources(), listed);
+  }
+  publish_with(4);
+  publish_with(1);
+  EXPECT_EQ(sources(), "2222221110");
+}
+
+TEST_F(Splicing, LeavesAVariantThatFallsBehindWhileItIsListed) {
+  commit({SetCeiling{"north", 1}});
+  for (int second = 1; second <= 60; ++second) {
+    clock += 1s;
+    if (second % 2 == 0) commit({next_segment(1), next_segment(2)});
+    if (second % 3 == 0) commit({next_segment(0)});
+    ASSERT_GE(std::ssize(sources()) + 3, event().tracks[2]->next) << second;
+  }
+  EXPECT_THAT(sources(), testing::MatchesRegex("20+1+"));
+}
+
 TEST_F(Splicing, BytesThatAreNotMediaMatchAnything) {
   publish({0, 7, 9});
   commit({SetCeiling{"north", 1}});
