@@ -160,9 +160,10 @@ TEST(RareBroadcasts, ARenditionThatIsLateEndsWithTheOthers) {
 }
 
 // In the first, one process is two runs, and the one on air must keep its files. In the second, a dead
-// process's init segment came by another route than the run's own.
+// process's init segment came by another route than the run's own. In the third, a row's only segment
+// waits while the other renditions pass it with gaps.
 TEST(RareBroadcasts, AnUnnamedRunComesOutRightAfterNoOriginWasInReach) {
-  for (const int seed : {340002556, 340001434}) {
+  for (const int seed : {340002556, 340001434, 510013202}) {
     EXPECT_EQ(Broadcast(seed, kSettings.at("stall"), false).findings.wrong, std::set<std::string>()) << seed;
   }
 }
