@@ -31,4 +31,7 @@ Each has a test that is expected to fail. In each, two histories bring the same 
 | 202 for a rewritten segment's playlist | One process wrote a name twice | A restart whose first segments were lost |
 | An fMP4 run after a long pause | It paused | A restart whose init segment and first segments were lost |
 
+Nor do `mfhd` and `tfdt` show that a run only paused. We ran ffmpeg four times, in two sizes and profiles, from zero and with a fixed `-output_ts_offset`. Each pair had different init segments,
+and the same sequence number and decode times of sound and pictures in all six segments. So a restart's segment goes on from the old run's just as its own would.
+
 The bytes do not help with a first segment: every process gives it the same timestamps. Taking it on an init segment's evidence was wrong in 2 of 600 broadcasts with stalls, so the twin does occur.

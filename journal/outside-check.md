@@ -576,7 +576,7 @@ These runs cannot tell the product's share from that of the missing cores.
 
 | Row | Seed | What broke | State |
 |---|---|---|---|
-| P13 | 46046 | **A wrong listing.** With two origins faulty, an unnamed packager without dates died with its uploads 6 s behind. Two renditions of its next run were listed one number apart, for both of that run's segments. Their first playlists had come in the same millisecond | Open. Not traced, and no test |
+| P13 | 46046 | **A wrong listing.** With two origins faulty, an unnamed packager without dates died with its uploads 6 s behind. Two renditions of its next run were listed one number apart, for both of that run's segments. Their first playlists had come in the same millisecond | They were in step: [a third repeated its segment](bug-repeat-at-a-restart.md) |
 | P12 | 45114 | A restart's first playlist overtook its segment and got 409 after 0.5 s. The segment was then published | `unnamed-replies-in-doubt` |
 | P22 | 45114 | An edge gave a redirected newcomer no answer in 2 s. The clients lagged by up to 409 ms meanwhile | Open. Not traced |
 | P25 | 46033 | A viewer with one segment stalled for 1.6 s on an edge that stuttered | Like `too-little-buffered` |

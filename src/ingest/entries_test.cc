@@ -265,7 +265,8 @@ TEST_F(Entries, OnePackagerBehindABalancerKeepsItsDatesThoughEachPlaylistHasOneE
       own.wait(length * 1s);
       for (const char* name : {"a", "v"}) {
         Encoder encoder = run(1, name).at(roll.below(kOrigins));
-        std::tie(encoder.window, encoder.seconds, encoder.tags[number]) = std::tuple(1, length, dated(second));
+        std::tie(encoder.window, encoder.seconds, encoder.tags[number]) =
+            std::tuple(1, length, dated(second));
         encoder.rig = &own;
         encoder.start_push(number);
       }

@@ -1,6 +1,7 @@
 // What playlists say around a restart, a stand-in and a change of master.
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
 #include "timeline/broadcast_fixture.h"
 #include "timeline/offered_master.h"
 
@@ -71,6 +72,12 @@ TEST(ShortAtARestart, PicturesInMpegTsAreRepeatedForAllButChromium) {
 TEST(ShortAtARestart, PicturesInFmp4AreRepeatedForAll) {
   const Broadcast match = left_short(Format::kMp4);
   EXPECT_THAT(match.playlist({.skips_gaps = true}), Not(HasSubstr("#EXT-X-GAP")));
+}
+
+TEST(ShortAtARestart, NoSegmentIsListedTwice) {
+  const Broadcast match = left_short(Format::kTs);
+  const ObjectName again = ObjectName::of(0, 2, match.event().tracks[0]->at(1).object);
+  KNOWN_ISSUE("repeat-at-a-restart", { EXPECT_THAT(match.playlist({0}), Not(HasSubstr(again.text()))); });
 }
 
 TEST(LostPictures, InFmp4AreRepeatedForChromiumAlone) {
