@@ -1,6 +1,7 @@
 #include "ingest/request_times.h"
 
 #include <algorithm>
+#include <array>
 
 #include "ingest/limits.h"
 
@@ -26,6 +27,13 @@ bool has_closed(const http::SocketCounters& socket) {
 
 }  // namespace
 
+bool came_via_proxy(const http::Request& request) {
+  constexpr std::array kMarks{"Via",       "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto",
+                              "X-Real-IP"};
+  return request.via_proxy ||
+         std::ranges::any_of(kMarks, [&](const char* name) { return !request.header(name).empty(); });
+}
+
 LocalTimes times_of(const http::Request& request, const http::Responder& responder, Instant now) {
   const http::SocketCounters socket = responder.socket_counters();
   // A tick must not reorder requests that were read at once.
@@ -33,7 +41,7 @@ LocalTimes times_of(const http::Request& request, const http::Responder& respond
     return now - (age > kTick ? age - kTick : std::min(age, Duration()));
   };
   const Instant done = ago(socket.input_age);
-  if (request.via_proxy) return {done, done, done, done};
+  if (came_via_proxy(request)) return {done, done, done, done};
   auto& state = responder.connection_state();
   if (!state) {
     // Nothing has been sent on it since it opened, or since a handshake that the client then went on from.

@@ -17,6 +17,10 @@ struct LocalTimes {
   bool is_overdue = false;  // So that time is far longer than a round trip.
 };
 
+// Whether the connection is an HTTP proxy's, whose times say nothing of the sender. Anybody may say so, as
+// that only makes ingest more careful.
+bool came_via_proxy(const http::Request& request);
+
 // Call for every request of a connection, before it is answered.
 LocalTimes times_of(const http::Request& request, const http::Responder& responder, Instant now);
 // Call at `in_doubt_until`.

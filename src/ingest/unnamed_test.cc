@@ -330,6 +330,30 @@ TEST_F(Unnamed, BehindAProxyARestartIsRefusedUntilAllThatMayBeHeldUpHasCome) {
   EXPECT_THAT(listed(0), EndsWith("a39 | b15 b16 b17 b18"));
 }
 
+// The proxy holds the dead process's init segment until the next one's has passed.
+TEST_F(Unnamed, AProxysHeaderKeepsADeadProcesssInitSegmentFromTheNextRun) {
+  const auto play = [&](const char* header) {
+    channel = header;
+    const auto pass = [&](std::string_view path, std::string body) {
+      await(send(http::Method::kPut, fmt::format("/ingest/{}/{}", channel, path), std::move(body), 0,
+                 {{header, "192.0.2.1"}}));
+    };
+    pass("init.mp4", "own");
+    wait(500ms);
+    pass("init.mp4", "dead");
+    for (int number = 0; number < 3; ++number) {
+      wait(1500ms);
+      pass(mp4.segment_path(number), std::to_string(number));
+      pass(mp4.path(), mp4.playlist(number));
+    }
+    return with_inits();
+  };
+  for (const char* header : {"Via", "Forwarded", "X-Forwarded-For", "X-Real-IP"})
+    EXPECT_EQ(play(header), "") << header;
+  // Its twin: one process with no proxy, which replaces its init segment.
+  KNOWN_ISSUE("unnamed-behind-unseen-proxy", { EXPECT_EQ(play("None"), ""); });
+}
+
 TEST_F(Unnamed, AnOldUploadDoesNotPutTheEndOff) {
   broadcast({a}, 0, 6);
   a.end(5);

@@ -1,9 +1,10 @@
-// An edge behind nginx and HAProxy. Viewers come from 127.0.0.7, and the proxies from 127.0.0.2 and 127.0.0.3.
+// Nodes behind nginx and HAProxy. Viewers come from 127.0.0.7, and the proxies from 127.0.0.2 and 127.0.0.3.
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, accessLog, ask, listed, urlsIn } from "./support/edge.mjs";
@@ -18,17 +19,17 @@ async function freePort() {
 }
 
 /**
- * In front of the first edge, with connections to it that viewers take turns on.
+ * In front of a node, with connections to it that clients take turns on.
  * @param {Cluster} cluster
  * @param {number} port
  */
-async function startNginx({ workspace, edges }, port) {
+async function startNginx({ workspace, edges }, port, node = edges[0]) {
   const folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((use) => `${use}_temp_path tmp;`);
   await writeFile(
     workspace.path("nginx.conf"),
     `daemon off; master_process off; pid nginx.pid; events {}
      http { access_log off; proxy_buffering off; ${folders.join(" ")}
-       upstream edge { server ${new URL(edges[0].url).host}; keepalive 4; }
+       upstream edge { server ${new URL(node.url).host}; keepalive 4; }
        server { listen 127.0.0.1:${port};
          location / { proxy_pass http://edge; proxy_bind 127.0.0.2; proxy_http_version 1.1;
            proxy_set_header Connection ""; proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for; } } }\n`,
@@ -80,6 +81,26 @@ test("the client's address comes through trusted proxies, and cannot be forged",
   await until("the access log", () => clients().length >= 2 * entryPoints.length);
   assert.deepEqual(clients(), Array(2 * entryPoints.length).fill("127.0.0.7"));
   assert.equal(await edge.metric("tidewave_edge_malformed_requests_total"), 0);
+});
+
+test("an origin notices nginx, and takes no chance on an unnamed restart behind it", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const port = await freePort();
+  await startNginx(cluster, port, cluster.origins[0]);
+  const put = (/** @type {string} */ path, /** @type {string} */ body) =>
+    fetch(`http://127.0.0.1:${port}/ingest/${path}`, {
+      method: "PUT",
+      headers: { Authorization: `Bearer ${cluster.token}` },
+      body,
+    });
+  const begin = async (/** @type {string} */ folder) => {
+    await until("nginx", async () => (await put(`${folder}/0.ts`, `${Math.random()}`)).ok);
+    return (await put(`${folder}/v.m3u8`, "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:0.2,\n0.ts\n")).status;
+  };
+  const statuses = [await begin("plain"), await begin("named@main.1")];
+  await sleep(500);
+  statuses.push(await begin("plain"), await begin("named@main.2"));
+  assert.deepEqual(statuses, [202, 200, 409, 200]);
 });
 
 test("viewers who share nginx's connections to an edge each take a place", async (t) => {

@@ -1,0 +1,16 @@
+# No origin ever knew that it was behind a proxy
+
+Found by: a tester of packagers and players.
+
+**How it showed.** A proxy held a dying process's init segment or last segment for a second. The next unnamed run was listed with it, though all its own files came in time, and every playlist got 200.
+
+**Cause.** The [rules for proxies](bug-unnamed-behind-proxy.md) went by `trusted_proxies`, which origins do not have. Only tests set that flag, by hand.
+
+**Fix.** An upload with a proxy's header has come by a proxy. That needs no trust, as it only makes ingest more careful. The address in the header is still not used.
+
+**Test.** `Unnamed.AProxysHeader*`, and `proxies.test.mjs` with nginx before a real origin.
+
+**Cost.** What the manual has always said: behind a proxy an unnamed restart is refused for 30 s, and its playlists get 202. Named runs get the same replies as before.
+
+**What no rule can mend.** A TCP balancer or a tunnel opens a connection of its own and adds nothing. When it delivers a dead process's init segment after the next one's, the origin sees just what it sees of one process that replaces
+its init segment. Taking every connection for a proxy's would refuse every unnamed restart for 30 s. The same test shows this as `unnamed-behind-unseen-proxy`.
