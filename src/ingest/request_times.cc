@@ -28,8 +28,8 @@ bool has_closed(const http::SocketCounters& socket) {
 }  // namespace
 
 bool came_via_proxy(const http::Request& request) {
-  constexpr std::array kMarks{"Via",       "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto",
-                              "X-Real-IP"};
+  constexpr std::array kMarks{
+      "Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP"};
   return request.via_proxy ||
          std::ranges::any_of(kMarks, [&](const char* name) { return !request.header(name).empty(); });
 }

@@ -13,8 +13,18 @@ namespace {
 // By the stream clock, because the origins' wall clocks may be far apart. It moves at least every 5 s.
 bool is_stalled(const timeline::Event& event, timeline::StreamClock clock) {
   const Duration patience = 3 * std::chrono::seconds(event.policy.target_duration) + 2s;
-  return !event.ended && std::ranges::none_of(event.tracks, [&](const auto& track) {
-    return track->next > track->first && clock - track->at(track->next - 1).added <= patience;
+  const auto goes_on = [&](const std::shared_ptr<const timeline::Track>& track) {
+    for (auto number = track->next - 1; track->has(number) && clock - track->at(number).added <= patience;
+         --number) {
+      if (track->at(number).kind != timeline::Slot::Kind::kGap) return true;
+    }
+    return false;
+  };
+  if (event.ended) return false;
+  if (!event.master) return std::ranges::none_of(event.tracks, goes_on);
+  // Sound or subtitles alone play for nobody.
+  return std::ranges::none_of(event.master->variants, [&](const timeline::Variant& each) {
+    return goes_on(event.tracks[each.track]);
   });
 }
 

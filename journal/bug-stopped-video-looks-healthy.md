@@ -1,0 +1,13 @@
+# A channel whose video had stopped was reported as healthy
+
+Found by: a tester of operations.
+
+**How it showed.** A run's video stopped and its audio group went on. Every viewer stood still, but `status --check` exited 0, for the 105 s that were watched.
+
+**Cause.** A channel was stalled only if no track had had a slot lately. Sound and subtitles counted, and so did gaps.
+
+**Fix.** It is stalled if no variant of its master has had a segment lately. Before the first master any track counts.
+
+**Test.** `ChannelStatus.IsStalledWhileOnlyItsSoundGoesOn`.
+
+**Cost.** A packager that declares only gaps for three target durations now raises the alert too.
