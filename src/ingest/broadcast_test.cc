@@ -153,6 +153,14 @@ TEST(RareBroadcasts, AVariantThatIsFirstHeardSecondsLateIsNumberedLikeTheOthers)
     EXPECT_EQ(Broadcast(seed, kSettings.at("proxy"), true).findings.wrong, std::set<std::string>()) << seed;
 }
 
+TEST(RareBroadcasts, AVariantThatWasDoubtedInOneRunIsStoodInForInTheLast) {
+  EXPECT_EQ(Broadcast(330000255, kSettings.at("backup"), true).findings.wrong, std::set<std::string>());
+}
+
+TEST(RareBroadcasts, AVariantWhoseFirstTwoPlaylistsAreHeldUpStaysWithItsLadder) {
+  EXPECT_EQ(Broadcast(510004174, kSettings.at("proxy"), true).findings.wrong, std::set<std::string>());
+}
+
 // Its first playlists are late, so nothing shows that another rendition may stand in for its last segment.
 TEST(RareBroadcasts, ARenditionThatIsLateEndsWithTheOthers) {
   const Broadcast broadcast(300000650, kSettings.at("badlink"), true);

@@ -84,10 +84,17 @@ bool Renumbering::after_last_row() {
 bool Renumbering::awaits_row() {
   const Cell& first = feed_.cells.begin()->second;
   const auto is_past = [&](const Row& each) {
-    return each.run == run_.id && each.position && (!each.date || each.end() >= first.middle());
+    return each.run == run_.id && each.position &&
+           (!each.date || (each.end() >= first.middle() && each.start + kTolerance < feed_.end));
+  };
+  // The row may be that of audio or subtitles.
+  const auto has_got_there = [&](const auto& each) {
+    const Feed& other = each.second;
+    return are_siblings(track_, channel_.tracks.at(each.first)) && !other.own_numbers &&
+           (!other.end_date || other.end >= first.middle());
   };
   if (!first.segment.date || !has_sibling_in_place(channel_, run_, track_) ||
-      std::ranges::any_of(family_.rows, is_past))
+      (std::ranges::any_of(family_.rows, is_past) && std::ranges::any_of(run_.feeds, has_got_there)))
     return false;
   return (run_.is_named() && run_.id != channel_.note.air) || !channel_.reached(first.listed + kPatience);
 }

@@ -77,6 +77,19 @@ void make_room(DateRanges& ranges) {
 
 }  // namespace
 
+void add_renewals(const Track& track, Number number, std::vector<Marker>& markers) {
+  if (!track.date_ranges) return;
+  const DateRanges& ranges = *track.date_ranges;
+  for (const DateRange& renewal : ranges) {
+    if (renewal.number != number || !renewal.marker.line.empty()) continue;
+    const auto range = std::ranges::find_if(ranges, [&](const DateRange& each) {
+      return each.marker.id == renewal.marker.id && !each.marker.line.empty();
+    });
+    if (range != ranges.end())
+      markers.push_back({range->marker.line, renewal.marker.until, renewal.marker.id});
+  }
+}
+
 void note_date_ranges(const Policy& policy, Track& track, std::vector<Marker>& markers) {
   if (std::ranges::none_of(markers, [](const Marker& marker) { return marker.until.has_value(); })) return;
   auto ranges =

@@ -14,6 +14,8 @@ namespace tidewave::timeline {
 
 // Notes the date ranges among the markers of the track's next slot, and removes those that it has had.
 void note_date_ranges(const Policy& policy, Track& track, std::vector<Marker>& markers);
+// Adds the date ranges that the track renewed at this number, which its slot does not show.
+void add_renewals(const Track& track, Number number, std::vector<Marker>& markers);
 // Forgets those that no playlist of the track can show any more.
 void trim_date_ranges(const Event& event, Track& track);
 

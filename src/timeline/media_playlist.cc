@@ -73,18 +73,20 @@ Number start_of_span(const Event& event, const View& view, Number next, Duration
   return next;
 }
 
-// Gaps that were held back, or that came together, may last longer than a short window. Each is listed once.
+// Gaps that were held back, or that came together, may last longer than a short window. Each is listed once,
+// and so is a closing segment that was held back with them.
 Number with_unlisted_gaps(const Event& event, const View& view, Number first, Number next) {
   constexpr Number kMostExtra = 8;
   const Track& own = *event.tracks[view.track];
-  const auto is_gap = [&](Number number) {
-    return own.has(number) && listed_slot(event, view, number).kind == Slot::Kind::kGap;
+  const auto may_be_held = [&](Number number) {
+    return own.has(number) &&
+           (listed_slot(event, view, number).kind == Slot::Kind::kGap || own.at(number).placement.closing);
   };
-  if (first >= next || !own.has(next - 1) || !is_gap(first - 1)) return first;
+  if (first >= next || !own.has(next - 1) || !may_be_held(first - 1)) return first;
   const Number unlisted = listable_end_before(event, view.track, next - 1);
   if (unlisted >= first || first - unlisted > kMostExtra) return first;
   for (Number number = unlisted; number < first; ++number) {
-    if (!is_gap(number)) return first;
+    if (!may_be_held(number)) return first;
   }
   return unlisted;
 }
