@@ -22,9 +22,9 @@ void check_tokens(const http::Request& request) {
   assert(!access.check(access_token_of(request), route.channel, {}));
   const std::string text =
       to_base64url(request.header("jose")) + '.' + to_base64url(request.header("claims"));
-  const auto claims =
+  const auto admitted =
       access.check(text + '.' + to_base64url(JwsKey::shared("first").sign(text)), "match", {});
-  assert(!claims || claims->subject.size() <= AccessClaims::kLongestSubject);
+  assert(!admitted || admitted->subject.size() <= AccessClaims::kLongestSubject);
   assert(without_secrets(request.target).size() <= request.path().size());
 
   // A fuzzer cannot sign, so this takes its text past the signature check.
