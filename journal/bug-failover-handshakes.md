@@ -31,3 +31,13 @@ that. No order of service changes the sum. A ticket saves the signature, and not
 
 **What an operator can do.** Give players several addresses in a shuffled order, so that a failed edge's viewers spread over the site. Where a floating address sends them all to one edge, keep
 `max_viewers` to what that edge's spare time can greet in a second.
+
+**An attempt.** A trial build declined P-384 and P-521, so that a client which also offers a cheaper group is asked again. Each figure is of three herds of 600 such clients, on an idle edge.
+
+| | The edge's processor time | The last reply |
+|---|---|---|
+| As it is | 1.5 to 1.9 s | 1.6 to 2.1 s |
+| Asking for P-256 | 0.38 to 0.47 s | 0.6 to 0.75 s |
+
+It was not kept. It puts a weaker group before the one that both machines' policies prefer, and an operator who wants that can leave the group out of OpenSSL's configuration. It shuts out a client that offers only P-384,
+and gains nothing for browsers, which already send X25519.

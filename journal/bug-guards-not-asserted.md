@@ -30,3 +30,20 @@ Since a site lists a segment only once it has fetched it, four scenarios may als
 
 **Limits.** A lag counts for the whole run of 40 s, since a guard does not say when it was missed. With 16 scenarios at once on 32 cores the lags were 70 to 306 ms, and in 9 of the 46 they reached 250 ms.
 On two busy cores they often add up to seconds, so there a miss is a skip. The scenarios of overload leave admission, bitrate, start-up and waits unjudged, as they always did.
+
+## Attempts at `slow-when-full` and `slow-start`
+
+Three small runs each, on shared cores. The guard is 500 ms. None was kept.
+
+| Scenario | Change | Segment wait, p99.9, in ms |
+|---|---|---|
+| `share-greedy` | None | 772, 971, 1,445 |
+| | Downloads may fill the link to 65%, not 85% | 1,034, 1,044, 1,418 |
+| | They get at most a quarter of the players' load and a fixed 6.4 MB/s, and never grow | 697, 809, 1,067 |
+| `home-links` | None | 552, 556, 577 |
+| | A first congestion window of 100 packets, not 10 | 494, 502, 512 |
+
+Even downloads that never grow miss the guard, so their steady rate is not the cause. It may be their first burst, onto a link whose width is not known yet. That was not traced.
+For probes on a link or processor that viewers have overloaded, nothing was tried.
+
+Ten times the usual first window reaches the guard only in one run of three, since the two segments take 282 ms on the link alone. It is a setting of the machine's routes, and would burst onto narrower links than these.

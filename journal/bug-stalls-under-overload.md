@@ -87,10 +87,32 @@ after a timeout, as for TCP, 4 of 1,500 runs of five cases stalled, against 29. 
 | A pace above the demand on a late link that has never fallen behind | Longer paths lowered 34 sites against 38, and a slow ramp stalled in 2 |
 | Lowering once a segment has waited 0.6 s | No fewer stalls, and a pause lowered twice as often |
 
-**Left to try.** The origins could put off a site's next release while a third of its edges are delayed, so that a ceiling still catches that round. A ceiling forced after 0.6 s, not 1.1, stalled 4 of 200 small sites against 17.
+**Left to try then.** The origins could put off a site's next release while a third of its edges are delayed, so that a ceiling still catches that round. A ceiling forced after 0.6 s, not 1.1, stalled 4 of 200 small sites against 17.
 
 **Guests** cannot be lowered without breaking another promise. Their playlists may depend only on their own site's ceiling, and an edge may not affect another site.
-The least breach would let an edge lower a site whose sessions it serves and of which no edge is alive. It was not built.
+The least breach would let an edge lower a site whose sessions it serves and of which no edge is alive. It was not built, but [those who come by `backup_url` now are](bug-guests-not-lowered.md).
 
 **The small `halve-edge-processor` can fail on a busy machine.** It was lowered with no move in one run of CI. With 12 runs side by side, 3 of 6 were lowered before this work and none of 6 after.
-By reading, one neighbour that lags offers no room for a moment, half of the site then counts as short, and the overloaded edge asks for a ceiling at once. That is not fixed.
+By reading, one neighbour that lags offers no room for a moment, half of the site then counts as short, and the overloaded edge asks for a ceiling at once. [That cause and three more](bug-moves-end-in-lowering.md) were fixed later.
+
+## The third attempt
+
+Nothing here was kept. Seeds are from 5000001, and the figures are seeds with a stall. What was kept is in [moves](bug-moves-end-in-lowering.md), [guests](bug-guests-not-lowered.md),
+[longer paths](bug-longer-paths-stall.md) and [a slow provider](bug-slow-provider.md).
+
+| Known issue | Tried | Result |
+|---|---|---|
+| `sudden-loss` | The site's next release waits up to 0.5 s, or 1 s, while a third of its edges are delayed | Small sites 17 and 18 of 400, against 12. With separate audio 4 and 4, against 4, though with 8 viewers and not 107 |
+| | Newcomers get 60% of a measured capacity | 14 and 3. A link that has never been full has no measure |
+| `unknown-link` | Steps of 20 newcomers, not 60 | `stay-full-site` 22 of 300, against 11 |
+| | Growth by a tenth, not a quarter | 13 |
+| `hung-edge-in-full-site` | Connections get half of the time while viewers are behind | `lose-edge-processor` 2 of 300, against 20. But anybody can send a handshake, and half is more than the reserve of 30% |
+| | Newcomers get 60% | 10, and 14% fewer viewers on every edge |
+
+**The model overrates a hung edge.** It gives handshakes a ninth of the time where the server gives up to a quarter, and does not tell the controller the process's own use of its core. With both put right in a scratch copy,
+4 of 300 stalled, and none at 60%. Edges five times as large stalled in 1 of 60. The model was left as it is.
+
+**The small `halve-site-processor` on starved cores.** With four runs on three cores all 8 stalled, and with three runs 3 of 6. In ten of those eleven, stalls began before the fault. In the two whose edge was traced then, it was half idle
+and had no queue, while viewers waited 4 s. So the audience was probably too short of processor time to read, though its timers were punctual enough for a verdict.
+After the fault, one trace showed the product's own limit. The site was lowered within 0.7 s, but a round of whole segments took over 2 s, viewers reconnected, and handshakes took most of the time for 10 s.
+Writing at most 400 KB in a turn did not help: at a share of 0.48, 3 of 8 real runs stalled against 2 of 8. In the simulator, turns of 128 KB stalled 48 of 100 against 26.

@@ -17,13 +17,13 @@ What had been eased between releases 919eca0 and 5c03064, and how each stands no
 | C8 | Small `halve-site-processor` | The share is 0.59 again. It keeps 600 viewers, as 35 cost less than an idle edge | `scenarios/small/` |
 | C9 | `site-uplink` | Strict | 0.5 at both sizes, and CI also plays 0.3 |
 | C10 | Small `shield-links` | Strict | 0.5 at both sizes |
-| C11 | Small `overload-processor` and `halve-site-spinner` | **Still eased** | No refused viewer retries, and 10,000 come in 14 s. The small spinner has 35 viewers, who fill no core |
+| C11 | Small `overload-processor` and `halve-site-spinner` | The first has the full size's crowd again. **The small spinner is still eased** | 5.4 times the audience comes in 4 s, and retries. The spinner's 35 viewers fill no core, and filling one takes thousands. The simulator's `halve-site-processor` stands in |
 | C12 | `share-greedy` | Strict | A crowd of 100 |
 | C13 | The rehearsal's packager | The old one was wrong | [Below](#the-rehearsals-packager) |
 | C14 | The simulator's packager | **In part.** CI plays 1,000 more seeds with unnamed runs, but its packager still takes time to restart | `simulate --abrupt` restarts at once, and is not in CI. A repeated 409 passes, as a 2xx would be untrue |
 | C15 | Relays on full links, and origin fetches | Strict for the relays. Both for the fetches, `slow-counts-as-faulty` | `FullLinks.EveryEdgeSaysSo*` |
 | C16 | A cycle of relays, and the dispatcher's figures | Strict, for today's design | [Below](#cycles-and-the-dispatcher) |
-| C17 | 28 tests of the pacer and of pressure | **In part.** Two demands are back, and the new estimator, sampler and pacer have exact tests of their own | `halving-is-noticed`, `link-is-forgotten` |
+| C17 | 28 tests of the pacer and of pressure | **In part.** 14 demands hold, 8 are expected failures, 4 were reversed on purpose and 2 are not restored | [Below](#the-pacer-and-pressure) |
 | C18 | A lag's shadow | Strict | `tests/outside/lags.mjs`: a lag excuses a miss that it fell into, and no more than its length. Each of nine changes to that rule fails a test |
 | C19 | `reserveIsKept`, `retriesAreShort` | Deadlines still, but excused only by a lag of 2 s or 1 s just before | Each has a spoilt record that fails |
 | C20 | `faithful`, `admission` | The needless discontinuity is a check of its own, `late-unnamed-run-gets-a-discontinuity`. A 404 is allowed only until an event is listed | `lateRunsStayWhole`, `admission` |
@@ -66,9 +66,9 @@ The runs here are few. They show no rate.
 | Test | State |
 |---|---|
 | Small `lowering`, small `overload-link` | No stall in three runs each. `sudden-loss` and `unknown-link` are still open |
-| Small `halve-site-processor` | **Not cured.** It stalled in one of four runs, on two cores that three rehearsals shared |
+| Small `halve-site-processor` | **Not cured** with under a core for each run, where [mostly the audience falls behind](bug-stalls-under-overload.md#the-third-attempt) |
 | Small `overload-link-tls` | Unchanged. CI asserts a refusal and the promises, and not how many were admitted |
-| Small `halve-edge-processor`, which was not on the list | Its site was lowered, and nobody moved, in one run of CI's tests |
+| Small `halve-edge-processor`, which was not on the list | [Four causes are fixed](bug-moves-end-in-lowering.md). With a core for each run, 2 of 24 were still lowered |
 | Chromium's start on fMP4 | [A cause that fits](bug-chromium-cannot-start.md) is fixed |
 | The old `playbin` | Unchanged. `playbin.js` still sets `connection-speed` |
 | `backup.test.mjs` | As C25 |
@@ -82,6 +82,22 @@ if one wakes for the segment and not for the playlist, it takes 1.15 s although 
 `PackagerTest.WaitsOnlyOnceForAnOriginThatWakes*` plays that against such ideal origins, and fails with the old form.
 
 The new form could hide a sound origin that needs over 600 ms, by leaving it. The simulator's packager waits 1.2 s and the outside check judges each reply, and both demand 1 s of a sound origin.
+
+## The pacer and pressure
+
+The old tests called code that is gone, so each demand is put to today's, with its old figure. Names in lower case are cases of `simulate_overload`.
+
+| Demands | State | Tests |
+|---|---|---|
+| A busy link with a short queue and no silence; order of need; all go when it is no longer tight; little is added to a queue | 4 hold | `Pacing.*`, `Link.GetsNothingMore*` |
+| Random delays, mixed links and 5,000 slow clients do no harm; a link is learnt and forgotten | 4 hold | `delay-at-random`, `mixed-links`, `flood-of-slow-clients`, `link-is-forgotten` |
+| A loop that is behind refuses, and keeps a reserve; so does a spent quota; a pause or a small audience teaches nothing; a lull adds no room; a stopped loop lowers nothing | 6 hold | `Control.*`, `stutter` |
+| A ceiling within 1 s of a halving, also after a rush | 2 fail in 7 and 3 of 40 seeds, as `sudden-loss` | `halving-is-answered`, `answered-after-a-rush` |
+| A delay for a fifth, most or all holds no segment for long | 3 fail, as `delay-looks-like-a-full-link` | `delay-a-fifth`, `delay-most`, `delay-all` |
+| Some viewers turning slow is no congestion | 1 fails, as `slow-provider` | `throttled-provider` |
+| A processor's limit is kept for a minute while stops go on, and forgotten 11 s after they end | 2 fail, as it lasts 20 s either way | `Control.TheRoomThatStopsHaveShown*` |
+| A spent quota or a stopped loop refuses only once requests wait; admission returns after one quiet round; every edge of a lowered site paces | 4 reversed, by the reserve of 30% and [by measurement](controller.md#a-second-look) | |
+| A late loop's verdicts on its link count for less; a later reply does not count against an earlier one | **2 not restored.** Deliveries are now timed by the kernel | |
 
 ## Cycles and the dispatcher
 
