@@ -90,14 +90,14 @@ after a timeout, as for TCP, 4 of 1,500 runs of five cases stalled, against 29. 
 **Left to try then.** The origins could put off a site's next release while a third of its edges are delayed, so that a ceiling still catches that round. A ceiling forced after 0.6 s, not 1.1, stalled 4 of 200 small sites against 17.
 
 **Guests** cannot be lowered without breaking another promise. Their playlists may depend only on their own site's ceiling, and an edge may not affect another site.
-The least breach would let an edge lower a site whose sessions it serves and of which no edge is alive. It was not built, but [those who come by `backup_url` now are](bug-guests-not-lowered.md).
+The least breach would let an edge lower a site whose sessions it serves and of which no edge is alive. It was not built, and [another way failed](bug-guests-not-lowered.md).
 
 **The small `halve-edge-processor` can fail on a busy machine.** It was lowered with no move in one run of CI. With 12 runs side by side, 3 of 6 were lowered before this work and none of 6 after.
 By reading, one neighbour that lags offers no room for a moment, half of the site then counts as short, and the overloaded edge asks for a ceiling at once. [That cause and three more](bug-moves-end-in-lowering.md) were fixed later.
 
 ## The third attempt
 
-Nothing here was kept. Seeds are from 5000001, and the figures are seeds with a stall. What was kept is in [moves](bug-moves-end-in-lowering.md), [guests](bug-guests-not-lowered.md),
+Nothing here was kept. Seeds are from 5000001, and the figures are seeds with a stall. What was kept is in [moves](bug-moves-end-in-lowering.md),
 [longer paths](bug-longer-paths-stall.md) and [a slow provider](bug-slow-provider.md).
 
 | Known issue | Tried | Result |

@@ -13,7 +13,6 @@ namespace tidewave::edge {
 namespace {
 
 constexpr std::uint64_t kLeastRetrySeconds = 2;
-constexpr std::uint32_t kFirstFormatWithBackupSites = 4;
 
 constexpr std::string_view kMainPathway = "main";
 constexpr std::string_view kBackupPathway = "backup";
@@ -39,15 +38,6 @@ bool has_init_segments(const timeline::Event& event) {
 }
 
 }  // namespace
-
-// A backup's playlists have URLs of their own, so they can follow the site that would have to carry them.
-void MasterHandler::reconfigure() {
-  const Configuration& configuration = *context_.configuration;
-  const std::string& url = configuration.settings.backup_url;
-  backup_site_ = configuration.site;
-  if (url.empty() || !configuration.directory || configuration.format < kFirstFormatWithBackupSites) return;
-  backup_site_ = overload::site_at(*configuration.directory, url).value_or(configuration.site);
-}
 
 void MasterHandler::serve(PendingRequest& pending, Instant now) {
   if (!pending.waiting_for) context_.sessions.note_arrival(pending.queued, now);
@@ -114,22 +104,17 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
   const bool can_be_lowered = !(keeps_its_init(pending.player) && has_init_segments(event));
   // Before format 3, other edges may take a subject for a part of the site's name.
   const bool logs_subject = configuration.settings.access_log && configuration.format >= 3;
-  const auto token_for = [&](const std::string& site) {
-    return tokens_.write(
-        channel, {.id = pending.session,
-                  .site = can_be_lowered ? site : "",
-                  .expiry = context_.expiry_after(configuration.channel(channel).session_lifetime),
-                  .has_access = pending.has_access,
-                  .subject = logs_subject ? pending.subject : "",
-                  .is_chromium = pending.player == Player::kChromium && event.policy.spares_players()});
-  };
-  const std::string token = token_for(configuration.site);
+  const std::string token = tokens_.write(
+      channel, {.id = pending.session,
+                .site = can_be_lowered ? configuration.site : "",
+                .expiry = context_.expiry_after(configuration.channel(channel).session_lifetime),
+                .has_access = pending.has_access,
+                .subject = logs_subject ? pending.subject : "",
+                .is_chromium = pending.player == Player::kChromium && event.policy.spares_players()});
 
-  Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};
+  const Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};
   timeline::Offer offer{.pathways = {session_pathway(session)}};
   if (!configuration.settings.backup_url.empty()) {
-    const std::string backup_token = backup_site_ == configuration.site ? token : token_for(backup_site_);
-    session.token = backup_token;
     offer.pathways.push_back(session_pathway(session, configuration.settings.backup_url));
     offer.pathways.front().id = kMainPathway;
     offer.pathways.back().id = kBackupPathway;

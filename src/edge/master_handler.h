@@ -11,12 +11,8 @@ namespace tidewave::edge {
 class MasterHandler {
  public:
   MasterHandler(WorkerContext& context, const SessionTokens& tokens, Redirector& redirector)
-      : context_(context), tokens_(tokens), redirector_(redirector) {
-    reconfigure();
-  }
+      : context_(context), tokens_(tokens), redirector_(redirector) {}
 
-  // Call it when the context has a new configuration.
-  void reconfigure();
   // Answers or holds the request.
   void serve(PendingRequest& pending, Instant now);
   // Answers the admitted newcomers that can start by now.
@@ -35,7 +31,6 @@ class MasterHandler {
   WorkerContext& context_;
   const SessionTokens& tokens_;
   Redirector& redirector_;
-  std::string backup_site_;  // Whose ceilings lower the playlists at `backup_url`.
   StartGate gate_{context_, std::bind_front(&MasterHandler::start, this)};
 };
 

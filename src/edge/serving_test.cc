@@ -134,33 +134,19 @@ TEST_F(Serving, ACeilingLowersSessionsByWhereTheyBeganNotWhereTheyPlay) {
   EXPECT_THAT(get(southern).header("CMSD-Dynamic"), Not(HasSubstr("ceiling=")));
 }
 
-TEST_F(Serving, ABackupsPlaylistsAreLoweredByTheSiteThatCarriesThem) {
+TEST_F(Serving, ASessionIsListedTheSameAtABackupInAnotherSite) {
   const std::string backup_url = "https://south.example";
-  const auto join_backup = [&](std::uint32_t format) {
-    reconfigure([&](Configuration& configuration) {
-      configuration.format = format;
-      configuration.settings.backup_url = backup_url;
-      configuration.directory = std::make_shared<const overload::Directory>(
-          overload::Directory{{"north", {}}, {"south", {.settings = {.url = backup_url}}}});
-    });
-    const std::vector<std::string> variants = uris(get(kMaster));
-    return std::pair(beside(kMaster, variants[2]), variants.back().substr(backup_url.size()));
-  };
-  const std::string older_backup = join_backup(3).second;
-  const auto [main, backup] = join_backup(4);
+  reconfigure([&](Configuration& configuration) {
+    configuration.settings.backup_url = backup_url;
+    configuration.directory = std::make_shared<const overload::Directory>(
+        overload::Directory{{"north", {}}, {"south", {.settings = {.url = backup_url}}}});
+  });
+  const std::vector<std::string> variants = uris(get(kMaster));
   shield.commit({timeline::SetCeiling{"south", 1'000'000}});
   publish();
-  shield.commit({timeline::SetCeiling{"south", 0}});
-  shield.commit({timeline::SetCeiling{"north", 1'000'000}});
-  publish();
-  for (current = 0; current < edges.size(); ++current) {
-    EXPECT_THAT(uris(get(backup)),
-                testing::ElementsAre(StartsWith("2-0-"), StartsWith("0-1-"), StartsWith("2-2-")));
-    for (const std::string& northern : {main, older_backup}) {
-      EXPECT_THAT(uris(get(northern)),
-                  testing::ElementsAre(StartsWith("2-0-"), StartsWith("2-1-"), StartsWith("0-2-")));
-    }
-  }
+  const std::vector<std::string> listed = uris(get(beside(kMaster, variants[2])));
+  ASSERT_EQ(listed.size(), 2);
+  EXPECT_EQ(uris(get(variants.back().substr(backup_url.size()))), listed);
 }
 
 TEST_F(Serving, APlayerThatWouldMissANewInitSegmentIsNotLowered) {

@@ -190,7 +190,6 @@ void Worker::reconfigure(std::shared_ptr<const Configuration> configuration) {
   tokens_ = SessionTokens(configuration->keys.session);
   redirector_.reconfigure(configuration);
   context_.configuration = std::move(configuration);
-  masters_.reconfigure();
 }
 
 void Worker::tick() {

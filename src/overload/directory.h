@@ -47,8 +47,4 @@ struct SiteListing {
 // By the site's name.
 using Directory = std::map<std::string, SiteListing, std::less<>>;
 
-// The site that viewers reach at `url`, by its own name or an edge's. None if it is unknown, or shared by
-// several.
-std::optional<std::string_view> site_at(const Directory& directory, std::string_view url);
-
 }  // namespace tidewave::overload
