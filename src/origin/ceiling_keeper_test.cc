@@ -34,12 +34,14 @@ class OneDeafOrigin : public testing::TestWithParam<std::size_t>, public Trio {
     for (const Duration end = world.elapsed() + span; world.elapsed() < end; world.run_for(50ms)) {
       for (std::size_t at = 0; at < kOrigins; ++at) {
         if (at != deaf_) refresh(at, query);
+        if (other_shield_calls_) refresh(at, {.from = "shield-1"});
       }
       if (ceiling() != before) return false;
     }
     return true;
   }
 
+  bool other_shield_calls_ = false;  // At every origin, with no reports.
   std::size_t leader_ = 0;
   std::size_t deaf_ = kOrigins;
 };
@@ -62,10 +64,19 @@ TEST_P(OneDeafOrigin, ACeilingStaysWhileTheStrainLasts) {
   EXPECT_TRUE(report_for(1min, true));
 }
 
+TEST_P(OneDeafOrigin, ACeilingStaysThoughItHearsAShieldThatHearsNoEdge) {
+  report_for(400ms, true);
+  ASSERT_EQ(ceiling(), kLowest);
+  cut();
+  other_shield_calls_ = true;
+  EXPECT_TRUE(report_for(1min, true));
+}
+
 TEST_P(OneDeafOrigin, TheCeilingOfASiteThatHasGoneSilentIsLifted) {
   report_for(400ms, true);
   ASSERT_EQ(ceiling(), kLowest);
   cut();
+  other_shield_calls_ = true;
   EXPECT_TRUE(report_for(20s, std::nullopt));
   report_for(10s, std::nullopt);
   EXPECT_EQ(ceiling(), 0);
