@@ -12,8 +12,11 @@
 | Every origin acts at once | Reasoned only. Three origins judge a borderline strain, and each lowering costs three entries |
 | **A follower acts on what the leader has left undone** | Chosen. It waits 0.2 s to lower and 3 s to raise. The releaser already works so |
 
-A site's silence now counts only while an origin hears all shields but one, and only then may a follower raise. A relay reports to two shields, so such an origin hears every site.
+A site's silence now counts only while an origin hears every shield, and a follower raises only while it hears all but one.
+
+My first rule let silence count with one shield unheard, since a relay reports to two. A tester of the fix cut the other one off from the edges, and a follower lifted a needed ceiling 18 to 67 times in a run.
+That origin sees just what it sees of a dead site while one shield is down, so the test that demanded a lift there was wrong. Both shields call in it now.
 
 **Test.** `OneDeafOrigin.*`. With the fix the tester's two cases were lowered after 2.1 s, as with no cut, and nobody stalled.
 
-**Cost.** Under that fault a ceiling comes 0.2 s later. With two shields down, the ceiling of a site that has no running edge stays until one returns. A follower that has just restarted does not know that a raise failed before, and may try it early.
+**Cost.** Under that fault a ceiling comes 0.2 s later. With a shield down, the ceiling of a site that has no running edge stays until one returns. A follower that has just restarted does not know that a raise failed before, and may try it early.

@@ -17,9 +17,19 @@ had any of six acknowledged segments. No fork was reported. With a shorter log i
 
 Messages carry the author of the sender's last entry. The origin that is ahead looks that position up, and tells the other. A snapshot is checked in the same way. A stretch that an earlier release wrote rules nothing out.
 
-**A journal with a gap** came from the same tester: a backup was copied over a running origin, which went on adding to the file. Each frame was sound, so the origin blamed its release and never started again. An entry that does not
+**A tester of the fix broke it twice.** A folder that an earlier release had begun has no authors for its start, and still overwrote the others. And when a peer started empty it agreed with anybody, so the origin that had been kept out joined.
+The first option was needed after all, beside the authors:
+
+- A voting origin takes no entries from one that is starting. That one can join by itself, and is believed then.
+- An origin that started with more than both voting peers have accepted is of another history, as one of them would have accepted each of its entries.
+- While a voting peer has another history, a starting origin gives the third nothing.
+- Beside a peer that differs, an origin joins only with one that votes, or if neither of the two began empty. My first try asked whether they were blank, but the odd folder's first message can make both believe that their own disks are old.
+
+What is left needs a folder with no authors at the other side's length, which is either the shorter one or starts together with both others. Upgrading does not add authors to old entries, so no rule can place it.
+
+**A journal with a gap** came from the first tester: a backup was copied over a running origin, which went on adding to the file. Each frame was sound, so the origin blamed its release and never started again. An entry that does not
 follow the last is now damage, which the peers repair.
 
-**Tests.** `GivenUp.*`, of which 14 in 16 failed before, and `OverwrittenJournal.*`. With the fix the tester's script lost nothing on either side, and `status` named the fork.
+**Tests.** `GivenUp.*`, of which 14 in 16 failed before, `GivenUpAndLonger.*`, of which all 12 failed on the first fix, and `OverwrittenJournal.*`. With the fix the tester's script lost nothing on either side, and `status` named the fork.
 
 **Cost.** About ten bytes an entry. Caches still go by what they list.

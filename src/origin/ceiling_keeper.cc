@@ -30,12 +30,14 @@ void CeilingKeeper::tick() {
 void CeilingKeeper::submit_changes() {
   overload::Ceilings in_force;
   for (const auto& [site, ceiling] : log_.state().ceilings()) in_force[site] = ceiling.automatic;
-  if (!shields_.hears_enough(scheduler_.now())) governor_.forget_silence();
+  // The shield that it does not hear may be the only one that hears a site.
+  if (!shields_.hears_all(scheduler_.now())) governor_.forget_silence();
   if (unanswered_ > 0) return governor_.follow(in_force, scheduler_.now());
   const overload::Ceilings changes = governor_.changes(in_force, scheduler_.now());
   const overload::Ceilings overdue = left_undone(changes, in_force);
   for (const auto& [site, bandwidth] : replica_.leads() ? changes : overdue) {
     log::info("changing a site's ceiling", {{"site", site}, {"bandwidth", bandwidth}});
+    wishes_.erase(site);
     ++unanswered_;
     replica_.submit(ingest::Fact{.what = timeline::SetCeiling{.site = site, .bandwidth = bandwidth}},
                     [this](const Result<ingest::Verdict>&) { --unanswered_; });

@@ -1,6 +1,7 @@
 // One origin comes back on a folder of a history that the cluster has given up.
 #include <gmock/gmock.h>
 
+#include "origin/committed_log.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -11,7 +12,16 @@ struct Fork {
   bool is_longer = false;    // The history that was given up.
   bool has_entries = false;  // Or else only a snapshot could close the gap.
   bool all_restart = false;
+  bool has_no_authors = false;  // The folder, as from an earlier release.
 };
+
+std::string without_authors(const std::string& journal) {
+  const JournalHeader header{.cluster_id = "harbor", .origin = "origin-2"};
+  const JournalContent content = decode_journal(journal, header).value();
+  CommittedLog log(0);
+  EXPECT_EQ(log.load(content), CommittedLog::Loaded::kAll);
+  return encode_journal(header, {Bytes(log.ledger().snapshot()), content.hard_state});
+}
 
 class GivenUp : public testing::TestWithParam<int>, public Trio {
  protected:
@@ -26,12 +36,17 @@ class GivenUp : public testing::TestWithParam<int>, public Trio {
     return channel != nullptr && channel->newest().frontier() == segments;
   }
 
-  const Fork fork_{(GetParam() & 1) != 0, (GetParam() & 2) != 0, (GetParam() & 4) != 0,
-                   (GetParam() & 8) != 0};
+  // Ends with origin 2 started on a folder of the history that was given up.
+  void bring_it_back();
+  void expect_it_to_stay_out();
+
+  std::size_t in_given_up_ = 0;
+  Digest its_chain_;
+  Fork fork_{(GetParam() & 1) != 0, (GetParam() & 2) != 0, (GetParam() & 4) != 0, (GetParam() & 8) != 0};
 };
 INSTANTIATE_TEST_SUITE_P(EveryWay, GivenUp, testing::Range(0, 16));
 
-TEST_P(GivenUp, ItsOriginStaysOutAndKeepsItsFilesAndTheOthersGoOn) {
+void GivenUp::bring_it_back() {
   if (!fork_.has_entries) settings.log_history.bytes = 1 << 10;
   ASSERT_TRUE(form());
   ASSERT_LT(keep_publishing(0, 1s), 1s);
@@ -41,9 +56,10 @@ TEST_P(GivenUp, ItsOriginStaysOutAndKeepsItsFilesAndTheOthersGoOn) {
   ASSERT_TRUE(form());
   ASSERT_LT(keep_publishing(0, fork_.is_longer ? 30s : 1s), 1s);
   stop_all();
-  const sim::MemoryDisk::Image given_up = host(2).disk().image();
-  const std::size_t in_given_up = std::exchange(published, in_backup);
-  const Digest its_chain = origin(2).state().chain();
+  sim::MemoryDisk::Image given_up = host(2).disk().image();
+  if (fork_.has_no_authors) given_up.at("journal") = without_authors(given_up.at("journal"));
+  in_given_up_ = std::exchange(published, in_backup);
+  its_chain_ = origin(2).state().chain();
 
   for (std::size_t at = 0; at < kOrigins; ++at) host(at).disk().restore(backup);
   ASSERT_TRUE(form());
@@ -53,15 +69,51 @@ TEST_P(GivenUp, ItsOriginStaysOutAndKeepsItsFilesAndTheOthersGoOn) {
   host(2).disk().restore(given_up);
   for (std::size_t at = fork_.all_restart ? 0 : 2; at < kOrigins; ++at) start(at);
   world.run_for(5s);
+}
 
+void GivenUp::expect_it_to_stay_out() {
   EXPECT_TRUE(lists(0, published) && lists(1, published)) << summary();
   EXPECT_LT(keep_publishing(0, 1s), 1s);
   world.run_for(2min);
   const Result<> ready = origin(2).ready();
   EXPECT_THAT(ready ? "" : ready.error().message, testing::HasSubstr("another history than both"));
-  EXPECT_EQ(origin(2).state().chain(), its_chain);
-  EXPECT_TRUE(host(2).disk().has_synced(segment(in_given_up - 1)));
+  EXPECT_EQ(origin(2).state().chain(), its_chain_);
+  EXPECT_TRUE(host(2).disk().has_synced(segment(in_given_up_ - 1)));
   EXPECT_TRUE(has_full_copies(0) && has_full_copies(1));
+}
+
+TEST_P(GivenUp, ItsOriginStaysOutAndKeepsItsFilesAndTheOthersGoOn) {
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  expect_it_to_stay_out();
+}
+
+using GivenUpAndLonger = GivenUp;
+INSTANTIATE_TEST_SUITE_P(WhileTheOthersRun, GivenUpAndLonger, testing::Values(2, 3, 6, 7));
+
+TEST_P(GivenUpAndLonger, ItStaysOutThoughItsFolderNamesNoAuthors) {
+  fork_.has_no_authors = true;
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  expect_it_to_stay_out();
+}
+
+TEST_P(GivenUpAndLonger, ItStaysOutWhenAPeerStartsEmpty) {
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  host(1).kill();
+  host(1).disk().restore({});
+  start(1);
+  world.run_for(10s);
+  expect_it_to_stay_out();
+}
+
+TEST_P(GivenUpAndLonger, NobodyChoosesBetweenTwoHistoriesBesideAnEmptyFolder) {
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  stop_all();
+  host(1).disk().restore({});
+  for (std::size_t at = 0; at < kOrigins; ++at) start(at);
+  world.run_for(1min);
+  for (std::size_t at = 0; at < kOrigins; ++at) EXPECT_FALSE(refresh(at)) << at;
+  EXPECT_TRUE(lists(0, published) && host(0).disk().has_synced(segment(published - 1)));
+  EXPECT_EQ(origin(2).state().chain(), its_chain_);
 }
 
 TEST(OverwrittenJournal, WithEntriesMissingInItsMiddleItIsDamagedAndIsRepaired) {

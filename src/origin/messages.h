@@ -88,7 +88,8 @@ struct Message {
   std::uint64_t parcelled_from = 0;
 
   Incarnation author = 0;            // Of the entry at `peer_state.committed`. Zero: not known.
-  bool rules_out_addressee = false;  // The sender's authors show that the addressee has another history.
+  bool rules_out_addressee = false;  // The sender knows that the addressee has another history.
+  bool began_with_entries = false;   // The sender did not start on an empty folder.
 };
 
 // What is too large for a message. It may come before or after the messages that leave it out.

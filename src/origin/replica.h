@@ -67,13 +67,20 @@ class Replica : private Peers::Listener {
   struct Heard {
     std::vector<Submission> submissions;
     bool forked = false;
-    bool is_ruled_out = false;         // By this origin's authors.
-    std::uint64_t parcelled_from = 0;  // As in Message.
-    Parcel parcel;                     // The last proposal and submissions that came in parcels.
-    Position misfit = 0;               // Of the last entry in a parcel that did not apply.
+    bool is_ruled_out = false;  // By what this origin knows, which the peer may not.
+    bool votes = false;
+    bool began_with_entries = false;
+    bool lacks_what_was_stored = false;  // Like the other peer, though both vote.
+    std::uint64_t parcelled_from = 0;    // As in Message.
+    Parcel parcel;                       // The last proposal and submissions that came in parcels.
+    Position misfit = 0;                 // Of the last entry in a parcel that did not apply.
     Position goal = 0;  // What the peer had committed at `goal_since`. It stays until it is reached here.
     Instant goal_since;
   };
+
+  bool is_outvoted(std::size_t peer) const;
+  bool has_more_than_both_voters() const;
+  Result<> has_one_history() const;
 
   Message compose(std::size_t peer) override;
   void deliver(std::size_t peer, Message message) override;
@@ -124,6 +131,7 @@ class Replica : private Peers::Listener {
   bool advance_posted_ = false;
   Instant forced_at_;  // When it last made an entry for a deadline.
 
+  Position position_at_start_ = 0;
   Position stored_position_ = 0;  // As of the last write, which may be under way.
   Position synced_position_ = 0;
   Instant stored_at_;

@@ -21,7 +21,8 @@ class ShieldContact {
 
   bool has_heard_all() const { return heard_since(Instant::min()) == fleet_.shields.size(); }
 
-  // Whether all but one have called lately, and at least one. A relay reports to two, so then it is heard.
+  bool hears_all(Instant now) const { return heard_since(now - kLately) == fleet_.shields.size(); }
+  // Whether all but one have called lately, and at least one.
   bool hears_enough(Instant now) const {
     const std::size_t heard = heard_since(now - kLately);
     return heard + (heard == 0 ? 0 : 1) >= fleet_.shields.size();
