@@ -2,16 +2,22 @@
 # of one source file linked ahead of the real one, and fails unless some seed then breaks the expected promise.
 add_custom_target(planted)
 
+# A further pair of texts is a second edit.
 function(edit_copy name file find put)
   set(edited ${PROJECT_BINARY_DIR}/planted/${name}.cc)
+  if(ARGN)
+    set(second COMMAND ${CMAKE_COMMAND} -DFROM=${edited} -DTO=${edited} -DFIND=${ARGV4} -DPUT=${ARGV5}
+               -P ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/plant.cmake)
+  endif()
   add_custom_command(OUTPUT ${edited} DEPENDS src/${file} VERBATIM
     COMMAND ${CMAKE_COMMAND} -DFROM=${PROJECT_SOURCE_DIR}/src/${file} -DTO=${edited} -DFIND=${find} -DPUT=${put}
-            -P ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/plant.cmake)
+            -P ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/plant.cmake
+    ${second})
   set(edited ${edited} PARENT_SCOPE)
 endfunction()
 
 function(plant name file find put expected)
-  edit_copy(${name} ${file} "${find}" "${put}")
+  edit_copy(${name} ${file} "${find}" "${put}" ${ARGN})
   add_executable(simulate_${name} EXCLUDE_FROM_ALL ${edited} $<TARGET_OBJECTS:simulate>)
   target_compile_options(simulate_${name} PRIVATE -w)
   target_link_libraries(simulate_${name} PRIVATE simulator)
@@ -27,8 +33,11 @@ plant(listed_object_deleted origin/upkeep.cc "std::ranges::binary_search(in_use,
 plant(vote_not_synced origin/journal.cc
   "then(finish, [this, finish] { disk_.sync(kLane, kPath, finish)" "then(finish, [finish] { finish({})"
   "lost|backwards|changed")
+# The entries' authors turn this loss into an origin that stays out, so it is planted with and without them.
 plant(vote_before_catching_up origin/replica.cc "return may_rejoin(" "return true ? Result<>() : may_rejoin("
-  "lost|backwards|changed")
+  "lost|backwards|changed" "upload_clock_, peers_.incarnation(context.self)," "upload_clock_, 0,")
+plant(vote_before_catching_up_with_authors origin/replica.cc "return may_rejoin("
+  "return true ? Result<>() : may_rejoin(" "not repaired")
 plant(refresh_skips_the_floor shield/refresher.cc "!floor || *floor > state().position()" "!floor" backwards)
 plant(refresh_trusts_one_origin shield/refresher.cc
   "if (accepted.size() < 2) return std::nullopt" "if (accepted.size() < 2) return accepted.empty() ? std::nullopt : std::optional(accepted.front())" backwards)
