@@ -1,6 +1,6 @@
 // For tests of an edge's own HTTP: a channel of random bytes, and a client that hides nothing.
 import assert from "node:assert/strict";
-import { randomBytes } from "node:crypto";
+import { createCipheriv, randomBytes } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
 import http from "node:http";
 import https from "node:https";
@@ -71,6 +71,8 @@ export class RandomChannel {
   /** @type {Buffer[]} */
   segments = [];
   #packager;
+  /** @type {Buffer | undefined} */
+  #key;
 
   /**
    * @param {Cluster} cluster
@@ -93,7 +95,10 @@ export class RandomChannel {
   static async start(cluster, name = "match", segments = 3, kind = "clear") {
     const head = kind === "encrypted" ? ['#EXT-X-KEY:METHOD=AES-128,URI="low.key"'] : [];
     const channel = new RandomChannel(cluster, name, head);
-    if (kind === "encrypted") await channel.#packager.put("low.key", randomBytes(16));
+    if (kind === "encrypted") {
+      channel.#key = randomBytes(16);
+      await channel.#packager.put("low.key", channel.#key);
+    }
     await channel.#packager.putMaster({ low: 400_000 });
     while (channel.segments.length < segments) await channel.publish();
     for (const edge of cluster.edges) {
@@ -106,8 +111,16 @@ export class RandomChannel {
   }
 
   async publish() {
-    const number = this.segments.push(randomBytes(100_000)) - 1;
+    const number = this.segments.push(this.#nextSegment()) - 1;
     await this.#packager.publish("low", number, this.segments[number]);
+  }
+
+  /** It has 100,000 bytes, also with padding. */
+  #nextSegment() {
+    if (!this.#key) return randomBytes(100_000);
+    const iv = Buffer.from(this.segments.length.toString(16).padStart(32, "0"), "hex");
+    const cipher = createCipheriv("aes-128-cbc", this.#key, iv);
+    return Buffer.concat([cipher.update(randomBytes(99_984)), cipher.final()]);
   }
 
   /**
