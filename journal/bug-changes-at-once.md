@@ -25,8 +25,29 @@
 | A run whose audio was all gaps counted as silent before its first video, and the event ended. | A declared gap shows life. |
 | Four long gaps came at once and outlasted a 20 s window, so the first was never listed. | In format 4 the playlist reaches back to it once. |
 
-**Left.** On the last code, 4 of 8,000 fresh broadcasts with all features were wrong, and none of 4,200 in the nine other settings. Two of the four lost a subtitle, one had a variant apart, and one a discontinuity
-too many. They were not traced. In earlier sweeps such a discontinuity came from a source that was taken for silent, left the air and came back. The oracle excuses that only after an operator's switch.
+## The tail
+
+Found by: the sweep of `Named/Varied.*`. After those fixes 21 of 30,000 fresh broadcasts with all features were wrong. These and the sweeps below leave out copies, reloads, keys and init segments, which makes them six times as fast.
+Each was traced, and so were those of three more sweeps.
+
+| Root | Fix |
+|---|---|
+| A source whose segments outgrew the event's target duration was taken for silent, so two healthy sources took turns | Its own target duration counts, up to 10 s and three times its longest segment |
+| So was one whose subtitles came sooner than its video, as they left the video's family | The first variant to publish a row sets the time for the next |
+| Audio or subtitles that lost a segment added a discontinuity for all, if the video's next was long, was its first, or was waiting in an earlier period | They get a gap while the video may still come |
+| A variant joined the family of audio that had the same cuts, and left its siblings | It leaves with its ladder, or for it |
+| A dated joiner was judged by a row of audio, or of a later time | It waits for a row of its own time that a sibling has reached |
+| A rendition that lagged did not count as coming just after it had lost a segment | It does until it has listed what the others have |
+| At a switch, audio with cuts of its own got a gap at once, and held subtitles were dropped | Both are taken |
+| Audio of 1.92 s beside video of 2 s stopped after one segment, and got the video's gaps | It leaves the family before its first gap |
+| A run's short last segment was held back with gaps, which then outlasted a short window | It is listed once, like them |
+| Positions were kept or given back wrongly after a split (three kinds), and a first upload that was lost showed no life | Mended each |
+
+Three broadcasts were right, and the oracle wrong. It let video straddle a time in which its run was off the air, but not subtitles. And it missed that a backup had been on air with one declared gap.
+
+One of these fixes let a split happen with no live event, which crashed in `RandomPackagers.*` before it landed. The split now needs an event.
+
+**Left.** FINAL
 
 **Tried.** A family for every audio and subtitle rendition from the start would remove the fourth root whole. It was not built: players that are known to work get equal numbers today.
 Listing a late segment with a shorter `EXTINF` would keep the sum of lengths right, but playlists keep the packager's lengths.

@@ -53,12 +53,10 @@ A quarter are encrypted with `AES-128`. Each row is 2,000 fresh broadcasts, name
 | Changes origin now and then | Healthy | 0, 0 | 0, 1 | 0.01%, 0.08% |
 | Changes origin now and then | Lossy | 0, 1 | 710, 700 | 0.02%, 0.17% |
 
-The third column is what is left of `replaced-key-in-doubt`. Those that were read are in a run's first three segments, when copies have each lost so much that they look like one packager that roams,
-or an unnamed run is taken for two.
+The third column was `replaced-key-in-doubt`. See [below](#a-runs-first-segments) for what became of it.
 
 | Tried | Why not |
 |---|---|
-| Refuse every segment that no key opens | Nothing but the playlist says that it is encrypted, and test streams of random bytes would stop. It holds from a playlist's first segment that opens |
 | Refuse an unnamed run whenever another content has come from its address to another origin | That is also how a second encoder begins. The first then stopped for long enough that the two were no longer told apart (`Keeping.ABackupThatWasCutOffHasItsOwnInitSegment`). It holds once the run has used two origins or replaced the file |
 | Take a lagging copy's content for old if any copy has had it | Wrong where two contents alternate. The other copy's upload must be for the same place |
 
@@ -66,6 +64,31 @@ or an unnamed run is taken for two.
 To refuse the first is to refuse every stream, and an fMP4 fragment or a `SAMPLE-AES` segment holds nothing to try. The same goes for the time until a lagging copy brings the upload.
 That is `replacement-never-came`, the fourth column. It also counts an unnamed run's first replacement that goes to an origin of its own, as a second encoder's would.
 
-**Tests.** `KeyChanges.*`, `KeyTrial.*` and `Rotations.*`.
+## A run's first segments
+
+Found by: the sweep of `Rotations.*`. With lossy copies, 12 of 8,000 broadcasts were wrong though the content had come.
+
+| Cause | Now |
+|---|---|
+| A key that failed its trial was listed until some key had opened a segment | It is never listed. Only tests' unpadded bytes had needed that |
+| A lagging copy's first content passed for a roaming packager's return to it | It is in doubt for 30 s, until that route has listed something |
+| One segment showed that there were copies, and the next was judged without that | Each sign of copies counts for 30 s |
+| Two copies had lost so much that they sent what one roaming packager does | A first content is not replaced before a segment has had it. A later replacement, between a segment and its playlist and by another route, waits 0.5 s for the playlist's own copy |
+| A lagging copy was taken to be at a change that the others had brought | Only if the two can be for one segment, and it has lost no playlist since |
+| A segment that came after a later playlist got the content then in force | Its place in that playlist says when it was made |
+| A run's first playlist was timed with a segment length of zero, and a rule for upgrades applied to first uploads | Neither is |
+
+| Fresh broadcasts | Wrong though the content had come | Segments refused whose files all came |
+|---|---|---|
+| 20,000 with lossy copies, named | 0 | 3.2% |
+| The same, unnamed | 9 | 3.2% |
+| 3,000 in each of the other 14 settings | 0 | At most 0.1% |
+
+**Left: unnamed runs in lossy copies.** Of the nine, six or seven are one process that is taken for two runs, as a copy that lags by seconds has lost its first requests. Each run then knows only its own route's uploads.
+In two the copy that is ahead has listed nothing yet, and has replaced the content. A process that died before its first playlist, and its restart, send the same requests,
+and there the newest content is right (`Restarts.ARunDoesNotTakeTheInitSegmentOfOneThatJustFailed`). Applying the named rule to unnamed runs was tried, and refused that restart and healthy roaming ones.
+For the first kind a fix is left to try: merge two runs once their routes have brought the same segment.
+
+**Tests.** `KeyChanges.*`, `KeyTrial.*`, `Rotations.*` and `RareRotations.*`.
 
 **Cost.** The refusals in the table. The origins' log holds uploaded keys, as their disks always did.
