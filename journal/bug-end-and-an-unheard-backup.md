@@ -6,8 +6,11 @@ Found by: a tester of the operator's tools.
 
 **Cause.** A run that was first heard after the end was barred only if the media in its playlist reached back to the end. A window slides.
 
-**Fix.** `began_before_the_end`. While no event is live, a first playlist of three or more segments, whose oldest was never uploaded, is from a packager that was cut off.
+**Fix.** `began_before_the_end`. A first playlist of three or more segments, whose oldest was never uploaded, is from a packager that was cut off.
 It is barred unless its numbers are too low to be from before the end.
+
+A tester of the fixes to ingest then got past it with a discontinuity in the window, and by restarting the main first. A discontinuity now passes for a restart only if the source has been heard before.
+And the rule holds during a new event, for an hour after the end, until that source has restarted.
 
 | Not used | Why |
 |---|---|

@@ -89,6 +89,22 @@ TEST_F(Alignment, AMarkerIsListedOnceWheneverTheMainDies) {
   }
 }
 
+TEST_F(Alignment, ASwitchIsObeyedAndLastsThoughTheWantedSourcesSegmentsVary) {
+  int count = 0;
+  for (const std::string_view lengths : {"4 4 6 ", "6 6 8 ", "6 6 10 ", "4 4 8 ", "2 2 4 "}) {
+    for (Duration at = 30s; at < 52s; at += 4300ms) {
+      channel = fmt::format("match{}", ++count);
+      play("backup.1", 0, {{"v", "2*48"}});
+      play("main.1", 1.3, {{"v", fmt::format("{0}{0}{0}{0}{0}{0}{0}{0}{0}{0}{0}{0}", lengths)}});
+      wait(at);
+      EXPECT_TRUE(command({"switch", {{"channel", channel}, {"source", "main"}}}));
+      wait(90s - at);
+      EXPECT_EQ(breaks_in("v"), 1) << lengths << at / 1ms << ": " << listing("v");
+      finish();
+    }
+  }
+}
+
 TEST_F(Alignment, VariantsStayTogetherWhenABackupHasLongerSegments) {
   play("main.1", 0, {{"a", "2*4"}, {"v1", "2*4"}, {"v2", "2*4"}});
   play("backup.1", 1.5, {{"a", "2*14"}, {"v1", "4*7"}, {.name = "v2", .lengths = "4*7", .lost = {5}}});

@@ -89,6 +89,30 @@ TEST_F(Takeovers, AnEndHoldsAgainstABackupThatHadNeverBeenHeard) {
   }
 }
 
+TEST_F(Takeovers, SoItDoesIfThatBackupListsADiscontinuity) {
+  for (const int tagged : {10, 11, 12}) {
+    channel = fmt::format("at{}", tagged);
+    broadcast({main}, 0, 4);
+    ASSERT_TRUE(command({"end", {{"channel", channel}}}));
+    wait(16s);
+    backup.tags = {{tagged, "#EXT-X-DISCONTINUITY"}};
+    EXPECT_FALSE(broadcast({backup}, 12, 16));
+    EXPECT_TRUE(event().ended) << channel;
+  }
+}
+
+TEST_F(Takeovers, SoItDoesIfTheMainHasBegunTheNextEvent) {
+  const Encoder next = main.as("@main.2").holding("n");
+  broadcast({main}, 0, 4);
+  order("end");
+  wait(10s);
+  broadcast({next}, 0, 3);
+  next.end(2);
+  EXPECT_FALSE(broadcast({backup}, 12, 18));
+  EXPECT_EQ(listed(0), "n0 n1 n2");
+  EXPECT_TRUE(event().ended);
+}
+
 TEST_F(Takeovers, ARestartAfterAnEndMayLoseItsFirstRequestsOrListSeveralSegmentsAtOnce) {
   for (const int first : {0, 1, 1'800'000'000}) {
     channel = fmt::format("from{}", first);
