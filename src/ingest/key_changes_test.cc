@@ -203,6 +203,16 @@ TEST_P(KeyChanges, AKeyThatOpensTheSegmentEndsAllDoubt) {
   EXPECT_EQ(event().tracks[0]->next, 2);
 }
 
+TEST_P(KeyChanges, AFirstSegmentThatItsKeyDoesNotOpenIsRefusedForThatReason) {
+  put("k.key", "0123456789abcdef", 0, GetParam());
+  wait(2s);
+  put(encoder.segment_path(0), sealed(std::string(188, 'G'), "another key, too"), 0, GetParam());
+  const http::Response response = await(start_put(encoder.path(), encoder.playlist(0), 0, GetParam()));
+  EXPECT_EQ(response.status, 412);
+  EXPECT_THAT(std::string(response.body.view()), testing::HasSubstr("no upload of k.key opens v0.ts"));
+  EXPECT_FALSE(has_event());
+}
+
 TEST_P(KeyChanges, ACopyThatHasDivergedDoesNotLendItsKey) {
   for (const OriginIndex origin : kEveryOrigin) put_key(0, origin);
   broadcast({encoder, encoder.at(1), encoder.at(2)}, 0, 2);

@@ -6,6 +6,7 @@
 #include "ingest/evidence.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
+#include "ingest/shared_files.h"
 #include "ingest/sources.h"
 
 namespace tidewave::ingest {
@@ -114,6 +115,13 @@ class Reading {
       return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
     // Its cell is gone if another rendition has stood in.
     const bool is_unbound = cell != nullptr ? !cell->bytes : !run_.is_named() && feed_.shared.empty();
+    for (const std::string_view key : shared_paths(segment)) {
+      if (fails_to_open(channel_.name(run_.label, key), key, segment, *name))
+        return {
+            Kind::kIncomplete,
+            fmt::format("no upload of {} opens {}: it is not its key, or the segment has no PKCS7 padding",
+                        key, segment.path)};
+    }
     if (is_unbound && !shared_paths(segment).empty())
       return in_doubt(Kind::kIncomplete, shared_paths(segment).back());
     if (is_listed_twice(*name, sequence))
@@ -149,11 +157,8 @@ class Reading {
   }
 
   Verdict in_doubt(Kind kind, std::string_view path) const {
-    if (run_.is_named()) {
-      return {kind, fmt::format("{} has had other bytes too and nothing shows which are meant, or it is a "
-                                "key that does not open the segment",
-                                path)};
-    }
+    if (run_.is_named())
+      return {kind, fmt::format("{} has had other bytes too, and nothing shows which are meant", path)};
     return {kind,
             fmt::format("nothing shows which upload of {} is this run's, if any: name the runs, as in {}",
                         path, named_url(channel_name_, run_.label.source))};

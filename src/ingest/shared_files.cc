@@ -340,6 +340,17 @@ void note_onsets(const ChannelDraft& channel, const Label& label, Feed& feed, co
   feed.onsets = std::move(onsets);
 }
 
+bool fails_to_open(const NameNote* key, std::string_view path, const ListedSegment& listed,
+                   const NameNote& segment) {
+  const auto fails = [&](const File& one) {
+    return std::ranges::all_of(segment.files, [&](const File& each) {
+      return try_key(listed, path, each.sample, one.sample) == Trial::kFails;
+    });
+  };
+  return key != nullptr && !key->files.empty() && !segment.files.empty() &&
+         std::ranges::all_of(key->files, fails);
+}
+
 const File* shared_file_of(ChannelDraft& channel, const Place& place, std::string_view path,
                            std::vector<const File*> uploads, const File& segment,
                            std::span<const File* const> strays) {

@@ -20,4 +20,8 @@ const File* shared_file_of(ChannelDraft& channel, const Place& place, std::strin
                            std::vector<const File*> uploads, const File& segment,
                            std::span<const File* const> strays = {});
 
+// Whether each upload of the key at `path` fails its trial on each upload of the segment.
+bool fails_to_open(const NameNote* key, std::string_view path, const ListedSegment& listed,
+                   const NameNote& segment);
+
 }  // namespace tidewave::ingest
