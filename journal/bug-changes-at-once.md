@@ -47,7 +47,8 @@ Three broadcasts were right, and the oracle wrong. It let video straddle a time 
 
 One of these fixes let a split happen with no live event, which crashed in `RandomPackagers.*` before it landed. The split now needs an event.
 
-**Left.** FINAL
+**Left.** In the expected failure a restart goes on air with its audio, and its first video is three times as long as the last run's. The backup takes over before that comes, so the audio gets gaps and two discontinuities.
+Until then it sends what a restart does whose video is dead, and for that the takeover is right.
 
 **Tried.** A family for every audio and subtitle rendition from the start would remove the fourth root whole. It was not built: players that are known to work get equal numbers today.
 Listing a late segment with a shorter `EXTINF` would keep the sum of lengths right, but playlists keep the packager's lengths.
