@@ -6,7 +6,7 @@ Found by: a tester of packagers and players.
 
 **Cause.** The [rules for proxies](bug-unnamed-behind-proxy.md) went by `trusted_proxies`, which origins do not have. Only tests set that flag, by hand.
 
-**Fix.** An upload with a proxy's header has come by a proxy. That needs no trust, as it only makes ingest more careful. The address in the header is still not used.
+**Fix.** An upload with a proxy's header has come by a proxy, and so has one in HTTP/1.0, which is all that shows of nginx 1.22 with a bare `proxy_pass`. That needs no trust, as it only makes ingest more careful. The address in the header is still not used.
 
 **Test.** `Unnamed.AProxysHeader*`, and `proxies.test.mjs` with nginx before a real origin.
 

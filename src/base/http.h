@@ -35,6 +35,7 @@ struct Request {
   IpAddress client;                // Behind a trusted balancer or proxy, the address that it reports.
   bool secure = false;             // It came over TLS.
   bool via_proxy = false;  // The connection is a trusted HTTP proxy's, and may carry many clients' requests.
+  bool is_http10 = false;
 
   bool is_from(Role role) const { return caller != nullptr && caller->role == role; }
   std::string_view path() const { return target.substr(0, target.find('?')); }

@@ -30,7 +30,8 @@ bool has_closed(const http::SocketCounters& socket) {
 bool came_via_proxy(const http::Request& request) {
   constexpr std::array kMarks{
       "Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP"};
-  return request.via_proxy ||
+  // Unless it is told otherwise, nginx adds no header, but speaks HTTP/1.0.
+  return request.via_proxy || request.is_http10 ||
          std::ranges::any_of(kMarks, [&](const char* name) { return !request.header(name).empty(); });
 }
 

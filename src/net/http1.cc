@@ -67,6 +67,7 @@ class Http1 final : public Protocol {
 
   static http::Request request_of(RequestParser& parser) {
     http::Request request{method_named(parser.method()), parser.target(), parser.headers()};
+    request.is_http10 = parser.is_http10();
     if (std::string body = parser.take_body(); !body.empty()) request.body = Bytes(std::move(body));
     return request;
   }

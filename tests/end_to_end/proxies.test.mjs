@@ -32,7 +32,8 @@ async function startNginx({ workspace, edges }, port, node = edges[0]) {
        upstream edge { server ${new URL(node.url).host}; keepalive 4; }
        server { listen 127.0.0.1:${port};
          location / { proxy_pass http://edge; proxy_bind 127.0.0.2; proxy_http_version 1.1;
-           proxy_set_header Connection ""; proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for; } } }\n`,
+           proxy_set_header Connection ""; proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for; }
+         location /ingest/bare { proxy_pass http://edge; proxy_bind 127.0.0.2; } } }\n`,
   );
   workspace.start(["/usr/sbin/nginx", "-e", "stderr", "-p", workspace.path(""), "-c", "nginx.conf"]);
 }
@@ -97,10 +98,10 @@ test("an origin notices nginx, and takes no chance on an unnamed restart behind 
     await until("nginx", async () => (await put(`${folder}/0.ts`, `${Math.random()}`)).ok);
     return (await put(`${folder}/v.m3u8`, "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:0.2,\n0.ts\n")).status;
   };
-  const statuses = [await begin("plain"), await begin("named@main.1")];
+  const statuses = [await begin("plain"), await begin("bare"), await begin("named@main.1")];
   await sleep(500);
-  statuses.push(await begin("plain"), await begin("named@main.2"));
-  assert.deepEqual(statuses, [202, 200, 409, 200]);
+  statuses.push(await begin("plain"), await begin("bare"), await begin("named@main.2"));
+  assert.deepEqual(statuses, [202, 202, 200, 409, 409, 200]);
 });
 
 test("viewers who share nginx's connections to an edge each take a place", async (t) => {
