@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -242,6 +243,51 @@ TEST_P(FileNames, AnAdOnAnotherHostIsNotTheProgrammeOfTheSameName) {
     wait(3s);
     EXPECT_EQ(listed(0), "0 1 2 3 4 | 7 8 9 | 0 1");
   }
+}
+
+TEST_P(FileNames, InARingAnUploadWhosePlaylistsWereLostDoesNotTakeTheNextTurn) {
+  for (const auto& [ring, size, lost] : {std::tuple{10, 3, 4}, {6, 3, 4}, {4, 1, 1}}) {
+    begin_channel(fmt::format("ring{}", ring), size);
+    for (int number = 0; number < 22; ++number) {
+      const std::string name = fmt::format("{}.ts", number % ring);
+      is_lost = number >= 7 && number < 7 + lost;
+      pace();
+      if (!is_lost || number == 7) upload(name, std::to_string(number));
+      start_list("v.m3u8", name);
+      wait(100ms);
+    }
+    EXPECT_THAT(listed(0), EndsWith(" 11 12 13 14 15 16 17 18 19 20 21")) << ring;
+  }
+}
+
+TEST_P(FileNames, InARingAnUploadThatCameTooLateDoesNotTakeTheNextTurn) {
+  for (const int ring : {4, 6, 10}) {
+    begin_channel(fmt::format("ring{}", ring), 3);
+    const auto name = [&](int number) { return fmt::format("{}.ts", number % ring); };
+    for (int number = 0; number < 20; ++number) {
+      pace();
+      if (number != 7) upload(name(number), std::to_string(number));
+      start_list("v.m3u8", name(number));
+      wait(1500ms);
+      if (number == 9) upload(name(7), "7");
+    }
+    EXPECT_THAT(listed(0), EndsWith("6 | 8 9 10 11 12 13 14 15 16 17 18 19")) << ring;
+  }
+}
+
+// Its twin: the name is listed for the first time, and its file was uploaded well ahead.
+TEST_P(FileNames, InARingAPlaylistThatOvertakesItsSegmentDoesNotGetAnUploadThatWasNeverListed) {
+  window = 1;
+  for (int number = 0; number < 8; ++number) {
+    const std::string name = fmt::format("{}.ts", number % 4);
+    is_lost = number == 2;
+    pace();
+    if (number != 6) upload(name, std::to_string(number));
+    start_list("v.m3u8", name);
+    wait(100ms);
+    if (number == 6) upload(name, "6");
+  }
+  KNOWN_ISSUE("ring-turn-never-listed", { EXPECT_THAT(listed(0), EndsWith("5 6 7")); });
 }
 
 class NamedRing : public FileNames {};

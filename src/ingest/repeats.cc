@@ -132,6 +132,15 @@ bool is_left_over(const Place& place, const NameNote& name, const File& file) {
   return file.times.done < due - (was_missed ? 1 : 2) * place.feed.segment;
 }
 
+bool is_written_over(const Place& place, const NameNote& name, const File& file) {
+  return std::ranges::any_of(name.files, [&](const File& later) {
+    return later.checksum() != file.checksum() && later.times.sent > file.times.done + place.feed.segment &&
+           later.times.sent <= place.cell.sent + kSlack &&
+           address_of(later.route) == address_of(file.route) &&
+           (later.route == file.route || !comes_in_copies(place.feed, place.cell.sent));
+  });
+}
+
 const File* reused_file(const Place& place, const NameNote& name) {
   for (const File& file : name.files) {
     if (is_uploaded_again(place, name, file)) return &file;

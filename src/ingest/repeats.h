@@ -34,5 +34,7 @@ class ReplayFinder {
 
 // In a ring of names, whether the upload came too late for an earlier turn, and so is not this one's.
 bool is_left_over(const Place& place, const NameNote& name, const File& file);
+// Whether a later turn's upload was sent before the cell was listed. Its own turn may never have been.
+bool is_written_over(const Place& place, const NameNote& name, const File& file);
 
 }  // namespace tidewave::ingest
