@@ -96,10 +96,10 @@ test("an origin notices nginx, and takes no chance on an unnamed restart behind 
     });
   const begin = async (/** @type {string} */ folder) => {
     await until("nginx", async () => (await put(`${folder}/0.ts`, `${Math.random()}`)).ok);
-    return (await put(`${folder}/v.m3u8`, "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:0.2,\n0.ts\n")).status;
+    return (await put(`${folder}/v.m3u8`, "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n")).status;
   };
   const statuses = [await begin("plain"), await begin("bare"), await begin("named@main.1")];
-  await sleep(500);
+  await sleep(4500);
   statuses.push(await begin("plain"), await begin("bare"), await begin("named@main.2"));
   assert.deepEqual(statuses, [202, 202, 200, 409, 409, 200]);
 });
