@@ -35,6 +35,8 @@ Promise 3 needs nothing new. A release is an entry like any other, so a playlist
 So the guard of 1 s has lost its margin under a fault, which is the README's `late-release`. The timeline has one or two more entries for each round. A stolen relay can delay its own site's playlists by 2 s, and no other's.
 Edges of 198580a cannot read a release, so that build must not share a cluster at format 4 with this one.
 
+With `delta = "200ms"`, one real run each, the p99 fell from 934 to 721 ms in `faulty-relay`, from 895 to 786 in `slow-everything` and from 842 to 778 in `slow-shield`, and playlists waited no longer. It is not the default yet.
+
 **What failed.**
 
 | Attempt | Outcome |
@@ -57,7 +59,15 @@ This took 14 s, and I had put that down to four copies of the top rendition on t
    narrowest links of the third case the kernel showed a full queue of 256 KiB, a dozen connections with 10 to 48 KB each, and timeouts backed off to 6 s. I take this case to be the same, but did not look: every cell and
    every copying shield has a window of its own, and nothing bounds their sum at one shield. Virtual time has no TCP, and passes.
 
-Left to try: a shield that bounds its own unacknowledged bytes, as an edge's pacer does, and a third shield that asks an origin for a small segment when both keepers are jammed.
+With the later changes to the relays, and 12 s of the equal links, 1 of 4 real runs stalled (13 stalls, 12 s). The kernel confirmed the guess: 1.5 s after the cut six of twelve links had queues of 40 to 155 KB,
+one of them of a dozen connections with 4 to 37 KB each and most timeouts backed off. Those are the *first* pieces of four cells and the copying shields, asked for before any has met a queue.
+
+| Attempt | Outcome |
+|---|---|
+| First pieces of 4 KB from a near shield, each further one half of what it has delivered | 1 of 6 real runs stalled (42 stalls, 6.8 s), and the slowest segment of the others took 1.9 to 2.8 s, where it was 2.0 to 3.6 s. Too few runs to tell from no change, and it triples the requests for a small segment. Not kept |
+
+Left to try: a shield that bounds its own unacknowledged bytes, as an edge's pacer does. It must engage within milliseconds, as the first pieces are the jam, and must not let one cell's full uplink hold up the others.
+And a third shield that asks an origin for a small segment when both keepers are jammed.
 
 ## What is left
 

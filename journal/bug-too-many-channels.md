@@ -2,6 +2,8 @@
 
 **Found by:** the review of release 5c03064.
 
+Found by: the origins' benchmark.
+
 **How it showed.** The limit was 1,000 channels. With 510 that upload at one instant, a publish took up to 1.1 s, and the lead kept changing hands.
 
 **Cause.** One loop on each origin carries every channel, and the limit had no relation to the deadline.
@@ -18,7 +20,7 @@
 
 So the default holds where each origin has a core, with no fault. On the two cores, repair from an empty folder took 71 s.
 
-**With a faulty origin: open.** `node bench/origin.mjs --channels 256 --faults`, on tmpfs. The three origins and the client shared three cores of a machine with a load average of 35 to 140, and held 580,000 to 760,000 files,
+**With a faulty origin, at first.** `node bench/origin.mjs --channels 256 --faults`, on tmpfs. The three origins and the client shared three cores of a machine with a load average of 35 to 140, and held 580,000 to 760,000 files,
 which is more than one window. The figures are the slowest publish through a sound origin, while the leader is faulty.
 
 | Channels upload | No fault | Killed | It restarts | Paused | It resumes |
@@ -29,9 +31,25 @@ which is more than one window. The figures are the slowest publish through a sou
 Left out are the first rounds after all three had started, 4.0 s, and one of 2.9 s in the first run, which had a low priority beside other work. The run that ended normally refused no upload. The restarted origin took
 about 4 minutes to check its files, and the three cores were about 90% busy meanwhile. An emptied origin was not reached.
 
-So the 1 s held through the loss of an origin for spread channels, and not through its return. At one instant these cores missed it with no fault, so those figures do not tell the fault's share. The limit was neither lowered nor
-made to hold: that needs the same run with free cores, at 256 and below, and a look at what the returning origin's check costs the other two.
+So the 1 s held through the loss of an origin for spread channels, and not through its return. At one instant these cores missed it with no fault, so those figures do not tell the fault's share.
 
-**Test.** `ManyChannels.*`.
+**What held uploads up.** The sound origins' loops never stood still for 150 ms, and no upload took over 0.2 s to be stored or committed, while the packager waited up to 1.6 s. So uploads waited to be *read*.
 
-**Cost.** A cluster with more channels must raise the setting, and then has no deadline for them.
+| Cause | Fix |
+|---|---|
+| The ingest port got 2 ms of each lap of the loop, and a busy lap took 50 to 80 ms: 21 uploads were read in a quarter of a second, of 190 that came | While requests wait, it gets as long as the rest of the lap took, up to 25 ms |
+| The survey of 700,000 files ran without pause, and took a fifth of the loop | It rests nine times as long as it works. While nothing is missing it comes less often in a large store: every 40 s for a million files |
+| The returning origin's check took a whole one of the three shared cores | None: on machines of their own it costs the others nothing. The last run gives it the lowest priority |
+
+| The slowest publish, spread channels, 0.7 to 1 million files | No fault | Leader killed | It restarts |
+|---|---|---|---|
+| Before: the two runs above, and three more | 0.25 to 0.7 s | 0.3 to 1.9 s | 1.8 to 4.9 s |
+| After, four faults in a row. From the second on, two or three origins were checking their files at once | 0.1 to 0.4 s | 0.2 to 0.5 s | 0.3, 1.6, 0.6, 0.8 s |
+| After, one run, the returning origin at the lowest priority | 0.2 s | 0.4 s | 0.6 s |
+
+With all channels at one instant, three origins and the client need more than three cores have. Before the fix that took 0.7 s, and 0.9 s with the leader killed, on a quieter machine. On a busy one it took 1.2 to 1.3 s at p99 with no fault,
+before and after alike, and up to 2.9 s with a full store. That case has not been measured with a fault on four free cores.
+
+**Test.** `ManyChannels.*`, and `ServerTest.OneThatTakesHalfTheLoop*`. The survey's pace shows only in the benchmark.
+
+**Cost.** A cluster with more channels must raise the setting, and then has no deadline for them. A large store deletes its files up to 3% later.
