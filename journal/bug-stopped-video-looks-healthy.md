@@ -7,7 +7,8 @@ Found by: a tester of operations.
 **Cause.** A channel was stalled only if no track had had a slot lately. Sound and subtitles counted, and so did gaps.
 
 **Fix.** It is stalled if no variant of its master has had a segment lately. Before the first master any track counts.
+A second tester found that ffmpeg offers its audio group as a variant too. So a variant counts only if no other shows more surely that it has pictures, by `RESOLUTION` or by not being in a group.
 
-**Test.** `ChannelStatus.IsStalledWhileOnlyItsSoundGoesOn`.
+**Test.** `ChannelStatus.*`.
 
 **Cost.** A packager that declares only gaps for three target durations now raises the alert too.

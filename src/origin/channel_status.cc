@@ -16,15 +16,23 @@ bool is_stalled(const timeline::Event& event, timeline::StreamClock clock) {
   const auto goes_on = [&](const std::shared_ptr<const timeline::Track>& track) {
     for (auto number = track->next - 1; track->has(number) && clock - track->at(number).added <= patience;
          --number) {
-      if (track->at(number).kind != timeline::Slot::Kind::kGap) return true;
+      if (track->at(number).kind == timeline::Slot::Kind::kSegment) return true;
     }
     return false;
   };
   if (event.ended) return false;
   if (!event.master) return std::ranges::none_of(event.tracks, goes_on);
-  // Sound or subtitles alone play for nobody.
-  return std::ranges::none_of(event.master->variants, [&](const timeline::Variant& each) {
-    return goes_on(event.tracks[each.track]);
+  const timeline::Master& master = *event.master;
+  const auto rank = [&](const timeline::Variant& variant) {
+    return std::pair(
+        variant.attributes.find("RESOLUTION=") != std::string::npos,
+        std::ranges::count(master.alternatives, variant.track, &timeline::Alternative::track) == 0);
+  };
+  // A master may offer its sound as a variant too, so only those count that most surely have pictures.
+  std::pair<bool, bool> best;
+  for (const timeline::Variant& variant : master.variants) best = std::max(best, rank(variant));
+  return std::ranges::none_of(master.variants, [&](const timeline::Variant& each) {
+    return rank(each) == best && goes_on(event.tracks[each.track]);
   });
 }
 

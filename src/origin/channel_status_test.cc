@@ -9,7 +9,7 @@ namespace {
 
 using ingest::broadcast;
 
-TEST(ChannelStatus, IsStalledWhileOnlyItsSoundGoesOn) {
+void expect_stall_while_only_sound_goes_on(const std::string& offers) {
   ingest::Rig rig;
   const ingest::Encoder video{.rig = &rig, .label = "@main.1"};
   const ingest::Encoder sound{.rig = &rig, .name = "a", .label = "@main.1"};
@@ -18,10 +18,7 @@ TEST(ChannelStatus, IsStalledWhileOnlyItsSoundGoesOn) {
     add_channels(rig.publisher.ledger(), {}, status);
     return status.channels.at("match").at("stalled");
   };
-  rig.put("master.m3u8",
-          "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"a.m3u8\"\n"
-          "#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\nv.m3u8\n",
-          0, "@main.1");
+  rig.put("master.m3u8", "#EXTM3U\n" + offers, 0, "@main.1");
   broadcast({video, sound}, 0, 3);
   broadcast({video}, 3, 10);
   EXPECT_EQ(stalled(), 0);
@@ -33,6 +30,20 @@ TEST(ChannelStatus, IsStalledWhileOnlyItsSoundGoesOn) {
   EXPECT_EQ(stalled(), 1);
   broadcast({video, sound}, 40, 42);
   EXPECT_EQ(stalled(), 0);
+}
+
+const std::string kGroup =
+    "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"a.m3u8\"\n"
+    "#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\nv.m3u8\n";
+
+TEST(ChannelStatus, IsStalledWhileOnlyItsSoundGoesOn) {
+  expect_stall_while_only_sound_goes_on(kGroup);
+}
+
+TEST(ChannelStatus, IsStalledThoughItsSoundIsAVariantToo) {
+  expect_stall_while_only_sound_goes_on(kGroup + "#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\na.m3u8\n");
+  expect_stall_while_only_sound_goes_on(
+      "#EXT-X-STREAM-INF:BANDWIDTH=2,RESOLUTION=320x180\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=1\na.m3u8\n");
 }
 
 }  // namespace
