@@ -80,6 +80,10 @@ TEST(NobodyStalls, WhenSmallEdgesLoseHalfOfTheirLinks) {
   KNOWN_ISSUE("sudden-loss", { expect_no_stall("halve-small-site"); });
 }
 
+TEST(NobodyIsLeftToStall, OnEdgesWithAFewViewersEach) {
+  KNOWN_ISSUE("too-few-to-be-lowered", { expect_no_miss("halve-tiny-site"); });
+}
+
 TEST(NobodyStalls, WhenALinkLosesThreeQuarters) {
   KNOWN_ISSUE("sudden-loss", { expect_no_stall("lose-three-quarters"); });
 }
