@@ -25,7 +25,9 @@ The first option was needed after all, beside the authors:
 - While a voting peer has another history, a starting origin gives the third nothing.
 - Beside a peer that differs, an origin joins only with one that votes, or if neither of the two began empty. My first try asked whether they were blank, but the odd folder's first message can make both believe that their own disks are old.
 
-What is left needs a folder with no authors at the other side's length, which is either the shorter one or starts together with both others. Upgrading does not add authors to old entries, so no rule can place it.
+**What is left** is `old-folder-of-another-history`, which a third tester showed on real processes. It needs a longer folder with no authors at the others' length, and a peer that is starting too. Counting that peer like a voter is not safe:
+if its disk is old and the voter lags, the longer folder alone has acknowledged segments. A shorter folder with no authors is still overwritten itself.
+**Left to try:** take it for a fork when the shorter log has authors where the longer has none. A snapshot from an earlier release also drops authors, so the log would have to say whether it ever took one.
 
 **A journal with a gap** came from the first tester: a backup was copied over a running origin, which went on adding to the file. Each frame was sound, so the origin blamed its release and never started again. An entry that does not
 follow the last is now damage, which the peers repair.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "origin/committed_log.h"
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -94,6 +95,12 @@ TEST_P(GivenUpAndLonger, ItStaysOutThoughItsFolderNamesNoAuthors) {
   fork_.has_no_authors = true;
   ASSERT_NO_FATAL_FAILURE(bring_it_back());
   expect_it_to_stay_out();
+}
+
+TEST_P(GivenUpAndLonger, ItOverwritesNothingThoughItNamesNoAuthorsAndPeersStartWithIt) {
+  fork_.has_no_authors = fork_.all_restart = true;
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  KNOWN_ISSUE("old-folder-of-another-history", { EXPECT_TRUE(lists(0, published) && lists(1, published)); });
 }
 
 TEST_P(GivenUpAndLonger, ItStaysOutWhenAPeerStartsEmpty) {
