@@ -26,33 +26,41 @@ namespace {
 using Kind = Verdict::Kind;
 
 // An origin's count of the upload clock may be a little ahead of the leader's.
-Arrival arrival_of(const Fact& fact, UploadTime now) {
+Arrival arrival_of(const ChannelDraft& channel, const Fact& fact) {
+  const UploadTime now = channel.upload_time();
   Times times = fact.sender.times.value_or(Times{now, now, now, now});
   for (UploadTime* time : {&times.opened, &times.sent, &times.latest, &times.done})
     *time = std::clamp(*time, kLongAgo, now + kSlack);
-  return {fact.sender.label, route_of(fact.stamp.origin, fact.sender.address), times, fact.stamp,
-          fact.sender.via_proxy};
+  const RouteId route = route_of(fact.stamp.origin, fact.sender.address);
+  return {fact.sender.label, route, times, fact.stamp, fact.sender.via_proxy};
+}
+
+File file_of(const Uploaded& uploaded, const Arrival& arrival, StreamClock now) {
+  File file{uploaded.object, arrival.route, arrival.times, now, arrival.stamp};
+  file.is_locked = uploaded.is_locked;
+  file.sample = uploaded.sample;
+  return file;
+}
+
+// False if it is there already.
+bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string& path, const File& file) {
+  return arrival.label.start ? named::take_file(channel, arrival, path, file)
+                             : derived::take_file(channel, arrival, path, file);
 }
 
 // Applies one fact to its channel, and settles the channel.
 class FactTaker {
  public:
   FactTaker(ChannelDraft& channel, const Fact& fact)
-      : channel_(channel),
-        note_(channel.note),
-        stamp_(fact.stamp),
-        arrival_(arrival_of(fact, channel.upload_time())) {}
+      : channel_(channel), note_(channel.note), stamp_(fact.stamp), arrival_(arrival_of(channel, fact)) {}
 
   Verdict operator()(const Uploaded& uploaded) {
     if (note_.uploads_counted >= kMostUploads) {
       return {Kind::kOverLimit, fmt::format("a channel takes {} uploads in 10 minutes", kMostUploads)};
     }
     if (!make_room_for_run(channel_, arrival_.label)) return too_many_runs();
-    File file{uploaded.object, arrival_.route, arrival_.times, channel_.now(), stamp_};
-    file.is_locked = uploaded.is_locked;
-    file.sample = uploaded.sample;
-    const bool is_new = arrival_.label.start ? named::take_file(channel_, arrival_, uploaded.path, file)
-                                             : derived::take_file(channel_, arrival_, uploaded.path, file);
+    const bool is_new =
+        take_file(channel_, arrival_, uploaded.path, file_of(uploaded, arrival_, channel_.now()));
     note_.uploads_counted += is_new ? 1 : 0;
     return settled();
   }
@@ -199,6 +207,31 @@ Verdict take_upload(Draft& draft, const Fact& fact) {
   });
 }
 
+// A refused upload may have replaced a content that playlists go on to name. It is noted without its bytes,
+// so that they do not get the old ones.
+void note_refused(ChannelDraft& channel, const Arrival& arrival, const Uploaded& uploaded) {
+  const NameNote* name = channel.name(arrival.label, uploaded.path);
+  const File* in_force = file_in_force(channel, arrival.label, uploaded.path);
+  const File* last = name == nullptr || name->files.empty() ? in_force : &name->files.back();
+  File file = file_of(uploaded, arrival, channel.now());
+  file.released = true;
+  if (last == nullptr || (last->checksum() == file.checksum() && last->route == file.route) ||
+      !make_room_for_run(channel, arrival.label))
+    return;
+  if (in_force != nullptr) channel.edit_name(arrival.label, uploaded.path).shared = true;
+  take_file(channel, arrival, uploaded.path, file);
+}
+
+Verdict refuse(Draft& draft, const Fact& fact, const Verdict& refusal) {
+  const auto* uploaded = std::get_if<Uploaded>(&fact.what);
+  if (uploaded == nullptr) return refusal;
+  const Verdict noted = take_turn(draft, fact.channel, SIZE_MAX, [&](ChannelDraft& channel) {
+    note_refused(channel, arrival_of(channel, fact), *uploaded);
+    return Verdict{};
+  });
+  return noted.kind == Kind::kUndecided ? noted : refusal;
+}
+
 Verdict take_order(Draft& draft, const Fact& fact) {
   const auto obey = [&](ChannelDraft& channel) { return std::visit(FactTaker(channel, fact), fact.what); };
   Verdict verdict = take_turn(draft, fact.channel, std::nullopt, obey);
@@ -219,8 +252,11 @@ Verdict take_fact(Draft& draft, const Fact& fact) {
   }
   if (std::holds_alternative<Order>(fact.what)) return take_order(draft, fact);
   if (const ChannelNote* note = draft.note_of(fact.channel); note != nullptr && note->taken_down)
-    return {Kind::kTakenDown, "an operator has taken this channel down"};
-  return std::holds_alternative<Switch>(fact.what) ? take_order(draft, fact) : take_upload(draft, fact);
+    return refuse(draft, fact, {Kind::kTakenDown, "an operator has taken this channel down"});
+  if (std::holds_alternative<Switch>(fact.what)) return take_order(draft, fact);
+  const Verdict verdict = take_upload(draft, fact);
+  const bool is_refused = verdict.kind == Kind::kOverLimit && draft.note_of(fact.channel) != nullptr;
+  return is_refused ? refuse(draft, fact, verdict) : verdict;
 }
 
 void meet_deadline(Draft& draft, const std::string& name) {

@@ -78,7 +78,10 @@ class Renewal {
   };
 
   bool may_be_named(std::string_view key, const NameNote& name) {
-    if (note_ == nullptr || std::ranges::all_of(name.files, &File::released)) return false;
+    // A replacement that was refused has no bytes, but keeps the content in force from being listed again.
+    if (note_ == nullptr || name.files.empty() ||
+        (!name.shared && std::ranges::all_of(name.files, &File::released)))
+      return false;
     if (!name.shared && (note_->taken_down || !(name.reusable || name.at_break || name.uses.empty())))
       return false;
     key.remove_prefix(channel_.size() + 1);
@@ -155,6 +158,17 @@ bool has_bytes_of(ChannelDraft& channel, const Label& label, std::string_view pa
     }
   }
   return is_in_timeline(channel, file.object.digest);
+}
+
+const File* file_in_force(const ChannelDraft& channel, const Label& label, std::string_view path) {
+  const File* newest = nullptr;
+  for (const auto& [id, run] : channel.runs) {
+    for (const auto& [playlist, feed] : run.feeds) {
+      const File* file = run.label == label ? find_note(feed.shared, path) : nullptr;
+      newest = file == nullptr ? newest : file;
+    }
+  }
+  return newest;
 }
 
 void keep_for_retention(const ChannelDraft& channel, NameNote& name, const File& file) {

@@ -22,6 +22,9 @@ void release_files(const ChannelNote& channel, NameNote& name, StreamClock now);
 // Whether the origins are sure to have the bytes of a file of that name.
 bool has_bytes_of(ChannelDraft& channel, const Label& label, std::string_view path, const File& file);
 
+// The init segment or key of that name that a run of the label has last given to a segment, or null.
+const File* file_in_force(const ChannelDraft& channel, const Label& label, std::string_view path);
+
 // For a file that is being given to a segment.
 void keep_for_retention(const ChannelDraft& channel, NameNote& name, const File& file);
 

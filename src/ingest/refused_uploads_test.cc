@@ -1,0 +1,110 @@
+// An upload that is refused still shows that its name no longer means the old bytes.
+#include <gmock/gmock.h>
+
+#include "ingest/limits.h"
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+// The parameter is the URL's label.
+class RefusedUploads : public testing::TestWithParam<std::string>, public Rig {
+ protected:
+  RefusedUploads() {
+    put_init("old");
+    broadcast({encoder}, 0, 3);
+  }
+
+  void order(const std::string& name) { ASSERT_TRUE(command({name, {{"channel", channel}}})); }
+  int put_init(const std::string& content) { return put("init.mp4", content, 0, GetParam()); }
+
+  // Of the segments from that one on.
+  std::set<std::string> inits_from(int number) const {
+    std::set<std::string> all;
+    for (Number at = 0; has_event() && at < event().tracks[0]->next; ++at) {
+      const timeline::Slot& slot = event().tracks[0]->at(at);
+      if (std::stoi(publisher.contents.at(slot.object.digest).substr(1)) >= number)
+        all.insert(publisher.contents.at(slot.decoding->init.value().digest));
+    }
+    return all;
+  }
+
+  const Encoder encoder{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n", .label = GetParam()};
+};
+
+TEST_P(RefusedUploads, AnInitSegmentThatWasReplacedDuringATakeDownIsNotListedAfterIt) {
+  order("take-down");
+  EXPECT_EQ(put_init("new"), 403);
+  broadcast({encoder}, 3, 4);
+  order("allow");
+  broadcast({encoder}, 4, 8);
+  EXPECT_GE(encoder.list(7), 409);
+  EXPECT_THAT(inits_from(3), testing::IsEmpty());
+
+  EXPECT_EQ(put_init("new"), 200);
+  broadcast({encoder}, 8, 12);
+  EXPECT_THAT(inits_from(3), testing::ElementsAre("new"));
+}
+
+TEST_P(RefusedUploads, ThatIsNotForgottenInALongTakeDown) {
+  broadcast({encoder}, 3, 400);
+  order("take-down");
+  EXPECT_EQ(put_init("new"), 403);
+  wait(2s * 380);
+  order("allow");
+  broadcast({encoder}, 780, 786);
+  EXPECT_THAT(inits_from(3), testing::IsEmpty());
+  EXPECT_FALSE(publisher.holds("new"));
+}
+
+TEST_P(RefusedUploads, TheSameInitSegmentAgainCostsNothing) {
+  order("take-down");
+  EXPECT_EQ(put_init("old"), 403);
+  broadcast({encoder}, 3, 4);
+  order("allow");
+  broadcast({encoder}, 4, 8);
+  EXPECT_THAT(inits_from(3), testing::ElementsAre("old"));
+}
+
+TEST_P(RefusedUploads, AnInitSegmentThatWasReplacedOverALimitIsNotListedAfterIt) {
+  const auto& notes = publisher.ledger().notes().tables().channels;
+  NoteEdits edits;
+  edits.channels[channel].emplace(notes.at(channel)).uploads_counted = kMostUploads;
+  Record record = empty_record(publisher.ledger(), publisher.clock(), {});
+  record.notes = encode_notes(edits);
+  publisher.apply(record);
+  EXPECT_EQ(put_init("new"), 403);
+  broadcast({encoder}, 3, 310);
+  EXPECT_THAT(inits_from(3), testing::IsEmpty());
+}
+
+TEST_P(RefusedUploads, ASlateThatWasReplacedDuringATakeDownIsNotListedAfterIt) {
+  const PackagerPlaylist::ByNumber file = [](int at) {
+    return at % 4 == 3 ? "slate.ts" : fmt::format("v{}.ts", at);
+  };
+  const auto play = [&](int from, int to) {
+    for (int number = from; number < to; ++number) {
+      wait(2s);
+      if (number % 4 != 3) encoder.upload(number);
+      const PackagerPlaylist playlist{
+          .first = number - 2, .next = number + 1, .head = encoder.head, .file = file, .tags = [](int at) {
+            return at % 4 == 3 || (at > 0 && at % 4 == 0) ? "#EXT-X-DISCONTINUITY\n" : "";
+          }};
+      start_put("v.m3u8", playlist.text(), 0, GetParam());
+    }
+    wait(10ms);
+  };
+  put("slate.ts", "old slate", 0, GetParam());
+  play(3, 9);
+  order("take-down");
+  EXPECT_EQ(put("slate.ts", "new slate", 0, GetParam()), 403);
+  order("allow");
+  play(9, 19);
+  EXPECT_THAT(listed(0), testing::AllOf(testing::HasSubstr("v18"), Not(testing::HasSubstr("slate"))));
+}
+
+INSTANTIATE_TEST_SUITE_P(, RefusedUploads, testing::Values("@main.1", ""),
+                         [](const auto& info) { return info.param.empty() ? "unnamed" : "named"; });
+
+}  // namespace
+}  // namespace tidewave::ingest
