@@ -13,6 +13,7 @@
 #include "ingest/master.h"
 #include "ingest/named.h"
 #include "ingest/orders.h"
+#include "ingest/pools.h"
 #include "ingest/room.h"
 #include "ingest/settle.h"
 #include "ingest/sources.h"
@@ -31,7 +32,8 @@ Arrival arrival_of(const ChannelDraft& channel, const Fact& fact) {
   Times times = fact.sender.times.value_or(Times{now, now, now, now});
   for (UploadTime* time : {&times.opened, &times.sent, &times.latest, &times.done})
     *time = std::clamp(*time, kLongAgo, now + kSlack);
-  const RouteId route = route_of(fact.stamp.origin, fact.sender.address);
+  const RouteId route =
+      route_in(channel, fact.sender.label, route_of(fact.stamp.origin, fact.sender.address));
   return {fact.sender.label, route, times, fact.stamp, fact.sender.via_proxy};
 }
 
@@ -93,6 +95,7 @@ class FactTaker {
     const RunId id = run.id;
     const auto redated = run.is_named() ? on_clock_of(run, arrival_, playlist) : playlist;
     describe(channel_, run, redated, arrival_);
+    if (run.is_named()) note_pool(channel_, run, arrival_.route, playlist);
     settled();
     return {.kind = Kind::kPlaced, .run = id, .clock = channel_.now()};
   }

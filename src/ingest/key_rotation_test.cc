@@ -15,6 +15,8 @@ namespace {
 
 enum class Way : std::uint8_t { kOneOrigin, kCopies, kRoaming, kFailingOver };
 constexpr std::array<std::string_view, 4> kWayNames = {"one_origin", "copies", "roaming", "failing_over"};
+// Of the packager. With one for each copy, all go to the same origin.
+enum class Addresses : std::uint8_t { kOne, kPool, kOneForEachCopy };
 constexpr int kSegments = 16;
 
 struct Findings {
@@ -37,10 +39,14 @@ class Rotation {
     std::ranges::stable_sort(requests_, {}, &Request::at);
   }
 
-  Findings play() {
+  Findings play(Addresses addresses = Addresses::kOne) {
+    const bool shares_origin = addresses == Addresses::kOneForEachCopy;
     for (const Request& each : requests_) {
       rig_.wait(each.at - rig_.world.elapsed());
-      rig_.start_put(each.path, each.body, each.origin, label_);
+      if (addresses != Addresses::kOne)
+        rig_.client =
+            IpAddress::from_bytes(fmt::format("{:4}", shares_origin ? each.origin : roll_.below(8)));
+      rig_.start_put(each.path, each.body, shares_origin ? 0 : each.origin, label_);
       story += fmt::format("{} o{} {}\n", each.at / 1ms, each.origin, each.what);
       came_.try_emplace(each.what, each.at);
     }
@@ -161,6 +167,23 @@ TEST_P(Rotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
     EXPECT_LE(all.twins, is_named || keeps_to_its_origins ? 0 : all.listable / kSegments / 10);
   }
   EXPECT_LE(all.refused, keeps_to_its_origins ? 0 : all.listable / (way == Way::kCopies ? 15 : 100));
+}
+
+TEST(AddressesOfCopies, DoNotCountInAPool) {
+  Findings all;
+  for (const std::uint64_t seed : seeds(40)) {
+    const Findings found = Rotation(seed, Way::kCopies, true, false).play(Addresses::kPool);
+    EXPECT_EQ(found.wrong + found.twins, 0) << "seed " << seed;
+    all.listable += found.listable;
+    all.refused += found.refused;
+  }
+  fmt::print("total: listable {} refused {}\n", all.listable, all.refused);
+  EXPECT_LE(all.refused, all.listable / 50);
+}
+
+TEST(AddressesOfCopies, TellThemApartAtOneOrigin) {
+  for (const std::uint64_t seed : seeds(100))
+    EXPECT_EQ(Rotation(seed, Way::kCopies, true, true).play(Addresses::kOneForEachCopy).wrong, 0) << seed;
 }
 
 // Each kind is too rare for the sweep above to meet it.

@@ -6,6 +6,7 @@
 #include "ingest/evidence.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
+#include "ingest/pools.h"
 #include "ingest/shared_files.h"
 #include "ingest/sources.h"
 
@@ -23,7 +24,7 @@ class Reading {
         playlist_(std::get<MediaPlaylist>(fact.what)),
         whole_(whole),
         channel_name_(fact.channel),
-        route_(route_of(fact.stamp.origin, fact.sender.address)),
+        route_(route_in(channel, run.label, route_of(fact.stamp.origin, fact.sender.address))),
         sent_(fact.sender.times.value_or(Times{}).sent),
         listed_(duration_from(playlist_, last_tag(playlist_).value_or(playlist_.first))),
         began_(fact.sender.times.value_or(Times{}).latest - listed_),

@@ -180,7 +180,7 @@ class Rig {
     headers.insert(headers.end(), {{"Authorization", bearer}, {"Host", "origin.test:8000"}});
     auto reply = next_connection ? std::move(next_connection) : std::make_shared<Reply>();
     reply->age = std::exchange(next_age, {});
-    gateways[origin]->handle({method, target, headers, Bytes(std::move(body))}, {reply, 0});
+    gateways[origin]->handle({method, target, headers, Bytes(std::move(body)), nullptr, client}, {reply, 0});
     return reply;
   }
 
@@ -243,6 +243,7 @@ class Rig {
   Settings settings{.token = {Digest::of(kToken)}};
   std::array<std::unique_ptr<Gateway>, kOrigins> gateways;
   std::string channel = "match";
+  IpAddress client;
   Duration next_age{};                     // How long the next request has been held up.
   std::shared_ptr<Reply> next_connection;  // An earlier request's, for the next to use again.
 };

@@ -1,0 +1,28 @@
+# Copies from a NAT pool stopped at a new init segment or key
+
+**Found by:** a tester of packagers and players.
+
+**How it showed.** A named run went to all three origins, each request from one of eight or more addresses. After its init segment or `SAMPLE-AES` key was replaced, playlists got 412 until the run ended.
+
+**Cause.** Each pair of an origin and an address counted as a copy with an order of its own. The routes that had brought the old content never brought the new, so neither was shown to follow the other.
+
+**Fix.** `pools.cc`. Addresses cannot simply be ignored, as two copies may go to one origin. They become one route at an origin once a playlist and its segments have come from three addresses, or three of
+its segments from another than its own. That holds only while no segment has come there twice for 30 s, and no address has listed less than another. What the addresses had brought is merged.
+
+A first form was content with one such segment, and looked for copies only in the playlist at hand. Two lossy copies at one origin then got a wrong content in 6 of 300 broadcasts. They now have the same
+counts with the rule as without it, in 1,500.
+
+The rule is for named runs only. In unnamed runs with a source it turned refusals into wrong listings, in 8 of 300 broadcasts.
+
+**Test.** `AddressesOfCopies.*` and `Routes.*_pool`. Segments refused, of 4,800 in 300 broadcasts that replace their content every one to four segments from the start:
+
+| Addresses | One origin | Three origins | Each request to any | Failing over |
+|---|---|---|---|---|
+| 8, before | 74 | 2,106 | 311 | 187 |
+| 8, now | 0 | 16 | 195 | 28 |
+| 2, before | 0 | 325 | 30 | 13 |
+| 2, now | 0 | 124 | 30 | 13 |
+
+**Cost.** None that showed.
+
+**What is left.** Until an origin has seen the pool, a new address may be a new copy, and a replacement may be refused. That lasts longest where each origin sees only some of the requests.
