@@ -20,6 +20,17 @@ Run* root_at(ChannelDraft& channel, const Label& label, UploadTime time) {
   return root;
 }
 
+const Run* life_before(const ChannelDraft& channel, const Run& root) {
+  const Run* before = nullptr;
+  for (const auto& [id, run] : channel.runs) {
+    if (id < root.id && run.label == root.label && run.parent == 0) before = &run;
+  }
+  return before;
+}
+
+// In Run::forks, for a route whose playlist waits to be told from the run's.
+constexpr RunId kInDoubt = 0;
+
 Run& branch_at(ChannelDraft& channel, Run& root, RouteId route, UploadTime time) {
   const RunId* fork = find_note(root.forks, route);
   Run* run = fork == nullptr ? nullptr : find_note(channel.runs, *fork);
@@ -54,15 +65,35 @@ class Comparison {
     return {};
   }
 
-  // Whether the run's only copy lists a number for the second time.
-  bool begins_again(Sequence sequence) const {
-    return last_ != nullptr && last_->next > sequence && last_->times.latest <= arrival_.times.latest &&
-           run_.parent == 0 && std::ranges::none_of(run_.feeds, [&](const auto& each) {
+  // Whether the run's only copy lists a number for the second time, and now means that upload.
+  bool begins_again(const File& file, Sequence sequence) const {
+    return lists_again(sequence) || (may_have_moved(file) && channel_.now() >= silent_at());
+  }
+
+  // What comes by a route that has not had the number may be a second copy, until the first falls silent.
+  bool awaits_silence(const File& file) const {
+    return may_have_moved(file) && channel_.upload_time() < arrival_.times.done + kReplyBy;
+  }
+
+ private:
+  bool has_one_copy() const {
+    return run_.parent == 0 && std::ranges::none_of(run_.feeds, [&](const auto& each) {
              return comes_in_copies(each.second, arrival_.times.latest);
            });
   }
 
- private:
+  bool lists_again(Sequence sequence) const {
+    return last_ != nullptr && last_->next > sequence && last_->times.latest <= arrival_.times.latest &&
+           has_one_copy();
+  }
+
+  bool may_have_moved(const File& file) const {
+    return playlist_.next() <= feed_->high + feed_->shift + 1 &&
+           feed_->made < std::min(file.times.done, arrival_.times.latest) && has_one_copy();
+  }
+
+  StreamClock silent_at() const { return feed_->due() + kSilence; }
+
   const File* difference_at(Sequence sequence) const {
     const ListedSegment& segment = playlist_.at(sequence);
     const NameNote* name = segment.gap ? nullptr : channel_.name(run_.label, segment.path);
@@ -71,7 +102,7 @@ class Comparison {
     if (meant == nullptr || name->was_given_to(run_.id, meant->checksum())) return nullptr;
     const auto use = std::ranges::find_if(
         name->uses, [&](const Use& each) { return each.run == run_.id && each.sequence == sequence; });
-    if (use == name->uses.end()) return had_another_name(sequence) ? meant : nullptr;
+    if (use == name->uses.end()) return had_another_name(*meant, sequence) ? meant : nullptr;
     const bool is_from_this_turn =
         !was_listed_before(*name, run_, sequence) || meant->times.done >= use->given;
     return use->checksum != 0 && is_from_this_turn ? meant : nullptr;
@@ -81,23 +112,25 @@ class Comparison {
     const File* meant = nullptr;
     for (const File& file : name.files) {
       if (is_of_earlier_life(file, run_)) continue;
-      if ((file.route == arrival_.route ||
-           (begins_again(sequence) && file.times.done > last_progress(run_))) &&
-          file.times.latest <= arrival_.times.latest + kTick &&
+      const bool may_roam =
+          lists_again(sequence) ? file.times.done > last_progress(run_) : may_have_moved(file);
+      if ((file.route == arrival_.route || may_roam) && file.times.latest <= arrival_.times.latest + kTick &&
           (meant == nullptr || file.times.latest >= meant->times.latest))
         meant = &file;
     }
     return meant;
   }
 
-  // The run has listed that number within the time for which names are known, or this route is far beyond it.
-  bool had_another_name(Sequence sequence) const {
+  // The run has listed that number within the time for which names are known, or its copy was far beyond it.
+  bool had_another_name(const File& file, Sequence sequence) const {
     if (const Cell* cell = find_note(feed_->cells, sequence - feed_->shift)) return !cell->segment.gap;
     const Duration usual = std::max<Duration>(feed_->segment, 10ms);
-    const bool has_gone_back =
-        last_ != nullptr && last_->next > playlist_.next() && last_->times.latest <= arrival_.times.latest;
+    const bool is_by_this_route = last_ != nullptr && last_->next > playlist_.next();
+    const Sequence before = is_by_this_route ? last_->next : feed_->high + feed_->shift + 1;
+    const bool has_gone_back = is_by_this_route ? last_->times.latest <= arrival_.times.latest
+                                                : before > playlist_.next() && may_have_moved(file);
     return has_gone_back &&
-           (sequence >= feed_->unbroken_from || last_->next - playlist_.next() > kMostLag / usual);
+           (sequence >= feed_->unbroken_from || before - playlist_.next() > kMostLag / usual);
   }
 
   const ChannelDraft& channel_;
@@ -117,9 +150,45 @@ Run* fork_with(ChannelDraft& channel, const Run& root, const std::string& path, 
   return nullptr;
 }
 
+// How far the playlist is ahead of where the feed's packager would be by now.
+Duration lead_over(const Feed& feed, const Arrival& arrival, const MediaPlaylist& playlist) {
+  constexpr Sequence kFarthest = Sequence{1} << 20;
+  const Sequence ahead = std::clamp(playlist.next() - 1 - feed.high - feed.shift, -kFarthest, kFarthest);
+  return ahead * std::min(feed.segment, kLongestAwaited) - (arrival.times.sent - feed.made);
+}
+
+// A second encoder may have begun the run again while the first was only cut off. This gives the first one's
+// feed, if the playlist goes on from that.
+const Feed* feed_that_returns(const ChannelDraft& channel, const Run& root, const Arrival& arrival,
+                              const MediaPlaylist& playlist) {
+  const Feed* feed = find_note(root.feeds, playlist.path);
+  if (feed == nullptr || feed->newest.contains(arrival.route)) return nullptr;
+  const Run* life = life_before(channel, root);
+  const Feed* before = life == nullptr ? nullptr : find_note(life->feeds, playlist.path);
+  if (before == nullptr || !before->newest.contains(arrival.route) ||
+      playlist.next() <= before->high + before->shift + 1)
+    return nullptr;
+  const Duration lead = lead_over(*feed, arrival, playlist);
+  return lead > 2 * feed->segment && std::chrono::abs(lead_over(*before, arrival, playlist)) < lead ? before
+                                                                                                    : nullptr;
+}
+
+Run& add_fork(ChannelDraft& channel, Run& root, const Arrival& arrival, UploadTime born) {
+  Run& fork = add_run(channel, arrival, forked_source(root, arrival.route));
+  fork.parent = root.id;
+  fork.barred = root.barred;
+  fork.born = born;
+  root.forks[arrival.route] = fork.id;
+  return fork;
+}
+
 Run& choose_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
   Run& root = root_of(channel, arrival);
   Run& run = branch_at(channel, root, arrival.route, arrival.times.latest);
+  if (const RunId* fork = find_note(root.forks, arrival.route); fork != nullptr && *fork == kInDoubt)
+    root.forks.erase(arrival.route);
+  if (&run == &root && feed_that_returns(channel, root, arrival, playlist) != nullptr)
+    return add_fork(channel, root, arrival, root.born);
   const Comparison comparison(channel, arrival, playlist, run);
   const GoingBack going_back(channel, arrival, playlist, run);
   const File* remade = going_back.remade_file();
@@ -130,19 +199,19 @@ Run& choose_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlayli
     return run;
   }
   const bool begins_again =
-      remade != nullptr || comparison.begins_again(sequence) || going_back.is_in_all_copies();
-  Run* branch = begins_again ? nullptr : fork_with(channel, root, playlist.at(sequence).path, *file);
-  if (branch == nullptr) {
-    branch = &add_run(channel, arrival, begins_again ? root.source : forked_source(root, arrival.route));
-    branch->parent = begins_again ? 0 : root.id;
-    branch->barred = root.barred;
-    // The other renditions' files came at about the same time.
-    const UploadTime early = file->times.done - playlist.at(sequence).duration / 2;
-    branch->born = std::min({begins_again ? std::max(early, last_progress(run) + 1us) : early,
-                             file->times.done, arrival.times.latest});
+      remade != nullptr || comparison.begins_again(*file, sequence) || going_back.is_in_all_copies();
+  // The other renditions' files came at about the same time.
+  const UploadTime early = file->times.done - playlist.at(sequence).duration / 2;
+  if (begins_again) {
+    Run& next = add_run(channel, arrival, root.source);
+    next.barred = root.barred;
+    next.born = std::min({std::max(early, last_progress(run) + 1us), file->times.done, arrival.times.latest});
+    return next;
   }
-  if (!begins_again) root.forks[arrival.route] = branch->id;
-  return *branch;
+  Run* fork = fork_with(channel, root, playlist.at(sequence).path, *file);
+  if (fork == nullptr) return add_fork(channel, root, arrival, std::min(early, arrival.times.latest));
+  root.forks[arrival.route] = fork->id;
+  return *fork;
 }
 
 // One rendition may begin again while the others count on. What those have listed is then the run before's.
@@ -194,11 +263,24 @@ std::vector<const File*> shared_uploads(ChannelDraft& channel, const Place& plac
   if (const NameNote* name = channel.name(place.run.label, path)) {
     for (const File& file : name->files) uploads.push_back(&file);
   }
+  // A copy that has lost the upload with which this life began still has the last life's.
+  if (const Run* before = place.run.parent == 0 ? life_before(channel, place.run) : nullptr) {
+    const UploadTime ended = last_progress(*before);
+    const auto began_it = [&](const File* file) {
+      return ended < file->times.latest && file->times.latest < place.run.first_listed;
+    };
+    if (std::ranges::any_of(uploads, began_it))
+      std::erase_if(uploads, [&](const File* file) { return file->times.latest < ended; });
+  }
   // A copy that has diverged may have its own.
   Run* root = place.run.parent == 0 ? &place.run : find_note(channel.runs, place.run.parent);
   const auto is_anothers = [&](const File* file) {
-    return root != nullptr && branch_at(channel, *root, file->route, kNever).id != place.run.id &&
-           file != find_note(place.feed.shared, path);
+    if (root == nullptr) return false;
+    // What a second encoder sent first may have been taken for the first one's.
+    const bool is_stranger =
+        root == &place.run && root->forks.contains(file->route) && !root->routes.contains(file->route);
+    return is_stranger || (branch_at(channel, *root, file->route, kNever).id != place.run.id &&
+                           file != find_note(place.feed.shared, path));
   };
   if (!std::ranges::all_of(uploads, is_anothers)) std::erase_if(uploads, is_anothers);
   return uploads;
@@ -216,15 +298,23 @@ bool may_be_beginning_again(ChannelDraft& channel, const Arrival& arrival, const
   if (root == nullptr) return false;
   const Run& run = branch_at(channel, *root, arrival.route, arrival.times.latest);
   const GoingBack going_back(channel, arrival, playlist, run);
-  if (!going_back.is_in_doubt() || going_back.remade_file() != nullptr) return false;
+  if (going_back.remade_file() != nullptr) return false;
   const Comparison comparison(channel, arrival, playlist, run);
   const auto [file, sequence] = comparison.first_difference();
-  return file == nullptr || !(comparison.begins_again(sequence) || going_back.is_in_all_copies());
+  if (file != nullptr && (comparison.begins_again(*file, sequence) || going_back.is_in_all_copies()))
+    return false;
+  if (file == nullptr || !comparison.awaits_silence(*file)) return going_back.is_in_doubt();
+  root->forks[arrival.route] = kInDoubt;
+  return true;
 }
 
 Run& run_of(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
   Run& run = choose_run(channel, arrival, playlist);
-  if (!run.feeds.contains(playlist.path)) run.feeds[playlist.path] = new_feed(channel, run, playlist);
+  if (run.feeds.contains(playlist.path)) return run;
+  Feed& feed = run.feeds[playlist.path] = new_feed(channel, run, playlist);
+  const Run* root = find_note(channel.runs, run.parent);
+  if (const Feed* before = root == nullptr ? nullptr : feed_that_returns(channel, *root, arrival, playlist))
+    feed.shared = before->shared;
   return run;
 }
 

@@ -221,7 +221,7 @@ class Reading {
     return std::ranges::any_of(name.files, [&](const File& file) {
       if (file.came > came_ || name.was_published(file.checksum()) || is_replaced(file)) return false;
       if (!is_published) return !is_earlier_process(name, file, sequence);
-      if (is_on_dead_connection(name, file)) return false;
+      if (is_on_dead_connection(name, file) || is_of_earlier_life(file, run_)) return false;
       const bool is_own = file.route == route_;
       const bool is_recent =
           file.times.latest >= (run_.ahead_of_real_time ? run_.born : std::min(run_.born, began_));
