@@ -12,7 +12,8 @@ its segments from another than its own. That holds only while no segment has com
 A first form was content with one such segment, and looked for copies only in the playlist at hand. Two lossy copies at one origin then got a wrong content in 6 of 300 broadcasts. They now have the same
 counts with the rule as without it, in 1,500.
 
-The rule is for named runs only. In unnamed runs with a source it turned refusals into wrong listings, in 8 of 300 broadcasts.
+Unnamed runs with a source in the URL had the same fault (2,217 refused in the table's second column, now 31), and one more. They ignored a first replacement from a new address, as a second encoder's,
+and listed the old content: in 4 of 300 broadcasts from two addresses, and in 8 from eight once pools were merged. It now counts if it comes to an origin that the run has used.
 
 **Test.** `AddressesOfCopies.*` and `Routes.*_pool`. Segments refused, of 4,800 in 300 broadcasts that replace their content every one to four segments from the start:
 
@@ -23,6 +24,6 @@ The rule is for named runs only. In unnamed runs with a source it turned refusal
 | 2, before | 0 | 325 | 30 | 13 |
 | 2, now | 0 | 124 | 30 | 13 |
 
-**Cost.** None that showed.
+**Cost.** Two encoders that give one source, no run and one origin were told apart by address, though the manual says that it does not count. The second one's init segment can now pass for a replacement.
 
 **What is left.** Until an origin has seen the pool, a new address may be a new copy, and a replacement may be refused. That lasts longest where each origin sees only some of the requests.

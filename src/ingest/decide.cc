@@ -95,7 +95,7 @@ class FactTaker {
     const RunId id = run.id;
     const auto redated = run.is_named() ? on_clock_of(run, arrival_, playlist) : playlist;
     describe(channel_, run, redated, arrival_);
-    if (run.is_named()) note_pool(channel_, run, arrival_.route, playlist);
+    if (!run.label.source.empty()) note_pool(channel_, run, arrival_.route, playlist);
     settled();
     return {.kind = Kind::kPlaced, .run = id, .clock = channel_.now()};
   }

@@ -79,6 +79,12 @@ class Rotation {
     return found;
   }
 
+  // For an unnamed run.
+  Rotation& name_source() {
+    label_ = "@main";
+    return *this;
+  }
+
   std::string story;
 
  private:
@@ -136,7 +142,7 @@ class Rotation {
 
   varied::Dice roll_;
   const Way way_;
-  const std::string label_;
+  std::string label_;
   const bool is_sealed_ = roll_.percent(25);
   const bool alternates_ = roll_.percent(30);
   // Just after the last playlist, just before its segment, or just after that.
@@ -179,6 +185,20 @@ TEST(AddressesOfCopies, DoNotCountInAPool) {
   }
   fmt::print("total: listable {} refused {}\n", all.listable, all.refused);
   EXPECT_LE(all.refused, all.listable / 50);
+}
+
+TEST(AddressesOfCopies, DoNotCountInAPoolIfOnlyTheSourceIsNamed) {
+  for (const Way way : {Way::kOneOrigin, Way::kCopies}) {
+    Findings all;
+    for (const std::uint64_t seed : seeds(60)) {
+      const Findings found = Rotation(seed, way, false, false).name_source().play(Addresses::kPool);
+      EXPECT_EQ(found.wrong + found.twins, 0) << "seed " << seed;
+      all.listable += found.listable;
+      all.refused += found.refused;
+    }
+    fmt::print("total: listable {} refused {}\n", all.listable, all.refused);
+    EXPECT_LE(all.refused, all.listable / 50);
+  }
 }
 
 TEST(AddressesOfCopies, TellThemApartAtOneOrigin) {
