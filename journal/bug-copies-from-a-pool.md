@@ -6,8 +6,8 @@
 
 **Cause.** Each pair of an origin and an address counted as a copy with an order of its own. The routes that had brought the old content never brought the new, so neither was shown to follow the other.
 
-**Fix.** `pools.cc`. Addresses cannot simply be ignored, as two copies may go to one origin. They become one route at an origin once a playlist and its segments have come from three addresses, or three of
-its segments from another than its own. That holds only while no segment has come there twice for 30 s, and no address has listed less than another. What the addresses had brought is merged.
+**Fix.** `pools.cc`. Addresses cannot simply be ignored, as two copies may go to one origin. They become one route at an origin once a rendition's playlists and segments have come from three addresses, or three of
+a playlist's segments from another than its own. That holds only while no segment has come there twice for 30 s, and no address has listed less than another. What the addresses had brought is merged.
 
 A first form was content with one such segment, and looked for copies only in the playlist at hand. Two lossy copies at one origin then got a wrong content in 6 of 300 broadcasts. They now have the same
 counts with the rule as without it, in 1,500.
@@ -15,7 +15,7 @@ counts with the rule as without it, in 1,500.
 Unnamed runs with a source in the URL had the same fault (2,217 refused in the table's second column, now 31), and one more. They ignored a first replacement from a new address, as a second encoder's,
 and listed the old content: in 4 of 300 broadcasts from two addresses, and in 8 from eight once pools were merged. It now counts if it comes to an origin that the run has used.
 
-**Test.** `AddressesOfCopies.*` and `Routes.*_pool`. Segments refused, of 4,800 in 300 broadcasts that replace their content every one to four segments from the start:
+**Test.** `AddressesOfCopies.*`, `Pools.*` and `Routes.*_pool`. The figures are from before the addresses of earlier playlists counted, which a window of one segment needs. Segments refused, of 4,800 in 300 broadcasts that replace their content every one to four segments from the start:
 
 | Addresses | One origin | Three origins | Each request to any | Failing over |
 |---|---|---|---|---|

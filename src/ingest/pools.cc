@@ -80,6 +80,10 @@ void note_pool(ChannelDraft& channel, const Run& run, RouteId route, const Media
     ++from_others;
     routes.insert(last->route);
   }
+  // A playlist may list only one segment.
+  for (const auto& [other, newest] : run.feeds.at(playlist.path).newest) {
+    if (from_others > 0 && origin_of(other) == origin) routes.insert(other);
+  }
   const Senders before = senders_of(channel, run.label, origin);
   const StreamClock doubled = has_copies ? channel.now() : before.doubled;
   // Of two copies, one may lose a segment, and its playlist overtake the next.

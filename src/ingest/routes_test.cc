@@ -123,6 +123,27 @@ INSTANTIATE_TEST_SUITE_P(, Routes,
                                               std::get<1>(info.param) ? "pool" : "one_address");
                          });
 
+TEST(Pools, ShowInPlaylistsOfOneSegment) {
+  Rig rig;
+  varied::Dice roll(1, "addresses");
+  const Encoder encoder{.window = 1, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
+  const auto send = [&](const std::string& path, const std::string& body) {
+    for (const OriginIndex origin : kEveryOrigin) {
+      rig.client = IpAddress::from_bytes(fmt::format("{:4}", roll.below(40)));
+      rig.put(path, body, origin, "@main.1");
+    }
+  };
+  std::vector<std::string> expected;
+  for (int number = 0; number < 30; ++number) {
+    if (number % 10 == 0) send("init.mp4", fmt::format("i{}", number / 10));
+    rig.wait(2s);
+    send(encoder.segment_path(number), std::to_string(number));
+    send(encoder.path(), encoder.playlist(number));
+    expected.push_back(fmt::format("{}:i{}", number, number / 10));
+  }
+  EXPECT_EQ(listing(rig), fmt::format("{}", fmt::join(expected, " ")));
+}
+
 class NumbersBeginAgain : public testing::Test, public Rig {
  protected:
   Encoder begin(const std::string& life, OriginIndex origin) {
