@@ -27,3 +27,4 @@ and listed the old content: in 4 of 300 broadcasts from two addresses, and in 8 
 **Cost.** Two encoders that give one source, no run and one origin were told apart by address, though the manual says that it does not count. The second one's init segment can now pass for a replacement.
 
 **What is left.** Until an origin has seen the pool, a new address may be a new copy, and a replacement may be refused. That lasts longest where each origin sees only some of the requests.
+And with eight addresses the rough packager's diverged copy gets an untrue reply in 2 of 100 broadcasts, before this fix and after. That has not been traced. Both are `copies-from-a-pool`.

@@ -161,6 +161,18 @@ TEST(RareBroadcasts, AVariantWhoseFirstTwoPlaylistsAreHeldUpStaysWithItsLadder) 
   EXPECT_EQ(Broadcast(510004174, kSettings.at("proxy"), true).findings.wrong, std::set<std::string>());
 }
 
+TEST(RareBroadcasts, ProcessesThatShareOneRunAreToldApart) {
+  const Broadcast broadcast(880007, {.keeps_url = true}, true);
+  KNOWN_ISSUE("restarts-under-one-run", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+}
+
+TEST(RareBroadcasts, ACopyThatDivergesBehindAPoolIsRefused) {
+  Setting setting = kSettings.at("diverged");
+  setting.addresses = 8;
+  const Broadcast broadcast(880054, setting, true);
+  KNOWN_ISSUE("copies-from-a-pool", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+}
+
 // Its first playlists are late, so nothing shows that another rendition may stand in for its last segment.
 TEST(RareBroadcasts, ARenditionThatIsLateEndsWithTheOthers) {
   const Broadcast broadcast(300000650, kSettings.at("badlink"), true);
