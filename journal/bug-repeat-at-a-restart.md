@@ -8,7 +8,7 @@ Found by: the second recorder, seed 46046. **Open.**
 That lists one moment twice, and explains all four of the recorder's findings.
 
 **Tried.** The repeat was made for Chromium, which has had [playlists of its own](bug-chromium-out-of-step.md) since format 4. So all others were given the gap, as in the middle of a run.
-In the one run of `players.test.mjs`, both Shaka Players on fMP4 then stopped with error 1011 at a gap in the pictures. The other players went on. A player that stops is worse than 2 s that are played twice, so that was undone.
+In the one run of `players.test.mjs`, both Shaka Players on fMP4 then stopped with error 1011 at a gap in the pictures. The other players went on. There was no control run, and that step has since failed once without the change, on an overloaded machine. A player that stops is worse than 2 s that are played twice, so that was undone.
 
 Nothing in Shaka Player's requests tells it from hls.js. Players outside web pages could be given the gap, at the cost of one more text of each playlist. They would skip 2 s where they now repeat them.
 

@@ -354,6 +354,25 @@ TEST_F(Unnamed, AProxysHeaderKeepsADeadProcesssInitSegmentFromTheNextRun) {
   KNOWN_ISSUE("unnamed-behind-unseen-proxy", { EXPECT_EQ(play("None"), ""); });
 }
 
+TEST_F(Unnamed, BehindAProxyAPlaylistMayHaveOneEntry) {
+  a.window = 1;
+  for (int number = 0; number < 5; ++number) {
+    wait(2s);
+    EXPECT_EQ(push_from("192.0.2.1", true, a, number).status, 202);
+  }
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4");
+}
+
+// Its twin: a restart that keeps its playlist, while the proxy holds a file of the process before.
+TEST_F(Unnamed, BehindAProxyADiscontinuityThatComesLateCostsNoSegments) {
+  a.tags[3] = "#EXT-X-DISCONTINUITY";
+  for (int number = 0; number < 6; ++number) {
+    wait(number == 3 ? 2200ms : 2s);
+    push_from("192.0.2.1", true, a, number);
+  }
+  KNOWN_ISSUE("unnamed-break-behind-proxy", { EXPECT_EQ(listed(0), "a0 a1 a2 | a3 a4 a5"); });
+}
+
 TEST_F(Unnamed, AnOldUploadDoesNotPutTheEndOff) {
   broadcast({a}, 0, 6);
   a.end(5);

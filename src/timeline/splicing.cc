@@ -51,8 +51,13 @@ bool lags_behind(const Event& event, TrackId source, TrackId track) {
   const auto has_waited = [&](Number number, StreamClock until) {
     return number < own.next && own.at(std::max(number, own.first)).added + kLongestWait < until;
   };
+  // One that has been stood in for may come back any distance behind.
+  const auto is_lost = [&](Number number) {
+    return other.has(number) && other.at(number).kind != Slot::Kind::kSegment;
+  };
   return own.newest().placement.family == other.newest().placement.family &&
-         (has_waited(other.next - 1, other.newest().added) || has_waited(other.next, own.newest().added));
+         ((is_lost(other.next - 1) && is_lost(other.next - 2)) ||
+          has_waited(other.next - 1, other.newest().added) || has_waited(other.next, own.newest().added));
 }
 
 const Variant& lowered_variant(const Event& event, const Variant& variant, std::uint64_t ceiling) {

@@ -67,6 +67,16 @@ TEST_F(Splicing, LeavesAVariantThatFallsBehindWhileItIsListed) {
   EXPECT_THAT(sources(), testing::MatchesRegex("20+1+"));
 }
 
+TEST_F(Splicing, DoesNotWaitForAVariantThatPausesAndGoesOnLate) {
+  commit({SetCeiling{"north", 1}});
+  for (Number number = 1; number < 10; ++number) {
+    clock += 2s;
+    commit({next_segment(1), next_segment(2)});
+    if (number < 5) commit({AddStandIn{0, number, 1, 2s}});
+    EXPECT_EQ(sources().size(), number + 1);
+  }
+}
+
 TEST_F(Splicing, BytesThatAreNotMediaMatchAnything) {
   publish({0, 7, 9});
   commit({SetCeiling{"north", 1}});
