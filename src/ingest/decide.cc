@@ -115,7 +115,7 @@ class FactTaker {
     if (order == Order::kTakeDown) {
       channel_.emit(timeline::TakeDown{});
       clear_event(channel_);
-      note_.keeps_from = channel_.upload_time() + 1us;
+      note_.cleared = note_.keeps_from = channel_.upload_time() + 1us;
     } else {
       note_.operator_ended = order == Order::kEnd ? channel_.upload_time() : kLongAgo;
       order == Order::kEnd ? bar_runs(channel_) : lift_bars(channel_);

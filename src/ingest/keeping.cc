@@ -133,7 +133,8 @@ bool is_kept(const ChannelNote* channel, const NameNote& name, const File& file,
   for (const Use& use : name.uses) {
     if (use.checksum == file.checksum()) given = std::max(given.value_or(kLongAgo), use.given);
   }
-  return !given || (now < file.kept_until && channel != nullptr && *given >= channel->keeps_from);
+  if (!given) return channel == nullptr || file.times.done >= channel->cleared;
+  return now < file.kept_until && channel != nullptr && *given >= channel->keeps_from;
 }
 
 Duration raised_retention(const ChannelNote* channel, timeline::EventId event) {

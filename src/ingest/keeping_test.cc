@@ -120,6 +120,24 @@ TEST_F(Keeping, ATakeDownFreesTheSegmentsAndTheyCannotBeNamedAgain) {
   EXPECT_THAT(listed(0), Not(HasSubstr(" 3.ts")));
 }
 
+TEST_F(Keeping, ATakeDownFreesFilesThatWereNeverListedAlsoOnAnIdleCluster) {
+  main.upload("0.ts");
+  order("take-down");
+  wait(100s);
+  EXPECT_FALSE(publisher.holds("0.ts"));
+  order("allow");
+  EXPECT_NE(main.show("0.ts", ""), 200);
+  EXPECT_EQ(main.play(6), 200);
+}
+
+TEST_F(Keeping, UnlistedFilesLapseOnAnIdleCluster) {
+  main.upload("0.ts");
+  order("take-down");
+  wait(12min);
+  EXPECT_THAT(publisher.ledger().notes().tables().names, testing::IsEmpty());
+  EXPECT_FALSE(publisher.ledger().next_deadline());
+}
+
 TEST_F(Keeping, ASlateOutlastsATakeDown) {
   main.upload("slate.ts");
   main.play(2);
