@@ -23,7 +23,7 @@ std::optional<Sequence> last_turn(const NameNote& name, const Run& run, Sequence
 
 // How far ahead of its playlist the name was last uploaded, or else the feed's last segment.
 Duration lead_of(const NameNote& name, const Run& run, const Feed& feed, Sequence sequence) {
-  Duration lead = last_turn(name, run, sequence) ? feed.lead : 0s;
+  Duration lead = feed.lead;
   for (const Use& use : name.uses) {
     if (use.run == run.id && use.sequence < sequence) lead = use.lead.value_or(lead);
   }
@@ -38,7 +38,7 @@ bool is_uploaded_again(const Place& place, const NameNote& name, const File& fil
   };
   return file.times.done > cell.made - cell.segment.duration * 3 / 4 &&
          file.times.done < cell.made + kPatience && is_spent(place, name, file) &&
-         (file.route == cell.route || !comes_in_copies(place.feed, cell.sent)) &&
+         (file.route == cell.route || place.feed.doubled + kMostLag < cell.sent) &&
          std::ranges::none_of(name.uses, is_later);
 }
 
@@ -85,8 +85,9 @@ std::optional<UploadTime> ReplayFinder::live_upload(Sequence sequence, UploadTim
     return use.checksum == file.checksum() && use.sequence != sequence;
   };
   const bool is_new = segment.format == timeline::Format::kVtt || std::ranges::none_of(name->uses, had_it);
-  if (!is_new || file.times.done < made - lead_of(*name, run_, feed_, sequence) -
-                                       2 * std::max(feed_.segment, segment.duration))
+  if (!is_new || file.times.done < run_.born ||
+      file.times.done <
+          made - lead_of(*name, run_, feed_, sequence) - 2 * std::max(feed_.segment, segment.duration))
     return std::nullopt;
   return file.times.done;
 }
@@ -122,14 +123,27 @@ void ReplayFinder::note_filler(Sequence sequence) {
     channel_.edit_name(run_.label, segment.path).is_filler = true;
 }
 
+void note_turn(const Place& place, const NameNote& name, const File& file, Use& use) {
+  Feed& feed = place.feed;
+  if (file.times.done <= place.cell.made) use.lead = feed.lead = place.cell.made - file.times.done;
+  const std::optional<Sequence> turn = last_turn(name, place.run, place.sequence());
+  if (!turn || !place.cell.needs_upload) return;
+  const Sequence ring = std::min<Sequence>(place.sequence() - *turn, kMostAwaited);
+  feed.ring = std::min(feed.ring.value_or(ring), ring);
+}
+
 bool is_left_over(const Place& place, const NameNote& name, const File& file) {
+  const Feed& feed = place.feed;
+  const UploadTime due = place.cell.made - lead_of(name, place.run, feed, place.sequence());
+  const Duration half = feed.segment / 2;
+  if (feed.ring && file.times.done > std::max(due + *feed.ring * feed.segment - half, place.cell.made + half))
+    return true;
   const std::optional<Sequence> turn = last_turn(name, place.run, place.sequence());
   if (!turn || (place.cell.tag && !place.cell.needs_upload)) return false;
   const bool was_missed = std::ranges::any_of(name.uses, [&](const Use& use) {
     return use.run == place.run.id && use.sequence == turn && use.checksum == 0;
   });
-  const UploadTime due = place.cell.made - lead_of(name, place.run, place.feed, place.sequence());
-  return file.times.done < due - (was_missed ? 1 : 2) * place.feed.segment;
+  return file.times.done < due - (was_missed ? 1 : 2) * feed.segment;
 }
 
 bool is_written_over(const Place& place, const NameNote& name, const File& file) {

@@ -32,7 +32,9 @@ class ReplayFinder {
   std::set<std::string_view> subtitles_;  // Since the last discontinuity.
 };
 
-// In a ring of names, whether the upload came too late for an earlier turn, and so is not this one's.
+// Learns from a cell's new bytes how far ahead uploads come, and how soon names come round.
+void note_turn(const Place& place, const NameNote& name, const File& file, Use& use);
+// In a ring of names, whether the upload is another turn's: too late for the last, or in time for the next.
 bool is_left_over(const Place& place, const NameNote& name, const File& file);
 // Whether a later turn's upload was sent before the cell was listed. Its own turn may never have been.
 bool is_written_over(const Place& place, const NameNote& name, const File& file);
