@@ -13,4 +13,7 @@ simpler, but would have given a ring [the last turn's bytes](bug-last-turn-of-a-
 
 **Test.** `FileNames.AnAdThatIsPlayedAgain*` and `ARingMayComeRoundToTheSameBytesButOnlyByAnUpload`. They failed without the fix.
 
-**Cost.** None known. Which files are kept beyond 10 minutes is unchanged: an ad that is longer than the window must be uploaded again if its first replay comes later.
+**A second fix.** A tester of the fixes to ingest joined an ad in progress, and later played it whole with only its start uploaded. The rest was lost, which it had not been before.
+A replay now also begins where new names lead up to one that has stood at a discontinuity. `AnAdThatWasJoinedInProgressMayBePlayedWhole` failed before.
+
+**Cost.** Elsewhere, an old name that follows a new upload with no discontinuity between needs an upload too: it looks like a ring's. Which files are kept beyond 10 minutes is unchanged: an ad that is longer than the window must be uploaded again if its first replay comes later.

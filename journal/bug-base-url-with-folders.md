@@ -13,6 +13,10 @@ and replies have other ways to a file, so the entry now gets a path that no uplo
 
 **Test.** `FileNames.ABaseUrlMayLeadIntoEachRenditionsFolder` and `AnAdOnAnotherHostIsNotTheProgrammeOfTheSameName`. Both failed without the fix.
 
-**Cost.** A playlist none of whose URLs has been uploaded waits 0.5 s. If its only segment comes later than that, into a subfolder, it is lost.
+**A second fix.** A tester of the fixes to ingest found two faults in it. A late segment that was the first of its folder got a bare name, and its path a playlist later, which
+looked like a restart. It now follows the base of its host. And an ad that came again under another of the packager's hosts was lost. Hosts that the playlist shows to stand for uploads
+now count as one. `ALateSegmentMayBeTheFirstOfItsFolderUnderABaseUrl` and `AnAdMayComeAgainUnderAnotherOfThePackagersHosts` failed before.
+
+**Cost.** A playlist waits 0.5 s if nothing shows the base of its newest URL. If that segment comes later still, into a subfolder, it is lost.
 
 **What is left.** A remote file whose name is that of an upload that no playlist has listed is taken for that upload. Those are the requests of a packager with a base URL.

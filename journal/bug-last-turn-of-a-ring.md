@@ -15,5 +15,9 @@ that comes round behind the same name as last time, if that has new bytes. All e
 
 **Cost.** A shared empty file that no playlist has yet listed twice is awaited for 2.5 s, and then becomes a gap, which is empty too.
 
-**What is left.** The late segment is the very one after a discontinuity, and its name is the first of the ring as that closes, or has stood at a discontinuity before, or the playlist has no other
-entry. Up to then a packager that plays an old segment again sends the same requests, and the manual says that such a name repeats its bytes.
+**A second fix.** A tester of the fixes to ingest came back from an ad with a gap, and the next segment got the last turn's bytes. So did a late one at that discontinuity, as the ad
+hid the ring. A name that has come round with new bytes now begins no replay, nor does any in a known ring that has not stood at a discontinuity. The entry after a gap is judged alike.
+And the first fix had refused a shared empty file that was replaced, which it no longer does. `ARingThatComesBackFromAnAdIsNoReplay` and `TheFileForEmptySubtitlesMayBeReplaced` failed before.
+
+**What is left.** The late segment is the first at a discontinuity, or behind gaps there, and its name has had one content so far. And either no name has yet come round with new bytes, or this one has stood
+at a discontinuity before. Up to then a packager that plays an old segment again sends the same requests, and the manual says that such a name repeats its bytes.

@@ -79,6 +79,14 @@ struct ListedKey {
   bool operator==(const ListedKey&) const = default;
 };
 
+// Checksums of where a URL on another host leads. Zero for any other URI.
+struct Site {
+  std::uint32_t host = 0;
+  std::uint32_t folder = 0;
+
+  auto operator<=>(const Site&) const = default;
+};
+
 struct ListedSegment {
   std::string path;
   timeline::Format format = timeline::Format::kTs;
@@ -94,7 +102,7 @@ struct ListedSegment {
   // The packager's discontinuity sequence number, which some count only within each playlist. None: from an
   // earlier release.
   std::optional<std::uint64_t> piece;
-  std::uint32_t site = 0;  // If its URL is on another host, a checksum of that without the file's name.
+  Site site;
   // The decoded paths of such URLs, until base_url.h has followed them.
   std::string url_path;
   std::string init_url_path;

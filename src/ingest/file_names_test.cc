@@ -26,12 +26,16 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
     auto& all = entries_[playlist];
     all.emplace_back(path, breaks);
     const int next = static_cast<int>(all.size());
-    const PackagerPlaylist text{
-        .first = std::max(0, next - window),
-        .next = next,
-        .head = head,
-        .file = [&](int at) { return all[at].first; },
-        .tags = [&](int at) { return all[at].second ? "#EXT-X-DISCONTINUITY\n" : ""; }};
+    const PackagerPlaylist text{.first = std::max(0, next - window),
+                                .next = next,
+                                .head = head,
+                                .file = [&](int at) { return all[at].first; },
+                                .tags =
+                                    [&](int at) {
+                                      return fmt::format("{}{}",
+                                                         all[at].second ? "#EXT-X-DISCONTINUITY\n" : "",
+                                                         at == gap ? "#EXT-X-GAP\n" : "");
+                                    }};
     return is_lost ? nullptr : start_put(playlist, text.text(), 0, GetParam());
   }
   int list(const std::string& playlist, const std::string& path, bool breaks = false) {
@@ -59,6 +63,7 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
   }
 
   int window = 3;
+  int gap = -1;  // The entry that is marked as one.
   std::string head;
   OriginIndex origin = 0;  // For segments.
   bool is_lost = false;    // Playlists are.
@@ -288,6 +293,67 @@ TEST_P(FileNames, InARingAPlaylistThatOvertakesItsSegmentDoesNotGetAnUploadThatW
     if (number == 6) upload(name, "6");
   }
   KNOWN_ISSUE("ring-turn-never-listed", { EXPECT_THAT(listed(0), EndsWith("5 6 7")); });
+}
+
+TEST_P(FileNames, ARingThatComesBackFromAnAdIsNoReplay) {
+  for (const int odd : {10, 11}) {
+    begin_channel(fmt::format("at{}", odd), 3);
+    gap = odd == 11 ? 10 : -1;
+    for (int number = 0; number < 13; ++number) {
+      const std::string name = fmt::format("{}.ts", number == 8 || number == 9 ? number : number % 5);
+      pace();
+      if (number != odd && number != gap) upload(name, std::to_string(number));
+      start_list("v.m3u8", name, number == 8 || number == 10);
+      wait(100ms);
+      if (number == odd) upload(name, std::to_string(number));
+    }
+    EXPECT_THAT(listed(0), EndsWith(odd == 11 ? "| 8 9 | gap 11 12" : "| 8 9 | 10 11 12"));
+  }
+}
+
+TEST_P(FileNames, TheFileForEmptySubtitlesMayBeReplaced) {
+  std::string expected;
+  for (int number = 0; number < 14; ++number) {
+    expected += number % 5 == 4
+                    ? play(fmt::format("{}.vtt", number), std::to_string(number))
+                    : play("empty.vtt", number < 6 ? "old" : "new", number == 6, number == 0 || number == 6);
+  }
+  EXPECT_EQ(" " + listed(0), expected);
+}
+
+TEST_P(FileNames, AnAdThatWasJoinedInProgressMayBePlayedWhole) {
+  std::string expected;
+  for (int number = 0; number < 15; ++number) {
+    const bool is_ad = (number >= 2 && number < 5) || (number >= 8 && number < 13);
+    const std::string name = is_ad ? fmt::format("ad{}", number % 8) : std::to_string(number);
+    expected += play(name + ".ts", name, std::set{2, 5, 8, 13}.contains(number), !is_ad || number < 10);
+  }
+  EXPECT_EQ(" " + listed(0), expected);
+}
+
+TEST_P(FileNames, AnAdMayComeAgainUnderAnotherOfThePackagersHosts) {
+  std::string expected;
+  for (int number = 0; number < 15; ++number) {
+    const bool is_ad = number % 5 >= 3;
+    const bool breaks = number > 0 && (number % 5 == 3 || number % 5 == 0);
+    const std::string name = is_ad ? fmt::format("ad{}.ts", number % 5) : fmt::format("{}.ts", number);
+    pace();
+    if (!is_ad || number < 5) upload(name, name);
+    EXPECT_EQ(list("v.m3u8", fmt::format("https://cdn{}.test/{}", number % 2, name), breaks), 200);
+    expected += (breaks ? " | " : " ") + name;
+  }
+  EXPECT_EQ(" " + listed(0), expected);
+}
+
+TEST_P(FileNames, ALateSegmentMayBeTheFirstOfItsFolderUnderABaseUrl) {
+  for (int number = 0; number < 8; ++number) {
+    const std::string path = fmt::format("v/{}/{}.ts", number / 4, number);
+    pace();
+    if (number != 4) upload(path, std::to_string(number));
+    EXPECT_EQ(list("v.m3u8", "https://cdn.test/live/" + path), number == 4 ? 202 : 200);
+    if (number == 4) upload(path, "4");
+  }
+  EXPECT_EQ(listed(0), "0 1 2 3 4 5 6 7");
 }
 
 class NamedRing : public FileNames {};

@@ -58,8 +58,9 @@ class NameUser {
       for (int at = 0, count = 2 + dice_.below(30); at < count; ++at, ++number) {
         Entry entry{fmt::format("{}.{}", number % ring, extension_), std::to_string(number),
                     round > 0 && at == 0};
-        // A name that comes again at a discontinuity with no upload may be a replay.
-        if (at > 0 && dice_.percent(8)) (dice_.percent(50) ? entry.is_late : entry.is_lost) = true;
+        // A name that comes again at a discontinuity may be a replay, until it is known as a ring's.
+        if ((at > 0 || number >= 3 * ring) && dice_.percent(8))
+          (dice_.percent(50) ? entry.is_late : entry.is_lost) = true;
         entries_.push_back(entry);
       }
       for (int at = 0; at < ad; ++at) {

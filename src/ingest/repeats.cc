@@ -51,7 +51,7 @@ ReplayFinder::ReplayFinder(ChannelDraft& channel, const Run& run, Feed& feed, co
   const NameNote* name = name_at(playlist.first);
   if (playlist.first <= feed.replay->last + 1 ||
       (feed.replay->last == feed.high + feed.shift && name != nullptr && has_one_content(*name)))
-    began_ = feed.replay->began;
+    tag_ = began_ = feed.replay->began;
   if (playlist.first > feed.replay->last) live_ = feed.replay->live;
 }
 
@@ -59,11 +59,14 @@ std::optional<Sequence> ReplayFinder::next(Sequence sequence, UploadTime made) {
   note_filler(sequence);
   const Cell* cell = find_note(feed_.cells, sequence - feed_.shift);
   if (playlist_.at(sequence).discontinuity) {
+    tag_ = sequence;
     const bool is_replay = cell != nullptr ? !cell->needs_upload : !is_in_ring(sequence, made);
     began_ = is_replay ? std::optional(sequence) : std::nullopt;
   } else if (began_ && !goes_on(sequence, made)) {
     began_.reset();
   }
+  if (!began_ && tag_ && tag_ != sequence && sequence > playlist_.first && joins_an_ad(sequence))
+    began_ = tag_;
   if (!began_) return std::nullopt;
   live_ = live_upload(sequence, made);
   if (!feed_.replay || feed_.replay->last < sequence) feed_.replay = {*began_, sequence, live_};
@@ -93,6 +96,8 @@ std::optional<UploadTime> ReplayFinder::live_upload(Sequence sequence, UploadTim
 }
 
 bool ReplayFinder::goes_on(Sequence sequence, UploadTime made) const {
+  // A gap shows nothing.
+  if (sequence > playlist_.first && playlist_.at(sequence - 1).gap && !may_be_an_ads(sequence)) return false;
   if (!live_) return true;
   // An ad's files may be replaced all at once.
   const NameNote* name = name_at(sequence);
@@ -102,8 +107,26 @@ bool ReplayFinder::goes_on(Sequence sequence, UploadTime made) const {
   return done > *live_ - length && done < made - length / 2;
 }
 
-// Whether the name comes round behind the same one as last time, and that has new bytes.
+// Once names are known to go round, only those that have stood at a discontinuity can be told from them.
+bool ReplayFinder::may_be_an_ads(Sequence sequence) const {
+  const NameNote* name = name_at(sequence);
+  if (name == nullptr || !last_turn(*name, run_, sequence)) return true;
+  return !name->is_in_ring && (!feed_.ring || name->at_break || name->reusable);
+}
+
+// New names lead up to one at which an ad was once joined. No ring does that but to its first.
+bool ReplayFinder::joins_an_ad(Sequence sequence) const {
+  const NameNote* name = name_at(sequence);
+  const NameNote* before = name_at(sequence - 1);
+  if (name == nullptr || before == nullptr || feed_.ring || !name->at_break || !has_one_content(*name))
+    return false;
+  const std::optional<Sequence> turn = last_turn(*name, run_, sequence);
+  return turn && *turn > run_.first_sequence + 1 && !last_turn(*before, run_, sequence - 1);
+}
+
+// Whether the name is a ring's, or comes round behind the same one as last time, and that has new bytes.
 bool ReplayFinder::is_in_ring(Sequence sequence, UploadTime made) const {
+  if (!may_be_an_ads(sequence)) return true;
   const NameNote* name = name_at(sequence);
   if (sequence == playlist_.first || name == nullptr ||
       (name->at_break && (name->reusable || has_one_content(*name))) ||
@@ -123,11 +146,12 @@ void ReplayFinder::note_filler(Sequence sequence) {
     channel_.edit_name(run_.label, segment.path).is_filler = true;
 }
 
-void note_turn(const Place& place, const NameNote& name, const File& file, Use& use) {
+void note_turn(const Place& place, NameNote& name, const File& file, Use& use) {
   Feed& feed = place.feed;
   if (file.times.done <= place.cell.made) use.lead = feed.lead = place.cell.made - file.times.done;
   const std::optional<Sequence> turn = last_turn(name, place.run, place.sequence());
-  if (!turn || !place.cell.needs_upload) return;
+  if (!turn || !place.cell.needs_upload || name.is_filler) return;
+  name.is_in_ring = true;
   const Sequence ring = std::min<Sequence>(place.sequence() - *turn, kMostAwaited);
   feed.ring = std::min(feed.ring.value_or(ring), ring);
 }
@@ -164,7 +188,7 @@ const File* reused_file(const Place& place, const NameNote& name) {
   const Cell& cell = place.cell;
   const auto is_repeated = [&](const Use& use) {
     if (use.checksum != file.checksum() || use.sequence == place.sequence()) return false;
-    if (name.is_filler && use.run == place.run.id && has_one_content(name)) return true;
+    if (name.is_filler && use.run == place.run.id) return true;
     return cell.tag && !cell.needs_upload && (use.run != place.run.id || use.sequence < cell.tag);
   };
   return std::ranges::any_of(name.uses, is_repeated) ? &file : nullptr;

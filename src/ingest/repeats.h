@@ -20,6 +20,8 @@ class ReplayFinder {
   const NameNote* name_at(Sequence sequence) const;
   std::optional<UploadTime> live_upload(Sequence sequence, UploadTime made) const;
   bool goes_on(Sequence sequence, UploadTime made) const;
+  bool may_be_an_ads(Sequence sequence) const;
+  bool joins_an_ad(Sequence sequence) const;
   bool is_in_ring(Sequence sequence, UploadTime made) const;
   void note_filler(Sequence sequence);
 
@@ -27,13 +29,14 @@ class ReplayFinder {
   const Run& run_;
   Feed& feed_;
   const MediaPlaylist& playlist_;
+  std::optional<Sequence> tag_;  // The last discontinuity so far.
   std::optional<Sequence> began_;
   std::optional<UploadTime> live_;        // The live_upload() of the segment before.
   std::set<std::string_view> subtitles_;  // Since the last discontinuity.
 };
 
 // Learns from a cell's new bytes how far ahead uploads come, and how soon names come round.
-void note_turn(const Place& place, const NameNote& name, const File& file, Use& use);
+void note_turn(const Place& place, NameNote& name, const File& file, Use& use);
 // In a ring of names, whether the upload is another turn's: too late for the last, or in time for the next.
 bool is_left_over(const Place& place, const NameNote& name, const File& file);
 // Whether a later turn's upload was sent before the cell was listed. Its own turn may never have been.
