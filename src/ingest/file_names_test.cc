@@ -356,6 +356,15 @@ TEST_P(FileNames, ALateSegmentMayBeTheFirstOfItsFolderUnderABaseUrl) {
   EXPECT_EQ(listed(0), "0 1 2 3 4 5 6 7");
 }
 
+// A packager that plays its first segment again sends the same requests, up to the late upload.
+TEST_P(FileNames, ARingMayFirstCloseAtADiscontinuityWithALateSegment) {
+  for (int number = 0; number < 5; ++number) play(fmt::format("{}.ts", number), std::to_string(number));
+  pace();
+  list("v.m3u8", "0.ts", true);
+  upload("0.ts", "5");
+  KNOWN_ISSUE("name-in-doubt", { EXPECT_EQ(listed(0), "0 1 2 3 4 | 5"); });
+}
+
 class NamedRing : public FileNames {};
 
 TEST_P(NamedRing, MayGoRoundForEverWithSegmentsAtAnotherOrigin) {

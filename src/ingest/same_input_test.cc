@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -109,6 +110,17 @@ TEST_P(SameInput, RequestsThatAreSentOnceMoreAddNothing) {
 INSTANTIATE_TEST_SUITE_P(, SameInput,
                          testing::Combine(testing::Bool(),
                                           testing::Values(Routes::kOne, Routes::kCopies, Routes::kRoaming)));
+
+// These are the requests of a packager that sends everything once more.
+TEST(SameInputWithNoDates, MayRunFasterThanRealTime) {
+  Rig rig;
+  const Encoder v{.rig = &rig, .label = "@main.1"};
+  for (int life = 0; life < 2; ++life) {
+    rig.wait(2s);
+    for (int number = 0; number < 3; ++number) v.push(number);
+  }
+  KNOWN_ISSUE("restart-like-a-retry", { EXPECT_EQ(rig.listed(0), "v0 v1 v2 | v0 v1 v2"); });
+}
 
 TEST(SameInputInOneCopy, IsNoRestartWhileAnotherCopyGoesOn) {
   Rig rig;
