@@ -32,7 +32,7 @@ Each was traced, and so were those of three more sweeps.
 
 | Root | Fix |
 |---|---|
-| A source whose segments outgrew the event's target duration was taken for silent, so two healthy sources took turns | Its own target duration counts, up to 10 s and three times its longest segment |
+| A source whose segments outgrew the event's target duration was taken for silent, so two healthy sources took turns | Its own target duration counts, up to 10 s and twice its longest segment. Three times came first, and a tester of that fix saw a takeover wait 6.8 s for a source of 2 s segments with a tag of 6 |
 | So was one whose subtitles came sooner than its video, as they left the video's family | The first variant to publish a row sets the time for the next |
 | Audio or subtitles that lost a segment added a discontinuity for all, if the video's next was long, was its first, or was waiting in an earlier period | They get a gap while the video may still come |
 | A variant joined the family of audio that had the same cuts, and left its siblings | It leaves with its ladder, or for it |

@@ -6,8 +6,10 @@ Found by: a tester of packagers and players.
 
 **Cause.** A standby keeps its last segments. Those that it skipped as it took over passed their markers on, as lost segments do.
 
-**Fix.** `drop_spent_markers`. Markers of skipped segments are dropped if the other source has listed a later time, or the same marker in its last three entries. So one that the main died just before is still listed.
+**Fix.** `drop_spent_markers`. Markers of skipped segments are dropped if the other source has listed the same marker: in its last three entries, or for an older segment in the last 30 s. So one that the main never reached is still listed.
 
-**Test.** `Alignment.AMarkerIsListedOnceWheneverTheMainDies`.
+**The first fix** dropped every marker of a segment that had come before the main's last. A tester of it ran the backup 4.5 s ahead, and an ad break lost its `CUE-IN`.
 
-**Cost.** A marker that only the backup has is not listed if the main has already covered its time.
+**Test.** `Alignment.AMarkerIsListedOnceWheneverTheMainDies` and `Takeovers.AMarkerThatTheMainNeverReachedIsListedThoughTheBackupIsFarAhead`.
+
+**Cost.** A marker that the two sources write differently can still be listed twice.

@@ -29,6 +29,34 @@ TEST_F(Takeovers, ABackupMayReplaceItsInitSegmentBeforeItsFirstPlaylist) {
             Digest::of("second"));
 }
 
+TEST_F(Takeovers, AMarkerThatTheMainNeverReachedIsListedThoughTheBackupIsFarAhead) {
+  main.tags = backup.tags = {{2, "#EXT-X-CUE-OUT:8"}, {6, "#EXT-X-CUE-IN"}};
+  backup.first = 3;
+  main.push(0);
+  for (int number = 1; number < 11; ++number) {
+    wait(1500ms);
+    backup.push(number + 2);
+    wait(500ms);
+    if (number < 6) main.push(number);
+  }
+  const std::string playlist = media_playlist(0);
+  EXPECT_THAT(listed(0), testing::StartsWith("m0 m1 m2 m3 m4 m5 | b"));
+  EXPECT_THAT(playlist, testing::HasSubstr("CUE-IN"));
+  EXPECT_EQ(playlist.find("CUE-OUT"), playlist.rfind("CUE-OUT")) << playlist;
+}
+
+TEST_F(Takeovers, ALooseTargetDurationDoesNotOutlastThePlayersThreeSegments) {
+  broadcast({main, backup}, 0, 3);
+  for (int number = 3; number < 6; ++number) {
+    broadcast({backup}, number, number + 1);
+    main.upload(number);
+    std::string text = main.playlist(number);
+    put("v.m3u8", text.replace(text.find("DURATION:2"), 10, "DURATION:6"), 0, main.label);
+  }
+  broadcast({backup}, 6, 8);
+  EXPECT_THAT(listed(0), EndsWith("| b6 b7"));
+}
+
 TEST_F(Takeovers, ALastSegmentOfAnHourDoesNotHoldTheBackupUp) {
   broadcast({main, backup}, 0, 3);
   wait(2s);
