@@ -9,6 +9,8 @@ transport also keeps it to half of the memory that the process may use, as a sna
 
 **Tests.** `Snapshots.*`, `Allotments.FollowTheTightestGroupAbove`, `Client.RefusesAReplyOverTheLimit`. A real shield with a data limit of 120 MB refused the snapshot of 256 channels, and named the limit.
 
+**Open:** `snapshot-repeats-keys`, found by a developer's reading. A plain segment takes 97 bytes in a snapshot and 192 in memory, but with a key tag of 1 KB it takes 1,117. A form without repeats is left to try.
+
 **Left.** A stolen relay can still fill its cell's memory with a snapshot just under the limit, or with entries: `stolen-edge-misleads-its-site`.
 
 **Cost.** Up to 400 ms more after a download that broke.

@@ -696,5 +696,8 @@ None of the broken cases was reproduced by itself.
 
 Of 83 repros of earlier bugs, 80 showed them fixed and three gave no verdict.
 
+Four more testers then each had 20 to 30 minutes for the fixes. They made 20 reports, and about half were faults that a fix had brought in. Two have no test and no fix: an undated variant that lags 9 s from its start gets an untrue 409
+for three playlists whose segments are listed later, and a playlist can get 202 "waiting for" a listed segment after a cut upload was retried at another origin. The last fixes of all had no such try, and no check of every promise.
+
 **Seen and not changed.** While all origins are down an edge lets the stream clock run on, so a session can expire and work again afterwards, for the time that the clock had stood still.
 By reading only: an origin that cannot join still takes copies and deletes none, and one whose reads hang stops scrubbing but stays ready.
