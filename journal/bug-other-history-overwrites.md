@@ -15,7 +15,7 @@ had any of six acknowledged segments. No fork was reported. With a shorter log i
 | Keep some old checksums of the chain | Reasoned only. A short branch falls between two that are kept |
 | **Each entry names the process that proposed it** | Chosen. Every fork begins with new processes, and the list grows only when the lead moves |
 
-Messages carry the author of the sender's last entry. The origin that is ahead looks that position up, and tells the other. A snapshot is checked in the same way. A stretch that an earlier release wrote rules nothing out.
+Messages carry the author of the sender's last entry. The origin that is ahead looks that position up, and tells the other. A snapshot is checked in the same way. At first, a stretch that an earlier release wrote ruled nothing out.
 
 **A tester of the fix broke it twice.** A folder that an earlier release had begun has no authors for its start, and still overwrote the others. And when a peer started empty it agreed with anybody, so the origin that had been kept out joined.
 The first option was needed after all, beside the authors:
@@ -25,13 +25,24 @@ The first option was needed after all, beside the authors:
 - While a voting peer has another history, a starting origin gives the third nothing.
 - Beside a peer that differs, an origin joins only with one that votes, or if neither of the two began empty. My first try asked whether they were blank, but the odd folder's first message can make both believe that their own disks are old.
 
-**What is left** is `old-folder-of-another-history`, which a third tester showed on real processes. It needs a longer folder with no authors at the others' length, and a peer that is starting too. Counting that peer like a voter is not safe:
-if its disk is old and the voter lags, the longer folder alone has acknowledged segments. A shorter folder with no authors is still overwritten itself.
-**Left to try:** take it for a fork when the shorter log has authors where the longer has none. A snapshot from an earlier release also drops authors, so the log would have to say whether it ever took one.
+**A third tester broke it again,** on real processes, with a longer folder that had no authors at the others' length, and a peer that was starting too. There the shorter log has an author where the longer has none.
+That was no proof of a fork, since an origin of 5c03064 follows a newer leader and drops the authors at each checkpoint.
+
+| Option | Outcome |
+|---|---|
+| Count a starting peer like a voter | Reasoned only. If its disk is old and the voter lags, the longer folder alone has acknowledged segments |
+| Flag a log that was loaded from an earlier release's checkpoint, and trust it | Reasoned only. Every folder that 5c03064 began would have the flag, and those are the ones at fault |
+| Take every missing author for a fork | Tried. An origin that is upgraded while another lags is locked out (`Upgraded.*`) |
+| **An entry names its author only while both of the leader's peers keep authors** | Chosen. Every log that holds such an entry then has its author, so a missing one is proof |
+
+The tester's script now loses nothing, and `status` names the fork. `upgrade-previous.test.mjs` passes from 5c03064.
+
+**Limits.** The history that is kept needs one entry made with all three origins upgraded: before that one of them runs the old rules anyway. The oldest of over 4,096 terms are dropped, and rule nothing out.
+A *shorter* folder with no authors is itself overwritten, which loses only what was given up.
 
 **A journal with a gap** came from the first tester: a backup was copied over a running origin, which went on adding to the file. Each frame was sound, so the origin blamed its release and never started again. An entry that does not
 follow the last is now damage, which the peers repair.
 
-**Tests.** `GivenUp.*`, of which 14 in 16 failed before, `GivenUpAndLonger.*`, of which all 12 failed on the first fix, and `OverwrittenJournal.*`. With the fix the tester's script lost nothing on either side, and `status` named the fork.
+**Tests.** `GivenUp.*`, of which 14 in 16 failed before, `GivenUpAndLonger.*`, of which 12 failed on the first fix and the other 8 on the second, `Upgraded.*` and `OverwrittenJournal.*`. With the fix the tester's script lost nothing on either side, and `status` named the fork.
 
 **Cost.** About ten bytes an entry. Caches still go by what they list.

@@ -1,6 +1,9 @@
 // Which process proposed which stretch of the log. A process never goes back in the log, so two logs that
 // have the same author at a position are the same up to there. That shows a fork when its entries are long
 // gone.
+//
+// An entry names its author only if all three origins run a release that keeps authors. So a log that had
+// none yet at some position is of another history than one that has an author there.
 #pragma once
 
 #include <algorithm>
@@ -20,7 +23,7 @@ struct Authors {
 
   std::vector<Term> terms;  // Oldest first.
 
-  // Zero if it is not known: before the oldest term, or after a snapshot from a release that keeps none.
+  // Zero if the entry names none, or is older than the oldest term.
   Incarnation at(Position position) const {
     const auto later = std::ranges::upper_bound(terms, position, {}, &Term::from);
     return later == terms.begin() ? 0 : std::prev(later)->author;
@@ -28,12 +31,14 @@ struct Authors {
 
   // Whether a log that ends at `position`, with an entry by `author`, is surely no part of this one.
   bool rule_out(Position position, Incarnation author) const {
-    return author != 0 && at(position) != 0 && at(position) != author;
+    if (author == 0) return false;
+    if (at(position) != 0) return at(position) != author;
+    const bool has_dropped_terms = terms.size() == kMostTerms;
+    return !has_dropped_terms && (terms.empty() || position < terms.front().from);
   }
 
-  // An earlier release names no author, and its entries count as the last one's.
   void add(Position position, Incarnation author) {
-    if (author == 0 || author == at(position)) return;
+    if (author == at(position)) return;
     if (terms.size() == kMostTerms) terms.erase(terms.begin());
     terms.push_back({position, author});
   }

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "origin/committed_log.h"
-#include "support/known_issue.h"
+#include "origin/earlier_release_fixture.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -100,7 +100,22 @@ TEST_P(GivenUpAndLonger, ItStaysOutThoughItsFolderNamesNoAuthors) {
 TEST_P(GivenUpAndLonger, ItOverwritesNothingThoughItNamesNoAuthorsAndPeersStartWithIt) {
   fork_.has_no_authors = fork_.all_restart = true;
   ASSERT_NO_FATAL_FAILURE(bring_it_back());
-  KNOWN_ISSUE("old-folder-of-another-history", { EXPECT_TRUE(lists(0, published) && lists(1, published)); });
+  expect_it_to_stay_out();
+}
+
+TEST_P(GivenUpAndLonger, ItStaysOutThoughItNamesNoAuthorsAndOnePeerStartsAgain) {
+  fork_.has_no_authors = true;
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  for (const bool is_emptied : {false, true}) {
+    host(1).kill();
+    host(2).kill();
+    if (is_emptied) host(1).disk().restore({});
+    start(2);
+    world.run_for(1500ms);
+    start(1);
+    world.run_for(10s);
+    expect_it_to_stay_out();
+  }
 }
 
 TEST_P(GivenUpAndLonger, ItStaysOutWhenAPeerStartsEmpty) {
@@ -121,6 +136,42 @@ TEST_P(GivenUpAndLonger, NobodyChoosesBetweenTwoHistoriesBesideAnEmptyFolder) {
   for (std::size_t at = 0; at < kOrigins; ++at) EXPECT_FALSE(refresh(at)) << at;
   EXPECT_TRUE(lists(0, published) && host(0).disk().has_synced(segment(published - 1)));
   EXPECT_EQ(origin(2).state().chain(), its_chain_);
+}
+
+// Origin 2 runs release 5c03064, whose checkpoints drop the authors. It is upgraded while origin 1 is far
+// behind, and perhaps origin 0 has lost its disk.
+class Upgraded : public testing::TestWithParam<bool>, public Trio {};
+INSTANTIATE_TEST_SUITE_P(BesideASoundOrAnEmptyDisk, Upgraded, testing::Bool());
+
+TEST_P(Upgraded, AnOriginThatKeptNoAuthorsIsNotTakenForAnotherHistory) {
+  settings.log_history.bytes = 1 << 10;
+  ASSERT_TRUE(form());
+  ASSERT_LT(keep_publishing(0, 1s), 1s);
+  std::array handlers{HearsEarlierRelease(origin(0), 2), HearsEarlierRelease(origin(1), 2)};
+  for (const std::size_t at : {0, 1}) host(at).serve(kPeerPort, handlers[at]);
+  ASSERT_LT(keep_publishing(0, 3s), 1s);
+  host(1).kill();
+  ASSERT_LT(keep_publishing(0, 10s), 1s);
+  world.run_for(2s);
+  host(0).kill();
+  host(2).kill();
+  sim::MemoryDisk::Image folder = host(2).disk().image();
+  folder.at("journal") = without_authors(folder.at("journal"));
+  host(2).disk().restore(folder);
+  if (GetParam()) host(0).disk().restore({});
+
+  ASSERT_TRUE(form()) << summary();
+  EXPECT_LT(keep_publishing(0, 1s), 1s);
+  EXPECT_TRUE(repaired_within(10s)) << summary();
+}
+
+TEST(Authors, ThoseThatWereDroppedForRoomRuleNothingOut) {
+  Authors authors;
+  for (Position position = 1; position <= Authors::kMostTerms + 1; ++position)
+    authors.add(position, position);
+  EXPECT_FALSE(authors.rule_out(1, 1));
+  EXPECT_FALSE(authors.rule_out(2, 2));
+  EXPECT_TRUE(authors.rule_out(2, 1));
 }
 
 TEST(OverwrittenJournal, WithEntriesMissingInItsMiddleItIsDamagedAndIsRepaired) {

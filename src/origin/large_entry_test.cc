@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "ingest/decide.h"
+#include "origin/earlier_release_fixture.h"
 #include "origin/journal_format.h"
 #include "origin/messages.h"
 #include "support/origin_trio.h"
@@ -124,22 +125,9 @@ TEST_F(LargeEntries, ADistantOriginJoinsThoughTheyNeverPause) {
 
 // An origin of release 5c03064 would take a vote without its entry for no vote at all.
 TEST_F(LargeEntries, APeerThatTakesNoParcelsGetsEverythingInMessages) {
-  struct EarlierRelease : http::Handler {
-    void handle(const http::Request& request, http::Responder responder) override {
-      if (request.path() != kMessagePath) return next->handle(request, responder);
-      Message message = codec::decode<Message>(request.body.view()).value();
-      message.envelope.takes_parcels = false;
-      http::Request older = request;
-      older.body = Bytes(codec::encode(message));
-      next->handle(older, responder);
-    }
-    http::Handler* next = nullptr;
-  };
-  std::array<EarlierRelease, kOrigins> handlers;
-  for (std::size_t at = 0; at < kOrigins; ++at) {
-    handlers[at].next = &origin(at).peer_handler();
-    host(at).serve(kPeerPort, handlers[at]);
-  }
+  std::array handlers{HearsEarlierRelease(origin(0)), HearsEarlierRelease(origin(1)),
+                      HearsEarlierRelease(origin(2))};
+  for (std::size_t at = 0; at < kOrigins; ++at) host(at).serve(kPeerPort, handlers[at]);
   world.run_for(1s);
   world.on_request = [](const sim::Host&, const sim::Host&, const http::Request& request) {
     EXPECT_NE(request.path(), kParcelPath);

@@ -45,7 +45,7 @@ struct LogEntry {
   std::vector<Receipt> receipts;
   std::vector<timeline::Object>
       uploaded;            // By its facts, so that each origin can look for its copies at once.
-  Incarnation author = 0;  // Zero: an earlier release.
+  Incarnation author = 0;  // Zero: some origin runs an earlier release.
 };
 
 // Names one message. The time is its sender's own, and only its sender compares it with a clock.
