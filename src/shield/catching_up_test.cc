@@ -65,6 +65,62 @@ TEST(Snapshots, AreLimitedAboveWhatTheSettingsAllow) {
   EXPECT_LT(broadcast.state().snapshot().size() / kSegments * kInADay, CatchUp::kLargestSnapshot / 2);
 }
 
+// The key changes every 100 segments, and one such run has none.
+class KeyedTimeline : public testing::Test {
+ protected:
+  static constexpr timeline::Number kSegments = 1100;
+
+  KeyedTimeline() {
+    for (timeline::Number number = 0; number < kSegments; ++number) {
+      timeline::AddSegment segment{0, number, {Digest::of(std::to_string(number)), 2'000'000}, 2s};
+      if (number / 100 != 5) segment.decoding.keys = {{fmt::format("URI={:A>1000}", number / 100)}};
+      broadcast.commit({{std::string(Broadcast::kChannel), segment}}, 2s);
+    }
+  }
+
+  static void expect_shared_keys(const timeline::State& state) {
+    const timeline::Track& track = *state.event(Broadcast::kChannel, Broadcast::kEvent)->tracks[0];
+    EXPECT_EQ(track.at(0).decoding, track.at(99).decoding);
+  }
+
+  sim::World world;
+  Broadcast broadcast;
+  Parent parent{world, "parent", broadcast};
+  sim::Host& host = world.add_host("cache");
+};
+
+// So a cache that refuses a snapshot, for being over half of its memory, could not have held the timeline.
+TEST_F(KeyedTimeline, IsCopiedInFewerBytesThanItTakesInMemory) {
+  struct Counter : Transport {
+    Handle send(const Address& to, Call call, Done done) override {
+      return next->send(to, std::move(call), [this, done](const Result<http::Response>& reply) {
+        bytes += reply.value().body.size();
+        done(reply);
+      });
+    }
+    Transport* next = nullptr;
+    std::size_t bytes = 0;
+  };
+  Counter counter;
+  counter.next = &host;
+  metrics::Registry metrics;
+  Replica replica(host, counter, metrics);
+  ASSERT_TRUE(replica.absorb(broadcast.feed.since({}), parent.member().address));
+  world.run_for(1s);
+  EXPECT_TRUE(replica.state().snapshot() == broadcast.state().snapshot());
+  EXPECT_LT(counter.bytes, kSegments * sizeof(timeline::Slot) * 2 / 3);
+  expect_shared_keys(replica.state());
+}
+
+TEST_F(KeyedTimeline, IsWrittenOutInFullForAnEarlierRelease) {
+  Bytes snapshot;
+  const Handle call = host.send(parent.member().address, {.target = std::string(kSnapshotPath)},
+                                [&](const auto& reply) { snapshot = reply.value().body; });
+  world.run_for(1s);
+  EXPECT_TRUE(snapshot.view() == broadcast.state().snapshot());
+  expect_shared_keys(timeline::State::from_snapshot(snapshot.view()).value());
+}
+
 // Its snapshot never ends.
 struct EndlessParent : Transport {
   explicit EndlessParent(Scheduler& scheduler) : scheduler(scheduler) {}

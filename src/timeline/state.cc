@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "timeline/edit.h"
+#include "timeline/repeats.h"
 
 namespace tidewave::timeline {
 
@@ -56,12 +57,19 @@ std::string State::snapshot() const {
   return seal(codec::encode(*data_));
 }
 
+std::string State::short_snapshot() const {
+  Data data = *data_;
+  leave_out_repeats(data);
+  return seal(codec::encode(data));
+}
+
 Result<State> State::from_snapshot(std::string_view snapshot) {
   const auto body = unseal(snapshot);
   if (!body) return fail("the snapshot fails its checksum");
   auto data = codec::decode<Data>(*body);
   if (!data) return fail(data.error());
   if (!well_formed(*data)) return fail("the snapshot contradicts itself");
+  share_repeats(*data);
   return State(std::move(*data));
 }
 

@@ -26,7 +26,7 @@ class Parent : public http::Handler {
     if (request.path() == kRefreshPath) return responder.send(refresh(request));
     if (request.path() == kSnapshotPath) {
       ++snapshots;
-      if (snapshot_time == 0s) return broadcast->feed.send_snapshot(host, responder);
+      if (snapshot_time == 0s) return broadcast->feed.send_snapshot(host, request, responder);
       const Bytes body(broadcast->state().snapshot());
       return host.world().schedule(snapshot_time, host.in_process([=] { responder.send({.body = body}); }));
     }
