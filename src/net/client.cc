@@ -101,6 +101,7 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
 
   void when_connected(Connected connected) { on_connected_ = std::move(connected); }
   bool shaking_hands() const { return !connected_ && socket_.has_tls(); }
+  void keep_probing(Duration limit) { socket_.keep_probing(limit); }
   bool usable() const { return !closed_; }
 
  private:
@@ -257,6 +258,10 @@ void ClientConnection::when_connected(Connected connected) {
 
 bool ClientConnection::shaking_hands() const {
   return exchanger_->shaking_hands();
+}
+
+void ClientConnection::keep_probing(Duration limit) {
+  exchanger_->keep_probing(limit);
 }
 
 bool ClientConnection::usable() const {

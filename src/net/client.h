@@ -92,6 +92,8 @@ class ClientConnection {
   void when_connected(Connected connected);
   // Whether the server's machine has accepted the connection, and TLS has not been set up yet.
   bool shaking_hands() const;
+  // See ClientSocket.
+  void keep_probing(Duration limit);
 
   // False once the connection has failed, or the server has closed it or said that it will.
   bool usable() const;

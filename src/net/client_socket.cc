@@ -153,6 +153,14 @@ void ClientSocket::close() {
   socket_.close(ignored);
 }
 
+void ClientSocket::keep_probing(Duration limit) {
+  const int socket = socket_.native_handle();
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, static_cast<int>(limit / 1s));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+}
+
 ClientSocket::Transfer ClientSocket::read(std::span<char> into) {
   if (ssl_) {
     ERR_clear_error();

@@ -30,6 +30,8 @@ class ClientSocket {
   // Connects and shakes hands. `done` must keep this object alive, and is not called after close().
   void connect(const Address& to, const ClientOptions& options, Connected done);
   void close();
+  // From now on the kernel probes the other machine in each second of silence, and gives up after `limit`.
+  void keep_probing(Duration limit);
 
   Transfer read(std::span<char> into);
   // After a transfer of 0 bytes, the next must begin with the same bytes.

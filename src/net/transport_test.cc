@@ -1,12 +1,15 @@
 #include "net/transport.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <filesystem>
 #include <fstream>
 
 #include "net/certificates.h"
 #include "net/server.h"
+#include "net/socket.h"
 #include "net/tls.h"
 
 namespace tidewave::net {
@@ -160,6 +163,30 @@ TEST_F(TlsTransportTest, GivingUpCallsStartsNoFurtherHandshakes) {
   }
   EXPECT_EQ(burst(*secure, 1), 1);
   EXPECT_LE(server->stats().accepted, 2);
+}
+
+TEST_F(TlsTransportTest, ReachesAPeerThatHungInBothHandshakesAndWasReset) {
+  Socket listener = Socket::listen({address.host, 0}, false).value();
+  address.port = listener.local_port();
+  std::vector<Handle> calls(2);
+  for (Handle& one : calls) one = secure->send(address, {.target = "/", .timeout = 60s}, [](const auto&) {});
+  ASSERT_TRUE(loop.run_until([&] { return listener.queued() == 2; }, 60s));
+  loop.run_until([] { return false; }, 300ms);  // For the second greeting to be sent and acknowledged.
+
+  for (std::size_t each = 0; each < calls.size(); ++each) {
+    IpAddress peer;
+    const Socket hung = listener.accept(peer);
+    // In this mode a socket closes without a packet.
+    const int on = 1;
+    if (setsockopt(hung.descriptor(), IPPROTO_TCP, TCP_REPAIR, &on, sizeof on) != 0)
+      GTEST_SKIP() << "needs CAP_NET_ADMIN";
+  }
+  listener = Socket();
+  listen();
+  const Instant reset_at = loop.now();
+  // Each connection that is found broken fails the calls that wait.
+  EXPECT_TRUE(burst(*secure, 1) == 1 || burst(*secure, 1) == 1 || burst(*secure, 1) == 1);
+  EXPECT_LT((loop.now() - reset_at) / 1s, 10);
 }
 
 }  // namespace
