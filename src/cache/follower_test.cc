@@ -116,6 +116,23 @@ TEST_F(FollowerTest, DoesNotHammerShieldsThatAreAllTooBusyToAnswer) {
   EXPECT_LE(queries, 40 * 4 + 2 * 10);
 }
 
+TEST_F(FollowerTest, ARelayThatLeansOnAHelperAsksItAndTheShieldsForPlaces) {
+  fleet.edges.push_back({"edge-0", {"edge-0", 80}});
+  start(1);
+  Parent helper(world, "edge-1", broadcast);
+  follower->lean_on(helper.member());
+  for (int step = 0; step < 20; ++step) {
+    follower->places().report({.id = overload::edge_id("edge-0")}, host.now());
+    world.run_for(50ms);
+  }
+  const auto wants_table = [](const Query& query) { return query.places.wants_table; };
+  const auto tells_places = [](const Query& query) { return !query.places.heard.empty(); };
+  EXPECT_GE(std::ranges::count_if(shields[0].queries, wants_table), 9);
+  EXPECT_GE(std::ranges::count_if(helper.queries, wants_table), 9);
+  EXPECT_GE(std::ranges::count_if(shields[0].queries, tells_places), 9);
+  EXPECT_EQ(std::ranges::count_if(helper.queries, tells_places), 0);
+}
+
 TEST_F(FollowerTest, AColdEdgeTakesOneSnapshot) {
   for (std::size_t i = 0; i < Feed::kMaxEntries + 10; ++i) broadcast.publish();
   start(4);
