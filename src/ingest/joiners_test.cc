@@ -108,6 +108,41 @@ TEST_F(Joiners, AnUndatedVariantThatOnlyBeganSlowlyIsSplicedOnceItHasCaughtUp) {
   EXPECT_THAT(listing("v2"), HasSubstr("main.1:v2:14 main.1:v1:16 main.1:v2:18"));
 }
 
+// Its second playlist would show whether the first was only held up, but that waits for the first's reply.
+TEST_F(Joiners, AnUndatedVariantThatAwaitsItsRepliesIsNotRefused) {
+  has_dates = false;
+  for (const auto& [lengths, late] : {std::pair{"0.5*4 |0.5*46", Script{"v2", "0.5*4 |0.5*28", 0, 0, 9}},
+                                      {"0.5*60", {"v2", "0.5*24", 18}},
+                                      {"2*20", {"v2", "2*8", 24}}}) {
+    channel = fmt::format("match{}", late.from);
+    Script script = late;
+    script.awaits_replies = true;
+    play("main.1", 0, {{"v1", lengths}, script});
+    wait(std::chrono::seconds(std::lround(late.from + late.delay) + 5));
+    EXPECT_EQ(event().tracks.size(), 2) << lengths;
+    finish();
+    EXPECT_THAT(listing("v2"), testing::StartsWith(fmt::format("main.1:v2:{:g} ", late.from)));
+    EXPECT_THAT(refusals, IsEmpty());
+  }
+}
+
+TEST_F(Joiners, UndatedRenditionsMayLagOverADiscontinuityFromTheirStart) {
+  has_dates = false;
+  for (const std::size_t laggard : {0, 2}) {
+    channel = fmt::format("match{}", laggard);
+    std::vector<Script> scripts{{"a", "2*2 |2*8 |2*8"}, {"v1", "2*2 |2*8 |2*8"}, {"v2", "2*2 |2*8 |2*8"}};
+    scripts[laggard].delay = 9;
+    play("main.1", 0, scripts);
+    finish();
+    for (const Script& script : scripts) {
+      std::string periods;
+      for (const Entry& entry : entries(script.name)) periods += std::to_string(entry.period);
+      EXPECT_EQ(periods, "001111111122222222") << script.name;
+    }
+  }
+  EXPECT_THAT(refusals, IsEmpty());
+}
+
 TEST_F(Joiners, AVariantThatIsCutOtherwiseBeginsNearItsLaddersNumber) {
   play("main.1", 0, {{"v1", "2*12"}, {.name = "v2", .lengths = "2*7", .from = 9}});
   finish();

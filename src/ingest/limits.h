@@ -17,7 +17,7 @@ inline constexpr Duration kSlack = 50ms;
 inline constexpr Duration kTick = 10ms;
 // A source counts as silent this long after its next segment was due.
 inline constexpr Duration kSilence = 800ms;
-// How long a playlist's reply waits for its segments to be published.
+// How long a playlist's reply waits for its segments to be published, unless they only await their turn.
 inline constexpr Duration kReplyBy = 3500ms;
 // For renditions that hold up the master.
 inline constexpr Duration kMasterPatience = 7s;

@@ -114,9 +114,18 @@ bool Renumbering::may_only_be_held_up() {
   };
   const bool has_old_numbers = feed_.cells.begin()->first + feed_.shift == run_.first_sequence ||
                                std::ranges::any_of(run_.feeds, is_ahead);
-  if (feed_.fed > first.listed + kLongestAwaited || !has_old_numbers) return false;
-  // One that is held up comes in a rush or after a pause, and its second playlist may be overdue already.
+  if (!has_old_numbers || channel_.reached(first.listed + kLongestAwaited)) return false;
+  const auto has_had_trouble = [&](const auto& each) {
+    const Feed& other = each.second;
+    return are_siblings(track_, channel_.tracks.at(each.first)) && !other.own_numbers &&
+           !(is_on_time(each) && other.published_from + other.shift == run_.first_sequence &&
+             other.published_to == other.high + 1);
+  };
   const Cell& newest = feed_.cells.rbegin()->second;
+  // Its second playlist may be waiting behind the reply to its first.
+  if (newest.listed == first.listed && std::ranges::none_of(run_.feeds, has_had_trouble))
+    return !channel_.reached(first.listed + kPatience);
+  // One that is held up comes in a rush or after a pause, and its second playlist may be overdue already.
   const Duration length = newest.segment.duration;
   const bool may_be_overdue = !feed_.ended && feed_.due() + kDoubt <= first.listed + kPatience &&
                               first.listed < run_.heard.value_or(kLongAgo) + kMostLag;

@@ -112,7 +112,7 @@ class Reading {
         !may_be_proved(*name))
       return in_doubt(Kind::kLate, segment.path);
     const bool is_overdue = now_ >= (cell == nullptr ? came_ : cell->listed) + kReplyBy;
-    if (cell != nullptr && !is_overdue)
+    if (cell != nullptr && (!is_overdue || may_wait_on(*cell)))
       return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
     // Its cell is gone if another rendition has stood in.
     const bool is_unbound = cell != nullptr ? !cell->bytes : !run_.is_named() && feed_.shared.empty();
@@ -135,7 +135,20 @@ class Reading {
     };
     if (is_published || std::ranges::any_of(name->files, is_on_air) || !has_own)
       return in_doubt(Kind::kLate, segment.path);
+    if (awaits_its_turn(cell))
+      return {Kind::kLate, fmt::format("{} is not yet published: it waits for its turn", segment.path)};
     return {Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", segment.path)};
+  }
+
+  // It lacks nothing, and waits for its place or for what its rendition must list first.
+  bool awaits_its_turn(const Cell* cell) const {
+    return cell != nullptr && cell->bytes && channel_.note.air == run_.id && !channel_.note.periods.empty();
+  }
+
+  // Only while the run goes on sending. Otherwise what the cell waits for may be waiting behind this reply.
+  bool may_wait_on(const Cell& cell) const {
+    return awaits_its_turn(&cell) && !channel_.note.is_behind && !is_barred(channel_, run_) &&
+           now_ < std::min(cell.listed + kLongestAwaited, run_.active) + kReplyBy;
   }
 
   // Any recent upload under the name may be this sender's, and none is proved to be.

@@ -3,6 +3,7 @@
 
 #include <fmt/chrono.h>
 
+#include <deque>
 #include <map>
 #include <set>
 #include <sstream>
@@ -22,6 +23,7 @@ struct Script {
   std::set<int> gaps;
   std::pair<double, double> held;  // What is due between these times is sent at the second.
   int target = 1;                  // At least.
+  bool awaits_replies = false;     // It sends nothing while a request of its own is open.
 };
 
 class ScriptedRuns : public Rig {
@@ -71,6 +73,8 @@ class ScriptedRuns : public Rig {
   std::vector<std::string> refusals;
 
  private:
+  using Lane = std::deque<std::function<void()>>;  // The first is open.
+
   static Duration span(double seconds) { return std::lround(seconds * 1000) * 1ms; }
 
   static std::string master_of(const std::vector<Script>& scripts) {
@@ -113,6 +117,7 @@ class ScriptedRuns : public Rig {
         fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n", target, script.first);
     double time = from + script.from;
     Duration jumped{};
+    Lane* lane = script.awaits_replies ? &lanes_.emplace_back() : nullptr;
     for (int nth = 0; nth < std::ssize(cuts); ++nth) {
       const auto [length, breaks] = cuts[nth];
       const std::string file =
@@ -130,18 +135,26 @@ class ScriptedRuns : public Rig {
       time += length;
       const bool is_held = time >= script.held.first && time < script.held.second;
       const double sent = is_held ? script.held.second + nth / 100.0 : time + script.delay;
-      if (!script.lost.contains(nth) && !script.gaps.contains(nth)) send(sent, run, file, bytes);
-      send(sent + 0.005, run, script.name + ".m3u8", text);
+      if (!script.lost.contains(nth) && !script.gaps.contains(nth)) send(sent, run, file, bytes, lane);
+      send(sent + 0.005, run, script.name + ".m3u8", text, lane);
     }
   }
 
-  void send(double at, const std::string& run, const std::string& path, const std::string& body) {
+  void send(double at, const std::string& run, const std::string& path, const std::string& body,
+            Lane* lane = nullptr) {
     last_upload_ = std::max(last_upload_, world.elapsed() + span(at));
-    world.schedule(span(at), [=, this] {
+    const auto put = [=, this] {
       replies_.push_back(start_put(path, body, 0, "@" + run));
-      replies_.back()->on_reply = [this](const http::Response& response) {
+      replies_.back()->on_reply = [this, lane](const http::Response& response) {
         if (response.status >= 400) refusals.emplace_back(response.body.view());
+        if (lane == nullptr) return;
+        lane->pop_front();
+        if (!lane->empty()) world.schedule(1ms, lane->front());
       };
+    };
+    world.schedule(span(at), [=] {
+      if (lane != nullptr) lane->emplace_back(put);
+      if (lane == nullptr || lane->size() == 1) put();
     });
   }
 
@@ -155,6 +168,7 @@ class ScriptedRuns : public Rig {
 
   Duration last_upload_{};
   std::vector<std::shared_ptr<Reply>> replies_;
+  std::deque<Lane> lanes_;
 };
 
 }  // namespace tidewave::ingest

@@ -28,6 +28,9 @@ class Trial {
       Oracle(broadcast_, viewer_, faults_).judge();
       if (std::ranges::any_of(replies_, [](const auto& reply) { return reply->response.status == 0; }))
         faults_.add("no-reply", "");
+      for (const Segment* segment : too_late_) {
+        if (viewer_.is_published(*segment)) faults_.add("untrue-409", "{}", segment->bytes());
+      }
     } catch (const std::exception& error) {
       faults_.add("threw", "{}", error.what());
     }
@@ -87,9 +90,10 @@ class Trial {
                          last.is_due ? "" : " excused", to_seconds(last.start), to_seconds(last.end), status,
                          status == 200 ? "\n" : response.body.view());
     }
-    if (status != 200) return;
     for (const Segment* segment : request.listed) {
-      if (!segment->gap && !viewer_.is_published(*segment)) faults_.add("untrue-200", "{}", segment->bytes());
+      if (response.body.view().starts_with(segment->path() + " came too late")) too_late_.push_back(segment);
+      if (status == 200 && !segment->gap && !viewer_.is_published(*segment))
+        faults_.add("untrue-200", "{}", segment->bytes());
     }
   }
 
@@ -120,6 +124,7 @@ class Trial {
   Viewer viewer_{broadcast_, rig_, faults_};
   Duration next_look_ = 3s;
   std::vector<std::shared_ptr<Rig::Reply>> replies_;
+  std::vector<const Segment*> too_late_;  // By their replies.
 };
 
 }  // namespace tidewave::ingest::varied
