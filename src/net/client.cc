@@ -102,6 +102,7 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
   void when_connected(Connected connected) { on_connected_ = std::move(connected); }
   bool shaking_hands() const { return !connected_ && socket_.has_tls(); }
   void keep_probing(Duration limit) { socket_.keep_probing(limit); }
+  bool is_unheard() { return socket_.is_unheard(); }
   bool usable() const { return !closed_; }
 
  private:
@@ -262,6 +263,10 @@ bool ClientConnection::shaking_hands() const {
 
 void ClientConnection::keep_probing(Duration limit) {
   exchanger_->keep_probing(limit);
+}
+
+bool ClientConnection::is_unheard() const {
+  return exchanger_->is_unheard();
 }
 
 bool ClientConnection::usable() const {

@@ -92,8 +92,9 @@ class ClientConnection {
   void when_connected(Connected connected);
   // Whether the server's machine has accepted the connection, and TLS has not been set up yet.
   bool shaking_hands() const;
-  // See ClientSocket.
+  // See ClientSocket for both.
   void keep_probing(Duration limit);
+  bool is_unheard() const;
 
   // False once the connection has failed, or the server has closed it or said that it will.
   bool usable() const;

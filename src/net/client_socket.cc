@@ -161,6 +161,13 @@ void ClientSocket::keep_probing(Duration limit) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
 }
 
+bool ClientSocket::is_unheard() {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         info.tcpi_retransmits >= 2;
+}
+
 ClientSocket::Transfer ClientSocket::read(std::span<char> into) {
   if (ssl_) {
     ERR_clear_error();

@@ -32,6 +32,8 @@ class ClientSocket {
   void close();
   // From now on the kernel probes the other machine in each second of silence, and gives up after `limit`.
   void keep_probing(Duration limit);
+  // Whether the other machine has let two of TCP's timeouts in a row pass without acknowledging anything.
+  bool is_unheard();
 
   Transfer read(std::span<char> into);
   // After a transfer of 0 bytes, the next must begin with the same bytes.

@@ -5,6 +5,7 @@
 //   - A call takes whichever connection is free first, and giving it up stops no handshake.
 //   - One handshake is under way at a time, or two if the peer is answering or the first is stuck.
 //   - A small call that was given up is quietly finished, to save its connection.
+//   - A firewall may forget connections. So if all fall silent but a new one gets through, the idle ones go.
 // Belongs to one loop, which must outlive it.
 #pragma once
 
@@ -57,6 +58,7 @@ class PeerPool {
   Transport::Done give_up(Job& job);
   void remove(Job& job);
 
+  bool has_fallen_silent() const;
   Instant next_dial_at() const;
   void dial();
   void watch(Dials::iterator dial);
@@ -69,6 +71,7 @@ class PeerPool {
   Jobs running_;
   std::vector<Idle> idle_;  // The last used comes last.
   Dials dials_;
+  Instant heard_at_ = Instant::min();  // On any connection.
   Instant answering_until_ = Instant::min();
   Instant no_dial_before_ = Instant::min();
   Handle dial_timer_;

@@ -1,6 +1,7 @@
 #include "net/transport.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
@@ -106,6 +107,37 @@ TEST_F(TransportTest, APeersRestartGoesUnnoticed) {
   server.reset();
   listen();
   EXPECT_EQ(get(), "Bearer secret #1");
+}
+
+// As a firewall that has forgotten them: this process's open connections on `port` drop every packet.
+void forget_connections(std::uint16_t port) {
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &drop};
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int socket = std::stoi(entry.path().filename());
+    sockaddr_in end{};
+    socklen_t size = sizeof end;
+    auto* address = reinterpret_cast<sockaddr*>(&end);
+    if (getpeername(socket, address, &size) != 0 || getsockname(socket, address, &size) != 0) continue;
+    if (end.sin_family != AF_INET || ntohs(end.sin_port) != port) continue;
+    ASSERT_EQ(setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  }
+}
+
+TEST_F(TransportTest, ConnectionsThatAFirewallHasForgottenAreNotTriedOneByOne) {
+  ASSERT_EQ(burst(transport, 30), 30);
+  ASSERT_TRUE(loop.run_until([&] { return server->stats().connections == 30; }, 60s));
+  forget_connections(address.port);
+  int lost = 0;
+  while (call({.target = "/", .timeout = 500ms}).starts_with("no reply")) ASSERT_LT(++lost, 10);
+  EXPECT_EQ(burst(transport, 30), 30);
+}
+
+TEST_F(TransportTest, APeerThatOnlyHoldsItsCallsKeepsItsConnections) {
+  ASSERT_EQ(burst(transport, 5), 5);
+  for (int held = 0; held < 4; ++held) call({.target = "/never", .timeout = 400ms});
+  EXPECT_THAT(get(), testing::StartsWith("Bearer"));
+  EXPECT_EQ(server->stats().accepted, 5);
 }
 
 TEST_F(TransportTest, EveryWaitingCallHearsThatThePeerIsGone) {
