@@ -43,6 +43,20 @@ TEST(HungDisk, HoldsNoMoreCopiesInMemoryThanTheOriginMayBuffer) {
   EXPECT_GT(trio.metric(2, "tidewave_origin_object_write_failures_total"), 0);
 }
 
+TEST(HungDisk, AnOriginIsUnreadyWhileAReadHoldsUpItsScrub) {
+  Trio trio;
+  ASSERT_TRUE(trio.form());
+  ASSERT_LT(trio.keep_publishing(0, 1s), 1s);
+  trio.world.run_for(2s);
+  const Duration usual = std::exchange(trio.host(2).disk().other_time, 4min);
+  trio.world.run_for(300ms);
+  trio.host(2).disk().other_time = usual;
+  trio.world.run_for(61s);
+  const Result<> ready = trio.origin(2).ready();
+  EXPECT_EQ(ready ? "" : ready.error().message, "cannot check its segments: a read has taken over 60 s");
+  EXPECT_TRUE(trio.repaired_within(3min)) << trio.summary();
+}
+
 TEST_F(Store, ACopyThatCannotBeReadSurvivesAPutThatFails) {
   host.disk().restore(good);
   open();
