@@ -62,6 +62,17 @@ TEST_F(Status, PutsCausesAboveTheirEffectsAndTheNodesNameFirst) {
   EXPECT_EQ(status().tiers["edge"].at("spare"), 0);
 }
 
+TEST_F(Status, ChannelsAreThoseOfAReadyOriginThoughAnotherHistoryIsLonger) {
+  for (const auto& [name, position] : {std::pair{"origin-0", 5}, {"origin-1", 9}, {"origin-2", 6}}) {
+    report(name)->status.figures["position"] = position;
+    report(name)->status.channels["match"]["last_segment"] = position;
+  }
+  report("origin-1")->waiting_for = "has another history than both other origins";
+  EXPECT_EQ(status().channels["match"]["last_segment"], 6);
+  report("origin-0")->waiting_for = report("origin-2")->waiting_for = "its peers";
+  EXPECT_EQ(status().channels["match"]["last_segment"], 9);
+}
+
 TEST_F(Status, SaysWhichOriginEachOriginWaitsFor) {
   report("origin-1")->waiting_for = "waits for origin-2";
   report("origin-2")->waiting_for = "waits for origin-1";
