@@ -40,6 +40,9 @@ The tester's script now loses nothing, and `status` names the fork. `upgrade-pre
 **Limits.** The history that is kept needs one entry made with all three origins upgraded: before that one of them runs the old rules anyway. The oldest of over 4,096 terms are dropped, and rule nothing out.
 A *shorter* folder with no authors is itself overwritten, which loses only what was given up.
 
+**An origin that is kept out still takes copies,** and they count as one of an upload's two. A tester asked whether that is safe. It is: they are synced, an origin that has not joined deletes nothing, and it gives them to its peers.
+`ACopyThatItTakesOutlivesTheOnlyOther` loses the other copy, and gets it back. To empty the folder is to lose one disk, so wait until the others lack no copy. Its disk fills for as long as it stays out.
+
 **A journal with a gap** came from the first tester: a backup was copied over a running origin, which went on adding to the file. Each frame was sound, so the origin blamed its release and never started again. An entry that does not
 follow the last is now damage, which the peers repair.
 

@@ -127,6 +127,35 @@ TEST_P(GivenUpAndLonger, ItStaysOutWhenAPeerStartsEmpty) {
   expect_it_to_stay_out();
 }
 
+TEST_P(GivenUpAndLonger, ACopyThatItTakesOutlivesTheOnlyOther) {
+  struct RefusesCopies : http::Handler {
+    void handle(const http::Request& request, http::Responder responder) override {
+      if (request.path() == kMessagePath || (takes_them && request.method == http::Method::kPut))
+        return next->handle(request, responder);
+      responder.send(http::text_response(503, "not now"));
+    }
+    http::Handler* next = nullptr;
+    bool takes_them = false;
+  };
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  std::array<RefusesCopies, kOrigins> handlers;
+  for (std::size_t at = 0; at < kOrigins; ++at) {
+    handlers[at].next = &origin(at).peer_handler();
+    handlers[at].takes_them = at == 2;
+    host(at).serve(kPeerPort, handlers[at]);
+  }
+  ASSERT_EQ(publish(0).status, 200);
+  world.run_for(5min);
+  ASSERT_FALSE(host(1).disk().has_synced(segment(published - 1)));
+
+  host(0).kill();
+  host(0).disk().restore({});
+  start(0);
+  for (const std::size_t at : {1, 2}) host(at).serve(kPeerPort, origin(at).peer_handler());
+  world.run_for(30s);
+  EXPECT_TRUE(has_full_copies(0) && has_full_copies(1)) << summary();
+}
+
 TEST_P(GivenUpAndLonger, NobodyChoosesBetweenTwoHistoriesBesideAnEmptyFolder) {
   ASSERT_NO_FATAL_FAILURE(bring_it_back());
   stop_all();
