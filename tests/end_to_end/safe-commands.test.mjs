@@ -269,6 +269,18 @@ describe("commands", { concurrency: 3 }, () => {
     await allReady(cluster);
   });
 
+  test("replace-origin names the folder and the address that are not inherited", async (t) => {
+    const { cluster, operator } = await stopped(t);
+    const text = await readFile(cluster.config, "utf8");
+    const own = /(name = "origin-2"[^]*?peer_port = (\d+))/;
+    await writeFile(cluster.config, text.replace(own, '$1\nadvertise = "127.0.0.1:$2"'));
+    await operator.up();
+    assert.match(
+      await operator.run("tidewave replace-origin origin-2"),
+      /`data_dir` is now data\/origin-2-\w+\.\nIts `advertise`, 127\.0\.0\.1:\d+, .* is dropped/,
+    );
+  });
+
   test("up replaces a hung origin", async (t) => {
     const { operator } = await stopped(t);
     const up = await operator.up();
