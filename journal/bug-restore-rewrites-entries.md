@@ -22,8 +22,17 @@ An origin that had heard no peer yet also advised giving the entries up, though 
 **What is left:** `sessions-outlive-a-restore`. If every node is stopped and the origins start on a backup, nothing in the cluster remembers the later entries, and a player need not say what it has seen.
 Its requests are then the same as those of a session that paused before the backup, which must be served. So no rule can refuse only the first, and the runbook ends both by replacing the session key.
 Sessions that had expired work again too, as their expiry is a time on the stream clock.
-On empty folders a new history could be told from the old if tokens named it, but that is a case of the same loss with the same remedy, and needs a new form of token.
+Nor can the origins end every session when they find that they were restored: their disks are exactly those of a plain restart after a long outage, which sessions must survive.
 
-**Tests.** `Restoring.*` and `FollowerTest.RefusesTheSnapshotOfAForkThatListsOtherSegments`. With the fix the tester's script joined in 0 of 15 and 0 of 8 starts.
+**On empty folders it is fixed.** The entry that opens the first event of format 4 names the history, by 32 bits of its own checksum. A token carries that name, and an edge with another gives 403.
+A token or a timeline without one rules nothing out, so sessions go on through an upgrade.
 
-**Cost.** With a shield down, a start of all three origins takes 1 s longer.
+| Option | Outcome |
+|---|---|
+| Name it by the first entry | Reasoned only. An upgraded cluster has long forgotten that one, and an old release's snapshot drops the name |
+| Bind the token to its event | Reasoned only. A token is good for its channel, and an expired one would work again with another event's number in the URL |
+| List the leaders in the timeline, so that a session from *after* a backup is known | Reasoned only. Those from before it, which in a live event is most, still need the new key |
+
+**Tests.** `Expiring.ASessionEndsWhenTheTimelineBeginsAfresh`, `restore.test.mjs`, `Restoring.*` and `FollowerTest.RefusesTheSnapshotOfAForkThatListsOtherSegments`. With the fix the tester's script joined in 0 of 15 and 0 of 8 starts.
+
+**Cost.** With a shield down, a start of all three origins takes 1 s longer. A token is 8 characters longer.

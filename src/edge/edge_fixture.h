@@ -20,7 +20,7 @@ class StandInShield : public http::Handler {
   using What = decltype(timeline::Change::what);
   static constexpr timeline::TrackId kTracks = 3;
 
-  StandInShield() {
+  explicit StandInShield(timeline::StreamClock begins_at = {}) : clock(begins_at) {
     commit({timeline::OpenEvent{{.format = kNewestFormat}}, timeline::AddTrack{0}, timeline::AddTrack{1},
             timeline::AddTrack{2}});
     publish();

@@ -22,6 +22,43 @@ TEST_F(Expiring, ASessionLastsAsLongOnEveryEdgeWhateverTheirWallClocksSay) {
   }
 }
 
+TEST_F(Expiring, TheClockStandsStillWhileTheOriginsAreOutOfReach) {
+  reconfigure([](Configuration& changed) { changed.channels["match"].session_lifetime = 10s; });
+  const std::string playlist = join();
+  const std::string segment = newest_segment(playlist);
+  ASSERT_EQ(get(segment).status, 200);
+  shield_host.kill();
+  world.run_for(5s);
+  EXPECT_EQ(get(segment).status, 200);
+  world.run_for(1min);
+  // For all that the edge knows, it alone is cut off and the session is over. So these wait.
+  EXPECT_EQ(get(segment).status, 0);
+  EXPECT_EQ(get(playlist).status, 0);
+
+  shield_host.start();
+  shield_host.serve(80, shield);
+  world.run_for(3s);
+  EXPECT_EQ(get(playlist).status, 200);
+  EXPECT_EQ(get(segment).status, 200);
+  world.run_for(9s);
+  EXPECT_EQ(get(playlist).status, 403);
+}
+
+TEST_F(Expiring, ASessionEndsWhenTheTimelineBeginsAfresh) {
+  const std::string playlist = join();
+  const std::string segment = newest_segment(playlist);
+  StandInShield afresh(1s);
+  shield_host.serve(80, afresh);
+  add_edge({"d", {"d", 80}, "north"});
+  current = 3;
+  const auto before_its_first_refresh = ask(playlist);
+  world.run_for(3s);
+  EXPECT_EQ(before_its_first_refresh->response.value_or(http::Response{0}).status, 403);
+  EXPECT_EQ(get(playlist).status, 403);
+  EXPECT_EQ(get(segment).status, 403);
+  EXPECT_EQ(get(join()).status, 200);
+}
+
 TEST_F(Expiring, BeforeFormat4ASessionGoesByTheWallClockThatOlderEdgesUse) {
   reconfigure([](Configuration& configuration) { configuration.format = 3; });
   const std::string playlist = join();

@@ -13,7 +13,6 @@ constexpr std::size_t kIdSize = 16;
 constexpr std::size_t kExpirySize = 9;
 constexpr std::size_t kFieldsSize = kIdSize + kExpirySize + 1;
 constexpr std::int64_t kLatestExpiry = (std::int64_t{1} << (4 * kExpirySize)) - 1;
-constexpr std::size_t kHomeSize = 16;
 constexpr int kHasAccess = 1;
 constexpr int kHasHome = 2;
 constexpr int kIsByStreamClock = 4;  // Beside a home, it meant something else.
@@ -23,8 +22,10 @@ constexpr int kIsChromium = 8;
 
 std::string SessionTokens::write(std::string_view channel, const Session& session) const {
   const auto expiry = std::clamp<std::int64_t>(session.expiry.time.count(), 0, kLatestExpiry);
+  const std::string history =
+      session.expiry.history == 0 ? "" : fmt::format("{:08x}", session.expiry.history);
   std::string claims =
-      fmt::format(FMT_COMPILE("{}.{:016x}{:09x}{:x}"), session.site, session.id, expiry,
+      fmt::format(FMT_COMPILE("{}.{}{:016x}{:09x}{:x}"), session.site, history, session.id, expiry,
                   (session.has_access ? kHasAccess : 0) | (session.is_chromium ? kIsChromium : 0) |
                       (session.expiry.is_by_stream_clock ? kIsByStreamClock : 0));
   if (!session.subject.empty())
@@ -42,22 +43,25 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
   const auto expiry = parse_number<std::int64_t>(fields.substr(kIdSize, kExpirySize), 16);
   if (!id || !expiry) return std::nullopt;
   const int flags = parse_number<int>(fields.substr(kFieldsSize - 1), 16).value_or(0);
-  const std::size_t home_size = (flags & kHasHome) != 0 ? kHomeSize : 0;
-  if (claims.size() <= kFieldsSize + home_size) return std::nullopt;
-  std::string_view site = claims.substr(0, claims.size() - kFieldsSize - home_size - 1);
+  std::string_view site = claims.substr(0, claims.size() - kFieldsSize);
+  const std::size_t dot = site.rfind('.');
+  if (dot == std::string_view::npos) return std::nullopt;
+  const bool has_home = (flags & kHasHome) != 0;
+  const auto history = has_home ? std::nullopt : parse_number<timeline::HistoryId>(site.substr(dot + 1), 16);
+  site = site.substr(0, dot);
   std::string subject;
   if (const std::size_t end = site.rfind('~'); end != std::string_view::npos) {
     subject = sealer_.open(fields, site.substr(0, end)).value_or("");
     site.remove_prefix(end + 1);
   }
-  return Session{
-      .id = *id,
-      .site = std::string(site),
-      .expiry = {std::chrono::seconds(*expiry), (flags & (kIsByStreamClock | kHasHome)) == kIsByStreamClock},
-      .has_access = (flags & kHasAccess) != 0,
-      .subject = std::move(subject),
-      .has_home = home_size != 0,
-      .is_chromium = (flags & kIsChromium) != 0};
+  return Session{.id = *id,
+                 .site = std::string(site),
+                 .expiry = {std::chrono::seconds(*expiry),
+                            (flags & (kIsByStreamClock | kHasHome)) == kIsByStreamClock, history.value_or(0)},
+                 .has_access = (flags & kHasAccess) != 0,
+                 .subject = std::move(subject),
+                 .has_home = has_home,
+                 .is_chromium = (flags & kIsChromium) != 0};
 }
 
 std::string without_secrets(std::string_view target) {

@@ -1,7 +1,8 @@
 // A viewer's session, which lives wholly in a token in its URLs, so that any edge can check it alone.
 //
-// A token is "<site>.[<home>]<id><expiry><flags><signature>", all in hex after the site. The signature also
-// covers the channel, which stands elsewhere in the URL. A subject comes first, encrypted and followed by
+// A token is "<site>.[<home> or <history>]<id><expiry><flags><signature>", all in hex after the site. The
+// signature also covers the channel, which stands elsewhere in the URL. A subject comes first, encrypted and
+// followed by
 // "~".
 #pragma once
 
@@ -14,6 +15,7 @@
 
 #include "edge/sealer.h"
 #include "edge/signer.h"
+#include "timeline/entry.h"
 
 namespace tidewave::edge {
 
@@ -23,6 +25,7 @@ using SessionId = std::uint64_t;
 struct Expiry {
   std::chrono::seconds time{};
   bool is_by_stream_clock = false;
+  timeline::HistoryId history = 0;  // Whose stream clock. Zero: any.
 
   bool operator==(const Expiry&) const = default;
 };

@@ -15,7 +15,8 @@ const std::vector<std::string> kKeys{"first", "second"};
 Session any_session() {
   return {.id = *rc::gen::arbitrary<SessionId>(),
           .site = *rc::gen::container<std::string>(rc::gen::elementOf(std::string("ab09.-_"))),
-          .expiry = {std::chrono::seconds(*rc::gen::arbitrary<std::uint32_t>()), *rc::gen::arbitrary<bool>()},
+          .expiry = {std::chrono::seconds(*rc::gen::arbitrary<std::uint32_t>()), *rc::gen::arbitrary<bool>(),
+                     *rc::gen::arbitrary<timeline::HistoryId>()},
           .has_access = *rc::gen::arbitrary<bool>(),
           .subject = *rc::gen::arbitrary<std::string>()};
 }

@@ -10,7 +10,6 @@ namespace tidewave::edge {
 namespace {
 
 constexpr std::uint32_t kFirstFormatWithoutHomes = 4;
-constexpr std::string_view kExpired = "the session has expired: start from master.m3u8";
 
 bool same_ceilings(const timeline::State& a, const timeline::State& b) {
   return std::ranges::equal(a.ceilings(), b.ceilings(), [](const auto& one, const auto& other) {
@@ -79,7 +78,7 @@ Result<> Worker::check_access(const http::Request& request, PendingRequest& pend
 Result<> Worker::check_session(const Route& route, PendingRequest& pending) const {
   std::optional<Session> session = tokens_.read(route.channel, route.token);
   if (!session) return fail("this is not a session of this channel: start from master.m3u8");
-  if (context_.has_passed(session->expiry, pending.arrived)) return fail("{}", kExpired);
+  if (auto lasts = context_.check(session->expiry, pending.arrived); !lasts) return lasts;
   if (!session->has_access && context_.configuration->channel(route.channel).require_entry) {
     return fail("this channel needs an access token, and the session began without one");
   }
@@ -132,12 +131,17 @@ void Worker::charge_and_dispatch(PendingRequest& pending) {
 void Worker::dispatch(PendingRequest& pending, Instant now) {
   context_.barrier.distrust_until(freezes_.last_thaw());
   // It may have come before this edge knew the stream clock.
-  if (pending.waiting_for && pending.expiry && context_.has_passed(*pending.expiry, pending.arrived))
-    return context_.answer(pending, error_reply(403, kExpired));
+  if (pending.waiting_for && pending.expiry) {
+    if (const Result<> lasts = context_.check(*pending.expiry, pending.arrived); !lasts)
+      return context_.answer(pending, error_reply(403, lasts.error().message));
+  }
   switch (pending.resource) {
     case Resource::kPlaylist:
       return playlists_.serve(pending, now);
     case Resource::kObject:
+      // A playlist waits for a refresh anyway.
+      if (pending.expiry && context_.may_have_passed(*pending.expiry, pending.arrived))
+        return context_.hold(pending, Wait::kBarrier);
       return objects_.serve(pending, now);
     case Resource::kMaster:
       return masters_.serve(pending, now);
@@ -150,8 +154,8 @@ void Worker::refresh(const cache::Refresh& refresh) {
   const bool is_new = refresh.state.position() > context_.barrier.newest().position();
   if (is_new && !same_ceilings(refresh.state, context_.barrier.newest())) playlists_.forget_replies();
   context_.barrier.add(refresh.state, refresh.began, refresh.received);
+  context_.session_clock.hear(context_.barrier.newest(), refresh.received);
   if (is_new) {
-    context_.newest_received = refresh.received;
     watch_for_settling();
   } else if (context_.held() != 0) {
     retry_waiting();

@@ -54,19 +54,27 @@ Duration WorkerContext::delta(std::string_view channel) const {
   return known == nullptr ? 0s : known->newest().policy.delta;
 }
 
-// Between entries the stream clock runs on unseen.
 Duration WorkerContext::read_clock(bool is_stream_clock, Instant now) const {
-  if (!is_stream_clock) return loop.wall_time().time_since_epoch();
-  return barrier.newest().position() == 0 ? 0s : barrier.newest().clock() + (now - newest_received);
+  return is_stream_clock ? session_clock.read(now) : loop.wall_time().time_since_epoch();
 }
 
 Expiry WorkerContext::expiry_after(Duration lifetime) const {
   const bool by_stream = configuration->format >= kFirstFormatWithStreamExpiry;
-  return {std::chrono::ceil<std::chrono::seconds>(read_clock(by_stream, loop.now()) + lifetime), by_stream};
+  return {std::chrono::ceil<std::chrono::seconds>(read_clock(by_stream, loop.now()) + lifetime), by_stream,
+          by_stream ? barrier.newest().history() : 0};
 }
 
-bool WorkerContext::has_passed(const Expiry& expiry, Instant now) const {
-  return expiry.time <= read_clock(expiry.is_by_stream_clock, now);
+Result<> WorkerContext::check(const Expiry& expiry, Instant now) const {
+  const timeline::HistoryId history = barrier.newest().history();
+  if (expiry.history != 0 && history != 0 && expiry.history != history)
+    return fail("the origins have begun afresh since the session began: start from master.m3u8");
+  if (expiry.time <= read_clock(expiry.is_by_stream_clock, now))
+    return fail("the session has expired: start from master.m3u8");
+  return {};
+}
+
+bool WorkerContext::may_have_passed(const Expiry& expiry, Instant now) const {
+  return expiry.is_by_stream_clock && expiry.time <= session_clock.if_it_ran_on(now);
 }
 
 void WorkerContext::note_activity(const PendingRequest& pending, const timeline::Event& event) {

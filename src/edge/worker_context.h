@@ -14,6 +14,7 @@
 #include "edge/read_barrier.h"
 #include "edge/request_options.h"
 #include "edge/session.h"
+#include "edge/session_clock.h"
 #include "edge/settings.h"
 #include "edge/signals.h"
 #include "overload/loop_control.h"
@@ -74,7 +75,10 @@ class WorkerContext {
   Duration delta(std::string_view channel) const;
 
   Expiry expiry_after(Duration lifetime) const;
-  bool has_passed(const Expiry& expiry, Instant now) const;
+  // Fails if the session is over.
+  Result<> check(const Expiry& expiry, Instant now) const;
+  // Also true if this edge has been out of touch for too long to tell.
+  bool may_have_passed(const Expiry& expiry, Instant now) const;
 
   // For the count of viewers.
   void note_activity(const PendingRequest& pending, const timeline::Event& event);
@@ -84,7 +88,7 @@ class WorkerContext {
   overload::LoopControl control;
   Meters meters;
   ReadBarrier barrier;
-  Instant newest_received;  // When the barrier got its newest state.
+  SessionClock session_clock;
   OverloadActions actions;
   std::shared_ptr<const Configuration> configuration;
 

@@ -22,6 +22,7 @@ namespace tidewave::timeline {
 using Position = std::uint64_t;
 // One broadcast on a channel, named by the position of the entry that opened it.
 using EventId = std::uint64_t;
+using HistoryId = std::uint32_t;
 // One media playlist of an event: a video, audio or subtitle rendition. Counted from 0.
 using TrackId = std::uint16_t;
 // A media sequence number. In tracks of one Placement::family, equal numbers cover the same media time.
@@ -133,6 +134,8 @@ struct Policy {
   bool awaits_operators_end() const { return format >= 4; }
   // A date range in force is the last to make room, and an ID never has two values for one attribute.
   bool guards_date_ranges() const { return format >= 4; }
+  // Sessions' tokens name the timeline's history.
+  bool names_history() const { return format >= 4; }
 
   // How much a playlist lists: never less than players need in order to start.
   Duration listed_span(bool rewind) const;
@@ -291,6 +294,7 @@ struct Entry {
   StreamClock clock{};
   WallTime wall_time{};         // The proposer's. For dashboards only.
   std::vector<Change> changes;  // May be empty.
+  bool names_history = false;   // Its checksum gives State::history().
 };
 
 }  // namespace tidewave::timeline

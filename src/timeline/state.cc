@@ -1,5 +1,7 @@
 #include "timeline/state.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "timeline/edit.h"
 #include "timeline/repeats.h"
@@ -26,7 +28,11 @@ const Event* State::event(std::string_view channel_name, EventId id) const {
 }
 
 std::string State::next_entry(StreamClock clock, WallTime wall_time, std::vector<Change> changes) const {
-  return codec::encode(Entry{position() + 1, chain(), clock, wall_time, std::move(changes)});
+  const bool names_history = history() == 0 && std::ranges::any_of(changes, [](const Change& change) {
+                               const auto* opening = std::get_if<OpenEvent>(&change.what);
+                               return opening != nullptr && opening->policy.names_history();
+                             });
+  return codec::encode(Entry{position() + 1, chain(), clock, wall_time, std::move(changes), names_history});
 }
 
 Result<State> State::apply(std::string_view encoded_entry) const {
@@ -41,6 +47,8 @@ Result<State> State::apply(std::string_view encoded_entry) const {
   data.position = entry->position;
   data.chain = Digest::of(encoded_entry);
   data.clock = entry->clock;
+  if (entry->names_history)
+    data.history = std::max<HistoryId>(static_cast<HistoryId>(data.chain.prefix()), 1);
   for (const Change& change : entry->changes) {
     const Result<> applied = apply_change(data, {entry->position, entry->clock, entry->wall_time}, change);
     if (!applied) return fail("entry {}: {}", entry->position, applied.error().message);

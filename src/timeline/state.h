@@ -35,6 +35,7 @@ class State {
     StreamClock clock{};
     Channels channels;
     Ceilings ceilings;
+    HistoryId history = 0;
   };
 
   State();
@@ -43,6 +44,8 @@ class State {
   // SHA-256 of the last entry as encoded, which vouches for all before it.
   const Digest& chain() const { return data_->chain; }
   StreamClock clock() const { return data_->clock; }
+  // Tells this timeline from one that was begun afresh. Zero before the first event of format 4.
+  HistoryId history() const { return data_->history; }
   const Channels& channels() const { return data_->channels; }
   const Ceilings& ceilings() const { return data_->ceilings; }
 

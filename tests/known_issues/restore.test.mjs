@@ -43,6 +43,17 @@ knownIssue("sessions-outlive-a-restore", async (t) => {
   assert.ok(isEnded || (await listed(playlist)).includes(segment), "a listed entry has changed");
 });
 
+test("origins that begin on empty folders end the sessions of the history before", async (t) => {
+  const cluster = await Cluster.start(t, {});
+  const { playlist } = await (await RandomChannel.start(cluster)).join();
+  await Promise.all(cluster.nodes.map((node) => node.kill()));
+  await rm(cluster.workspace.path("cluster/data"), { recursive: true });
+  await Promise.all(cluster.nodes.map((node) => node.restart()));
+  const fresh = await (await RandomChannel.start(cluster)).join();
+  assert.equal((await ask(fresh.playlist)).status, 200);
+  assert.equal((await ask(playlist)).status, 403);
+});
+
 test("the runbook's restore ends the sessions that could see an entry change", async (t) => {
   const { playlist } = await restore(t, [
     ["rotate", "session"],
