@@ -30,6 +30,7 @@ struct NodeReport {
   std::string keys_revision;    // Of the shared keys in force. Empty from a release that has no node keys.
   std::int64_t ticket = 0;      // For a SignedOrder. Zero from a release that takes none.
   std::string access_revision;  // Of the rules of access in force. Empty from such a release too.
+  std::uint16_t role_port = 0;  // Which it opened at its start. Zero from an earlier release.
 };
 
 // A command for one process, good once. A node answers with kOrderLapsed if it was overtaken or came late.

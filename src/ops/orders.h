@@ -38,7 +38,7 @@ class Orders {
   // it reloads those that run on another file than this. On many, the operator gives the reload.
   Result<> try_reload(const NodeList& excused = {});
   // One origin or shield, or one edge of each site, at a time. Stops at the first that does not come back.
-  // What was draining is drained again.
+  // What was draining is drained again. An origin or shield with a new port goes first.
   Result<> restart_in_turn(const NodeList& nodes);
   // Returns once their ports have closed.
   Result<> stop(const NodeList& nodes);
@@ -66,7 +66,10 @@ class Orders {
 
   Result<> reload_answering(const NodeList& nodes);
   void name_waiting_settings(const NodeList& origins);
-  Result<> restart_together(const NodeList& nodes);
+  // `callers` are reloaded once the nodes have been told.
+  Result<> restart_together(const NodeList& nodes, const NodeList& callers = {});
+  Result<const config::NodeConfig*> find_moved(const NodeList& restarting);
+  Result<> restart_moved(const config::NodeConfig& node);
   Result<> can_restart(const NodeList& round);
   Result<> restart_an_origin(NodeList& waiting);
 

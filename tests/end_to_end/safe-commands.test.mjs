@@ -186,6 +186,24 @@ describe("commands", { concurrency: 3 }, () => {
     }
   });
 
+  test("restart begins with an origin whose port has changed, and refuses two such nodes", async (t) => {
+    const { cluster, operator } = await running(t);
+    // The ports of a stopped node are this test's own.
+    await cluster.edges[1].kill();
+    const [text, last] = (await readFile(cluster.config, "utf8")).split('[[node]]\nname = "edge-1"');
+    const spare = Number(/^port = (\d+)/m.exec(last)?.[1]);
+    const moved = text.replace(/(name = "origin-2"[^]*?peer_port = )\d+/, `$1${spare}`);
+    await writeFile(cluster.config, moved.replace(/(name = "shield-0"[^]*?\nport = )\d+/, `$1${spare + 1}`));
+    assert.match(await operator.run("timeout 20 tidewave restart", 1), /origin-2.*shield-0 have new ports/);
+    await writeFile(cluster.config, moved);
+    assert.match(await operator.run("timeout 20 tidewave restart origin-0", 1), /restart origin-2` first/);
+    assert.match(
+      await operator.run("timeout 30 tidewave restart origin-0 origin-2"),
+      /^Restarting origin-2.\nRestarting origin-0/,
+    );
+    assert.match(await operator.run("tidewave status"), /origins +3 of 3.*\nshields +2 of 2/);
+  });
+
   test("drain does the rest when one node hangs", async (t) => {
     const { cluster, operator } = await running(t);
     cluster.edges[0].pause();

@@ -1,0 +1,18 @@
+# `restart` after an edit of an origin's port stopped the stream for good
+
+**Found by:** a tester of the operator's tools.
+
+**How it showed.** origin-1 got a new `peer_port`, and `restart` followed as the runbook says. It restarted the shields and origin-0, which then called a port that was not open yet. origin-0 could not join,
+no shield was ready, and viewers got nothing for over 200 s. With origin-0's port the stream went on, but the command failed after 90 s, as nobody had been told to call the new one.
+
+**Cause.** `restart` judged by whom the running nodes reached, and not by the addresses that a restarted one would read.
+
+**Fix.** A node reports the port that it opened for its role. An origin or shield for which the file has another goes first, and its callers are reloaded as it stops.
+`restart` changes nothing if that node is not among those named, or if there are two: every order then has a time in which both are out of reach.
+
+**Limits.** If the same edit changes another setting that needs a restart, callers refuse the reload. The command then ends with that error, and the stream goes on without the one node until the setting is put back and reloaded.
+Nodes of earlier releases report no port.
+
+**Test.** `safe-commands.test.mjs`: "restart begins with an origin whose port has changed".
+
+**Cost.** New ports for several origins or shields take a restart each, or a stop of the whole cluster.
