@@ -17,3 +17,7 @@ over 10 s before the last begin anew, once the last have lapsed.
 **Test.** `Tables.FiguresThatWereLongOnTheirWayUpDoNotBringADeadEdgeBack`, and the four after it.
 
 **Cost.** Tables are about a quarter larger. Figures that pass a node of 5c03064 lose the new fields, and count as before.
+
+**After a restart it came back,** as a tester of the core found. A relay's poll that a cut had held up carried figures of an edge's *earlier* process, which passed for a new one at the age that they claimed. So a sound router sent
+newcomers to edges that had been dead for 5 s, in 3 of 6 rounds. Now a node also keeps the last figures of four earlier processes, for 5 minutes, and bounds each by its own. Dropping them outright was not safe:
+processes have no order, so the one that lives can be taken for the earlier. A node that never heard a process still believes it for a second. The test is `Tables.NorDoThoseOfAnEarlierProcess`.

@@ -13,7 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, figures, channels, problems)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, name, arguments)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, version, revision, incarnation,
-                                                waiting_for, status, keys_revision, ticket, access_revision, role_port)
+                                                waiting_for, status, keys_revision, ticket, access_revision,
+                                                role_port)
 
 void to_json(nlohmann::json& json, const SignedOrder& order) {
   json = order.command;

@@ -24,6 +24,9 @@ constexpr int kPeriodsForOtherSites = 10;
 // Two processes of an edge are taken for one, once in so many restarts.
 constexpr std::uint32_t kMostRuns = (1U << 21) - 1;
 constexpr Duration kLongestOvertaking = 10s;
+// An edge's earlier processes are forgotten in the end, as a new one may be taken for one of them.
+constexpr std::size_t kMostEarlierRuns = 4;
+constexpr Duration kEarlierRunsKept = 5min;
 
 struct Table {
   Places places;
@@ -90,7 +93,7 @@ void PlacesTable::report(const EdgePlaces& own, Instant now) {
   figures.run = 1 + static_cast<std::uint64_t>(began.time_since_epoch() / 1us) % kMostRuns;
   figures.uptime_ms = (now - began) / 1ms;
   if (const auto listed = site->second.listed.find(own.id); listed != site->second.listed.end())
-    listed->second = {listed->second.most, figures.run, figures.uptime_ms, now, now, now};
+    listed->second.last = {figures.run, figures.uptime_ms, now, now, now};
 }
 
 bool PlacesTable::needs_other_sites(Instant now) const {
@@ -178,26 +181,35 @@ bool PlacesTable::merge(const Places& places, bool from_below, Instant now) {
   return any_young;
 }
 
+Duration PlacesTable::Heard::until(const EdgePlaces& figures) const {
+  return std::chrono::milliseconds(static_cast<std::int32_t>(figures.uptime_ms - uptime_ms));
+}
+
+Instant PlacesTable::Heard::bound_for(const EdgePlaces& figures) const {
+  return measured_at + allowing_for_slew(std::max(until(figures), Duration()));
+}
+
 bool PlacesTable::merge(Site& site, EdgePlaces figures, bool from_below, Instant now) const {
   const auto listed = site.listed.find(figures.id);
   if (listed == site.listed.end()) return false;
-  Listing& last = listed->second;
+  auto& [most, last, earlier] = listed->second;
   for (std::uint32_t* claim : {&figures.free, &figures.vacant, &figures.spare})
-    *claim = std::min(*claim, last.most);
+    *claim = std::min(*claim, most);
 
   Instant measured_at = now - std::chrono::milliseconds(figures.age_ms);
   const auto known = site.edges.find(figures.id);
-  const Duration later_by =
-      std::chrono::milliseconds(static_cast<std::int32_t>(figures.uptime_ms - last.uptime_ms));
+  const auto former = std::ranges::find(earlier, figures.run, &Heard::run);
+  if (former != earlier.end() && now < former->came_at + kEarlierRunsKept)
+    measured_at = std::min(measured_at, former->bound_for(figures));
+  const Duration later_by = last.until(figures);
   // No delay explains figures from long before the last, so a wrong clock cannot shut an edge out for good.
   const bool is_reset = later_by < -kLongestOvertaking && last.measured_at + lifetime() < now;
   const bool is_unbroken = now < last.came_at + lifetime();
   bool is_news = known == site.edges.end();
   if (figures.run != 0 && figures.run == last.run && !is_reset) {
-    const Instant bound = last.measured_at + allowing_for_slew(std::max(later_by, Duration()));
     // Late figures that keep coming are no backlog: their edge lives, and its clock may have stood still.
     const bool keep_coming = later_by > 0s && is_unbroken && now - last.late_since >= 2 * lifetime();
-    if (!keep_coming) measured_at = std::min(measured_at, bound);
+    if (!keep_coming) measured_at = std::min(measured_at, last.bound_for(figures));
     is_news = later_by > 0s || (later_by == 0s && from_below);
   } else if (!is_news) {
     // By their ages alone, figures that have come the long way round seem too young.
@@ -207,8 +219,10 @@ bool PlacesTable::merge(Site& site, EdgePlaces figures, bool from_below, Instant
   const bool counts = measured_at + lifetime() > now;
   if (is_news) {
     site.edges[figures.id] = {figures, measured_at, from_below};
-    last = {last.most,   figures.run, figures.uptime_ms,
-            measured_at, now,         is_unbroken && !counts ? last.late_since : now};
+    if (former != earlier.end()) earlier.erase(former);
+    if (last.run != 0 && last.run != figures.run) earlier.insert(earlier.begin(), last);
+    if (earlier.size() > kMostEarlierRuns) earlier.pop_back();
+    last = {figures.run, figures.uptime_ms, measured_at, now, is_unbroken && !counts ? last.late_since : now};
   }
   return counts;
 }

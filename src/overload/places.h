@@ -6,7 +6,7 @@
 // repeated or late. The youngest figures for an edge win, and an edge that falls silent drops out.
 //
 // An age leaves out the time in transit, which a pause or a cut makes long. So figures also carry their
-// edge's own clock, and are never taken for younger than that allows beside the last ones from that edge.
+// edge's own clock, and are never taken for younger than that allows beside the last ones from that process.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -94,14 +94,23 @@ class PlacesTable {
     Instant measured_at;
     bool to_pass_on = false;
   };
-  // Kept for as long as the fleet lists the edge.
-  struct Listing {
-    std::uint32_t most = 0;  // The most room that it may claim.
-    std::uint32_t run = 0;   // Of its last figures, like the next three.
+  // The last figures of one process.
+  struct Heard {
+    std::uint32_t run = 0;
     std::uint32_t uptime_ms = 0;
     Instant measured_at;
     Instant came_at;
     Instant late_since;  // All since then have come too late to count, but without a break.
+
+    Duration until(const EdgePlaces& figures) const;
+    // The latest that the same process can have measured them.
+    Instant bound_for(const EdgePlaces& figures) const;
+  };
+  // Kept for as long as the fleet lists the edge.
+  struct Listing {
+    std::uint32_t most = 0;  // The most room that it may claim.
+    Heard last;
+    std::vector<Heard> earlier;  // Of a few other processes, the most recent first.
   };
   struct Site {
     boost::container::flat_map<EdgeId, Listing> listed;

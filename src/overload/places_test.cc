@@ -88,6 +88,26 @@ TEST_F(Tables, FiguresThatWereLongOnTheirWayUpDoNotBringADeadEdgeBack) {
   }
 }
 
+TEST_F(Tables, NorDoThoseOfAnEarlierProcess) {
+  build(1, 3);
+  run(1s);
+  now_ += 100ms;
+  edges_[0].report({edge_id("edge-0"), 10}, now_);
+  const PlacesQuery late = edges_[0].ask(now_);
+  for (int restart = 0; restart < 2; ++restart) {
+    run(15s);
+    (edges_[0] = {}).reconfigure(fleet_, "site-0");
+  }
+  run(1s);
+  free_[0].reset();
+  run(3s);
+  shields_[0].answer(late, now_);
+  for (int step = 0; step < 30; ++step) {
+    run(50ms);
+    ASSERT_EQ(free_in(router_), 20) << step;
+  }
+}
+
 TEST_F(Tables, NorDoesATableThatWasLongOnItsWayDown) {
   build(1, 3);
   run(1s);
@@ -97,6 +117,21 @@ TEST_F(Tables, NorDoesATableThatWasLongOnItsWayDown) {
   run(6s);
   router_.hear(late, now_);
   EXPECT_EQ(free_in(router_), 20);
+}
+
+TEST_F(Tables, AProcessThatWasNeverHeardBeforeDoesNotShutOutTheOneThatLives) {
+  build(1, 3);
+  edges_[0].report({edge_id("edge-0"), 3}, now_);
+  const PlacesQuery late = edges_[0].ask(now_);
+  (edges_[0] = {}).reconfigure(fleet_, "site-0");
+  now_ += 1s;
+  run(1s);
+  shields_[0].answer(late, now_);
+  run(500ms);
+  for (int step = 0; step < 50; ++step) {
+    run(50ms);
+    ASSERT_EQ(free_in(router_), 30) << step;
+  }
 }
 
 TEST_F(Tables, AnEdgeCountsAtOnceAfterARestartOrAPause) {
