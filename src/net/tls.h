@@ -37,6 +37,7 @@ using TlsTicket = std::shared_ptr<ssl_session_st>;
 struct TlsServerOptions {
   TlsFiles files;
   bool http2 = true;                        // Offered by ALPN.
+  bool tickets = true;                      // For resuming a session.
   std::uint64_t records_per_key = 1 << 24;  // AES-GCM is safe for 2^24.5 full records under one key.
 };
 

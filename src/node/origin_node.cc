@@ -51,10 +51,13 @@ void limit_arriving_uploads(const Setup& setup) {
 
 net::TlsServerOptions tls_options(const Setup& setup) {
   const auto https = setup.settings<config::HttpsSettings>();
-  // The gateway relies on the order of a connection's requests, which HTTP/2 does not keep.
+  // The gateway relies on the order of a connection's requests, which HTTP/2 does not keep. ffmpeg closes
+  // without reading, and a TLS 1.3 ticket that it has left unread makes its kernel drop the rest of the
+  // upload.
   return {.files = {.certificate = setup.cluster.resolve(https.certificate),
                     .key = setup.cluster.resolve(https.key)},
-          .http2 = false};
+          .http2 = false,
+          .tickets = false};
 }
 
 class OriginService final : public Service, public Node {

@@ -5,6 +5,7 @@ import { mkdir, readFile, rename, writeFile } from "node:fs/promises";
 import { connect } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { connect as connectTls } from "node:tls";
 
 import { Cluster } from "./support/cluster.mjs";
 import { FFMPEG, FfmpegPlayer, makeClip, words } from "./support/media.mjs";
@@ -77,6 +78,25 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
         `${cluster.origins[1].entry.ingest_tls_url}/ingest/secure/index.m3u8`,
       ).finished();
       await assertPlaysWhole("secure");
+    }),
+
+    // A sender that closes with unread bytes resets its connection, and loses what it has not sent yet.
+    t.test("is sent nothing between a TLS 1.3 handshake and the reply", async () => {
+      const { hostname, port } = new URL(`${cluster.origins[1].entry.ingest_tls_url}`);
+      const socket = connectTls({
+        host: hostname,
+        port: Number(port),
+        minVersion: "TLSv1.3",
+        rejectUnauthorized: false,
+      });
+      /** @type {string[]} */
+      const received = [];
+      socket.on("session", () => received.push("a ticket"));
+      socket.on("data", () => received.push("the reply"));
+      socket.write("PUT /ingest/secure/a.ts HTTP/1.1\r\nHost: origin\r\nContent-Length: 0\r\n\r\n");
+      await once(socket, "data");
+      socket.destroy();
+      assert.deepEqual(received, ["the reply"]);
     }),
 
     t.test("fMP4 with two languages arrives byte for byte", async () => {
