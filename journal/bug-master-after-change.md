@@ -16,5 +16,5 @@ The first case of this bug waits for six entries in one playlist, which two even
 
 **Tests.** `NewMaster.CoversTheOldSegmentsForAsLongAsTheyAreListed`, and the two `Entries.AnotherCodec...`.
 
-**Cost.** Sessions end at a change of codec. If the master comes after the run's first segment, that segment is the old event's last. An unnamed run's
+**Cost.** Sessions end at a change of codec. If the master comes [long after](bug-master-after-first-playlist.md) the run's first segment, that segment is the old event's last. An unnamed run's
 change of codec stays in one event, because two encoders under one label could otherwise end it at every upload.

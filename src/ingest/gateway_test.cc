@@ -235,6 +235,50 @@ TEST_F(GatewayTest, AnswersClearlyWhileOriginsAreDownAndCatchesUpByItself) {
   EXPECT_EQ(metrics.total("tidewave_origin_upload_buffer_bytes"), 0);
 }
 
+TEST_F(GatewayTest, KeepsAnInitSegmentOfAnyFormatThroughALongOutage) {
+  v.label = "@main.1";
+  v.head = "#EXT-X-MAP:URI=\"init.vtt\"\n";
+  publisher.down = true;
+  start_put("init.vtt", "WEBVTT\n", 0, v.label);
+  v.start_push(0);
+  wait(2min);
+  publisher.down = false;
+  wait(4s);
+  broadcast({v}, 60, 63);
+  EXPECT_THAT(listed(0), testing::EndsWith("v60 v61 v62"));
+}
+
+TEST_F(GatewayTest, KeepsAnEndMarkerThroughALongOutage) {
+  v.label = "@main.1";
+  broadcast({v}, 0, 5);
+  publisher.down = true;
+  start_put(v.segment_path(5), "v5", 0, v.label);
+  start_put(v.path(), v.playlist(5, "#EXT-X-ENDLIST\n"), 0, v.label);
+  wait(2min);
+  publisher.down = false;
+  wait(10s);
+  EXPECT_THAT(media_playlist(0), HasSubstr("#EXT-X-ENDLIST"));
+}
+
+TEST_F(GatewayTest, AnEndMarkerThatWasKeptDoesNotEndTheNextRun) {
+  for (const bool is_named : {true, false}) {
+    SCOPED_TRACE(is_named);
+    Rig rig;
+    const Encoder old{.rig = &rig, .content = "old", .label = is_named ? "@main.1" : ""};
+    const Encoder next{.rig = &rig, .content = "new", .origin = 1, .label = is_named ? "@main.2" : ""};
+    broadcast({old}, 0, 5);
+    rig.publisher.down = true;
+    rig.start_put(old.path(), old.playlist(4, "#EXT-X-ENDLIST\n"), 0, old.label);
+    rig.wait(2min);
+    next.start_push(0);
+    rig.wait(100ms);
+    rig.publisher.down = false;
+    broadcast({next}, 1, 8);
+    EXPECT_THAT(rig.listed(0), testing::EndsWith("new0 new1 new2 new3 new4 new5 new6 new7"));
+    EXPECT_THAT(rig.media_playlist(0), testing::Not(HasSubstr("#EXT-X-ENDLIST")));
+  }
+}
+
 TEST_F(GatewayTest, RefusesASmallPlaylistThatWouldTakeMuchMemoryOrTime) {
   const auto refusal = [&](const std::string& playlist) {
     const http::Response reply = await(start_put("v.m3u8", playlist));

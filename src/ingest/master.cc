@@ -18,7 +18,15 @@ const MasterNote* master_for(const ChannelDraft& channel, const Label& label, Or
   return earlier == nullptr || (latest != nullptr && latest->label == label) ? latest : earlier;
 }
 
-// The newest from the run on air, by the origins that its run uses if they have one.
+// Under a run's own number, any origin will do but one that has only a copy that differs.
+bool speaks_for(const Run& run, OriginIndex origin) {
+  const auto is_own = [&](RouteId route) { return origin_of(route) == origin && !run.forks.contains(route); };
+  const auto is_there = [&](const auto& fork) { return origin_of(fork.first) == origin; };
+  return std::ranges::any_of(run.routes, is_own) ||
+         (run.is_named() && run.parent == 0 && std::ranges::none_of(run.forks, is_there));
+}
+
+// The newest from the run on air, by the origins that speak for it if they have one.
 const MasterNote* chosen_master(const ChannelDraft& channel) {
   const Run* air = channel.air();
   if (air == nullptr) return nullptr;
@@ -27,8 +35,7 @@ const MasterNote* chosen_master(const ChannelDraft& channel) {
   for (const OriginIndex origin : kEveryOrigin) {
     const MasterNote* received = master_for(channel, air->label, origin);
     if (received == nullptr) continue;
-    const std::tuple rank(received->label == air->label,
-                          std::ranges::count(air->routes, origin, origin_of) > 0, received->sent);
+    const std::tuple rank(received->label == air->label, speaks_for(*air, origin), received->sent);
     if (best != nullptr && rank <= best_rank) continue;
     best = received;
     best_rank = rank;
@@ -151,6 +158,24 @@ void note_master(ChannelDraft& channel, const MasterPlaylist& playlist, const St
     channel.set_master(stamp.origin, std::move(received));
   }
   channel.note.master_stale = true;
+}
+
+bool is_ahead_of_its_master(const Fact& fact, const Notes& notes) {
+  const Label& label = fact.sender.label;
+  if (!label.start) return false;
+  const auto runs = of_channel(notes.tables().runs, fact.channel);
+  const auto listing = [&](const Label& wanted) {
+    return std::ranges::find_if(
+        runs, [&](const auto& run) { return run.second.label == wanted && run.second.heard; });
+  };
+  if (listing(label) != runs.end()) return false;
+  bool is_habit = false;
+  for (const auto& [key, master] : of_channel(notes.tables().masters, fact.channel)) {
+    if (master.label == label) return false;
+    const auto run = master.label.source == label.source ? listing(master.label) : runs.end();
+    is_habit |= run != runs.end() && master.sent + kSlack >= run->second.first;
+  }
+  return is_habit;
 }
 
 void classify_tracks(ChannelDraft& channel) {

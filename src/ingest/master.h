@@ -8,6 +8,10 @@ namespace tidewave::ingest {
 void note_master(ChannelDraft& channel, const MasterPlaylist& playlist, const Stamp& stamp,
                  const Arrival& arrival);
 
+// Whether this begins a named run that has sent no master yet, from a source that sends its master after its
+// first playlists, as ffmpeg does. That master may name another codec.
+bool is_ahead_of_its_master(const Fact& fact, const Notes& notes);
+
 // Gives each track the ladder and bandwidth that the packager's master has for it.
 void classify_tracks(ChannelDraft& channel);
 
