@@ -47,13 +47,17 @@ void add_channel_command(CLI::App& app, const std::string& name, const std::stri
 
 void set_ceiling(const Arguments& arguments) {
   const auto cluster = check(config::load(arguments.config));
-  if (std::ranges::count(cluster.with_role(config::Role::kEdge), arguments.site, &config::NodeConfig::site) ==
-      0) {
-    give_up({fmt::format(R"(no edge has site = "{}"; `tidewave status` lists the sites)", arguments.site)});
-  }
-  const Command command{
+  Command command{
       "ceiling",
       {{"site", arguments.site}, {"bandwidth", fmt::format("{:.0f}", std::ceil(arguments.bandwidth))}}};
+  if (std::ranges::count(cluster.with_role(config::Role::kEdge), arguments.site, &config::NodeConfig::site) ==
+      0) {
+    const std::string unknown =
+        fmt::format(R"(no edge has site = "{}"; `tidewave status` lists the sites)", arguments.site);
+    // The viewers of a site that was removed play on elsewhere, under its ceiling.
+    if (arguments.bandwidth > 0) give_up({unknown});
+    command.arguments["if_none"] = unknown;
+  }
   fmt::print("{}\n", check(check(ops::Orders::open(cluster)).order_an_origin(command)));
 }
 

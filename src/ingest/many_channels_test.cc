@@ -37,6 +37,16 @@ TEST_F(ManyChannels, AClusterThatHasMoreKeepsThemAll) {
   EXPECT_EQ(upload_to(5).status, 403);
 }
 
+TEST_F(ManyChannels, AnOrderForAChannelThatNobodySendsToTakesNoPlace) {
+  settings.max_channels = 1;
+  reconfigure();
+  EXPECT_FALSE(command({"end", {{"channel", "typo"}}}));
+  EXPECT_FALSE(command({"switch", {{"channel", "other"}, {"source", "backup"}}}));
+  EXPECT_TRUE(command({"allow", {{"channel", "third"}}}));
+  EXPECT_EQ(upload_to(0).status / 100, 2);
+  EXPECT_EQ(upload_to(1).status, 403);
+}
+
 TEST(ManyChannelsInOneRecord, DoNotPassTheLimit) {
   std::vector<Fact> facts;
   facts.reserve(5);

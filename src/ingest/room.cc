@@ -35,11 +35,15 @@ bool is_changing_all_playlists(const ChannelDraft& channel, const Label& label) 
 
 // A channel that is remembered only for an operator's order does not count.
 bool has_room_for_channel(const Draft& draft, std::size_t most) {
-  const auto& channels = draft.committed.tables().channels;
+  const auto& tables = draft.committed.tables();
+  const auto& channels = tables.channels;
   if (channels.size() + draft.edits.channels.size() < most) return true;
   const auto counts = [&](const auto& each) {
-    const ChannelNote& note = each.second;
-    return !note.taken_down && (!note.periods.empty() || draft.clock < note.active + kChannelMemory);
+    const auto& [name, note] = each;
+    const bool was_sent_to =
+        !of_channel(tables.runs, name).empty() || !of_channel(tables.masters, name).empty();
+    return !note.taken_down &&
+           (!note.periods.empty() || (was_sent_to && draft.clock < note.active + kChannelMemory));
   };
   const auto is_new = [&](const auto& each) {
     return each.second && !each.second->taken_down && !channels.contains(each.first);

@@ -167,6 +167,15 @@ test("an order names a channel that is not there, and takes a rate with a fracti
   await operator.run("tidewave ceiling site-0 nan", 2);
 });
 
+test("the ceiling of a site that was removed can be lifted", async (t) => {
+  const cluster = await Cluster.start(t, { edges: 2, init: ["--sites", "2"] });
+  await cluster.command("ceiling", "site-1", "600k");
+  await cluster.command("remove", "site-1", "--wait", "0");
+  await cluster.command("ceiling", "site-1", "0");
+  for (const rate of ["0", "600k"])
+    await assert.rejects(cluster.command("ceiling", "site-1", rate), /no edge has site = "site-1"/);
+});
+
 test("removing the last edges is refused before any is drained", async (t) => {
   const { cluster, operator } = await runningCluster(t);
   assert.match(await operator.run("tidewave remove edge-0 edge-1", 1), /nothing was changed/);

@@ -1,0 +1,13 @@
+# An order for a channel that nobody sends to took a channel's place
+
+**Found by:** a tester of the operator's tools.
+
+**How it showed.** With `max_channels = 2` and one channel, `tidewave end typo` failed, and the second real channel then got 403.
+
+**Cause.** An order is noted under its channel, so that it takes effect at most once. The limit counted every channel whose notes were recent.
+
+**Fix.** A channel counts only if it has an event, a run or a master.
+
+**Test.** `ManyChannels.AnOrderForAChannelThatNobodySendsToTakesNoPlace` failed without it.
+
+**Cost.** None measured.
