@@ -10,9 +10,15 @@ no shield was ready, and viewers got nothing for over 200 s. With origin-0's por
 **Fix.** A node reports the port that it opened for its role. An origin or shield for which the file has another goes first, and its callers are reloaded as it stops.
 `restart` changes nothing if that node is not among those named, or if there are two: every order then has a time in which both are out of reach.
 
-**Limits.** If the same edit changes another setting that needs a restart, callers refuse the reload. The command then ends with that error, and the stream goes on without the one node until the setting is put back and reloaded.
+**A reload did the same,** as the tester then found. Only the node whose own port had changed refused the file, so after `reload`, or an `add` or `drain` that said "nothing was changed", the others called closed ports.
+Now the commands reload nobody while any node runs on another port than the file's.
+
+**An edited `admin_port` made a running node count as stopped,** so `rotate session --retire` succeeded while it served the retired key. On one machine a node whose other ports are held now counts as silent,
+and the commands fail. On many machines nothing tells it from a stopped one, and the runbook says to stop it before the edit.
+
+**Limits.** A SIGHUP goes to a node directly, and is not checked. If the same edit changes another setting that needs a restart, callers refuse the reload. The command then ends with that error, and the stream goes on without the one node until the setting is put back and reloaded.
 Nodes of earlier releases report no port.
 
-**Test.** `safe-commands.test.mjs`: "restart begins with an origin whose port has changed".
+**Test.** `safe-commands.test.mjs`: "restart begins with an origin whose port has changed", and "no node is reloaded while a port waits".
 
 **Cost.** New ports for several origins or shields take a restart each, or a stop of the whole cluster.

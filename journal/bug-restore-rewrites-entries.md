@@ -33,6 +33,8 @@ A token or a timeline without one rules nothing out, so sessions go on through a
 | Bind the token to its event | Reasoned only. A token is good for its channel, and an expired one would work again with another event's number in the URL |
 | List the leaders in the timeline, so that a session from *after* a backup is known | Reasoned only. Those from before it, which in a live event is most, still need the new key |
 
+The runbook's step failed on many machines, where `rotate session` takes two calls, as another tester found. It now says so.
+
 **Tests.** `Expiring.ASessionEndsWhenTheTimelineBeginsAfresh`, `restore.test.mjs`, `Restoring.*` and `FollowerTest.RefusesTheSnapshotOfAForkThatListsOtherSegments`. With the fix the tester's script joined in 0 of 15 and 0 of 8 starts.
 
 **Cost.** With a shield down, a start of all three origins takes 1 s longer. A token is 8 characters longer.

@@ -32,7 +32,8 @@ class Orders {
   Result<std::string> order_an_origin(Command command);
 
   // Origins first and edges last. Nodes that are stopped are left out: they read the files when they start.
-  // Fails, once the rest have reloaded, if any but `excused` is silent.
+  // Fails, once the rest have reloaded, if any but `excused` is silent, and at once if a new port waits for a
+  // restart.
   Result<> reload(const NodeList& nodes, const NodeList& excused = {});
   // Call before a change that ends in a reload, as an edit by hand may make nodes refuse that. On one machine
   // it reloads those that run on another file than this. On many, the operator gives the reload.
@@ -48,7 +49,7 @@ class Orders {
   // The nodes that are in neither list are stopped, or revoked.
   struct Roll {
     NodeList answering;
-    NodeList silent;  // Hung or out of reach, so they may be running.
+    NodeList silent;  // Hung, out of reach or on another admin port, so they may be running.
   };
   Roll call_roll(const NodeList& nodes);
   NodeList running(const NodeList& nodes);
@@ -68,6 +69,9 @@ class Orders {
   void name_waiting_settings(const NodeList& origins);
   // `callers` are reloaded once the nodes have been told.
   Result<> restart_together(const NodeList& nodes, const NodeList& callers = {});
+  // Those that run, but not yet on the port at which the file has others call them.
+  NodeList moved_among(const NodeList& nodes);
+  Result<> none_has_moved(const NodeList& nodes);
   Result<const config::NodeConfig*> find_moved(const NodeList& restarting);
   Result<> restart_moved(const config::NodeConfig& node);
   Result<> can_restart(const NodeList& round);

@@ -204,6 +204,22 @@ describe("commands", { concurrency: 3 }, () => {
     assert.match(await operator.run("tidewave status"), /origins +3 of 3.*\nshields +2 of 2/);
   });
 
+  test("no node is reloaded while a port waits for a restart, or passed over for its admin port", async (t) => {
+    const { cluster, operator } = await running(t);
+    await cluster.edges[1].kill();
+    const text = await readFile(cluster.config, "utf8");
+    const [others, last] = text.split('[[node]]\nname = "edge-1"');
+    const spare = Number(/^port = (\d+)/m.exec(last)?.[1]);
+    await writeFile(cluster.config, others.replace(/(name = "shield-0"[^]*?\nport = )\d+/, `$1${spare}`));
+    for (const line of ["reload", "drain shield-1"])
+      assert.match(await operator.run(`tidewave ${line}`, 1), /cannot change the port of shield-0/);
+    await writeFile(cluster.config, text);
+    assert.doesNotMatch(await operator.run("tidewave status"), /cluster\.toml/);
+
+    await writeFile(cluster.config, others.replace(/(name = "edge-0"[^]*?admin_port = )\d+/, `$1${spare}`));
+    assert.match(await operator.run("tidewave rotate session", 1), /nothing was changed, as edge-0/);
+  });
+
   test("drain does the rest when one node hangs", async (t) => {
     const { cluster, operator } = await running(t);
     cluster.edges[0].pause();
