@@ -26,5 +26,11 @@ and listed the old content: in 4 of 300 broadcasts from two addresses, and in 8 
 
 **Cost.** Two encoders that give one source, no run and one origin were told apart by address, though the manual says that it does not count. The second one's init segment can now pass for a replacement.
 
-**What is left.** Until an origin has seen the pool, a new address may be a new copy, and a replacement may be refused. That lasts longest where each origin sees only some of the requests.
-And with eight addresses the rough packager's diverged copy gets an untrue reply in 2 of 100 broadcasts, before this fix and after. That has not been traced. Both are `copies-from-a-pool`.
+**An untrue reply to a copy that differs.** Found by the rough packager's `diverged` setting, in 55 of 3,000 broadcasts with eight addresses and 658 with two. The copy went back, and sent other bytes from one address
+and its playlist from another. That one had once brought the published bytes, so it got 200. Now an unpublished upload at the same origin may be the playlist's own, unless its address has sent that name since,
+or has brought the run's newest segment and the name is an older one (`may_be_from_its_pool`). The same seeds give none. The cost: a good copy that shares an origin with one that differs can get 409, though its
+segments are published. The test is `RareBroadcasts.ACopyThatDivergesBehindAPoolIsRefused`.
+
+**What is left** is `copies-from-a-pool`. Until an origin has seen the pool, a replacement may be refused: 7 of 9,600 segments for copies that replace their content from the start, and more where each origin sees
+only some requests. The first requests from a pool are also those of several copies at one origin that lag and lose requests. For those, the last upload is not the meant one, and the first form of the fix,
+which believed in a pool sooner, listed a wrong content in 6 of 300 broadcasts. So the refusal stays.

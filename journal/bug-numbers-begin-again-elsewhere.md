@@ -23,6 +23,4 @@ The new tests found two more. A copy that had lost the new life's init segment p
 **What is left.** A restart at another origin that lists its first segment over 3.5 s before the last life is overdue still becomes a copy that differs. That takes long segments, and a first one that is short
 or made faster than real time. Until then its requests are those of a second encoder.
 
-Restarts under one run are also far from exact in the rough packager's `ordinary` setting with `keeps_url`, which has crash loops and playlists that overtake their segments. Of 100 broadcasts from seed 880000,
-88 failed before this fix and 85 after it. In 16 of those the only fault was a slow reply. 55 had an untrue 200, 34 a lost segment, 17 never recovered, and 9 had a wrong init segment. That is `restarts-under-one-run`.
-A new life's first playlist that comes before its segment, with no dates, is the very request of a retry. The other causes have not been traced, so fixes are left to try.
+Restarts among crash loops and requests that overtake each other are in [a file of their own](bug-restarts-under-one-run.md).

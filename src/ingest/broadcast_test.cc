@@ -162,15 +162,26 @@ TEST(RareBroadcasts, AVariantWhoseFirstTwoPlaylistsAreHeldUpStaysWithItsLadder) 
 }
 
 TEST(RareBroadcasts, ProcessesThatShareOneRunAreToldApart) {
-  const Broadcast broadcast(880007, {.keeps_url = true}, true);
-  KNOWN_ISSUE("restarts-under-one-run", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+  EXPECT_EQ(Broadcast(880007, {.keeps_url = true}, true).findings.wrong, std::set<std::string>());
+}
+
+// Such a restart may take over a second to show, or only show once the last process's end has.
+TEST(RareBroadcasts, ProcessesThatShareOneRunAreListedRightAndGetTrueReplies) {
+  for (int seed = 880000; seed < 880100; ++seed) {
+    std::set<std::string> wrong = Broadcast(seed, {.keeps_url = true}, true).findings.wrong;
+    wrong.erase("slow reply");
+    wrong.erase("early end");
+    EXPECT_EQ(wrong, std::set<std::string>()) << seed;
+  }
 }
 
 TEST(RareBroadcasts, ACopyThatDivergesBehindAPoolIsRefused) {
   Setting setting = kSettings.at("diverged");
-  setting.addresses = 8;
-  const Broadcast broadcast(880054, setting, true);
-  KNOWN_ISSUE("copies-from-a-pool", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+  for (const auto& [addresses, seed] :
+       {std::pair{8, 880054}, {8, 880021}, {8, 880130}, {8, 880887}, {8, 882505}, {2, 880071}, {2, 880113}}) {
+    setting.addresses = addresses;
+    EXPECT_EQ(Broadcast(seed, setting, true).findings.wrong, std::set<std::string>()) << seed;
+  }
 }
 
 // Its first playlists are late, so nothing shows that another rendition may stand in for its last segment.

@@ -6,11 +6,45 @@
 
 namespace tidewave::ingest::named {
 
+Duration patience_of(const Run& run) {
+  const auto waits = [](const auto& each) { return each.second == kInDoubt; };
+  return std::ranges::any_of(run.forks, waits) ? kReplyBy : kDoubt;
+}
+
 UploadTime last_progress(const Run& run) {
   UploadTime last = run.born;
   for (const auto& [path, feed] : run.feeds)
     last = std::max({last, feed.made, feed.ended ? feed.ended->sent : kLongAgo});
   return last;
+}
+
+bool may_be_anew(const Run& run, const MediaPlaylist& playlist, const Times& times) {
+  const Feed* feed = find_note(run.feeds, playlist.path);
+  const Duration length = duration_from(playlist, playlist.first);
+  return run.is_named() && run.parent == 0 && run.heard && times.opened > last_progress(run) + kSlack &&
+         playlist.first <= (feed == nullptr ? run.first_sequence : feed->unbroken_from) &&
+         times.latest + std::min(kDoubt, length / 4) >= last_progress(run) + length;
+}
+
+bool has_own_upload(const ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist,
+                    const Times& times) {
+  const ListedSegment& segment = playlist.segments.back();
+  const NameNote* name = channel.name(run.label, segment.path);
+  return name != nullptr && std::ranges::any_of(name->files, [&](const File& file) {
+           return file.times.done + segment.duration / 2 > times.latest &&
+                  name->was_given_to(run.id, file.checksum());
+         });
+}
+
+bool resumes_after_the_end(const ChannelDraft& channel, const Run& run, std::string_view path,
+                           const File& file) {
+  const NameNote* name = channel.name(run.label, path);
+  const auto has_ended = [](const auto& each) { return each.second.ended.has_value(); };
+  const auto is_alike = [&](const File& each) { return each.checksum() == file.checksum(); };
+  const auto had_others = [&](const Use& use) { return use.run == run.id && use.published; };
+  return name != nullptr && run.parent == 0 && std::ranges::any_of(run.feeds, has_ended) &&
+         file.times.opened > last_progress(run) + kSlack && std::ranges::none_of(name->files, is_alike) &&
+         (name->shared || std::ranges::any_of(name->uses, had_others));
 }
 
 GoingBack::GoingBack(const ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist,

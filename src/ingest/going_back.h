@@ -6,8 +6,25 @@
 
 namespace tidewave::ingest::named {
 
+// In Run::forks, for a route whose playlist waits to be told from the run's.
+inline constexpr RunId kInDoubt = 0;
+
+// How long a request waits for others that may show a restart.
+Duration patience_of(const Run& run);
+
 // When the run last listed a new segment, or an end.
 UploadTime last_progress(const Run& run);
+
+// Whether a process that began after the run's last progress may have sent the playlist: it is from the run's
+// start, on a new connection, and late enough for all of its media to have been made since.
+bool may_be_anew(const Run& run, const MediaPlaylist& playlist, const Times& times);
+// Whether the bytes that the run has for the playlist's last segment were uploaded just before it, or since.
+bool has_own_upload(const ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist,
+                    const Times& times);
+// Whether a process that began after the run's end marker has sent the file, as its name has been listed.
+// What may be a retry or a copy does not count. Call it before the file is noted.
+bool resumes_after_the_end(const ChannelDraft& channel, const Run& run, std::string_view path,
+                           const File& file);
 
 // One playlist, held against its run.
 class GoingBack {

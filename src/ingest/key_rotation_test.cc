@@ -187,6 +187,12 @@ TEST(AddressesOfCopies, DoNotCountInAPool) {
   EXPECT_LE(all.refused, all.listable / 50);
 }
 
+// Until then each address may as well be a copy that is first heard now.
+TEST(AddressesOfCopies, DoNotCountBeforeThePoolHasShown) {
+  const Findings found = Rotation(100, Way::kCopies, true, false).play(Addresses::kPool);
+  KNOWN_ISSUE("copies-from-a-pool", { EXPECT_EQ(found.refused, 0); });
+}
+
 TEST(AddressesOfCopies, DoNotCountInAPoolIfOnlyTheSourceIsNamed) {
   for (const Way way : {Way::kOneOrigin, Way::kCopies}) {
     Findings all;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ingest/first_segment.h"
 #include "ingest/going_back.h"
 #include "ingest/limits.h"
 #include "ingest/repeats.h"
@@ -28,8 +29,9 @@ const Run* life_before(const ChannelDraft& channel, const Run& root) {
   return before;
 }
 
-// In Run::forks, for a route whose playlist waits to be told from the run's.
-constexpr RunId kInDoubt = 0;
+bool has_copies(const Run& run, UploadTime time) {
+  return std::ranges::any_of(run.feeds, [&](const auto& each) { return comes_in_copies(each.second, time); });
+}
 
 Run& branch_at(ChannelDraft& channel, Run& root, RouteId route, UploadTime time) {
   const RunId* fork = find_note(root.forks, route);
@@ -54,7 +56,8 @@ class Comparison {
         playlist_(playlist),
         run_(run),
         feed_(find_note(run.feeds, playlist.path)),
-        last_(feed_ == nullptr ? nullptr : find_note(feed_->newest, arrival.route)) {}
+        last_(feed_ == nullptr ? nullptr : find_note(feed_->newest, arrival.route)),
+        may_be_anew_(may_be_anew(run, playlist, arrival.times)) {}
 
   // The first upload that the playlist means in place of another, and its number.
   std::pair<const File*, Sequence> first_difference() const {
@@ -75,12 +78,29 @@ class Comparison {
     return may_have_moved(file) && channel_.upload_time() < arrival_.times.done + kReplyBy;
   }
 
- private:
-  bool has_one_copy() const {
-    return run_.parent == 0 && std::ranges::none_of(run_.feeds, [&](const auto& each) {
-             return comes_in_copies(each.second, arrival_.times.latest);
-           });
+  // A new process's first playlist may overtake its segment, or be of a rendition that the last one never
+  // listed.
+  bool awaits_proof() const {
+    if (!may_be_anew_ || goes_further()) return false;
+    if (has_own_upload(channel_, run_, playlist_, arrival_.times)) return false;
+    return channel_.upload_time() < arrival_.times.done + patience_of(run_);
   }
+
+ private:
+  bool goes_further() const { return feed_ != nullptr && playlist_.next() > feed_->high + feed_->shift + 1; }
+
+  bool is_anew(const File& file) const { return may_be_anew_ && file.times.done > last_progress(run_); }
+
+  // What that has yet to bring would be taken for the new process's.
+  bool has_a_copy_that_lags() const {
+    return std::ranges::any_of(feed_->newest, [&](const auto& each) {
+      const PlaylistSummary& last = each.second;
+      return last.lags && last.next <= feed_->high + feed_->shift &&
+             last.times.sent + feed_->target + kSilence > arrival_.times.sent;
+    });
+  }
+
+  bool has_one_copy() const { return run_.parent == 0 && !has_copies(run_, arrival_.times.latest); }
 
   bool lists_again(Sequence sequence) const {
     return last_ != nullptr && last_->next > sequence && last_->times.latest <= arrival_.times.latest &&
@@ -88,8 +108,12 @@ class Comparison {
   }
 
   bool may_have_moved(const File& file) const {
-    return playlist_.next() <= feed_->high + feed_->shift + 1 &&
-           feed_->made < std::min(file.times.done, arrival_.times.latest) && has_one_copy();
+    if (is_anew(file) && !has_a_copy_that_lags()) return true;
+    // No restart gets as far as the run at once.
+    const Sequence next = feed_->high + feed_->shift + 1;
+    const Duration restart = playlist_.next() == next ? feed_->segment / 2 : 0s;
+    return playlist_.next() <= next &&
+           feed_->made + restart < std::min(file.times.done, arrival_.times.latest) && has_one_copy();
   }
 
   StreamClock silent_at() const { return feed_->due() + kSilence; }
@@ -112,13 +136,21 @@ class Comparison {
     const File* meant = nullptr;
     for (const File& file : name.files) {
       if (is_of_earlier_life(file, run_)) continue;
-      const bool may_roam =
-          lists_again(sequence) ? file.times.done > last_progress(run_) : may_have_moved(file);
-      if ((file.route == arrival_.route || may_roam) && file.times.latest <= arrival_.times.latest + kTick &&
+      const bool is_in_time = file.times.latest <= arrival_.times.latest + kTick || is_anew(file);
+      if ((file.route == arrival_.route || may_roam(name, file, sequence)) && is_in_time &&
           (meant == nullptr || file.times.latest >= meant->times.latest))
         meant = &file;
     }
     return meant;
+  }
+
+  // Whether the playlist may mean a file that came by another route. A second encoder's is no news of the
+  // first.
+  bool may_roam(const NameNote& name, const File& file, Sequence sequence) const {
+    const RunId* fork = find_note(run_.forks, file.route);
+    if ((fork != nullptr && name.was_given_to(*fork, file.checksum())) || (goes_further() && !may_be_anew_))
+      return false;
+    return lists_again(sequence) ? file.times.done > last_progress(run_) : may_have_moved(file);
   }
 
   // The run has listed that number within the time for which names are known, or its copy was far beyond it.
@@ -139,6 +171,7 @@ class Comparison {
   const Run& run_;
   const Feed* const feed_;
   const PlaylistSummary* const last_;  // This route's.
+  const bool may_be_anew_;
 };
 
 // Copies that differ in the same way stay together.
@@ -202,13 +235,15 @@ Run& choose_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlayli
       remade != nullptr || comparison.begins_again(*file, sequence) || going_back.is_in_all_copies();
   // The other renditions' files came at about the same time.
   const UploadTime early = file->times.done - playlist.at(sequence).duration / 2;
-  if (begins_again) {
+  Run* fork = fork_with(channel, root, playlist.at(sequence).path, *file);
+  if (begins_again && (fork == nullptr || remade != nullptr)) {
+    const Duration before = duration_from(playlist, playlist.first) - duration_from(playlist, sequence);
     Run& next = add_run(channel, arrival, root.source);
     next.barred = root.barred;
-    next.born = std::min({std::max(early, last_progress(run) + 1us), file->times.done, arrival.times.latest});
+    next.born = std::min(
+        {std::max(early - before, last_progress(run) + 1us), file->times.done, arrival.times.latest});
     return next;
   }
-  Run* fork = fork_with(channel, root, playlist.at(sequence).path, *file);
   if (fork == nullptr) return add_fork(channel, root, arrival, std::min(early, arrival.times.latest));
   root.forks[arrival.route] = fork->id;
   return *fork;
@@ -271,6 +306,13 @@ std::vector<const File*> shared_uploads(ChannelDraft& channel, const Place& plac
     };
     if (std::ranges::any_of(uploads, began_it))
       std::erase_if(uploads, [&](const File* file) { return file->times.latest < ended; });
+    // Processes in between may have died before their first segment.
+    UploadTime last = kLongAgo;
+    for (const File* file : uploads) {
+      if (file->times.latest < place.run.born) last = std::max(last, file->times.latest);
+    }
+    if (!has_copies(*before, ended) && !has_copies(place.run, place.cell.sent))
+      std::erase_if(uploads, [&](const File* file) { return file->times.latest < last; });
   }
   // A copy that has diverged may have its own.
   Run* root = place.run.parent == 0 ? &place.run : find_note(channel.runs, place.run.parent);
@@ -289,7 +331,9 @@ std::vector<const File*> shared_uploads(ChannelDraft& channel, const Place& plac
 }  // namespace
 
 bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string& path, File file) {
-  file.run = branch_at(channel, root_of(channel, arrival), arrival.route, arrival.times.done).id;
+  Run& run = branch_at(channel, root_of(channel, arrival), arrival.route, arrival.times.done);
+  file.run = run.id;
+  if (resumes_after_the_end(channel, run, path, file)) run.uploads_resumed = channel.now();
   return note_file(channel, arrival.label, path, file);
 }
 
@@ -303,6 +347,7 @@ bool may_be_beginning_again(ChannelDraft& channel, const Arrival& arrival, const
   const auto [file, sequence] = comparison.first_difference();
   if (file != nullptr && (comparison.begins_again(*file, sequence) || going_back.is_in_all_copies()))
     return false;
+  if (file == nullptr && comparison.awaits_proof()) return true;
   if (file == nullptr || !comparison.awaits_silence(*file)) return going_back.is_in_doubt();
   root->forks[arrival.route] = kInDoubt;
   return true;
@@ -319,6 +364,7 @@ Run& run_of(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& 
 }
 
 void bind(ChannelDraft& channel, const Place& place) {
+  drop_written_over(channel, place);
   const NameNote* name = channel.name(place.run.label, place.cell.segment.path);
   if (name == nullptr) return;
   const File* file = own_file(channel, place, *name);
@@ -330,7 +376,7 @@ void bind(ChannelDraft& channel, const Place& place) {
     if (found == nullptr) return;
     shared.emplace(path, *found);
   }
-  fill(channel, place, *file, shared);
+  if (!awaits_own_files(channel, place, *file, shared)) fill(channel, place, *file, shared);
 }
 
 }  // namespace tidewave::ingest::named

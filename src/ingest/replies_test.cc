@@ -75,6 +75,30 @@ TEST_P(Replies, ABackupHearsThatItsInitSegmentIsMissing) {
   EXPECT_EQ(backup.list(3), 412);
 }
 
+TEST(RepliesAfterARetry, AtAnotherOriginAre200FromTheNextPlaylistOn) {
+  Rig rig;
+  const Encoder v{.rig = &rig, .window = 5, .label = "@main.1"};
+  Encoder w = v;
+  w.name = w.content = "w";
+  broadcast({v, w}, 0, 5);
+  rig.wait(2s);
+  v.upload(5);
+  // The first origin's route is not yet silent, so it may be another copy's.
+  EXPECT_EQ(v.at(1).push(5), 202);
+  w.at(1).push(5);
+  EXPECT_TRUE(broadcast({v.at(1), w.at(1)}, 6, 12));
+}
+
+// A copy that has lost its uploads sends the same, and may have had other bytes.
+TEST(RepliesAfterARetry, OfAPlaylistAloneDoNotSayThatAListedSegmentIsAwaited) {
+  Rig rig;
+  const Encoder v{.rig = &rig, .label = "@main.1"};
+  broadcast({v}, 0, 5);
+  const http::Response reply = rig.await(rig.start_put(v.path(), v.playlist(4), 1, v.label));
+  EXPECT_EQ(reply.status, 202);
+  EXPECT_THAT(reply.body.view(), HasSubstr("v4.ts is published"));
+}
+
 INSTANTIATE_TEST_SUITE_P(, Replies, testing::Values("@main.1", ""),
                          [](const auto& info) { return info.param.empty() ? "unnamed" : "named"; });
 

@@ -4,6 +4,7 @@
 
 #include "ingest/derived.h"
 #include "ingest/evidence.h"
+#include "ingest/going_back.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
 #include "ingest/pools.h"
@@ -25,9 +26,10 @@ class Reading {
         whole_(whole),
         channel_name_(fact.channel),
         route_(route_in(channel, run.label, route_of(fact.stamp.origin, fact.sender.address))),
-        sent_(fact.sender.times.value_or(Times{}).sent),
+        times_(fact.sender.times.value_or(Times{})),
+        sent_(times_.sent),
         listed_(duration_from(playlist_, last_tag(playlist_).value_or(playlist_.first))),
-        began_(fact.sender.times.value_or(Times{}).latest - listed_),
+        began_(times_.latest - listed_),
         run_(run),
         feed_(feed),
         came_(came),
@@ -46,6 +48,7 @@ class Reading {
         break;
       weigh(read(--sequence));
     }
+    if (may_be_a_new_process()) weigh(unproved(playlist_.segments.back().path));
     if (sequence == first_listed() || are_published(first_listed(), sequence)) return verdict;
     if (playlist_.segments.size() == kMostAwaited && playlist_.dropped > 0) {
       weigh({Kind::kOverLimit,
@@ -65,6 +68,12 @@ class Reading {
   }
 
   Sequence first_listed() const { return whole_.first - whole_.dropped; }
+
+  // A retry sends the same as a process that has begun again, and whose segment is yet to come.
+  bool may_be_a_new_process() const {
+    return !playlist_.segments.back().gap && named::may_be_anew(run_, playlist_, times_) &&
+           !named::has_own_upload(channel_, run_, playlist_, times_);
+  }
 
   // This outlasts the names.
   bool are_published(Sequence from, Sequence to) const {
@@ -89,7 +98,7 @@ class Reading {
     if (run_.via_proxy) return read_behind_proxy(*name, segment, cell);
     if (!has_unpublished_file(*name, sequence, is_published) &&
         (is_published || !may_repeat(*name, sequence, cell)))
-      return is_proved ? Verdict{} : missing(segment.path, cell);
+      return is_proved ? Verdict{} : is_published ? unproved(segment.path) : missing(segment.path, cell);
     // A backup must hear of this before it is needed.
     if (const auto absent = never_uploaded(segment);
         absent && cell != nullptr && now_ >= std::min(cell->listed, feed_begun()) + kReplyBy)
@@ -202,7 +211,22 @@ class Reading {
     }
     const auto has_copies = [&](const auto& each) { return comes_in_copies(each.second, sent_); };
     return !name.reusable && routes.size() == 1 && !routes.contains(route_) &&
-           std::ranges::any_of(run_.feeds, has_copies);
+           std::ranges::any_of(run_.feeds, has_copies) && !has_failed_over(*routes.begin(), use.sequence);
+  }
+
+  // A retry at another origin brings one upload twice, as copies do. But then the first route falls silent,
+  // and the two have agreed since that segment.
+  bool has_failed_over(RouteId from, Sequence sequence) const {
+    const auto is_live = [&](const auto& each) {
+      const PlaylistSummary* last = find_note(each.second.newest, from);
+      return last != nullptr && last->times.latest + each.second.segment + kSilence > sent_;
+    };
+    if (!run_.is_named() || std::ranges::any_of(run_.feeds, is_live)) return false;
+    while (++sequence < whole_.next()) {
+      if (has_brought(route_, sequence) && (has_brought(from, sequence) || feed_.copied == kLongAgo))
+        return true;
+    }
+    return false;
   }
 
   // What was taken for a pause of one run may prove to have been a restart.
@@ -235,11 +259,33 @@ class Reading {
       if (file.came > came_ || name.was_published(file.checksum()) || is_replaced(file)) return false;
       if (!is_published) return !is_earlier_process(name, file, sequence);
       if (is_on_dead_connection(name, file) || is_of_earlier_life(file, run_)) return false;
-      const bool is_own = file.route == route_;
+      const bool is_own = file.route == route_ || may_be_from_its_pool(name, file, sequence);
       const bool is_recent =
           file.times.latest >= (run_.ahead_of_real_time ? run_.born : std::min(run_.born, began_));
       return (is_own || !has_brought_them) && (run_.is_named() || is_recent);
     });
+  }
+
+  // Whether the bytes that the run has at that number came by the route.
+  bool has_brought(RouteId route, Sequence sequence) const {
+    const NameNote* name = channel_.name(run_.label, whole_.at(sequence).path);
+    return name != nullptr && std::ranges::any_of(name->files, [&](const File& file) {
+             const auto has_it = [&](const Use& use) {
+               return use.run == run_.id && use.sequence == sequence && use.checksum == file.checksum();
+             };
+             return file.route == route && std::ranges::any_of(name->uses, has_it);
+           });
+  }
+
+  // Behind a NAT pool, a copy that has gone back may have sent the file from another address.
+  bool may_be_from_its_pool(const NameNote& name, const File& file, Sequence sequence) const {
+    if (!run_.is_named() || origin_of(file.route) != origin_of(route_)) return false;
+    const auto came_later = [&](const File& own) {
+      return own.route == route_ && own.came <= came_ && own.times.latest > file.times.done;
+    };
+    const bool is_behind = whole_.next() <= feed_.high + feed_.shift;
+    const bool is_level = !is_behind && has_brought(route_, whole_.next() - 1);
+    return (!is_level || sequence + 1 == whole_.next()) && std::ranges::none_of(name.files, came_later);
   }
 
   // The kernel of a process that has died delivers its last upload whenever the network lets it. That comes
@@ -342,6 +388,11 @@ class Reading {
                                                                    : is_listed_twice(name, sequence);
   }
 
+  static Verdict unproved(std::string_view path) {
+    return {Kind::kAwaitingBytes,
+            fmt::format("{} is published, but nothing shows that this sender uploaded it", path)};
+  }
+
   Verdict missing(const std::string& path, const Cell* cell) const {
     const StreamClock limit =
         cell == nullptr ? kNever : std::max(cell->listed, run_.supplied) + 3 * (feed_.target + 1s);
@@ -380,7 +431,7 @@ class Reading {
     const Feed* theirs = find_note(air.feeds, playlist_.path);
     const bool is_level = theirs != nullptr && feed_.high + feed_.shift >= theirs->high + theirs->shift &&
                           run_.first < air.last + feed_.segment / 2;
-    return !is_same_source(run_, air) ||
+    return !is_same_source(run_, air) || (run_.is_named() && run_.parent == air.id && is_level) ||
            (run_.contradicts && is_level && !std::ranges::includes(run_.routes, air.routes)) ||
            (!follows(run_, air) && (air.last > run_.first + feed_.segment / 2 || run_.turn > 0));
   }
@@ -408,6 +459,7 @@ class Reading {
   const MediaPlaylist& whole_;
   const std::string& channel_name_;
   const RouteId route_;
+  const Times times_;
   const UploadTime sent_;
   const Duration listed_;   // Since its last discontinuity.
   const UploadTime began_;  // A live packager that sent this playlist has been alive since then.
