@@ -6,8 +6,10 @@
 
 **Cause.** An order is noted under its channel, so that it takes effect at most once. The limit counted every channel whose notes were recent.
 
-**Fix.** A channel counts only if it has an event, a run or a master.
+**Fix.** A channel counts only if it has an event, a run, a master or a file.
 
-**Test.** `ManyChannels.AnOrderForAChannelThatNobodySendsToTakesNoPlace` failed without it.
+A tester of that fix found that such a note still spared its own channel the check, so two failed orders gave four channels. One test now decides both.
+
+**Tests.** `ManyChannels.AnOrderForAChannelThatNobodySendsToTakesNoPlace` and `.AnOrderGivesItsChannelNoPlaceEither` failed without their fixes.
 
 **Cost.** None measured.

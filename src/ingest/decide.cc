@@ -196,7 +196,7 @@ Verdict set_ceiling(Draft& draft, const timeline::SetCeiling& change) {
 
 Verdict take_upload(Draft& draft, const Fact& fact) {
   const std::size_t most = fact.sender.max_channels.value_or(kMostChannels);
-  if (draft.note_of(fact.channel) == nullptr && !has_room_for_channel(draft, most))
+  if (!has_room_for_channel(draft, fact.channel, most))
     return {Kind::kOverLimit, fmt::format("this cluster has at most {} channels (`max_channels`)", most)};
   const std::size_t limit =
       std::holds_alternative<Uploaded>(fact.what) ? kHeaviestNotesForFiles : kHeaviestNotes;

@@ -47,6 +47,21 @@ TEST_F(ManyChannels, AnOrderForAChannelThatNobodySendsToTakesNoPlace) {
   EXPECT_EQ(upload_to(1).status, 403);
 }
 
+TEST_F(ManyChannels, AnOrderGivesItsChannelNoPlaceEither) {
+  settings.max_channels = 1;
+  reconfigure();
+  EXPECT_FALSE(command({"end", {{"channel", "side-1"}}}));
+  EXPECT_EQ(upload_to(0).status / 100, 2);
+  EXPECT_EQ(upload_to(1).status, 403);
+}
+
+TEST_F(ManyChannels, AFileOfAnUnnamedRunTakesAPlace) {
+  settings.max_channels = 1;
+  reconfigure();
+  EXPECT_EQ(put("0.ts", "bytes"), 200);
+  EXPECT_EQ(upload_to(1).status, 403);
+}
+
 TEST(ManyChannelsInOneRecord, DoNotPassTheLimit) {
   std::vector<Fact> facts;
   facts.reserve(5);
