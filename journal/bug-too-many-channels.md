@@ -48,8 +48,29 @@ So the 1 s held through the loss of an origin for spread channels, and not throu
 | After, one run, the returning origin at the lowest priority | 0.2 s | 0.4 s | 0.6 s |
 
 With all channels at one instant, three origins and the client need more than three cores have. Before the fix that took 0.7 s, and 0.9 s with the leader killed, on a quieter machine. On a busy one it took 1.2 to 1.3 s at p99 with no fault,
-before and after alike, and up to 2.9 s with a full store. That case has not been measured with a fault on four free cores.
+before and after alike, and up to 2.9 s with a full store.
 
-**Test.** `ManyChannels.*`, and `ServerTest.OneThatTakesHalfTheLoop*`. The survey's pace shows only in the benchmark.
+**On free cores** (32, AMD EPYC), with 256 channels at one instant and a window of 6 segments, on tmpfs. These are the slowest publish in each of six runs, three before and three after the change below, which made no difference here:
 
-**Cost.** A cluster with more channels must raise the setting, and then has no deadline for them. A large store deletes its files up to 3% later.
+| No fault | Leader killed | It restarts |
+|---|---|---|
+| 651 to 921 ms | 690 to 1,020 ms | 724 to 1,040 ms |
+
+Two runs of the six missed the second. A full window was not run.
+
+**Distant origins fell behind with no fault,** which the same load showed in virtual time. An origin had at most 64 copies under way to a peer, so at 50 ms one way it made about 600 a second, of the 768 that 256 channels need.
+The limit now grows with the quickest copy to that peer, up to 384. Origins within a round trip of 16 ms keep the 64. This was not tried on real programs.
+
+| The slowest publish in virtual time, where computing takes none. All links 50 ms one way | No fault | Leader killed |
+|---|---|---|
+| 64 copies at once | 3.1 s | 3.0 s |
+| 256 | 1.6 s | 1.2 s |
+| 1,536, and 2,048 facts in an entry | 0.73 s | 0.86 s |
+
+The last was not kept. It takes a connection for each rendition, which are opened two at a time under TLS, and the 0.7 s of computing would come on top. With the packager near its origin, the test went from 2.9 s to 1.09 s.
+
+**What is left** is `many-channels-at-once`. Only faster origins or a lower `max_channels` would end it, and a lower one would refuse channels that publish in time whenever their encoders are not in step.
+
+**Test.** `ManyChannels.*`, `AtOneInstant.*` and `ServerTest.OneThatTakesHalfTheLoop*`. The survey's pace shows only in the benchmark.
+
+**Cost.** A cluster with more channels must raise the setting, and then has no deadline for them. A large store deletes its files up to 3% later. An origin may keep up to 384 connections to a distant peer, and twice that with `priority`.

@@ -1,5 +1,6 @@
 #include "origin/replicator.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "origin/messages.h"
@@ -8,8 +9,12 @@ namespace tidewave::origin {
 namespace {
 
 constexpr Duration kRetry = 200ms;
-constexpr std::size_t kCallsPerPeer = 64;
-constexpr std::size_t kCallsWithPriority = 2 * kCallsPerPeer;
+
+// A call makes one copy in a round trip, so a distant peer needs more of them for the same rate.
+std::size_t calls_for(Duration round_trip) {
+  constexpr double kCopiesPerSecond = 4000;
+  return static_cast<std::size_t>(std::clamp(kCopiesPerSecond * to_seconds(round_trip), 64.0, 384.0));
+}
 
 // For a usual segment this ends before the gateway must reply, so that the packager is told the cause.
 Duration time_allowed(std::size_t size) {
@@ -31,6 +36,7 @@ void Replicator::replicate(VerifiedBody body, bool has_priority, Done done) {
 
 void Replicator::resend(std::size_t peer) {
   Outbox& outbox = outboxes_[peer];
+  outbox.quickest.reset();
   for (const auto& [number, call] : std::exchange(outbox.calls, {})) {
     if (call.first->done) outbox.waiting[call.first->has_priority ? 1 : 0].push_front(call.first);
   }
@@ -49,10 +55,10 @@ void Replicator::copy_to(std::size_t origin, const Shared& upload) {
 
 void Replicator::pump(std::size_t peer) {
   Outbox& outbox = outboxes_[peer];
+  const std::size_t most = calls_for(outbox.quickest.value_or(Duration()));
   for (const bool has_priority : {true, false}) {
     std::deque<Shared>& waiting = outbox.waiting[has_priority ? 1 : 0];
-    for (; !waiting.empty() && outbox.calls.size() < (has_priority ? kCallsWithPriority : kCallsPerPeer);
-         waiting.pop_front()) {
+    for (; !waiting.empty() && outbox.calls.size() < (has_priority ? 2 * most : most); waiting.pop_front()) {
       call(peer, waiting.front());
     }
   }
@@ -65,9 +71,13 @@ void Replicator::call(std::size_t peer, const Shared& upload) {
            .target = std::string(kCopyPath) + upload->body.digest().hex(),
            .body = upload->body.bytes(),
            .timeout = left};
-  const auto answered = [this, peer, upload](const Result<http::Response>& reply) {
-    const auto finished_call = outboxes_[peer].calls.extract(upload->number);
-    copied(peer, upload, http::body_of(reply).map([](const Bytes&) {}));
+  const auto answered = [this, peer, upload, begun = scheduler_.now()](const Result<http::Response>& reply) {
+    Outbox& outbox = outboxes_[peer];
+    const auto finished_call = outbox.calls.extract(upload->number);
+    const Result<> result = http::body_of(reply).map([](const Bytes&) {});
+    if (result)
+      outbox.quickest = std::min(outbox.quickest.value_or(Duration::max()), scheduler_.now() - begun);
+    copied(peer, upload, result);
     pump(peer);
   };
   outboxes_[peer].calls[upload->number] = {

@@ -42,6 +42,7 @@ class Replicator {
   struct Outbox {
     std::array<std::deque<Shared>, 2> waiting;                 // Without priority, and with.
     std::map<std::uint64_t, std::pair<Shared, Handle>> calls;  // By upload.
+    std::optional<Duration> quickest;                          // Of the copies since contact last came back.
   };
 
   void copy_to(std::size_t origin, const Shared& upload);
