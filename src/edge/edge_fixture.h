@@ -64,10 +64,11 @@ class StandInShield : public http::Handler {
     }
     const cache::Query query = cache::read_query(request, "").value();
     reports.insert(reports.end(), query.reports.begin(), query.reports.end());
-    responder.send(cache::to_response({feed_.since(query)}));
+    responder.send(cache::to_response({.update = feed_.since(query), .age = age()}));
   }
 
   timeline::StreamClock clock{};
+  std::function<Duration()> age = [] { return 0s; };
   int fills = 0;
   bool gives_segments = true;
   std::vector<overload::Report> reports;

@@ -44,6 +44,29 @@ TEST_F(Expiring, TheClockStandsStillWhileTheOriginsAreOutOfReach) {
   EXPECT_EQ(get(playlist).status, 403);
 }
 
+TEST_F(Expiring, AStaleShieldNeitherEndsASessionNorGivesItMoreTime) {
+  reconfigure([](Configuration& changed) { changed.channels["match"].session_lifetime = 10s; });
+  const std::string playlist = join();
+  const std::string segment = newest_segment(playlist);
+  ASSERT_EQ(get(segment).status, 200);
+  shield.clock = world.elapsed();
+  shield.age = [this, since = world.elapsed()] { return world.elapsed() - since; };
+  shield_host.kill();
+  world.run_for(12s);
+  shield.publish();
+  shield_host.start();
+  shield_host.serve(80, shield);
+  world.run_for(2s);
+  EXPECT_EQ(get(segment).status, 0);
+  EXPECT_EQ(get(playlist).status, 0);
+
+  shield.age = [] { return 0s; };
+  world.run_for(3s);
+  EXPECT_EQ(get(playlist).status, 200);
+  world.run_for(9s);
+  EXPECT_EQ(get(playlist).status, 403);
+}
+
 TEST_F(Expiring, ASessionEndsWhenTheTimelineBeginsAfresh) {
   const std::string playlist = join();
   const std::string segment = newest_segment(playlist);

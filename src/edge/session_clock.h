@@ -10,16 +10,18 @@ namespace tidewave::edge {
 
 class SessionClock {
  public:
-  // Call at every refresh, with the newest state that has come so far.
-  void hear(const timeline::State& newest, Instant now) {
+  // Call at every refresh, with the newest state that has come so far. A stale parent answers too, so only
+  // `began` shows until when the origins were in reach.
+  void hear(const timeline::State& newest, Instant began, Instant received) {
+    const Duration silence = std::max(began, stops_at_) - stops_at_;
+    stops_at_ = std::max(stops_at_, began + kLongestSilence);
     if (newest.position() > position_) {
       position_ = newest.position();
       clock_ = newest.clock();
-      set_at_ = now;
-    } else if (now > stops_at_) {
-      set_at_ += now - stops_at_;
+      set_at_ = std::min(received, stops_at_);
+    } else {
+      set_at_ += silence;
     }
-    stops_at_ = std::max(stops_at_, now + kLongestSilence);
   }
 
   // Zero before the first entry.
@@ -30,7 +32,7 @@ class SessionClock {
   }
 
  private:
-  static constexpr Duration kLongestSilence = 500ms;
+  static constexpr Duration kLongestSilence = 1s;
 
   timeline::Position position_ = 0;
   timeline::StreamClock clock_{};

@@ -154,7 +154,7 @@ void Worker::refresh(const cache::Refresh& refresh) {
   const bool is_new = refresh.state.position() > context_.barrier.newest().position();
   if (is_new && !same_ceilings(refresh.state, context_.barrier.newest())) playlists_.forget_replies();
   context_.barrier.add(refresh.state, refresh.began, refresh.received);
-  context_.session_clock.hear(context_.barrier.newest(), refresh.received);
+  context_.session_clock.hear(context_.barrier.newest(), refresh.began, refresh.received);
   if (is_new) {
     watch_for_settling();
   } else if (context_.held() != 0) {
