@@ -10,6 +10,8 @@ no shield was ready, and viewers got nothing for over 200 s. With origin-0's por
 **Fix.** A node reports the port that it opened for its role. An origin or shield for which the file has another goes first, and its callers are reloaded as it stops.
 `restart` changes nothing if that node is not among those named, or if there are two: every order then has a time in which both are out of reach.
 
+At first a shield's callers were taken to be the edges alone, and a tester of the fix was left with an unready router. Routers and the other shields are now reloaded too.
+
 **A reload did the same,** as the tester then found. Only the node whose own port had changed refused the file, so after `reload`, or an `add` or `drain` that said "nothing was changed", the others called closed ports.
 Now the commands reload nobody while any node runs on another port than the file's.
 
@@ -19,6 +21,6 @@ and the commands fail. On many machines nothing tells it from a stopped one, and
 **Limits.** A SIGHUP goes to a node directly, and is not checked. If the same edit changes another setting that needs a restart, callers refuse the reload. The command then ends with that error, and the stream goes on without the one node until the setting is put back and reloaded.
 Nodes of earlier releases report no port.
 
-**Test.** `safe-commands.test.mjs`: "restart begins with an origin whose port has changed", and "no node is reloaded while a port waits".
+**Test.** `safe-commands.test.mjs`: "restart begins with an origin whose port has changed", "restart tells its callers" and "no node is reloaded while a port waits".
 
 **Cost.** New ports for several origins or shields take a restart each, or a stop of the whole cluster.

@@ -204,6 +204,16 @@ describe("commands", { concurrency: 3 }, () => {
     assert.match(await operator.run("tidewave status"), /origins +3 of 3.*\nshields +2 of 2/);
   });
 
+  test("restart tells its callers of a shield's new port", async (t) => {
+    const { cluster, operator } = await running(t);
+    await cluster.edges[1].kill();
+    const [text, last] = (await readFile(cluster.config, "utf8")).split('[[node]]\nname = "edge-1"');
+    const spare = Number(/^port = (\d+)/m.exec(last)?.[1]);
+    await writeFile(cluster.config, text.replace(/(name = "shield-0"[^]*?\nport = )\d+/, `$1${spare}`));
+    await operator.run("timeout 30 tidewave restart shield-0");
+    assert.doesNotMatch(await operator.run("tidewave status"), /(shield|edge)-\d.*cluster\.toml/);
+  });
+
   test("no node is reloaded while a port waits for a restart, or passed over for its admin port", async (t) => {
     const { cluster, operator } = await running(t);
     await cluster.edges[1].kill();
