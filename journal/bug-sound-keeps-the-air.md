@@ -1,0 +1,21 @@
+# A source whose video had died kept the air with its sound
+
+Found by: a tester of the packagers, on real processes.
+
+**How it showed.** The main's video stopped, and its audio group or subtitles went on. A healthy backup stood by for good, and the video playlists listed only gaps.
+The other way round, a backup with only sound took the air when the main was late once and never gave it back, and it held off the end of the event.
+
+**Cause.** Life was judged by family, and audio that is cut like the video is in the video's family. Every test of a dead source had stopped all of its renditions, or cut its audio otherwise.
+
+**Fix.** `pictures.cc` says when all of a run's variants are overdue: a target duration and 0.8 s after their last playlist. From then on the run counts as silent whatever its rows do,
+the backup goes on from the time of its last video, and the variants wait no longer at rows that only its sound has. A run in that state takes over only with a variant's segment, and holds off an end for one more target duration.
+
+A backup whose only video so far is a short first segment is alive for as long as its tag says, up to 10 s. A simulated broadcast had ended its event just before such a backup's second segment.
+
+**Not changed.** A source that lists `EXT-X-GAP` is alive: it says that there is nothing to show, and a backup of the same input usually says the same. `tidewave switch` overrules it.
+Rows still set the time of silence where the variants have not stopped, so that little else moves: 15 of 1,500 varied broadcasts are listed otherwise than before, and none wrongly.
+
+**Tests.** `StoppedVariants.*`, with audio and subtitles in both cuts. Those with the video's cuts failed before, and so did all that end the event. Seed 42001218 of `RareVariedBroadcasts.*`.
+
+**Cost.** Video that is 0.8 s late beside punctual audio now brings the backup on, as it did beside audio with cuts of its own. If the main dies and the backup has only sound, viewers get nothing.
+A backup that dies after its first segment can delay the end by up to 10 s.
