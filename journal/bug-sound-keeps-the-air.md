@@ -10,6 +10,8 @@ The other way round, a backup with only sound took the air when the main was lat
 **Fix.** `pictures.cc` says when all of a run's variants are overdue: a target duration and 0.8 s after their last playlist. From then on the run counts as silent whatever its rows do,
 the backup goes on from the time of its last video, and the variants wait no longer at rows that only its sound has. A run in that state takes over only with a variant's segment, and holds off an end for one more target duration.
 
+A variant with only sound does not count. The first fix counted it, and so missed real ffmpeg, which offers its audio group as a variant too.
+
 A backup whose only video so far is a short first segment is alive for as long as its tag says, up to 10 s. A simulated broadcast had ended its event just before such a backup's second segment.
 
 **Not changed.** A source that lists `EXT-X-GAP` is alive: it says that there is nothing to show, and a backup of the same input usually says the same. `tidewave switch` overrules it.

@@ -16,13 +16,18 @@ bool have_stopped_before_rows(ChannelDraft& channel) {
 
 }  // namespace
 
+// A ladder's name begins with its video codecs.
+bool has_pictures(const Track& track) {
+  return !track.is_alternative && !track.ladder.starts_with('/');
+}
+
 StreamClock pictures_silent_at(const ChannelDraft& channel, const Run& run) {
-  const auto is_alternative = [&](const auto& each) { return channel.tracks.at(each.first).is_alternative; };
-  if (!run.heard || std::ranges::none_of(run.feeds, is_alternative)) return kNever;
+  const auto is_pictures = [&](const auto& each) { return has_pictures(channel.tracks.at(each.first)); };
+  if (!run.heard || std::ranges::all_of(run.feeds, is_pictures)) return kNever;
   const bool has_none = lacks_variants(channel, run);
   StreamClock due = kLongAgo;
   for (const auto& [path, track] : channel.tracks) {
-    if (track.is_alternative) continue;
+    if (!has_pictures(track)) continue;
     if (const Feed* feed = find_note(run.feeds, path)) due = std::max(due, feed->fed + feed->target);
     if (has_none) due = std::max(due, first_playlist_due(channel, run, path));
   }
@@ -33,7 +38,7 @@ bool has_only_sound(const ChannelDraft& channel, const Run& run, FamilyId family
   return pictures_silent_at(channel, run) <= channel.now() &&
          std::ranges::none_of(run.feeds, [&](const auto& each) {
            const Track& track = channel.tracks.at(each.first);
-           return !track.is_alternative && track.family == family && each.second.high >= from;
+           return has_pictures(track) && track.family == family && each.second.high >= from;
          });
 }
 
@@ -46,7 +51,7 @@ UploadTime last_made(ChannelDraft& channel) {
   const Run& air = *channel.air();
   UploadTime made = air.first_listed;
   for (const auto& [path, feed] : air.feeds) {
-    if (!channel.tracks.at(path).is_alternative) made = std::max(made, feed.made);
+    if (has_pictures(channel.tracks.at(path))) made = std::max(made, feed.made);
   }
   return std::min(made, channel.note.made_by);
 }

@@ -6,6 +6,9 @@
 
 namespace tidewave::ingest {
 
+// Only such variants count here. ffmpeg offers its audio group's playlist as a variant too.
+bool has_pictures(const Track& track);
+
 // When all of the run's variants are overdue. Never, if it sends nothing else or the channel has none.
 StreamClock pictures_silent_at(const ChannelDraft& channel, const Run& run);
 // Whether they are, and have left nothing from that position on.

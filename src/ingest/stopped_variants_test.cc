@@ -60,6 +60,20 @@ TEST_P(StoppedVariants, KeepABackupFromHoldingOffTheEnd) {
   EXPECT_THAT(listed(0) + listed(1), Not(HasSubstr("backup")));
 }
 
+// As ffmpeg does.
+TEST_P(StoppedVariants, MakeTheMainGiveWayThoughItsSoundIsAVariantToo) {
+  master = "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"a.m3u8\"\n"
+           "#EXT-X-STREAM-INF:BANDWIDTH=9,CODECS=\"avc1.64001f,mp4a.40.2\",AUDIO=\"a\"\nv.m3u8\n"
+           "#EXT-X-STREAM-INF:BANDWIDTH=1,CODECS=\"mp4a.40.2\",AUDIO=\"a\"\na.m3u8\n";
+  play("main.1", 0, {{"a", rest().lengths}, {"v", "2*4"}});
+  play("backup.1", offset(), {{"a", rest().lengths}, {"v", "2*15"}});
+  wait(8s + 2s + 800ms + 300ms);
+  EXPECT_THAT(listing("v"), ContainsRegex("main.1:v:6 (gap )?\\| backup.1"));
+  finish();
+  EXPECT_THAT(listing("v"), ContainsRegex("^[^|]*\\|[^|]*$"));
+  EXPECT_THAT(listing("v"), EndsWith(last_of_backup()));
+}
+
 INSTANTIATE_TEST_SUITE_P(, StoppedVariants,
                          testing::Combine(testing::Values("a", "s"), testing::Values("2*15", "1.5*20"),
                                           testing::Values(0.2, 0.9, 1.6)));
