@@ -106,6 +106,19 @@ TEST_F(Numbering, ARestartMayBeginWithANameThatWasGivenUp) {
   EXPECT_THAT(listed(1), testing::EndsWith("hi5 | new0"));
 }
 
+TEST_F(Numbering, ANamedRunMayBeginAgainAtItsLastNumberUnderNewNames) {
+  const Encoder first = lo.as("@main.1");
+  broadcast({first}, 0, 5);
+  for (int number = 4; number < 7; ++number) {
+    wait(2s);
+    const auto file = [](int each) { return fmt::format("new{}.ts", each); };
+    put(file(number), fmt::format("new{}", number), 0, first.label);
+    const PackagerPlaylist playlist{.first = 4, .next = number + 1, .target = 2, .duration = "2", .file = file};
+    EXPECT_EQ(put(first.path(), playlist.text(), 0, first.label), 200);
+  }
+  EXPECT_EQ(listed(0), "lo0 lo1 lo2 lo3 lo4 | new4 new5 new6");
+}
+
 TEST_F(Numbering, OneStaleRequestDoesNotShutAnOriginToARoamingPackager) {
   const auto roam = [&](const Encoder& encoder, int number, OriginIndex upload_to, OriginIndex list_at) {
     wait(2s);
