@@ -11,7 +11,7 @@ It was also listed a discontinuity late, which gave the healthy renditions one t
 |---|---|
 | A first playlist with old numbers was held until a second showed its pace. This packager waits for each reply, so the second came only once the first had been refused, and then seemed to keep no pace. No simulated packager of these tests waited for replies. | Beside a ladder that has had no trouble, a single playlist is held for 2.5 s. No hold lasts over 10 s by the clock. |
 | A rendition could not lag from before the newest discontinuity, so it was placed by its arrival. | It may, if it counts from the run's first number and its discontinuity number is that of the row. |
-| After 3.5 s the reply called every unpublished segment too late, also one that was whole and in line: behind gaps, or behind a source that had given way and lagged. | The reply waits up to 10 s more. If that is not enough, it says that the segment waits for its turn. |
+| After 3.5 s the reply called every unpublished segment too late, also one that was whole and in line: behind gaps, behind the run before, or behind a source that had given way and lagged. | The reply waits up to 10 s more. If that is not enough, it says that the segment waits for its turn. |
 
 The last kind was in 40 of 9,500 varied broadcasts with all features, and 3 of 300 named ones on bad links. Neither oracle had looked for it: the rough one judged a refusal only by what was published when it was sent.
 

@@ -101,6 +101,7 @@ TEST(RareBroadcasts, KeepALadderTogetherWhoseFirstPlaylistsAreLateBesideATakeove
 TEST(RareBroadcasts, GetOnlyTrueReplies) {
   for (const auto& [setting, seed, is_named] : {std::tuple{"diverged", 140716679, true},
                                                 {"diverged", 140802928, true},
+                                                {"badlink", 41000632, true},
                                                 {"stall", 120710019, false},
                                                 {"stall", 120715741, false},
                                                 {"stall", 111511488, false},

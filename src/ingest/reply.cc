@@ -149,9 +149,11 @@ class Reading {
     return {Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", segment.path)};
   }
 
-  // It lacks nothing, and waits for its place or for what its rendition must list first.
+  // It lacks nothing, and waits for its place, for what its rendition must list first, or for the run before.
   bool awaits_its_turn(const Cell* cell) const {
-    return cell != nullptr && cell->bytes && channel_.note.air == run_.id && !channel_.note.periods.empty();
+    const Run* air = channel_.air();
+    return cell != nullptr && cell->bytes && air != nullptr && !channel_.note.periods.empty() &&
+           (air == &run_ || (run_.is_named() && follows(run_, *air)));
   }
 
   // Only while the run goes on sending. Otherwise what the cell waits for may be waiting behind this reply.
