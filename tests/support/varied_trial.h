@@ -25,7 +25,7 @@ class Trial {
       wait_until(broadcast_.length + 45s);
       viewer_.look();
       log_listings();
-      Oracle(broadcast_, viewer_, faults_).judge();
+      Oracle(broadcast_, viewer_, faults_, is_strict).judge();
       if (std::ranges::any_of(replies_, [](const auto& reply) { return reply->response.status == 0; }))
         faults_.add("no-reply", "");
       for (const Segment* segment : too_late_) {
@@ -38,7 +38,8 @@ class Trial {
     return faults_.examples;
   }
 
-  std::string log;  // What was sent and listed, for a reader.
+  bool is_strict = false;  // As in Oracle.
+  std::string log;         // What was sent and listed, for a reader.
 
  private:
   static constexpr Duration kLookEvery = 5s;
