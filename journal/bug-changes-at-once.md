@@ -47,7 +47,30 @@ Three broadcasts were right, and the oracle wrong. It let video straddle a time 
 
 One of these fixes let a split happen with no live event, which crashed in `RandomPackagers.*` before it landed. The split now needs an event.
 
-**Left.** In the expected failure a restart goes on air with its audio, and its first video is three times as long as the last run's. The backup takes over before that comes, so the audio gets gaps and two discontinuities.
+## The oracle's two allowances
+
+Each was taken out again, and 27,000 fresh broadcasts were played, 17,000 of them with only the features that matter here. One needed each allowance, and both are now expected failures of the strict oracle.
+
+| Allowance | The broadcast | What passing would take |
+|---|---|---|
+| A segment may be listed after its run's time off the air, though the only video of its time is before that | 3 s of audio came after the run had left the air. Its end lies in the time after the return, where the video is a declared gap | Dropping that audio, which came in time, for a gap. Its earlier period was closed before it came |
+| A run has left the air if a period of only gaps lies between two of its segments | An operator switched to a source that had only a declared gap, and that then died | Disobeying the order, or listing both sources for one time |
+
+So neither is a fault that viewers would want mended. A third broadcast fails with the allowances too, as the first kind with nothing but gaps from the other source. No allowance was added for it.
+
+## What is left
+
+Sweeps of about 36,000 fresh broadcasts with all features, on several versions, met eight wrong ones. Two are fixed:
+
+| Root | Fix |
+|---|---|
+| Subtitles that audio had parted from kept rows that they had not come to, and a segment of theirs filled one of another time | Those rows are taken back |
+| An event ended between a backup's short first video and its long second | [Its tag counts](bug-sound-keeps-the-air.md) |
+
+The other six are expected failures, in `RareVariedBroadcasts.AreCarriedWholeInTheRarestCases`: three lose one segment of one rendition, two leave a variant apart from its ladder (one of them with such a loss), one is 0.58 s out of place, and one is listed after 5 s.
+They were read but not traced, and no fix was tried, so one may well exist. The sweeps also showed [untrue refusals](bug-refused-while-waiting.md), which the oracle had not looked for.
+
+In the oldest expected failure a restart goes on air with its audio, and its first video is three times as long as the last run's. The backup takes over before that comes, so the audio gets gaps and two discontinuities.
 Until then it sends what a restart does whose video is dead, and for that the takeover is right.
 
 **Tried.** A family for every audio and subtitle rendition from the start would remove the fourth root whole. It was not built: players that are known to work get equal numbers today.

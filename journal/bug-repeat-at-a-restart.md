@@ -10,6 +10,18 @@ That lists one moment twice, and explains all four of the recorder's findings.
 **Tried.** The repeat was made for Chromium, which has had [playlists of its own](bug-chromium-out-of-step.md) since format 4. So all others were given the gap, as in the middle of a run.
 In the one run of `players.test.mjs`, both Shaka Players on fMP4 then stopped with error 1011 at a gap in the pictures. The other players went on. There was no control run, and that step has since failed once without the change, on an overloaded machine. A player that stops is worse than 2 s that are played twice, so that was undone.
 
-Nothing in Shaka Player's requests tells it from hls.js. Players outside web pages could be given the gap, at the cost of one more text of each playlist. They would skip 2 s where they now repeat them.
+**Tried again, with controls.** Real players watched ffmpeg restart with its pictures or its sound one segment short, with the repeat and with the gap, on fMP4 and MPEG-TS with an audio group.
+
+| Player | With the repeat | With the gap |
+|---|---|---|
+| Shaka Player, in three settings | Went on after all 13 restarts | The same |
+| hls.js | Went on after all 13 | The same, but twice ended up under 3.5 s from the encoder, and never under 5 s with the repeat |
+| ffmpeg | Went on after all 13 | The same |
+| GStreamer's `playbin3` and `playbin` | Went on in 17 of 17 | Frozen or aborted in 13 of 17 |
+
+GStreamer's figures leave out fMP4 whose timestamps begin again, where it freezes either way, and most runs had two restarts, so one freeze can count twice. So Shaka Player's failure did not come back, and has no known cause. But GStreamer needs the repeat as much as Chromium does.
+
+**Left to try.** Give the gap to all but those two. On fMP4 an edge knows GStreamer's sessions, with ffmpeg's. On MPEG-TS it needs a new flag in the token, whose digit of flags is full.
+It was not done: the gain is 2 s skipped in place of 2 s repeated, hls.js pays with 2 s of its buffer, and untested players may stop as GStreamer does.
 
 **Test.** `ShortAtARestart.NoSegmentIsListedTwice`, which is expected to fail.

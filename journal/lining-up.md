@@ -30,6 +30,9 @@ cannot do. It leaves the family if its discontinuities fall elsewhere. The cost 
 Below one segment the same holds for any lag: a variant that began one segment late and is also that much quicker looks level. Under three quarters of a segment,
 equal numbers are taken at their word, as encoders of one ladder often differ by that much. `Joiners.AnUndatedVariantThatBeganLateIsToldFromOneThatLags` plays the twins.
 
+Doubt also stops lowering. A tester of the core saw it after a restart: the low variant's first segment was 1.55 s late, so the top one was listed above a ceiling until the second came.
+Had the low one begun a segment later, which sends the same until then, lowering would have shown every moment 2 s early. An expected failure in `Joiners.*` shows it.
+
 A doubted rendition that did begin late is listed as if it lagged. So at a restart or takeover it may get gaps, lose a segment, or have a discontinuity too many. And one that stops
 ends its event short of the others, as nothing may stand in for it. Placing it by arrival would do the same to the twin that lags.
 

@@ -234,6 +234,18 @@ TEST_F(Joiners, AnUndatedVariantThatBeganLateIsToldFromOneThatLags) {
   });
 }
 
+// Until its second playlist, the low variant may as well have begun a segment after the other.
+TEST_F(Joiners, AnUndatedRestartIsLoweredThoughItsLowVariantIsLateOnce) {
+  has_dates = false;
+  ASSERT_TRUE(command({"ceiling", {{"site", "north"}, {"bandwidth", "1000"}}}));
+  play("main.1", 0, {{"v1", "2*4"}, {"v2", "2*4"}});
+  play("main.2", 12, {{.name = "v1", .lengths = "2*6", .held = {13, 15.55}}, {"v2", "2*6"}});
+  finish();
+  EXPECT_THAT(listing("v2", "north"), testing::EndsWith("main.2:v1:18 main.2:v1:20 main.2:v1:22"));
+  KNOWN_ISSUE("undated-joiner",
+              { EXPECT_THAT(listing("v2", "north"), testing::Not(HasSubstr("main.2:v2"))); });
+}
+
 // The last upload of the second variant is lost, and all its playlists are late.
 TEST(LastSegments, AreStoodInForOnceTwoEndMarkersShowThatAVariantOnlyLagged) {
   for (const int last : {5, 4}) {

@@ -158,9 +158,9 @@ class Comparison {
     if (const Cell* cell = find_note(feed_->cells, sequence - feed_->shift)) return !cell->segment.gap;
     const Duration usual = std::max<Duration>(feed_->segment, 10ms);
     const bool is_by_this_route =
-        last_ != nullptr &&
-        (last_->next > playlist_.next() || (last_->next == playlist_.next() && playlist_.segments.size() == 1 &&
-                                            file.times.done > last_->times.done));
+        last_ != nullptr && (last_->next > playlist_.next() ||
+                             (last_->next == playlist_.next() && playlist_.segments.size() == 1 &&
+                              file.times.done > last_->times.done));
     const Sequence before = is_by_this_route ? last_->next : feed_->high + feed_->shift + 1;
     const bool has_gone_back = is_by_this_route ? last_->times.latest <= arrival_.times.latest
                                                 : before > playlist_.next() && may_have_moved(file);

@@ -113,7 +113,8 @@ TEST_F(Numbering, ANamedRunMayBeginAgainAtItsLastNumberUnderNewNames) {
     wait(2s);
     const auto file = [](int each) { return fmt::format("new{}.ts", each); };
     put(file(number), fmt::format("new{}", number), 0, first.label);
-    const PackagerPlaylist playlist{.first = 4, .next = number + 1, .target = 2, .duration = "2", .file = file};
+    const PackagerPlaylist playlist{
+        .first = 4, .next = number + 1, .target = 2, .duration = "2", .file = file};
     EXPECT_EQ(put(first.path(), playlist.text(), 0, first.label), 200);
   }
   EXPECT_EQ(listed(0), "lo0 lo1 lo2 lo3 lo4 | new4 new5 new6");

@@ -41,7 +41,9 @@ void forget_leavers(ChannelDraft& channel, Family& family) {
     end = std::max(end, track.number);
     has_published |= track.id.has_value();
   }
-  if (!family.rows.empty() && !fed.contains(family.rows.back().run)) take_back(channel, family, end);
+  // Nor need audio or subtitles fit rows that only the leavers have come to.
+  if (!family.rows.empty() && (!fed.contains(family.rows.back().run) || !has_variants(channel, family.id)))
+    take_back(channel, family, end);
   for (auto& [id, run] : channel.runs) {
     if (!fed.contains(id)) run.next.erase(family.id);
   }

@@ -62,9 +62,10 @@ TEST_P(StoppedVariants, KeepABackupFromHoldingOffTheEnd) {
 
 // As ffmpeg does.
 TEST_P(StoppedVariants, MakeTheMainGiveWayThoughItsSoundIsAVariantToo) {
-  master = "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"a.m3u8\"\n"
-           "#EXT-X-STREAM-INF:BANDWIDTH=9,CODECS=\"avc1.64001f,mp4a.40.2\",AUDIO=\"a\"\nv.m3u8\n"
-           "#EXT-X-STREAM-INF:BANDWIDTH=1,CODECS=\"mp4a.40.2\",AUDIO=\"a\"\na.m3u8\n";
+  master =
+      "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"a.m3u8\"\n"
+      "#EXT-X-STREAM-INF:BANDWIDTH=9,CODECS=\"avc1.64001f,mp4a.40.2\",AUDIO=\"a\"\nv.m3u8\n"
+      "#EXT-X-STREAM-INF:BANDWIDTH=1,CODECS=\"mp4a.40.2\",AUDIO=\"a\"\na.m3u8\n";
   play("main.1", 0, {{"a", rest().lengths}, {"v", "2*4"}});
   play("backup.1", offset(), {{"a", rest().lengths}, {"v", "2*15"}});
   wait(8s + 2s + 800ms + 300ms);
