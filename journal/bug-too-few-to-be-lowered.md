@@ -1,14 +1,36 @@
-# A site whose edges have a few viewers each is never lowered
+# A site whose edges have a few viewers each was never lowered
 
 **Found by:** a tester of the real programs.
 
-**Open,** as `too-few-to-be-lowered`. No fix has been tried.
+**Fixed in part.** The rest is `too-few-to-be-lowered`.
 
-**How it shows.** Three edges shared a link that was cut to half of the demand for 45 s. With 2 or 4 viewers an edge the site was not lowered in any of 7 runs, and two of them had 23 and 63 stalls.
+**How it showed.** Three edges shared a link that was cut to half of the demand for 45 s. With 2 or 4 viewers an edge the site was not lowered in any of 7 runs.
 With 10 it was lowered in about a second. Release 5c03064 stalled alike.
 
-**Cause,** by reading. An alarm needs 20 votes, which fade over 4 s, and a viewer casts one every 2 s. That floor is what keeps a few clients from lowering a site, since two viewers whose own links turn slow look the same.
+**Cause.** An alarm needs 20 votes, which fade over 4 s, and a viewer casts one every 2 s. That floor is what keeps a few clients from lowering a site, since two viewers whose own links turn slow look the same.
 
-**Left to try.** Edges could report their few late votes, for the origins to add up over the site. That would cover 12 viewers on three edges, and not a site with fewer than ten.
+**Fix.** An edge with too few votes reports how many were late, if most were and one segment took longer than it plays. The origins lower a site when more than half of its edges say so, of four viewers in all.
+So a few slow clients can lower only a site that is nearly empty. Earlier releases ignore the figure.
 
-**Test.** The case `halve-tiny-site` of `simulate_overload`.
+| Real programs, one run each | Before | After |
+|---|---|---|
+| 4 viewers an edge | Never lowered; 43 stalls, 221 s in all | Lowered after 4.4 s; 9 stalls, 16 s |
+| 2 viewers an edge | Never lowered; 25 stalls, 99 s | Lowered after 4.8 s; 5 stalls, 8 s |
+| 2, on a wide link | Not lowered | Not lowered |
+
+**What failed.** Three edges of four viewers, 200 seeds from 7000001:
+
+| What an edge reports, and how many viewers it takes | Left to stall on a halved link | Lowered when all paths grow 60 to 300 ms longer |
+|---|---|---|
+| Nothing, as before | 200 | 0 |
+| Segments that took longer than they play; ten | 126 | Not played |
+| Late segments; six | 3, and only 144 stall at all | 170 |
+| Late segments, with a second of bytes piled up; four | 137 | 39 |
+| **Late segments, and one that took longer than it plays; four** | 1 | 0 |
+
+**What is left.** The proof of a full link is a segment that took longer than it plays, so nearly every such site stalls once. Waiting for less lowers most of them for a mere delay, as the third row shows.
+Of 2,000 seeds 22 are still left to stall. A site with under four late viewers, or whose viewers are on a minority of its edges, is not lowered.
+
+**Tests.** `Governor.AddsUpTheFewLateViewersOfMostOfASitesEdges`, and the cases `halve-tiny-site` and `delay-tiny-site` of `simulate_overload`.
+
+**Cost.** A delay lowered such a site in 1 of 2,000 seeds, which it did not before. Four viewers whose own links turn slow can lower a site that has hardly any others. The other cases had the same stalls and ceilings on the same fresh seeds.
