@@ -118,5 +118,5 @@ After the fault, one trace showed the product's own limit. The site was lowered 
 Writing at most 400 KB in a turn did not help: at a share of 0.48, 3 of 8 real runs stalled against 2 of 8. In the simulator, turns of 128 KB stalled 48 of 100 against 26.
 
 **Where requests are the limit,** a larger reserve works. `halve-requests` stalled in 60 of 60 seeds as it is, and in none when newcomers got 50% or 45% of the measured capacity. At 50% the edge held a quarter fewer viewers.
-The trial changed the share for every edge. **Left to try:** that share only where a viewer's cost is mostly requests. Every rehearsal at a hundredth of the bytes is such a case, so their admission must be measured first.
+The trial changed the share for every edge. [It now applies where a viewer's cost is mostly requests](bug-lowering-saves-only-bytes.md).
 A failover over a link that is limited by packets, which once stalled four times as many as 919eca0, was not played again, as it needs several machines.

@@ -101,8 +101,8 @@ TEST(NobodyStalls, WhenTheirPlayersCannotBeLowered) {
   KNOWN_ISSUE("cannot-be-lowered", { expect_no_stall("halve-unlowerable"); });
 }
 
-TEST(NobodyStalls, WhenRequestsAreTheLimit) {
-  KNOWN_ISSUE("lowering-saves-only-bytes", { expect_no_stall("halve-requests"); });
+TEST(NobodyStalls, WhenRequestsFillAQuotaThatCannotBeRead) {
+  KNOWN_ISSUE("lowering-saves-only-bytes", { expect_no_stall("halve-quota"); });
 }
 
 TEST(NobodyStalls, WhoConnectsAgainAmongACrowd) {
