@@ -701,3 +701,89 @@ for three playlists whose segments are listed later, and a playlist can get 202 
 
 **Seen and not changed.** While all origins are down an edge lets the stream clock run on, so a session can expire and work again afterwards, for the time that the clock had stood still.
 By reading only: an origin that cannot join still takes copies and deletes none, and one whose reads hang stops scrubbing but stays ready.
+
+## The check of d0976cb
+
+Three new testers, models again, had the same parts as before. They made 19 reports. Two of them showed wrong keys or init segments, and one a backup that never took over. The seeded runs led to four of the six reports on the core.
+
+| | Held | Broke | Void |
+|---|---|---|---|
+| The second recorder (R), seeds from 881001, 881201 and, with mutual TLS, 881401 | 40 | 8 | 0 |
+| `tests/outside` (O), seeds from 881101 | 12 | 11 | 5 |
+
+| | Broken of judged |
+|---|---|
+| P1 | R bytes 0 of 162272; O bytes 0 of 3688720 |
+| P2 | R whole bodies 0 of 581355; O wholeBodies 0 of 1852868 |
+| P3 | Spot checks 0 of 80 |
+| P4 | R on two disks 0 of 43998; O storedTwice 0 of 19804; Power cuts 0 of 612 |
+| P5 | R 200 is true 0 of 64249; R acknowledged is listed 0 of 28085; O repliesAreTrue 0 of 42486 |
+| P6 | Power cuts 0 of 256 |
+| P7 | R old segment in 4 s 0 of 42819; O noErrors 0 of 1843822 |
+| P8 | R upload in 1 s 0 of 88911; O publishing 0 of 107207 (+83) |
+| P9 | R repaired in 30 s 0 of 533; O repairedInTime 0 of 229 |
+| P10 | R repaired means whole 0 of 751; O repairIsReal 0 of 229; O rotShows 0 of 8 |
+| P11 | R any two disks are enough 0 of 48; R nothing lost when all die 0 of 16978; O nothingLost 0 of 44026; Power cuts 0 of 620 |
+| P12 | R not refused 0 of 156543; O neverRefused 0 of 132854 |
+| P13 | R faithful 7 of 214276; O faithful 0 of 2116126; O lateRunsStayWhole 0 of 2330 |
+| P14 | Spot checks 0 of 4 |
+| P15 | O backupTakesOver 0 of 1264 |
+| P16 | R end in 4 s 0 of 54; O endsAreReal 0 of 1380; O endsShow 0 of 627 |
+| P17 | Spot checks 0 of 16 |
+| P18 | Spot checks 0 of 10 |
+| P19 | R never backwards 0 of 402071; O neverBackwards 0 of 1462859 |
+| P20 | R entries stay 0 of 3537809; O entriesStay 0 of 358207 |
+| P21 | R fetchable in 4 s 1 of 6603; O fourSeconds 30 of 135469; O idleEdgesShow 1 of 186 |
+| P22 | R playlist not refused 0 of 365636; R answered 2 of 236755; O answered 6 of 204441 (+1437) |
+| P23 | Spot checks 0 of 322 |
+| P24 | R blocking reload 0 of 3840; O reloadsBlock 0 of 1067; O formsAgree 0 of 3325; Spot checks 0 of 24 |
+| P25 | R no stalls 6 of 3723; O noStalls 3 of 6539 (+288) |
+| P26 | R master is 200, 302 or 503 0 of 56884; O admission 0 of 19028; O retriesAreShort 1 of 2796 (+10) |
+| P27 | R admitted while there is room 0 of 30400; O fleetIsUsed 0 of 12971; O roomIsUsed 0 of 2168 |
+| P28 | O reserveIsKept 0 of 6271 |
+| P29 | R no causeless lowering 0 of 282744; O ceilingHolds 4 of 2506; O bitrateIsKept 0 of 2815 |
+| P30 | R redirects are sound 0 of 14655; R no redirect to an edge dead for 1 s 0 of 1938; O redirectsAreSound 0 of 9223; O redirectsLeadToLife 54 of 7390 (+2) |
+| P31 | Spot checks 0 of 12 |
+| P32 | Spot checks 0 of 6 |
+| P33 | Not judged |
+| P34 | O Start-up (runs) 0 of 16 (+12); O Segment wait (runs) 1 of 12 (+16); O Publish to fetched (runs) 7 of 15 (+13) |
+| P35 | O fetchesAddUp 0 of 22843; O originFetches 0 of 208 |
+| P36 | Spot checks 0 of 2 |
+| P37 | Not judged |
+| P38 | Spot checks 0 of 14 |
+| P39 | Spot checks 0 of 43 |
+| P40 | O noCrashes 0 of 412 |
+| P41 | R recovers by itself 0 of 20; Spot checks 0 of 2 |
+| P42 | Spot checks 0 of 16 |
+| P43 | Spot checks 0 of 32 |
+| P44 | Spot checks 0 of 48 |
+| P45 | Spot checks 0 of 34 |
+| P46 | Not judged |
+| P47 | Spot checks 0 of 21 |
+| P48 | Spot checks 0 of 16 |
+| P49 | Spot checks 0 of 8 |
+| P50 | R a node is ready again in 4 s 0 of 3136; O readyInTime 0 of 1028; Spot checks 0 of 22 |
+| P51 | Spot checks 0 of 6 |
+| P52 | Spot checks 0 of 41 |
+| P53 | Not judged |
+| P54 | R end holds 0 of 376; R take-down holds 0 of 326; R uploads barred 0 of 2807; R orders succeed 0 of 302; O ordersHold 0 of 208; O ordersSucceed 0 of 98 |
+| P55 | Spot checks 0 of 26 |
+| P56 | Spot checks 0 of 2 |
+| P57 | Spot checks 0 of 12 |
+| P58 | Not judged |
+
+| Row | Seeds | Cause |
+|---|---|---|
+| P13 | 881018, 881024 | `repeat-at-a-restart` |
+| P21, P22 | 881114 | The check's own. Under libfaketime the call with which Asio arms a timer that is already due fails, so a node ran no timer for 7 s after a pause. It stuck twice with the library, and in 0 of 125 pauses without |
+| P21, P25 | 881407 | An edge whose two relays were both faulty waited 1 s for them, for a rendition that it had not fetched ahead. Not reproduced |
+| P22 | 881003, 881028 | **Not explained.** One request after a redirect, on a new connection, got no byte for 2 s while that edge answered others. Without faults: 0 of 4,919 |
+| P22, P26 | 881120, 881105 | Probably the clients' lag. Not reproduced |
+| P25 | 881022, 881107, 881203, 881204 | Players that met two faulty edges in a row: `too-little-buffered` |
+| P25 | 881108 | Viewers were sent to an edge that only the nodes could reach |
+| P29 | 881109, 881121 | An undated variant that was late after a restart: `undated-joiner` |
+| P30 | 881102 | A relay that had handed over heard of no free places. Fixed |
+| P30 | 881107, perhaps 881118 | A held-up poll brought a dead edge back. Fixed |
+| P30 | 881115 | An edge's figures counted for 1,050 ms |
+| P30 | 881116 | `cut-off-router-guesses` |
+| P34 | Seven runs | Publish to fetched took over 1 s at p99, on five shared cores. Not traced |
