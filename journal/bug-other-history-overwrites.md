@@ -37,7 +37,15 @@ That was no proof of a fork, since an origin of 5c03064 follows a newer leader a
 
 The tester's script now loses nothing, and `status` names the fork. `upgrade-previous.test.mjs` passes from 5c03064.
 
-**Limits.** The history that is kept needs one entry made with all three origins upgraded: before that one of them runs the old rules anyway. The oldest of over 4,096 terms are dropped, and rule nothing out.
+**A fourth tester broke that in two ways,** by starting 5c03064 again in a cluster that had been upgraded. On a given-up folder it made the leader name no author, and then overwrote both others. On an empty one it took entries with authors and
+dropped them, so that after its upgrade it ruled out an honest origin that came back on a backup: 12 of 12 starts, which was new.
+
+| Option | Outcome |
+|---|---|
+| Check the last *named* author, and let a peer that finds it outweigh one that lacks it | Reasoned only. Each half makes the other's case worse, and the old program itself checks nothing |
+| **Once the log names an author, a new process of an earlier release is not listened to** | Chosen. It then gets no entries and gives none, and `status` says to upgrade it |
+
+**Limits.** An origin that starts empty knows of no authors yet, so it would still listen to one. The history that is kept needs one entry made with all three origins upgraded: before that one of them runs the old rules anyway. The oldest of over 4,096 terms are dropped, and rule nothing out.
 A *shorter* folder with no authors is itself overwritten, which loses only what was given up.
 
 **An origin that is kept out still takes copies,** and they count as one of an upload's two. A tester asked whether that is safe. It is: they are synced, an origin that has not joined deletes nothing, and it gives them to its peers.
@@ -46,6 +54,6 @@ A *shorter* folder with no authors is itself overwritten, which loses only what 
 **A journal with a gap** came from the first tester: a backup was copied over a running origin, which went on adding to the file. Each frame was sound, so the origin blamed its release and never started again. An entry that does not
 follow the last is now damage, which the peers repair.
 
-**Tests.** `GivenUp.*`, of which 14 in 16 failed before, `GivenUpAndLonger.*`, of which 12 failed on the first fix and the other 8 on the second, `Upgraded.*` and `OverwrittenJournal.*`. With the fix the tester's script lost nothing on either side, and `status` named the fork.
+**Tests.** `GivenUp.*`, of which 14 in 16 failed before, `GivenUpAndLonger.*`, of which 12 failed on the first fix and the other 8 on the second, `Upgraded.*`, `EarlierRelease.*` and `OverwrittenJournal.*`. With the fix the tester's script lost nothing on either side, and `status` named the fork.
 
-**Cost.** About ten bytes an entry. Caches still go by what they list.
+**Cost.** About ten bytes an entry. Caches still go by what they list. Once all three origins have run this release, none can go back to an earlier one, even on an empty folder.

@@ -194,6 +194,27 @@ TEST_P(Upgraded, AnOriginThatKeptNoAuthorsIsNotTakenForAnotherHistory) {
   EXPECT_TRUE(repaired_within(10s)) << summary();
 }
 
+// It would drop the authors, and none of its messages could show that its folder is of another history.
+TEST(EarlierRelease, IsRefusedOnceAllThreeOriginsHaveBeenUpgraded) {
+  Trio trio;
+  ASSERT_TRUE(trio.form());
+  ASSERT_LT(trio.keep_publishing(0, 1s), 1s);
+  trio.host(2).kill();
+  trio.host(2).disk().restore({});
+  std::array handlers{HearsEarlierRelease(trio.origin(0), 2), HearsEarlierRelease(trio.origin(1), 2)};
+  for (const std::size_t at : {0, 1}) trio.host(at).serve(Trio::kPeerPort, handlers[at]);
+  trio.start(2);
+  EXPECT_LT(trio.keep_publishing(0, 10s), 1s);
+  EXPECT_EQ(trio.origin(2).state().position(), 0);
+  EXPECT_THAT(trio.summary(), testing::HasSubstr("refuses origin-2, which runs an earlier release"));
+
+  trio.host(2).kill();
+  for (const std::size_t at : {0, 1}) trio.host(at).serve(Trio::kPeerPort, trio.origin(at).peer_handler());
+  trio.start(2);
+  EXPECT_TRUE(trio.repaired_within(5s));
+  EXPECT_THAT(trio.summary(), testing::Not(testing::HasSubstr("refuses")));
+}
+
 TEST(Authors, ThoseThatWereDroppedForRoomRuleNothingOut) {
   Authors authors;
   for (Position position = 1; position <= Authors::kMostTerms + 1; ++position)

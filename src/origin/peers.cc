@@ -69,12 +69,22 @@ Result<> Peers::check_sender(std::size_t from, std::string_view caller) const {
   return fail("the origins' lists of origins differ: cluster.toml must name them in one order everywhere");
 }
 
-Result<> Peers::receive(std::string_view encoded_message, std::string_view caller) {
+bool Peers::refuses(std::size_t peer) const {
+  const std::optional<Instant>& at = links_[peer].refused_at;
+  return at && scheduler_.now() - *at <= kOldestEcho && !contact(peer);
+}
+
+Result<> Peers::receive(std::string_view encoded_message, std::string_view caller,
+                        bool admits_earlier_release) {
   auto message = codec::decode<Message>(encoded_message);
   if (!message) return fail(message.error());
   const Envelope envelope = message->envelope;
   const std::size_t peer = envelope.from;
   if (auto sender = check_sender(peer, caller); !sender) return sender;
+  if (!envelope.takes_parcels && !admits_earlier_release && envelope.stamp.incarnation != incarnation(peer)) {
+    links_[peer].refused_at = scheduler_.now();
+    return fail("all three origins have been upgraded, so an earlier release cannot join them");
+  }
   if (!take_as_latest(peer, envelope)) return {};
 
   Link& link = links_[peer];

@@ -54,7 +54,10 @@ class Peers {
   void tell_all();
   // Call every kHeartbeat.
   void beat();
-  Result<> receive(std::string_view encoded_message, std::string_view caller);
+  // Unless `admits_earlier_release`, a new process of one is not listened to, and so is told nothing.
+  Result<> receive(std::string_view encoded_message, std::string_view caller, bool admits_earlier_release);
+  // Whether that has just happened, and there is no other contact.
+  bool refuses(std::size_t peer) const;
 
  private:
   struct Link {
@@ -62,6 +65,7 @@ class Peers {
     Stamp other_run;  // From any other.
     Instant adopted_at;
     bool takes_parcels = true;
+    std::optional<Instant> refused_at;
     std::optional<Instant> heard_at;
     std::optional<Instant> answered_at;  // When it last said that it hears this origin.
     Instant echoed;                      // When the message left here that it then had.

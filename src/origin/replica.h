@@ -45,7 +45,7 @@ class Replica : private Peers::Listener {
 
   // `caller` is as in Peers::check_sender().
   Result<> receive(std::string_view message, std::string_view caller) {
-    return peers_.receive(message, caller);
+    return peers_.receive(message, caller, /*admits_earlier_release=*/log_.authors().terms.empty());
   }
   Result<> receive_parcel(std::string_view encoded_parcel, std::string_view caller);
   void submit(const std::optional<ingest::Fact>& fact, Submissions::Done done);
