@@ -25,12 +25,14 @@
 
 Of 2,000 `ordinary` ones, 38 have an early end, 13 a wrong listing, a loss or a refusal, and none an untrue reply.
 
-**Cost.** The waits of 0.5 s, once for each start. A retry of a run's first playlist gets 202 if it comes on a new connection, with no upload, after a silence as long as its media.
+**Cost.** The waits of 0.5 s, once for each start. A first segment whose playlist is nearly 2.5 s late may get a stand-in for it. A retry of a run's first playlist gets 202 if it comes on a new connection, with no upload, after a silence as long as its media.
 
-**What failed.** Two rules made trouble for packagers that do number their runs, and were dropped or narrowed.
+**What failed.** Three rules made trouble for packagers that do number their runs, and were dropped or narrowed.
 
 - A first playlist that comes again with the segment that it lacked was taken for a restart. A retry after a stall sends the same, and was listed twice (`stall`, seed 51).
 - Time alone was taken to show a new process. A diverged copy's playlist that was held up then began the run again, in 2 of 1,000. It must come on a new connection too.
+- The two waits of a rendition's late first playlist added up, and a run with the next number took over meanwhile, so its segment got 409 (`proxy`, seed 49000064, found by a second reader). In a label's first life
+  the playlist now waits only if it is a whole segment late, and a cell's wait ends when such a run is heard. To wait only from the second life on was simpler, but gave 18 untrue 200s in 2,000.
 
 **What is left** is `restarts-under-one-run`. Each kind that was traced on a healthy network has a twin: a broadcast of one process that sends the same requests at the same times, and needs the other outcome.
 

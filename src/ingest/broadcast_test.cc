@@ -166,6 +166,10 @@ TEST(RareBroadcasts, ProcessesThatShareOneRunAreToldApart) {
   EXPECT_EQ(Broadcast(880007, {.keeps_url = true}, true).findings.wrong, std::set<std::string>());
 }
 
+TEST(RareBroadcasts, ALateFirstPlaylistIsNotHeldUntilTheNextRunTakesOver) {
+  EXPECT_EQ(Broadcast(49000064, kSettings.at("proxy"), true).findings.wrong, std::set<std::string>());
+}
+
 // Such a restart may take over a second to show, or only show once the last process's end has.
 TEST(RareBroadcasts, ProcessesThatShareOneRunAreListedRightAndGetTrueReplies) {
   for (int seed = 880000; seed < 880100; ++seed) {

@@ -4,6 +4,7 @@
 
 #include "ingest/going_back.h"
 #include "ingest/limits.h"
+#include "ingest/sources.h"
 
 namespace tidewave::ingest::named {
 namespace {
@@ -24,11 +25,11 @@ bool is_overdue(const Place& place, const File& file) {
   return progress < place.run.first_listed + length / 2 && file.times.latest > progress + length * 3 / 4;
 }
 
-bool follows_a_process(const ChannelDraft& channel, const Place& place) {
-  const auto is_earlier = [&](const auto& each) {
-    return each.first < place.run.id && each.second.label == place.run.label;
-  };
-  return place.sequence() != place.run.first_sequence || std::ranges::any_of(channel.runs, is_earlier);
+// A run with a higher number does not wait for it.
+bool has_successor(const ChannelDraft& channel, const Run& run) {
+  return std::ranges::any_of(channel.runs, [&](const auto& each) {
+    return each.second.label != run.label && follows(each.second, run);
+  });
 }
 
 }  // namespace
@@ -53,15 +54,17 @@ void drop_written_over(ChannelDraft& channel, const Place& place) {
 
 bool awaits_own_files(ChannelDraft& channel, const Place& place, const File& segment,
                       const Table<File>& shared) {
-  if (!may_be_first(place)) return false;
-  if (is_overdue(place, segment)) return !channel.reached(segment.came + patience_of(place.run));
+  const Run& run = place.run;
+  if (!may_be_first(place) || has_successor(channel, run)) return false;
+  const bool follows_a_process =
+      place.sequence() != run.first_sequence || life_before(channel, run) != nullptr;
+  if (is_overdue(place, segment)) return !channel.reached(segment.came + patience_of(run));
   const Cell& cell = place.cell;
   const auto is_older_than_its_media = [&](const auto& each) {
     return each.second.times.done + cell.segment.duration + kSlack < cell.made;
   };
   const bool may_be_left_over =
-      is_stale(cell, segment) ||
-      (follows_a_process(channel, place) && std::ranges::any_of(shared, is_older_than_its_media));
+      is_stale(cell, segment) || (follows_a_process && std::ranges::any_of(shared, is_older_than_its_media));
   return may_be_left_over && !channel.reached(cell.listed + kDoubt);
 }
 

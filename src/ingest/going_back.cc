@@ -6,6 +6,14 @@
 
 namespace tidewave::ingest::named {
 
+const Run* life_before(const ChannelDraft& channel, const Run& root) {
+  const Run* before = nullptr;
+  for (const auto& [id, run] : channel.runs) {
+    if (id < root.id && run.label == root.label && run.parent == 0) before = &run;
+  }
+  return before;
+}
+
 Duration patience_of(const Run& run) {
   const auto waits = [](const auto& each) { return each.second == kInDoubt; };
   return std::ranges::any_of(run.forks, waits) ? kReplyBy : kDoubt;

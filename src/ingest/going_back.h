@@ -9,6 +9,9 @@ namespace tidewave::ingest::named {
 // In Run::forks, for a route whose playlist waits to be told from the run's.
 inline constexpr RunId kInDoubt = 0;
 
+// The run that had the label before its numbers began again.
+const Run* life_before(const ChannelDraft& channel, const Run& root);
+
 // How long a request waits for others that may show a restart.
 Duration patience_of(const Run& run);
 

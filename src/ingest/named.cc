@@ -21,14 +21,6 @@ Run* root_at(ChannelDraft& channel, const Label& label, UploadTime time) {
   return root;
 }
 
-const Run* life_before(const ChannelDraft& channel, const Run& root) {
-  const Run* before = nullptr;
-  for (const auto& [id, run] : channel.runs) {
-    if (id < root.id && run.label == root.label && run.parent == 0) before = &run;
-  }
-  return before;
-}
-
 bool has_copies(const Run& run, UploadTime time) {
   return std::ranges::any_of(run.feeds, [&](const auto& each) { return comes_in_copies(each.second, time); });
 }
@@ -79,9 +71,12 @@ class Comparison {
   }
 
   // A new process's first playlist may overtake its segment, or be of a rendition that the last one never
-  // listed.
+  // listed. A wait may cost that a late segment, so in a label's first life it must be a whole segment late.
   bool awaits_proof() const {
     if (!may_be_anew_ || goes_further()) return false;
+    if (feed_ == nullptr && life_before(channel_, run_) == nullptr &&
+        arrival_.times.latest < last_progress(run_) + duration_from(playlist_, playlist_.first))
+      return false;
     if (has_own_upload(channel_, run_, playlist_, arrival_.times)) return false;
     return channel_.upload_time() < arrival_.times.done + patience_of(run_);
   }
