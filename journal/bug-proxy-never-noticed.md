@@ -15,8 +15,7 @@ Found by: a tester of packagers and players.
 **What it broke.** A second tester found healthy unnamed packagers refused behind nginx.
 
 - A playlist that only joined on to the last began a new run, so one with a single entry was refused for good. It now goes on with its run if it is on time, to half a segment (`Unnamed.BehindAProxyAPlaylistMayHaveOneEntry`).
-- A discontinuity that is late begins a new run, and cost 15 to 17 segments. That is open as `unnamed-break-behind-proxy`. Not tried yet: no doubt for a run that lists the last one's segments before its discontinuity.
-  A restart that keeps its playlist does that too, and could then get a file that the proxy has held.
+- A discontinuity that is late begins a new run, and cost 15 to 17 segments. [That is mended too](bug-late-discontinuity.md).
 
 **What no rule can mend.** A TCP balancer or a tunnel opens a connection of its own and adds nothing. When it delivers a dead process's init segment after the next one's, the origin sees just what it sees of one process that replaces
 its init segment. Taking every connection for a proxy's would refuse every unnamed restart for 30 s. The same test shows this as `unnamed-behind-unseen-proxy`.

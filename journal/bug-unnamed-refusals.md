@@ -27,6 +27,7 @@ Each has a test that is expected to fail. In each, two histories bring the same 
 | Refusal | The healthy history | Its twin |
 |---|---|---|
 | A first segment | The `dash` muxer opens the upload as the segment begins, and its playlist takes 200 ms. Or the upload is on a connection from before the media, and the process dies before it is read | A process opens the upload of a finished segment, and dies. The network holds it for 2 s, and loses the upload of the next process |
+| A first segment, until the next playlist comes (seed 9104080 of the whole-system simulator) | A restart's first playlist is sent twice to an origin that is cut off, and reaches another 2.5 s after its segment | A process uploads its first segment and dies. The next begins 0.5 s later, and loses its own. Waiting tells nothing, as the packager's next playlist is behind the reply |
 | 409 for a first playlist that overtakes its segment | A dead process left a file of that name 2.2 s before | The file is the sender's own, and its playlist is 2.2 s late. A 202 would say that all that has come is published |
 | 202 for a rewritten segment's playlist | One process wrote a name twice | A restart whose first segments were lost |
 | An fMP4 run after a long pause | It paused | A restart whose init segment and first segments were lost |

@@ -40,6 +40,8 @@ inline bool any_fence(const Fence& /*fence*/) {
   return true;
 }
 bool has_bytes(const ChannelDraft& channel, const Run& run, const Fence& fence, const Fence::Post& post);
+// Whether its two uploads may be two turns of a segment's name, as the run's names are known to go round.
+bool is_of_a_ring(const ChannelDraft& channel, const Run& run, const Fence& fence);
 
 // The run of the same source that was alive last before this one, or else the one that it diverged from.
 const Run* run_before(const ChannelDraft& channel, const Run& run);

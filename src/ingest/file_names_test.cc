@@ -365,6 +365,27 @@ TEST_P(FileNames, ARingMayFirstCloseAtADiscontinuityWithALateSegment) {
   KNOWN_ISSUE("name-in-doubt", { EXPECT_EQ(listed(0), "0 1 2 3 4 | 5"); });
 }
 
+// The first origin dies. Until then the packager sends to all three, or only to that.
+TEST_P(FileNames, ARingIsNoCopyThatDiffersAndNoSecondEncoder) {
+  for (const bool has_copies : {true, false}) {
+    channel = has_copies ? "copies" : "moves";
+    const auto name = [](int number) { return fmt::format("{}.ts", number % 8); };
+    std::string expected;
+    for (int number = 0; number < 24; ++number) {
+      const PackagerPlaylist text{.first = std::max(0, number - 5), .next = number + 1, .file = name};
+      std::vector<OriginIndex> origins{0, 1, 2};
+      if (number >= 14) origins.erase(origins.begin());
+      if (!has_copies) origins.resize(1);
+      pace();
+      for (const OriginIndex each : origins) put(name(number), std::to_string(number), each, GetParam());
+      for (const OriginIndex each : origins)
+        EXPECT_EQ(put("v.m3u8", text.text(), each, GetParam()) / 100, 2) << channel << ' ' << number;
+      expected += fmt::format(" {}", number);
+    }
+    EXPECT_EQ(" " + listed(0), expected) << channel;
+  }
+}
+
 class NamedRing : public FileNames {};
 
 TEST_P(NamedRing, MayGoRoundForEverWithSegmentsAtAnotherOrigin) {

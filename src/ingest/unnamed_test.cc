@@ -130,6 +130,56 @@ TEST_F(Unnamed, ARunKeepsItsInitSegmentThroughADiscontinuityThatComesLate) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | a3 a4 a5 a6 a7");
 }
 
+// Each init segment is sent as soon as the last playlist has gone.
+TEST_F(Unnamed, AnInitSegmentMayChangeAtADiscontinuityThatComesLateAndChangeBack) {
+  for (const std::string ads : {"init.mp4", "ad.mp4"}) {
+    for (const Duration late : {200ms, 1500ms, 3000ms}) {
+      channel = fmt::format("{}{}", ads[0], late / 1ms);
+      const auto map = [](const std::string& name) { return fmt::format("#EXT-X-MAP:URI=\"{}\"\n", name); };
+      mp4.tags = {{3, map(ads) + "#EXT-X-DISCONTINUITY"}, {5, map("init.mp4") + "#EXT-X-DISCONTINUITY"}};
+      put("init.mp4", "x");
+      for (int number = 0; number < 7; ++number) {
+        if (number == 3) put(ads, "y");
+        if (number == 5 && ads == "init.mp4") put(ads, "x");
+        wait(mp4.tags.contains(number) ? 2s + late : 2s);
+        mp4.head = map(number == 6 ? ads : "init.mp4");
+        EXPECT_EQ(mp4.push(number) / 100, 2) << channel << ' ' << number;
+      }
+      EXPECT_EQ(with_inits(), "a0:x a1:x a2:x a3:y a4:y a5:x a6:x") << channel;
+    }
+  }
+}
+
+TEST_F(Unnamed, APlaylistMayBeLostJustBeforeADiscontinuityThatComesLate) {
+  mp4.tags[3] = "#EXT-X-DISCONTINUITY";
+  put("init.mp4", "x");
+  broadcast({mp4}, 0, 2);
+  wait(2s);
+  mp4.upload(2);
+  wait(700ms);
+  EXPECT_TRUE(broadcast({mp4}, 3, 5));
+  EXPECT_THAT(with_inits(), EndsWith("a3:x a4:x"));
+  KNOWN_ISSUE("unnamed-late-discontinuity", { EXPECT_EQ(listed(0), "a0 a1 a2 | a3 a4"); });
+}
+
+TEST_F(Unnamed, ARestartsRenditionsCountAlikeThoughOnesFirstPlaylistsAreLost) {
+  Encoder other{.rig = this, .name = "w"};
+  a.window = other.window = 5;
+  broadcast({a, other}, 0, 1);
+  a.tags[1] = other.tags[1] = "#EXT-X-DISCONTINUITY";
+  wait(3s);
+  broadcast({a, other}, 1, 4);
+  wait(3s);
+  other = b.holding("x");
+  other.name = "w";
+  wait(2s);
+  other.upload(0);
+  b.push(0);
+  broadcast({b, other}, 1, 6);
+  EXPECT_THAT(listed(0), EndsWith("a3 | b0 b1 b2 b3 b4 b5"));
+  EXPECT_THAT(listed(1), EndsWith("w3 | x0 x1 x2 x3 x4 x5"));
+}
+
 // The dash muxer, on a busy machine.
 TEST_F(Unnamed, AFirstSegmentMayBeLateIfItsUploadWasOpenedWithTheInitSegment) {
   put("init.mp4", "x");
@@ -363,14 +413,88 @@ TEST_F(Unnamed, BehindAProxyAPlaylistMayHaveOneEntry) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4");
 }
 
-// Its twin: a restart that keeps its playlist, while the proxy holds a file of the process before.
 TEST_F(Unnamed, BehindAProxyADiscontinuityThatComesLateCostsNoSegments) {
   a.tags[3] = "#EXT-X-DISCONTINUITY";
   for (int number = 0; number < 6; ++number) {
     wait(number == 3 ? 2200ms : 2s);
     push_from("192.0.2.1", true, a, number);
   }
-  KNOWN_ISSUE("unnamed-break-behind-proxy", { EXPECT_EQ(listed(0), "a0 a1 a2 | a3 a4 a5"); });
+  EXPECT_EQ(listed(0), "a0 a1 a2 | a3 a4 a5");
+}
+
+TEST_F(Unnamed, BehindAProxyAnAdMayBeginAndEndLateInEachRendition) {
+  for (const int window : {1, 2, 5}) {
+    channel = fmt::format("window{}", window);
+    a.window = window;
+    a.tags[3] = a.tags[5] = "#EXT-X-DISCONTINUITY";
+    Encoder other = a.holding("w");
+    other.name = "w";
+    for (int number = 0; number < 8; ++number) {
+      wait(2s - world.elapsed() % 2s + (a.tags.contains(number) ? 700ms : 0s));
+      for (const Encoder& encoder : {a, other})
+        EXPECT_EQ(push_from("192.0.2.1", true, encoder, number).status, 202) << channel << ' ' << number;
+    }
+    EXPECT_EQ(listed(0), "a0 a1 a2 | a3 a4 | a5 a6 a7") << channel;
+    EXPECT_EQ(listed(1), "w0 w1 w2 | w3 w4 | w5 w6 w7") << channel;
+  }
+}
+
+TEST_F(Unnamed, BehindAProxyADiscontinuityNeitherEndsNorProlongsTheDoubtAfterARestart) {
+  a.first = 1'800'000'000;
+  for (int number = 0; number < 20; ++number) {
+    wait(2s);
+    push_from("192.0.2.1", true, a, a.first + number);
+  }
+  b.tags[4] = "#EXT-X-DISCONTINUITY";
+  for (int number = 0; number < 18; ++number) {
+    wait(number == 0 || number == 4 ? 2200ms : 2s);
+    push_from("192.0.2.1", true, b, number);
+  }
+  EXPECT_THAT(listed(0), EndsWith("a1800000019 | b15 b16 b17"));
+}
+
+// The restart keeps its playlist, and loses its first segment. The proxy holds the dead process's last.
+TEST_F(Unnamed, BehindAProxyANumberThatTheProcessBeforeHadTimeToMakeIsLeftOut) {
+  client = IpAddress::parse("192.0.2.1").value_or(IpAddress{});
+  for (int number = 0; number < 3; ++number) {
+    wait(2s);
+    push_from("192.0.2.1", true, a, number);
+  }
+  b.tags[3] = "#EXT-X-DISCONTINUITY";
+  wait(4200ms);
+  for (const auto& [path, body] :
+       {std::pair<std::string, std::string>{"v3.ts", "a3"}, {b.path(), b.playlist(3)}})
+    send(http::Method::kPut, "/ingest/match/" + path, body, 0, {{"Via", "proxy"}});
+  for (int number = 4; number < 7; ++number) {
+    wait(2s);
+    push_from("192.0.2.1", true, b, number);
+  }
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b4 b5 b6");
+}
+
+// No restart counts so far, even if the proxy had held the run's last playlist up for 30 s.
+TEST_F(Unnamed, BehindAProxyARunOutlastsLostPlaylistsOnceItIsOldEnough) {
+  for (const int first : {0, 1'800'000'000}) {
+    channel = fmt::format("from{}", first);
+    mp4.first = first;
+    client = IpAddress::parse("192.0.2.1").value_or(IpAddress{});
+    put("init.mp4", "x");
+    for (int number = 0; number < 50; ++number) {
+      wait(2s);
+      if (number < 40 || number > 45) push_from("192.0.2.1", true, mp4, first + number);
+    }
+    EXPECT_THAT(with_inits(), EndsWith(fmt::format("a{}:x a{}:x", first + 48, first + 49))) << channel;
+  }
+}
+
+// Its twin: a process makes nine segments and dies. The proxy holds its first two, with their playlists, and
+// its last, while the next process makes nine, and only that one's last playlist comes.
+TEST_F(Unnamed, BehindAProxyAYoungRunOutlastsLostPlaylists) {
+  for (int number = 0; number < 10; ++number) {
+    wait(2s);
+    if (number < 2 || number > 7) push_from("192.0.2.1", true, a, number);
+  }
+  KNOWN_ISSUE("unnamed-gap-behind-proxy", { EXPECT_THAT(listed(0), EndsWith("a8 a9")); });
 }
 
 TEST_F(Unnamed, AnOldUploadDoesNotPutTheEndOff) {
@@ -529,6 +653,25 @@ TEST_F(Unnamed, AFirstPlaylistThatOvertakesItsSegmentDoesNotHoldItUpForADeadProc
   b.upload(0);
   EXPECT_EQ(listed(0), "b0");
   KNOWN_ISSUE("unnamed-replies-in-doubt", { EXPECT_EQ(status, 202); });
+}
+
+// The origins see the same of both. In one, a restart's first playlist has had to be sent again for 2.5 s. In
+// the other, a process uploads its first segment and dies, and the next one's is lost.
+TEST_F(Unnamed, AFirstSegmentIsNotRefusedThoughItsPlaylistIsOverASegmentLate) {
+  int status = 0;
+  for (const char* bytes : {"dead", "own"}) {
+    channel = bytes;
+    broadcast({a}, 0, 10);
+    wait(2200ms);
+    a.holding(bytes).upload(0);
+    wait(2530ms);
+    status = b.list(0);
+    EXPECT_THAT(listed(0), EndsWith("a9"));
+  }
+  KNOWN_ISSUE("unnamed-first-segment-refused", { EXPECT_EQ(status, 200); });
+  // Only the first has made another by now, which proves it.
+  EXPECT_EQ(b.holding("own").push(1), 200);
+  EXPECT_THAT(listed(0), EndsWith("a9 | own0 own1"));
 }
 
 // The origins see the same of both. In one, the dash muxer opens its first segment's upload as that begins,
