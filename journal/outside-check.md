@@ -787,3 +787,7 @@ Three new testers, models again, had the same parts as before. They made 19 repo
 | P30 | 881115 | An edge's figures counted for 1,050 ms |
 | P30 | 881116 | `cut-off-router-guesses` |
 | P34 | Seven runs | Publish to fetched took over 1 s at p99, on five shared cores. Not traced |
+
+**A soak** (seed 43004) ran for 61 minutes with 400 viewers, the full window, 286 faults and 4.0 million requests. Nothing was wrong or lost (0 of 7.7 million bodies, 0 of 34,408 segments), no series grew (0 of 25),
+and every segment was fetchable in 4 s (0 of 172,225). One redirect of 22,461 led to a dead edge, from a router that was cut off. Its three cores were too few for crowds, so it says nothing of stalls and unanswered requests: all 1,040
+and 5,921 of them came near a lag. The last soak that judges those is the one on 198580a.
