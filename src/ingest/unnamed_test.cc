@@ -59,6 +59,16 @@ class Unnamed : public testing::Test, public Rig {
     return response;
   }
 
+  // As release 919eca0 notes an upload: with no address.
+  void put_by_old_origin(const std::string& path, const std::string& body, OriginIndex origin) {
+    const std::string own = std::exchange(channel, "elsewhere");
+    put(path, body, origin);
+    Fact fact = publisher.facts.back();
+    channel = fact.channel = own;
+    fact.sender = {};
+    publisher.commit({&fact, 1});
+  }
+
   void expect_refusal(const std::shared_ptr<Reply>& reply, int status) {
     const http::Response response = await(reply);
     EXPECT_EQ(response.status, status);
@@ -284,6 +294,21 @@ TEST_F(Unnamed, ARunThatBeganAtTheTimeInSecondsKeepsItsInitSegmentThroughAnOutag
   wait(1min);
   mp4.first = first + 230;
   expect_refusal(mp4.holding("b").start_push(mp4.first), 412);
+}
+
+TEST_F(Unnamed, AnInitSegmentMayBeReplacedAtAnOriginOfTheFirstRelease) {
+  put("init.mp4", "x");
+  broadcast({mp4}, 0, 2);
+  wait(100ms);
+  put_by_old_origin("init.mp4", "y", 0);
+  broadcast({mp4}, 2, 3);
+  EXPECT_EQ(with_inits(), "a0:x a1:x a2:y");
+}
+
+TEST_F(Unnamed, WhatAnOriginOfTheFirstReleaseBringsIsNoOtherEncoders) {
+  put_by_old_origin("init.mp4", "x", 2);
+  EXPECT_TRUE(broadcast({mp4}, 0, 2));
+  EXPECT_EQ(with_inits(), "a0:x a1:x");
 }
 
 TEST_F(Unnamed, APlaylistIsNotGivenBack) {

@@ -135,6 +135,8 @@ Feed feed_of(const old::Track& track, Sequence shift) {
             .carried = track.carried,
             .low = track.slid_out,
             .unbroken_from = track.unlisted};
+  // The old notes do not say which followed a discontinuity, so any may have.
+  feed.tag = feed.high + shift;
   // So that a restart shows, even on the same input.
   for (const OriginIndex origin : kEveryOrigin)
     feed.newest[route_of(origin, 0)] = {{feed.made, feed.made, feed.made, feed.made}, feed.high + shift + 1};

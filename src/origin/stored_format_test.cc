@@ -71,6 +71,20 @@ TEST(StoredFormat, AFolderWithTheOldIngestNotesOpensAndItsStreamGoesOn) {
   }
 }
 
+TEST(StoredFormat, ADiscontinuityThatTheOldIngestNotesHaveGonePastBeginsNoRun) {
+  Trio trio;
+  trio.host(0).disk().restore(read_data_folder("origin-919eca0"));
+  ASSERT_TRUE(trio.form());
+  std::string text =
+      "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:3\n#EXT-X-MAP:URI=\"init.mp4\"\n";
+  for (int number = 3; number <= 6; ++number)
+    text += fmt::format("{}#EXTINF:2,\n{}.m4s\n", number == 4 ? "#EXT-X-DISCONTINUITY\n" : "", number);
+  EXPECT_EQ(trio.upload(1, "video.m3u8", text).status, 200);
+  const timeline::State state = trio.origin(1).state();
+  EXPECT_EQ(state.channel("match")->newest().frontier(), 10U);
+  EXPECT_THAT(state.channel("match")->newest().discontinuities, testing::ElementsAre(3));
+}
+
 // By the same origin as before, as the same bytes by another may be a copy that lags.
 TEST(StoredFormat, ARestartOnTheSameInputShowsAgainstTheOldIngestNotes) {
   Trio trio;
