@@ -19,5 +19,9 @@ that comes round behind the same name as last time, if that has new bytes. All e
 hid the ring. A name that has come round with new bytes now begins no replay, nor does any in a known ring that has not stood at a discontinuity. The entry after a gap is judged alike.
 And the first fix had refused a shared empty file that was replaced, which it no longer does. `ARingThatComesBackFromAnAdIsNoReplay` and `TheFileForEmptySubtitlesMayBeReplaced` failed before.
 
+**A third fix.** A name's first replay, at a discontinuity, waits 0.5 s for an upload, once for all renditions. `ARingMayFirstCloseAtADiscontinuityWithAPlaylistThatOvertakes*` failed before.
+It costs those 0.5 s at each ad's second showing. No wait mends a segment that is lost, or that is sent only after its playlist's reply, and a 202 would be untrue for a real replay.
+In an unnamed run, a discontinuity that is late begins a new run, which does not wait.
+
 **What is left.** The late segment is the first at a discontinuity, or behind gaps there, and its name has had one content so far. And either no name has yet come round with new bytes, or this one has stood
 at a discontinuity before. Up to then a packager that plays an old segment again sends the same requests, and the manual says that such a name repeats its bytes.

@@ -356,6 +356,37 @@ TEST_P(FileNames, ALateSegmentMayBeTheFirstOfItsFolderUnderABaseUrl) {
   EXPECT_EQ(listed(0), "0 1 2 3 4 5 6 7");
 }
 
+TEST_P(FileNames, ARingMayFirstCloseAtADiscontinuityWithAPlaylistThatOvertakesItsSegment) {
+  for (int number = 0; number < 5; ++number) play(fmt::format("{}.ts", number), std::to_string(number));
+  pace();
+  const auto reply = start_list("v.m3u8", "0.ts", true);
+  wait(400ms);
+  upload("0.ts", "5");
+  EXPECT_EQ(await(reply).status / 100, 2);
+  play("1.ts", "6");
+  EXPECT_EQ(listed(0), "0 1 2 3 4 | 5 6");
+}
+
+// The packager sends one request at a time.
+TEST_P(FileNames, AnAdWaitsOnlyAtTheStartOfItsFirstReplayAndOnceForAllRenditions) {
+  for (int number = 0; number < 15; ++number) {
+    const bool is_ad = number % 5 >= 3;
+    pace();
+    const Duration began = world.elapsed();
+    for (const char rendition : std::string("abcdef")) {
+      const std::string name =
+          fmt::format("{}{}{}.ts", rendition, is_ad ? "-ad" : "", is_ad ? number % 5 : number);
+      if (!is_ad || number < 5) upload(name, name);
+      EXPECT_EQ(list(fmt::format("{}.m3u8", rendition), name, number > 0 && number % 5 % 3 == 0), 200)
+          << name;
+    }
+    if (number > 0) {
+      EXPECT_LT(world.elapsed() - began, number == 8 ? 700ms : 200ms) << number;
+    }
+  }
+  EXPECT_THAT(listed(5), EndsWith("| f-ad3.ts f-ad4.ts | f10.ts f11.ts f12.ts | f-ad3.ts f-ad4.ts"));
+}
+
 // A packager that plays its first segment again sends the same requests, up to the late upload.
 TEST_P(FileNames, ARingMayFirstCloseAtADiscontinuityWithALateSegment) {
   for (int number = 0; number < 5; ++number) play(fmt::format("{}.ts", number), std::to_string(number));

@@ -179,6 +179,20 @@ bool is_written_over(const Place& place, const NameNote& name, const File& file)
   });
 }
 
+bool awaits_upload(ChannelDraft& channel, const Place& place, const File& file) {
+  if (!place.cell.segment.discontinuity) return false;
+  const NameNote* name = channel.name(place.run.label, place.cell.segment.path);
+  if (name == nullptr || name->reusable || !is_spent(place, *name, file) ||
+      is_uploaded_again(place, *name, file) || file.times.sent < place.run.alive_from())
+    return false;
+  // The renditions wait together, as a packager may send one request at a time.
+  StreamClock listed = place.cell.listed;
+  for (const auto& [path, feed] : place.run.feeds) {
+    if (feed.replay && feed.replay->began == feed.high + feed.shift) listed = std::min(listed, feed.fed);
+  }
+  return !channel.reached(listed + kDoubt);
+}
+
 const File* reused_file(const Place& place, const NameNote& name) {
   for (const File& file : name.files) {
     if (is_uploaded_again(place, name, file)) return &file;

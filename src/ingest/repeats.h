@@ -37,6 +37,8 @@ class ReplayFinder {
 
 // Learns from a cell's new bytes how far ahead uploads come, and how soon names come round.
 void note_turn(const Place& place, NameNote& name, const File& file, Use& use);
+// What seems a name's first replay may be a ring that closes, whose upload is just behind its playlist.
+bool awaits_upload(ChannelDraft& channel, const Place& place, const File& file);
 // In a ring of names, whether the upload is another turn's: too late for the last, or in time for the next.
 bool is_left_over(const Place& place, const NameNote& name, const File& file);
 // Whether a later turn's upload was sent before the cell was listed. Its own turn may never have been.
