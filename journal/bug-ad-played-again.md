@@ -16,4 +16,8 @@ simpler, but would have given a ring [the last turn's bytes](bug-last-turn-of-a-
 **A second fix.** A tester of the fixes to ingest joined an ad in progress, and later played it whole with only its start uploaded. The rest was lost, which it had not been before.
 A replay now also begins where new names lead up to one that has stood at a discontinuity. `AnAdThatWasJoinedInProgressMayBePlayedWhole` failed before.
 
-**Cost.** Elsewhere, an old name that follows a new upload with no discontinuity between needs an upload too: it looks like a ring's. Which files are kept beyond 10 minutes is unchanged: an ad that is longer than the window must be uploaded again if its first replay comes later.
+**Cost.** Elsewhere, an old name that follows a new upload with no discontinuity between needs an upload too: it looks like a ring's.
+
+**A third fix.** Of an ad that was longer than the packager's window, only the start was kept beyond 10 minutes. Now the discontinuity that ends it marks all segments since the one before,
+if that is within 5 minutes. `Keeping.AnAdThatIsLongerThanThePlaylist*` failed before. A short part of the programme is kept too, so a channel with many breaks may use its whole quota of 1 GiB.
+These files are the first to go, and a `take-down` or a short `retention` frees them as before.

@@ -153,7 +153,20 @@ const NameNote* ChannelDraft::name(const Label& label, std::string_view path) co
 }
 
 NameNote& ChannelDraft::edit_name(const Label& label, std::string_view path) {
-  const std::string key = name_key(name_, label, path);
+  return edit_name(name_key(name_, label, path).substr(prefix_.size()));
+}
+
+void ChannelDraft::for_each_name(const std::function<void(std::string_view, const NameNote&)>& visit) {
+  std::size_t count = 0;
+  for_each_stored<NameNote>([&](std::string_view key, const NameNote& name) {
+    visit(key, name);
+    ++count;
+  });
+  count_work(count / 8);
+}
+
+NameNote& ChannelDraft::edit_name(const std::string& short_key) {
+  const std::string key = prefix_ + short_key;
   const auto* before = find<NameNote>(key);
   std::optional<NameNote>& edit = own_.edits.names[key];
   if (edit) return *edit;

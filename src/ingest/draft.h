@@ -1,6 +1,7 @@
 // The record that decide() is making, and the working copy of one channel within it.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -58,6 +59,9 @@ class ChannelDraft {
   // Valid until the next edit of the same name.
   const NameNote* name(const Label& label, std::string_view path) const;
   NameNote& edit_name(const Label& label, std::string_view path);
+  // The same by a key that for_each_name() has given. That visits the names as they were before this draft.
+  NameNote& edit_name(const std::string& key);
+  void for_each_name(const std::function<void(std::string_view key, const NameNote&)>& visit);
   // The master of the source's latest run.
   const MasterNote* master(std::string_view source, OriginIndex origin) const;
   void set_master(OriginIndex origin, MasterNote master);

@@ -24,6 +24,32 @@ bool is_in_timeline(ChannelDraft& channel, const Digest& digest) {
   return found;
 }
 
+// Marks the segments since the playlist's last discontinuity, if they are few enough to be an ad.
+void note_long_break(ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist,
+                     Sequence sequence) {
+  constexpr Duration kLongest = 5min;
+  constexpr Sequence kMost = kMostLasting / 4;
+  const timeline::Event* event = channel.event();
+  const Duration raised = event == nullptr ? 0s : raised_retention(&channel.note, event->id);
+  if (std::max(channel.note.policy.retention, raised) < kFileMemory) return;
+  const Sequence oldest = sequence - std::min<Sequence>(kMost, kLongest / longest_segment(playlist));
+  const std::uint32_t track = short_checksum(playlist.path);
+  std::map<Sequence, std::string> keys;
+  std::optional<Sequence> began;
+  if (!run.tagged && run.first_sequence >= oldest) began = run.first_sequence;
+  channel.for_each_name([&](std::string_view key, const NameNote& name) {
+    for (const Use& use : name.uses) {
+      if (use.track != track || (use.run != run.id && use.run != run.continues) || use.sequence < oldest ||
+          use.sequence >= sequence)
+        continue;
+      if (name.at_break) began = std::max(began, std::optional(use.sequence));
+      if (!name.at_break && !name.is_in_ring) keys[use.sequence] = key;
+    }
+  });
+  for (auto at = began ? keys.lower_bound(*began) : keys.end(); at != keys.end(); ++at)
+    channel.edit_name(at->second).is_between_breaks = true;
+}
+
 // Chooses among one channel's names that are no longer in use.
 class Renewal {
  public:
@@ -63,8 +89,8 @@ class Renewal {
 
     StreamClock idle_since() const { return name->idle_since.value_or(name->due - kFileMemory); }
     // A packager may send a key, or an image that no playlist lists, with every segment.
-    std::tuple<bool, bool, StreamClock> worth() const {
-      return {name->reusable || name->at_break, !name->shared, idle_since()};
+    std::tuple<bool, bool, bool, StreamClock> worth() const {
+      return {name->reusable || name->at_break, !name->is_between_breaks, !name->shared, idle_since()};
     }
     std::uint64_t size() const {
       std::map<Digest, std::uint32_t> sizes;
@@ -82,8 +108,8 @@ class Renewal {
     if (note_ == nullptr || name.files.empty() ||
         (!name.shared && std::ranges::all_of(name.files, &File::released)))
       return false;
-    if (!name.shared && (note_->taken_down || !(name.reusable || name.at_break || name.uses.empty())))
-      return false;
+    const bool may_return = name.reusable || name.at_break || name.is_between_breaks || name.uses.empty();
+    if (!name.shared && (note_->taken_down || !may_return)) return false;
     key.remove_prefix(channel_.size() + 1);
     const std::string_view label = key.substr(0, key.find('/'));
     const File& file = name.files.back();
@@ -134,7 +160,8 @@ bool is_kept(const ChannelNote* channel, const NameNote& name, const File& file,
     if (use.checksum == file.checksum()) given = std::max(given.value_or(kLongAgo), use.given);
   }
   if (!given) return channel == nullptr || file.times.done >= channel->cleared;
-  return now < file.kept_until && channel != nullptr && *given >= channel->keeps_from;
+  return (now < file.kept_until || name.is_between_breaks) && channel != nullptr &&
+         *given >= channel->keeps_from;
 }
 
 Duration raised_retention(const ChannelNote* channel, timeline::EventId event) {
@@ -201,7 +228,10 @@ void note_break(ChannelDraft& channel, const Run& run, const MediaPlaylist& play
   constexpr Sequence kLongestAd = 12;
   Sequence from = std::max(sequence - 1, playlist.first);
   while (from > playlist.first && from > sequence - kLongestAd && !playlist.at(from).discontinuity) --from;
-  if (!playlist.at(from).discontinuity && from != run.first_sequence) from = sequence;
+  if (from == sequence || (!playlist.at(from).discontinuity && from != run.first_sequence)) {
+    note_long_break(channel, run, playlist, sequence);
+    from = sequence;
+  }
   for (; from <= sequence; ++from) {
     if (!playlist.at(from).gap) channel.edit_name(run.label, playlist.at(from).path).at_break = true;
   }

@@ -32,8 +32,8 @@ void keep_for_retention(const ChannelDraft& channel, NameNote& name, const File&
 // them.
 void put_in_force(ChannelDraft& channel, const Place& place, const Table<File>& in_force);
 
-// Keeps what may be a slate or an ad: the playlist's segment that follows a discontinuity, and those that it
-// shows to lie between that and the one before.
+// Keeps what may be a slate or an ad: the playlist's segment that follows a discontinuity, and those between
+// that and the one before.
 void note_break(ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist, Sequence sequence);
 
 // Renews the names that would be forgotten with this record and are to last.

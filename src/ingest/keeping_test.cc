@@ -209,6 +209,49 @@ TEST_F(Keeping, NamesThatAreNoLongerUsedHaveAQuota) {
   EXPECT_NE(main.show("image0.jpg"), 200);
 }
 
+TEST_F(Keeping, AnAdThatIsLongerThanThePlaylistMayBeListedAgainAfterTenMinutes) {
+  for (const auto& [label, before] : {std::pair{"@main.1", 3}, {"@main.1", 0}, {"", 3}}) {
+    channel = fmt::format("{}before{}", *label == 0 ? "unnamed" : "named", before);
+    Channel each{this, label};
+    const auto show_ad = [&](bool uploads) {
+      std::string names;
+      for (int at = 0; at < 20; ++at) {
+        const std::string name = fmt::format("ad{}.ts", at);
+        each.pace();
+        if (uploads) each.upload(name);
+        EXPECT_EQ(each.list(name, at == 0 && !each.entries.empty() ? kBreak : ""), 200) << channel << name;
+        names += " " + name;
+      }
+      return names;
+    };
+    each.play(before);
+    show_ad(true);
+    each.play(360, kBreak);
+    const std::string names = show_ad(false);
+    EXPECT_THAT(listed(0), EndsWith("|" + names)) << channel;
+    // The programme between them is too long to be an ad.
+    each.play(360, kBreak);
+    EXPECT_NE(each.show("370.ts"), 200) << channel;
+  }
+}
+
+TEST_F(Keeping, ALongAdIsNotKeptAgainstATakeDownOrAShortRetention) {
+  for (const bool is_taken_down : {true, false}) {
+    channel = is_taken_down ? "down" : "brief";
+    if (!is_taken_down) keep_briefly();
+    Channel each{this, main.label, channel};
+    each.play(3);
+    each.play(10, kBreak);
+    each.play(3, kBreak);
+    if (is_taken_down) {
+      order("take-down");
+      order("allow");
+    }
+    each.play(90);
+    EXPECT_FALSE(publisher.holds(channel + "8.ts")) << channel;
+  }
+}
+
 TEST_F(Keeping, NothingOutlastsItsChannel) {
   main.upload("slate.ts");
   main.play(2);
