@@ -18,15 +18,23 @@ const MasterNote* master_for(const ChannelDraft& channel, const Label& label, Or
   return earlier == nullptr || (latest != nullptr && latest->label == label) ? latest : earlier;
 }
 
-// Under a run's own number, any origin will do but one that has only a copy that differs.
-bool speaks_for(const Run& run, OriginIndex origin) {
-  const auto is_own = [&](RouteId route) { return origin_of(route) == origin && !run.forks.contains(route); };
-  const auto is_there = [&](const auto& fork) { return origin_of(fork.first) == origin; };
-  return std::ranges::any_of(run.routes, is_own) ||
-         (run.is_named() && run.parent == 0 && std::ranges::none_of(run.forks, is_there));
+bool is_used_by(const Run& run, OriginIndex origin) {
+  return std::ranges::any_of(
+      run.routes, [&](RouteId route) { return origin_of(route) == origin && !run.forks.contains(route); });
 }
 
-// The newest from the run on air, by the origins that speak for it if they have one.
+// Whether it names a playlist that the run sends, and that the other master lacks.
+bool adds_to(const MasterNote& master, const MasterNote& other, const Run& run) {
+  const auto names = [](const MasterPlaylist& playlist, const std::string& path) {
+    return std::ranges::count(playlist.variants, path, &ListedRendition::path) > 0 ||
+           std::ranges::count(playlist.alternatives, path, &ListedRendition::path) > 0;
+  };
+  return std::ranges::any_of(run.feeds, [&](const auto& feed) {
+    return names(master.playlist, feed.first) && !names(other.playlist, feed.first);
+  });
+}
+
+// The newest from the run on air, by the origins that its run uses if they have one.
 const MasterNote* chosen_master(const ChannelDraft& channel) {
   const Run* air = channel.air();
   if (air == nullptr) return nullptr;
@@ -35,10 +43,18 @@ const MasterNote* chosen_master(const ChannelDraft& channel) {
   for (const OriginIndex origin : kEveryOrigin) {
     const MasterNote* received = master_for(channel, air->label, origin);
     if (received == nullptr) continue;
-    const std::tuple rank(received->label == air->label, speaks_for(*air, origin), received->sent);
+    const std::tuple rank(received->label == air->label, is_used_by(*air, origin), received->sent);
     if (best != nullptr && rank <= best_rank) continue;
     best = received;
     best_rank = rank;
+  }
+  if (best == nullptr || !air->is_named()) return best;
+  // One at another origin may be a second encoder's, unless the run's playlists bear it out.
+  for (const OriginIndex origin : kEveryOrigin) {
+    const MasterNote* received = master_for(channel, air->label, origin);
+    if (received != nullptr && received->label == air->label && received->sent > best->sent &&
+        adds_to(*received, *best, *air))
+      best = received;
   }
   return best;
 }
