@@ -152,8 +152,9 @@ class Reading {
   // It lacks nothing, and waits for its place, for what its rendition must list first, or for the run before.
   bool awaits_its_turn(const Cell* cell) const {
     const Run* air = channel_.air();
-    return cell != nullptr && cell->bytes && air != nullptr && !channel_.note.periods.empty() &&
-           (air == &run_ || (run_.is_named() && follows(run_, *air)));
+    if (cell == nullptr || !cell->bytes) return false;
+    if (air == &run_) return !channel_.note.periods.empty();
+    return run_.is_named() && (air == nullptr || follows(run_, *air));
   }
 
   // Only while the run goes on sending. Otherwise what the cell waits for may be waiting behind this reply.
