@@ -148,6 +148,11 @@ TEST(RareBroadcasts, AnUnnamedRunsFirstSegmentIsNotRefusedOnAHealthyNetwork) {
         << seed;
 }
 
+// Each lists one segment, of renditions that the other does not.
+TEST(RareBroadcasts, TwoShortUnnamedProcessesAreToldApartByTheirInitSegments) {
+  EXPECT_EQ(Broadcast(500007784, kSettings.at("ordinary"), false).findings.wrong, std::set<std::string>());
+}
+
 // With no dates, its first playlist is that of one that began later and counts from the same number.
 TEST(RareBroadcasts, AVariantThatIsFirstHeardSecondsLateIsNumberedLikeTheOthers) {
   for (const int seed : {204001946, 7101385, 7102473, 7105399, 7108209, 7110052, 7112694, 7201438, 7202404})

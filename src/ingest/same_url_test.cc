@@ -127,6 +127,19 @@ TEST_F(SameUrl, ASenderThatIsHalfASegmentBehindDoesNotBeginTheRunAgain) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6");
 }
 
+// One process sends the same, if its other rendition is a segment late.
+TEST_F(SameUrl, TwoShortProcessesMayListNoRenditionInCommon) {
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n");
+  Encoder other = b.as("");
+  other.name = "w";
+  broadcast({a.as("")}, 0, 1);
+  wait(2s);
+  broadcast({other}, 0, 1);
+  wait(10s);
+  KNOWN_ISSUE("unnamed-first-segment-refused", { EXPECT_THAT(listed(0), HasSubstr("| b0")); });
+}
+
 // Two copies that have an init segment each send the same, if one loses its first segment and playlist.
 TEST_F(SameUrl, TheInitSegmentOfAProcessThatListedNothingIsNotTakenForTheNextOnes) {
   send_init(a);
