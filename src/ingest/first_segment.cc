@@ -52,6 +52,24 @@ void drop_written_over(ChannelDraft& channel, const Place& place) {
     channel.edit_name(place.run.label, cell.segment.path).files = std::move(kept);
 }
 
+const File* overtaken_init(const ChannelDraft& channel, const Place& place) {
+  const Run& run = place.run;
+  const std::string& path = place.cell.segment.init_path;
+  const Run* before = run.parent == 0 && !path.empty() ? life_before(channel, run) : nullptr;
+  const NameNote* name = before == nullptr ? nullptr : channel.name(run.label, path);
+  if (name == nullptr) return nullptr;
+  const File* first = nullptr;
+  for (const File& file : name->files) {
+    if (file.times.latest > last_progress(*before) + place.feed.segment / 2 &&
+        (first == nullptr || file.times.latest < first->times.latest))
+      first = &file;
+  }
+  return first != nullptr && first->times.latest >= run.first_listed &&
+                 first->times.latest < run.first_listed + std::min(2 * kDoubt, place.feed.segment / 2)
+             ? first
+             : nullptr;
+}
+
 bool awaits_own_files(ChannelDraft& channel, const Place& place, const File& segment,
                       const Table<File>& shared) {
   const Run& run = place.run;

@@ -9,6 +9,9 @@ namespace tidewave::ingest::named {
 // Forgets what a process has left under the cell's name that died before it had listed anything.
 void drop_written_over(ChannelDraft& channel, const Place& place);
 
+// The init segment with which the run began again, if only its first playlist and segment came before that.
+const File* overtaken_init(const ChannelDraft& channel, const Place& place);
+
 // Whether a request that is on its way may yet show that these files and the cell are not one process's.
 bool awaits_own_files(ChannelDraft& channel, const Place& place, const File& segment,
                       const Table<File>& shared);

@@ -302,6 +302,9 @@ std::vector<const File*> shared_uploads(ChannelDraft& channel, const Place& plac
     const auto began_it = [&](const File* file) {
       return ended < file->times.latest && file->times.latest < place.run.first_listed;
     };
+    const File* overtaken = path == place.cell.segment.init_path ? overtaken_init(channel, place) : nullptr;
+    if (overtaken != nullptr)
+      std::erase_if(uploads, [&](const File* file) { return file->times.latest < overtaken->times.latest; });
     if (std::ranges::any_of(uploads, began_it))
       std::erase_if(uploads, [&](const File* file) { return file->times.latest < ended; });
     // Processes in between may have died before their first segment.
@@ -370,7 +373,11 @@ void bind(ChannelDraft& channel, const Place& place) {
   if (file == nullptr) return;
   Table<File> shared;
   for (const std::string_view path : shared_paths(place.cell.segment)) {
-    const File* found = shared_file_of(channel, place, path, shared_uploads(channel, place, path), *file);
+    const bool is_first_init =
+        path == place.cell.segment.init_path && place.sequence() == place.run.first_sequence;
+    const File* found = is_first_init ? overtaken_init(channel, place) : nullptr;
+    if (found == nullptr)
+      found = shared_file_of(channel, place, path, shared_uploads(channel, place, path), *file);
     if (found == nullptr) return;
     shared.emplace(path, *found);
   }

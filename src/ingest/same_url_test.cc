@@ -97,6 +97,28 @@ TEST_F(SameUrl, AFirstSegmentWaitsForTheInitSegmentThatItHasOvertaken) {
   }
 }
 
+// As through a proxy, each upload begins only after the one that has overtaken it.
+TEST_F(SameUrl, EachProcessGetsItsOwnInitSegmentThoughItsRequestsComeLastFirst) {
+  for (const OriginIndex origins : {1, 3}) {
+    channel = fmt::format("by{}", origins);
+    send_init(a);
+    broadcast({with_init(a)}, 0, 3);
+    for (const std::string life : {"b", "c", "d"}) {
+      const Encoder next = with_init(a.holding(life));
+      wait(2500ms);
+      const auto reply = start_list(next, 0);
+      next.at(1 % origins).upload(0);
+      wait(150ms);
+      send_init(next.at(2 % origins));
+      EXPECT_EQ(await(reply).status, 200);
+      EXPECT_EQ(last_init(), life);
+    }
+    EXPECT_TRUE(broadcast({with_init(a.holding("d"))}, 1, 3));
+    EXPECT_EQ(listed(0), "a0 a1 a2 | b0 | c0 | d0 d1 d2");
+    EXPECT_EQ(last_init(), "d");
+  }
+}
+
 TEST_F(SameUrl, ALateFirstSegmentAndItsRetriedPlaylistAreNoRestart) {
   wait(2s);
   EXPECT_EQ(a.list(0), 202);
