@@ -15,27 +15,27 @@
 - Such a run takes over all init segments and keys of the runs that it continues, and those sent since. If it is under a segment late, the segment before it need not have been listed.
 - Behind a proxy it is in doubt only if the run before was. It leaves out just the numbers that a dead process had time to make, which is none if it is under a segment late.
 - Behind a proxy a run outlasts lost playlists by the same proof as elsewhere, less the 30 s for which its last playlist may have been held.
-- A new run's renditions took their numbering from the last run one by one, and could differ for good if one's first playlists were lost. They now follow the first.
+- A new run's renditions took their numbering from the last run one by one, and could differ for good if one's first playlists were lost. They now follow the first, and behind a proxy always.
 
 **Figures.** From two throwaway generators, with the same seeds before and after.
 
 | Broadcasts | Wrong or incomplete before | After |
 |---|---|---|
 | 600 healthy ones behind a proxy, with ads up to 1.5 s late | 600 | 0 |
-| 600 with no proxy, which add replaced init segments, rings, copies, a dead origin or a lost playlist | 215 | 74 |
+| 600 with no proxy, which add replaced init segments, rings, copies, a dead origin or a lost playlist | 215 | 70 |
 | 300 rough ones whose restarts keep their playlist: no fault | 8 | 8 |
 | The same, on a bad link | 30 | 29 |
-| The same, behind a proxy that holds requests up | 30 | 12 |
+| The same, behind a proxy that holds requests up | 30 | 3 |
 
-Most of the 74 are [rings whose playlists overtake their segments](bug-last-turn-of-a-ring.md), or the lost playlist below. The last three rows show that restarts which keep their playlist are still served badly
+Most of the 70 are [rings whose playlists overtake their segments](bug-last-turn-of-a-ring.md), or the lost playlist below. The last three rows show that restarts which keep their playlist are still served badly
 in crash loops. Of those that we read, a restart that lost its init segment got the old one, or renditions whose first playlists came from different processes were misaligned.
 
 | Tried | Why not |
 |---|---|
 | No doubt at all behind a proxy | A dead process's segment was listed in 3 of the 300 |
-| Let the run go on, if the discontinuity is under a segment late | The 74 fell to 39, but quick restarts became one run, and the three last rows rose to 16, 44 and 13 |
+| Let the run go on, if the discontinuity is under a segment late | The second row fell to 39, but quick restarts became one run, and the next two rose to 16 and 44 |
 
-**Tests.** `Unnamed.AnInitSegmentMayChangeAt*`, `APlaylistMayBeLostJustBefore*`, `ARestartsRenditionsCountAlike*` and five of `BehindAProxy*`, which failed without the fix.
+**Tests.** `Unnamed.AnInitSegmentMayChangeAt*`, `APlaylistMayBeLostJustBefore*`, `ARestartsRenditionsCountAlike*` and six of `BehindAProxy*`, which failed without the fix.
 
 ## What is left
 

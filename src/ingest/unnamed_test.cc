@@ -497,6 +497,27 @@ TEST_F(Unnamed, BehindAProxyANumberThatTheProcessBeforeHadTimeToMakeIsLeftOut) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | b4 b5 b6");
 }
 
+TEST_F(Unnamed, BehindAProxyARestartsRenditionsCountAlikeThoughTheLastRunsDidNot) {
+  Encoder other{.rig = this, .name = "w"};
+  a.tags[2] = other.tags[3] = "#EXT-X-DISCONTINUITY";
+  other.first = 1;
+  for (int number = 0; number < 5; ++number) {
+    wait(number == 2 ? 2500ms : 2s);
+    push_from("192.0.2.1", true, a, number);
+    push_from("192.0.2.1", true, other, number + 1);
+  }
+  other = b.holding("x");
+  other.name = "w";
+  for (int number = 0; number < 26; ++number) {
+    wait(2s);
+    for (const Encoder& encoder : {b, other}) push_from("192.0.2.1", true, encoder, number);
+  }
+  const auto last = [&](int track) { return event().tracks.at(track)->next - 1; };
+  EXPECT_THAT(listed(0), EndsWith("b25"));
+  EXPECT_THAT(listed(1), EndsWith("x25"));
+  EXPECT_EQ(last(0), last(1));
+}
+
 // No restart counts so far, even if the proxy had held the run's last playlist up for 30 s.
 TEST_F(Unnamed, BehindAProxyARunOutlastsLostPlaylistsOnceItIsOldEnough) {
   for (const int first : {0, 1'800'000'000}) {
