@@ -1,0 +1,34 @@
+// The nodes hear an edge, but the name that viewers are given for it leads nowhere.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Cluster } from "../end_to_end/support/cluster.mjs";
+import { RandomChannel, ask } from "../end_to_end/support/edge.mjs";
+import { knownIssue } from "../end_to_end/support/known_issue.mjs";
+import { until } from "../end_to_end/support/process.mjs";
+
+knownIssue("edge-cut-off-from-viewers", async (t) => {
+  const deadEnd = createServer((connection) => connection.destroy());
+  await once(deadEnd.listen(0, "127.0.0.1"), "listening");
+  t.after(() => deadEnd.close());
+  const { port } = /** @type {import("node:net").AddressInfo} */ (deadEnd.address());
+  const cluster = await Cluster.start(t, {
+    shields: 1,
+    edges: 2,
+    init: ["--routers", "1"],
+    prepare: async ({ config }) => {
+      const text = await readFile(config, "utf8");
+      await writeFile(config, text.replace('name = "edge-1"', `$&\npublic_url = "http://127.0.0.1:${port}"`));
+    },
+  });
+  await RandomChannel.start(cluster);
+  const master = `${cluster.routers[0].url}/live/match/master.m3u8`;
+  await until("a redirect", async () => (await ask(master)).headers.location);
+  const arrivals = [];
+  for (; arrivals.length < 60; await sleep(50))
+    arrivals.push(await ask(`${(await ask(master)).headers.location}`).then(Boolean, () => false));
+  assert.equal(arrivals.slice(-20).filter((arrived) => !arrived).length, 0, "newcomers were sent nowhere");
+});
