@@ -35,7 +35,9 @@ Promise 3 needs nothing new. A release is an entry like any other, so a playlist
 So the guard of 1 s has lost its margin under a fault, which is the README's `late-release`. The timeline has one or two more entries for each round. A stolen relay can delay its own site's playlists by 2 s, and no other's.
 Edges of 198580a cannot read a release, so that build must not share a cluster at format 4 with this one.
 
-With `delta = "200ms"`, one real run each, the p99 fell from 934 to 721 ms in `faulty-relay`, from 895 to 786 in `slow-everything` and from 842 to 778 in `slow-shield`, and playlists waited no longer. It is not the default yet.
+With `delta = "200ms"`, one real run each, the p99 fell from 934 to 721 ms in `faulty-relay`, from 895 to 786 in `slow-everything` and from 842 to 778 in `slow-shield`, and playlists waited no longer.
+It was not made the default. With it, 15 small scenarios held with no allowance, and so did 750 seeds of the simulator. But a channel keeps its `delta` while it has any event, so those that run through an upgrade would still miss the guard.
+And with shields 80 ms from both tiers, 12,810 requests of 26,502 were held, against 4,604 of 27,000, for a p99 of 789 ms from publication against 916. The planted bugs were not run with it.
 
 **What failed.**
 

@@ -21,3 +21,8 @@ over 10 s before the last begin anew, once the last have lapsed.
 **After a restart it came back,** as a tester of the core found. A relay's poll that a cut had held up carried figures of an edge's *earlier* process, which passed for a new one at the age that they claimed. So a sound router sent
 newcomers to edges that had been dead for 5 s, in 3 of 6 rounds. Now a node also keeps the last figures of four earlier processes, for 5 minutes, and bounds each by its own. Dropping them outright was not safe:
 processes have no order, so the one that lives can be taken for the earlier. A node that never heard a process still believes it for a second. The test is `Tables.NorDoThoseOfAnEarlierProcess`.
+
+## What is left
+
+This is `dead-edge-counts-too-long`, found by a tester of the promises, who saw a redirect 1,025 ms after the death. Figures count for five periods of 90 ms and a slack of 600 ms, and a node looks at them only when a table comes.
+Less slack was not tried. It is the time that a live edge's figures have for their way to the origins and back, so it would drop live edges that are far away or behind a slow link.

@@ -16,3 +16,5 @@ A server cannot make it hold more. An older start or a longer playlist changes h
 and was not built. With [floating addresses](../docs/deployment.md#failover) another machine answers within 2 s, which can spare a player the second wait, but not the first.
 
 **Tests.** `hang-under-newcomers` and `hang-two-edges` of `simulate_overload`, which stall in 12 and 20 of 20 seeds.
+
+A tester of the promises also saw stalls of 0.5 to 1.3 s in sessions that met one silent edge, and one or two that were cut off and held their request for 0.9 to 1.9 s before they closed. The sum is the same, and no test plays it.

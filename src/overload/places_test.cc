@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "support/known_issue.h"
 
 namespace tidewave::overload {
 namespace {
@@ -57,6 +58,17 @@ class Tables : public testing::Test {
   std::size_t bytes_to_first_edge_ = 0;
   Instant now_{100s};
 };
+
+TEST_F(Tables, ADeadEdgeDropsOutWithinASecond) {
+  build(1, 3);
+  run(1s);
+  free_[1].reset();
+  run(1s);
+  KNOWN_ISSUE("dead-edge-counts-too-long", {
+    EXPECT_EQ(free_in(router_), 20);
+    EXPECT_LE(router_.lifetime(), 1s);
+  });
+}
 
 TEST_F(Tables, NewsReachesEverybodyWithinHalfASecondAndADeadEdgeDropsOut) {
   build(2, 3);

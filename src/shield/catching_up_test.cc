@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cache/tree.h"
+#include "support/known_issue.h"
 
 namespace tidewave::cache {
 namespace {
@@ -55,6 +56,29 @@ TEST_F(CatchingUp, ASnapshotMayTakeAsLongAsItMoves) {
 TEST_F(CatchingUp, ASnapshotMayBeOfAnySize) {
   pad_timeline(Call().max_reply_size);
   EXPECT_TRUE(is_ready_within(300ms, 100ms));
+}
+
+// Entries come at 160 KB/s, as with 500 channels, and its link carries six times that.
+TEST(AnEdgeOnANarrowLink, CatchesUpWithABusyTimeline) {
+  Tree tree(1, 2, 1);
+  Tree::EdgeNode& edge = tree.edges[0];
+  tree.broadcast.publish();
+  const auto commit = [&] {
+    const timeline::Master master{.variants = {{0, 1, std::string(64'000, 'x')}}};
+    tree.broadcast.commit({{std::string(Broadcast::kChannel), timeline::SetMaster{master}}});
+    tree.world.run_for(400ms);
+  };
+  const auto pipe = std::make_shared<sim::Pipe>(sim::Pipe{1e6});
+  for (Tree::ShieldNode& shield : tree.shields) tree.world.link(shield.host, edge.host).pipe = pipe;
+  edge.host.kill();
+  for (int entry = 0; entry < 4; ++entry) commit();
+  tree.restart(edge);
+  int stale = 0;
+  for (int entry = 0; entry < 100; ++entry) {
+    commit();
+    stale += entry >= 25 && edge.follower.age().value_or(1h) > kCutOffAge ? 1 : 0;
+  }
+  KNOWN_ISSUE("backlog-fills-a-narrow-link", { EXPECT_EQ(stale, 0); });
 }
 
 TEST(Snapshots, AreLimitedAboveWhatTheSettingsAllow) {
