@@ -17,13 +17,15 @@ class StoppedVariants : public testing::TestWithParam<std::tuple<std::string, st
  protected:
   Script rest() const { return {std::get<0>(GetParam()), std::get<1>(GetParam())}; }
   static double offset() { return std::get<2>(GetParam()); }
+  // Until the backup's video has gone on past the time when the main's was due, both may only be late.
+  static Duration takeover() { return 8s + 2s + std::max(from_seconds(offset()), Duration(800ms)); }
   static std::string last_of_backup() { return fmt::format("backup.1:v:{:g}", offset() + 28); }
 };
 
 TEST_P(StoppedVariants, MakeTheMainGiveWayInTime) {
   play("main.1", 0, {rest(), {"v", "2*4"}});
   play("backup.1", offset(), {rest(), {"v", "2*15"}});
-  wait(8s + 2s + 800ms + 300ms);
+  wait(takeover() + 300ms);
   EXPECT_THAT(listing("v"), ContainsRegex("main.1:v:6 (gap )?\\| backup.1"));
   finish();
   EXPECT_THAT(listing("v"), ContainsRegex("^[^|]*\\|[^|]*$"));
@@ -68,7 +70,7 @@ TEST_P(StoppedVariants, MakeTheMainGiveWayThoughItsSoundIsAVariantToo) {
       "#EXT-X-STREAM-INF:BANDWIDTH=1,CODECS=\"mp4a.40.2\",AUDIO=\"a\"\na.m3u8\n";
   play("main.1", 0, {{"a", rest().lengths}, {"v", "2*4"}});
   play("backup.1", offset(), {{"a", rest().lengths}, {"v", "2*15"}});
-  wait(8s + 2s + 800ms + 300ms);
+  wait(takeover() + 300ms);
   EXPECT_THAT(listing("v"), ContainsRegex("main.1:v:6 (gap )?\\| backup.1"));
   finish();
   EXPECT_THAT(listing("v"), ContainsRegex("^[^|]*\\|[^|]*$"));
