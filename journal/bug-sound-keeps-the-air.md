@@ -14,10 +14,18 @@ A variant with only sound does not count. The first fix counted it, and so misse
 
 A backup whose only video so far is a short first segment is alive for as long as its tag says, up to 10 s. A simulated broadcast had ended its event just before such a backup's second segment.
 
+**Regressions of that fix,** found by a tester of ingest, and mended.
+
+| What showed | Cause | Fix |
+|---|---|---|
+| With one long GOP in both encoders, the air went to the backup and back, and a video segment was lost | The backup was not yet overdue itself, and took over with its sound | It needs a whole segment of pictures that came after the main's was due. So a backup that is 1.6 s behind takes over 0.8 s later than the first tests demanded. Until then it sends what one does that is late with the main, and those tests were changed |
+| On a channel with only sound, a playlist that had stopped kept the backup off the air | Any track that was not known to be sound counted as pictures | Only the variants of the run's own master count, and all of them if none has pictures. That also covers radio with subtitles, and ffmpeg's master in a run with no video |
+
 **Not changed.** A source that lists `EXT-X-GAP` is alive: it says that there is nothing to show, and a backup of the same input usually says the same. `tidewave switch` overrules it.
 Rows still set the time of silence where the variants have not stopped, so that little else moves: 15 of 1,500 varied broadcasts are listed otherwise than before, and none wrongly.
 
-**Tests.** `StoppedVariants.*`, with audio and subtitles in both cuts. Those with the video's cuts failed before, and so did all that end the event. Seed 42001218 of `RareVariedBroadcasts.*`.
+**Tests.** `StoppedVariants.*`, with audio and subtitles in both cuts. Those with the video's cuts failed before, and so did all that end the event. `OnlySound.*`. Seed 42001218 of `RareVariedBroadcasts.*`.
 
-**Cost.** Video that is 0.8 s late beside punctual audio now brings the backup on, as it did beside audio with cuts of its own. If the main dies and the backup has only sound, viewers get nothing.
+**Cost.** Video that is 0.8 s late beside punctual audio now brings the backup on, as it did beside audio with cuts of its own. If a whole main dies and the backup has only sound, viewers get nothing.
+If both are late together and the backup is ahead, it takes over once, and the time of the wait is listed twice.
 A backup that dies after its first segment can delay the end by up to 10 s.

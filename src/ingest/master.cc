@@ -60,10 +60,11 @@ const MasterNote* chosen_master(const ChannelDraft& channel) {
 }
 
 // A URL on another host may lead into the packager's folders: the longest path that it ends with is meant.
-Track* track_of(ChannelDraft& channel, const ListedRendition& rendition) {
+template <class Channel>
+auto* track_of(Channel& channel, const ListedRendition& rendition) {
   const std::string_view url = rendition.url_path;
   for (std::size_t slash = url.find('/'); slash != std::string_view::npos; slash = url.find('/', slash + 1)) {
-    if (Track* track = find_note(channel.tracks, url.substr(slash + 1))) return track;
+    if (auto* track = find_note(channel.tracks, url.substr(slash + 1))) return track;
   }
   return find_note(channel.tracks, rendition.path);
 }
@@ -207,6 +208,26 @@ void classify_tracks(ChannelDraft& channel) {
       track->bandwidth = variant.bandwidth;
     }
   }
+}
+
+std::set<const Track*> main_variants(const ChannelDraft& channel, const Run& run) {
+  const MasterNote* newest = nullptr;
+  for (const OriginIndex origin : kEveryOrigin) {
+    const MasterNote* received = master_for(channel, run.label, origin);
+    if (received != nullptr && (newest == nullptr || received->sent > newest->sent)) newest = received;
+  }
+  std::set<const Track*> tracks;
+  if (newest == nullptr) return tracks;
+  // A ladder's name begins with its video codecs.
+  const auto is_sound = [](const ListedRendition& variant) { return variant.ladder.starts_with('/'); };
+  const bool has_video = std::ranges::any_of(newest->playlist.variants, [&](const ListedRendition& variant) {
+    return !is_sound(variant) && !variant.ladder.starts_with("unknown");
+  });
+  for (const ListedRendition& variant : newest->playlist.variants) {
+    const Track* track = track_of(channel, variant);
+    if (track != nullptr && !(has_video && is_sound(variant))) tracks.insert(track);
+  }
+  return tracks;
 }
 
 // Only a named run's master is known to be its own.

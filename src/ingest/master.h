@@ -15,6 +15,10 @@ bool is_ahead_of_its_master(const Fact& fact, const Notes& notes);
 // Gives each track the ladder and bandwidth that the packager's master has for it.
 void classify_tracks(ChannelDraft& channel);
 
+// The variants of the run's own master, less those with only sound if others have pictures. ffmpeg offers its
+// audio group's playlist as a variant too.
+std::set<const Track*> main_variants(const ChannelDraft& channel, const Run& run);
+
 // Whether the run on air has another codec than the event's sessions were offered.
 bool brings_another_codec(ChannelDraft& channel);
 

@@ -4,55 +4,68 @@
 
 #include "ingest/families.h"
 #include "ingest/limits.h"
+#include "ingest/master.h"
 
 namespace tidewave::ingest {
 namespace {
 
+std::vector<std::pair<const Track*, const Feed*>> picture_feeds(const ChannelDraft& channel, const Run& run) {
+  const std::set<const Track*> variants = main_variants(channel, run);
+  std::vector<std::pair<const Track*, const Feed*>> feeds;
+  for (const auto& [path, feed] : run.feeds) {
+    const Track& track = channel.tracks.at(path);
+    if (variants.contains(&track)) feeds.emplace_back(&track, &feed);
+  }
+  return feeds;
+}
+
+StreamClock air_silent_at(const ChannelDraft& channel) {
+  return channel.air() == nullptr ? kNever : pictures_silent_at(channel, *channel.air());
+}
+
 bool have_stopped_before_rows(ChannelDraft& channel) {
-  const Run* air = channel.air();
-  const StreamClock silent_at = air == nullptr ? kNever : pictures_silent_at(channel, *air);
+  const StreamClock silent_at = air_silent_at(channel);
   return silent_at + kSlack < channel.note.silent_at && channel.reached(silent_at);
 }
 
 }  // namespace
 
-// A ladder's name begins with its video codecs.
-bool has_pictures(const Track& track) {
-  return !track.is_alternative && !track.ladder.starts_with('/');
-}
-
 StreamClock pictures_silent_at(const ChannelDraft& channel, const Run& run) {
-  const auto is_pictures = [&](const auto& each) { return has_pictures(channel.tracks.at(each.first)); };
-  if (!run.heard || std::ranges::all_of(run.feeds, is_pictures)) return kNever;
-  const bool has_none = lacks_variants(channel, run);
+  const auto feeds = picture_feeds(channel, run);
+  if (!run.heard || feeds.size() == run.feeds.size()) return kNever;
   StreamClock due = kLongAgo;
-  for (const auto& [path, track] : channel.tracks) {
-    if (!has_pictures(track)) continue;
-    if (const Feed* feed = find_note(run.feeds, path)) due = std::max(due, feed->fed + feed->target);
-    if (has_none) due = std::max(due, first_playlist_due(channel, run, path));
+  for (const auto& [track, feed] : feeds) due = std::max(due, feed->fed + feed->target);
+  if (feeds.empty()) {
+    const std::set<const Track*> variants = main_variants(channel, run);
+    for (const auto& [path, track] : channel.tracks) {
+      if (variants.contains(&track)) due = std::max(due, first_playlist_due(channel, run, path));
+    }
   }
   return due == kLongAgo ? kNever : due + kSilence;
 }
 
 bool has_only_sound(const ChannelDraft& channel, const Run& run, FamilyId family, Position from) {
   return pictures_silent_at(channel, run) <= channel.now() &&
-         std::ranges::none_of(run.feeds, [&](const auto& each) {
-           const Track& track = channel.tracks.at(each.first);
-           return has_pictures(track) && track.family == family && each.second.high >= from;
+         air_silent_at(channel) + kPatience > channel.note.silent_at &&
+         std::ranges::none_of(picture_feeds(channel, run), [&](const auto& each) {
+           return each.first->family == family && each.second->high >= from;
          });
 }
 
-bool has_fallen_silent(ChannelDraft& channel) {
-  return channel.reached(channel.note.silent_at) || have_stopped_before_rows(channel);
+// Two encoders of one input are late together. What came before the other's was due may be its last again.
+bool has_outlived_pictures(ChannelDraft& channel, const Run& run) {
+  return have_stopped_before_rows(channel) &&
+         std::ranges::any_of(picture_feeds(channel, run), [&](const auto& each) {
+           const Cell* newest = find_note(each.second->cells, each.second->high);
+           return newest != nullptr && newest->is_whole() &&
+                  newest->listed + kSilence > air_silent_at(channel);
+         });
 }
 
 UploadTime last_made(ChannelDraft& channel) {
   if (!have_stopped_before_rows(channel)) return channel.note.made_by;
-  const Run& air = *channel.air();
-  UploadTime made = air.first_listed;
-  for (const auto& [path, feed] : air.feeds) {
-    if (has_pictures(channel.tracks.at(path))) made = std::max(made, feed.made);
-  }
+  UploadTime made = channel.air()->first_listed;
+  for (const auto& [track, feed] : picture_feeds(channel, *channel.air())) made = std::max(made, feed->made);
   return std::min(made, channel.note.made_by);
 }
 

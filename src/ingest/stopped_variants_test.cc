@@ -77,6 +77,53 @@ TEST_P(StoppedVariants, MakeTheMainGiveWayThoughItsSoundIsAVariantToo) {
   EXPECT_THAT(listing("v"), EndsWith(last_of_backup()));
 }
 
+TEST_P(StoppedVariants, ChangeNothingIfTheyAreLateInBothSources) {
+  for (const auto& [run, from] : {std::pair{"main.1", 0.0}, {"backup.1", offset()}})
+    play(run, from,
+         {{rest().name, "2*15"}, {.name = "v", .lengths = "2*15", .held = {from + 9.9, from + 15}}});
+  wait(30100ms);
+  EXPECT_THAT(listing("v"), ContainsRegex("^(main.1:v:[0-9]+ ?){15}$"));
+}
+
+class OnlySound : public testing::Test, public ScriptedRuns {
+ protected:
+  static constexpr std::string_view kSound = "#EXT-X-STREAM-INF:BANDWIDTH=1,CODECS=\"mp4a.40.2\"\na.m3u8\n";
+};
+
+TEST_F(OnlySound, IsNotJudgedByAPlaylistThatItsMasterDoesNotName) {
+  master = fmt::format("#EXTM3U\n{}", kSound);
+  play("main.1", 0, {{"a", "2*8"}, {"v", "2*2"}});
+  play("backup.1", 0.5, {{"a", "2*15"}, {"v", "2*4"}});
+  finish();
+  EXPECT_THAT(listing("a"), ContainsRegex("^[^|]*main.1:a:14 \\|[^|]*backup.1:a:28.5$"));
+}
+
+TEST_F(OnlySound, GivesWayIfOnlyItsSubtitlesGoOn) {
+  master = fmt::format("#EXTM3U\n#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"s\",NAME=\"s\",URI=\"s.m3u8\"\n{}",
+                       kSound);
+  play("main.1", 0, {{"a", "2*4"}, {"s", "2*15"}});
+  play("backup.1", 0.5, {{"a", "2*15"}, {"s", "2*15"}});
+  finish();
+  EXPECT_THAT(listing("a"), EndsWith("backup.1:a:28.5"));
+}
+
+TEST_F(OnlySound, TakesOverFromAMainThatHasLongHadNoPicturesEither) {
+  play("main.1", 0, {{"a", "2*8"}, {"v", "2*3"}});
+  play("backup.1", 0.5, {{"a", "2*15"}, {"v", "2*3"}});
+  finish();
+  EXPECT_THAT(listing("a"), EndsWith("backup.1:a:28.5"));
+}
+
+TEST_F(OnlySound, StandsByThoughItIsAVariantToo) {
+  master = fmt::format("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=9,RESOLUTION=64x36\nv.m3u8\n{}", kSound);
+  play("main.1", 0,
+       {{.name = "a", .lengths = "2*15", .held = {15.9, 19.5}},
+        {.name = "v", .lengths = "2*15", .held = {15.9, 19.5}}});
+  play("backup.1", 0.5, {{"a", "2*15"}});
+  finish();
+  EXPECT_THAT(listing("v"), ContainsRegex("^(main.1:v:[0-9]+ ?){15}$"));
+}
+
 INSTANTIATE_TEST_SUITE_P(, StoppedVariants,
                          testing::Combine(testing::Values("a", "s"), testing::Values("2*15", "1.5*20"),
                                           testing::Values(0.2, 0.9, 1.6)));
