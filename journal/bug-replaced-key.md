@@ -87,7 +87,10 @@ Found by: the sweep of `Rotations.*`. With lossy copies, 12 of 8,000 broadcasts 
 **Left: unnamed runs in lossy copies.** Of the nine, six or seven are one process that is taken for two runs, as a copy that lags by seconds has lost its first requests. Each run then knows only its own route's uploads.
 In two the copy that is ahead has listed nothing yet, and has replaced the content. A process that died before its first playlist, and its restart, send the same requests,
 and there the newest content is right (`Restarts.ARunDoesNotTakeTheInitSegmentOfOneThatJustFailed`). Applying the named rule to unnamed runs was tried, and refused that restart and healthy roaming ones.
-For the first kind a fix is left to try: merge two runs once their routes have brought the same segment.
+Merging two runs once their routes have brought the same segment was not tried.
+
+A third kind was mended. A copy that had listed nothing yet passed for a second encoder, so a content that only it brought was ignored. It now counts if that route has brought the very segment.
+If the route has only brought the content in force, the segment waits for proof. Of 12,000 fresh broadcasts, 5 were wrong before and 2 after, and no more segments were refused.
 
 **Tests.** `KeyChanges.*`, `KeyTrial.*`, `Rotations.*` and `RareRotations.*`.
 

@@ -14,6 +14,7 @@ namespace tidewave::ingest::derived {
 Route& hear(ChannelDraft& channel, const Arrival& arrival, bool is_repeat);
 // The last playlist that the feed has had by this route, if any.
 const PlaylistSummary* newest_by(const Feed& feed, RouteId route);
+bool has_brought(RouteId route, const NameNote& name, std::uint64_t checksum);
 // Whether a run has those bytes or awaits some, and not as its first, with which a restart would begin.
 bool is_from_midway(const ChannelDraft& channel, const NameNote& name, std::uint64_t checksum);
 // The sender of a request in the run's life was alive when that request's connection was opened. A connection

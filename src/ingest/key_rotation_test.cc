@@ -228,6 +228,8 @@ TEST(RareRotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
            {"that content is not known to be old, and its copy is silent for some segments", 602165},
            {"a segment comes after a later one has been listed", 300918},
            {"the first copy has replaced the content before any playlist has come", 408078},
+           {"only a copy that has listed nothing brings the second content", 651000561},
+           {"that copy has brought the segment too", 651003798},
        }) {
     for (const bool is_named : {true, false})
       EXPECT_EQ(Rotation(seed, Way::kCopies, is_named, true).play().wrong, 0) << kind;
