@@ -68,7 +68,7 @@ Sweeps of about 36,000 fresh broadcasts with all features, on several versions, 
 | An event ended between a backup's short first video and its long second | [Its tag counts](bug-sound-keeps-the-air.md) |
 
 The other six are expected failures, in `RareVariedBroadcasts.AreCarriedWholeInTheRarestCases`: three lose one segment of one rendition, two leave a variant apart from its ladder (one of them with such a loss), one is 0.58 s out of place, and one is listed after 5 s.
-So is a seventh from a later sweep, in which a stand-in lacks a date range. They were read but not traced, and no fix was tried, so one may well exist. The sweeps also showed [untrue refusals](bug-refused-while-waiting.md), which the oracle had not looked for.
+So are two from later sweeps, which failed before these fixes too: a stand-in lacks a date range, and subtitles that join are not listed. They were read but not traced, and no fix was tried, so one may well exist. The sweeps also showed [untrue refusals](bug-refused-while-waiting.md), which the oracle had not looked for.
 
 In the oldest expected failure a restart goes on air with its audio, and its first video is three times as long as the last run's. The backup takes over before that comes, so the audio gets gaps and two discontinuities.
 Until then it sends what a restart does whose video is dead, and for that the takeover is right.
