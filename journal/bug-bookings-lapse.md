@@ -8,3 +8,5 @@
 later ones count for less, and the 23 who wait are admitted. With a pause of 0.9 or 1.2 s put into the client, all 40 were admitted, and with 0.6 s, 17. That run was of a build without the two changes that were suspected.
 
 **Nothing was changed.** A longer booking would let clients that never play hold places for longer. [The manual](../docs/sessions.md#admission) now says that slow newcomers can overfill an edge.
+
+**Test.** `SessionTable.SlowNewcomersDoNotOverfillAnEdge`, marked as `bookings-lapse`, has the same counts in virtual time.

@@ -22,5 +22,6 @@ and the commands fail. On many machines nothing tells it from a stopped one, and
 Nodes of earlier releases report no port.
 
 **Test.** `safe-commands.test.mjs`: "restart begins with an origin whose port has changed", "restart tells its callers" and "no node is reloaded while a port waits".
+`new-port.test.mjs`, marked as `port-edited-while-running`, shows an edge that a SIGHUP cuts off from its only shield. The `admin_port` on many machines has no test.
 
 **Cost.** New ports for several origins or shields take a restart each, or a stop of the whole cluster.

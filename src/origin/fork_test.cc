@@ -3,6 +3,7 @@
 
 #include "origin/committed_log.h"
 #include "origin/earlier_release_fixture.h"
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -165,6 +166,39 @@ TEST_P(GivenUpAndLonger, NobodyChoosesBetweenTwoHistoriesBesideAnEmptyFolder) {
   for (std::size_t at = 0; at < kOrigins; ++at) EXPECT_FALSE(refresh(at)) << at;
   EXPECT_TRUE(lists(0, published) && host(0).disk().has_synced(segment(published - 1)));
   EXPECT_EQ(origin(2).state().chain(), its_chain_);
+}
+
+// Origin 1 starts empty just as origin 2 does, and origin 0 stands still for that moment.
+class GivenUpAndHeardFirst : public GivenUp {
+ protected:
+  void expect_the_empty_origin_to_pass_it_over(bool is_earlier_release) {
+    fork_.has_no_authors = is_earlier_release;
+    ASSERT_NO_FATAL_FAILURE(bring_it_back());
+    host(1).kill();
+    host(2).kill();
+    host(1).disk().restore({});
+    start(1);
+    std::array handlers{HearsEarlierRelease(origin(0), 2), HearsEarlierRelease(origin(1), 2)};
+    if (is_earlier_release) {
+      for (const std::size_t at : {0, 1}) host(at).serve(kPeerPort, handlers[at]);
+    }
+    host(0).pause();
+    start(2);
+    world.run_for(300ms);
+    host(0).resume();
+    world.run_for(30s);
+    EXPECT_TRUE(lists(0, published)) << summary();
+    KNOWN_ISSUE("empty-origin-takes-a-given-up-history", { EXPECT_TRUE(lists(1, published)) << summary(); });
+  }
+};
+INSTANTIATE_TEST_SUITE_P(FromABackup, GivenUpAndHeardFirst, testing::Values(3));
+
+TEST_P(GivenUpAndHeardFirst, AnEmptyOriginTakesNothingFromAnEarlierRelease) {
+  expect_the_empty_origin_to_pass_it_over(/*is_earlier_release=*/true);
+}
+
+TEST_P(GivenUpAndHeardFirst, AnEmptyOriginTakesNothingFromThisRelease) {
+  expect_the_empty_origin_to_pass_it_over(/*is_earlier_release=*/false);
 }
 
 // Origin 2 runs release 5c03064, whose checkpoints drop the authors. It is upgraded while origin 1 is far
