@@ -211,6 +211,25 @@ TEST_P(Families, ADiscontinuityInTheVideoAloneIsGivenToAll) {
   }
 }
 
+// It numbers by the clock, and keeps its URL.
+TEST_P(Families, ARestartWhoseNumbersJumpAheadIsADiscontinuityThoughTheCutsDiffer) {
+  for (const Duration dies : {12100ms, 13600ms}) {
+    channel = fmt::format("match{}", dies / 1ms);
+    const int first = 1'800'000'000;
+    start({{.name = "lo", .lengths = {2s}, .until = dies - 2s, .first = first},
+           {.name = "en", .lengths = {1500ms}, .until = dies - 1500ms, .first = first},
+           {.name = "lo", .lengths = {2s}, .from = 15s, .first = first + 15},
+           {.name = "en", .lengths = {1500ms}, .from = 15s, .first = first + 15}});
+    wait(31s);
+    for (const std::string name : {"lo", "en"}) {
+      EXPECT_THAT(listed(id_of(name)), testing::ContainsRegex("\\| (gap )*" + name + ":1800000015:"))
+          << channel;
+      EXPECT_EQ(std::ranges::count(listed(id_of(name)), '|'), 1) << channel;
+    }
+    kill();
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, Families, testing::Bool());
 
 }  // namespace
