@@ -13,4 +13,4 @@ It filled the time with gaps, and the video then followed it.
 
 **Cost.** An outage in which all renditions lose a whole window of playlists now becomes a discontinuity, as with equal cuts.
 
-**Limit.** Audio waits 2.5 s at a hole. If the video's first segment comes later than that, the gaps are still listed with no discontinuity. A new number in the URL at each start avoids it.
+**Limit.** Audio waits 2.5 s at a hole. If the video's first segment comes later than that, by our reading the gaps are still listed with no discontinuity. A new number in the URL at each start avoids it.

@@ -41,6 +41,9 @@ in crash loops. Of those that we read, a restart that lost its init segment got 
 
 `unnamed-late-discontinuity`: a segment that is first listed before a late discontinuity belongs to neither run. Only the second attempt above mended that.
 
+`unnamed-crash-loops`: the last three rows above, and seed 610000263 of the rough proxy setting, which was wrong before these changes too. There a rendition that had nothing listed from the first process
+begins with the last one's segment beside the first one's, and stays a number ahead. Its cause was not traced, and no fix was tried.
+
 `unnamed-gap-behind-proxy` has two twins:
 
 - A discontinuity that is a segment late. A process makes one more segment, which the proxy holds, and dies. The next keeps the playlist, and loses its first segment.

@@ -227,6 +227,12 @@ TEST(RareBroadcasts, AnUnnamedRestartBehindAProxyIsListedRightOrNotAtAll) {
     EXPECT_EQ(Broadcast(seed, kSettings.at("proxy"), false).findings.wrong, std::set<std::string>()) << seed;
 }
 
+// One rendition had nothing listed from the first process, and the next ones were refused.
+TEST(RareBroadcasts, AnUnnamedCrashLoopLeavesItsRenditionsInStep) {
+  const Broadcast broadcast(610000263, kSettings.at("proxy"), false);
+  KNOWN_ISSUE("unnamed-crash-loops", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+}
+
 TEST(RareBroadcasts, AnEndWaitsForANamedRunThatALateOneHoldsUp) {
   EXPECT_EQ(Broadcast(111501649, kSettings.at("badlink"), true).findings.wrong, std::set<std::string>());
 }
