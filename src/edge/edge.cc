@@ -190,8 +190,7 @@ class RunningEdge final : public Edge {
     } else if (decision_.is_short && !was_short) {
       log::warn("this edge has more viewers than it can serve", {{"limit", to_string(decision_.tightest())}});
       report(now);
-    } else if ((decision_.is_short || decision_.is_delayed || decision_.late_viewers > 0 || late_fills_ ||
-                ceiling().automatic != 0) &&
+    } else if ((decision_.is_short || decision_.is_delayed || late_fills_ || ceiling().automatic != 0) &&
                now - reported_at_ >= kReportPeriod) {
       report(now);
     }
@@ -252,7 +251,7 @@ class RunningEdge final : public Edge {
     reported_at_ = now;
     follower_.report({configuration_->name, configuration_->site, decision_.strained || late_fills_,
                       watched_.ladder(state_, now), site_.edges_in_site(), late_fills_, decision_.is_short,
-                      decision_.is_delayed, decision_.late_viewers});
+                      decision_.is_delayed});
   }
 
   void consider_closing(Instant now) {

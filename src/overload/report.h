@@ -27,8 +27,7 @@ struct Report {
   std::uint32_t site_edges = 0;  // How many edges the site has.
   bool late_fills = false;       // The strain is on the links above the edge.
   bool is_short = false;  // It has more viewers than it can serve, though the rest of its site may have room.
-  bool is_delayed = false;         // Its last few deliveries were late.
-  std::uint32_t late_viewers = 0;  // Only if they are most of its viewers, and too few to judge its link by.
+  bool is_delayed = false;  // Its last few deliveries were late.
 
   bool operator==(const Report&) const = default;
 };

@@ -21,11 +21,6 @@ class VoteWindow {
     const Votes votes = latest(now, fewest).votes;
     return votes.count() >= fewest ? votes.queued / votes.count() : 0;
   }
-  // All of the last kTrendWindow, if they are too few for queued_share(), and otherwise none.
-  Votes too_few(Instant now) const {
-    const Votes votes = latest(now, kFewestVotes).votes;
-    return votes.count() < kFewestVotes ? votes : Votes{};
-  }
   // The window's present length.
   Duration span(Instant now) const { return now - latest(now, kFewestVotes).at; }
 

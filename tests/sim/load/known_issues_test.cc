@@ -26,9 +26,8 @@ const Names kSuddenLoss{"halve-small-site", "halve-site-link", "halve-twice-link
 const Names kUnknownLink{"stay-full-site",   "stay-full-edge",  "crowd-link",  "cold-crowd-link",
                          "audio-crowd-link", "audio-ramp-link", "link-widens", "pause"};
 const Names kHungEdge{"lose-edge-processor", "lose-edge-link"};
-const Names kTinySite{"halve-tiny-site"};
 const Names kGuests{"guests"};
-const Names kDelays{"longer-path", "hiccup", "hiccup-small", "congested-provider", "delay-tiny-site"};
+const Names kDelays{"longer-path", "hiccup", "hiccup-small", "congested-provider"};
 
 void expect_no_allowance_needed(const Names& names) {
   for (const std::string_view name : names) {
@@ -47,7 +46,7 @@ void expect_no_miss(std::string_view name) {
 
 TEST(EveryAllowance, HasAStrictForm) {
   std::set<std::string_view> strict;
-  for (const Names& names : {kSuddenLoss, kUnknownLink, kHungEdge, kTinySite, kGuests, kDelays})
+  for (const Names& names : {kSuddenLoss, kUnknownLink, kHungEdge, kGuests, kDelays})
     strict.insert(names.begin(), names.end());
   for (const Case& one : cases())
     EXPECT_EQ(strict.contains(one.name), one.known_misses > 0 && one.known_misses < 1) << one.name;
@@ -82,7 +81,7 @@ TEST(NobodyStalls, WhenSmallEdgesLoseHalfOfTheirLinks) {
 }
 
 TEST(NobodyIsLeftToStall, OnEdgesWithAFewViewersEach) {
-  KNOWN_ISSUE("too-few-to-be-lowered", { expect_no_allowance_needed(kTinySite); });
+  KNOWN_ISSUE("too-few-to-be-lowered", { expect_no_miss("halve-tiny-site"); });
 }
 
 TEST(NobodyStalls, WhenALinkLosesThreeQuarters) {
