@@ -13,7 +13,7 @@ answers, one bad neighbour, one bad shield in the probe, or having nobody behind
 | It needs | Which rules out |
 |---|---|
 | More than half of the neighbours that polled it in the last 2 s have tried and failed, or two that took samples have | Lost answers, and a bad neighbour |
-| They failed at two shields. One that lacks the sample proves nothing the first time | One bad shield |
+| They failed at two shields. One that lacks the sample [proves nothing](bug-lacking-sample-lowers-a-site.md) | One bad shield |
 | Bytes are coming, slowly | Shields that are only silent |
 | No relay ahead of it reports a clear way | A stand-in with a bad link |
 

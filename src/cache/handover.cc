@@ -104,10 +104,9 @@ void Handover::on_sampled(const Result<http::Response>& response) {
   }
   const std::pair<Member, Address> tried = inquiry.unqueued.front();
   inquiry.unqueued.pop_front();
-  // A shield that lacks the sample gets until the next inquiry. Then a full link may be what holds it up.
-  const bool lacks_it = response && response->status == 404;
-  const bool failed = response && (!lacks_it || scheduler_.now() < unanswered_until_);
-  if (failed && !lacks_it) inquiry.failed_samplers.insert(tried.first.name);
+  // A shield that lacks the sample may be waiting for a faulty keeper, which says nothing of the link.
+  const bool failed = response && response->status != 404;
+  if (failed) inquiry.failed_samplers.insert(tried.first.name);
   if (inquiry.failed_samplers.size() == kMostSamplers) return conclude(shared_until_, kBetweenInquiries);
   if (failed &&
       std::ranges::none_of(inquiry.unqueued, [&](const auto& way) { return way.first == tried.first; }))
