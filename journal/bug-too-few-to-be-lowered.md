@@ -2,14 +2,14 @@
 
 **Found by:** a tester of the real programs.
 
-**Fixed in part.** The rest is `too-few-to-be-lowered`.
+**Open,** as `too-few-to-be-lowered`. The fix below was made, and undone.
 
 **How it showed.** Three edges shared a link that was cut to half of the demand for 45 s. With 2 or 4 viewers an edge the site was not lowered in any of 7 runs.
 With 10 it was lowered in about a second. Release 5c03064 stalled alike.
 
 **Cause.** An alarm needs 20 votes, which fade over 4 s, and a viewer casts one every 2 s. That floor is what keeps a few clients from lowering a site, since two viewers whose own links turn slow look the same.
 
-**Fix.** An edge with too few votes reports how many were late, if most were and one segment took longer than it plays. The origins lower a site when more than half of its edges say so, of four viewers in all.
+**The attempt.** An edge with too few votes reports how many were late, if most were and one segment took longer than it plays. The origins lower a site when more than half of its edges say so, of four viewers in all.
 So a few slow clients can lower only a site that is nearly empty. Earlier releases ignore the figure.
 
 | Real programs, one run each | Before | After |
@@ -28,9 +28,9 @@ So a few slow clients can lower only a site that is nearly empty. Earlier releas
 | Late segments, with a second of bytes piled up; four | 137 | 39 |
 | **Late segments, and one that took longer than it plays; four** | 1 | 0 |
 
-**What is left.** The proof of a full link is a segment that took longer than it plays, so nearly every such site stalls once. Waiting for less lowers most of them for a mere delay, as the third row shows.
-Of 2,000 seeds 22 are still left to stall. A site with under four late viewers, or whose viewers are on a minority of its edges, is not lowered.
+The proof of a full link was a segment that took longer than it plays, so nearly every such site still stalled once, and 22 of 2,000 seeds were left to stall. A delay lowered one of 2,000.
 
-**Tests.** `Governor.AddsUpTheFewLateViewersOfMostOfASitesEdges`, and the cases `halve-tiny-site` and `delay-tiny-site` of `simulate_overload`.
+**Why it was undone.** We had guessed that only a nearly empty site could be lowered by mistake. A tester of the fix lowered 40 sound viewers within 3 s, by four slow ones on the site's two other edges: the rule counted edges, and not viewers.
+One slow viewer on each of two edges did it too, beside 16 sound ones that open a connection for each request and so cast no vote. Each showed in 2 of 2 runs. That lets a few clients lower everybody, which is worse than the bug.
 
-**Cost.** A delay lowered such a site in 1 of 2,000 seeds, which it did not before. Four viewers whose own links turn slow can lower a site that has hardly any others. The other cases had the same stalls and ceilings on the same fresh seeds.
+**Left to try.** Weighing the edges by their viewers would mend the first case. The second needs votes from viewers on new connections.
