@@ -13,7 +13,7 @@
 | Renditions of two processes in one row | The first playlist to come was of a rendition that the last process had never listed. | It waits in the same way, for the other renditions. |
 | A dead process's first segment | It had uploaded that and no playlist, or the reverse. | `first_segment.cc`. The cell waits 0.5 s, and a file that is written over before it is listed is forgotten. |
 | Wrong init segment | The first segment and playlist overtook it. Or a process in between had left one at another origin, which passed for a copy's. | The cell waits 0.5 s. With one copy, only the last upload before the life counts. |
-| The same, behind a relay | The init segment's upload only began after the playlist, so it seemed meant for the next segment. Seen with ffmpeg, once the first segment was no longer lost. | A new life that has sent none before its first playlist takes one that comes just after it (`overtaken_init`). |
+| The same, behind a relay | The init segment's upload only began after the playlist, so it seemed meant for the next segment. Seen with ffmpeg, once the first segment was no longer lost. | A new life that has sent none before its first playlist takes one that comes just after it (`overtaken_init`). At first that passed over all that came within half a segment of the last life, and a tester's process that started within 0.3 s got the next one's init segment. Now only the last life's own upload and its copies are passed over. |
 | Early end | Only a playlist could hold an end back. | So does an upload of new bytes under a listed name, on a connection from after the end marker. |
 | Two senders took turns | The first one's next playlist was taken to mean the second one's file. | A playlist that goes further means only its own route's files, and no restart is level with the run at once. |
 

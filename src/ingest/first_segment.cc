@@ -58,11 +58,18 @@ const File* overtaken_init(const ChannelDraft& channel, const Place& place) {
   const Run* before = run.parent == 0 && !path.empty() ? life_before(channel, run) : nullptr;
   const NameNote* name = before == nullptr ? nullptr : channel.name(run.label, path);
   if (name == nullptr) return nullptr;
+  const Feed* last_feed = find_note(before->feeds, place.path);
+  const File* used = last_feed == nullptr ? nullptr : find_note(last_feed->shared, path);
+  // The last life's own may have been overtaken too, and so may its copies.
+  const auto is_last_lifes = [&](const File& file) {
+    const Duration after = file.times.latest - last_progress(*before);
+    return after <= 0s ||
+           (after <= place.feed.segment / 2 && used != nullptr && used->checksum() == file.checksum() &&
+            (used->route != file.route || file.times.latest <= used->times.latest));
+  };
   const File* first = nullptr;
   for (const File& file : name->files) {
-    if (file.times.latest > last_progress(*before) + place.feed.segment / 2 &&
-        (first == nullptr || file.times.latest < first->times.latest))
-      first = &file;
+    if (!is_last_lifes(file) && (first == nullptr || file.times.latest < first->times.latest)) first = &file;
   }
   return first != nullptr && first->times.latest >= run.first_listed &&
                  first->times.latest < run.first_listed + std::min(2 * kDoubt, place.feed.segment / 2)

@@ -119,6 +119,21 @@ TEST_F(SameUrl, EachProcessGetsItsOwnInitSegmentThoughItsRequestsComeLastFirst) 
   }
 }
 
+TEST_F(SameUrl, AProcessThatStartedAtOnceDoesNotGetTheNextInitSegment) {
+  send_init(a);
+  broadcast({with_init(a)}, 0, 3);
+  const Encoder next = with_init(a.holding("b"));
+  wait(200ms);
+  send_init(next);
+  wait(2700ms);
+  const auto reply = next.start_push(0);
+  wait(150ms);
+  send_init(a.holding("c"));
+  EXPECT_EQ(await(reply).status, 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
+  EXPECT_EQ(last_init(), "b");
+}
+
 TEST_F(SameUrl, ALateFirstSegmentAndItsRetriedPlaylistAreNoRestart) {
   wait(2s);
   EXPECT_EQ(a.list(0), 202);
