@@ -13,3 +13,5 @@ A tester of that fix found that such a note still spared its own channel the che
 **Tests.** `ManyChannels.AnOrderForAChannelThatNobodySendsToTakesNoPlace` and `.AnOrderGivesItsChannelNoPlaceEither` failed without their fixes.
 
 **Cost.** None measured.
+
+**What is left** is `allow-passes-max-channels`, found by a tester of that fix, and older than it. A channel that is taken down gives its place away, and keeps its runs, which spare it the check after `allow`. No fix was tried.

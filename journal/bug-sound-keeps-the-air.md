@@ -29,3 +29,5 @@ Rows still set the time of silence where the variants have not stopped, so that 
 **Cost.** Video that is 0.8 s late beside punctual audio now brings the backup on, as it did beside audio with cuts of its own. If a whole main dies and the backup has only sound, viewers get nothing.
 If both are late together and the backup is ahead, it takes over once, and the time of the wait is listed twice.
 A backup that dies after its first segment can delay the end by up to 10 s.
+
+The needless takeover is marked as `video-late-or-stopped`. So is the first form of two tests, which had demanded a takeover within 11.1 s also from a backup that lags, and now allow up to 11.9 s.

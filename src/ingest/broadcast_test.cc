@@ -177,12 +177,15 @@ TEST(RareBroadcasts, ALateFirstPlaylistIsNotHeldUntilTheNextRunTakesOver) {
 
 // Such a restart may take over a second to show, or only show once the last process's end has.
 TEST(RareBroadcasts, ProcessesThatShareOneRunAreListedRightAndGetTrueReplies) {
+  std::set<std::string> all;
   for (int seed = 880000; seed < 880100; ++seed) {
     std::set<std::string> wrong = Broadcast(seed, {.keeps_url = true}, true).findings.wrong;
+    all.insert(wrong.begin(), wrong.end());
     wrong.erase("slow reply");
     wrong.erase("early end");
     EXPECT_EQ(wrong, std::set<std::string>()) << seed;
   }
+  KNOWN_ISSUE("restarts-under-one-run", { EXPECT_EQ(all, std::set<std::string>()); });
 }
 
 TEST(RareBroadcasts, ACopyThatDivergesBehindAPoolIsRefused) {

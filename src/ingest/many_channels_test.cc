@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -60,6 +61,16 @@ TEST_F(ManyChannels, AFileOfAnUnnamedRunTakesAPlace) {
   reconfigure();
   EXPECT_EQ(put("0.ts", "bytes"), 200);
   EXPECT_EQ(upload_to(1).status, 403);
+}
+
+TEST_F(ManyChannels, OneThatIsAllowedAgainNeedsAFreePlace) {
+  settings.max_channels = 1;
+  reconfigure();
+  ASSERT_EQ(upload_to(0).status / 100, 2);
+  ASSERT_TRUE(command({"take-down", {{"channel", "side-0"}}}));
+  ASSERT_EQ(upload_to(1).status / 100, 2);
+  ASSERT_TRUE(command({"allow", {{"channel", "side-0"}}}));
+  KNOWN_ISSUE("allow-passes-max-channels", { EXPECT_EQ(upload_to(0, "1.ts").status, 403); });
 }
 
 TEST(ManyChannelsInOneRecord, DoNotPassTheLimit) {

@@ -1,6 +1,7 @@
 // A source whose variants stop while its audio or subtitles go on.
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
 #include "support/scripted_runs.h"
 
 namespace tidewave::ingest {
@@ -122,6 +123,24 @@ TEST_F(OnlySound, StandsByThoughItIsAVariantToo) {
   play("backup.1", 0.5, {{"a", "2*15"}});
   finish();
   EXPECT_THAT(listing("v"), ContainsRegex("^(main.1:v:[0-9]+ ?){15}$"));
+}
+
+class LateOrStopped : public testing::Test, public ScriptedRuns {};
+
+TEST_F(LateOrStopped, ABackupThatIsAheadAndLateWithTheMainChangesNothing) {
+  play("main.1", 0, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {9.9, 15.7}}});
+  play("backup.1", 0.2, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {10.1, 15}}});
+  wait(30100ms);
+  KNOWN_ISSUE("video-late-or-stopped",
+              { EXPECT_THAT(listing("v"), ContainsRegex("^(main.1:v:[0-9]+ ?){15}$")); });
+}
+
+TEST_F(LateOrStopped, ABackupThatLagsTakesOverAsSoonAsAnyOther) {
+  play("main.1", 0, {{"a", "2*15"}, {"v", "2*4"}});
+  play("backup.1", 1.6, {{"a", "2*15"}, {"v", "2*15"}});
+  wait(8s + 2s + 800ms + 300ms);
+  KNOWN_ISSUE("video-late-or-stopped",
+              { EXPECT_THAT(listing("v"), ContainsRegex("main.1:v:6 (gap )?\\| backup.1")); });
 }
 
 INSTANTIATE_TEST_SUITE_P(, StoppedVariants,
