@@ -197,6 +197,18 @@ TEST(RareBroadcasts, ACopyThatDivergesBehindAPoolIsRefused) {
   }
 }
 
+TEST(RareBroadcasts, RepliesAreTrueAndSwitchesAreFresh) {
+  for (const auto& each : {std::tuple{"outage", 940000040, true},
+                           {"outage", 940003175, false},
+                           {"badlink", 940002575, false},
+                           {"backup", 940000850, false},
+                           {"backup", 940000792, true},
+                           {"diverged", 940001534, false}}) {
+    const Broadcast broadcast(std::get<1>(each), kSettings.at(std::get<0>(each)), std::get<2>(each));
+    KNOWN_ISSUE("rare-untrue-replies", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+  }
+}
+
 // Its first playlists are late, so nothing shows that another rendition may stand in for its last segment.
 TEST(RareBroadcasts, ARenditionThatIsLateEndsWithTheOthers) {
   const Broadcast broadcast(300000650, kSettings.at("badlink"), true);
