@@ -7,14 +7,14 @@ namespace tidewave::cache {
 void OriginTally::asked(const Digest& digest, Instant now) {
   Count& count = counts_[digest];
   ++count.ever;
-  ++count.in_vain;
+  count.in_vain = still_in_vain(count) + 1;
   count.asked_at = now;
 }
 
 void OriginTally::delivered(const Digest& digest, Instant now) {
   Count& count = counts_[digest];
   count.in_vain = 0;
-  count.delivered_at = now;
+  count.delivered_at = last_delivered_at_ = now;
 }
 
 void OriginTally::insist(const Digest& digest, Instant now) {
@@ -23,7 +23,7 @@ void OriginTally::insist(const Digest& digest, Instant now) {
 }
 
 std::size_t OriginTally::requests_left(const Digest& digest) const {
-  return kRequests - std::min(kRequests, count_of(digest).in_vain);
+  return kRequests - std::min(kRequests, still_in_vain(count_of(digest)));
 }
 
 std::size_t OriginTally::requests_ever(const Digest& digest) const {
@@ -45,6 +45,10 @@ void OriginTally::sweep(const timeline::State& state) {
 OriginTally::Count OriginTally::count_of(const Digest& digest) const {
   const auto found = counts_.find(digest);
   return found == counts_.end() ? Count{} : found->second;
+}
+
+std::size_t OriginTally::still_in_vain(const Count& count) const {
+  return last_delivered_at_ < count.asked_at + kFaultOverAfter ? count.in_vain : 0;
 }
 
 }  // namespace tidewave::cache

@@ -17,6 +17,8 @@ class OriginTally {
   // Promise 2 comes before the bound. So an object that was evicted, or that an edge has found nowhere, is
   // asked for again, but only after this long.
   static constexpr Duration kRest = 1s;
+  // If another object comes this long after requests failed, their fault is over.
+  static constexpr Duration kFaultOverAfter = 10s;
 
   void asked(const Digest& digest, Instant now);
   void delivered(const Digest& digest, Instant now);
@@ -40,8 +42,10 @@ class OriginTally {
   };
 
   Count count_of(const Digest& digest) const;
+  std::size_t still_in_vain(const Count& count) const;
 
   std::unordered_map<Digest, Count> counts_;
+  Instant last_delivered_at_ = Instant::min();
 };
 
 }  // namespace tidewave::cache
