@@ -31,3 +31,7 @@ If both are late together and the backup is ahead, it takes over once, and the t
 A backup that dies after its first segment can delay the end by up to 10 s.
 
 The needless takeover is marked as `video-late-or-stopped`. So is the first form of two tests, which had demanded a takeover within 11.1 s also from a backup that lags, and now allow up to 11.9 s.
+
+The last check of the promises found two more faults of this fix. A backup that sent no master was not judged by its pictures: it is now judged by the master on air (`.MakeTheMainGiveWayToABackupThatSendsNoMaster`).
+And a backup that is over a segment behind still takes over when both are late, and then gives the air back, which lost a segment in 4 of 4 scripted runs. When the main's video is overdue, that backup's is still coming on time, just as if the main's
+had stopped for good. This is marked too. The fix stays, as without it a main whose video has died keeps the air until an operator switches.

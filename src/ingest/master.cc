@@ -216,6 +216,7 @@ std::set<const Track*> main_variants(const ChannelDraft& channel, const Run& run
     const MasterNote* received = master_for(channel, run.label, origin);
     if (received != nullptr && (newest == nullptr || received->sent > newest->sent)) newest = received;
   }
+  if (newest == nullptr) newest = chosen_master(channel);
   std::set<const Track*> tracks;
   if (newest == nullptr) return tracks;
   // A ladder's name begins with its video codecs.

@@ -63,6 +63,14 @@ TEST_P(StoppedVariants, KeepABackupFromHoldingOffTheEnd) {
   EXPECT_THAT(listed(0) + listed(1), Not(HasSubstr("backup")));
 }
 
+TEST_P(StoppedVariants, MakeTheMainGiveWayToABackupThatSendsNoMaster) {
+  play("main.1", 0, {rest(), {"v", "2*4"}});
+  master = "";
+  play("backup.1", offset(), {rest(), {"v", "2*15"}});
+  wait(takeover() + 300ms);
+  EXPECT_THAT(listing("v"), ContainsRegex("main.1:v:6 (gap )?\\| backup.1"));
+}
+
 // As ffmpeg does.
 TEST_P(StoppedVariants, MakeTheMainGiveWayThoughItsSoundIsAVariantToo) {
   master =
@@ -130,6 +138,14 @@ class LateOrStopped : public testing::Test, public ScriptedRuns {};
 TEST_F(LateOrStopped, ABackupThatIsAheadAndLateWithTheMainChangesNothing) {
   play("main.1", 0, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {9.9, 15.7}}});
   play("backup.1", 0.2, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {10.1, 15}}});
+  wait(30100ms);
+  KNOWN_ISSUE("video-late-or-stopped",
+              { EXPECT_THAT(listing("v"), ContainsRegex("^(main.1:v:[0-9]+ ?){15}$")); });
+}
+
+TEST_F(LateOrStopped, ABackupThatIsASegmentBehindAndLateWithTheMainChangesNothing) {
+  for (const auto& [run, from] : {std::pair{"main.1", 0.0}, {"backup.1", 2.3}})
+    play(run, from, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {from + 9.9, from + 15}}});
   wait(30100ms);
   KNOWN_ISSUE("video-late-or-stopped",
               { EXPECT_THAT(listing("v"), ContainsRegex("^(main.1:v:[0-9]+ ?){15}$")); });

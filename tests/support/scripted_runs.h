@@ -37,7 +37,7 @@ class ScriptedRuns : public Rig {
 
   // `run` is a label without its "@", and `from` counts from now.
   void play(const std::string& run, double from, const std::vector<Script>& scripts) {
-    send(from, run, "master.m3u8", master.value_or(master_of(scripts)));
+    if (master != "") send(from, run, "master.m3u8", master.value_or(master_of(scripts)));
     for (const Script& script : scripts) schedule(run, from, script);
   }
   // Until a little after the last upload.
@@ -68,7 +68,7 @@ class ScriptedRuns : public Rig {
     return fmt::format("{}", fmt::join(words, " "));
   }
 
-  std::optional<std::string> master;  // In place of the one that the scripts make.
+  std::optional<std::string> master;  // In place of the one that the scripts make. Empty: none is sent.
   bool has_dates = true;
   double date_jump = 0;  // At each discontinuity.
   std::vector<std::string> refusals;
