@@ -45,3 +45,6 @@ Of 2,000 `ordinary` ones, 38 have an early end, 13 a wrong listing, a loss or a 
 
 With lost or held requests the failures are not all traced. Those that were are of these kinds: a lost init segment (`replacement-never-came`), a late segment that comes when the next process's would,
 playlists that an origin reads last first after a freeze, and a copy that lags through a restart. The last two have no proof. A new number for each start removes them all.
+
+**The mirror of that last rule** was found by the last check of the promises, and is left. A process replaces its init segment after its last playlist and dies, and the next one's first playlist overtakes its own. The dead one's is listed (4 of 4), as on 5c03064.
+The requests are those of a process that started at once and was followed by another.

@@ -791,3 +791,88 @@ Three new testers, models again, had the same parts as before. They made 19 repo
 **A soak** (seed 43004) ran for 61 minutes with 400 viewers, the full window, 286 faults and 4.0 million requests. Nothing was wrong or lost (0 of 7.7 million bodies, 0 of 34,408 segments), no series grew (0 of 25),
 and every segment was fetchable in 4 s (0 of 172,225). One redirect of 22,461 led to a dead edge, from a router that was cut off. Its three cores were too few for crowds, so it says nothing of stalls and unanswered requests: all 1,040
 and 5,921 of them came near a lag. The last soak that judges those is the one on 198580a.
+
+Three more testers then had 15 to 30 minutes each for the fixes. They made 15 reports, eight of them of faults that a fix had brought in. One fix was undone for that, and the others were mended or narrowed.
+
+Of the 137 repros of earlier bugs, 126 showed fixed on 89100fd, on two busy cores. Four more did when run alone on later builds. Five gave no verdict, as they rest on behaviour that has changed. `cache-2.slow` is `backlog-fills-a-narrow-link`.
+`players-7` showed Chromium's sound out of step in both runs, on a loaded machine, as it has before.
+
+## The last check (ea7f252)
+
+By a tester who wrote none of the code. Two small fixes came after it, for what it found: [spent requests](bug-spent-requests-outlast-a-fault.md), and [a backup with no master](bug-sound-keeps-the-air.md).
+
+| | Held | Broke | Void |
+|---|---|---|---|
+| The second recorder (R), seeds from 901001, a third with mutual TLS | 14 | 2 | 0 |
+| `tests/outside` (O), seeds from 901101, two with an upgrade from 5c03064 | 11 | 4 | 1 |
+
+| | Broken of judged |
+|---|---|
+| P1 | R bytes 0 of 60785; O bytes 0 of 2123032 |
+| P2 | R whole bodies 0 of 201699; O wholeBodies 0 of 1066533 |
+| P3 | Spot checks 0 of 40 |
+| P4 | R on two disks 0 of 14298; O storedTwice 0 of 11173; Power cuts 0 of 592 |
+| P5 | R 200 is true 0 of 22198; R acknowledged is listed 0 of 10373; O repliesAreTrue 0 of 25034 |
+| P6 | Power cuts 0 of 244 |
+| P7 | R old segment in 4 s 2 of 18890; O noErrors 0 of 1061197 |
+| P8 | R upload in 1 s 0 of 32732; O publishing 0 of 61255 |
+| P9 | R repaired in 30 s 0 of 215; O repairedInTime 0 of 161 |
+| P10 | R repaired means whole 0 of 215; O repairIsReal 0 of 161; O rotShows 0 of 4 |
+| P11 | R any two disks are enough 0 of 16; R nothing lost when all die 0 of 8230; O nothingLost 2 of 24518; Power cuts 0 of 598 |
+| P12 | R not refused 0 of 53964; O neverRefused 0 of 76335 |
+| P13 | R faithful 2 of 70658; O faithful 0 of 1190049; O lateRunsStayWhole 0 of 454 |
+| P14 | Spot checks 0 of 2 |
+| P15 | O backupTakesOver 0 of 709 |
+| P16 | R end in 4 s 0 of 28; O endsAreReal 0 of 722; O endsShow 0 of 378 |
+| P17 | Spot checks 0 of 8 |
+| P18 | Spot checks 0 of 10 |
+| P19 | R never backwards 0 of 137148; O neverBackwards 0 of 836483 |
+| P20 | R entries stay 0 of 1363665; O entriesStay 0 of 212943 |
+| P21 | R fetchable in 4 s 0 of 2758; O fourSeconds 0 of 76280; O idleEdgesShow 0 of 97 |
+| P22 | R answered 3 of 95679; R playlist not refused 0 of 122976; O answered 0 of 123901 (+323) |
+| P23 | Spot checks 0 of 161 |
+| P24 | R blocking reload 0 of 1448; O reloadsBlock 0 of 615; O formsAgree 0 of 2042; Spot checks 0 of 12 |
+| P25 | R no stalls 0 of 1355; O noStalls 1 of 3895 (+32) |
+| P26 | R master is 200, 302 or 503 0 of 20289; O admission 0 of 12231; O retriesAreShort 0 of 1885 |
+| P27 | R admitted while there is room 0 of 12683; O fleetIsUsed 0 of 6798; O roomIsUsed 0 of 2320 |
+| P28 | O reserveIsKept 0 of 3556 |
+| P29 | R no causeless lowering 0 of 99419; O bitrateIsKept 0 of 1605; O ceilingHolds 0 of 1869 |
+| P30 | R no redirect to an edge dead for 1 s 0 of 814; R redirects are sound 0 of 5710; O redirectsAreSound 0 of 5550; O redirectsLeadToLife 2 of 4428 |
+| P31 | Spot checks 0 of 6 |
+| P32 | Spot checks 0 of 3 |
+| P33 | Not judged |
+| P34 | O Start-up (runs) 0 of 15 (+1); O Segment wait (runs) 1 of 15 (+1); O Publish to fetched (runs) 5 of 15 (+1) |
+| P35 | O fetchesAddUp 0 of 12719; O originFetches 0 of 129 |
+| P36 | Spot checks 0 of 1 |
+| P37 | Not judged |
+| P38 | Spot checks 0 of 7 |
+| P39 | Spot checks 0 of 43 |
+| P40 | O noCrashes 0 of 232 |
+| P41 | R recovers by itself 0 of 26; Spot checks 0 of 1 |
+| P42 | Spot checks 0 of 8 |
+| P43 | Spot checks 0 of 16 |
+| P44 | Spot checks 0 of 24 |
+| P45 | Spot checks 0 of 17 |
+| P46 | Not judged |
+| P47 | Spot checks 0 of 21 |
+| P48 | Spot checks 0 of 8 |
+| P49 | Spot checks 0 of 8 |
+| P50 | R a node is ready again in 4 s 0 of 1094; O readyInTime 0 of 610; Spot checks 0 of 11 |
+| P51 | Spot checks 0 of 3 |
+| P52 | Spot checks 0 of 40 |
+| P53 | O upgradeWorks 0 of 2 (from 5c03064, not 919eca0) |
+| P54 | R end holds 0 of 99; R orders succeed 0 of 113; R uploads barred 0 of 1033; R take-down holds 0 of 157; O ordersHold 0 of 104; O ordersSucceed 0 of 50 |
+| P55 | Spot checks 0 of 16 |
+| P56 | Spot checks 0 of 1 |
+| P57 | Spot checks 0 of 6 |
+| P58 | Not judged |
+
+| Row | Seed | Cause |
+|---|---|---|
+| P7, P22 | 901002 | Spent requests. Fixed |
+| P11 | 901112 | An event of one segment ended and was replaced while its master waited for a rendition that never came, so no client had a URL for its two acknowledged segments. Seen once. The check did not ask for `previous.m3u8`, and nothing shows that bytes left a disk. No test |
+| P13 | 901006 | `unnamed-init-goes-back` |
+| P22 | 901006 | **Not explained,** as before: one master got no byte for 2 s from an edge that answered others. No test |
+| P25 | 901116 | A stall of 7 ms. Not traced |
+| P30 | 901115, 901111 | `dead-edge-counts-too-long`, and a redirect 1,414 ms after the fault of an edge in a crash loop, which was not traced |
+| P34 | Five runs | Publish to fetched took 1.01 to 1.60 s at p99, on four cores. In one run segment wait took 526 ms. Not traced |
