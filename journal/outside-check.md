@@ -704,7 +704,7 @@ By reading only: an origin that cannot join still takes copies and deletes none,
 
 ## The check of d0976cb
 
-Three new testers, models again, had the same parts as before. They made 19 reports. Two of them showed wrong keys or init segments, and one a backup that never took over. The seeded runs led to four of the six reports on the core.
+Three new testers, models again, had the same parts as before. They made 19 reports. Three of them showed wrong keys or init segments, and one a backup that never took over. The seeded runs led to four of the six reports on the core.
 
 | | Held | Broke | Void |
 |---|---|---|---|
@@ -794,7 +794,7 @@ and 5,921 of them came near a lag. The last soak that judges those is the one on
 
 Three more testers then had 15 to 30 minutes each for the fixes. They made 15 reports, eight of them of faults that a fix had brought in. One fix was undone for that, and the others were mended or narrowed.
 
-Of the 137 repros of earlier bugs, 126 showed fixed on 89100fd, on two busy cores. Four more did when run alone on later builds. Five gave no verdict, as they rest on behaviour that has changed. `cache-2.slow` is `backlog-fills-a-narrow-link`.
+Of the 137 repros of earlier bugs, 126 showed fixed on 89100fd, on two busy cores. Four more did when run again on later builds, with more cores. Five gave no verdict, as they rest on behaviour that has changed. `cache-2.slow` is `backlog-fills-a-narrow-link`.
 `players-7` showed Chromium's sound out of step in both runs, on a loaded machine, as it has before.
 
 ## The last check (ea7f252)
