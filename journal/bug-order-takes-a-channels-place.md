@@ -14,4 +14,4 @@ A tester of that fix found that such a note still spared its own channel the che
 
 **Cost.** None measured.
 
-**What is left** is `allow-passes-max-channels`, found by a tester of that fix, and older than it. A channel that is taken down gives its place away, and keeps its runs, which spare it the check after `allow`. No fix was tried.
+A tester of that fix also found that [a channel could come back without a place](bug-channel-returns-without-a-place.md).

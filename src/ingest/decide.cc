@@ -206,6 +206,7 @@ Verdict take_upload(Draft& draft, const Fact& fact) {
           Kind::kOverLimit,
           fmt::format("a channel may add {} MiB of tags, entries and names in 10 minutes", kMostAdded >> 20)};
     }
+    channel.note.needs_place = false;
     return std::visit(FactTaker(channel, fact), fact.what);
   });
 }
@@ -236,7 +237,11 @@ Verdict refuse(Draft& draft, const Fact& fact, const Verdict& refusal) {
 }
 
 Verdict take_order(Draft& draft, const Fact& fact) {
-  const auto obey = [&](ChannelDraft& channel) { return std::visit(FactTaker(channel, fact), fact.what); };
+  const auto obey = [&](ChannelDraft& channel) {
+    // An order counts as activity, but must not bring a place back.
+    channel.note.needs_place = gave_place_away(channel.note, channel.now());
+    return std::visit(FactTaker(channel, fact), fact.what);
+  };
   Verdict verdict = take_turn(draft, fact.channel, std::nullopt, obey);
   const auto* order = std::get_if<Order>(&fact.what);
   if (verdict.kind != Kind::kFailed || order == nullptr || *order != Order::kTakeDown) return verdict;

@@ -1,8 +1,8 @@
 // A cluster takes only as many channels as it keeps its deadlines for.
 #include <gmock/gmock.h>
 
+#include "ingest/limits.h"
 #include "support/ingest_rig.h"
-#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -70,7 +70,45 @@ TEST_F(ManyChannels, OneThatIsAllowedAgainNeedsAFreePlace) {
   ASSERT_TRUE(command({"take-down", {{"channel", "side-0"}}}));
   ASSERT_EQ(upload_to(1).status / 100, 2);
   ASSERT_TRUE(command({"allow", {{"channel", "side-0"}}}));
-  KNOWN_ISSUE("allow-passes-max-channels", { EXPECT_EQ(upload_to(0, "1.ts").status, 403); });
+  EXPECT_EQ(upload_to(0, "1.ts").status, 403);
+  EXPECT_EQ(upload_to(0, "2.ts").status, 403);
+  EXPECT_EQ(upload_to(1, "1.ts").status / 100, 2);
+  ASSERT_TRUE(command({"take-down", {{"channel", "side-1"}}}));
+  EXPECT_EQ(upload_to(0, "3.ts").status / 100, 2);
+  EXPECT_EQ(upload_to(2).status, 403);
+  EXPECT_EQ(upload_to(0, "4.ts").status / 100, 2);
+}
+
+TEST_F(ManyChannels, OneThatIsAllowedAgainHoldsNoPlaceUntilItIsSentTo) {
+  settings.max_channels = 1;
+  reconfigure();
+  ASSERT_EQ(upload_to(0).status / 100, 2);
+  ASSERT_TRUE(command({"take-down", {{"channel", "side-0"}}}));
+  ASSERT_TRUE(command({"allow", {{"channel", "side-0"}}}));
+  EXPECT_EQ(upload_to(1).status / 100, 2);
+}
+
+TEST_F(ManyChannels, OneThatWasNeverTakenDownKeepsItsPlaceWhenAllowed) {
+  settings.max_channels = 1;
+  reconfigure();
+  ASSERT_EQ(upload_to(0).status / 100, 2);
+  ASSERT_TRUE(command({"allow", {{"channel", "side-0"}}}));
+  EXPECT_EQ(upload_to(1).status, 403);
+  EXPECT_EQ(upload_to(0, "1.ts").status / 100, 2);
+}
+
+TEST_F(ManyChannels, OneThatWasEndedLongAgoNeedsAFreePlace) {
+  settings.max_channels = 1;
+  reconfigure();
+  channel = "side-0";
+  ASSERT_EQ(v.push(0), 200);
+  ASSERT_TRUE(command({"end", {{"channel", "side-0"}}}));
+  wait(kChannelMemory + 1s);
+  ASSERT_EQ(upload_to(1).status / 100, 2);
+  v.label = "@main.2";
+  EXPECT_EQ(upload_to(0).status, 403);
+  ASSERT_TRUE(command({"allow", {{"channel", "side-0"}}}));
+  EXPECT_EQ(upload_to(0).status, 403);
 }
 
 TEST(ManyChannelsInOneRecord, DoNotPassTheLimit) {
