@@ -24,6 +24,75 @@ TEST(PartOfAMaster, SoundOrSubtitlesThatComeLongBeforeThePicturesAreNotOfferedAs
   }
 }
 
+// ffmpeg's `dash` muxer numbers its playlists by stream, so the sound has the first number after the sizes.
+class NumberedPlaylists : public testing::Test {
+ protected:
+  void run(int start, int sizes, bool offers_sound_as_a_variant = false) {
+    const std::string label = fmt::format("@main.{}", start);
+    std::string master =
+        fmt::format("#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"p{}.m3u8\"\n", sizes);
+    std::vector<Encoder> encoders;
+    for (int nth = 0; nth <= sizes; ++nth) {
+      const bool is_sound = nth == sizes;
+      encoders.push_back({.rig = &rig,
+                          .name = fmt::format("p{}", nth),
+                          .content = fmt::format("{}{}-{}-", is_sound ? "a" : "v", nth, start),
+                          .label = label});
+      if (is_sound && !offers_sound_as_a_variant) continue;
+      master += fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={},CODECS=\"{}mp4a.40.2\",AUDIO=\"a\"\np{}.m3u8\n",
+                            1000 + nth, is_sound ? "" : "avc1.640028,", nth);
+    }
+    ASSERT_EQ(rig.put("master.m3u8", master, 0, label), 200);
+    for (int number = 0; number < 4; ++number) {
+      rig.wait(2s);
+      for (const Encoder& encoder : encoders) encoder.start_push(number);
+    }
+    rig.wait(1s);
+  }
+
+  void expect_a_new_event(int sizes) {
+    const auto& events = rig.state().channel(rig.channel)->events;
+    ASSERT_EQ(events.size(), 2);
+    for (timeline::TrackId track = 0; track < events.front()->tracks.size(); ++track)
+      EXPECT_THAT(rig.listed(*events.front(), track), testing::MatchesRegex("([av][0-9]-1-[0-3] ?){4}"));
+    const timeline::Master& master = *rig.event().master;
+    EXPECT_EQ(rig.event().tracks.size(), sizes + 1);
+    EXPECT_EQ(rig.listed(master.alternatives.at(0).track.value_or(0)),
+              fmt::format("a{0}-2-0 a{0}-2-1 a{0}-2-2 a{0}-2-3", sizes));
+    for (int nth = 0; nth < sizes; ++nth) {
+      EXPECT_EQ(rig.listed(master.variants.at(nth).track),
+                fmt::format("v{0}-2-0 v{0}-2-1 v{0}-2-2 v{0}-2-3", nth));
+    }
+  }
+
+  Rig rig;
+};
+
+TEST_F(NumberedPlaylists, ARestartWithASizeMoreBeginsANewEvent) {
+  run(1, 2);
+  run(2, 3);
+  expect_a_new_event(3);
+}
+
+TEST_F(NumberedPlaylists, ARestartWithASizeFewerBeginsANewEvent) {
+  run(1, 3);
+  run(2, 2);
+  expect_a_new_event(2);
+}
+
+TEST_F(NumberedPlaylists, SoDoesOneWhoseSoundIsAVariantToo) {
+  run(1, 3, true);
+  run(2, 2, true);
+  expect_a_new_event(2);
+}
+
+TEST_F(NumberedPlaylists, SoundThatBecomesAVariantTooOrCeasesToGoesOnInTheSameEvent) {
+  run(1, 2);
+  run(2, 2, true);
+  run(3, 2);
+  EXPECT_EQ(rig.state().channel(rig.channel)->events.size(), 1);
+}
+
 class NextMaster : public testing::Test {
  protected:
   NextMaster() {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/text.h"
 #include "hls/attributes.h"
@@ -68,6 +69,29 @@ bool has_codec_beside(const Variant& variant, const Variant& other) {
   });
 }
 
+// What a player takes the track for, in the words of EXT-X-MEDIA's TYPE. Empty if the master does not tell.
+std::set<std::string> types_of(const Master& master, TrackId track) {
+  std::set<std::string> types;
+  for (const Alternative& alternative : master.alternatives) {
+    if (alternative.track != track) continue;
+    if (const auto attributes = hls::Attributes::parse(alternative.attributes))
+      types.emplace(attributes->find("TYPE").value_or(""));
+  }
+  for (const Variant& variant : master.variants) {
+    if (variant.track != track || variant.ladder.starts_with("unknown")) continue;
+    // A ladder's name begins with its video codecs.
+    const bool is_sound = variant.ladder.starts_with('/') && !attributes_of(variant).find("RESOLUTION");
+    types.emplace(is_sound ? "AUDIO" : "VIDEO");
+  }
+  return types;
+}
+
+bool changes_type(const Master& before, const Master& after, TrackId track) {
+  const std::set<std::string> old = types_of(before, track);
+  const std::set<std::string> now = types_of(after, track);
+  return !old.empty() && !now.empty() && std::ranges::find_first_of(now, old) == now.end();
+}
+
 void keep(Event& event, std::vector<EarlierVariant> all) {
   event.earlier_variants =
       all.empty() ? nullptr : std::make_shared<std::vector<EarlierVariant>>(std::move(all));
@@ -115,6 +139,12 @@ std::shared_ptr<const Master> offered_master(const Event& event, bool rewind) {
 }
 
 bool changes_codec(const Master& before, const Master& after) {
+  const auto is_retyped = [&](const auto& rendition) {
+    const std::optional<TrackId> track = rendition.track;
+    return track && changes_type(before, after, *track);
+  };
+  if (std::ranges::any_of(after.variants, is_retyped) || std::ranges::any_of(after.alternatives, is_retyped))
+    return true;
   return std::ranges::any_of(after.variants, [&](const Variant& variant) {
     return std::ranges::any_of(before.variants, [&](const Variant& old) {
       return is_same(variant, old) && has_codec_beside(variant, old) && has_codec_beside(old, variant);
