@@ -165,6 +165,38 @@ TEST_P(MainAndBackup, TheBackupTakesOverFromAMainThatEndsAndEndsTheEventItself) 
   EXPECT_EQ(events(), 1);
 }
 
+TEST_P(MainAndBackup, ABackupThatEndsJustAfterTheMainDiedEndsTheEvent) {
+  wait(main->last_upload + segment + 100ms - world.elapsed());
+  main->is_alive = false;
+  wait(200ms);
+  terminate(*backup);
+  wait(segment);
+  EXPECT_FALSE(event().ended);
+  wait(2s);
+  EXPECT_TRUE(event().ended);
+  EXPECT_EQ(events(), 1);
+}
+
+TEST_P(MainAndBackup, ABackupThatEndsWhileTheMainGoesOnEndsNothing) {
+  wait(main->last_upload + segment + 100ms - world.elapsed());
+  terminate(*backup);
+  wait(segment);
+  main->is_alive = false;
+  wait(1min);
+  EXPECT_FALSE(event().ended);
+}
+
+TEST_P(MainAndBackup, ABackupThatEndsAsTheMainRestartsEndsNothing) {
+  wait(main->last_upload + segment + 100ms - world.elapsed());
+  main->is_alive = false;
+  terminate(*backup);
+  wait(500ms);
+  start("main", "n");
+  wait(1min);
+  EXPECT_FALSE(event().ended);
+  EXPECT_EQ(events(), 1);
+}
+
 TEST_P(MainAndBackup, WhatTheBackupSentWhileItStoodByIsNotRefusedAfterwards) {
   const double before = refused();
   main->is_alive = false;

@@ -1,0 +1,18 @@
+# The end marker of a backup that had not gone on air was dropped
+
+**Found by:** a tester of the packagers, with real ffmpeg. Release 5c03064 does the same.
+
+**How it showed.** The main was killed, and the backup was stopped in the ordinary way within a second. The event stayed live with nobody sending, in 5 of 5 runs, and would have for a day. One script or input that stops both does this, if the main's marker is lost.
+
+**Cause.** Only the markers of the run on air and its successors counted. A backup goes on air with a fresh segment, and this one never made one.
+
+| Option | Outcome |
+|---|---|
+| Let a backup that has ended go on air with no segment | Reasoned only. Its late playlists could then add a discontinuity and repeat a segment just before the end |
+| **Take its end where the run on air has none, once all runs are silent** | Chosen. The old rule that a later row overrules a marker keeps a backup that is stopped for repairs from ending anything |
+
+Any other run that has uploaded within a segment and 3 s holds the end, as it may be the main's restart.
+
+**Tests.** `MainAndBackup.ABackupThatEndsJustAfterTheMainDiedEndsTheEvent` failed in all 40 settings. The two tests after it guard against a false end.
+
+**Cost.** If the backup is stopped just as the main is cut off for over a target duration and 0.8 s, and over 3 s, the event ends, and the main begins a new one. `operator_ends` prevents that.
