@@ -54,6 +54,23 @@ bool has_separate(std::string_view type, const hls::Attributes& variant, const h
   return any;
 }
 
+// Which of the master's sound tracks the variant's own segments hold. NAME counts only for one with a
+// playlist of its own: where sound is muxed, it often just names a bitrate.
+std::string sound_of(const hls::Variant& variant, const hls::MasterPlaylist& master) {
+  std::set<std::string> tracks;
+  for (const hls::Rendition& rendition : master.renditions) {
+    if (rendition.type != "AUDIO") continue;
+    const auto language = rendition.attributes.find("LANGUAGE");
+    if (rendition.uri == variant.uri) {
+      tracks.insert(
+          fmt::format("/{}:{}", language.value_or(""), rendition.attributes.find("NAME").value_or("")));
+    } else if (language && rendition.uri.empty() && rendition.group == variant.attributes.find("AUDIO")) {
+      tracks.insert(fmt::format("/{}", *language));
+    }
+  }
+  return fmt::format("{}", fmt::join(tracks, ""));
+}
+
 // What the variant's own segments hold. Audio counts with its profile, as HE-AAC has the headers of AAC-LC.
 std::string ladder_of(const hls::Attributes& variant, const hls::MasterPlaylist& master) {
   std::set<std::string_view> video;
@@ -121,7 +138,7 @@ class MasterPlaylistReader {
       if (!listed) return fail("EXT-X-STREAM-INF: {}", listed.error().message);
       listed->bandwidth = variant.bandwidth;
       listed->family = family_of(variant.attributes);
-      listed->ladder = ladder_of(variant.attributes, master);
+      listed->ladder = ladder_of(variant.attributes, master) + sound_of(variant, master);
       add(playlist_.variants, std::move(*listed));
     }
     if (states_version && version_ != 0)

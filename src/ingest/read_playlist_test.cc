@@ -205,6 +205,47 @@ low.m3u8)");
   EXPECT_EQ(std::set(ladders.begin(), ladders.end()).size(), 4);
 }
 
+// As ffmpeg writes it when no stream is the default.
+TEST_F(Playlists, ALanguageThatIsAVariantTooDoesNotStandInForAnother) {
+  put("master.m3u8", R"(#EXTM3U
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="audio_0",LANGUAGE="en",URI="v.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="audio_1",LANGUAGE="fr",URI="w.m3u8"
+#EXT-X-STREAM-INF:BANDWIDTH=1000,CODECS="mp4a.40.2",AUDIO="a"
+v.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=1000,CODECS="mp4a.40.2",AUDIO="a"
+w.m3u8
+)");
+  const std::vector<Encoder> all = {{this, "v"}, {this, "w"}};
+  broadcast(all, 0, 3);
+  broadcast({all[0]}, 3, 4);
+  broadcast(all, 4, 8);
+  EXPECT_EQ(listed(1), "w0 w1 w2 gap w4 w5 w6 w7");
+}
+
+TEST_F(Playlists, ALadderKeepsToOneLanguageAndOneCommentary) {
+  const auto ladders = ladders_of(R"(#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="low",NAME="Match",URI="0.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="high",NAME="Match",URI="1.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="high",NAME="Crowd",URI="2.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="en-low",NAME="64k",LANGUAGE="en"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="en-high",NAME="128k",LANGUAGE="en"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="fr",NAME="128k",LANGUAGE="fr"
+#EXT-X-STREAM-INF:BANDWIDTH=1,CODECS="mp4a.40.2",AUDIO="low"
+0.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=2,CODECS="mp4a.40.2",AUDIO="high"
+1.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=2,CODECS="mp4a.40.2",AUDIO="high"
+2.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=3,CODECS="avc1.42c00a,mp4a.40.2",AUDIO="en-low"
+3.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=4,CODECS="avc1.42c00a,mp4a.40.2",AUDIO="en-high"
+4.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=4,CODECS="avc1.42c00a,mp4a.40.2",AUDIO="fr"
+5.m3u8)");
+  EXPECT_EQ(ladders.at(0), ladders.at(1));
+  EXPECT_EQ(ladders.at(3), ladders.at(4));
+  EXPECT_EQ(std::set(ladders.begin(), ladders.end()).size(), 4);
+}
+
 TEST_F(Playlists, NamesMayBeAsEncodersWriteThem) {
   for (const char* target : {"cup%20final.ts", "Espa%C3%B1ol.ts", "21:30:04.ts", "100%.ts", "media/x.ts"})
     put(target, target);
