@@ -11,6 +11,8 @@
 | Let a backup that has ended go on air with no segment | Reasoned only. Its late playlists could then add a discontinuity and repeat a segment just before the end |
 | **Take its end where the run on air has none, once all runs are silent** | Chosen. The old rule that a later row overrules a marker keeps a backup that is stopped for repairs from ending anything |
 
+My first try took any marker that no row had overruled. The random broadcasts then found a false end: a main's marker, from just before its backup's only row, ended the event when that backup died. So the marker must have come after the last row.
+
 Any other run that has uploaded within a segment and 3 s holds the end, as it may be the main's restart.
 
 **Tests.** `MainAndBackup.ABackupThatEndsJustAfterTheMainDiedEndsTheEvent` failed in all 40 settings. The two tests after it guard against a false end.
