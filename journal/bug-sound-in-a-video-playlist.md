@@ -17,4 +17,4 @@ Older sessions had no sound for the rest of the event, and nothing ended, so no 
 
 **Cost.** Players must join anew after such a restart.
 
-**Limits.** As for a codec, it needs *format 4*, a named run, and a master that comes in time and has `CODECS` or `RESOLUTION`.
+**Limits.** As for a codec, it needs *format 4*, a named run, and a master that comes in time and has `CODECS` or `RESOLUTION`. An unnamed run's master may be a dead process's, so it ends nothing: that is `unnamed-other-playlists`, for which no fix was tried.

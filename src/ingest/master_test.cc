@@ -28,7 +28,7 @@ TEST(PartOfAMaster, SoundOrSubtitlesThatComeLongBeforeThePicturesAreNotOfferedAs
 class NumberedPlaylists : public testing::Test {
  protected:
   void run(int start, int sizes, bool offers_sound_as_a_variant = false) {
-    const std::string label = fmt::format("@main.{}", start);
+    const std::string label = is_named ? fmt::format("@main.{}", start) : "";
     std::string master =
         fmt::format("#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"p{}.m3u8\"\n", sizes);
     std::vector<Encoder> encoders;
@@ -66,7 +66,18 @@ class NumberedPlaylists : public testing::Test {
   }
 
   Rig rig;
+  bool is_named = true;
 };
+
+TEST_F(NumberedPlaylists, AnUnnamedRestartWithASizeMoreKeepsPicturesOutOfTheSound) {
+  is_named = false;
+  run(1, 2);
+  run(2, 3);
+  const auto& first = *rig.state().channel(rig.channel)->events.front();
+  ASSERT_THAT(rig.listed(first, 2), testing::StartsWith("a2-1-0"));
+  KNOWN_ISSUE("unnamed-other-playlists",
+              { EXPECT_THAT(rig.listed(first, 2), testing::Not(testing::HasSubstr("v2-2"))); });
+}
 
 TEST_F(NumberedPlaylists, ARestartWithASizeMoreBeginsANewEvent) {
   run(1, 2);
@@ -91,6 +102,48 @@ TEST_F(NumberedPlaylists, SoundThatBecomesAVariantTooOrCeasesToGoesOnInTheSameEv
   run(2, 2, true);
   run(3, 2);
   EXPECT_EQ(rig.state().channel(rig.channel)->events.size(), 1);
+}
+
+class LonePlaylist : public testing::Test {
+ protected:
+  // Runs an encoder that sends no master, and lets it die.
+  void run(int start, const std::string& name, bool is_named = true) {
+    const Encoder encoder{.rig = &rig,
+                          .name = name,
+                          .content = fmt::format("{}{}-", name, start),
+                          .label = is_named ? fmt::format("@main.{}", start) : ""};
+    broadcast({encoder}, 0, 6);
+    rig.wait(2s);
+  }
+  std::size_t events() const { return rig.state().channel(rig.channel)->events.size(); }
+  std::string offered() const {
+    return rig.event().master ? rig.listed(rig.event().master->variants.at(0).track) : "";
+  }
+
+  Rig rig;
+};
+
+TEST_F(LonePlaylist, ThatComesBackUnderAnotherNameIsOfferedInANewEvent) {
+  run(1, "v");
+  run(2, "w");
+  EXPECT_EQ(events(), 2);
+  EXPECT_EQ(offered(), "w2-0 w2-1 w2-2 w2-3 w2-4 w2-5");
+  run(3, "v");
+  EXPECT_EQ(events(), 3);
+  EXPECT_EQ(offered(), "v3-0 v3-1 v3-2 v3-3 v3-4 v3-5");
+}
+
+TEST_F(LonePlaylist, ThatKeepsItsNameGoesOnInTheSameEvent) {
+  run(1, "v");
+  run(2, "v");
+  EXPECT_EQ(events(), 1);
+  EXPECT_THAT(offered(), testing::EndsWith("v1-5 | v2-0 v2-1 v2-2 v2-3 v2-4 v2-5"));
+}
+
+TEST_F(LonePlaylist, OfAnUnnamedRunIsOfferedUnderAnotherNameToo) {
+  run(1, "v", false);
+  run(2, "w", false);
+  KNOWN_ISSUE("unnamed-other-playlists", { EXPECT_THAT(offered(), testing::HasSubstr("w2-5")); });
 }
 
 class NextMaster : public testing::Test {
