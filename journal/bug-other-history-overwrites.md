@@ -45,7 +45,7 @@ dropped them, so that after its upgrade it ruled out an honest origin that came 
 | Check the last *named* author, and let a peer that finds it outweigh one that lacks it | Reasoned only. Each half makes the other's case worse, and the old program itself checks nothing |
 | **Once the log names an author, a new process of an earlier release is not listened to** | Chosen. It then gets no entries and gives none, and `status` says to upgrade it |
 
-**Limits.** An origin that starts empty knows of no authors yet, so it [still listens to one](#what-is-left). The history that is kept needs one entry made with all three origins upgraded: before that one of them runs the old rules anyway. The oldest of over 4,096 terms are dropped, and rule nothing out.
+**Limits.** An origin that starts empty knows of no authors yet, so it [still listens to one](bug-empty-origin-takes-a-given-up-history.md), but takes its entries last. The history that is kept needs one entry made with all three origins upgraded: before that one of them runs the old rules anyway. The oldest of over 4,096 terms are dropped, and rule nothing out.
 A *shorter* folder with no authors is itself overwritten, which loses only what was given up.
 
 **An origin that is kept out still takes copies,** and they count as one of an upload's two. A tester asked whether that is safe. It is: they are synced, an origin that has not joined deletes nothing, and it gives them to its peers.
@@ -57,17 +57,3 @@ follow the last is now damage, which the peers repair.
 **Tests.** `GivenUp.*`, of which 14 in 16 failed before, `GivenUpAndLonger.*`, of which 12 failed on the first fix and the other 8 on the second, `Upgraded.*`, `EarlierRelease.*` and `OverwrittenJournal.*`. With the fix the tester's script lost nothing on either side, and `status` named the fork.
 
 **Cost.** About ten bytes an entry. Caches still go by what they list. Once all three origins have run this release, none can go back to an earlier one, even on an empty folder.
-
-## What is left
-
-`empty-origin-takes-a-given-up-history`, which a second reader tried on real processes. origin-2 came back on a longer, given-up folder, and origin-1 started empty while origin-0 was paused for 0.7 s.
-origin-1 copied origin-2's history, no origin was ready, and new viewers could not play. Then origin-1 was restarted:
-
-| origin-2 runs | Outcome, with `log_history = "1KiB"` |
-|---|---|
-| This release | origin-1 joined origin-0, and nothing was lost: 2 of 2 |
-| 5c03064 | origin-1 and origin-2 became ready on the given-up history, and stayed so after the upgrade. Cold caches listed its segments in place of all six acknowledged ones: 3 of 3. origin-0 stayed out, reported the fork and kept its files |
-
-By its code, 5c03064 joins with any one peer that has a folder, and an origin that starts believes a peer that votes. With no pause (one run) origin-1 copied origin-0, and the stream was out until origin-2 was upgraded.
-
-`GivenUpAndHeardFirst.*` shows the copying in virtual time. It cannot show the loss, as its earlier release joins by today's rules. No fix was tried.

@@ -16,13 +16,18 @@ class HearsEarlierRelease : public http::Handler {
   void handle(const http::Request& request, http::Responder responder) override {
     if (request.path() != kMessagePath) return next_.handle(request, responder);
     Message message = codec::decode<Message>(request.body.view()).value();
-    if (!peer_ || message.envelope.from == *peer_) message.envelope.takes_parcels = false;
+    if (!peer_ || message.envelope.from == *peer_) {
+      message.envelope.takes_parcels = false;
+      alter(message);
+    }
     http::Request older = request;
     older.body = Bytes(codec::encode(message));
     next_.handle(older, responder);
   }
 
  private:
+  virtual void alter(Message& /*message*/) {}
+
   http::Handler& next_;
   std::optional<std::size_t> peer_;
 };

@@ -1,9 +1,10 @@
 // One origin comes back on a folder of a history that the cluster has given up.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "origin/committed_log.h"
 #include "origin/earlier_release_fixture.h"
-#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -17,8 +18,8 @@ struct Fork {
   bool has_no_authors = false;  // The folder, as from an earlier release.
 };
 
-std::string without_authors(const std::string& journal) {
-  const JournalHeader header{.cluster_id = "harbor", .origin = "origin-2"};
+std::string without_authors(const std::string& journal, const std::string& origin = "origin-2") {
+  const JournalHeader header{.cluster_id = "harbor", .origin = origin};
   const JournalContent content = decode_journal(journal, header).value();
   CommittedLog log(0);
   EXPECT_EQ(log.load(content), CommittedLog::Loaded::kAll);
@@ -44,6 +45,7 @@ class GivenUp : public testing::TestWithParam<int>, public Trio {
 
   std::size_t in_given_up_ = 0;
   Digest its_chain_;
+  sim::MemoryDisk::Image backup_;  // Of origin 1, from before the two histories part.
   Fork fork_{(GetParam() & 1) != 0, (GetParam() & 2) != 0, (GetParam() & 4) != 0, (GetParam() & 8) != 0};
 };
 INSTANTIATE_TEST_SUITE_P(EveryWay, GivenUp, testing::Range(0, 16));
@@ -54,6 +56,10 @@ void GivenUp::bring_it_back() {
   ASSERT_LT(keep_publishing(0, 1s), 1s);
   stop_all();
   const sim::MemoryDisk::Image backup = fork_.from_backup ? host(0).disk().image() : sim::MemoryDisk::Image();
+  if (fork_.from_backup) {
+    backup_ = host(1).disk().image();
+    if (fork_.has_no_authors) backup_.at("journal") = without_authors(backup_.at("journal"), "origin-1");
+  }
   const std::size_t in_backup = fork_.from_backup ? published : 0;
   ASSERT_TRUE(form());
   ASSERT_LT(keep_publishing(0, fork_.is_longer ? 30s : 1s), 1s);
@@ -168,6 +174,23 @@ TEST_P(GivenUpAndLonger, NobodyChoosesBetweenTwoHistoriesBesideAnEmptyFolder) {
   EXPECT_EQ(origin(2).state().chain(), its_chain_);
 }
 
+// The empty origin then hears both before it copies either, and has waited long enough to join at once.
+TEST_P(GivenUpAndLonger, NobodyChoosesBesideAnEmptyFolderThoughOneStartsLate) {
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  for (Duration late = 1500ms; late < 1600ms; late += 10ms) {
+    for (const std::size_t last : {0, 2}) {
+      stop_all();
+      host(1).disk().restore({});
+      start(1);
+      start(2 - last);
+      world.run_for(late);
+      start(last);
+      world.run_for(3s);
+      for (std::size_t at = 0; at < kOrigins; ++at) ASSERT_FALSE(refresh(at)) << summary();
+    }
+  }
+}
+
 // Origin 1 starts empty just as origin 2 does, and origin 0 stands still for that moment.
 class GivenUpAndHeardFirst : public GivenUp {
  protected:
@@ -188,7 +211,7 @@ class GivenUpAndHeardFirst : public GivenUp {
     host(0).resume();
     world.run_for(30s);
     EXPECT_TRUE(lists(0, published)) << summary();
-    KNOWN_ISSUE("empty-origin-takes-a-given-up-history", { EXPECT_TRUE(lists(1, published)) << summary(); });
+    EXPECT_TRUE(lists(1, published)) << summary();
   }
 };
 INSTANTIATE_TEST_SUITE_P(FromABackup, GivenUpAndHeardFirst, testing::Values(3));
@@ -199,6 +222,88 @@ TEST_P(GivenUpAndHeardFirst, AnEmptyOriginTakesNothingFromAnEarlierRelease) {
 
 TEST_P(GivenUpAndHeardFirst, AnEmptyOriginTakesNothingFromThisRelease) {
   expect_the_empty_origin_to_pass_it_over(/*is_earlier_release=*/false);
+}
+
+// Origin 1 starts on a folder that fits both histories, and origin 2 with it.
+class GivenUpBesideAnOldFolder : public GivenUp {
+ protected:
+  void start_both() {
+    host(1).kill();
+    host(2).kill();
+    host(1).disk().restore(backup_);
+    start(1);
+    start(2);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(WhileTheThirdRuns, GivenUpBesideAnOldFolder, testing::Range(0, 8));
+
+TEST_P(GivenUpBesideAnOldFolder, TheRunningHistoryIsKeptWhoeverHearsItLate) {
+  settings.ingest.defaults.retention = 1h;
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  for (const auto& [to_1, to_2] : {std::pair(500, 500), {500, 0}, {0, 500}, {1500, 500}, {500, 1500}}) {
+    SCOPED_TRACE(fmt::format("origin 0 is heard after {} and {} ms", to_1, to_2));
+    start_both();
+    world.cut_both_ways(host(0), host(1));
+    world.cut_both_ways(host(0), host(2));
+    for (const auto& [at, after] : {std::pair(1, to_1), {2, to_2}}) {
+      world.schedule(after * 1ms, [this, at = at] {
+        world.link(host(0), host(at)).cut = world.link(host(at), host(0)).cut = 0;
+      });
+    }
+    world.run_for(10s);
+    expect_it_to_stay_out();
+    if (HasFailure()) return;
+  }
+}
+
+// Release 5c03064 votes once it has heard one peer that has a folder, and then answers shields.
+TEST_P(GivenUpBesideAnOldFolder, AnEarlierReleaseIsGivenNoGroundToVote) {
+  struct NotesPhases : HearsEarlierRelease {
+    using HearsEarlierRelease::HearsEarlierRelease;
+    void alter(Message& message) override { phases.insert(message.peer_state.phase); }
+    std::set<Phase> phases;
+  };
+  fork_.has_no_authors = true;
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  start_both();
+  std::array handlers{HearsEarlierRelease(origin(0), 2), HearsEarlierRelease(origin(1), 2)};
+  for (const std::size_t at : {0, 1}) host(at).serve(kPeerPort, handlers[at]);
+  NotesPhases heard(origin(2), 1);
+  host(0).pause();
+  world.run_for(700ms);
+  host(2).serve(kPeerPort, heard);
+  world.run_for(700ms);
+  host(0).resume();
+  world.run_for(10s);
+  EXPECT_THAT(heard.phases, testing::ElementsAre(Phase::kBlank));
+}
+
+TEST_P(GivenUpBesideAnOldFolder, TheVoteOfAnEarlierReleaseDoesNotPutItsHistoryFirst) {
+  struct HearsAVote : HearsEarlierRelease {
+    using HearsEarlierRelease::HearsEarlierRelease;
+    void alter(Message& message) override {
+      message.peer_state.phase = Phase::kVoting;
+      message.author = 0;
+      message.rules_out_addressee = false;
+    }
+  };
+  fork_.has_no_authors = true;
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  for (const bool third_restarts : {false, true}) {
+    start_both();
+    if (third_restarts) {
+      host(0).kill();
+      start(0);
+    }
+    std::array handlers{HearsAVote(origin(0), 2), HearsAVote(origin(1), 2)};
+    for (const std::size_t at : {0, 1}) host(at).serve(kPeerPort, handlers[at]);
+    host(0).pause();
+    world.run_for(700ms);
+    host(0).resume();
+    world.run_for(10s);
+    EXPECT_TRUE(lists(0, published)) << summary();
+    EXPECT_TRUE(third_restarts ? !refresh(1) : lists(1, published)) << summary();
+  }
 }
 
 // Origin 2 runs release 5c03064, whose checkpoints drop the authors. It is upgraded while origin 1 is far

@@ -33,6 +33,8 @@ class Peers {
 
   std::size_t self() const { return self_; }
   std::array<std::size_t, 2> others() const { return {(self_ + 1) % kOrigins, (self_ + 2) % kOrigins}; }
+  // Neither this origin nor that peer.
+  std::size_t third(std::size_t peer) const { return others()[others()[0] == peer ? 1 : 0]; }
   const Member& member(std::size_t origin) const { return fleet_.origins[origin]; }
   Incarnation incarnation(std::size_t origin) const { return links_[origin].current.incarnation; }
 

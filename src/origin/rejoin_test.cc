@@ -140,6 +140,24 @@ TEST_F(Starting, ARunningOriginIsNotReadyWhileItsOnlyPeerWaits) {
   EXPECT_TRUE(repaired_within(10s)) << summary();
 }
 
+// Origin 2 has voted throughout, and lacks what the other two then committed.
+TEST_F(Starting, AnEmptyOriginCopiesAStartingOneThatIsAheadOfTheVoterAndCannotReachIt) {
+  ASSERT_TRUE(form());
+  world.run_for(2s);
+  for (const std::size_t at : {0, 1}) world.cut_both_ways(host(at), host(2));
+  ASSERT_LT(keep_publishing(0, 2s), 2s);
+  world.run_for(2s);
+  for (const std::size_t at : {0, 1}) host(at).kill();
+  host(1).disk().restore({});
+  world.heal();
+  world.cut_both_ways(host(0), host(2));
+  for (const std::size_t at : {0, 1}) start(at);
+  world.run_for(5s);
+  EXPECT_LT(keep_publishing(1, 1s), 1s);
+  world.heal();
+  EXPECT_TRUE(repaired_within(30s)) << summary();
+}
+
 TEST_F(Starting, AnOriginThatListsTheOthersInAnotherOrderIsNotHeard) {
   start(0);
   start(1);

@@ -65,6 +65,11 @@ class Replica : private Peers::Listener {
  private:
   // The last word from a peer, beside its state.
   struct Heard {
+    // Where its log ends, as in Message.
+    Position committed = 0;
+    Digest chain;
+    Incarnation author = 0;  // Unless it is zero, all three origins of its history have been upgraded.
+
     std::vector<Submission> submissions;
     bool forked = false;
     bool is_ruled_out = false;  // By what this origin knows, which the peer may not.
@@ -78,6 +83,9 @@ class Replica : private Peers::Listener {
     Instant goal_since;
   };
 
+  bool contradicts(const Heard& heard) const;
+  bool takes_entries_from(std::size_t peer) const;
+  bool must_not_vouch_for(std::size_t peer) const;
   bool is_outvoted(std::size_t peer) const;
   bool has_more_than_both_voters() const;
   Result<> has_one_history() const;
