@@ -230,6 +230,9 @@ TEST(RareRotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
            {"the first copy has replaced the content before any playlist has come", 408078},
            {"only a copy that has listed nothing brings the second content", 651000561},
            {"that copy has brought the segment too", 651003798},
+           {"a lagging copy's first playlist is decided after the other's next", 77000191},
+           {"so it is with a content that never comes back", 77000446},
+           {"a lagging copy's first upload hides a change just after a segment", 77002077},
        }) {
     for (const bool is_named : {true, false})
       EXPECT_EQ(Rotation(seed, Way::kCopies, is_named, true).play().wrong, 0) << kind;
@@ -244,6 +247,12 @@ TEST(RareRotations, ACopyThatLagsIsNotGivenTheContentOfOneThatHasListedNothing) 
     KNOWN_ISSUE("replaced-key-in-doubt",
                 { EXPECT_EQ(Rotation(seed, Way::kCopies, false, true).play().wrong, 0); });
   }
+}
+
+// Its first three playlists are lost, and its first two contents come to different origins.
+TEST(RareRotations, AFirstSegmentOfAPackagerThatRoamsIsNotGivenAContentThatWasReplaced) {
+  KNOWN_ISSUE("replaced-key-in-doubt",
+              { EXPECT_EQ(Rotation(81001363, Way::kRoaming, true, true).play().wrong, 0); });
 }
 
 INSTANTIATE_TEST_SUITE_P(, Rotations,

@@ -1,8 +1,9 @@
 // An unnamed packager that sends each request to any origin, after a process that left only its init segment.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
-#include "support/known_issue.h"
+#include "support/seeds.h"
+#include "support/varied_features.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -61,7 +62,88 @@ TEST(RoamingPackager, DoesNotGoBackToAnInitSegmentThatItHasPassedOver) {
     }
   }
   EXPECT_GE(with_own, 12);
-  KNOWN_ISSUE("unnamed-init-goes-back", { EXPECT_EQ(with_dead, 0); });
+  EXPECT_EQ(with_dead, 0);
+}
+
+// What makes a packager seem to send copies, or that it does.
+enum class Trouble : std::uint8_t { kLate, kRetried, kLateRetriedAndLost, kLossyCopies };
+constexpr int kSegments = 10;
+
+// A process leaves its init segment at one origin. The next one's own comes before its first playlist.
+class Restart {
+ public:
+  Restart(std::uint64_t seed, Trouble trouble) : roll_(seed, "dead init"), trouble_(trouble) {
+    const Encoder encoder{.window = 5, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
+    requests_.insert({3s - roll_.between(100ms, 2500ms), {any_origin(), "init.mp4", "dead"}});
+    send(3s, "init.mp4", "own", true);
+    for (int number = 0; number < kSegments; ++number) {
+      send(3010ms + number * 2s, encoder.segment_path(number), std::to_string(number), false);
+      send(3020ms + number * 2s, encoder.path(), encoder.playlist(number), false);
+    }
+  }
+
+  // The init segment of each segment that is listed.
+  std::vector<std::string> play() const {
+    Rig rig;
+    for (const auto& [at, upload] : requests_) {
+      rig.wait(at - rig.world.elapsed());
+      rig.start_put(upload.path, upload.body, upload.origin);
+    }
+    rig.wait(5s);
+    std::vector<std::string> inits;
+    for (Number number = 0; rig.has_event() && number < rig.event().tracks[0]->next; ++number) {
+      if (const auto& decoding = rig.event().tracks[0]->at(number).tracks_decoding())
+        inits.push_back(rig.publisher.contents.at(decoding->init.value_or(timeline::Object{}).digest));
+    }
+    return inits;
+  }
+
+ private:
+  struct Upload {
+    OriginIndex origin = 0;
+    std::string path, body;
+  };
+
+  OriginIndex any_origin() { return static_cast<OriginIndex>(roll_.below(kOrigins)); }
+
+  void send(Duration at, const std::string& path, const std::string& body, bool is_sure) {
+    const OriginIndex origin = any_origin();
+    if (trouble_ == Trouble::kLossyCopies) {
+      for (const OriginIndex each : kEveryOrigin) {
+        if ((is_sure && each == origin) || roll_.percent(80))
+          requests_.insert({at + each * 3ms, {each, path, body}});
+      }
+      return;
+    }
+    if (!is_sure && trouble_ == Trouble::kLateRetriedAndLost && roll_.percent(10)) return;
+    if (!is_sure && trouble_ != Trouble::kRetried && roll_.percent(20)) at += roll_.between(0s, 900ms);
+    requests_.insert({at, {origin, path, body}});
+    const auto next = static_cast<OriginIndex>((origin + 1) % kOrigins);
+    if (trouble_ != Trouble::kLate && roll_.percent(15))
+      requests_.insert({at + roll_.between(10ms, 900ms), {next, path, body}});
+  }
+
+  varied::Dice roll_;
+  const Trouble trouble_;
+  std::multimap<Duration, Upload> requests_;
+};
+
+TEST(RoamingPackager, IsNeverListedWithTheInitSegmentThatItsOwnFollowed) {
+  for (const Trouble trouble :
+       {Trouble::kLate, Trouble::kRetried, Trouble::kLateRetriedAndLost, Trouble::kLossyCopies}) {
+    int wrong = 0;
+    std::ptrdiff_t right = 0;
+    std::ptrdiff_t made = 0;
+    for (const std::uint64_t seed : seeds(100)) {
+      const std::vector<std::string> inits = Restart(seed, trouble).play();
+      EXPECT_THAT(inits, testing::Each("own")) << "seed " << seed;
+      wrong += std::ranges::count(inits, "dead") > 0 ? 1 : 0;
+      right += std::ranges::count(inits, "own");
+      made += kSegments;
+    }
+    fmt::print("total: wrong {} right {} made {}\n", wrong, right, made);
+    EXPECT_GE(right, made * (trouble == Trouble::kLateRetriedAndLost ? 85 : 97) / 100);
+  }
 }
 
 }  // namespace

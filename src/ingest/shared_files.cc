@@ -101,7 +101,10 @@ class History {
       const bool is_behind_it = own != nullptr && precedes(moment_of(*own), moment_of(*only));
       return in_force_ == nullptr && is_behind_it && has_copies() ? among_copies() : only;
     }
-    return has_copies() || (last != nullptr && may_begin_a_copy(*last)) ? among_copies() : in_one_line(last);
+    // One line goes by the last upload, and by the last before a segment whose own playlist was lost.
+    const File* before = place_.cell.is_listed_late ? last_before(moment_of(segment_)) : nullptr;
+    const auto is_in_doubt = [&](const File* file) { return file != nullptr && may_begin_a_copy(*file); };
+    return has_copies() || is_in_doubt(last) || is_in_doubt(before) ? among_copies() : in_one_line(last);
   }
 
  private:
@@ -231,6 +234,8 @@ class History {
       if (onset.latest > sequence) {
         open.push_back(file);
       } else {
+        std::erase_if(open, [&](const File* each) { return is_left_behind(*each, *file); });
+        std::erase_if(lasts, [&](const auto& each) { return is_left_behind(*each.second.file, *file); });
         lasts[file->route] = {file, onset};
       }
     }
@@ -243,6 +248,16 @@ class History {
     }
     const auto differs = [&](const File* file) { return file->checksum() != best->checksum(); };
     return best == nullptr || std::ranges::any_of(open, differs) ? nullptr : best;
+  }
+
+  // An unnamed run began with the later of two contents, if no copy was far enough ahead to have sent the
+  // earlier for a second segment. That one is a dead process's, by whichever route it came.
+  bool is_left_behind(const File& earlier, const File& later) const {
+    const Feed& feed = place_.feed;
+    return !place_.run.is_named() && earlier.checksum() != later.checksum() && feed.zero != kNever &&
+           earlier.times.opened < later.times.opened &&
+           earlier.times.latest + kSlack < feed.zero + feed.segment &&
+           later.times.latest <= place_.run.first_listed + kSlack;
   }
 
   // A copy that has listed nothing, but has already replaced a content, may be beyond the run's first
