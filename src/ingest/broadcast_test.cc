@@ -198,14 +198,18 @@ TEST(RareBroadcasts, ACopyThatDivergesBehindAPoolIsRefused) {
 }
 
 TEST(RareBroadcasts, RepliesAreTrueAndSwitchesAreFresh) {
-  for (const auto& each : {std::tuple{"outage", 940000040, true},
-                           {"outage", 940003175, false},
-                           {"badlink", 940002575, false},
-                           {"backup", 940000850, false},
-                           {"backup", 940000792, true},
-                           {"diverged", 940001534, false}}) {
-    const Broadcast broadcast(std::get<1>(each), kSettings.at(std::get<0>(each)), std::get<2>(each));
-    KNOWN_ISSUE("rare-untrue-replies", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+  for (const auto& [setting, seed, is_named] : {std::tuple{"outage", 940000040, true},
+                                                {"outage", 940001121, true},
+                                                {"outage", 940001236, true},
+                                                {"outage", 940003175, false},
+                                                {"badlink", 940002575, false},
+                                                {"backup", 940000850, false},
+                                                {"stall", 961000246, false},
+                                                {"badlink", 960000613, true},
+                                                {"backup", 940000792, true},
+                                                {"diverged", 940001534, false}}) {
+    EXPECT_EQ(Broadcast(seed, kSettings.at(setting), is_named).findings.wrong, std::set<std::string>())
+        << setting << ' ' << seed;
   }
 }
 

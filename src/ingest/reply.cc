@@ -146,6 +146,8 @@ class Reading {
       return in_doubt(Kind::kLate, segment.path);
     if (awaits_its_turn(cell))
       return {Kind::kLate, fmt::format("{} is not yet published: it waits for its turn", segment.path)};
+    if (may_yet_be_published(sequence))
+      return {Kind::kLate, fmt::format("{} is not yet published, and may never be", segment.path)};
     return {Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", segment.path)};
   }
 
@@ -155,6 +157,21 @@ class Reading {
     if (cell == nullptr || !cell->bytes) return false;
     if (air == &run_) return !channel_.note.periods.empty();
     return run_.is_named() && (air == nullptr || follows(run_, *air));
+  }
+
+  // What its cell waits for may yet come. After an outage, one unnamed process may be two runs.
+  bool may_yet_be_published(Sequence sequence) const {
+    return std::ranges::any_of(channel_.runs, [&](const auto& each) {
+      const Run& run = each.second;
+      const Feed* feed = run.label == run_.label ? find_note(run.feeds, playlist_.path) : nullptr;
+      if (feed == nullptr || !feed->cells.contains(sequence - feed->shift)) return false;
+      const auto has_its_row = [&](const auto& family) {
+        return std::ranges::any_of(family.second.rows, [&](const Row& row) {
+          return row.run == run.id && row.position == sequence - feed->shift;
+        });
+      };
+      return !is_superseded(channel_, run) || std::ranges::any_of(channel_.families, has_its_row);
+    });
   }
 
   // Only while the run goes on sending. Otherwise what the cell waits for may be waiting behind this reply.
@@ -263,10 +280,16 @@ class Reading {
       if (!is_published) return !is_earlier_process(name, file, sequence);
       if (is_on_dead_connection(name, file) || is_of_earlier_life(file, run_)) return false;
       const bool is_own = file.route == route_ || may_be_from_its_pool(name, file, sequence);
-      const bool is_recent =
-          file.times.latest >= (run_.ahead_of_real_time ? run_.born : std::min(run_.born, began_));
-      return (is_own || !has_brought_them) && (run_.is_named() || is_recent);
+      return (is_own || !has_brought_them) && (run_.is_named() || may_be_from_its_life(file));
     });
+  }
+
+  // The dash muxer opens an upload just as its media begin, which seems sooner if this playlist is late.
+  bool may_be_from_its_life(const File& file) const {
+    if (run_.ahead_of_real_time) return file.times.latest >= run_.born;
+    const bool is_late_enough = file.times.done >= run_.born;
+    return file.times.latest >= std::min(run_.born, began_) ||
+           (is_late_enough && file.times.latest >= run_.alive_from() - kSlack);
   }
 
   // Whether the bytes that the run has at that number came by the route.
