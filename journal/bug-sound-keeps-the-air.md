@@ -35,3 +35,32 @@ The needless takeover is marked as `video-late-or-stopped`. So is the first form
 The last check of the promises found two more faults of this fix. A backup that sent no master was not judged by its pictures: it is now judged by the master on air (`.MakeTheMainGiveWayToABackupThatSendsNoMaster`).
 And a backup that is over a segment behind still takes over when both are late, and then gives the air back, which lost a segment in 4 of 4 scripted runs. When the main's video is overdue, that backup's is still coming on time, just as if the main's
 had stopped for good. This is marked too. The fix stays, as without it a main whose video has died keeps the air until an operator switches.
+
+## Late together: a second attempt
+
+The first takeover by a backup that lags cannot be avoided. But the run that comes back first knows something: its own video has just been overdue.
+So a run whose variants were all overdue, and came back since the last video on air, now waits until those on air have been overdue for as long and 2.5 s more. It waits for at most 10 s, and only while sound goes on on air.
+Its segments are kept meanwhile. This is `awaits_late_pictures`. It holds back a backup that is ahead, and a main that would take the air back from one that is behind.
+
+Scripted runs with 2 s segments, the backup from 6.1 s ahead to 5.9 s behind, and video that is 2, 4, 6 or 10 s late. Each row has 124 runs, before and after:
+
+| Video | Sound's cuts | No takeover | There and back | Video lost | Video repeated |
+|---|---|---|---|---|---|
+| Held in both | The same | 25, 81 | 38, 5 | 69, 10 | 38, 38 |
+| One long GOP in both | The same | 46, 93 | 30, 0 | 25, 1 | 30, 30 |
+| Held in both | 1.5 s | 8, 65 | 52, 7 | 47, 14 | 52, 52 |
+| One long GOP in both | 1.5 s | 37, 84 | 39, 0 | 5, 1 | 39, 39 |
+| The main's dies, the backup's is held | The same | 0, 0 | 0, 0 | 34, 52 | 43, 43 |
+| The main's dies, the backup's is held | 1.5 s | 0, 0 | 0, 0 | 24, 52 | 52, 52 |
+
+No run of the first four rows got worse. On real processes, a backup 0.2 s ahead no longer took over, and one 2.3 s behind kept the air, where a segment had been lost on the way back.
+
+**What was tried first.** Waiting only where sound makes the video's rows left the long GOP at 25 runs with a loss, and sound with its own cuts as it was. Without keeping the standby's segments, the fifth row had 79.
+
+**Cost.** The last two rows: if the main's video dies just when the backup's is late, the takeover comes 2.5 s later, and later still by as much as the backup is ahead, up to 10 s in all. On real processes it came at 18.0 s in place of 15.7 s.
+A backup that is ahead then skips its lead, as at any takeover. Before, it often took over on the first playlist of its backlog, which seemed new.
+
+**What is left.** A backup that is over a segment behind takes over once, and repeats its lag: each encoder dates by its own clock, so nothing says which of its segments viewers have had.
+Where the two are further apart than the pause is long, one is on time again before the other is late, as with two unrelated faults. All the losses that are left in the first four rows are at 3.9 s apart or more. Both stay `video-late-or-stopped`.
+
+**Tests.** `LateOrStopped.ABackupThatIsAheadAndLateWithTheMainChangesNothing`, `.ABackupThatHasTakenOverSoKeepsTheAirAndLosesNothing` and `.ALongGopChangesNothingIfTheBackupIsAheadAndSoundIsCutOtherwise` failed before. The two `.ABackupThatWasLate*` bound the cost.

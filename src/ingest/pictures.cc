@@ -1,6 +1,7 @@
 #include "ingest/pictures.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "ingest/families.h"
 #include "ingest/limits.h"
@@ -60,6 +61,34 @@ bool has_outlived_pictures(ChannelDraft& channel, const Run& run) {
            return newest != nullptr && newest->is_whole() &&
                   newest->listed + kSilence > air_silent_at(channel);
          });
+}
+
+void watch_pictures(ChannelDraft& channel) {
+  const StreamClock now = channel.now();
+  for (auto& [id, run] : channel.runs) {
+    if (std::ranges::none_of(run.feeds, [&](const auto& each) { return each.second.fed == now; })) continue;
+    const StreamClock before = std::exchange(run.pictures.silent_at, pictures_silent_at(channel, run));
+    if (before >= now || run.pictures.silent_at <= now) continue;
+    run.pictures.resumed = now;
+    run.pictures.overdue = now - before;
+  }
+}
+
+// Of two encoders that are late together, the one that is ahead goes on first.
+bool awaits_late_pictures(ChannelDraft& channel, const Run& run) {
+  const Run* air = channel.air();
+  const Lateness& own = run.pictures;
+  if (air == nullptr || channel.now() > own.resumed + kLongestAwaited) return false;
+  StreamClock fed = kLongAgo;
+  for (const auto& [track, feed] : picture_feeds(channel, *air)) fed = std::max(fed, feed->fed);
+  StreamClock sound_until = kLongAgo;
+  for (const auto& [path, feed] : air->feeds) {
+    if (!feed.ended && feed.fed > fed) sound_until = std::max(sound_until, feed.due() + kSilence);
+  }
+  const StreamClock silent_at = air_silent_at(channel);
+  return fed <= own.resumed && silent_at != kNever &&
+         !channel.reached(
+             std::min({silent_at + own.overdue + kPatience, own.resumed + kLongestAwaited, sound_until}));
 }
 
 UploadTime last_made(ChannelDraft& channel) {

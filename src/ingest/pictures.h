@@ -14,6 +14,10 @@ bool has_only_sound(const ChannelDraft& channel, const Run& run, FamilyId family
 
 // Whether they have stopped in the run on air, and have gone on in this one.
 bool has_outlived_pictures(ChannelDraft& channel, const Run& run);
+// Notes which runs' variants have just gone on after being overdue.
+void watch_pictures(ChannelDraft& channel);
+// Whether this run's have just been overdue, and those on air may only be as late, while its sound goes on.
+bool awaits_late_pictures(ChannelDraft& channel, const Run& run);
 // When the newest row was made, or the newest segment of the variants on air if they have stopped.
 UploadTime last_made(ChannelDraft& channel);
 

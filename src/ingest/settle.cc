@@ -6,6 +6,7 @@
 #include "ingest/limits.h"
 #include "ingest/master.h"
 #include "ingest/named.h"
+#include "ingest/pictures.h"
 #include "ingest/regrouping.h"
 #include "ingest/rows.h"
 #include "ingest/sources.h"
@@ -53,6 +54,7 @@ void settle(ChannelDraft& channel) {
   classify_tracks(channel);
   derived::adopt_joiners(channel);
   lift_doubts_at_the_end(channel);
+  watch_pictures(channel);
   note.is_behind = !advance(channel);
   classify_tracks(channel);
   publish_master(channel, true);

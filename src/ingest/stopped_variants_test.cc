@@ -139,8 +139,7 @@ TEST_F(LateOrStopped, ABackupThatIsAheadAndLateWithTheMainChangesNothing) {
   play("main.1", 0, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {9.9, 15.7}}});
   play("backup.1", 0.2, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {10.1, 15}}});
   wait(30100ms);
-  KNOWN_ISSUE("video-late-or-stopped",
-              { EXPECT_THAT(listing("v"), ContainsRegex("^(main.1:v:[0-9]+ ?){15}$")); });
+  EXPECT_THAT(listing("v"), ContainsRegex("^(main.1:v:[0-9]+ ?){15}$"));
 }
 
 TEST_F(LateOrStopped, ABackupThatIsASegmentBehindAndLateWithTheMainChangesNothing) {
@@ -149,6 +148,34 @@ TEST_F(LateOrStopped, ABackupThatIsASegmentBehindAndLateWithTheMainChangesNothin
   wait(30100ms);
   KNOWN_ISSUE("video-late-or-stopped",
               { EXPECT_THAT(listing("v"), ContainsRegex("^(main.1:v:[0-9]+ ?){15}$")); });
+}
+
+TEST_F(LateOrStopped, ABackupThatHasTakenOverSoKeepsTheAirAndLosesNothing) {
+  for (const auto& [run, from] : {std::pair{"main.1", 0.0}, {"backup.1", 2.3}})
+    play(run, from, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {from + 9.9, from + 15}}});
+  finish();
+  EXPECT_THAT(listing("v"), ContainsRegex("^[^|]*main.1:v:6 (gap )?\\|( backup.1:v:[0-9.]+){12}$"));
+}
+
+TEST_F(LateOrStopped, ALongGopChangesNothingIfTheBackupIsAheadAndSoundIsCutOtherwise) {
+  play("main.1", 4.3, {{"a", "1.5*28"}, {"v", "2*10 8 2*7"}});
+  play("backup.1", 8, {{"a", "1.5*24"}, {"v", "2*6 8 2*7"}});
+  finish();
+  EXPECT_THAT(listing("v"), ContainsRegex("^(main.1:v:[0-9.]+ ?){18}$"));
+}
+
+TEST_F(LateOrStopped, ABackupThatWasLateItselfStillTakesOverFromVideoThatHasStopped) {
+  play("main.1", 0, {{"a", "2*15"}, {"v", "2*4"}});
+  play("backup.1", 0.2, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {10.1, 15}}});
+  wait(15s + 2500ms);
+  EXPECT_THAT(listing("v"), ContainsRegex("main.1:v:6 (gap )*\\| backup.1:v:8.2 "));
+}
+
+TEST_F(LateOrStopped, ABackupThatWasLateBeforeTakesOverAsSoonAsAnyOther) {
+  play("main.1", 0, {{"a", "2*15"}, {"v", "2*8"}});
+  play("backup.1", 0.2, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {10.1, 15}}});
+  wait(16s + 2s + 800ms + 300ms);
+  EXPECT_THAT(listing("v"), ContainsRegex("main.1:v:14 (gap )?\\| backup.1"));
 }
 
 TEST_F(LateOrStopped, ABackupThatLagsTakesOverAsSoonAsAnyOther) {
