@@ -42,7 +42,7 @@ in crash loops. Of those that we read, a restart that lost its init segment got 
 `unnamed-late-discontinuity`: a segment that is first listed before a late discontinuity belongs to neither run. Only the second attempt above mended that.
 
 `unnamed-crash-loops`: the last three rows above, and seed 610000263 of the rough proxy setting, which was wrong before these changes too. There a rendition that had nothing listed from the first process
-begins with the last one's segment beside the first one's, and stays a number ahead. Its cause was not traced, and no fix was tried.
+begins with the last one's segment beside the first one's, and stays a number ahead. That has [since been fixed](bug-unnamed-crash-loops.md).
 
 `unnamed-gap-behind-proxy` has two twins:
 

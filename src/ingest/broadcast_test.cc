@@ -249,7 +249,7 @@ TEST(RareBroadcasts, AnUnnamedRestartBehindAProxyIsListedRightOrNotAtAll) {
 // One rendition had nothing listed from the first process, and the next ones were refused.
 TEST(RareBroadcasts, AnUnnamedCrashLoopLeavesItsRenditionsInStep) {
   const Broadcast broadcast(610000263, kSettings.at("proxy"), false);
-  KNOWN_ISSUE("unnamed-crash-loops", { EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>()); });
+  EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>());
 }
 
 TEST(RareBroadcasts, AnEndWaitsForANamedRunThatALateOneHoldsUp) {
