@@ -19,8 +19,14 @@ std::optional<int> NodeProcess::reap() {
   return status;
 }
 
+void NodeProcess::follow(const config::NodeConfig& node) {
+  if (!process_ || !ran_as_) return;
+  // Without node keys, the new folder may be all that shows a successor from `replace-origin`.
+  if (node.public_key || node.data_dir == ran_as_->data_dir) ran_as_ = node;
+}
+
 bool NodeProcess::was_ordered_to_stop(const config::NodeConfig& node) const {
-  return ended_well_ && started_as_ == node;
+  return ended_well_ && ran_as_ == node;
 }
 
 bool NodeProcess::is_due(const config::NodeConfig& node) const {
@@ -28,7 +34,7 @@ bool NodeProcess::is_due(const config::NodeConfig& node) const {
 }
 
 Result<> NodeProcess::start(const config::NodeConfig& node, const Result<Process::Options>& options) {
-  started_as_ = node;
+  ran_as_ = node;
   ended_well_ = false;
   auto started = options.and_then(Process::start);
   if (!started) {
@@ -50,7 +56,7 @@ void NodeProcess::stop(Duration grace) {
 
 void NodeProcess::remove() {
   signal(SIGTERM);
-  started_as_.reset();
+  ran_as_.reset();
 }
 
 std::optional<pid_t> NodeProcess::pid() const {

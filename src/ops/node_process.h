@@ -1,5 +1,5 @@
 // One node's process, and when to start it again, by systemd's rule: a second after a failure, but not after
-// it was ordered to stop, unless its entry in cluster.toml changes. `tidewave up` and rehearsals both use it.
+// it was ordered to stop, unless its entry in cluster.toml then changes. `tidewave up` and rehearsals use it.
 #pragma once
 
 #include <chrono>
@@ -14,6 +14,8 @@ class NodeProcess {
  public:
   // Call often. Gives the exit status of a process that has failed, once.
   std::optional<int> reap();
+  // Call often, after reap(). An edit while the process runs is no reason to start it again after a stop.
+  void follow(const config::NodeConfig& node);
   bool was_ordered_to_stop(const config::NodeConfig& node) const;
   bool is_due(const config::NodeConfig& node) const;
   // An error in `options` counts as a failed start.
@@ -34,7 +36,7 @@ class NodeProcess {
   using Clock = std::chrono::steady_clock;
 
   std::optional<Process> process_;
-  std::optional<config::NodeConfig> started_as_;
+  std::optional<config::NodeConfig> ran_as_;
   bool ended_well_ = false;
   Clock::time_point not_before_{};
   int starts_ = 0;

@@ -133,6 +133,7 @@ std::optional<Supervisor::Failure> Supervisor::keep_running(const config::NodeCo
     return Failure{fmt::format("{} failed. Its log ends:\n{}", node.name, last_line(log)),
                    child.starts() == 1 && is_first_start(node) && !can_go_on_without(node)};
   }
+  child.follow(node);
   if (!child.is_due(node)) return {};
   const Result<> started = child.start(
       node,

@@ -1,7 +1,7 @@
 // Commands check before they stop anything, and succeed only if their change is in force.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { chmod, readFile, writeFile } from "node:fs/promises";
+import { chmod, readFile, rename, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -184,6 +184,27 @@ describe("commands", { concurrency: 3 }, () => {
       assert.match(await operator.run("timeout 20 tidewave restart edge-0", 1), /cannot listen on/);
       assert.ok(await cluster.edges[0].isReady());
     }
+  });
+
+  test("up leaves a node stopped whose table was edited while it ran, until the next edit", async (t) => {
+    const { cluster, operator } = await stopped(t);
+    const up = await operator.up();
+    const edit = async (/** @type {string} */ line) => {
+      const text = await readFile(cluster.config, "utf8");
+      await writeFile(operator.path("draft"), text.replace('name = "edge-1"\n', `$&${line}\n`));
+      await rename(operator.path("draft"), cluster.config);
+    };
+    await edit("max_viewers = 500");
+    // It has read the edit once it starts a node again that died later.
+    const dead = pidOf(up, "edge-0");
+    process.kill(dead, "SIGKILL");
+    await until("edge-0 to start", () => ![dead, NaN].includes(pidOf(up, "edge-0")));
+    process.kill(pidOf(up, "edge-1"), "SIGTERM");
+    await until("edge-1 to stop", () => Number.isNaN(pidOf(up, "edge-1")));
+    await sleep(1000);
+    assert.equal(pidOf(up, "edge-1"), NaN);
+    await edit('admin_listen = "127.0.0.1"');
+    await until("edge-1 to start", () => cluster.edges[1].isReady());
   });
 
   test("restart begins with an origin whose port has changed, and refuses two such nodes", async (t) => {
