@@ -1,3 +1,4 @@
+#include <regex>
 #include <set>
 
 #include "config/check.h"
@@ -194,6 +195,26 @@ TEST_F(Init, AHostThatComesBackHasANewCertificate) {
   EXPECT_EQ(error_of(check_secrets(must(config::load(dir() / "hosts/rack09/cluster.toml")))), "no error");
   fs::copy(cluster.file, stolen, fs::copy_options::overwrite_existing);
   EXPECT_THAT(error_of(check_secrets(must(config::load(stolen / "cluster.toml")))), HasSubstr("is revoked"));
+}
+
+using NewSecrets = ClusterFixture;
+
+TEST_F(NewSecrets, AreNotWrittenIfTheFileCannotTakeThem) {
+  const auto file = on_one_machine({.base_port = 9000}).file;
+  // Valid TOML, which an edit by lines does not keep valid.
+  std::string text = must(config::read_file(file));
+  const std::size_t first_node = text.find("\n[[node]]\n");
+  std::string nodes = text.substr(first_node + 1);
+  text.erase(first_node);
+  nodes = std::regex_replace(nodes, std::regex(R"(\[\[node\]\]\n)"), "{");
+  nodes = std::regex_replace(nodes, std::regex(R"(\n+(\{|$))"), "},$1");
+  std::ranges::replace(nodes, '\n', ',');
+  text.insert(text.find("\nadmin_public_key"), "\nnode = [" + nodes + "]");
+  ASSERT_TRUE(config::write_file(file, text));
+  const auto cluster = must(config::load(file));
+
+  EXPECT_THAT(error_of(replace_secrets(cluster)), HasSubstr("nothing was changed"));
+  EXPECT_EQ(error_of(config::check_secrets(cluster)), "no error");
 }
 
 }  // namespace

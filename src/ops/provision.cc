@@ -191,9 +191,13 @@ Result<> write_host_folder(const Cluster& cluster, const std::string& host, cons
   return done;
 }
 
-}  // namespace
+struct Secrets {
+  std::map<std::string, std::string, std::less<>> by_file;
+  config::NodeKeys keys;
+};
 
-Result<> create_secrets(Cluster& cluster) {
+// Sets the cluster's id, keys and token checks to match, and writes nothing.
+Secrets make_secrets(Cluster& cluster) {
   std::map<std::string, std::string, std::less<>> made;
   for (const auto name : {secret::kAdminToken, secret::kIngestToken})
     made.emplace(name, config::make_secret());
@@ -205,16 +209,35 @@ Result<> create_secrets(Cluster& cluster) {
   cluster.admin_key = config::PublicKey::of(made_as(secret::kAdminToken));
   cluster.id = config::make_secret().substr(0, 16);
 
-  for (const auto& [name, value] : made) {
+  config::NodeKeys keys;
+  for (NodeConfig& node : cluster.nodes) node.public_key = keys.add();
+  return {std::move(made), std::move(keys)};
+}
+
+Result<> write_secrets(const Cluster& cluster, const Secrets& secrets) {
+  for (const auto& [name, value] : secrets.by_file) {
     if (auto written = write_file(secret_path(cluster, name), value + "\n", Access::kOwner); !written)
       return written;
   }
-  config::NodeKeys keys;
-  for (NodeConfig& node : cluster.nodes) node.public_key = keys.add();
-  return keys.write(cluster).and_then([&] { return create_certificates(cluster); });
+  return secrets.keys.write(cluster).and_then([&] { return create_certificates(cluster); });
 }
 
-Result<config::ClusterChanges> replace_secrets(Cluster cluster) {
+}  // namespace
+
+Result<> create_secrets(Cluster& cluster) {
+  return write_secrets(cluster, make_secrets(cluster));
+}
+
+Result<config::ClusterChanges> replace_secrets(const Cluster& cluster) {
+  Cluster renewed = cluster;
+  const Secrets secrets = make_secrets(renewed);
+  config::ClusterChanges changes{
+      .ingest_token = renewed.ingest_token, .admin_key = renewed.admin_key, .withdraw_role_tokens = true};
+  for (const NodeConfig& node : renewed.nodes) {
+    if (node.public_key) changes.keys.emplace(node.name, *node.public_key);
+  }
+  if (auto valid = config::check_edit(cluster, changes); !valid) return fail(valid.error());
+
   std::vector<fs::path> folders{cluster.file.parent_path()};
   for (const auto& [host, machine] : machines_of(cluster)) folders.push_back(host_folders(cluster) / host);
   if (fs::exists(secret_path(cluster, secret::kAuthority))) {
@@ -226,16 +249,9 @@ Result<config::ClusterChanges> replace_secrets(Cluster cluster) {
     }
   }
   fs::remove(secret_path(cluster, secret::kIngestTokens));
-  auto created = create_secrets(cluster);
-  if (created && spans_machines(cluster)) created = IssuedCertificates().write(cluster);
-  return created.map([&] {
-    config::ClusterChanges changes{
-        .ingest_token = cluster.ingest_token, .admin_key = cluster.admin_key, .withdraw_role_tokens = true};
-    for (const NodeConfig& node : cluster.nodes) {
-      if (node.public_key) changes.keys.emplace(node.name, *node.public_key);
-    }
-    return changes;
-  });
+  auto created = write_secrets(renewed, secrets);
+  if (created && spans_machines(cluster)) created = IssuedCertificates().write(renewed);
+  return created.map([&] { return std::move(changes); });
 }
 
 Result<> write_host_folders(const Cluster& cluster) {

@@ -15,8 +15,8 @@ namespace tidewave::ops {
 Result<> create_secrets(config::Cluster& cluster);
 
 // Replaces all of them, the authority too, and deletes the certificates that the old authority signed.
-// Returns what must change in cluster.toml.
-Result<config::ClusterChanges> replace_secrets(config::Cluster cluster);
+// Returns what must change in cluster.toml, and does nothing if that cannot take the change.
+Result<config::ClusterChanges> replace_secrets(const config::Cluster& cluster);
 
 // Brings hosts/ up to date with the saved cluster and the operator's keys. Certificates stay until revoked.
 Result<> write_host_folders(const config::Cluster& cluster);

@@ -76,11 +76,13 @@ Result<> set_keys(const Cluster& cluster, std::string_view file, const Keys& key
                       config::Access::kOwner);
   };
   if (!is_ingest(file)) return write(file, lines).and_then([&] { return change(cluster, {}); });
-  return write(config::secret::kIngestTokens, lines)
+  const config::ClusterChanges changes{.ingest_token = TokenCheck::of(keys)};
+  return config::check_edit(cluster, changes)
+      .and_then([&] { return write(config::secret::kIngestTokens, lines); })
       .and_then([&] { return write(file, {keys.front()}); })
       .and_then([&] {
         if (keys.size() == 1) std::filesystem::remove(secret_path(cluster, config::secret::kIngestTokens));
-        return change(cluster, {.ingest_token = TokenCheck::of(keys)});
+        return change(cluster, changes);
       });
 }
 
