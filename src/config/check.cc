@@ -70,6 +70,22 @@ Result<> check_host(const Cluster& cluster, const std::optional<std::string>& ho
   return outcome;
 }
 
+bool is_loopback(const std::string& host) {
+  return host.starts_with("127.") || host == "::1" || host == "localhost";
+}
+
+bool is_wildcard(const std::string& ip) {
+  return ip == "0.0.0.0" || IpAddress::parse(ip) == IpAddress();
+}
+
+// A NAT can lead from one address to another, but not to or from loopback.
+bool misses_on_loopback(const std::string& host, const std::string& listen) {
+  if (is_wildcard(listen) || is_wildcard(host)) return false;
+  if (host == "localhost") return listen != "127.0.0.1" && listen != "::1";
+  const std::optional<IpAddress> called = IpAddress::parse(host);
+  return called && called != IpAddress::parse(listen) && (is_loopback(host) || is_loopback(listen));
+}
+
 }  // namespace
 
 Result<std::string> read_role_token(const Cluster& cluster, Role role) {
@@ -88,22 +104,23 @@ Result<> check_shared_secrets(const Cluster& cluster) {
   return check_node_keys(cluster, std::nullopt);
 }
 
-Result<> check_listen_addresses(const Cluster& cluster) {
+Result<> check_listen_addresses(const Cluster& cluster, const NodeList& nodes) {
   const bool spans_machines = config::spans_machines(cluster);
-  const auto is_loopback = [](const std::string& host) {
-    return host.starts_with("127.") || host == "::1" || host == "localhost";
-  };
-  for (const NodeConfig& node : cluster.nodes) {
-    const std::string listen = settings_of<HostSettings>(cluster, node).listen;
-    if (spans_machines && !node.advertise && is_loopback(listen) && !is_loopback(node.host)) {
+  for (const NodeConfig* node : nodes) {
+    if (node->advertise) continue;
+    const std::string listen = settings_of<HostSettings>(cluster, *node).listen;
+    if (spans_machines && is_loopback(listen) && !is_loopback(node->host)) {
       return fail(R"({}: {} is called at {} but listens on {} only; set listen = "::" under [{}])",
-                  cluster.file.string(), node.name, node.host, listen, to_string(node.role));
+                  cluster.file.string(), node->name, node->host, listen, to_string(node->role));
     }
-    const std::optional<IpAddress> called = IpAddress::parse(node.host);
-    if (!called || node.advertise || listen == "::" || called->is_v4() == IpAddress::parse(listen)->is_v4())
-      continue;
-    return fail(R"({}: {} is called at {} but listens on {}; set listen = "::")", cluster.file.string(),
-                node.name, node.host, listen);
+    const std::optional<IpAddress> called = IpAddress::parse(node->host);
+    const bool is_other_family =
+        called && listen != "::" && called->is_v4() != IpAddress::parse(listen)->is_v4();
+    // Viewers may know an edge or a router by another address than its `host`.
+    if (is_other_family || (!faces_viewers(node->role) && misses_on_loopback(node->host, listen))) {
+      return fail(R"({}: {} is called at {} but listens on {}; set listen = "::")", cluster.file.string(),
+                  node->name, node->host, listen);
+    }
   }
   return {};
 }

@@ -9,8 +9,8 @@ namespace tidewave::config {
 // Reads the keys and certificates of the nodes that the folder is for. In an operator's folder for many
 // machines, those are the shared secrets.
 Result<> check_secrets(const Cluster& cluster);
-// That no node listens only where it is not called: in the other IP family, or on another machine's loopback.
-Result<> check_listen_addresses(const Cluster& cluster);
+// That none of `nodes` listens only where it is not called, as far as the file alone shows.
+Result<> check_listen_addresses(const Cluster& cluster, const NodeList& nodes);
 // None for a node with no `tls_port`, or whose certificate cannot be read.
 std::optional<net::Validity> https_validity(const Cluster& cluster, const NodeConfig& node);
 // That its certificate is within its dates. The second is for all the nodes that the folder is for.

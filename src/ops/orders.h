@@ -1,6 +1,7 @@
 // Commands to a running cluster that do not change cluster.toml. They block, and print their progress.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -25,6 +26,8 @@ class Orders {
 
   // Fails without the admin credential. `cluster` must outlive the result.
   static Result<Orders> open(const config::Cluster& cluster);
+  Orders(const config::Cluster& cluster, std::unique_ptr<AdminClient> client)
+      : cluster_(cluster), client_(std::move(client)) {}
 
   // Fails, naming them, if any of the nodes did not obey.
   Result<> order(const NodeList& nodes, const Command& command);
@@ -55,6 +58,7 @@ class Orders {
   NodeList running(const NodeList& nodes);
   NodeList those_that(const NodeList& nodes, const std::function<bool(const NodeReport&)>& are);
   std::vector<Result<NodeReport>> reports(const NodeList& nodes);
+  // An origin that only lacks copies gets `limit` again, for as long as it lacks fewer each time.
   Result<> await(const NodeList& nodes, Duration limit, const Condition& condition);
 
   // As in ops/spare.h.
@@ -62,9 +66,9 @@ class Orders {
   Result<> can_do_without(const NodeList& leaving, config::Role role);
 
  private:
-  Orders(const config::Cluster& cluster, std::unique_ptr<AdminClient> client)
-      : cluster_(cluster), client_(std::move(client)) {}
-
+  // Until `judge` accepts their reports.
+  Result<> keep_asking(const NodeList& nodes, Duration limit, const std::function<Result<>(Reports)>& judge);
+  void await_whole_segments(const config::NodeConfig& origin);
   Result<> reload_answering(const NodeList& nodes);
   void name_waiting_settings(const NodeList& origins);
   // `callers` are reloaded once the nodes have been told.
@@ -79,6 +83,7 @@ class Orders {
 
   const config::Cluster& cluster_;
   std::unique_ptr<AdminClient> client_;
+  std::chrono::steady_clock::time_point rested_at_;  // After the last restart.
 };
 
 }  // namespace tidewave::ops

@@ -10,6 +10,8 @@ namespace tidewave::ops {
 
 using Reports = std::span<const Result<NodeReport>>;
 
+inline constexpr std::string_view kLacksCopies = "still lacks copies of segments";
+
 // Ready, and for an origin with no copy missing.
 Result<> is_healthy(const Result<NodeReport>& report);
 

@@ -51,7 +51,7 @@ TEST_F(Upgrade, WithNoRouterTableTheFirstRouterListensAsTheEdgesDo) {
   EXPECT_EQ(listen_address(cluster), "::");
 
   cluster.nodes.back().settings.clear();
-  EXPECT_THAT(error_of(check_listen_addresses(cluster)),
+  EXPECT_THAT(error_of(check_listen_addresses(cluster, cluster.all())),
               HasSubstr("router-0 is called at door but listens on"));
 }
 

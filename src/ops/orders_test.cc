@@ -1,0 +1,135 @@
+#include "ops/orders.h"
+
+#include "ops/cluster_fixture.h"
+
+namespace tidewave::ops {
+namespace {
+
+using testing::HasSubstr;
+
+// Nodes that are ready, obey every order, and say whatever else `describe` adds.
+class ScriptedFleet final : public AdminClient {
+ public:
+  using Describe = std::function<void(NodeReport&)>;
+  ScriptedFleet(std::string id, Describe describe, std::vector<std::string>& ordered)
+      : id_(std::move(id)), describe_(std::move(describe)), ordered_(ordered) {}
+
+  Replies get(Nodes nodes, const std::string& /*path*/, Duration /*timeout*/) override {
+    Replies replies;
+    for (const config::NodeConfig* node : nodes) {
+      NodeReport report{.name = node->name, .cluster_id = id_, .incarnation = incarnation(*node)};
+      describe_(report);
+      replies.emplace_back(encode_report(report));
+    }
+    return replies;
+  }
+  Replies order(Nodes nodes, const Command& /*command*/, Duration /*timeout*/) override {
+    Replies replies;
+    for (const config::NodeConfig* node : nodes) {
+      replies.emplace_back(incarnation(*node));
+      ordered_.push_back(node->name);
+    }
+    return replies;
+  }
+
+ private:
+  std::string incarnation(const config::NodeConfig& node) const {
+    return std::to_string(std::ranges::count(ordered_, node.name));
+  }
+
+  std::string id_;
+  Describe describe_;
+  std::vector<std::string>& ordered_;
+};
+
+class Waiting : public ClusterFixture {
+ protected:
+  Orders with(ScriptedFleet::Describe describe) {
+    return {cluster_, std::make_unique<ScriptedFleet>(cluster_.id, std::move(describe), ordered_)};
+  }
+  NodeList named(const std::string& name) const { return must(select_nodes(cluster_, {name})); }
+
+  config::Cluster cluster_ = on_one_machine({.base_port = 9000});
+  std::vector<std::string> ordered_;
+};
+
+TEST_F(Waiting, ARestartedOriginListsTwoSegmentsOfEachLiveChannelFirst) {
+  int asked = 0;
+  int slow = 0;
+  Orders orders = with([&](NodeReport& report) {
+    asked += static_cast<int>(ordered_.size());
+    slow = asked / 4;
+    report.status.channels = {{"fast", {{"last_segment", asked}}}, {"slow", {{"last_segment", slow}}}};
+  });
+  EXPECT_EQ(error_of(orders.restart_in_turn(named("origin-0"))), "no error");
+  EXPECT_EQ(slow, 2);
+}
+
+TEST_F(Waiting, NotForAChannelThatHasEndedStalledOrNotBegunNorForTheNumbersOfAnEarlierEvent) {
+  int asked = 0;
+  Orders orders = with([&](NodeReport& report) {
+    asked += static_cast<int>(ordered_.size());
+    if (asked > 10) throw std::runtime_error("it still waits");
+    report.status.channels = {{"over", {{"last_segment", 7}, {"ended", 1}}},
+                              {"idle", {{"last_segment", 7}, {"stalled", asked > 3 ? 1 : 0}}},
+                              {"empty", {{"ended", 0}}},
+                              {"renewed", {{"last_segment", asked < 3 ? 500 : asked}}}};
+  });
+  EXPECT_EQ(error_of(orders.restart_in_turn(named("origin-0"))), "no error");
+}
+
+TEST_F(Waiting, GoesOnPastItsLimitWhileAnOriginGainsCopies) {
+  int missing = 7;
+  Orders orders = with([&](NodeReport& report) { report.status.figures["copies_missing"] = --missing; });
+  EXPECT_EQ(error_of(orders.await(named("origin-0"), 500ms, is_healthy)), "no error");
+}
+
+TEST_F(Waiting, EndsIfTheCountWaversOrSomethingElseIsAmiss) {
+  int asked = 0;
+  Orders wavering =
+      with([&](NodeReport& report) { report.status.figures["copies_missing"] = 5 + ++asked % 3; });
+  EXPECT_EQ(error_of(wavering.await(named("origin-0"), 100ms, is_healthy)),
+            "origin-0: still lacks copies of segments");
+
+  int missing = 100;
+  Orders unready = with([&](NodeReport& report) {
+    report.waiting_for = "alone";
+    report.status.figures["copies_missing"] = --missing;
+  });
+  EXPECT_EQ(error_of(unready.await(named("origin-0"), 100ms, is_healthy)), "origin-0: not ready: alone");
+  EXPECT_GE(missing, 98);
+}
+
+using Listening = Waiting;
+
+TEST_F(Listening, NothingIsRestartedIfAShieldOrOriginWouldListenWhereNoNodeCalls) {
+  const auto restart = [&](const char* name, const char* host, const char* listen) {
+    config::NodeConfig& node = *std::ranges::find(cluster_.nodes, name, &config::NodeConfig::name);
+    node.host = host;
+    node.settings["listen"] = listen;
+    return error_of(with([](NodeReport&) {}).restart_in_turn({&node}));
+  };
+  for (const auto& [host, listen] : {std::pair{"127.0.0.1", "192.0.2.1"},
+                                     {"127.0.0.1", "127.0.0.2"},
+                                     {"localhost", "192.0.2.1"},
+                                     {"192.0.2.1", "127.0.0.1"},
+                                     {"::1", "2001:db8::1"}}) {
+    for (const char* name : {"origin-0", "shield-0"})
+      EXPECT_THAT(restart(name, host, listen), HasSubstr("but listens on")) << host << " " << listen;
+  }
+  EXPECT_THAT(ordered_, testing::IsEmpty());
+
+  for (const auto& [host, listen] : {std::pair{"127.0.0.1", "0.0.0.0"},
+                                     {"127.0.0.1", "::"},
+                                     {"::1", "0::1"},
+                                     {"localhost", "127.0.0.1"},
+                                     {"own-name", "127.0.1.1"},
+                                     {"198.51.100.1", "192.0.2.1"}})
+    EXPECT_EQ(restart("shield-0", host, listen), "no error") << host << " " << listen;
+  EXPECT_EQ(restart("edge-0", "127.0.0.1", "192.0.2.1"), "no error");
+  cluster_.nodes[0].advertise = Address{"192.0.2.1", 9002};
+  EXPECT_EQ(restart("origin-0", "127.0.0.1", "192.0.2.1"), "no error");
+}
+
+}  // namespace
+}  // namespace tidewave::ops
