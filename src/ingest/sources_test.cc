@@ -3,6 +3,7 @@
 
 #include "ingest/source_status.h"
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -310,6 +311,18 @@ TEST_F(Runs, AnOperatorsEndOutlastsAPauseAndIsLiftedByAllow) {
   EXPECT_EQ(events(), 1);
   ASSERT_TRUE(command({"allow", {{"channel", "match"}}}));
   broadcast({a}, 34, 36);
+  EXPECT_EQ(events(), 2);
+}
+
+TEST_F(Runs, AnUnnamedRestartThatNumbersFromTheClockBeginsAnEventAfterAnOperatorsEnd) {
+  broadcast({a}, 0, 6);
+  ASSERT_TRUE(command({"end", {{"channel", "match"}}}));
+  wait(8s);
+  const Encoder restarted{.rig = this, .content = "b", .first = 10};
+  broadcast({restarted}, 10, 14);
+  KNOWN_ISSUE("clock-numbers-stay-ended", { EXPECT_EQ(events(), 2); });
+  ASSERT_TRUE(command({"allow", {{"channel", "match"}}}));
+  broadcast({restarted}, 14, 16);
   EXPECT_EQ(events(), 2);
 }
 
