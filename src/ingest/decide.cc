@@ -93,6 +93,7 @@ class FactTaker {
       return {Kind::kUndecided, "this copy's dates cannot yet be compared with the others'"};
     }
     const RunId id = run.id;
+    run.policy = playlist.policy;
     const auto redated = run.is_named() ? on_clock_of(run, arrival_, playlist) : playlist;
     describe(channel_, run, redated, arrival_);
     if (!run.label.source.empty()) note_pool(channel_, run, arrival_.route, playlist);

@@ -83,6 +83,23 @@ TEST_F(Entries, ARunWithNoInitSegmentAfterOneWithBeginsANewEventAndLosesNothing)
   EXPECT_THAT(rig.media_playlist(1), Not(HasSubstr("EXT-X-MAP")));
 }
 
+TEST_F(Entries, TheEventThatAnotherContainerBeginsHasItsEncodersTargetAndTodaysSettings) {
+  Encoder standing_by = with_init(run(1)).as("@backup.1");
+  standing_by.seconds = 4;
+  broadcast({with_init(run(1)), standing_by}, 0, 3);
+  rig.settings.channels["match"] = {.live_window = 48s};
+  rig.reconfigure();
+  Encoder next = run(2);
+  next.seconds = 6;
+  next.start_push(0);
+  standing_by.start_push(3);
+  rig.wait(1s);
+  ASSERT_EQ(events().size(), 2);
+  EXPECT_EQ(events().front()->policy.target_duration, 2);
+  EXPECT_EQ(events().back()->policy.target_duration, 6);
+  EXPECT_EQ(events().back()->policy.live_window, 48s);
+}
+
 TEST_F(Entries, ABackupWithNoInitSegmentBeginsANewEventThatCanBeJoined) {
   const Encoder main = with_init(run(1));
   const Encoder backup = run(2).as("@backup.1");

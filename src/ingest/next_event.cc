@@ -54,6 +54,7 @@ bool go_on_in_next_event(ChannelDraft& channel, bool at_once) {
   // One entry of the timeline opens one event at most.
   if (!channel.reached(channel.note.opened + kSlack)) return false;
   channel.emit(timeline::EndEvent{});
+  channel.note.policy = channel.runs.at(first->run).policy.value_or(channel.note.policy);
   channel.notify(Notice::Kind::kEnded, "as the encoder on air has another container, codec or playlist");
   for (auto& [path, track] : channel.tracks) track.id.reset();
   for (auto& [id, run] : channel.runs) {

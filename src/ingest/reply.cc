@@ -521,7 +521,7 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
   Verdict verdict = Reading(channel, fact, whole, *run, *feed, placed.clock, placed.clock + waited).read();
   if (verdict.kind == Kind::kDone) return verdict;
   if (is_barred(channel, *run) && run->parent == 0)
-    return {Kind::kEnded, "an operator has ended this event: restart the encoder to begin another"};
+    return {Kind::kEnded, "an operator has ended this event: restart the encoder, or use `tidewave allow`"};
   if (verdict.kind == Kind::kIncomplete) return verdict;
   if (air != nullptr && !run->label.source.empty() && run->label.source != air->label.source)
     return {Kind::kStandby, fmt::format("standby: {} is on air", display_name(air->source))};
