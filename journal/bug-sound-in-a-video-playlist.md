@@ -13,6 +13,8 @@ Older sessions had no sound for the rest of the event, and nothing ended, so no 
 | A new event when a track moves between variants and alternatives | Reasoned only. ffmpeg offers its sound as both, or as one, by version and options |
 | **A new event when two masters give a track no type in common** | Chosen. It is the rule for another codec, with the same limits |
 
+The first version took the master that is made for a lone playlist to offer pictures, so a radio stream's late master ended its event. That master now tells nothing.
+
 **Tests.** `NumberedPlaylists.*`, of which the three that demand a new event failed before.
 
 **Cost.** Players must join anew after such a restart.

@@ -78,7 +78,7 @@ std::set<std::string> types_of(const Master& master, TrackId track) {
       types.emplace(attributes->find("TYPE").value_or(""));
   }
   for (const Variant& variant : master.variants) {
-    if (variant.track != track || variant.ladder.starts_with("unknown")) continue;
+    if (variant.track != track || variant.ladder.empty() || variant.ladder.starts_with("unknown")) continue;
     // A ladder's name begins with its video codecs.
     const bool is_sound = variant.ladder.starts_with('/') && !attributes_of(variant).find("RESOLUTION");
     types.emplace(is_sound ? "AUDIO" : "VIDEO");
