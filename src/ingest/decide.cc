@@ -229,9 +229,16 @@ void note_refused(ChannelDraft& channel, const Arrival& arrival, const Uploaded&
 
 Verdict refuse(Draft& draft, const Fact& fact, const Verdict& refusal) {
   const auto* uploaded = std::get_if<Uploaded>(&fact.what);
-  if (uploaded == nullptr) return refusal;
+  const auto* master = refusal.kind == Kind::kTakenDown ? std::get_if<MasterPlaylist>(&fact.what) : nullptr;
+  if (uploaded == nullptr && master == nullptr) return refusal;
   const Verdict noted = take_turn(draft, fact.channel, SIZE_MAX, [&](ChannelDraft& channel) {
-    note_refused(channel, arrival_of(channel, fact), *uploaded);
+    const Arrival arrival = arrival_of(channel, fact);
+    if (uploaded != nullptr) {
+      note_refused(channel, arrival, *uploaded);
+    } else if (channel.master(arrival.label.source, fact.stamp.origin) != nullptr) {
+      // After `allow` its run would be given that one.
+      note_master(channel, *master, fact.stamp, arrival);
+    }
     return Verdict{};
   });
   return noted.kind == Kind::kUndecided ? noted : refusal;

@@ -140,6 +140,22 @@ TEST_F(LonePlaylist, ThatKeepsItsNameGoesOnInTheSameEvent) {
   EXPECT_THAT(offered(), testing::EndsWith("v1-5 | v2-0 v2-1 v2-2 v2-3 v2-4 v2-5"));
 }
 
+TEST_F(LonePlaylist, OfSoundGoesOnInTheSameEventWhenItsMasterComesLate) {
+  run(1, "v");
+  rig.put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000,CODECS=\"mp4a.40.2\"\nv.m3u8\n", 0,
+          "@main.1");
+  broadcast({{.rig = &rig, .content = "v1-", .label = "@main.1"}}, 6, 8);
+  EXPECT_EQ(events(), 1);
+  EXPECT_THAT(rig.master_playlist(), testing::HasSubstr("mp4a"));
+}
+
+// ffmpeg sends its master once every playlist exists, and x264's first segment has 10 s by default.
+TEST_F(LonePlaylist, IsNotOfferedWhileItsPicturesMayBeOnTheirWay) {
+  broadcast({{.rig = &rig, .name = "a", .label = "@main.1"}}, 0, 4);
+  rig.wait(1900ms);
+  KNOWN_ISSUE("sound-before-the-master", { EXPECT_EQ(offered(), ""); });
+}
+
 TEST_F(LonePlaylist, OfAnUnnamedRunIsOfferedUnderAnotherNameToo) {
   run(1, "v", false);
   run(2, "w", false);
@@ -196,6 +212,18 @@ TEST_F(NextMaster, OfASecondEncoderUnderTheSameUrlDoesNotEndTheEvent) {
   broadcast({first}, 3, 5);
   EXPECT_EQ(rig.listed(0), "a0 a1 a2 a3 a4");
   EXPECT_THAT(rig.master_playlist(), testing::HasSubstr("avc1.640028"));
+}
+
+TEST_F(NextMaster, IsUsedThoughItCameWhileTheChannelWasTakenDown) {
+  ASSERT_TRUE(rig.command({"take-down", {{"channel", "match"}}}));
+  EXPECT_EQ(rig.put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000,CODECS=\"hvc1\"\nv.m3u8\n", 0,
+                    second.label),
+            403);
+  EXPECT_FALSE(broadcast({second}, 0, 2));
+  EXPECT_EQ(rig.state().channel("match"), nullptr);
+  ASSERT_TRUE(rig.command({"allow", {{"channel", "match"}}}));
+  broadcast({second}, 2, 6);
+  EXPECT_THAT(rig.master_playlist(), testing::HasSubstr("hvc1"));
 }
 
 TEST_F(NextMaster, IsNotThatOfACopyThatDiffers) {
