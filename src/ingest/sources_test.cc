@@ -326,6 +326,20 @@ TEST_F(Runs, AnUnnamedRestartThatNumbersFromTheClockBeginsAnEventAfterAnOperator
   EXPECT_EQ(events(), 2);
 }
 
+TEST_F(Runs, WhatACutHeldUpOfABackupBeginsNoEventAfterTheEnd) {
+  const Encoder main = a.as("@main.1");
+  const Encoder backup = a.as("@backup.1").holding("b").at(1);
+  broadcast({main, backup}, 0, 4);
+  broadcast({main}, 4, 8);
+  main.end(7);
+  wait(5s);
+  ASSERT_TRUE(event().ended);
+  for (int number = 4; number < 8; ++number) backup.push(number);
+  backup.end(7);
+  wait(5s);
+  KNOWN_ISSUE("held-up-past-the-end", { EXPECT_EQ(events(), 1); });
+}
+
 TEST_F(Runs, ASlateIsListedEachTimeThatItFollowsADiscontinuity) {
   for (const char* label : {"", "@main.1"}) {
     channel = *label == 0 ? "derived" : "named";

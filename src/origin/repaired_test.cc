@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "origin/messages.h"
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -54,6 +55,19 @@ TEST_F(Repaired, AFileThatAllHaveLostIsACriticalProblemButOneThatIsRepairedIsNon
   EXPECT_FALSE(world.run_until(names_a_loss, 40s));
   for (std::size_t at = 0; at < kOrigins; ++at) host(at).disk().corrupt(file_of(0));
   EXPECT_TRUE(world.run_until(names_a_loss, 40s));
+}
+
+TEST_F(Repaired, AnOriginThatReturnsFreesWhatExpiredMeanwhileInTime) {
+  const std::string expired = file_of(0);
+  ASSERT_TRUE(host(2).disk().image().contains(expired));
+  host(2).kill();
+  ASSERT_LT(keep_publishing(0, 25min, 2s), 1s);
+  ASSERT_FALSE(host(0).disk().image().contains(expired));
+  start(2);
+  ASSERT_LT(keep_publishing(0, 30s, 2s), 1s);
+  KNOWN_ISSUE("expired-files-fill-a-disk", { EXPECT_FALSE(host(2).disk().image().contains(expired)); });
+  ASSERT_LT(keep_publishing(0, 60s, 2s), 1s);
+  EXPECT_FALSE(host(2).disk().image().contains(expired));
 }
 
 TEST(Scrub, TheDefaultRateCoversOneRealChannelAndItsBackup) {

@@ -1,0 +1,12 @@
+# An origin that returns keeps its expired files for 70 s
+
+**Found by:** the check of promise P9, on real processes. Release 5c03064 does the same. **Open,** as `expired-files-fill-a-disk`. No fix was tried.
+
+**How it shows.** An origin that returns needs room for its old window and for all that it missed. With 1.1 to 1.5 times its usual use, and a retention of 60 s, it was repaired after 70 s and not 30: 3 of 3 runs.
+With 2.3 times it took 1.8 s, and on an emptied folder 0.6 s. Nothing is lost, but new segments have two copies meanwhile.
+
+**Cause.** Each file that is found at the start counts as just written, and is deleted only after 60 s and two surveys.
+
+**Why not sooner.** The same bytes may have been stored again just before the crash, for an entry that is yet to be committed. A file's date cannot tell, as wall clocks may be wrong. Deleting it could leave one copy of an acknowledged upload, which is worse than a slow repair.
+
+**Test.** `Repaired.AnOriginThatReturnsFreesWhatExpiredMeanwhileInTime`, expected to fail.
