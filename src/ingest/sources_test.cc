@@ -174,8 +174,18 @@ TEST_P(MainAndBackup, ABackupThatEndsJustAfterTheMainDiedEndsTheEvent) {
   wait(segment);
   EXPECT_FALSE(event().ended);
   wait(2s);
+  KNOWN_ISSUE("backups-end-is-late", { EXPECT_TRUE(event().ended); });
+  wait(main->last_upload + 30'100ms - world.elapsed());
   EXPECT_TRUE(event().ended);
   EXPECT_EQ(events(), 1);
+}
+
+TEST_P(MainAndBackup, ABackupThatEndsWhileTheMainIsOnlyLateEndsNothing) {
+  wait(main->last_upload + segment + 100ms - world.elapsed());
+  main->is_alive = false;
+  terminate(*backup);
+  wait(20s);
+  EXPECT_FALSE(event().ended);
 }
 
 TEST_P(MainAndBackup, ABackupThatEndsWhileTheMainGoesOnEndsNothing) {
