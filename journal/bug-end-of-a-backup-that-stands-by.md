@@ -13,8 +13,9 @@
 
 My first try took any marker that no row had overruled. The random broadcasts then found a false end: a main's marker, from just before its backup's only row, ended the event when that backup died. So the marker must have come after the last row.
 
-Any other run that has uploaded within a segment and 3 s holds the end, as it may be the main's restart.
+My second try ended the event as soon as the main counted as silent. In 1 of 3,500 broadcasts with a backup (seed 960001205) the main was then only 1.5 s late, and its event was cut in two.
+A false end is worse than a late one, so every other run must now have sent nothing for 30 s, the longest that a rendition may lag.
 
-**Tests.** `MainAndBackup.ABackupThatEndsJustAfterTheMainDiedEndsTheEvent` failed in all 40 settings. The two tests after it guard against a false end.
+**Tests.** `MainAndBackup.ABackupThatEndsJustAfterTheMainDiedEndsTheEvent` failed in all 40 settings. Its first form, an end within 4 s, is marked as `backups-end-is-late`. The three tests after it guard against a false end.
 
-**Cost.** If the backup is stopped just as the main is cut off for over a target duration and 0.8 s, and over 3 s, the event ends, and the main begins a new one. `operator_ends` prevents that.
+**Cost.** If the backup is stopped just as the main is cut off for over 30 s, the event ends, and the main begins a new one. `operator_ends` prevents that.
