@@ -10,7 +10,7 @@
 the last plus the uptime between them, allowing for slew. That bounds them on the way up and down, with no echo and no common clock. A table with no young figure is ignored.
 
 Two guards keep a wrong clock from shutting a live edge out. Late figures that keep coming for two lifetimes are believed, as after a frozen clock. And figures from
-over 10 s before the last begin anew, once the last have lapsed.
+over 5 minutes before the last begin anew, once the last have lapsed.
 
 **Not chosen.** A serial number alone fails when the delayed figures are the newest. An echo of the receiver's clock needs a table in every reply, and most replies have none.
 
@@ -22,7 +22,14 @@ over 10 s before the last begin anew, once the last have lapsed.
 newcomers to edges that had been dead for 5 s, in 3 of 6 rounds. Now a node also keeps the last figures of four earlier processes, for 5 minutes, and bounds each by its own. Dropping them outright was not safe:
 processes have no order, so the one that lives can be taken for the earlier. A node that never heard a process still believes it for a second. The test is `Tables.NorDoThoseOfAnEarlierProcess`.
 
+**It came back once more,** as a later check of the promises found. That limit had been 10 s, on the guess that no delay explains older figures. But TCP repeats a poll that a cut has held up after 13, 26 and 52 s, long after its caller gave up.
+So after a shield's cut of 7 s, an edge that died got redirects again from 2.3 to 3.4 s after its death, in 8 of 8 rounds. The test is `Tables.NorDoThoseThatLaterOnesOvertookLongAgo`.
+Cost: a false uptime, from a stolen node or one restart in two million, can keep an edge out of the table for 5 minutes and not 10 s.
+
 ## What is left
 
 This is `dead-edge-counts-too-long`, found by a tester of the promises, who saw a redirect 1,025 ms after the death. Figures count for five periods of 90 ms and a slack of 600 ms, and a node looks at them only when a table comes.
 Less slack was not tried. It is the time that a live edge's figures have for their way to the origins and back, so it would drop live edges that are far away or behind a slow link.
+
+Between sites it is up to 2 s. A site that redirects nobody asks for the others' figures only every 0.9 s, and they do not age meanwhile, so its first newcomers went to an edge that had been dead for 1.4 s in 7 of 12 rounds.
+Letting them age would drop the other sites between polls, and refuse those newcomers. Asking in every period is left to try, and would cost a calm edge over three times the bytes of tables.

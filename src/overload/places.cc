@@ -23,7 +23,8 @@ constexpr int kPeriodsForOtherSites = 10;
 
 // Two processes of an edge are taken for one, once in so many restarts.
 constexpr std::uint32_t kMostRuns = (1U << 21) - 1;
-constexpr Duration kLongestOvertaking = 10s;
+// TCP goes on repeating a request for minutes after its caller has given up.
+constexpr Duration kLongestOvertaking = 5min;
 // An edge's earlier processes are forgotten in the end, as a new one may be taken for one of them.
 constexpr std::size_t kMostEarlierRuns = 4;
 constexpr Duration kEarlierRunsKept = 5min;

@@ -70,6 +70,21 @@ TEST_F(Tables, ADeadEdgeDropsOutWithinASecond) {
   });
 }
 
+TEST_F(Tables, ADeadEdgeDropsOutAsSoonAtASiteThatRedirectsNobody) {
+  build(2, 3);
+  int late = 0;
+  for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
+    free_[3] = 10;
+    run(3s + phase);
+    free_[3].reset();
+    run(1300ms);
+    late += free_in(edges_[0]) == 50 ? 0 : 1;
+    run(1s);
+    EXPECT_EQ(free_in(edges_[0]), 50);
+  }
+  KNOWN_ISSUE("dead-edge-counts-too-long", { EXPECT_EQ(late, 0); });
+}
+
 TEST_F(Tables, NewsReachesEverybodyWithinHalfASecondAndADeadEdgeDropsOut) {
   build(2, 3);
   redirecting_ = true;
@@ -97,6 +112,26 @@ TEST_F(Tables, FiguresThatWereLongOnTheirWayUpDoNotBringADeadEdgeBack) {
   for (int step = 0; step < 30; ++step) {
     run(50ms);
     ASSERT_EQ(free_in(router_), 20) << step;
+  }
+}
+
+// TCP repeats a poll that a cut has held up, long after the polls that followed it.
+TEST_F(Tables, NorDoThoseThatLaterOnesOvertookLongAgo) {
+  build(1, 3);
+  for (const Duration held : {13s, 26s, 52s, 105s}) {
+    free_[0] = 10;
+    run(1s);
+    now_ += 100ms;
+    edges_[0].report({edge_id("edge-0"), 10}, now_);
+    const PlacesQuery late = edges_[0].ask(now_);
+    run(held - 2s);
+    free_[0].reset();
+    run(2s);
+    shields_[0].answer(late, now_);
+    for (int step = 0; step < 30; ++step) {
+      run(50ms);
+      ASSERT_EQ(free_in(router_), 20) << held / 1s << " s, step " << step;
+    }
   }
 }
 
