@@ -797,7 +797,7 @@ Three more testers then had 15 to 30 minutes each for the fixes. They made 15 re
 Of the 137 repros of earlier bugs, 126 showed fixed on 89100fd, on two busy cores. Four more did when run again on later builds, with more cores. Five gave no verdict, as they rest on behaviour that has changed. `cache-2.slow` is `backlog-fills-a-narrow-link`.
 `players-7` showed Chromium's sound out of step in both runs, on a loaded machine, as it has before.
 
-## The last check (ea7f252)
+## The check of ea7f252
 
 By a tester who wrote none of the code. Two small fixes came after it, for what it found: [spent requests](bug-spent-requests-outlast-a-fault.md), and [a backup with no master](bug-sound-keeps-the-air.md).
 
@@ -876,3 +876,109 @@ By a tester who wrote none of the code. Two small fixes came after it, for what 
 | P25 | 901116 | A stall of 7 ms. Not traced |
 | P30 | 901115, 901111 | `dead-edge-counts-too-long`, and a redirect 1,414 ms after the fault of an edge in a crash loop, which was not traced |
 | P34 | Five runs | Publish to fetched took 1.01 to 1.60 s at p99, on four cores. In one run segment wait took 526 ms. Not traced |
+
+## The check of 230f95c
+
+By a tester who wrote none of the code. R ran on one core and O on three, on a shared machine. (+n) are misses near a lag, which are void. The first spot checks ran on a loaded machine.
+**R had three faults of its own.** It looked for a header that edges no longer send, so its P29 could not fail, and that figure of the earlier checks of this release means nothing. It left P35 out, as its order got 401. Here both are from mended runs only.
+And a client's new connection could inherit a cut edge's mark in the firewall, and be dropped: 13 of 23,519, and 0 of 22,992 with the mark cleared. That is the likely cause of the earlier "no byte for 2 s", but their records are gone.
+Two O runs had an upgrade from 5c03064, not from 919eca0.
+The spot checks of P9, P28, P30, P33 and P52 were repeated where they broke, so their counts are no rates.
+
+| | Held | Broke | Void |
+|---|---|---|---|
+| The second recorder (R), seeds from 1101001, 1101101 and 1101201, 18 with mutual TLS | 46 | 6 | 5 |
+| `tests/outside` (O), seeds from 1101501 | 7 | 6 | 4 |
+| Own fuzzer of playlist views (V), seeds from 1101801 | 13 | 0 | 0 |
+| Own run with nodes 48 ms apart (F) | 1 | 0 | 0 |
+| Runs of spot checks, controls included | 17 | 23 | 0 |
+
+| | Broken of judged |
+|---|---|
+| P1 | R bytes 0 of 220045; O bytes 0 of 2271054; Spot checks 0 of 78965; V 0 of 318426 |
+| P2 | R whole bodies 0 of 771555; O wholeBodies 0 of 1142385 |
+| P3 | Spot checks 0 of 273 |
+| P4 | R on two disks 0 of 69304; O storedTwice 0 of 11126 |
+| P5 | R 200 is true 0 of 94917; R acknowledged is listed 339 of 42708; O repliesAreTrue 0 of 23796; Spot checks 0 of 331 |
+| P6 | Spot checks 0 of 36 |
+| P7 | R old segment in 4 s 0 of 61420; O noErrors 0 of 1135194; Spot checks 0 of 905; V 0 of 318426 |
+| P8 | R upload in 1 s 0 of 137348 (+275); O publishing 0 of 55998; F 0 of 561 |
+| P9 | R repaired in 30 s 0 of 544; O repairedInTime 0 of 182; F 0 of 22; Spot checks 3 of 5 |
+| P10 | R repaired means whole 0 of 805; O repairIsReal 0 of 182; O rotShows 0 of 6 |
+| P11 | R any two disks are enough 0 of 57; R nothing lost when all die 0 of 24639; O nothingLost 0 of 24551 |
+| P12 | R not refused 0 of 217939; O neverRefused 2 of 74959 |
+| P13 | R faithful 4 of 307438; O faithful 0 of 1203389; O lateRunsStayWhole 0 of 1017; V 0 of 187589 |
+| P14 | Spot checks 0 of 2 |
+| P15 | O backupTakesOver 0 of 664 |
+| P16 | R end in 4 s 0 of 128; O endsAreReal 0 of 686; O endsShow 0 of 339; Spot checks 0 of 3 |
+| P17 | Spot checks 0 of 32 |
+| P18 | Spot checks 0 of 4 |
+| P19 | R never backwards 0 of 517767; O neverBackwards 0 of 880050; F 0 of 4763; V 0 of 413187 |
+| P20 | R entries stay 0 of 4690194; O entriesStay 0 of 186269; V 0 of 5091894 |
+| P21 | R fetchable in 4 s 0 of 13603 (+69); O fourSeconds 0 of 73700; O idleEdgesShow 0 of 124; F 0 of 198 |
+| P22 | R playlist not refused 0 of 470893; R answered 1 of 351547 (+8); O answered 2 of 203979 (+9) |
+| P23 | Spot checks 0 of 160; V 0 of 419830 |
+| P24 | R blocking reload 0 of 5114; O formsAgree 0 of 1963; O reloadsBlock 0 of 663; Spot checks 0 of 12 |
+| P25 | R no stalls 0 of 5024 (+43); O noStalls 0 of 5704 (+10) |
+| P26 | R master is 200, 302 or 503 0 of 80652; O admission 0 of 15271; O retriesAreShort 0 of 2171 |
+| P27 | R admitted while there is room 0 of 53129; O fleetIsUsed 0 of 7187; O roomIsUsed 0 of 1579 |
+| P28 | O reserveIsKept 0 of 4785; Spot checks 5 of 10 |
+| P29 | R no causeless lowering 0 of 281469; O ceilingHolds 0 of 1985; O bitrateIsKept 29 of 1754 |
+| P30 | R redirects are sound 0 of 22422; R no redirect to an edge dead for 1 s 3 of 6267; O redirectsAreSound 0 of 8004; O redirectsLeadToLife 9 of 5099 (+1); Spot checks 16 of 60 |
+| P31 | Spot checks 0 of 14 |
+| P32 | Spot checks 0 of 6 |
+| P33 | Spot checks 8 of 24 |
+| P34 | O Start-up (runs) 2 of 13 (+4); O Segment wait (runs) 3 of 13 (+4); O Publish to fetched (runs) 2 of 13 (+4) |
+| P35 | R origin fetches 0 of 38576 (+3); O fetchesAddUp 0 of 12021; O originFetches 1 of 122 (+1) |
+| P36 | Spot checks 0 of 3 |
+| P37 | Spot checks 0 of 318 |
+| P38 | Spot checks 0 of 36 |
+| P39 | Spot checks 0 of 31 |
+| P40 | O noCrashes 0 of 246 |
+| P41 | R recovers by itself 0 of 51; Spot checks 0 of 20 |
+| P42 | Spot checks 0 of 10 |
+| P43 | Spot checks 0 of 49 |
+| P44 | Spot checks 0 of 22 |
+| P45 | Spot checks 0 of 30 |
+| P46 | Spot checks 0 of 82 |
+| P47 | Spot checks 0 of 11 |
+| P48 | Spot checks 0 of 7 |
+| P49 | Spot checks 0 of 9 |
+| P50 | R a node is ready again in 4 s 0 of 2838 (+8); O readyInTime 0 of 541; Spot checks 0 of 109; V 0 of 770 |
+| P51 | Spot checks 0 of 8 |
+| P52 | Spot checks 2 of 2300 |
+| P53 | O upgradeWorks 0 of 2 |
+| P54 | R uploads barred 0 of 3056; R orders succeed 0 of 312; R take-down holds 0 of 337; R end holds 0 of 351; O ordersHold 0 of 148; O ordersSucceed 0 of 58 |
+| P55 | Spot checks 0 of 20 |
+| P56 | Spot checks 0 of 1 |
+| P57 | Spot checks 0 of 8 |
+| P58 | Spot checks 0 of 114; The project's tests with real encoders and players 0 of 43 |
+
+| Row | Seed | Cause |
+|---|---|---|
+| P5 | 1101001, 1101003 | The recorder's: it did not see a ceiling (with two faulty shields), and missed the renditions that this hid. Mended, both seeds held twice, each time with a ceiling |
+| P9, P52 | Spot checks | `expired-files-fill-a-disk`: nothing is deleted for 70 s after a start |
+| P12 | 1101505 | 409 for an unnamed run's first segment. It reads as `unnamed-first-segment-refused`. Not traced further |
+| P13 | 1101118 | `repeat-at-a-restart`: the origin logged a gap at that number |
+| P22 | 1101116 | The recorder's: the client's SYN inherited a cut edge's conntrack mark |
+| P22 | 1101517 | Two masters got nothing for 2 s in a crowd, while the clients and the disk lagged by up to 444 ms again and again. Not traced further |
+| P28 | Spot checks | `bookings-lapse`: 35 for 34 places |
+| P29 | 1101506 | One round took 96% of the uplink, which had 150% of the mean bitrate, and the site was lowered for 28 s: 4 of 4. Waiting for a second round would stall viewers on a link that has shrunk, so the manual now says to size for the largest round |
+| P30 | 1101513 | `dead-edge-counts-too-long`: other sites' figures do not age |
+| P30 | 1101517 | [Fixed](bug-redirects-to-a-dead-edge.md): old polls revive a dead edge |
+| P30 | 1101508, 1101515 | `dead-edge-counts-too-long` (1,028 and 1,090 ms) |
+| P30 | 1101017, 1101212 | The recorder's: an edge in a crash loop counts as dead from its first death, but had answered 0.7 and 0.2 s before |
+| P33 | Spot checks | `restart-loop-takes-places` in 6. Two more were not repeated or traced: 300 masters and playlists a second (2 of 24 newcomers refused, on a loaded machine), and slow readers just after a greedy download on a 40 Mbit/s link (13 of 24; alone on 60 Mbit/s, none) |
+| P34 | Several runs | Start-up, segment wait and publish to fetched missed their guards in 2, 3 and 2 runs. Not traced |
+| P35 | 1101515 | 60 fetches for 57 segments by the metrics, in a span that began 1.9 s before a shield was cut off. `fetchesAddUp` held. Not traced |
+
+**P37.** A 30-minute churn of sessions, runs, events and channels (new channels met `max_channels`), and the caps under rewinds, clients that stop reading and two hung origins. Caches and routers stayed flat, and so did descriptors and disk.
+The origin that took the uploads grew by 0.27 MB a minute, which fits `Echoes` in `src/ingest/gateway.cc` (cleared at 64 MiB), and the other two by 0.05. Neither was followed to its bound, and the table does not count them. O's `flat` was never met.
+**P46** does not retry the two known `stolen-edge-*` issues; the control showed that an edge still lowers its own site. **P4, P6 and P11** had kills, but no real power cut.
+
+Left out of the counts:
+- O 1101511, whose data folders the tester deleted by mistake while it ran (it then showed one stall and one late repair).
+- R 1101300, a trial on the loaded machine (4 uploads of 1.1 to 1.2 s, among 16 lags).
+- The first run of V 1101813, with `format` 2, whose delta updates may skip discontinuities, which that checker cannot follow. It was run again without delta updates.
+- A first run of `players.test.mjs`, which could not start in the tester's network namespace.
+- Repeats of 1101001, 1101003 and 1101506, and two exploratory scripts (last redirect 0.99 to 1.15 s after a death, which is the known issue).
