@@ -85,6 +85,7 @@ class FactTaker {
     // One label may begin many runs. The refusal undoes this one.
     if (channel_.runs.size() >= kMostRuns) forget_stale(channel_);
     const std::size_t most = std::max(channel_.runs.size(), kMostRuns);
+    const RunId newest = note_.last_run;
     Run& run = (arrival_.label.start ? named::run_of : derived::run_of)(channel_, arrival_, playlist);
     if (channel_.runs.size() > most) return too_many_runs();
     if (run.is_named() && channel_.upload_time() < arrival_.times.done + kPatience &&
@@ -96,6 +97,7 @@ class FactTaker {
     run.policy = playlist.policy;
     const auto redated = run.is_named() ? on_clock_of(run, arrival_, playlist) : playlist;
     describe(channel_, run, redated, arrival_);
+    if (id > newest) run.barred |= goes_on_from_a_barred_run(channel_, run, playlist);
     if (!run.label.source.empty()) note_pool(channel_, run, arrival_.route, playlist);
     settled();
     return {.kind = Kind::kPlaced, .run = id, .clock = channel_.now()};

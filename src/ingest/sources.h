@@ -18,6 +18,9 @@ std::string forked_source(const Run& run, RouteId route);
 bool is_superseded(const ChannelDraft& channel, const Run& run);
 // Whether it may be a process that was alive when an operator ended its event.
 bool is_barred(const ChannelDraft& channel, const Run& run);
+// For the playlist that has just begun a run: whether it takes up the numbers of one that is barred. The
+// answer is kept, as lengths that vary, or a ring's next turn, would later pass for a restart.
+bool goes_on_from_a_barred_run(const ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist);
 // For a run's first playlist: whether its process may be older than an operator's end.
 bool began_before_the_end(const ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist,
                           UploadTime sent);

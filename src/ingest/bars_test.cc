@@ -1,0 +1,235 @@
+// An operator's end holds against an unnamed process whose uploads are taken for several runs.
+#include <gmock/gmock.h>
+
+#include "support/ingest_rig.h"
+#include "support/known_issue.h"
+
+namespace tidewave::ingest {
+namespace {
+
+struct Connection : Rig::Reply {
+  explicit Connection(const sim::World& in) : world(in), opened(in.elapsed()) {}
+  http::SocketCounters socket_counters() const override { return {.output_age = world.elapsed() - opened}; }
+
+  const sim::World& world;
+  const Duration opened;
+};
+
+// A packager whose segments take `lengths` in turn.
+struct Process {
+  Duration length(int number) const { return lengths[(number - first) % lengths.size()]; }
+  std::string file(int number) const { return fmt::format("v{}.ts", ring == 0 ? number : number % ring); }
+
+  std::string playlist(int last) const {
+    const int from = std::max(first, last + 1 - window);
+    std::string text = fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:3\n#EXT-X-MEDIA-SEQUENCE:{}\n", from);
+    for (int number = from; number <= last; ++number) {
+      text += fmt::format("{}#EXTINF:{},\n{}\n", tags.contains(number) ? "#EXT-X-DISCONTINUITY\n" : "",
+                          length(number) / 1.0s, file(number));
+    }
+    return text;
+  }
+
+  // On one connection, and at the pace of a broadcast unless they are a backlog.
+  void send(int count, bool is_backlog = false) {
+    for (; count > 0; --count) {
+      const int number = first + made++;
+      if (!is_backlog) rig->wait(length(number));
+      put(file(number), content + std::to_string(number));
+      put("v.m3u8", playlist(number));
+    }
+  }
+
+  void lose(int count) {
+    for (; count > 0; --count) rig->wait(length(first + made++));
+  }
+
+  void put(const std::string& path, const std::string& body) {
+    if (connection == nullptr) connection = std::make_shared<Connection>(rig->world);
+    rig->next_connection = connection;
+    rig->start_put(path, body, origin, label);
+    rig->wait(4ms);
+  }
+
+  Rig* rig = nullptr;
+  std::string content = "a";
+  std::vector<Duration> lengths{2s};
+  int ring = 0;
+  int window = 5;
+  int first = 0;
+  std::set<int> tags;
+  std::string label;
+  OriginIndex origin = 0;
+  int made = 0;
+  std::shared_ptr<Rig::Reply> connection;
+};
+
+class Bars : public testing::Test, public Rig {
+ protected:
+  void order(const std::string& name) { ASSERT_TRUE(command({name, {{"channel", channel}}})); }
+
+  const std::vector<Duration> uneven{2s, 1s, 1s, 1400ms};
+  const std::vector<Process> kinds{{.rig = this, .lengths = uneven},
+                                   {.rig = this, .lengths = {3s, 1500ms, 1500ms}, .label = "@main"},
+                                   {.rig = this, .ring = 8},
+                                   {.rig = this, .lengths = uneven, .ring = 6},
+                                   {.rig = this, .window = 1000}};
+};
+
+TEST_F(Bars, AnEndHoldsThroughLateDiscontinuitiesWhateverTheLengthsAndNames) {
+  for (int nth = 0; const Process& kind : kinds) {
+    for (const int life : {2, 20}) {
+      channel = fmt::format("c{}", nth++);
+      Process process = kind;
+      process.tags = {life + 2, life + 42};
+      process.send(life);
+      order("end");
+      for (const int count : {2, 40, 40}) {
+        process.send(count);
+        wait(400ms);
+      }
+      EXPECT_TRUE(event().ended) << channel;
+    }
+  }
+}
+
+TEST_F(Bars, AnEndHoldsThroughAPauseOrAnOutage) {
+  for (int nth = 0; const Process& kind : kinds) {
+    for (const std::string_view fault : {"pause", "stall", "outage"}) {
+      channel = fmt::format("{}{}", fault, nth++);
+      Process process = kind;
+      process.send(6);
+      order("end");
+      process.send(2);
+      if (fault == "outage") {
+        process.lose(20);
+      } else {
+        wait(30s);
+      }
+      if (fault == "stall") process.send(15, true);
+      process.send(60);
+      EXPECT_TRUE(event().ended) << channel;
+    }
+  }
+}
+
+TEST_F(Bars, AnEndHoldsAgainstAPackagerThatListsOneSegmentAtATime) {
+  Process process{.rig = this, .ring = 8, .window = 1};
+  process.send(6);
+  order("end");
+  wait(30s);
+  process.send(20);
+  KNOWN_ISSUE("end-and-one-segment-playlists", { EXPECT_TRUE(event().ended); });
+}
+
+TEST_F(Bars, AnEndOutlastsTheRunThatItFirstBarred) {
+  Process main{.rig = this, .label = "@main.1"};
+  Process backup{.rig = this, .content = "b", .tags = {4}, .label = "@backup"};
+  for (int count = 0; count < 4; ++count) {
+    main.send(1);
+    backup.send(1, true);
+  }
+  order("end");
+  wait(400ms);
+  backup.send(2000);
+  EXPECT_FALSE(has_event()) << "the ended one has expired, and no other may have begun";
+}
+
+TEST_F(Bars, ARestartStillBeginsAnEventAfterSuchADiscontinuity) {
+  for (int nth = 0; const Process& kind : kinds) {
+    for (const int first : {0, 1'800'000'000}) {
+      for (const OriginIndex origin : {0, 1}) {
+        channel = fmt::format("c{}", nth++);
+        Process process = kind;
+        process.first = first;
+        process.tags = {first + 3};
+        process.send(2);
+        order("end");
+        process.send(1);
+        wait(400ms);
+        process.send(12);
+        wait(3s);
+        Process next = kind;
+        next.content = "b";
+        next.origin = origin;
+        next.first = first == 0 ? 0 : first + 30;
+        next.send(3);
+        wait(1s);
+        EXPECT_EQ(listed(0), fmt::format("b{} b{} b{}", next.first, next.first + 1, next.first + 2))
+            << channel;
+      }
+    }
+  }
+}
+
+TEST_F(Bars, SoDoesOneWhoseFirstPlaylistIsBeyondTheLastProcesssNumbers) {
+  Process process{.rig = this};
+  process.send(2);
+  order("end");
+  wait(3s);
+  Process next{.rig = this, .content = "b"};
+  for (; next.made < 3; ++next.made) {
+    wait(2s);
+    next.put(next.file(next.made), fmt::format("b{}", next.made));
+  }
+  next.send(2);
+  wait(1s);
+  EXPECT_EQ(listed(0), "b0 b1 b2 b3 b4");
+}
+
+class RestartedBackup : public Bars {
+ protected:
+  // Both restart after an end. Gives what is listed once the main has stopped, after so many segments.
+  std::string after(int count, int ring) {
+    const auto send_both = [&](Process& main, Process& backup, int segments) {
+      while (backup.made < segments) {
+        main.send(1);
+        if (backup.tags.contains(backup.made)) wait(400ms);
+        backup.send(1, true);
+      }
+    };
+    Process main{.rig = this, .label = "@main.1"};
+    Process backup{.rig = this, .content = "b", .ring = ring, .label = "@backup"};
+    send_both(main, backup, 10);
+    order("end");
+    wait(5s);
+    main = {.rig = this, .content = "c", .label = "@main.2"};
+    backup = {.rig = this, .content = "d", .ring = ring, .tags = {20}, .label = "@backup"};
+    send_both(main, backup, count);
+    backup.send(5);
+    return listed(0);
+  }
+};
+
+TEST_F(RestartedBackup, TakesOverThoughItHasPassedItsBarredRunsNumbers) {
+  EXPECT_THAT(after(30, 8), testing::EndsWith("d33 d34"));
+}
+
+TEST_F(RestartedBackup, TakesOverAfterItHasStoodByForLong) {
+  EXPECT_THAT(after(400, 0), testing::EndsWith("d403 d404"));
+}
+
+TEST_F(Bars, AllowLetsARingGoOnFromItsNextSegment) {
+  Process process{.rig = this, .lengths = uneven, .ring = 8, .tags = {9}};
+  process.send(6);
+  order("end");
+  process.send(3);
+  wait(400ms);
+  process.send(21);
+  order("allow");
+  process.send(3);
+  wait(1s);
+  EXPECT_EQ(listed(0), "a30 a31 a32");
+}
+
+TEST_F(Bars, WithNoEndARingKeepsAShortSegmentAtALateDiscontinuity) {
+  Process process{.rig = this, .lengths = uneven, .ring = 8, .tags = {9}};
+  process.send(9);
+  wait(200ms);
+  process.send(3);
+  wait(1s);
+  EXPECT_THAT(listed(0), testing::EndsWith("a7 a8 | a9 a10 a11"));
+}
+
+}  // namespace
+}  // namespace tidewave::ingest
