@@ -29,7 +29,7 @@ A barred run whose source has restarted is forgotten no later than the proof.
 |---|---|---|
 | Scripted, with uneven lengths or a ring, and a late discontinuity: back on air | 32 of 32 | 0 of 16 |
 | A random mix with stalls and outages: back on air | 12 of 210 | 0 of 210 |
-| An uneven ring that stalls after the end: on air before `allow` | 30 of 40 or more | 0 of 40 |
+| An uneven ring that stalls after the end: on air before `allow` | 31 of 40 | 0 of 40 |
 | ffmpeg in TS and fMP4 with five sets of options, paused for 30 s: back on air | 6 of 20 | 0 of 20 |
 | The same, then restarted: a new event begins | | 20 of 20 |
 

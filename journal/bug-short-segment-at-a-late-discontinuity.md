@@ -13,3 +13,8 @@ so the upload just before it seemed too early. A new name was taken all the same
 **Test.** `Bars.WithNoEndARingKeepsAShortSegmentAtALateDiscontinuity`, which failed before. With real processes, none of the 17 in the sweep that showed it lost a segment.
 
 **Cost.** None known.
+
+## What is left
+
+`unnamed-late-discontinuity`: if the playlist follows that segment by over half of its length, the segment is still refused. On an overloaded machine 4 of 20 broadcasts got that refusal.
+So early an upload could be a dead process's, and no fix was tried.

@@ -231,5 +231,18 @@ TEST_F(Bars, WithNoEndARingKeepsAShortSegmentAtALateDiscontinuity) {
   EXPECT_THAT(listed(0), testing::EndsWith("a7 a8 | a9 a10 a11"));
 }
 
+TEST_F(Bars, SoItDoesIfOnlyThatSegmentsPlaylistIsLate) {
+  Process process{.rig = this, .lengths = uneven, .ring = 8, .tags = {9}};
+  process.send(9);
+  process.lose(1);
+  process.put(process.file(9), "a9");
+  wait(700ms);
+  process.put("v.m3u8", process.playlist(9));
+  process.send(6);
+  wait(1s);
+  EXPECT_THAT(listed(0), testing::EndsWith("a14 a15"));
+  KNOWN_ISSUE("unnamed-late-discontinuity", { EXPECT_THAT(listed(0), testing::HasSubstr("a9")); });
+}
+
 }  // namespace
 }  // namespace tidewave::ingest
