@@ -1,5 +1,7 @@
 # A cache that was behind filled its link with copies of the backlog
 
+**Open,** as `backlog-fills-a-narrow-link`. The fix below was made and then [undone](#why-it-was-undone), with its tests.
+
 **Found by:** the last run of the old bugs' scripts. An edge restarted behind 16 Mbit/s, with a timeline of 20 MB and 160 KB of entries a second, as with 500 channels. Of twelve such runs at once, 7 were not ready after 40 s.
 In virtual time an edge on 8 Mbit/s that was only 256 KB behind was fresh for a quarter of the next 40 s.
 
@@ -32,9 +34,9 @@ The share of the time for which a refresh was over 1.5 s old, with 160 KB of ent
 
 **Cost.** A dropped poll can close its connection. One slow connection is waited for where another might have been quicker. With its own two shields narrow and five of the other six dead, an edge's oldest refresh rose from 0.6 s to 1.2 s in one of nine simulated cases, and fell as much in another.
 
-## What is left
+## What it left
 
-`snapshot-starves-the-polls`. It was a wrong guess that the copies explain the runs that first showed this. With the fix, 3 of 12 and 6 of 12 were still not ready after 40 s, against 5 of 12 without it.
+It was a wrong guess that the copies explain the runs that first showed this. With the fix, 3 of 12 and 6 of 12 were still not ready after 40 s, against 5 of 12 without it.
 
 A trace of the polls shows why. Beside two downloads of the snapshot, under BBR, a poll's connection got as little as 37 KB/s. A parent keeps 1 MiB of entries, here 6.5 s. Once the polls are further behind than that, the entries after the snapshot are gone, and another snapshot is needed.
 
@@ -43,4 +45,11 @@ A trace of the polls shows why. Beside two downloads of the snapshot, under BBR,
 | Download only one snapshot while it moves | Tried. 1 of 12 still failed, and a parent that trickles would hold the cache up. Not kept |
 | A parent keeps the entries after a snapshot that it has sent, up to that snapshot's size | Not tried. It should cure the kind, but must be kept from caches of 5c03064, which give any poll 2 s |
 
-`ASnapshotIsOfUseThoughNoPollPassedWhileItCame` shows it by refusing the polls, since simulated links share fairly.
+Simulated links share fairly, so they do not show this.
+
+## Why it was undone
+
+A tester of the fix put a shield 100 to 160 ms from the origins, on wide links with 1% loss and the same busy timeline. Its refresh was over 1.5 s old for 44 to 84% of the time, against 5 to 23% before.
+Of 130 segments, 37 were listed later than 4 s, against 2. A shield needs two origins' replies to one round of polls, and with one poll at a time for each origin they met only by chance.
+
+A reply could count for every earlier round too. That changes the rule that keeps playlists from going backwards, so it was not tried. A wide link with a long way is likelier than a narrow one, so the old bug is the smaller.

@@ -25,4 +25,12 @@ invalid entry. The mended one fails with the 30 s put back.
 
 **Cost.** Memory for the entries of one download. On a narrow link two downloads share it.
 
-On a narrow link it [can still take several snapshots](bug-backlog-fills-a-narrow-link.md#what-is-left).
+## What is left
+
+This is `backlog-fills-a-narrow-link`, found by the last run of the old bugs' scripts. An edge restarted behind 16 Mbit/s, with a timeline of 20 MB and 160 KB of entries a second. Alone on three cores it caught up.
+With twelve such runs at once, 7 were not ready after 40 s, with or without short snapshots. Those runs were not traced.
+
+In virtual time a restarted edge on 8 Mbit/s that is 256 KB behind is fresh for only a quarter of the next 40 s, and takes three snapshots. On 12 and 16 Mbit/s it recovers. By reading, up to three polls are open at each of two parents,
+and each asks for the whole backlog. Together they take longer than their 2 s, so all are given up, and the backlog grows.
+
+Keeping one poll open, and giving it time for as long as it moves, [was tried and undone](bug-backlog-fills-a-narrow-link.md). That also traced the real runs.
