@@ -242,16 +242,6 @@ bool brings_another_codec(ChannelDraft& channel) {
          timeline::changes_codec(*event->master, available_part(channel, received->playlist).master);
 }
 
-bool lacks_the_sole_variant(const ChannelDraft& channel) {
-  const timeline::Event* event = channel.event();
-  if (event == nullptr || !event->master || rendition_count(*event->master) != 1 ||
-      channel.air() == nullptr || chosen_master(channel) != nullptr)
-    return false;
-  return std::ranges::none_of(channel.air()->feeds, [&](const auto& each) {
-    return channel.tracks.at(each.first).id == event->master->variants.front().track;
-  });
-}
-
 void publish_master(ChannelDraft& channel, bool may_wait) {
   const timeline::Event* event = channel.event();
   if (event == nullptr || !channel.note.master_stale || brings_another_codec(channel)) return;

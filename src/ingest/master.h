@@ -22,9 +22,6 @@ std::set<const Track*> main_variants(const ChannelDraft& channel, const Run& run
 // Whether the run on air has another codec than the event's sessions were offered.
 bool brings_another_codec(ChannelDraft& channel);
 
-// Whether the run on air has no master, and lacks the only playlist that the event offers.
-bool lacks_the_sole_variant(const ChannelDraft& channel);
-
 // Sets the event's master if that is due.
 void publish_master(ChannelDraft& channel, bool may_wait);
 

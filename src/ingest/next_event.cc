@@ -33,7 +33,6 @@ const Row* first_of_next_event(ChannelDraft& channel) {
 
 bool needs_next_event(ChannelDraft& channel, const Track& track, const Run& run, const Cell& cell) {
   const timeline::Event* event = channel.event();
-  if (!track.id && run.id == channel.note.air && lacks_the_sole_variant(channel)) return true;
   if (event == nullptr || !track.id || !event->tracks.at(*track.id)->has(track.number - 1)) return false;
   const auto& decoding = event->tracks[*track.id]->newest().tracks_decoding();
   const bool loses_init = decoding && decoding->init && cell.segment.init_path.empty();
@@ -55,7 +54,7 @@ bool go_on_in_next_event(ChannelDraft& channel, bool at_once) {
   if (!channel.reached(channel.note.opened + kSlack)) return false;
   channel.emit(timeline::EndEvent{});
   channel.note.policy = channel.runs.at(first->run).policy.value_or(channel.note.policy);
-  channel.notify(Notice::Kind::kEnded, "as the encoder on air has another container, codec or playlist");
+  channel.notify(Notice::Kind::kEnded, "as the encoder on air has another container or codec");
   for (auto& [path, track] : channel.tracks) track.id.reset();
   for (auto& [id, run] : channel.runs) {
     for (auto& [path, feed] : run.feeds) feed.date_ranges.clear();

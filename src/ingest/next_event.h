@@ -1,5 +1,5 @@
 // Ends the event, and goes on in a new one, where one playlist cannot hold what follows: HLS has no way to
-// cancel an EXT-X-MAP, and a session's master cannot learn of another codec or playlist.
+// cancel an EXT-X-MAP, and a session's master cannot learn of another codec.
 #pragma once
 
 #include "ingest/draft.h"
