@@ -11,6 +11,8 @@
 | Forget the masters at a take-down | Reasoned only. An encoder that runs on, and sent its master once, would have none after `allow` |
 | **Note the refused master, where its source has one** | Chosen. Nothing is served during a take-down, and an unknown source adds nothing to the notes |
 
-**Test.** `NextMaster.IsUsedThoughItCameWhileTheChannelWasTakenDown` failed without the fix.
+**A tester of the fix broke it twice.** A stray encoder's refused master replaced that of the one that ran on under the same URL, and the master was then 404. So only another label's is noted. And a master that was refused because the channel had lost its place in `max_channels` was not noted: now it is.
 
-**Cost.** None measured. A source that was unknown at the take-down must send its master again.
+**Tests.** `NextMaster.IsUsedThoughItCameWhileTheChannelWasTakenDown` failed without the fix, and `.IsNotAStraysThatCameUnderTheSameUrlDuringATakeDown` and `.IsUsedThoughItCameWhileTheChannelHadNoPlace` with its first form.
+
+**Cost.** None measured. A source that was unknown at the take-down, or that restarts with no new run number, must send its master again.

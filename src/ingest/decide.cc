@@ -231,14 +231,17 @@ void note_refused(ChannelDraft& channel, const Arrival& arrival, const Uploaded&
 
 Verdict refuse(Draft& draft, const Fact& fact, const Verdict& refusal) {
   const auto* uploaded = std::get_if<Uploaded>(&fact.what);
-  const auto* master = refusal.kind == Kind::kTakenDown ? std::get_if<MasterPlaylist>(&fact.what) : nullptr;
+  const auto* master = gave_place_away(*draft.note_of(fact.channel), draft.clock)
+                           ? std::get_if<MasterPlaylist>(&fact.what)
+                           : nullptr;
   if (uploaded == nullptr && master == nullptr) return refusal;
   const Verdict noted = take_turn(draft, fact.channel, SIZE_MAX, [&](ChannelDraft& channel) {
     const Arrival arrival = arrival_of(channel, fact);
     if (uploaded != nullptr) {
       note_refused(channel, arrival, *uploaded);
-    } else if (channel.master(arrival.label.source, fact.stamp.origin) != nullptr) {
-      // After `allow` its run would be given that one.
+    } else if (const MasterNote* last = channel.master(arrival.label.source, fact.stamp.origin);
+               last != nullptr && last->label != arrival.label) {
+      // Its run would otherwise be given another run's, once the channel takes uploads again.
       note_master(channel, *master, fact.stamp, arrival);
     }
     return Verdict{};

@@ -235,6 +235,30 @@ TEST_F(NextMaster, IsUsedThoughItCameWhileTheChannelWasTakenDown) {
   EXPECT_THAT(rig.master_playlist(), testing::HasSubstr("hvc1"));
 }
 
+TEST_F(NextMaster, IsNotAStraysThatCameUnderTheSameUrlDuringATakeDown) {
+  ASSERT_TRUE(rig.command({"take-down", {{"channel", "match"}}}));
+  EXPECT_EQ(rig.put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nw.m3u8\n", 0, first.label), 403);
+  ASSERT_TRUE(rig.command({"allow", {{"channel", "match"}}}));
+  broadcast({first}, 3, 9);
+  EXPECT_THAT(rig.master_playlist(), testing::HasSubstr("avc1.640028"));
+}
+
+TEST_F(NextMaster, IsUsedThoughItCameWhileTheChannelHadNoPlace) {
+  rig.settings.max_channels = 1;
+  rig.reconfigure();
+  ASSERT_TRUE(rig.command({"take-down", {{"channel", "match"}}}));
+  rig.channel = "other";
+  ASSERT_EQ(first.upload(0), 200);
+  rig.channel = "match";
+  ASSERT_TRUE(rig.command({"allow", {{"channel", "match"}}}));
+  EXPECT_EQ(rig.put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000,CODECS=\"hvc1\"\nv.m3u8\n", 0,
+                    second.label),
+            403);
+  ASSERT_TRUE(rig.command({"take-down", {{"channel", "other"}}}));
+  broadcast({second}, 0, 4);
+  EXPECT_THAT(rig.master_playlist(), testing::HasSubstr("hvc1"));
+}
+
 TEST_F(NextMaster, IsNotThatOfACopyThatDiffers) {
   const Encoder odd = first.at(1).holding("odd");
   broadcast({first, first.at(1)}, 3, 5);
