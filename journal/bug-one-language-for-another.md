@@ -15,6 +15,9 @@ With two bitrates of each language, a ceiling turned French into English with no
 
 Muxed sound had the same fault, by reading. There only `LANGUAGE` counts, since a `NAME` that states a bitrate would split a ladder of video and stop its lowering.
 
+**A tester of the fix** found two hand-written masters whose video could no longer be lowered: one where only some variants named the muxed language, and one whose audio rendition was the lowest video variant.
+So `NAME` now counts only for variants with only sound, and muxed languages only where a master has several (`.SoundInOneLanguageSplitsNoLadderOfVideo`).
+
 **Tests.** `Playlists.ALanguageThatIsAVariantTooDoesNotStandInForAnother` and `.ALadderKeepsToOneLanguageAndOneCommentary` failed without the fix.
 
 **Cost.** ffmpeg gives each audio stream its own `NAME`, so those get gaps and are not lowered, like any other audio rendition.

@@ -54,21 +54,28 @@ bool has_separate(std::string_view type, const hls::Attributes& variant, const h
   return any;
 }
 
-// Which of the master's sound tracks the variant's own segments hold. NAME counts only for one with a
-// playlist of its own: where sound is muxed, it often just names a bitrate.
-std::string sound_of(const hls::Variant& variant, const hls::MasterPlaylist& master) {
-  std::set<std::string> tracks;
+// Of a variant with only sound: which of the master's audio renditions it is.
+std::string rendition_of(const hls::Variant& variant, const hls::MasterPlaylist& master) {
+  std::set<std::string> names;
   for (const hls::Rendition& rendition : master.renditions) {
-    if (rendition.type != "AUDIO") continue;
-    const auto language = rendition.attributes.find("LANGUAGE");
-    if (rendition.uri == variant.uri) {
-      tracks.insert(
-          fmt::format("/{}:{}", language.value_or(""), rendition.attributes.find("NAME").value_or("")));
-    } else if (language && rendition.uri.empty() && rendition.group == variant.attributes.find("AUDIO")) {
-      tracks.insert(fmt::format("/{}", *language));
-    }
+    if (rendition.type != "AUDIO" || rendition.uri != variant.uri) continue;
+    names.insert(fmt::format("/{}:{}", rendition.attributes.find("LANGUAGE").value_or(""),
+                             rendition.attributes.find("NAME").value_or("")));
   }
-  return fmt::format("{}", fmt::join(tracks, ""));
+  return fmt::format("{}", fmt::join(names, ""));
+}
+
+// The languages of the variant's muxed sound, if the master muxes several. NAME often just states a bitrate.
+std::string muxed_languages(const hls::Variant& variant, const hls::MasterPlaylist& master) {
+  std::set<std::string_view> all;
+  std::set<std::string_view> own;
+  for (const hls::Rendition& rendition : master.renditions) {
+    const auto language = rendition.attributes.find("LANGUAGE");
+    if (rendition.type != "AUDIO" || !rendition.uri.empty() || !language) continue;
+    all.insert(*language);
+    if (rendition.group == variant.attributes.find("AUDIO")) own.insert(*language);
+  }
+  return all.size() < 2 ? "" : fmt::format("/{}", fmt::join(own, "+"));
 }
 
 // What the variant's own segments hold. Audio counts with its profile, as HE-AAC has the headers of AAC-LC.
@@ -138,7 +145,8 @@ class MasterPlaylistReader {
       if (!listed) return fail("EXT-X-STREAM-INF: {}", listed.error().message);
       listed->bandwidth = variant.bandwidth;
       listed->family = family_of(variant.attributes);
-      listed->ladder = ladder_of(variant.attributes, master) + sound_of(variant, master);
+      listed->ladder = ladder_of(variant.attributes, master) + muxed_languages(variant, master);
+      if (listed->ladder.starts_with('/')) listed->ladder += rendition_of(variant, master);
       add(playlist_.variants, std::move(*listed));
     }
     if (states_version && version_ != 0)

@@ -246,6 +246,18 @@ TEST_F(Playlists, ALadderKeepsToOneLanguageAndOneCommentary) {
   EXPECT_EQ(std::set(ladders.begin(), ladders.end()).size(), 4);
 }
 
+TEST_F(Playlists, SoundInOneLanguageSplitsNoLadderOfVideo) {
+  for (const std::string_view rest : {R"(LANGUAGE="en")", R"(LANGUAGE="en",URI="0.m3u8")"}) {
+    const auto ladders = ladders_of(fmt::format(R"(#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="a",{}
+#EXT-X-STREAM-INF:BANDWIDTH=1,CODECS="avc1.42c00a,mp4a.40.2"{}
+0.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=2,CODECS="avc1.42c00a,mp4a.40.2",AUDIO="a"
+1.m3u8)",
+                                                rest, rest.ends_with("m3u8\"") ? R"(,AUDIO="a")" : ""));
+    EXPECT_EQ(ladders.at(0), ladders.at(1)) << rest;
+  }
+}
+
 TEST_F(Playlists, NamesMayBeAsEncodersWriteThem) {
   for (const char* target : {"cup%20final.ts", "Espa%C3%B1ol.ts", "21:30:04.ts", "100%.ts", "media/x.ts"})
     put(target, target);
