@@ -24,3 +24,6 @@ As many segments were listed as before. Takeovers that repeat media went from 39
 **Test.** `RareBroadcasts.RepliesAreTrueAndSwitchesAreFresh`. All eight seeds failed before.
 
 **Cost.** A segment that is in fact lost may get the weaker words. Its status is still 409, as is that of one which is published after its reply.
+
+**A tester of the fix found one more.** A restart with a lower run number waits a minute, and all 90 of its segments that were told "too late" were then published. A named run that is superseded is therefore no longer taken to be so for good, at the cost of the weaker words for a dead run's stragglers.
+`Runs.ARestartWithALowerNumberIsNotToldThatWhatIsPublishedLaterCameTooLate` failed before.

@@ -170,7 +170,9 @@ class Reading {
           return row.run == run.id && row.position == sequence - feed->shift;
         });
       };
-      return !is_superseded(channel_, run) || std::ranges::any_of(channel_.families, has_its_row);
+      // A named run with a lower number goes on air if it outlives the other by a minute.
+      return run.is_named() || !is_superseded(channel_, run) ||
+             std::ranges::any_of(channel_.families, has_its_row);
     });
   }
 

@@ -350,6 +350,19 @@ TEST_F(Runs, WhatACutHeldUpOfABackupBeginsNoEventAfterTheEnd) {
   KNOWN_ISSUE("held-up-past-the-end", { EXPECT_EQ(events(), 1); });
 }
 
+TEST_F(Runs, ARestartWithALowerNumberIsNotToldThatWhatIsPublishedLaterCameTooLate) {
+  broadcast({a.as("@main.100")}, 0, 4);
+  const Encoder lower = a.as("@main.50").holding("b");
+  for (int number = 0; number < 40; ++number) {
+    const Duration next = world.elapsed() + 2s;
+    const auto reply = lower.start_push(number);
+    wait(next - world.elapsed());
+    if (number % 8 != 0) continue;
+    EXPECT_THAT(await(reply).body.view(), testing::Not(HasSubstr("came too late")));
+  }
+  EXPECT_THAT(listed(0), HasSubstr("b8"));
+}
+
 TEST_F(Runs, ASlateIsListedEachTimeThatItFollowsADiscontinuity) {
   for (const char* label : {"", "@main.1"}) {
     channel = *label == 0 ? "derived" : "named";
