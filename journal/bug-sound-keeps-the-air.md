@@ -64,3 +64,6 @@ A backup that is ahead then skips its lead, as at any takeover. Before, it often
 Where the two are further apart than the pause is long, one is on time again before the other is late, as with two unrelated faults. All the losses that are left in the first four rows are at 3.9 s apart or more. Both stay `video-late-or-stopped`.
 
 **Tests.** `LateOrStopped.ABackupThatIsAheadAndLateWithTheMainChangesNothing`, `.ABackupThatHasTakenOverSoKeepsTheAirAndLosesNothing` and `.ALongGopChangesNothingIfTheBackupIsAheadAndSoundIsCutOtherwise` failed before. The two `.ABackupThatWasLate*` bound the cost.
+
+**A tester of that fix found a further cost.** With sound in 6 s segments, a main that has died altogether seems to have sound for a while. If the backup's video was paused for 4 s just then, it took over 1.9 s later than before and lost a video segment: 6 of 6 real runs, against none.
+216 scripted runs in virtual time did not show the loss, so it has no test of its own. The fix stays, as this needs two faults at once, and a long GOP needs none.
