@@ -13,4 +13,9 @@
 
 **Test.** `LargeEntries.AnOriginThatStartsBehindOneCatchesUpWhileTheOthersPublish` failed without the fix. It drops each peer's first parcel itself: starting the origins in the tester's order did not meet the race in virtual time.
 
-**Cost.** None measured.
+On real processes none of 203 restarts then stuck.
+
+**A tester of this fix found a flood.** A peer of another history never advances, so each refusal made both others send their megabyte again: 153 MB/s, against 3.5. Such a peer now refuses nothing.
+`GivenUp.ItIsNotSentTheSameBacklogAgainAndAgain` counted 860 backlogs in 5 s before.
+
+**Cost.** One round trip and a parcel more, for an origin that dropped its first.

@@ -90,6 +90,18 @@ void GivenUp::expect_it_to_stay_out() {
   EXPECT_TRUE(has_full_copies(0) && has_full_copies(1));
 }
 
+TEST_P(GivenUp, ItIsNotSentTheSameBacklogAgainAndAgain) {
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  int backlogs = 0;
+  world.on_request = [&](const sim::Host&, const sim::Host& to, const http::Request& request) {
+    if (&to == &host(2) && request.path() == kParcelPath && request.body.size() > 16 << 10) ++backlogs;
+  };
+  EXPECT_LT(keep_publishing(0, 5s), 1s);
+  world.on_request = {};
+  // At most one a second from each peer.
+  EXPECT_LE(backlogs, 12);
+}
+
 TEST_P(GivenUp, ItsOriginStaysOutAndKeepsItsFilesAndTheOthersGoOn) {
   ASSERT_NO_FATAL_FAILURE(bring_it_back());
   expect_it_to_stay_out();
