@@ -13,6 +13,9 @@
 
 **A tester of the fix broke it twice.** A stray encoder's refused master replaced that of the one that ran on under the same URL, and the master was then 404. So only another label's is noted. And a master that was refused because the channel had lost its place in `max_channels` was not noted: now it is.
 
+**That was broken too.** Of a restart's growing masters only the first was kept, and a stray with a third label in between still got through. Comparing with the last master was the wrong design.
+The rule now asks about the run: only a numbered run that has had no playlist taken gets its masters noted (`.IsTheLastOfThoseThatARestartSentDuringATakeDown`).
+
 **Tests.** `NextMaster.IsUsedThoughItCameWhileTheChannelWasTakenDown` failed without the fix, and `.IsNotAStraysThatCameUnderTheSameUrlDuringATakeDown` and `.IsUsedThoughItCameWhileTheChannelHadNoPlace` with its first form.
 
 **Cost.** None measured. A source that was unknown at the take-down, or that restarts with no new run number, must send its master again.

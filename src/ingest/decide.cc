@@ -229,6 +229,13 @@ void note_refused(ChannelDraft& channel, const Arrival& arrival, const Uploaded&
   take_file(channel, arrival, uploaded.path, file);
 }
 
+// Under any other label a master may be a stray's, and must not replace that of a run which goes on.
+bool is_numbered_restart(const ChannelDraft& channel, const Label& label, OriginIndex origin) {
+  const auto was_heard = [&](const auto& each) { return each.second.label == label && each.second.heard; };
+  return label.start && channel.master(label.source, origin) != nullptr &&
+         std::ranges::none_of(channel.runs, was_heard);
+}
+
 Verdict refuse(Draft& draft, const Fact& fact, const Verdict& refusal) {
   const auto* uploaded = std::get_if<Uploaded>(&fact.what);
   const auto* master = gave_place_away(*draft.note_of(fact.channel), draft.clock)
@@ -239,8 +246,7 @@ Verdict refuse(Draft& draft, const Fact& fact, const Verdict& refusal) {
     const Arrival arrival = arrival_of(channel, fact);
     if (uploaded != nullptr) {
       note_refused(channel, arrival, *uploaded);
-    } else if (const MasterNote* last = channel.master(arrival.label.source, fact.stamp.origin);
-               last != nullptr && last->label != arrival.label) {
+    } else if (is_numbered_restart(channel, arrival.label, fact.stamp.origin)) {
       // Its run would otherwise be given another run's, once the channel takes uploads again.
       note_master(channel, *master, fact.stamp, arrival);
     }

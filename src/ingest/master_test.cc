@@ -235,6 +235,19 @@ TEST_F(NextMaster, IsUsedThoughItCameWhileTheChannelWasTakenDown) {
   EXPECT_THAT(rig.master_playlist(), testing::HasSubstr("hvc1"));
 }
 
+TEST_F(NextMaster, IsTheLastOfThoseThatARestartSentDuringATakeDown) {
+  ASSERT_TRUE(rig.command({"take-down", {{"channel", "match"}}}));
+  for (const std::string_view codec : {"av01", "hvc1"}) {
+    rig.put("master.m3u8",
+            fmt::format("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1,CODECS=\"{}\"\nv.m3u8\n", codec), 0,
+            second.label);
+    broadcast({second}, 0, 1);
+  }
+  ASSERT_TRUE(rig.command({"allow", {{"channel", "match"}}}));
+  broadcast({second}, 1, 5);
+  EXPECT_THAT(rig.master_playlist(), testing::HasSubstr("hvc1"));
+}
+
 TEST_F(NextMaster, IsNotAStraysThatCameUnderTheSameUrlDuringATakeDown) {
   ASSERT_TRUE(rig.command({"take-down", {{"channel", "match"}}}));
   EXPECT_EQ(rig.put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nw.m3u8\n", 0, first.label), 403);
