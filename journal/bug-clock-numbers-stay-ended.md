@@ -10,3 +10,14 @@
 The refusal is visible and loses nothing that was acknowledged, so only its text was changed: it now names `tidewave allow`.
 
 **Test.** `Runs.AnUnnamedRestartThatNumbersFromTheClockBeginsAnEventAfterAnOperatorsEnd`, expected to fail.
+
+## More restarts stay refused
+
+A tester of [the fix for ends that lapsed](bug-end-lapses.md) found that it costs more than rings of names. It stays, as an end that does not hold is worse than a refusal that names its remedy.
+
+| Unnamed restart after `end` | Refused now | Before that fix | On 5c03064 |
+|---|---|---|---|
+| ffmpeg with `epoch` and segments of 3 and 1 s, whose first playlist is lost | 6 of 6 | 0 of 3 | 0 of 3 |
+| A scripted packager that reads its playlist back | 20 of 24 | 12 of 24 | 0 of 24 |
+
+`Runs.AnUnnamedRestartThatReadsItsPlaylistBackBeginsAnEventAfterAnOperatorsEnd` is expected to fail too.

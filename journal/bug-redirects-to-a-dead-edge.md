@@ -33,3 +33,6 @@ Less slack was not tried. It is the time that a live edge's figures have for the
 
 Between sites it is up to 2 s. A site that redirects nobody asks for the others' figures only every 0.9 s, and they do not age meanwhile, so its first newcomers went to an edge that had been dead for 1.4 s in 7 of 12 rounds.
 Letting them age would drop the other sites between polls, and refuse those newcomers. Asking in every period is left to try, and would cost a calm edge over three times the bytes of tables.
+
+After SIGTERM an edge closes its port at once, but goes on reporting free places while it finishes its replies. So a router sent newcomers there for 1.9 to 2.0 s, in 5 of 5 runs, as with 5c03064. The last check of the promises found it.
+Reporting no places once it stops is left to try. It has no test.

@@ -982,3 +982,76 @@ Left out of the counts:
 - The first run of V 1101813, with `format` 2, whose delta updates may skip discontinuities, which that checker cannot follow. It was run again without delta updates.
 - A first run of `players.test.mjs`, which could not start in the tester's network namespace.
 - Repeats of 1101001, 1101003 and 1101506, and two exploratory scripts (last redirect 0.99 to 1.15 s after a death, which is the known issue).
+
+## The check of b0b8bce
+
+By a tester who wrote none of the code, in 15 minutes. Two fixes were undone after it, and five mended. R ran on one core and O on three, on a shared machine. (+n) are misses near a lag, which are void.
+R was the mended one, and cleared its clients' marks in the firewall. Three O runs had an upgrade from 5c03064, not from 919eca0.
+
+| | Held | Broke | Void |
+|---|---|---|---|
+| The second recorder (R), seeds from 1201001, 1201101, 1201201 and 1201301, 14 with mutual TLS | 23 | 6 | 4 |
+| `tests/outside` (O), seeds from 1201501, 1201601 and 1201701 | 12 | 4 | 3 |
+
+| | Broken of judged |
+|---|---|
+| P1 | R bytes 0 of 117725; O bytes 0 of 2794048 |
+| P2 | R whole bodies 0 of 397351; O wholeBodies 0 of 1404353 |
+| P4 | R on two disks 0 of 37606; O storedTwice 0 of 14015 |
+| P5 | R 200 is true 0 of 51366; R acknowledged is listed 0 of 24103; O repliesAreTrue 0 of 28615 |
+| P7 | R old segment in 4 s 0 of 32095; O noErrors 0 of 1396821 |
+| P8 | R upload in 1 s 0 of 78145 (+206); O publishing 0 of 73120 (+7) |
+| P9 | R repaired in 30 s 0 of 305; O repairedInTime 0 of 159 |
+| P10 | R repaired means whole 0 of 401; O repairIsReal 0 of 159; O rotShows 0 of 4 |
+| P11 | R any two disks are enough 0 of 33; R nothing lost when all die 0 of 20592; O nothingLost 0 of 31376 |
+| P12 | R not refused 1 of 130981; O neverRefused 2 of 89229 |
+| P13 | R faithful 9 of 164332; O faithful 0 of 1519175; O lateRunsStayWhole 0 of 887 |
+| P15 | O backupTakesOver 0 of 827 |
+| P16 | R end in 4 s 0 of 46; O endsAreReal 0 of 992; O endsShow 0 of 470 |
+| P19 | R never backwards 0 of 266278; O neverBackwards 0 of 1094663 |
+| P20 | R entries stay 0 of 2562855; O entriesStay 0 of 262282 |
+| P21 | R fetchable in 4 s 0 of 7796 (+23); O fourSeconds 0 of 95368; O idleEdgesShow 0 of 158 |
+| P22 | R answered 7 of 168203 (+1); R playlist not refused 0 of 240955; O answered 9 of 209278 (+4) |
+| P24 | R blocking reload 0 of 2687; O formsAgree 0 of 2275; O reloadsBlock 0 of 716 |
+| P25 | R no stalls 0 of 2280 (+14); O noStalls 0 of 5867 (+33) |
+| P26 | R master is 200, 302 or 503 0 of 42333; O admission 0 of 16761; O retriesAreShort 3 of 2444 |
+| P27 | R admitted while there is room 0 of 27808; O fleetIsUsed 0 of 8880; O roomIsUsed 0 of 2828 |
+| P28 | O reserveIsKept 0 of 5513 |
+| P29 | R no causeless lowering 0 of 171164; O ceilingHolds 4 of 3166; O bitrateIsKept 0 of 1989 |
+| P30 | R no redirect to an edge dead for 1 s 10 of 3026 (+1); R redirects are sound 0 of 11177; O redirectsAreSound 0 of 7106; O redirectsLeadToLife 1 of 5340 (+8) |
+| P34 | O Start-up (runs) 0 of 16 (+3); O Segment wait (runs) 3 of 16 (+3); O Publish to fetched (runs) 3 of 16 (+3) |
+| P35 | R origin fetches 0 of 29426; O fetchesAddUp 0 of 16163; O originFetches 0 of 142 |
+| P40 | O noCrashes 0 of 268 |
+| P41 | R recovers by itself 0 of 71 |
+| P50 | R a node is ready again in 4 s 0 of 1220 (+15); O readyInTime 0 of 659 |
+| P53 | O upgradeWorks 0 of 3 |
+| P54 | R end holds 0 of 225; R orders succeed 0 of 145; R take-down holds 0 of 136; R uploads barred 0 of 1658; O ordersHold 0 of 162; O ordersSucceed 0 of 74 |
+
+**Not judged:** P3, P6, P14, P17, P18, P23, P31, P32, P33, P36, P37, P38, P39, P42, P43, P44, P45, P46, P47, P48, P49, P51, P52, P55, P56, P57, P58. The earlier spot checks were not repeated. P4 and P11 had kills, but no real power cut.
+
+| Row | Seed | Cause | 230f95c, same seed |
+|---|---|---|---|
+| P12 | 1201701 | `unnamed-replies-in-doubt`: a first playlist overtook its segment | The same |
+| P12 | 1201303 | A playlist had gone to a mute origin, and its retry came 3.2 s after its segment was made, when another rendition stood in. R excuses only late segments | Void |
+| P13 | 1201104, 1201105 | `repeat-at-a-restart`: the origin logged a gap at that number | The like in 1201104, among other misses on loaded cores; 1201105 held |
+| P22 | 1201601 | `crowd-starts-slowly`: nine masters got nothing for 2 s in a crowd, at an edge that held others for up to 2.1 s and then refused | One such master |
+| P22 | 1201307 | An edge could reach one shield only, which lost packets for 3.8 s. It closed its port, and opened it 1.3 s after the loss had ended, where R allows 1 s. Not traced further | Not seen in two runs, nor in a repeat on b0b8bce |
+| P26 | 1201501 | Three `Retry-After` of 16 and 17 s, over O's limit for that load but within the row's 60 s, 2 s after that edge's cut had healed. Not traced | Not seen |
+| P29 | 1201501, 1201703 | Reads as `undated-joiner`: after a restart one first segment was 1.5 s late, and two segments passed an operator's ceiling | One segment in 1201501; 1201703 was not run |
+| P30 | 1201002 | New: an edge that gets SIGTERM closes its port at once, but is offered until a second after its exit | The same in a spot check, as is 5c03064 |
+| P30 | 1201501 | Reads as `cut-off-router-guesses` (1,211 ms) | Not seen |
+| P30 | 1201105, 1201305 | R counts an edge in a crash loop as dead from its first death. It had last answered 0.5 s and 1.05 s before the first such redirect, so the second is `dead-edge-counts-too-long` | 1201105 held; 1201305 was not run |
+| P34 | Several runs | Segment wait and publish to fetched missed their guards in 3 runs each. Not traced | Not compared |
+
+The last fixes were also tried on real processes. These are not in the counts above, and scripts that broke were repeated, so they are no rates.
+
+| Tried | b0b8bce | 230f95c |
+|---|---|---|
+| P30: a dead edge comes back after a shield's cut | 0 of 4 | 4 of 4 |
+| P30: redirects for 1.9 to 2.05 s after SIGTERM, with a reply under way | 5 of 5 | 5 of 5 |
+| P54: a scripted packager that never restarted is back on air after `end` | 0 of 76 | 12 of 76 |
+| P54: a scripted restart that counts from 0 begins no event | 0 of 142 | 0 of 142 |
+| P54: a restarted ffmpeg backup is refused after 10 minutes of standing by | 0 of 7 | 5 of 7 |
+| P54: ffmpeg with `epoch` numbers and segments of 3 and 1 s stays refused, if its restart loses the first playlist | 6 of 6 | 0 of 3 |
+| P54: a scripted restart that reads its playlist back stays refused (5c03064: 0 of 24) | 20 of 24 | 12 of 24 |
+| P13: an unnamed fMP4 run dies just after a late discontinuity, and that segment is listed twice (5c03064: the same) | 15 of 15 | 15 of 15 |

@@ -336,6 +336,14 @@ TEST_F(Runs, AnUnnamedRestartThatNumbersFromTheClockBeginsAnEventAfterAnOperator
   EXPECT_EQ(events(), 2);
 }
 
+TEST_F(Runs, AnUnnamedRestartThatReadsItsPlaylistBackBeginsAnEventAfterAnOperatorsEnd) {
+  broadcast({a}, 0, 6);
+  ASSERT_TRUE(command({"end", {{"channel", "match"}}}));
+  wait(6s);
+  broadcast({{.rig = this, .content = "b", .tags = {{6, "#EXT-X-DISCONTINUITY"}}}}, 6, 12);
+  KNOWN_ISSUE("clock-numbers-stay-ended", { EXPECT_EQ(events(), 2); });
+}
+
 TEST_F(Runs, WhatACutHeldUpOfABackupBeginsNoEventAfterTheEnd) {
   const Encoder main = a.as("@main.1");
   const Encoder backup = a.as("@backup.1").holding("b").at(1);
