@@ -49,4 +49,4 @@ begins with the last one's segment beside the first one's, and stays a number ah
 - A discontinuity that is a segment late. A process makes one more segment, which the proxy holds, and dies. The next keeps the playlist, and loses its first segment.
 - A young run that loses a window of playlists. The proxy has held all that came of a dead process, and the next one's first playlists are lost. A run that is older than any hold has no such twin.
 
-The last check of the promises found one more, which 5c03064 has too. If an unnamed fMP4 run dies 0.3 s after a late discontinuity, each rendition's segment there gets a row of its own, so 2 s play twice: 15 of 15 runs. It was not traced, and has no test.
+The last check of the promises found one more, which 5c03064 has too. If an unnamed fMP4 run dies 0.3 s after a late discontinuity, each rendition's segment there gets a row of its own, so 2 s play twice: 15 of 15 runs. It was not traced, and has no test: our copies of the tester's requests, in virtual time and on real processes, did not show it.

@@ -18,4 +18,4 @@ The rule now asks about the run: only a numbered run that has had no playlist ta
 
 **Tests.** `NextMaster.IsUsedThoughItCameWhileTheChannelWasTakenDown` failed without the fix, and `.IsNotAStraysThatCameUnderTheSameUrlDuringATakeDown` and `.IsUsedThoughItCameWhileTheChannelHadNoPlace` with its first form.
 
-**Cost.** None measured. A source that was unknown at the take-down, or that restarts with no new run number, must send its master again.
+**Cost.** None measured. A source that was unknown at the take-down, or that restarts with no new run number, must send its master again. So must a run whose first playlist came just before the take-down, and its master during it: a third tester saw 404 then, as before the fix.
