@@ -16,7 +16,8 @@ namespace {
 
 class Run : public testing::Test, public http::Handler {
  protected:
-  ~Run() override {
+  // Before the destructors, as the thread may be calling handle().
+  void TearDown() override {
     loop_.stop();
     if (thread_.joinable()) thread_.join();
     std::filesystem::remove(pem_file_);
