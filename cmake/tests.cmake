@@ -17,7 +17,7 @@ foreach(name IN LISTS folders)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*_test.cc tools/${name}/*_test.cc)
   if(sources)
     add_executable(${name}_test ${sources})
-    target_link_libraries(${name}_test PRIVATE tidewave_${name} tidewave_hls test_support)
+    target_link_libraries(${name}_test PRIVATE tidewave_${name} tidewave_manifest test_support)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_PREFIX ${name}.
       PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
   endif()

@@ -14,7 +14,7 @@ Sessions that 5c03064 admitted still name a home, and during an upgrade that hom
 such a session a floor with no staleness, and the full settling. That is safe beside an old edge in either role: the floor holds all that anybody has
 served, and the settling is at least as long as any old floor needs. At format 4 no old edge is left, and the mark in the token is ignored.
 
-**Tests.** `Failover.*` in `src/edge/failover_test.cc`. Before the fix the hold was up to 240 ms, and now it is under 120 ms at every phase. The barrier's
+**Tests.** `Failover.*` in `src/edge/serve/failover_test.cc`. Before the fix the hold was up to 240 ms, and now it is under 120 ms at every phase. The barrier's
 property test plays an old home beside new edges. They replace `Home.*`, whose subject is gone: its demands on promise 3 are all in the new tests, and
 its demands on speed are the cost below. Six planted bugs went with the lines that they edited.
 

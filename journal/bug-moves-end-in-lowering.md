@@ -9,7 +9,7 @@
 | The neighbours offer nothing while they greet those who were moved, so a last shortfall of 4 to 18 viewers had nowhere to go | 2 runs | Once a quarter has left, the room that the site had at the start counts for 4 s, less what was used |
 | After the moves the edge was idle. But its stops fade over 4 s, and its few viewers were slow to outvote the old waits. So it went on moving, from 400 viewers to 19, and after 3 s asked for a ceiling | 2 runs | A loop that has rested for 250 ms has no queue |
 
-**Tests.** `Control.*` in `src/overload/controller_test.cc`, with one for each row and one for each rule's limit.
+**Tests.** `Control.*` in `src/overload/admission/controller_test.cc`, with one for each row and one for each rule's limit.
 
 **What failed.** Waiting for playlist requests for the whole 3 s: one run of nine stalled 131 viewers, with three runs that lost their processors in the same second.
 

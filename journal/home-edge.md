@@ -11,7 +11,7 @@ publish to listed and fetched at 451 ms.
 ## The design
 
 A token names the edge that admitted it. At home a request keeps the floor and skips the settling. Elsewhere it needs a refresh that began after it arrived, and a
-settled version. `edge/read_barrier.h` has the argument. These choices were open:
+settled version. `edge/serve/read_barrier.h` has the argument. These choices were open:
 
 | Question | Options | Chosen, and why |
 |---|---|---|

@@ -109,7 +109,7 @@ like is compared with like.
 
 Three minutes of fuzzing found what the 20 s in CI had not. Beast 1.81 asserts that it holds five bytes of a last chunk, but an empty chunked body that
 arrives in pieces shows it three or four. Our release build keeps assertions, so anybody could abort an edge, also in the first release. The test that cuts a request
-at every byte had no empty body. Both parsers now wait for the fifth byte (`net/beast_guard.h`). Turning Boost's assertions off would have
+at every byte had no empty body. Both parsers now wait for the fifth byte (`net/http/beast_guard.h`). Turning Boost's assertions off would have
 hidden the true ones too. Ten more million inputs, with a dictionary of HTTP's framing, found nothing else.
 
 ## What the machine adds

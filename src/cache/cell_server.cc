@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "overload/check_reports.h"
+#include "overload/lowering/check_reports.h"
 
 namespace tidewave::cache {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/site_directory.h"
-#include "cache/fill_server.h"
+#include "cache/fetch/fill_server.h"
 #include "cache/segment_cache.h"
 
 namespace tidewave::cache {

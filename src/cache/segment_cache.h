@@ -5,11 +5,11 @@
 #include <functional>
 #include <string>
 
-#include "cache/filler.h"
-#include "cache/follower.h"
-#include "cache/handover.h"
-#include "cache/link_warmer.h"
-#include "cache/ranking.h"
+#include "cache/fetch/filler.h"
+#include "cache/fetch/link_warmer.h"
+#include "cache/replication/follower.h"
+#include "cache/topology/handover.h"
+#include "cache/topology/ranking.h"
 
 namespace tidewave::cache {
 

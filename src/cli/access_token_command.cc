@@ -7,7 +7,7 @@
 #include "config/files.h"
 #include "config/secrets.h"
 #include "config/settings.h"
-#include "edge/access_token.h"
+#include "edge/auth/access_token.h"
 #include "timeline/names.h"
 
 namespace tidewave::cli {

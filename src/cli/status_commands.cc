@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "net/signals.h"
+#include "net/io/signals.h"
 #include "ops/status_format.h"
 #include "ops/status_page.h"
 

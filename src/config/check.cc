@@ -9,7 +9,7 @@
 #include "config/machine_tls.h"
 #include "config/node_keys.h"
 #include "config/settings.h"
-#include "net/certificates.h"
+#include "net/tls/certificates.h"
 
 namespace tidewave::config {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "config/cluster.h"
-#include "net/certificates.h"
+#include "net/tls/certificates.h"
 
 namespace tidewave::config {
 

@@ -14,7 +14,7 @@
 #include "base/fleet.h"
 #include "base/result.h"
 #include "config/public_key.h"
-#include "overload/directory.h"
+#include "overload/routing/directory.h"
 
 namespace tidewave::config {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "config/secrets.h"
-#include "net/tls.h"
+#include "net/tls/tls.h"
 
 namespace tidewave::config {
 

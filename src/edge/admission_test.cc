@@ -1,5 +1,5 @@
 // Who gets a session, and when an edge sends its viewers elsewhere.
-#include "edge/access_token.h"
+#include "edge/auth/access_token.h"
 #include "edge/edge_fixture.h"
 
 namespace tidewave::edge {

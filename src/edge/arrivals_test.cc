@@ -1,6 +1,6 @@
 // What an edge tells the others about the newcomers who follow redirects to it.
+#include "edge/auth/grant.h"
 #include "edge/edge_fixture.h"
-#include "edge/grant.h"
 
 namespace tidewave::edge {
 namespace {

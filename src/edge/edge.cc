@@ -5,11 +5,11 @@
 
 #include "base/log.h"
 #include "cache/cell_server.h"
-#include "cache/follower.h"
+#include "cache/replication/follower.h"
 #include "cache/segment_cache.h"
+#include "edge/serve/worker.h"
 #include "edge/status.h"
 #include "edge/watch_list.h"
-#include "edge/worker.h"
 #include "timeline/release.h"
 
 namespace tidewave::edge {

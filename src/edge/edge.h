@@ -11,10 +11,10 @@
 #include "base/metrics.h"
 #include "base/node.h"
 #include "base/ports.h"
+#include "edge/redirect/site_watch.h"
 #include "edge/settings.h"
 #include "edge/signals.h"
-#include "edge/site_watch.h"
-#include "overload/controller.h"
+#include "overload/admission/controller.h"
 
 namespace tidewave::edge {
 

@@ -7,8 +7,8 @@
 #include <deque>
 
 #include "base/text.h"
-#include "cache/feed.h"
-#include "cache/object_ref.h"
+#include "cache/replication/feed.h"
+#include "cache/store/object_ref.h"
 #include "edge/edge.h"
 #include "sim/world/world.h"
 

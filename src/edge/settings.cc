@@ -3,8 +3,8 @@
 #include <boost/url/parse.hpp>
 
 #include "base/ip.h"
-#include "edge/jws.h"
-#include "edge/web_origins.h"
+#include "edge/auth/jws.h"
+#include "edge/serve/web_origins.h"
 
 namespace tidewave::edge {
 

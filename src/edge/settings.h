@@ -11,7 +11,7 @@
 #include "base/fleet.h"
 #include "base/result.h"
 #include "base/settings.h"
-#include "overload/directory.h"
+#include "overload/routing/directory.h"
 
 namespace tidewave::edge {
 

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "base/time.h"
+#include "manifest/playlist.h"
 #include "overload/signals.h"
 #include "overload/tuning.h"
-#include "timeline/playlist.h"
 
 namespace tidewave::edge {
 
@@ -27,7 +27,7 @@ struct PlaylistId {
   std::string site;  // Empty: the player keeps its first init segment, and so is never lowered.
   bool for_chromium = false;
 
-  timeline::View view() const { return {track, site, rewind, site.empty(), for_chromium}; }
+  manifest::View view() const { return {track, site, rewind, site.empty(), for_chromium}; }
   bool operator==(const PlaylistId&) const = default;
   bool operator<(const PlaylistId& other) const {
     return std::tie(event, track, rewind, channel, site, for_chromium) <

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <limits>
 
-#include "overload/places.h"
+#include "overload/routing/places.h"
 
 namespace tidewave::edge {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "base/metrics.h"
 #include "base/node.h"
-#include "edge/site_watch.h"
-#include "overload/controller.h"
+#include "edge/redirect/site_watch.h"
+#include "overload/admission/controller.h"
 #include "timeline/entry.h"
 
 namespace tidewave::edge {

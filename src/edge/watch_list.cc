@@ -54,9 +54,9 @@ std::vector<cache::ObjectRef> WatchList::news(const timeline::State& state, Inst
   for (auto entry = watches_.begin(); entry != watches_.end();) {
     auto& [id, watch] = *entry;
     const timeline::Event* event = state.event(id.channel, id.event);
-    timeline::View view = id.view();
+    manifest::View view = id.view();
     view.ahead = true;
-    const auto version = event == nullptr ? std::nullopt : timeline::playlist_version(*event, view);
+    const auto version = event == nullptr ? std::nullopt : manifest::playlist_version(*event, view);
     if (!version || now - watch.asked_at >
                         std::chrono::seconds(kWatchedForTargetDurations * event->policy.target_duration)) {
       entry = watches_.erase(entry);
@@ -70,9 +70,9 @@ std::vector<cache::ObjectRef> WatchList::news(const timeline::State& state, Inst
                                           ? end - std::min(end, kMostNewSegments)
                                           : std::max<timeline::Number>(std::min(end, watch.released), 1) - 1;
       const timeline::Number first =
-          std::max({watch.next.value_or(0), recent, timeline::first_listed(*event, view)});
+          std::max({watch.next.value_or(0), recent, manifest::first_listed(*event, view)});
       for (timeline::Number number = first; number < end; ++number) {
-        add_objects(state, id, timeline::listed_slot(*event, view, number), number, objects);
+        add_objects(state, id, manifest::listed_slot(*event, view, number), number, objects);
       }
       watch.next = end;
     }
@@ -102,9 +102,9 @@ double WatchList::viewers_above(std::uint64_t ceiling, const timeline::State& st
   double viewers = 0;
   for (const auto& [id, watch] : watches_) {
     const timeline::Event* event = state.event(id.channel, id.event);
-    const auto version = event == nullptr ? std::nullopt : timeline::playlist_version(*event, id.view());
-    if (!version || version->next <= timeline::first_listed(*event, id.view())) continue;
-    const timeline::TrackId source = timeline::listed_slot(*event, id.view(), version->next - 1).source;
+    const auto version = event == nullptr ? std::nullopt : manifest::playlist_version(*event, id.view());
+    if (!version || version->next <= manifest::first_listed(*event, id.view())) continue;
+    const timeline::TrackId source = manifest::listed_slot(*event, id.view(), version->next - 1).source;
     if (cache::exceeds_ceiling(*event, source, ceiling)) viewers += watch.viewers_at(*event, now);
   }
   return viewers;

@@ -5,9 +5,9 @@
 #include <map>
 #include <vector>
 
-#include "cache/object_ref.h"
+#include "cache/store/object_ref.h"
 #include "edge/signals.h"
-#include "overload/report.h"
+#include "overload/lowering/report.h"
 
 namespace tidewave::edge {
 

@@ -1,6 +1,6 @@
 // Ingest has two clocks. Its own deadlines are on the stream clock, which stands still while the origins are
 // down, so that their outage is not taken for a packager's silence. When a packager sent a request is on the
-// upload clock (origin/upload_clock.h), which never stands still.
+// upload clock (origin/consensus/upload_clock.h), which never stands still.
 #pragma once
 
 #include <algorithm>

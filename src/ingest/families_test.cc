@@ -84,7 +84,7 @@ class Families : public testing::TestWithParam<bool>, public Rig {
   // Between discontinuities, each segment that a site lists begins where the one before ended.
   void expect_seamless(std::string_view site = "") const {
     for (std::size_t id = 0; id < event().tracks.size(); ++id) {
-      const timeline::View view{static_cast<timeline::TrackId>(id), site};
+      const manifest::View view{static_cast<timeline::TrackId>(id), site};
       for (Number number = event().tracks[id]->first + 1;
            number < playlist_version(event(), view).value().next; ++number) {
         const Slot& before = listed_slot(event(), view, number - 1);

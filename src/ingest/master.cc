@@ -6,7 +6,7 @@
 
 #include "hls/attributes.h"
 #include "ingest/limits.h"
-#include "timeline/offered_master.h"
+#include "timeline/earlier_variants.h"
 
 namespace tidewave::ingest {
 namespace {

@@ -6,10 +6,10 @@
 #include <memory>
 #include <vector>
 
-#include "net/local_names.h"
-#include "net/server.h"
-#include "net/tls.h"
-#include "net/transport.h"
+#include "net/client/transport.h"
+#include "net/http/local_names.h"
+#include "net/http/server.h"
+#include "net/tls/tls.h"
 #include "node/credentials.h"
 #include "node/host.h"
 

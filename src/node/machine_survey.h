@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "net/transport.h"
+#include "net/client/transport.h"
 #include "node/host.h"
 
 namespace tidewave::node {

@@ -6,8 +6,8 @@
 #include <fstream>
 
 #include "base/log.h"
-#include "net/memory_budget.h"
-#include "net/server.h"
+#include "net/http/server.h"
+#include "net/io/memory_budget.h"
 
 namespace tidewave::node {
 namespace {

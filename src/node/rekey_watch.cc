@@ -2,7 +2,7 @@
 
 #include "config/files.h"
 #include "config/machine_tls.h"
-#include "net/certificates.h"
+#include "net/tls/certificates.h"
 
 namespace tidewave::node {
 namespace {

@@ -2,7 +2,7 @@
 #include <deque>
 #include <thread>
 
-#include "net/transport.h"
+#include "net/client/transport.h"
 #include "node/viewer_ports.h"
 #include "router/router.h"
 

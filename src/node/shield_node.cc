@@ -1,5 +1,5 @@
 // Wires a Shield to its process.
-#include "net/loop.h"
+#include "net/io/loop.h"
 #include "node/cache_memory.h"
 #include "node/host.h"
 #include "node/site_tickets.h"

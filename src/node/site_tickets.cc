@@ -4,8 +4,8 @@
 
 #include "base/codec.h"
 #include "base/settings.h"
-#include "cache/cell.h"
-#include "cache/ranking.h"
+#include "cache/topology/cell.h"
+#include "cache/topology/ranking.h"
 
 namespace tidewave::node {
 namespace {

@@ -11,7 +11,7 @@
 #include <map>
 
 #include "base/ports.h"
-#include "net/ticket_keys.h"
+#include "net/tls/ticket_keys.h"
 
 namespace tidewave::node {
 

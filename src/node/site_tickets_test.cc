@@ -5,7 +5,7 @@
 #include <deque>
 #include <set>
 
-#include "cache/cell.h"
+#include "cache/topology/cell.h"
 #include "sim/world/world.h"
 
 namespace tidewave::node {

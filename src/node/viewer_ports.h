@@ -3,8 +3,8 @@
 #pragma once
 
 #include "edge/settings.h"
-#include "net/server.h"
-#include "net/tls.h"
+#include "net/http/server.h"
+#include "net/tls/tls.h"
 #include "node/host.h"
 
 namespace tidewave::node {

@@ -9,7 +9,7 @@
 #include <fstream>
 
 #include "base/text.h"
-#include "net/server.h"
+#include "net/http/server.h"
 #include "overload/tuning.h"
 
 namespace tidewave::node {

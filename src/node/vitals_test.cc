@@ -6,7 +6,7 @@
 #include <ctime>
 #include <fstream>
 
-#include "net/loop.h"
+#include "net/io/loop.h"
 #include "sim/world/world.h"
 
 namespace tidewave::node {

@@ -9,9 +9,9 @@
 #include "config/host_settings.h"
 #include "config/machine_tls.h"
 #include "config/settings.h"
-#include "net/client.h"
-#include "net/descriptor_limit.h"
-#include "net/loop.h"
+#include "net/client/client.h"
+#include "net/io/descriptor_limit.h"
+#include "net/io/loop.h"
 
 namespace tidewave::ops {
 namespace {

@@ -5,7 +5,7 @@
 #include "config/folder.h"
 #include "config/host_settings.h"
 #include "config/secrets.h"
-#include "net/certificates.h"
+#include "net/tls/certificates.h"
 
 namespace tidewave::ops {
 namespace {

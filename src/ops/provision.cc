@@ -9,7 +9,7 @@
 #include "config/host_settings.h"
 #include "config/node_keys.h"
 #include "config/secrets.h"
-#include "net/certificates.h"
+#include "net/tls/certificates.h"
 #include "ops/issued.h"
 
 namespace tidewave::ops {

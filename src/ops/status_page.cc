@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "base/assets.h"
-#include "net/local_names.h"
-#include "net/server.h"
+#include "net/http/local_names.h"
+#include "net/http/server.h"
 #include "ops/status_format.h"
 #include "ops/status_history.h"
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/fleet.h"
-#include "net/loop.h"
+#include "net/io/loop.h"
 
 namespace tidewave::ops {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "edge/site_watch.h"
+#include "edge/redirect/site_watch.h"
 
 namespace tidewave::router {
 namespace {

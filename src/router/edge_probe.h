@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/ports.h"
-#include "overload/places.h"
+#include "overload/routing/places.h"
 
 namespace tidewave::router {
 

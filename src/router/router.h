@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "base/node.h"
-#include "cache/follower.h"
-#include "edge/balancer.h"
+#include "cache/replication/follower.h"
+#include "edge/redirect/balancer.h"
 #include "router/edge_probe.h"
 #include "router/worker.h"
 

@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "cache/feed.h"
-#include "edge/site_watch.h"
+#include "cache/replication/feed.h"
+#include "edge/redirect/site_watch.h"
 #include "sim/world/world.h"
 #include "support/known_issue.h"
 

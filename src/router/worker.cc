@@ -1,6 +1,6 @@
 #include "router/worker.h"
 
-#include "edge/web_origins.h"
+#include "edge/serve/web_origins.h"
 
 namespace tidewave::router {
 namespace {

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "base/parked.h"
-#include "edge/redirector.h"
-#include "edge/watch_page.h"
+#include "edge/redirect/redirector.h"
+#include "edge/serve/watch_page.h"
 
 namespace tidewave::router {
 

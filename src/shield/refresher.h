@@ -17,9 +17,9 @@
 #include <vector>
 
 #include "base/freeze_watch.h"
-#include "cache/feed.h"
-#include "cache/poller.h"
-#include "cache/replica.h"
+#include "cache/replication/feed.h"
+#include "cache/replication/poller.h"
+#include "cache/replication/replica.h"
 
 namespace tidewave::shield {
 

@@ -13,8 +13,8 @@
 
 #include <string>
 
-#include "cache/filler.h"
-#include "cache/ranking.h"
+#include "cache/fetch/filler.h"
+#include "cache/topology/ranking.h"
 #include "shield/refresher.h"
 
 namespace tidewave::shield {

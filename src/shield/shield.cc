@@ -2,9 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include "cache/cell.h"
 #include "cache/segment_cache.h"
-#include "overload/check_reports.h"
+#include "cache/topology/cell.h"
+#include "overload/lowering/check_reports.h"
 
 namespace tidewave::shield {
 namespace {

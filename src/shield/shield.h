@@ -9,8 +9,8 @@
 
 #include "base/node.h"
 #include "base/site_directory.h"
-#include "cache/fill_server.h"
-#include "cache/link_warmer.h"
+#include "cache/fetch/fill_server.h"
+#include "cache/fetch/link_warmer.h"
 #include "shield/refresher.h"
 #include "shield/routes.h"
 #include "shield/settings.h"

@@ -3,12 +3,21 @@
 
 #include <fmt/format.h>
 
+#include "manifest/playlist.h"
 #include "timeline/expiry.h"
 #include "timeline/gaps.h"
 #include "timeline/names.h"
-#include "timeline/playlist.h"
 
 namespace tidewave::timeline {
+
+using manifest::first_listed;
+using manifest::listed_slot;
+using manifest::offered_master;
+using manifest::playlist_version;
+using manifest::PlaylistVersion;
+using manifest::View;
+using manifest::write_master_playlist;
+using manifest::write_media_playlist;
 
 inline Object object_of(std::string_view content, Format format = Format::kTs) {
   return {Digest::of(content), static_cast<std::uint32_t>(content.size()), format};

@@ -3,7 +3,7 @@
 
 #include "support/known_issue.h"
 #include "timeline/broadcast_fixture.h"
-#include "timeline/offered_master.h"
+#include "timeline/earlier_variants.h"
 
 namespace tidewave::timeline {
 namespace {

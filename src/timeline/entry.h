@@ -126,7 +126,7 @@ struct Policy {
   bool dates_gaps_by_period() const { return format >= 4; }
   // A stand-in with another init segment is a gap to players that keep their first.
   bool hides_other_inits() const { return format >= 4; }
-  // A master stays true of the segments that an earlier one described (offered_master.h).
+  // A master stays true of the segments that an earlier one described (earlier_variants.h).
   bool covers_earlier_masters() const { return format >= 4; }
   // Chromium's player gets repeats for gaps, and newcomers may wait for a place to start (live_end.h).
   bool spares_players() const { return format >= 4; }

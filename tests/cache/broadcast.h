@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "cache/feed.h"
-#include "cache/object_ref.h"
+#include "cache/replication/feed.h"
+#include "cache/store/object_ref.h"
 
 namespace tidewave::cache {
 

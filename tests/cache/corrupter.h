@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "cache/object_ref.h"
+#include "cache/store/object_ref.h"
 
 namespace tidewave::cache {
 

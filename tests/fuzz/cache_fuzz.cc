@@ -1,9 +1,9 @@
 // What caches read from each other and from the origins: refresh messages, probes and the names of fills.
 #include <cstdint>
 
-#include "cache/feed.h"
-#include "cache/object_ref.h"
-#include "cache/path_probe.h"
+#include "cache/fetch/path_probe.h"
+#include "cache/replication/feed.h"
+#include "cache/store/object_ref.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace tidewave;

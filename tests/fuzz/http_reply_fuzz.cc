@@ -3,7 +3,7 @@
 #include <cassert>
 #include <vector>
 
-#include "net/client_reply.h"
+#include "net/client/client_reply.h"
 
 namespace tidewave::net {
 namespace {

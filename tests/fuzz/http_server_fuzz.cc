@@ -2,9 +2,9 @@
 // The first byte chooses the protocol and the size of the pieces.
 #include <cassert>
 
-#include "net/first_bytes.h"
-#include "net/forwarding.h"
-#include "net/protocol.h"
+#include "net/http/first_bytes.h"
+#include "net/http/forwarding.h"
+#include "net/http/protocol.h"
 
 namespace tidewave::net {
 namespace {

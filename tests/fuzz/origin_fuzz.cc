@@ -2,8 +2,8 @@
 #include <cstdint>
 
 #include "base/codec.h"
-#include "origin/committed_log.h"
-#include "origin/journal_format.h"
+#include "origin/consensus/committed_log.h"
+#include "origin/storage/journal_format.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace tidewave;

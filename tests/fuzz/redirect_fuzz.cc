@@ -2,8 +2,8 @@
 #include <cassert>
 
 #include "base/codec.h"
-#include "edge/grant.h"
-#include "overload/dispatcher.h"
+#include "edge/auth/grant.h"
+#include "overload/routing/dispatcher.h"
 
 using namespace tidewave;
 

@@ -3,9 +3,9 @@
 #include <cstdint>
 
 #include "base/codec.h"
+#include "manifest/playlist.h"
 #include "timeline/expiry.h"
 #include "timeline/names.h"
-#include "timeline/playlist.h"
 
 namespace {
 
@@ -27,10 +27,11 @@ State live_match() {
 void use(const State& state) {
   for (const auto& [name, channel] : state.channels()) {
     const Event& event = channel->newest();
-    if (event.master) write_master_playlist(*event.master, {{{}}, 1});
+    if (event.master) manifest::write_master_playlist(*event.master, {{{}}, 1});
     for (auto track = static_cast<TrackId>(event.tracks.size()); track-- > 0;) {
-      write_media_playlist(event, {track, "", true});
-      for (const auto& [site, steps] : event.lowering) write_media_playlist(event, {track, site}, true);
+      manifest::write_media_playlist(event, {track, "", true});
+      for (const auto& [site, steps] : event.lowering)
+        manifest::write_media_playlist(event, {track, site}, true);
     }
   }
   state.for_each_object([](const Object&) {});

@@ -3,8 +3,8 @@
 // The first byte chooses the cipher. Each record is then a byte for its type, one for its size, and content.
 #include <cassert>
 
-#include "net/tls12_records.h"
-#include "net/tls13_records.h"
+#include "net/tls/tls12_records.h"
+#include "net/tls/tls13_records.h"
 #include "support/tls13_record.h"
 
 namespace tidewave::net {

@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "base/text.h"
-#include "edge/access_token.h"
-#include "edge/replies.h"
-#include "edge/route.h"
-#include "edge/session.h"
+#include "edge/auth/access_token.h"
+#include "edge/auth/session.h"
+#include "edge/serve/replies.h"
+#include "edge/serve/route.h"
 
 namespace tidewave::edge {
 namespace {

@@ -9,9 +9,9 @@
 #include "base/codec.h"
 #include "ingest/gateway.h"
 #include "ingest/notes.h"
+#include "manifest/playlist.h"
 #include "sim/world/world.h"
 #include "support/packager_playlist.h"
-#include "timeline/playlist.h"
 
 namespace tidewave::ingest {
 
@@ -230,10 +230,10 @@ class Rig {
   }
 
   std::string media_playlist(timeline::TrackId track) const {
-    return timeline::write_media_playlist(event(), {track});
+    return manifest::write_media_playlist(event(), {track});
   }
   std::string master_playlist() const {
-    return has_event() && event().master ? timeline::write_master_playlist(*event().master, {{{}}}) : "";
+    return has_event() && event().master ? manifest::write_master_playlist(*event().master, {{{}}}) : "";
   }
 
   sim::World world;

@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <deque>
 
-#include "cache/refresh.h"
+#include "cache/replication/refresh.h"
+#include "origin/consensus/vote.h"
 #include "origin/origin.h"
-#include "origin/vote.h"
 #include "sim/world/world.h"
 #include "support/packager_playlist.h"
 

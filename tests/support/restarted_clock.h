@@ -5,7 +5,7 @@
 #include <stdexcept>
 
 #include "ingest/decide.h"
-#include "origin/upload_clock.h"
+#include "origin/consensus/upload_clock.h"
 
 namespace tidewave::rough {
 

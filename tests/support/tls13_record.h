@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "net/tls13_records.h"
+#include "net/tls/tls13_records.h"
 
 namespace tidewave::net {
 

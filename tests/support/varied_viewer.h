@@ -118,7 +118,7 @@ class Viewer {
   }
 
   Listing read(const timeline::Event& event, timeline::TrackId track, std::string_view site) {
-    const std::string text = timeline::write_media_playlist(event, {track, site, true});
+    const std::string text = manifest::write_media_playlist(event, {track, site, true});
     const hls::MediaPlaylist playlist = hls::parse_media(text).value();
     Listing listing;
     Entry entry;
@@ -140,7 +140,7 @@ class Viewer {
       entry.date = segment.date;
       entry.length = segment.duration;
       entry.period = segment.discontinuity_number;
-      const timeline::Slot& slot = timeline::listed_slot(event, {track, site, true}, segment.number);
+      const timeline::Slot& slot = manifest::listed_slot(event, {track, site, true}, segment.number);
       const bool is_gap = slot.kind == timeline::Slot::Kind::kGap;
       entry.is_repeat = is_gap && !segment.gap && slot.object.format != timeline::Format::kVtt;
       entry.segment = is_gap ? nullptr : by_bytes_.at(fetch(event, segment.uri));

@@ -4,8 +4,8 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
-#include "net/loop.h"
-#include "net/tls.h"
+#include "net/io/loop.h"
+#include "net/tls/tls.h"
 
 namespace tidewave::audience {
 namespace {

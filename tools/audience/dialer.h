@@ -5,7 +5,7 @@
 #include <string>
 #include <unordered_map>
 
-#include "net/client.h"
+#include "net/client/client.h"
 
 namespace tidewave::audience {
 

@@ -4,8 +4,8 @@
 #include <deque>
 
 #include "hls/parse.h"
-#include "net/client.h"
-#include "net/loop.h"
+#include "net/client/client.h"
+#include "net/io/loop.h"
 
 namespace tidewave::audience {
 namespace {

@@ -8,8 +8,8 @@
 #include "audience/client_driver.h"
 #include "audience/probe.h"
 #include "audience/viewer_mix.h"
-#include "net/descriptor_limit.h"
-#include "net/loop.h"
+#include "net/io/descriptor_limit.h"
+#include "net/io/loop.h"
 
 namespace tidewave::audience {
 namespace {

@@ -7,9 +7,9 @@
 #include <thread>
 
 #include "audience/pretend_tree_test.h"
-#include "net/certificates.h"
-#include "net/server.h"
-#include "net/tls.h"
+#include "net/http/server.h"
+#include "net/tls/certificates.h"
+#include "net/tls/tls.h"
 
 namespace tidewave::audience {
 namespace {

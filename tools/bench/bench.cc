@@ -11,7 +11,7 @@
 #include "base/text.h"
 #include "bench/meter.h"
 #include "bench/series.h"
-#include "net/descriptor_limit.h"
+#include "net/io/descriptor_limit.h"
 #include "path/path.h"
 
 namespace tidewave::bench {

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "audience/client_driver.h"
-#include "net/loop.h"
+#include "net/io/loop.h"
 
 namespace tidewave::bench {
 namespace {

@@ -10,7 +10,7 @@
 #include "base/text.h"
 #include "bench/contender.h"
 #include "config/files.h"
-#include "net/certificates.h"
+#include "net/tls/certificates.h"
 #include "ops/free_ports.h"
 #include "rehearse/assets.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "bench/path_measures.h"
-#include "net/host_tuning.h"
+#include "net/io/host_tuning.h"
 
 namespace tidewave::bench {
 namespace {

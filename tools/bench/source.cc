@@ -4,8 +4,8 @@
 #include <map>
 #include <thread>
 
-#include "net/server.h"
-#include "net/transport.h"
+#include "net/client/transport.h"
+#include "net/http/server.h"
 #include "rehearse/packager.h"
 
 namespace tidewave::bench {

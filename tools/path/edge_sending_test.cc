@@ -9,10 +9,10 @@
 #include <fstream>
 #include <sstream>
 
-#include "net/ack_filter.h"
-#include "net/host_tuning.h"
-#include "net/server.h"
-#include "net/transport.h"
+#include "net/client/transport.h"
+#include "net/http/server.h"
+#include "net/io/ack_filter.h"
+#include "net/io/host_tuning.h"
 #include "path/path.h"
 
 namespace tidewave::path {

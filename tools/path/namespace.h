@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "net/socket.h"
+#include "net/io/socket.h"
 
 namespace tidewave::path {
 

@@ -1,7 +1,7 @@
 // A server whose own machine has no room for its packets.
 #include <sys/ioctl.h>
 
-#include "net/server_fixture.h"
+#include "net/http/server_fixture.h"
 #include "path/namespace.h"
 
 namespace tidewave::path {

@@ -6,7 +6,7 @@
 
 #include "config/files.h"
 #include "config/secrets.h"
-#include "net/descriptor_limit.h"
+#include "net/io/descriptor_limit.h"
 #include "rehearse/assets.h"
 #include "rehearse/step_runner.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <future>
 
-#include "net/host_tuning.h"
+#include "net/io/host_tuning.h"
 #include "ops/init.h"
 #include "ops/temporary_folder.h"
 #include "path/path.h"

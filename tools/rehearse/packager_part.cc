@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "config/secrets.h"
-#include "net/loop.h"
-#include "net/transport.h"
+#include "net/client/transport.h"
+#include "net/io/loop.h"
 #include "rehearse/step_nodes.h"
 #include "rehearse/sweep.h"
 

@@ -4,8 +4,8 @@
 
 #include "base/text.h"
 #include "config/files.h"
-#include "net/loop.h"
-#include "net/transport.h"
+#include "net/client/transport.h"
+#include "net/io/loop.h"
 #include "rehearse/assets.h"
 #include "rehearse/servers.h"
 

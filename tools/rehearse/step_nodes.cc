@@ -5,8 +5,8 @@
 #include <numbers>
 #include <numeric>
 
-#include "cache/cell.h"
-#include "cache/ranking.h"
+#include "cache/topology/cell.h"
+#include "cache/topology/ranking.h"
 
 namespace tidewave::rehearse {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "cache/ranking.h"
+#include "cache/topology/ranking.h"
 #include "hls/parse.h"
 #include "sim/tree.h"
 #include "support/known_issue.h"

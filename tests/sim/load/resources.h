@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "base/http.h"
-#include "net/listen_queue.h"
+#include "net/io/listen_queue.h"
 #include "overload/signals.h"
 #include "sim/world/world.h"
 

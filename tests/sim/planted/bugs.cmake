@@ -25,26 +25,26 @@ function(plant name file find put expected)
   add_dependencies(planted catch_${name})
 endfunction()
 
-plant(ack_after_one_copy origin/replicator.cc ">= kQuorum" ">= 1" "one copy")
-plant(segment_not_synced origin/object_store.cc
+plant(ack_after_one_copy origin/storage/replicator.cc ">= kQuorum" ">= 1" "one copy")
+plant(segment_not_synced origin/storage/object_store.cc
   "disk_.sync(writes_.at(digest).lane, path_of(digest)," "disk_.remove(writes_.at(digest).lane, \"nothing\"," "one copy")
-plant(listed_object_deleted origin/upkeep.cc "std::ranges::binary_search(in_use," "false && std::ranges::binary_search(in_use,"
+plant(listed_object_deleted origin/storage/upkeep.cc "std::ranges::binary_search(in_use," "false && std::ranges::binary_search(in_use,"
   "one copy")
-plant(vote_not_synced origin/journal.cc
+plant(vote_not_synced origin/storage/journal.cc
   "then(finish, [this, finish] { disk_.sync(kLane, kPath, finish)" "then(finish, [finish] { finish({})"
   "lost|backwards|changed")
 # The entries' authors turn this loss into an origin that stays out, so it is planted with and without them.
-plant(vote_before_catching_up origin/replica.cc "return may_rejoin(" "return true ? Result<>() : may_rejoin("
+plant(vote_before_catching_up origin/consensus/replica.cc "return may_rejoin(" "return true ? Result<>() : may_rejoin("
   "lost|backwards|changed" "upload_clock_, peers_.incarnation(context.self)," "upload_clock_, 0,")
-plant(vote_before_catching_up_with_authors origin/replica.cc "return may_rejoin("
+plant(vote_before_catching_up_with_authors origin/consensus/replica.cc "return may_rejoin("
   "return true ? Result<>() : may_rejoin(" "not repaired")
 plant(refresh_skips_the_floor shield/refresher.cc "!floor || *floor > state().position()" "!floor" backwards)
 plant(refresh_trusts_one_origin shield/refresher.cc
   "if (accepted.size() < 2) return std::nullopt" "if (accepted.size() < 2) return accepted.empty() ? std::nullopt : std::optional(accepted.front())" backwards)
-plant(age_counted_from_receipt cache/follower.cc "began = sent -" "began = received -" backwards)
+plant(age_counted_from_receipt cache/replication/follower.cc "began = sent -" "began = received -" backwards)
 plant(relay_hides_its_age cache/cell_server.cc ".age = *age" ".age = 0us" backwards)
-plant(stale_playlist_served edge/read_barrier.cc "refresh.at >= arrived - delta" "true" backwards)
-plant(version_served_unsettled edge/read_barrier.cc "receipt.at + settling_time(delta) > now" "false" backwards)
+plant(stale_playlist_served edge/serve/read_barrier.cc "refresh.at >= arrived - delta" "true" backwards)
+plant(version_served_unsettled edge/serve/read_barrier.cc "receipt.at + settling_time(delta) > now" "false" backwards)
 plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published" "false" "wrong bytes")
 
 # Likewise for overload control: with one rule taken out, the case that needs it must fail.
@@ -57,12 +57,12 @@ function(take_out name file find put case)
   add_dependencies(planted catch_${name})
 endfunction()
 
-take_out(no_processor_limit controller.cc "places_for_admission(situation, full_cost, now)" "kUnlimited" ramp-processor)
-take_out(no_lowering controller.cc "decision.is_short = " "decision.is_short = false && " halve-site-processor)
-take_out(no_moves controller.cc "now - *short_since_ >= kLoadWindow" "false" halve-edge-processor)
-take_out(no_pacing loop_control.cc "set_rate(rates.segments)" "set_rate(kUnlimited)" halve-site-link)
-take_out(no_fair_share loop_control.cc "set_rate(rates.excess)" "set_rate(kUnlimited)" greedy-token)
-take_out(bookings_always_count session_table.cc "lapsed && were_in_the_way" "false" repeated-masters)
+take_out(no_processor_limit admission/controller.cc "places_for_admission(situation, full_cost, now)" "kUnlimited" ramp-processor)
+take_out(no_lowering admission/controller.cc "decision.is_short = " "decision.is_short = false && " halve-site-processor)
+take_out(no_moves admission/controller.cc "now - *short_since_ >= kLoadWindow" "false" halve-edge-processor)
+take_out(no_pacing pacing/loop_control.cc "set_rate(rates.segments)" "set_rate(kUnlimited)" halve-site-link)
+take_out(no_fair_share pacing/loop_control.cc "set_rate(rates.excess)" "set_rate(kUnlimited)" greedy-token)
+take_out(bookings_always_count admission/session_table.cc "lapsed && were_in_the_way" "false" repeated-masters)
 
 # Likewise for ingest: with each bug, the rough packager's oracle must report the expected fault in that setting.
 add_library(rough_broadcasts OBJECT EXCLUDE_FROM_ALL src/ingest/broadcast_test.cc)

@@ -1,0 +1,113 @@
+#include "cache/fetch/fill_server.h"
+
+namespace tidewave::cache {
+namespace {
+
+const metrics::CounterDef kRequests{"tidewave_cache_served_requests_total",
+                                    "Other caches' requests for segments, or for pieces of them."};
+const metrics::CounterDef kBytes{"tidewave_cache_served_bytes_total",
+                                 "Bytes of segments sent to other caches."};
+
+}  // namespace
+
+http::Response cut_off_response() {
+  return http::text_response(kStatusCutOff, "this node has no recent refresh from two origins");
+}
+
+FillServer::FillServer(Scheduler& scheduler, metrics::Registry& metrics, Filler& filler, Owner owner)
+    : scheduler_(scheduler),
+      filler_(filler),
+      owner_(std::move(owner)),
+      requests_(metrics.counter(kRequests)),
+      bytes_(metrics.counter(kBytes)) {}
+
+void FillServer::serve(ShieldFill fill, http::Responder responder) {
+  requests_.Increment();
+  const FillOptions& options = fill.options;
+  if (options.congested) filler_.excuse_silence();
+  const bool later_piece = options.range && options.range->offset > 0;
+  if (options.peek || later_piece) {
+    const auto ref = find(fill);
+    if (const auto body = ref ? filler_.stored(*ref) : std::nullopt)
+      return responder.send(with_body(*body, options.range));
+    if (options.peek) return responder.send(http::text_response(404, "the object is not in memory"));
+  }
+
+  const timeline::Position position = fill.position;
+  const HeldId id = ++last_held_;
+  held_.emplace(id, Held{http::Parked(Request{std::move(fill), std::move(responder)}), scheduler_.now()});
+  if (position > owner_.state().position()) {
+    if (ahead_.empty()) owner_.hurry();
+    ahead_.emplace(position, id);
+  } else {
+    fetch(id);
+  }
+  if (!expiry_timer_) expire_held();
+}
+
+void FillServer::on_advanced() {
+  while (!ahead_.empty() && ahead_.begin()->first <= owner_.state().position())
+    fetch(ahead_.extract(ahead_.begin()).mapped());
+}
+
+std::optional<ObjectRef> FillServer::find(const ShieldFill& fill) const {
+  return ObjectRef::find(owner_.state(), fill.channel, fill.event, fill.name);
+}
+
+http::Response FillServer::with_body(const VerifiedBody& verified, std::optional<ByteRange> range) {
+  const Bytes& body = verified.bytes();
+  if (range && (range->offset > body.size() || range->length > body.size() - range->offset))
+    return http::text_response(416, "the object is shorter than that");
+  http::Response response{.body = body};
+  if (range) response = {.status = kStatusPiece, .body = body.slice(range->offset, range->length)};
+  if (owner_.has_spare_fetch(verified.digest()))
+    response.headers = Bytes(fmt::format("{}: 1\r\n", kSpareFetchHeader));
+  bytes_.Increment(static_cast<double>(response.body.size()));
+  return response;
+}
+
+std::shared_ptr<FillServer::Request> FillServer::request_of(HeldId id) const {
+  const auto held = held_.find(id);
+  return held == held_.end() ? nullptr : held->second.request.get();
+}
+
+void FillServer::fetch(HeldId id) {
+  const auto request = request_of(id);
+  if (!request) return;
+  const FillOptions options = request->fill.options;
+  const auto ref = find(request->fill);
+  if (!ref) return answer(id, http::text_response(404, "the timeline does not list this object"));
+  const auto done = [this, id, options, ref = *ref](const Result<VerifiedBody>& body, Lookup) {
+    if (!held_.contains(id)) return;
+    if (!body)
+      return answer(id,
+                    owner_.cut_off() ? cut_off_response() : http::text_response(503, body.error().message));
+    // What does not fit in memory goes whole, or each piece would cost a fetch.
+    answer(id, with_body(*body, filler_.stored(ref) ? options.range : std::nullopt));
+  };
+  filler_.get(*ref, done, {!options.prefetch, !options.first_try},
+              [this, id] { return request_of(id) != nullptr; });
+}
+
+void FillServer::answer(HeldId id, http::Response response) {
+  const auto held = held_.extract(id);
+  if (const Duration time = scheduler_.now() - held.mapped().since; time >= 100us) {
+    response.headers = Bytes(fmt::format("{}{}: {}\r\n", response.headers.view(), kHeldHeader, time / 1us));
+  }
+  if (const auto request = held.mapped().request.get()) request->responder.send(std::move(response));
+}
+
+// The fetch goes on. The answer tells the asker that this cache is alive, so it must not take its place.
+void FillServer::expire_held() {
+  const Instant since = scheduler_.now() - kLongestHold;
+  while (!held_.empty() && held_.begin()->second.since <= since)
+    answer(held_.begin()->first,
+           owner_.cut_off() ? cut_off_response() : http::Response{.status = kStatusAskAgain});
+  std::erase_if(ahead_, [&](const auto& waiting) { return !held_.contains(waiting.second); });
+  if (held_.empty()) return expiry_timer_.reset();
+  // Deadlines close together share one pass.
+  const Duration wait = std::max<Duration>(held_.begin()->second.since - since, 50ms);
+  expiry_timer_ = scheduler_.after(wait, [this] { expire_held(); });
+}
+
+}  // namespace tidewave::cache

@@ -1,0 +1,372 @@
+#include "cache/fetch/filler.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace tidewave::cache {
+namespace {
+
+constexpr Duration kLongestPause = 800ms;
+constexpr Duration kSweepInterval = 10s;
+// Soon enough for the site to be lowered before the next segment is published.
+constexpr Duration kJudgedAfter = 800ms;
+// That leaves the time to ask the neighbours first.
+constexpr Duration kSuspectedAfter = 400ms;
+constexpr Duration kLongestRound = 2s;
+constexpr Duration kSilenceExcusedFor = 5s;
+// Longer than a usual segment.
+constexpr Duration kInUseFor = 15s;
+constexpr Duration kLateCountsFor = 500ms;
+// Rewinds under way share the link with the live end, so they may add up to no more than this, plus one.
+constexpr std::uint64_t kRewindBytes = 8 << 20;
+
+const metrics::CounterDef kLookups{
+    "tidewave_cache_requests_total",
+    "Requests for segments, by result: hit, miss (began a fill) or collapsed (joined one under way)."};
+const metrics::CounterDef kFills{"tidewave_cache_fills_total", "Fetches begun, prefetches included."};
+const metrics::CounterDef kFailures{"tidewave_cache_fill_failures_total",
+                                    "Fetches given up because no parent had the segment."};
+const metrics::CounterDef kRewindsRefused{"tidewave_cache_rewinds_refused_total",
+                                          "Requests for old segments refused because too many were queued."};
+const metrics::HistogramDef kFillTime{"tidewave_cache_fill_seconds",
+                                      "From the start of a fetch to its verified body, queueing included."};
+
+}  // namespace
+
+Filler::Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, FillPolicy policy,
+               Planner planner, std::uint64_t memory_limit)
+    : context_(scheduler, transport, metrics),
+      policy_(policy),
+      planner_(std::move(planner)),
+      store_(metrics, memory_limit),
+      lookups_{&metrics.counter(kLookups, {{"result", "hit"}}),
+               &metrics.counter(kLookups, {{"result", "miss"}}),
+               &metrics.counter(kLookups, {{"result", "collapsed"}})},
+      fills_(metrics.counter(kFills)),
+      failures_(metrics.counter(kFailures)),
+      rewinds_refused_(metrics.counter(kRewindsRefused)),
+      fill_time_(metrics.histogram(kFillTime)),
+      next_sweep_(scheduler.now() + kSweepInterval) {}
+
+void Filler::get(const ObjectRef& ref, std::function<void(Result<VerifiedBody>, Lookup)> done, Want want,
+                 std::function<bool()> is_wanted) {
+  auto held = stored(ref);
+  const Lookup lookup = held                              ? Lookup::kHit
+                        : fetches_.contains(ref.digest()) ? Lookup::kCollapsed
+                                                          : Lookup::kMiss;
+  lookups_[static_cast<std::size_t>(lookup)]->Increment();
+  if (held) return done(*std::move(held), lookup);
+  auto tell = [lookup, done = std::move(done)](Result<VerifiedBody> body) { done(std::move(body), lookup); };
+  join(ref, {std::move(tell), std::move(is_wanted)}, want);
+}
+
+void Filler::prefetch(const ObjectRef& ref, Done done) {
+  auto held = stored(ref);
+  if (!held) return join(ref, {std::move(done)}, {.awaited = false});
+  if (done) done(*std::move(held));
+}
+
+std::optional<VerifiedBody> Filler::stored(const ObjectRef& ref) {
+  return store_.find(ref.digest(), {ref.live(), context_.scheduler.now()});
+}
+
+void Filler::reroute() {
+  for (auto& [digest, fetch] : fetches_) {
+    if (fetch.running) start_fetch(fetch);
+  }
+}
+
+void Filler::reroute_from_neighbours() {
+  for (auto& [digest, fetch] : fetches_) {
+    if (fetch.running && fetch.running->waits_for_neighbour()) start_fetch(fetch);
+  }
+}
+
+void Filler::reroute_from(const Address& source) {
+  for (auto& [digest, fetch] : fetches_) {
+    if (fetch.running && fetch.running->waits_for(source)) start_fetch(fetch);
+  }
+}
+
+void Filler::demote() {
+  for (auto& [digest, fetch] : fetches_) {
+    if (!fetch.running || !fetch.ref.live() || fetch.last == true || !planner_(fetch.ref).last) continue;
+    fetch.last = true;
+    fetch.want.awaited ? fetch.running->set_urgency(urgency_of(fetch)) : give_up_unless_asked(fetch);
+  }
+}
+
+// An error at once would send a cache below to the shields, if it has yet to hear of the ceiling.
+void Filler::give_up_unless_asked(Fetch& fetch) {
+  fetch.running.reset();
+  leave_rewind_place(fetch);
+  fetch.queued = fetch.is_stopped = true;
+  fetch.timer = context_.scheduler.after(2 * kLongestHold, [this, &fetch] {
+    const std::vector<Waiter> waiters = std::move(fetch.waiters);
+    fetches_.erase(fetches_.find(fetch.ref.digest()));
+    for (const Waiter& waiter : waiters) waiter.done(fail("the site has been lowered"));
+  });
+}
+
+void Filler::follow(const timeline::State& state) {
+  if (policy_.keep_trying > 0s) drop_unlisted(state);
+  const Instant now = context_.scheduler.now();
+  if (now < next_sweep_) return;
+  next_sweep_ = now + kSweepInterval;
+  store_.sweep(state, now);
+  context_.origins.sweep(state);
+}
+
+// Parents know an object by its name, so they refuse such a fetch for good. Whoever wants the same bytes
+// under another name must begin their own.
+void Filler::drop_unlisted(const timeline::State& state) {
+  std::vector<Digest> unlisted;
+  for (const auto& [digest, fetch] : fetches_) {
+    const ObjectRef& ref = fetch.ref;
+    if (state.position() > ref.located.position && !ObjectRef::find(state, ref.channel, ref.event, ref.name))
+      unlisted.push_back(digest);
+  }
+  for (const Digest& digest : unlisted) {
+    leave_rewind_place(fetches_.at(digest));
+    const std::vector<Waiter> waiters = std::move(fetches_.extract(digest).mapped().waiters);
+    for (const Waiter& waiter : waiters) waiter.done(fail("the timeline no longer lists it under that name"));
+  }
+  start_queued_rewinds();
+}
+
+bool Filler::late() const {
+  const Instant now = context_.scheduler.now();
+  const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;
+  return now < late_until_ || (oldest != nullptr && is_late(*oldest, now));
+}
+
+std::optional<ProbeRequest> Filler::falls_behind() const {
+  const Instant now = context_.scheduler.now();
+  const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;
+  if (oldest == nullptr || now - oldest->began <= kSuspectedAfter || !round_takes_too_long(*oldest, now))
+    return std::nullopt;
+  return probe_for(*oldest, now);
+}
+
+std::optional<ProbeRequest> Filler::is_overdue() const {
+  const Instant now = context_.scheduler.now();
+  const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;
+  if (oldest == nullptr || oldest->last == true || now - oldest->began <= kJudgedAfter ||
+      context_.links.last_stood_still() < oldest->began)
+    return std::nullopt;
+  return probe_for(*oldest, now);
+}
+
+std::optional<ProbeRequest> Filler::probe_for(const Fetch& oldest, Instant now) const {
+  const Fetch* largest = nullptr;
+  for (const auto& [digest, fetch] : fetches_) {
+    if (!fetch.running || fetch.running->busiest_shields().empty()) continue;
+    if (largest == nullptr || fetch.ref.located.object.size > largest->ref.located.object.size)
+      largest = &fetch;
+  }
+  if (largest == nullptr) return std::nullopt;
+  const double rate =
+      static_cast<double>(context_.bytes_from_shields - oldest.bytes_before) / to_seconds(now - oldest.began);
+  const std::vector<Address> shields = largest->running->busiest_shields();
+  return ProbeRequest::of(shields, context_.links.usual_round_trip().value_or(0s), rate, largest->ref,
+                          shields.front());
+}
+
+bool Filler::trickles() const {
+  const Instant now = context_.scheduler.now();
+  return context_.links.has_just_queued(now) || std::ranges::any_of(fetches_, [now](const auto& one) {
+           return one.second.running && one.second.running->is_arriving(now);
+         });
+}
+
+Backlog Filler::backlog_after(timeline::Position position) const {
+  const Instant now = context_.scheduler.now();
+  Backlog backlog;
+  for (const auto& [digest, fetch] : fetches_) {
+    const timeline::Located& slot = fetch.ref.located;
+    // One that has taken longer is listed by now. If the link is to blame, later ones will show it.
+    if (!fetch.ref.live() || fetch.last == true || slot.position <= position ||
+        now - fetch.began > kLongestRound)
+      continue;
+    backlog.first = backlog.missing == 0 ? slot.position : std::min(backlog.first, slot.position);
+    backlog.age = std::max(backlog.age, now - fetch.began);
+    backlog.received = std::max(backlog.received, context_.bytes_from_shields - fetch.bytes_before);
+    const std::size_t from_shields = fetch.running ? fetch.running->outstanding(now) : 0;
+    backlog.missing += from_shields == 0 ? slot.object.size : from_shields;
+  }
+  return backlog;
+}
+
+bool Filler::is_in_use() const {
+  return live_wanted_at_ > context_.scheduler.now() - kInUseFor;
+}
+
+const Filler::Fetch* Filler::oldest_live_fetch() const {
+  const Fetch* oldest = nullptr;
+  for (const auto& [digest, fetch] : fetches_) {
+    if (fetch.ref.live() && (oldest == nullptr || fetch.began < oldest->began)) oldest = &fetch;
+  }
+  return oldest;
+}
+
+// A link that is narrow but keeps up with the stream lowers nobody.
+bool Filler::is_late(const Fetch& fetch, Instant now) const {
+  const Duration judged_after = context_.window.growing(now) ? kLongestRound : kJudgedAfter;
+  const Instant since = std::max(fetch.began, context_.links.in_contact_since(now));
+  return congested() && fetch.ref.live() && context_.stalls.running_since(since) > judged_after &&
+         round_takes_too_long(fetch, now);
+}
+
+// From the start of `fetch` until the live fetches are complete, at the rate seen since then.
+bool Filler::round_takes_too_long(const Fetch& fetch, Instant now) const {
+  double outstanding = 0;
+  for (const auto& [digest, other] : fetches_) {
+    if (other.running && other.ref.live())
+      outstanding += static_cast<double>(other.running->outstanding(now));
+  }
+  const auto received = static_cast<double>(context_.bytes_from_shields - fetch.bytes_before);
+  return to_seconds(context_.stalls.running_since(fetch.began)) * (received + outstanding) >
+         to_seconds(kLongestRound) * received;
+}
+
+bool Filler::polls_have_queued(Duration within, int shields) const {
+  const Instant since = context_.scheduler.now() - within;
+  return std::ranges::count_if(context_.poll_queued_at, [since](const auto& one) {
+           return one.second > since;
+         }) >= (context_.links.has_one_shield() ? 1 : shields);
+}
+
+void Filler::excuse_silence() {
+  context_.silence_excused_until = context_.scheduler.now() + kSilenceExcusedFor;
+}
+
+void Filler::hear_of_congestion() {
+  context_.told_congested_until = context_.scheduler.now() + kLateCountsFor;
+}
+
+void Filler::join(const ObjectRef& ref, Waiter waiter, Want want) {
+  const auto refuse = [&](const Error& error) {
+    if (waiter.done) waiter.done(fail(error));
+  };
+  const bool is_new = !fetches_.contains(ref.digest());
+  if (is_new && !ref.live() && rewind_queue_.size() >= kMaxQueuedRewinds) {
+    rewinds_refused_.Increment();
+    return refuse({"too many old segments are being fetched"});
+  }
+  Fetch& fetch = fetches_[ref.digest()];
+  if (fetch.failure) return refuse(*fetch.failure);
+  if (fetch.waiters.size() == fetch.waiters.capacity()) {
+    std::erase_if(fetch.waiters, [](const Waiter& other) { return other.is_wanted && !other.is_wanted(); });
+    fetch.waiters.reserve(2 * fetch.waiters.size());
+  }
+  if (waiter.done) fetch.waiters.push_back(std::move(waiter));
+  fetch.want.awaited |= want.awaited;
+  fetch.want.insists |= want.insists;
+
+  if (is_new) {
+    fetch.ref = ref;
+    fetch.began = context_.scheduler.now();
+    fetch.bytes_before = context_.bytes_from_shields;
+    fetch.pause = policy_.pause;
+    fetch.queued = true;
+    fills_.Increment();
+    context_.budget.count_fetch();
+    if (const Instant rested = context_.origins.rests_until(ref.digest());
+        !ref.live() && fetch.began < rested) {
+      queue_after(rested - fetch.began, fetch);
+    } else if (!ref.live()) {
+      rewind_queue_.push_back(ref.digest());
+    }
+  }
+  if (ref.live()) {
+    live_wanted_at_ = context_.scheduler.now();
+    fetch.ref = ref;
+    // A cache below that has yet to hear of the ceiling goes on prefetching.
+    if (fetch.queued && (fetch.want.awaited || !fetch.is_stopped)) start_fetch(fetch);
+  }
+  if (fetch.running) fetch.running->set_urgency(urgency_of(fetch));
+  start_queued_rewinds();
+}
+
+void Filler::queue_after(Duration wait, Fetch& fetch) {
+  fetch.queued = false;
+  fetch.timer = context_.scheduler.after(wait, [this, &fetch] {
+    if (fetch.ref.live()) return start_fetch(fetch);
+    fetch.queued = true;
+    rewind_queue_.push_back(fetch.ref.digest());
+    start_queued_rewinds();
+  });
+}
+
+void Filler::start_fetch(Fetch& fetch) {
+  fetch.queued = false;
+  fetch.timer.reset();
+  if (fetch.want.insists) context_.origins.insist(fetch.ref.digest(), context_.scheduler.now());
+  Plan plan = planner_(fetch.ref);
+  fetch.last = fetch.last.value_or(plan.last);
+  fetch.running = std::make_unique<HedgedFetch>(
+      context_, fetch.ref, std::move(plan.route), urgency_of(fetch),
+      [this, &fetch, spare = plan.spare](const Result<VerifiedBody>& body) {
+        fetch.running.reset();
+        leave_rewind_place(fetch);
+        body ? on_success(fetch, *body, spare) : on_failure(fetch, body.error());
+        start_queued_rewinds();
+      });
+}
+
+void Filler::start_queued_rewinds() {
+  while (!rewind_queue_.empty() && rewinds_running_ < policy_.rewind_places &&
+         rewind_bytes_running_ < kRewindBytes) {
+    const auto found = fetches_.find(rewind_queue_.front());
+    rewind_queue_.pop_front();
+    if (found == fetches_.end() || !found->second.queued) continue;
+    Fetch& fetch = found->second;
+    fetch.has_rewind_place = true;
+    ++rewinds_running_;
+    rewind_bytes_running_ += fetch.ref.located.object.size;
+    start_fetch(fetch);
+  }
+}
+
+void Filler::leave_rewind_place(Fetch& fetch) {
+  if (!std::exchange(fetch.has_rewind_place, false)) return;
+  --rewinds_running_;
+  rewind_bytes_running_ -= fetch.ref.located.object.size;
+}
+
+void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) {
+  const Instant now = context_.scheduler.now();
+  const VerifiedBody body = verified.for_sending();
+  store_.put(body, {fetch.ref.live(), now}, spare);
+  if (is_late(fetch, now)) late_until_ = now + kLateCountsFor;
+  fill_time_.Observe(to_seconds(now - fetch.began));
+  const std::vector<Waiter> waiters = std::move(fetch.waiters);
+  fetches_.erase(body.digest());
+  for (const Waiter& waiter : waiters) waiter.done(body);
+  fetched_();
+}
+
+void Filler::on_failure(Fetch& fetch, const Error& error) {
+  const Duration pause = std::exchange(fetch.pause, std::min(2 * fetch.pause, kLongestPause));
+  if (context_.scheduler.now() - fetch.began < policy_.keep_trying) {
+    // Jittered, so that a fleet which failed together does not come back together.
+    const Duration jitter(context_.scheduler.random() % (pause.count() / 2 + 1));
+    fetch.want.insists = true;
+    return queue_after(pause + jitter, fetch);
+  }
+  failures_.Increment();
+  log::warn("a segment could not be fetched",
+            {{"channel", fetch.ref.channel}, {"name", fetch.ref.name.text()}, {"reason", error.message}});
+  fetch.failure = error;
+  fetch.timer =
+      context_.scheduler.after(pause, [this, digest = fetch.ref.digest()] { fetches_.erase(digest); });
+  for (const Waiter& waiter : std::exchange(fetch.waiters, {})) waiter.done(fail(error));
+}
+
+HedgedFetch::Urgency Filler::urgency_of(const Fetch& fetch) const {
+  return {fetch.want.awaited ? policy_.patience : policy_.prefetch_patience, fetch.want.awaited,
+          fetch.last.value_or(false), fetch.began, fetch.want.insists};
+}
+
+}  // namespace tidewave::cache

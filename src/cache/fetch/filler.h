@@ -1,0 +1,166 @@
+// Turns any number of requests for an object into one fetch, and keeps the result. Shields and edges differ
+// only in the route and the policy that they give it.
+//
+// Invariants: an object has at most one fetch, which belongs to the cache and not to a request. Every waiter
+// is answered exactly once, by that fetch. Rewinds queue for a few places, and live fetches never queue.
+// Belongs to one loop.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cache/fetch/hedged_fetch.h"
+#include "cache/fetch/path_probe.h"
+#include "cache/replication/readiness.h"
+#include "cache/store/store.h"
+
+namespace tidewave::cache {
+
+enum class Lookup : std::uint8_t { kHit, kMiss, kCollapsed };
+
+struct FillPolicy {
+  // How long a source may be silent on a quick network, while a request waits and while none does.
+  Duration patience{};
+  Duration prefetch_patience{};
+  // After every source has failed, the next try starts no sooner than this. It doubles each time.
+  Duration pause{};
+  // Waiters sit through failed hedged fetches for this long. If zero, they are refused during the pause too.
+  Duration keep_trying{};
+  std::size_t rewind_places = 0;
+};
+
+class Filler {
+ public:
+  using Done = std::function<void(Result<VerifiedBody>)>;
+  struct Plan {
+    Route route;
+    bool spare = false;  // As in Store::put.
+    bool last = false;   // Of the live objects, as the first plan for a fetch says, or demote().
+  };
+  struct Want {
+    bool awaited = true;   // A player is waiting, here or further down.
+    bool insists = false;  // A cache further down has tried every way in vain.
+  };
+  using Planner = std::function<Plan(const ObjectRef&)>;
+
+  static constexpr std::size_t kMaxQueuedRewinds = 8192;
+
+  Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, FillPolicy policy,
+         Planner planner, std::uint64_t memory_limit);
+
+  // Calls `done` before it returns on a hit, and on a refusal. Otherwise later. Once `is_wanted` gives false,
+  // `done` may be dropped.
+  void get(const ObjectRef& ref, std::function<void(Result<VerifiedBody>, Lookup)> done,
+           Want want = {true, false}, std::function<bool()> is_wanted = nullptr);
+  // Calls `done`, if given, as get() does. It does not count as a lookup.
+  void prefetch(const ObjectRef& ref, Done done = nullptr);
+  std::optional<VerifiedBody> stored(const ObjectRef& ref);
+  // Begins each fetch that is under way again, on a new route.
+  void reroute();
+  // The same, for those that are waiting for this source to begin its reply.
+  void reroute_from(const Address& source);
+  // The same, for those that have asked a neighbour and got nothing from a shield.
+  void reroute_from_neighbours();
+
+  // `fetched` is called after each fetch that succeeds.
+  void on_fetched(std::function<void()> fetched) { fetched_ = std::move(fetched); }
+  // Lets the fetches under way go last if a new plan says so. Those that no player waits for stop.
+  void demote();
+
+  // Call with each new state. It gives up on, and now and then frees, what the timeline no longer lists.
+  void follow(const timeline::State& state);
+  void set_memory_limit(std::uint64_t limit) { store_.set_limit(limit); }
+  void set_origins_distance(Duration round_trip) { context_.origins_distance = round_trip; }
+  void set_shield_count(std::size_t count) { context_.links.set_shield_count(count); }
+
+  // Whether transfers from the shields are queueing.
+  bool congested() const { return context_.links.congested(context_.scheduler.now()); }
+  // Whether no shield has lately answered a poll or sent a byte, which a full link would still allow.
+  bool is_out_of_contact() const { return context_.links.is_out_of_contact(context_.scheduler.now()); }
+  // Whether polls have met queues within that time at so many shields, or at the only one.
+  bool polls_have_queued(Duration within, int shields) const;
+  // Whether that holds up the live end for so long that lower renditions are needed.
+  bool late() const;
+  // If it is about to be: how a neighbour can tell whether it would do better.
+  std::optional<ProbeRequest> falls_behind() const;
+  // The same, if a live fetch has taken long on a link that seems to lose packets, whose rate is no guide.
+  std::optional<ProbeRequest> is_overdue() const;
+  // Of the slots after that position. What goes last does not count.
+  Backlog backlog_after(timeline::Position position) const;
+  // Whether a live object has been wanted lately.
+  bool is_in_use() const;
+  // Whether bytes have lately come slowly. If none come, it is silence that holds up the fills.
+  bool trickles() const;
+  void note_poll(const Address& shield, Instant sent) { context_.note_poll(shield, sent); }
+  void set_polled_shield(const Address& shield) { context_.polled_shield = shield; }
+  // A neighbour that fetches for this cache has said that it is congested().
+  void hear_of_congestion();
+  // A cache below has said so. For a while, a parent that is silent is then not taken for gone.
+  void excuse_silence();
+
+  // Cumulative.
+  double lookups(Lookup kind) const { return lookups_[static_cast<std::size_t>(kind)]->Value(); }
+  double requests_to(Source::Tier tier) const { return context_.requests_to(tier).Value(); }
+  const Store& store() const { return store_; }
+  const OriginTally& origin_tally() const { return context_.origins; }
+
+ private:
+  struct Waiter {
+    Done done;
+    std::function<bool()> is_wanted;
+  };
+  struct Fetch {
+    ObjectRef ref;
+    Instant began;
+    std::uint64_t bytes_before = 0;  // FetchContext::bytes_from_shields at that time.
+    Duration pause{};
+    std::vector<Waiter> waiters;
+    Want want{.awaited = false};
+    std::optional<bool> last;
+    bool queued = false;      // It has yet to start, and is not waiting for its timer.
+    bool is_stopped = false;  // By demote(). Only a player can start it again.
+    bool has_rewind_place = false;
+    std::optional<Error> failure;  // Set while it is kept only to refuse requests.
+    std::unique_ptr<HedgedFetch> running;
+    Handle timer;
+  };
+
+  void join(const ObjectRef& ref, Waiter waiter, Want want);
+  void queue_after(Duration wait, Fetch& fetch);
+  void start_fetch(Fetch& fetch);
+  void drop_unlisted(const timeline::State& state);
+  void give_up_unless_asked(Fetch& fetch);
+  const Fetch* oldest_live_fetch() const;
+  std::optional<ProbeRequest> probe_for(const Fetch& oldest, Instant now) const;
+  bool is_late(const Fetch& fetch, Instant now) const;
+  bool round_takes_too_long(const Fetch& fetch, Instant now) const;
+  void start_queued_rewinds();
+  void leave_rewind_place(Fetch& fetch);
+  void on_success(Fetch& fetch, const VerifiedBody& verified, bool spare);
+  void on_failure(Fetch& fetch, const Error& error);
+  HedgedFetch::Urgency urgency_of(const Fetch& fetch) const;
+
+  FetchContext context_;
+  FillPolicy policy_;
+  Planner planner_;
+  std::function<void()> fetched_ = [] {};
+  Store store_;
+  std::array<metrics::Counter*, 3> lookups_;
+  metrics::Counter& fills_;
+  metrics::Counter& failures_;
+  metrics::Counter& rewinds_refused_;
+  metrics::Histogram& fill_time_;
+
+  std::map<Digest, Fetch> fetches_;
+  std::deque<Digest> rewind_queue_;  // May name fetches that have since left it.
+  std::size_t rewinds_running_ = 0;
+  std::uint64_t rewind_bytes_running_ = 0;
+  Instant next_sweep_;
+  Instant live_wanted_at_ = Instant::min();
+  Instant late_until_ = Instant::min();
+};
+
+}  // namespace tidewave::cache

@@ -1,0 +1,104 @@
+#include "cache/replication/parent_choice.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidewave::cache {
+namespace {
+
+constexpr std::size_t kPolledShields = 2;
+// An edge is live as soon as it can reach one shield, and then has 4 s to list and fetch a segment. So
+// however long a search has failed, it passes every shield in this time.
+constexpr Duration kSlowestLap = 2500ms;
+// An edge that loses its parents just as a held segment is released has under 2 s left to list it.
+constexpr Duration kQuickLap = 500ms;
+// In shields a tick. One parent is enough to be served, so the search for a second takes its time.
+constexpr double kLeisurelyPace = 0.1;
+// This often an edge that had to move tries its own two shields again, so that the load evens out.
+constexpr std::uint64_t kTicksBetweenVisits = 20;
+
+// The time that a neighbour gets to notice that it is a relay, and to hear from a shield.
+constexpr Duration kTrial = 400ms;
+constexpr Duration kRetryInterval = 800ms;
+constexpr Duration kSilence = 4 * kRefreshInterval;
+
+}  // namespace
+
+void ShieldChoice::rest(std::size_t shields) {
+  *this = {};
+  search_pace(shields, true);
+}
+
+std::vector<PolledParent*> ShieldChoice::choose(const PolledParents& shields, bool served_by_neighbour,
+                                                bool leaves_search_to_others, Instant now) {
+  const std::size_t places = std::min(kPolledShields, shields.size());
+  std::vector<PolledParent*> chosen;
+  const auto add = [&](std::size_t index) {
+    PolledParent* shield = shields[index % shields.size()].get();
+    if (std::ranges::find(chosen, shield) == chosen.end()) chosen.push_back(shield);
+  };
+  for (std::size_t i = 0; i < shields.size() && chosen.size() < places; ++i) {
+    if (shields[i]->useful(now) && !shields[i]->slow) add(i);
+  }
+  for (std::size_t i = 0; i < shields.size() && chosen.empty(); ++i) {
+    if (shields[i]->useful(now)) add(i);
+  }
+  // Only its own shields' answers show that the origins are at fault, and not its way to the shields.
+  const auto answers = [now](const auto& shield) { return shield->poller.answering(now); };
+  if (!own_answered_ || std::all_of(shields.begin(), shields.begin() + places, answers)) own_answered_ = now;
+  const bool stays = leaves_search_to_others && now - *own_answered_ < kTrial;
+  if (stays) search_at_ = 0;
+  const double pace = search_pace(shields.size(), stays || served_by_neighbour || !chosen.empty());
+  if (chosen.size() < places) {
+    const std::size_t width = std::clamp(static_cast<std::size_t>(std::ceil(pace)), places, shields.size());
+    for (auto i = static_cast<std::size_t>(search_at_); chosen.size() < width; ++i) add(i);
+    search_at_ += pace;
+  }
+  if (++ticks_ % kTicksBetweenVisits == 0) {
+    for (std::size_t home = 0; home < places; ++home) add(home);
+  }
+  return chosen;
+}
+
+// After the last parent is lost, the first pass over the shields is quick. Later ones are
+// slower, since the shields may be silent because they are too busy.
+double ShieldChoice::search_pace(std::size_t shields, bool served) {
+  const auto lap = static_cast<double>(shields);
+  if (served) {
+    sprint_left_ = lap + kPolledShields;
+    return kLeisurelyPace;
+  }
+  const double steady = std::max(kLeisurelyPace, lap / (kSlowestLap / kRefreshInterval));
+  if (sprint_left_ <= 0) return steady;
+  const double sprint = std::max<double>(kPolledShields, lap / (kQuickLap / kRefreshInterval));
+  sprint_left_ -= sprint;
+  return sprint;
+}
+
+NeighbourChoice NeighbourChoice::of(const PolledParents& ahead, Instant now) {
+  NeighbourChoice choice;
+  const auto is_heard = [now](const auto& one) { return one->poller.answered_at() > now - kSilence; };
+  const auto was_heard = [](const auto& one) { return one->poller.answered_at() > Instant::min(); };
+  const bool hears_nobody = std::ranges::none_of(ahead, is_heard) && std::ranges::any_of(ahead, was_heard);
+  for (const auto& neighbour : ahead) {
+    std::optional<Instant>& called_at = neighbour->called_at;
+    if (!hears_nobody) called_at.reset();
+    if (!choice.is_relay()) {
+      neighbour->trial_until.reset();
+      if (!hears_nobody || called_at) continue;
+      called_at = now;
+      choice.retried.push_back(neighbour.get());
+      continue;
+    }
+    if (!neighbour->trial_until) neighbour->trial_until = called_at.value_or(now) + kTrial;
+    if (neighbour->useful(now) || now < *neighbour->trial_until) {
+      choice.followed.push_back(neighbour.get());
+    } else if (now >= neighbour->retry_at) {
+      neighbour->retry_at = now + kRetryInterval;
+      choice.retried.push_back(neighbour.get());
+    }
+  }
+  return choice;
+}
+
+}  // namespace tidewave::cache

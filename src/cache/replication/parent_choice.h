@@ -1,0 +1,63 @@
+// Which parents an edge polls at each tick: two neighbours in its cell, or two shields. Reads no clock.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "cache/replication/poller.h"
+#include "cache/topology/cell.h"
+
+namespace tidewave::cache {
+
+struct PolledParent {
+  PolledParent(Scheduler& scheduler, Transport& transport, const Member& member)
+      : poller(scheduler, transport, member) {}
+
+  bool useful(Instant now) const { return now < useful_until; }
+
+  Poller poller;
+  Instant useful_until = Instant::min();  // Its last reply was a young refresh, and not long ago.
+  bool slow = false;                      // That reply was long on its way.
+  // The rest is for neighbours.
+  Uplink uplink = Uplink::kSilent;     // As its last reply said.
+  std::optional<Instant> trial_until;  // Set once it has been asked.
+  std::optional<Instant> called_at;    // When it was asked out of turn, while no neighbour answers.
+  Instant retry_at = Instant::min();
+};
+// In order of preference.
+using PolledParents = std::vector<std::unique_ptr<PolledParent>>;
+
+// The two most preferred shields that are useful, and a search for any place left open. One that is slow is
+// kept only while there is no other.
+class ShieldChoice {
+ public:
+  // For an edge that is served by others. If it loses them, its search begins at the full rate.
+  void rest(std::size_t shields);
+  // With `leaves_search_to_others`, it tries only its own two for as long as both answer.
+  std::vector<PolledParent*> choose(const PolledParents& shields, bool served_by_neighbour,
+                                    bool leaves_search_to_others, Instant now);
+
+ private:
+  double search_pace(std::size_t shields, bool served);
+
+  std::optional<Instant> own_answered_;
+  double search_at_ = 0;
+  double sprint_left_ = 0;  // In shields.
+  std::uint64_t ticks_ = 0;
+};
+
+// The first two neighbours ahead of this edge that are useful, or are still on trial. If it has not got two,
+// this edge is a relay. So when a relay fails, only the next in order turns to the shields. An edge that
+// hears none of them tries all at once, and passes over those that stay silent.
+struct NeighbourChoice {
+  static NeighbourChoice of(const PolledParents& ahead, Instant now);
+
+  bool is_relay() const { return followed.size() < Cell::kRelays; }
+
+  std::vector<PolledParent*> followed;
+  std::vector<PolledParent*> retried;  // Now and then, those that were passed over.
+};
+
+}  // namespace tidewave::cache

@@ -1,0 +1,96 @@
+#include "cache/replication/replica.h"
+
+#include "base/log.h"
+#include "timeline/lineage.h"
+
+namespace tidewave::cache {
+namespace {
+
+constexpr std::size_t kHistory = 32;
+constexpr Duration kPauseAfterForkedSnapshot = 5s;
+
+const metrics::CounterDef kSnapshots{"tidewave_timeline_snapshots_total",
+                                     "Times this cache was too far behind for entries, and took a snapshot."};
+const metrics::CounterDef kForks{"tidewave_timeline_forks_refused_total",
+                                 "Refresh replies refused because they contradict this cache's timeline."};
+const metrics::GaugeDef kPosition{"tidewave_timeline_position", "The newest timeline entry this cache has."};
+
+}  // namespace
+
+Replica::Replica(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, Advanced advanced)
+    : scheduler_(scheduler),
+      transport_(transport),
+      advanced_(std::move(advanced)),
+      snapshots_(metrics.counter(kSnapshots)),
+      forks_(metrics.counter(kForks)),
+      position_(metrics.gauge(kPosition)) {}
+
+const timeline::State* Replica::at(timeline::Position position) const {
+  const timeline::Position oldest = history_.front().position();
+  return oldest <= position && position <= state().position() ? &history_[position - oldest] : nullptr;
+}
+
+Query Replica::query(std::string cluster_id, std::string from) const {
+  return {.cluster_id = std::move(cluster_id),
+          .from = std::move(from),
+          .known = state().position(),
+          .chain = state().chain(),
+          .collected = catch_up_ ? catch_up_->collected() : 0};
+}
+
+Result<> Replica::absorb(const Update& update, const Address& sender) {
+  if (update.position - update.entries.size() > state().position()) {
+    if (scheduler_.now() < next_snapshot_) return fail(refuse_fork(forked_snapshot_));
+    if (!catch_up_) {
+      catch_up_.emplace(scheduler_, transport_, update.oldest_snapshot,
+                        std::bind_front(&Replica::take_snapshot, this));
+    }
+    catch_up_->hear(update, sender);
+    return {};
+  }
+  Result<> applied;
+  while (applied && state().position() < update.position)
+    applied = apply(update.entries[update.entries.size() - (update.position - state().position())]);
+  const timeline::State* same = at(update.position);
+  if (applied && (same == nullptr || same->chain() == update.chain)) return {};
+  return fail(refuse_fork(applied ? fmt::format("by entry {}", update.position) : applied.error().message));
+}
+
+Error Replica::refuse_fork(std::string_view evidence) {
+  forks_.Increment();
+  return {fmt::format(
+      "its timeline differs from this node's ({}): if the origins were formed anew, restart this node",
+      evidence)};
+}
+
+Result<> Replica::apply(const Bytes& entry) {
+  auto next = state().apply(entry.view());
+  if (!next) return fail(next.error());
+  history_.push_back(*std::move(next));
+  if (history_.size() > kHistory) history_.pop_front();
+  position_.Set(static_cast<double>(state().position()));
+  catch_up_.reset();
+  if (advanced_) advanced_(entry, state());
+  return {};
+}
+
+void Replica::take_snapshot(Result<timeline::State> snapshot, const std::deque<Bytes>& entries) {
+  catch_up_.reset();
+  if (!snapshot) return log::warn("no snapshot of the timeline", {{"reason", snapshot.error().message}});
+  if (snapshot->position() <= state().position()) return;
+  if (const auto grown = timeline::check_lineage(state(), *snapshot); !grown) {
+    forked_snapshot_ = grown.error().message;
+    next_snapshot_ = scheduler_.now() + kPauseAfterForkedSnapshot;
+    return;
+  }
+  history_ = {*std::move(snapshot)};
+  snapshots_.Increment();
+  position_.Set(static_cast<double>(state().position()));
+  if (advanced_) advanced_(std::nullopt, state());
+  // One that does not apply is of a fork, which the next refresh reports.
+  for (const Bytes& entry : entries) {
+    if (!apply(entry)) break;
+  }
+}
+
+}  // namespace tidewave::cache

@@ -1,0 +1,62 @@
+#include "cache/store/object_ref.h"
+
+#include "base/text.h"
+
+namespace tidewave::cache {
+namespace {
+
+constexpr std::string_view kShieldPrefix = "/fill/";
+constexpr std::string_view kOriginPrefix = "/segment/";
+
+}  // namespace
+
+std::optional<ObjectRef> ObjectRef::find(const timeline::State& state, std::string_view channel,
+                                         timeline::EventId event, const timeline::ObjectName& name) {
+  const timeline::Event* found = state.event(channel, event);
+  const auto located = found != nullptr ? timeline::locate(*found, name) : std::nullopt;
+  if (!located) return std::nullopt;
+  return ObjectRef{std::string(channel), event, name, *located};
+}
+
+std::string ShieldFill::target(const ObjectRef& ref, const FillOptions& options) {
+  std::string target = fmt::format("{}{}/{}/{}?at={}", kShieldPrefix, ref.channel, ref.event, ref.name.text(),
+                                   ref.located.position);
+  if (options.range)
+    target += fmt::format("&offset={}&length={}", options.range->offset, options.range->length);
+  if (options.peek) target += "&peek=1";
+  if (options.prefetch) target += "&prefetch=1";
+  if (options.congested) target += "&congested=1";
+  if (options.first_try) target += "&first=1";
+  return target;
+}
+
+std::optional<ShieldFill> ShieldFill::parse(const http::Request& request) {
+  std::string_view path = request.path();
+  if (!take_prefix(path, kShieldPrefix)) return std::nullopt;
+  const std::string_view channel = take_until(path, '/');
+  const auto event = parse_number<timeline::EventId>(take_until(path, '/'));
+  const auto name = timeline::ObjectName::parse(path);
+  const auto position = parse_number<timeline::Position>(request.query("at").value_or(""));
+  if (!event || !name || !position) return std::nullopt;
+  FillOptions options{.peek = request.query("peek").has_value(),
+                      .prefetch = request.query("prefetch").has_value(),
+                      .congested = request.query("congested").has_value(),
+                      .first_try = request.query("first").has_value()};
+  const auto offset = parse_number<std::uint32_t>(request.query("offset").value_or(""));
+  const auto length = parse_number<std::uint32_t>(request.query("length").value_or(""));
+  if (offset && length) options.range = ByteRange{*offset, *length};
+  return ShieldFill{std::string(channel), *event, *name, *position, options};
+}
+
+std::string OriginFill::target(const ObjectRef& ref) {
+  return fmt::format("{}{}{}", kOriginPrefix, ref.digest().hex(), ref.live() ? "" : "?rewind=1");
+}
+
+std::optional<OriginFill> OriginFill::parse(const http::Request& request) {
+  std::string_view path = request.path();
+  const auto digest = take_prefix(path, kOriginPrefix) ? Digest::from_hex(path) : std::nullopt;
+  if (!digest) return std::nullopt;
+  return OriginFill{*digest, request.query("rewind").has_value()};
+}
+
+}  // namespace tidewave::cache

@@ -1,0 +1,48 @@
+#include "cache/topology/cell.h"
+
+#include <algorithm>
+#include <map>
+
+#include "cache/topology/ranking.h"
+
+namespace tidewave::cache {
+namespace {
+
+std::size_t cells_for(std::size_t edges) {
+  return (edges + Cell::kMostEdges - 1) / Cell::kMostEdges;
+}
+
+}  // namespace
+
+Cell Cell::of(const Fleet& fleet, std::string_view edge_name) {
+  std::vector<const Member*> alone;
+  std::map<std::string_view, std::vector<const Member*>> sites;
+  for (const Member& edge : fleet.edges) (edge.peer ? sites[edge.site] : alone).push_back(&edge);
+  const auto place_in = [&](const std::vector<const Member*>& edges) -> std::size_t {
+    return std::ranges::find(edges, edge_name, &Member::name) - edges.begin();
+  };
+
+  Cell cell{.index = place_in(alone), .cells_in_fleet = alone.size()};
+  for (const auto& site : sites) {
+    const std::vector<const Member*>& edges = site.second;
+    const std::size_t cells = cells_for(edges.size());
+    if (const std::size_t place = place_in(edges); place < edges.size()) {
+      // Neighbours in the list are likely to be neighbours in a rack.
+      const auto cell_at = [&](std::size_t at) { return at * cells / edges.size(); };
+      std::vector<const Member*> members;
+      for (std::size_t at = 0; at < edges.size(); ++at) {
+        if (cell_at(at) == cell_at(place)) members.push_back(edges[at]);
+      }
+      // Two edges stand in the same order whoever else is listed, so none follows one that follows it.
+      std::ranges::sort(members, {}, [](const Member* edge) { return hash_name(edge->name); });
+      cell.index = cell.cells_in_fleet + cell_at(place);
+      cell.rank = place_in(members);
+      members.resize(std::min(members.size(), kCandidates));
+      for (const Member* edge : members) cell.candidates.push_back({edge->name, *edge->peer, edge->site});
+    }
+    cell.cells_in_fleet += cells;
+  }
+  return cell;
+}
+
+}  // namespace tidewave::cache

@@ -1,0 +1,59 @@
+#include "edge/auth/grant.h"
+
+#include <fmt/compile.h>
+
+#include "base/text.h"
+
+namespace tidewave::edge {
+namespace {
+
+constexpr std::size_t kHopSize = 8;
+
+std::int64_t seconds_of(WallTime time) {
+  return time.time_since_epoch() / 1s;
+}
+
+}  // namespace
+
+std::string write_hops(const Hops& hops) {
+  std::string text;
+  for (const overload::EdgeId hop : hops)
+    fmt::format_to(std::back_inserter(text), FMT_COMPILE("{:08x}"), hop);
+  return text;
+}
+
+Hops read_hops(std::string_view text) {
+  Hops hops;
+  for (; text.size() >= kHopSize && hops.size() < kMostHops; text.remove_prefix(kHopSize)) {
+    const auto hop = parse_number<overload::EdgeId>(text.substr(0, kHopSize), 16);
+    if (!hop) break;
+    hops.push_back(*hop);
+  }
+  return hops;
+}
+
+std::string Grants::write(std::string_view channel, const Grant& grant, WallTime now) const {
+  const std::string terms = fmt::format(FMT_COMPILE("{:d}{:x}"), grant.has_access,
+                                        seconds_of(std::min(now + kLifetime, grant.expires)));
+  const std::string claims =
+      fmt::format(FMT_COMPILE("{}.{}.{}"), write_hops(grant.hops), sealer_.seal(terms, grant.subject), terms);
+  return claims + signer_.sign(channel, claims);
+}
+
+Grant Grants::read(std::string_view channel, std::string_view text, WallTime now) const {
+  Grant grant{.hops = read_hops(text)};
+  if (text.size() <= Signer::kSignatureSize) return grant;
+  std::string_view claims = text.substr(0, text.size() - Signer::kSignatureSize);
+  if (!signer_.verifies(channel, claims, text.substr(claims.size()))) return grant;
+
+  take_until(claims, '.');
+  const std::string_view sealed = take_until(claims, '.');
+  std::optional<std::string> subject = sealer_.open(claims, sealed);
+  if (!subject || claims.empty()) return grant;
+  const std::int64_t expires = parse_number<std::int64_t>(claims.substr(1), 16).value_or(0);
+  if (expires <= seconds_of(now)) return grant;
+  return {std::move(grant.hops), true, claims.front() == '1', std::move(*subject),
+          WallTime(std::chrono::seconds(expires))};
+}
+
+}  // namespace tidewave::edge

@@ -1,0 +1,55 @@
+// What a redirect of a master playlist carries to the next edge, as `?grant=`.
+//
+// It names the nodes that the newcomer has passed, so that it is not sent back to one. It also stands for the
+// access token, because players drop Authorization when they follow a redirect to another host.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "edge/auth/sealer.h"
+#include "edge/auth/signer.h"
+#include "overload/routing/places.h"
+
+namespace tidewave::edge {
+
+// The nodes that have redirected a request, in order. After this many it is served or refused.
+using Hops = std::vector<overload::EdgeId>;
+inline constexpr std::size_t kMostHops = 4;
+
+std::string write_hops(const Hops& hops);
+// Reads as far as the text is well-formed.
+Hops read_hops(std::string_view text);
+
+struct Grant {
+  Hops hops;
+  bool is_valid =
+      false;  // If not, only `hops` is set: they still end a loop between edges whose clocks differ.
+  bool has_access = false;
+  std::string subject;
+  WallTime expires = WallTime::max();  // No later than the token or grant that it stands for.
+
+  bool operator==(const Grant&) const = default;
+};
+
+// A grant is "<hops>.<subject>.<flag><expiry><signature>", in hex but for the encrypted subject. The
+// signature also covers the channel. Belongs to one thread.
+class Grants {
+ public:
+  static constexpr Duration kLifetime = 60s;
+
+  explicit Grants(std::span<const std::string> keys) : signer_(keys, "grant"), sealer_(keys) {}
+
+  std::string write(std::string_view channel, const Grant& grant, WallTime now) const;
+  Grant read(std::string_view channel, std::string_view text, WallTime now) const;
+
+ private:
+  Signer signer_;
+  Sealer sealer_;
+};
+
+}  // namespace tidewave::edge

@@ -1,0 +1,63 @@
+// A viewer's session, which lives wholly in a token in its URLs, so that any edge can check it alone.
+//
+// A token is "<site>.[<home> or <history>]<id><expiry><flags><signature>", all in hex after the site. The
+// signature also covers the channel, which stands elsewhere in the URL. A subject comes first, encrypted and
+// followed by
+// "~".
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "edge/auth/sealer.h"
+#include "edge/auth/signer.h"
+#include "timeline/entry.h"
+
+namespace tidewave::edge {
+
+using SessionId = std::uint64_t;
+
+// All edges share the stream clock. Before format 4 they go by their wall clocks, which may disagree.
+struct Expiry {
+  std::chrono::seconds time{};
+  bool is_by_stream_clock = false;
+  timeline::HistoryId history = 0;  // Whose stream clock. Zero: any.
+
+  bool operator==(const Expiry&) const = default;
+};
+
+struct Session {
+  SessionId id = 0;
+  std::string site;  // Whose ceilings lower it. Empty: it is never lowered.
+  Expiry expiry;
+  bool has_access = false;  // It began with an access token.
+  std::string subject;      // That token's "sub", where access logs need it.
+  // Only read. Release 5c03064 named the edge that admitted a session, and that edge listed segments at once.
+  bool has_home = false;
+  bool is_chromium = false;  // Its player is Chromium's own.
+
+  bool operator==(const Session&) const = default;
+};
+
+// Belongs to one thread.
+class SessionTokens {
+ public:
+  explicit SessionTokens(std::span<const std::string> keys) : signer_(keys, "session"), sealer_(keys) {}
+
+  std::string write(std::string_view channel, const Session& session) const;
+  // Accepts only what write() gave for this channel under one of the keys. Does not look at the expiry.
+  std::optional<Session> read(std::string_view channel, std::string_view token) const;
+
+ private:
+  Signer signer_;
+  Sealer sealer_;
+};
+
+// `target` without its query and without the signature of any token in it, and so fit for a log.
+std::string without_secrets(std::string_view target);
+
+}  // namespace tidewave::edge

@@ -1,0 +1,106 @@
+#include "edge/redirect/balancer.h"
+
+#include <cmath>
+
+#include "overload/tuning.h"
+
+namespace tidewave::edge {
+namespace {
+
+constexpr Duration kRecently = 1s;
+constexpr double kRateSeconds = 0.4;
+constexpr Duration kPromiseRemembered = 2s;
+// An edge that has just had too many viewers takes none over, or they would be passed to and fro.
+constexpr Duration kRestAfterExcess = 10s;
+// Longer than any player takes between reloads.
+constexpr Duration kMoveRemembered = 60s;
+
+std::uint32_t narrow(double count) {
+  return static_cast<std::uint32_t>(std::clamp(std::ceil(count), 0.0, 1e8));
+}
+
+}  // namespace
+
+void Balancer::reconfigure(const Configuration& configuration) {
+  id_ = overload::edge_id(configuration.name);
+  dispatcher_.reconfigure(configuration.directory,
+                          {configuration.name, configuration.site, configuration.routers});
+}
+
+void Balancer::follow(const overload::PlacesTable& places, std::uint64_t random, Instant now) {
+  if (std::exchange(followed_, places.heard_at()) != places.heard_at())
+    dispatcher_.update(places.live(), random, now);
+}
+
+void Balancer::report(const Room& room, overload::PlacesTable& places, Instant now) {
+  const double elapsed = to_seconds(now - std::exchange(reported_at_, now));
+  const double arrived = arrived_.exchange(0);
+  arriving_ = arriving_ * std::exp(-elapsed / kRateSeconds) + arrived / kRateSeconds;
+  // If newcomers who were redirected here find no room, this edge reports less of it.
+  const double keep = std::exp(-elapsed / to_seconds(kPromiseRemembered));
+  promises_ = promises_ * keep + arrived;
+  broken_promises_ = broken_promises_ * keep + sent_here_in_vain_.exchange(0);
+  const double kept = 1 - std::min(promises_, broken_promises_) / (promises_ + overload::kFewestVotes);
+  if (room.excess > 0) had_excess_at_ = now;
+  if (turned_away_.exchange(0) > 0) turned_away_at_ = now;
+  places.report(
+      {.id = id_,
+       .free = narrow(kept * static_cast<double>(room.free)),
+       .spare = now < had_excess_at_ + kRestAfterExcess ? 0 : narrow(static_cast<double>(room.spare)),
+       .redirecting = now < turned_away_at_ + kRecently,
+       .late = room.late,
+       .arriving = narrow(std::round(room.share_that_plays * arriving_)),
+       .vacant = narrow(static_cast<double>(room.vacant))},
+      now);
+
+  const std::lock_guard lock(mutex_);
+  excess_ = room.excess;
+  is_over_max_viewers_ = room.is_over_max_viewers;
+  if (now - swept_at_ >= kMoveRemembered / 4) {
+    swept_at_ = now;
+    boost::unordered::erase_if(
+        moves_, [&](const auto& move) { return now - move.second.asked_at > kMoveRemembered; });
+  }
+  is_moving_ = excess_ > 0 || !moves_.empty();
+}
+
+void Balancer::note_turned_away(bool was_sent_here) {
+  ++turned_away_;
+  if (was_sent_here) ++sent_here_in_vain_;
+}
+
+std::optional<overload::Destination> Balancer::moved_to(SessionId session,
+                                                        const overload::Constraints& constraints,
+                                                        Instant now) {
+  const std::lock_guard lock(mutex_);
+  const auto known = moves_.find(session);
+  if (known == moves_.end()) return std::nullopt;
+  auto destination = dispatcher_.find(known->second.to, constraints);
+  // If the edge that it was moved to has died, it is placed again: this one is still over its limit.
+  if (!destination) destination = dispatcher_.place_viewer(constraints, now);
+  if (destination) {
+    known->second = {destination->id, now};
+  } else {
+    moves_.erase(known);
+  }
+  return destination;
+}
+
+std::optional<overload::Destination> Balancer::move(SessionId session,
+                                                    const overload::Constraints& constraints, Instant now) {
+  const std::lock_guard lock(mutex_);
+  auto destination =
+      excess_ > 0 ? dispatcher_.place_viewer(constraints, now, is_over_max_viewers_) : std::nullopt;
+  if (destination) {
+    --excess_;
+    moves_[session] = {destination->id, now};
+  }
+  return destination;
+}
+
+void Balancer::forget(SessionId session) {
+  const std::lock_guard lock(mutex_);
+  moves_.erase(session);
+}
+
+}  // namespace tidewave::edge

@@ -1,0 +1,83 @@
+// Load balancing between edges, at an edge or a router: it reports this edge's free capacity, tracks the
+// others', and remembers which playing viewers it has moved where. The loops' Redirectors share it.
+//
+// reconfigure(), follow() and report() belong to the first loop. The rest is safe on any thread.
+#pragma once
+
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
+
+#include "edge/auth/session.h"
+#include "edge/settings.h"
+#include "overload/routing/dispatcher.h"
+
+namespace tidewave::edge {
+
+// What an edge's controller says of it.
+struct Room {
+  std::size_t free = 0;    // Newcomers that it would admit within the next second.
+  std::size_t spare = 0;   // Playing viewers that it could take over.
+  std::size_t excess = 0;  // Viewers of its own that must leave.
+  bool late = false;       // Its fills are late.
+  bool is_over_max_viewers = false;
+  std::size_t vacant = 0;       // Newcomers that it would admit in the end.
+  double share_that_plays = 1;  // Of the newcomers that redirects have brought lately.
+};
+
+class Balancer {
+ public:
+  void reconfigure(const Configuration& configuration);
+  // Call both every tick. A router has nothing to report.
+  void follow(const overload::PlacesTable& places, std::uint64_t random, Instant now);
+  void report(const Room& room, overload::PlacesTable& places, Instant now);
+
+  overload::Dispatcher& dispatcher() { return dispatcher_; }
+  const overload::Dispatcher& dispatcher() const { return dispatcher_; }
+  // How many playing viewers the site's other edges could take over.
+  std::size_t room_in_site() const { return dispatcher_.room_in_site(); }
+
+  void note_arrival() { ++arrived_; }
+  // This edge had no place for a newcomer, who may have been sent here for one.
+  void note_turned_away(bool was_sent_here);
+
+  // Whether any viewer has been moved or must be. Takes no lock.
+  bool is_moving() const { return is_moving_.load(std::memory_order_relaxed); }
+  // Where this session has been moved, if that edge still lives. Most players ask the old URL again and
+  // again.
+  std::optional<overload::Destination> moved_to(SessionId session, const overload::Constraints& constraints,
+                                                Instant now);
+  // Moves the session if somebody must leave and the site has room.
+  std::optional<overload::Destination> move(SessionId session, const overload::Constraints& constraints,
+                                            Instant now);
+  void forget(SessionId session);
+
+ private:
+  struct Move {
+    overload::EdgeId to = 0;
+    Instant asked_at;
+  };
+
+  overload::Dispatcher dispatcher_;
+  overload::EdgeId id_ = 0;
+  Instant followed_ = Instant::min();
+
+  std::atomic<std::uint32_t> arrived_ = 0;  // Newcomers with a grant.
+  double arriving_ = 0;                     // The same, a second.
+  std::atomic<std::uint32_t> turned_away_ = 0;
+  std::atomic<std::uint32_t> sent_here_in_vain_ = 0;
+  double promises_ = 0;  // Sums of arrived_ and of sent_here_in_vain_ that fade.
+  double broken_promises_ = 0;
+  Instant turned_away_at_ = Instant::min();
+  Instant had_excess_at_ = Instant::min();
+  Instant reported_at_;
+
+  std::atomic<bool> is_moving_ = false;
+  std::mutex mutex_;
+  std::size_t excess_ = 0;
+  bool is_over_max_viewers_ = false;
+  boost::unordered_flat_map<SessionId, Move> moves_;
+  Instant swept_at_;
+};
+
+}  // namespace tidewave::edge

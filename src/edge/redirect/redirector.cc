@@ -1,0 +1,227 @@
+#include "edge/redirect/redirector.h"
+
+#include <fmt/compile.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "edge/serve/replies.h"
+#include "edge/serve/web_origins.h"
+#include "overload/tuning.h"
+
+namespace tidewave::edge {
+namespace {
+
+const metrics::CounterDef kNewcomers{"tidewave_redirected_newcomers_total",
+                                     "Newcomers that this edge or router sent to an edge or site with room."};
+const metrics::CounterDef kMoved{"tidewave_edge_moved_viewers_total",
+                                 "Playing viewers that this edge moved to another of its site."};
+
+constexpr std::string_view kGrant = "grant";
+constexpr std::string_view kVia = "via";
+// A turn can add a second. ExoPlayer, the least patient, gives a master playlist 8 s.
+constexpr Duration kLongestWait = 6s;
+// Players leave a silent connection after 2 s. Whoever has waited for room here has had that much of its
+// turn.
+constexpr Duration kLatestTurn = 1500ms;
+
+// The request's target without one parameter, and ending in "?" or "&".
+std::string target_without(const http::Request& request, std::string_view name) {
+  std::string_view query = request.target;
+  std::string target;
+  target.reserve(query.size() + 1);  // Its connection is charged for this much, and growing would double it.
+  target = take_until(query, '?');
+  target += '?';
+  while (!query.empty()) {
+    const std::string_view parameter = take_until(query, '&');
+    if (!parameter.empty() && parameter.substr(0, parameter.find('=')) != name) (target += parameter) += '&';
+  }
+  return target;
+}
+
+bool has_flag(const http::Request& request, std::string_view name) {
+  return request.query(name).has_value();
+}
+
+bool is_plain_host(std::string_view host) {
+  return host.size() <= 253 && std::ranges::all_of(host, [](unsigned char c) {
+           return std::isalnum(c) != 0 || std::string_view("-._:[]").find(c) != std::string_view::npos;
+         });
+}
+
+std::string bracketed(const std::string& host) {
+  return host.find(':') == std::string::npos ? host : "[" + host + "]";
+}
+
+http::Response redirect(int status, std::string_view base, std::string_view target, std::string_view name,
+                        std::string_view value, std::string_view headers = "") {
+  return {status, Bytes(fmt::format(FMT_COMPILE("Location: {}{}{}={}\r\nCache-Control: no-store\r\n{}{}"),
+                                    base, target, name, value, kCorsHeaders, headers))};
+}
+
+}  // namespace
+
+Redirector::Redirector(Scheduler& loop, Balancer& balancer, metrics::Registry& registry,
+                       std::shared_ptr<const Configuration> configuration)
+    : loop_(loop),
+      balancer_(balancer),
+      newcomers_(registry.counter(kNewcomers)),
+      moved_(registry.counter(kMoved)),
+      configuration_(std::move(configuration)),
+      grants_(configuration_->keys.session),
+      access_tokens_(configuration_),
+      id_(overload::edge_id(configuration_->name)) {}
+
+void Redirector::reconfigure(std::shared_ptr<const Configuration> configuration) {
+  configuration_ = std::move(configuration);
+  grants_ = Grants(configuration_->keys.session);
+  access_tokens_ = AccessTokens(configuration_);
+}
+
+Approach Redirector::approach_of(const http::Request& request) const {
+  std::string_view host = request.header("Host");
+  std::optional<std::uint16_t> port = request.secure ? 443 : 80;
+  if (const std::size_t colon = host.rfind(':'); colon != std::string_view::npos && !host.ends_with(']')) {
+    port = parse_number<std::uint16_t>(host.substr(colon + 1));
+    host = host.substr(0, colon);
+  }
+  const bool proxied = request.via_proxy || !request.header("X-Forwarded-For").empty();
+  return {.secure = request.secure || (proxied && request.header("X-Forwarded-Proto") == "https"),
+          .host = is_plain_host(host) ? std::string(host) : "",
+          .direct = !proxied && port == (request.secure ? configuration_->tls_port : configuration_->port)};
+}
+
+std::string Redirector::base_url(const overload::Destination& to, const Approach& approach) const {
+  if (to.edge == nullptr) return to.site->settings.url;
+  if (!to.edge->url.empty()) return to.edge->url;
+  const bool secure = approach.secure && to.edge->tls_port != 0;
+  // The viewer knows best what this machine is called.
+  const bool same_name =
+      to.edge->on_this_machine && to.edge->host == configuration_->host && !approach.host.empty();
+  return fmt::format(FMT_COMPILE("{}://{}:{}"), secure ? "https" : "http",
+                     same_name ? approach.host : bracketed(to.edge->host),
+                     secure ? to.edge->tls_port : to.edge->port);
+}
+
+Result<Join> Redirector::read_join(const http::Request& request, std::string_view channel) const {
+  const auto grant = request.query(kGrant);
+  Join join{.target = target_without(request, kGrant),
+            .channel = std::string(channel),
+            .client = request.client,
+            .approach = approach_of(request),
+            .grant = grant ? grants_.read(channel, *grant, loop_.wall_time()) : Grant{},
+            .stays = has_flag(request, "stay"),
+            .read_at = loop_.now()};
+  if (join.grant.has_access || !configuration_->channel(channel).require_entry) return join;
+  Result<AccessClaims> claims = access_tokens_.check(access_token_of(request), channel, loop_.wall_time());
+  if (!claims) return fail("this channel needs an access token, and {}", claims.error().message);
+  join.grant.has_access = true;
+  join.grant.subject = std::move(claims->subject);
+  join.grant.expires = claims->expires;
+  return join;
+}
+
+void Redirector::note_arrival(Join& join) {
+  if (join.grant.is_valid && !std::exchange(join.has_arrived, true)) balancer_.note_arrival();
+}
+
+std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now) {
+  if (join.turn_at > now) return std::nullopt;
+  const bool has_waited = std::exchange(join.turn_at, std::nullopt).has_value();
+  const bool is_router = configuration_->site.empty();
+  if (!is_router && join.stays) return std::nullopt;
+  if (!is_router && !has_waited) balancer_.note_turned_away(join.grant.is_valid);
+  if (join.grant.hops.size() >= kMostHops) return std::nullopt;
+
+  const overload::Choice choice = balancer_.dispatcher().place_newcomer(
+      {.constraints = {.passed = join.grant.hops,
+                       .reaches_this_machine = is_router || join.approach.direct,
+                       // Its access token and its session must not travel in the clear.
+                       .secure = join.approach.secure ? std::optional(true) : std::nullopt},
+       .address = join.client,
+       .channel = join.channel,
+       .max_sites = static_cast<std::size_t>(configuration_->channel(join.channel).max_sites),
+       .has_waited = std::exchange(join.has_turn, false),
+       // An edge cannot afford to hold a crowd, but those who were sent to it are few.
+       .may_wait_long = (is_router || join.grant.is_valid) && now < join.read_at + kLongestWait},
+      now);
+  if (choice.wait > 0s) {
+    join.turn_at = now + choice.wait;
+    join.has_turn = choice.is_turn;
+    if (join.has_turn && join.grant.is_valid)
+      join.turn_at = std::clamp(join.read_at + kLatestTurn, now, *join.turn_at);
+  }
+  if (!choice.destination) return std::nullopt;
+
+  newcomers_.Increment();
+  join.grant.hops.push_back(id_);
+  // The newcomer has no more use for its connection, and a full edge has none to spare.
+  return redirect(302, base_url(*choice.destination, join.approach), join.target, kGrant,
+                  grants_.write(join.channel, join.grant, loop_.wall_time()),
+                  is_router ? "" : "Connection: close\r\n");
+}
+
+// A viewer who cannot follow would stop playing. So it keeps its scheme, which ExoPlayer insists on, and is
+// sent to another port only if it called this machine by the name that the cluster knows.
+overload::Constraints Redirector::constraints_of_move(const Approach& approach, const Hops& hops) const {
+  const bool by_own_name = approach.host == bracketed(configuration_->host) || approach.host == "localhost";
+  return {hops, approach.direct && by_own_name, approach.secure};
+}
+
+bool Redirector::can_move(const http::Request& request) const {
+  const Hops hops = read_hops(request.query(kVia).value_or(""));
+  return !has_flag(request, "stay") && hops.size() < kMostHops &&
+         balancer_.dispatcher().allows_any_move(constraints_of_move(approach_of(request), hops));
+}
+
+std::optional<http::Response> Redirector::move(const http::Request& request, SessionId session,
+                                               overload::SessionTable& sessions, Instant now) {
+  if (now >= next_sample_at_) {
+    next_sample_at_ = now + overload::kTick;
+    sessions.note_mobility(session, can_move(request));
+  }
+  if (!balancer_.is_moving() || has_flag(request, "stay")) return std::nullopt;
+  Hops hops = read_hops(request.query(kVia).value_or(""));
+  // It has come back, as when this machine has taken over the address of the edge that it was sent to.
+  if (std::ranges::count(hops, id_) > 0) {
+    balancer_.forget(session);
+    return std::nullopt;
+  }
+  if (hops.size() >= kMostHops) return std::nullopt;
+
+  const Approach approach = approach_of(request);
+  const overload::Constraints constraints = constraints_of_move(approach, hops);
+  auto destination = balancer_.moved_to(session, constraints, now);
+  if (!destination && sessions.counts(session)) {
+    destination = balancer_.move(session, constraints, now);
+    if (!destination) return std::nullopt;
+    sessions.release(session, now);
+    moved_.Increment();
+  }
+  if (!destination) return std::nullopt;
+  hops.push_back(id_);
+  return redirect(307, base_url(*destination, approach), target_without(request, kVia), kVia,
+                  write_hops(hops));
+}
+
+std::string Redirector::cors_headers_for(const http::Request& request, const Route& route) const {
+  const std::string& origins = configuration_->channel(route.channel).web_origins;
+  if (origins.empty()) return {};
+  // A media playlist's URL holds the session's token, so whoever can ask for it has nothing more to learn.
+  const bool redirected =
+      request.header("Origin") == "null" &&
+      (route.resource == Resource::kPlaylist
+           ? has_flag(request, kVia)
+           : grants_.read(route.channel, request.query(kGrant).value_or(""), loop_.wall_time()).is_valid);
+  return edge::cors_headers_for(request, redirected ? "null" : std::string_view(origins));
+}
+
+double redirected_newcomers(metrics::Registry& registry) {
+  return registry.counter(kNewcomers).Value();
+}
+
+double moved_viewers(metrics::Registry& registry) {
+  return registry.counter(kMoved).Value();
+}
+
+}  // namespace tidewave::edge

@@ -1,0 +1,133 @@
+// What a session sees of its playlists when it changes edge. tests/sim checks the same under random faults.
+#include "edge/auth/signer.h"
+#include "edge/edge_fixture.h"
+#include "edge/serve/route.h"
+#include "support/known_issue.h"
+
+namespace tidewave::edge {
+namespace {
+
+// Viewers call the first edge by its own name.
+class Failover : public EdgeFixture {
+ protected:
+  Failover() {
+    be_called_a();
+    playlist = join(kMaster, {{"Host", "a"}});
+    get(playlist);
+    world.run_for(1s);
+  }
+
+  void be_called_a() {
+    reconfigure([](Configuration& configuration) {
+      configuration.host = "a";
+      configuration.port = 80;
+    });
+  }
+
+  std::size_t listed_at(std::size_t edge) {
+    current = edge;
+    return uris(get(playlist)).size();
+  }
+
+  // As an edge of release 5c03064 wrote it, for a session whose home it was.
+  void give_the_session_a_home() {
+    const std::string claims = "north.00000000000000a1000000000000002affffffff06";
+    const std::string_view token = parse_route(playlist).token;
+    playlist.replace(token.data() - playlist.data(), token.size(),
+                     claims + Signer(here().configuration.keys.session, "session").sign("match", claims));
+  }
+
+  // The session reads on the second edge while the first is frozen, and then on the first, at once.
+  void expect_no_less_after_a_freeze(bool calendar_catches_up) {
+    sim::Host& frozen = here().host;
+    frozen.pause();
+    publish(2);
+    const std::size_t listed = listed_at(1);
+    frozen.lose_time(1s);
+    if (!calendar_catches_up) frozen.wall_offset -= 1s;
+    frozen.resume();
+    EXPECT_GE(listed_at(0), listed);
+  }
+
+  std::string playlist;
+};
+
+TEST_F(Failover, IsHardlyHeldAtAnyMomentOfASegmentsPeriod) {
+  here().host.pause();
+  for (Duration phase{}; phase < 2s; phase += 20ms) {
+    shield.publish();
+    world.run_for(phase);
+    const Duration asked = world.elapsed();
+    listed_at(1);
+    EXPECT_LT((world.elapsed() - asked) / 1ms, 120) << phase / 1ms;
+    world.run_for(2s - phase);
+  }
+}
+
+TEST_F(Failover, ASegmentIsListedWithinHalfASecondHoweverSlowItsFill) {
+  const std::size_t before = listed_at(0);
+  shield.gives_segments = false;
+  shield.publish();
+  world.run_for(500ms);
+  const auto answer = ask(playlist);
+  EXPECT_EQ(uris(answer->response.value_or(http::Response{})).size(), before + 1);
+}
+
+TEST_F(Failover, TheNextEdgeHasAllThatTheLastHasListed) {
+  for (Duration phase{}; phase < 600ms; phase += 50ms) {
+    shield.publish();
+    world.run_for(phase);
+    current = 0;
+    const std::string newest = newest_segment(playlist);
+    const std::size_t listed = listed_at(0);
+    EXPECT_GE(listed_at(1), listed);
+    EXPECT_EQ(get(newest).status, 200);
+    world.run_for(1s);
+  }
+}
+
+TEST_F(Failover, TwoProcessesOfOneEdgeDoNotGoBackwards) {
+  add_edge({"twin", {"twin", 80}, "north"}, "a");
+  current = 3;
+  be_called_a();
+  world.link(shield_host, here().host).delay = 60ms;
+  world.run_for(3s);
+  for (Duration phase{}; phase < 600ms; phase += 50ms) {
+    shield.publish();
+    world.run_for(phase);
+    const std::size_t listed = listed_at(0);
+    EXPECT_GE(listed_at(3), listed) << phase / 1ms;
+    world.run_for(1s);
+  }
+}
+
+TEST_F(Failover, AnEdgeWhoseMonotonicClockWasFrozenDoesNotGoBackwards) {
+  expect_no_less_after_a_freeze(true);
+}
+
+TEST_F(Failover, AnEdgeWithEveryClockFrozenDoesNotGoBackwards) {
+  KNOWN_ISSUE("frozen-machine", { expect_no_less_after_a_freeze(false); });
+}
+
+// Its home may still run the older release, and list a segment the moment that it is published.
+TEST_F(Failover, ASessionWithAHomeGetsAllThatIsPublishedAndOnlyOnceItHasSettled) {
+  give_the_session_a_home();
+  reconfigure([](Configuration& configuration) { configuration.format = 3; });
+  const std::size_t before = listed_at(0);
+  shield.publish();
+  const Duration asked = world.elapsed();
+  EXPECT_EQ(listed_at(0), before + 1);
+  EXPECT_GE(world.elapsed() - asked, 360ms);
+}
+
+TEST_F(Failover, ASessionWithAHomeIsLikeAnyOtherOnceEveryEdgeIsUpgraded) {
+  give_the_session_a_home();
+  const std::size_t before = listed_at(0);
+  shield.publish();
+  const auto answer = ask(playlist);
+  ASSERT_TRUE(answer->response);
+  EXPECT_EQ(uris(answer->response.value_or(http::Response{})).size(), before);
+}
+
+}  // namespace
+}  // namespace tidewave::edge

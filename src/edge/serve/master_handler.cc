@@ -1,0 +1,135 @@
+#include "edge/serve/master_handler.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "edge/serve/replies.h"
+#include "edge/serve/route.h"
+#include "manifest/playlist.h"
+
+namespace tidewave::edge {
+namespace {
+
+constexpr std::uint64_t kLeastRetrySeconds = 2;
+
+constexpr std::string_view kMainPathway = "main";
+constexpr std::string_view kBackupPathway = "backup";
+
+// The event that newcomers join, if any. While a new one is not ready, they are not sent to the old one's
+// end.
+const timeline::Event* open_event(const timeline::State& state, const PlaylistId& where) {
+  const timeline::Channel* channel = state.channel(where.channel);
+  if (channel != nullptr && where.event == kLastEndedEvent) {
+    const auto ended = std::find_if(channel->events.rbegin(), channel->events.rend(),
+                                    [](const auto& event) { return event->ended && event->master; });
+    return ended == channel->events.rend() ? nullptr : ended->get();
+  }
+  return channel != nullptr && channel->newest().master ? &channel->newest() : nullptr;
+}
+
+bool has_init_segments(const timeline::Event& event) {
+  return std::ranges::any_of(event.tracks, [](const auto& track) {
+    if (track->first == track->next) return false;
+    const auto& decoding = track->at(track->next - 1).decoding;
+    return decoding && decoding->init;
+  });
+}
+
+}  // namespace
+
+void MasterHandler::serve(PendingRequest& pending, Instant now) {
+  if (!pending.waiting_for) context_.sessions.note_arrival(pending.queued, now);
+  const std::string& channel = pending.where.channel;
+  const auto version_of = [&](const timeline::State& state) {
+    const timeline::Event* event = open_event(state, pending.where);
+    return event == nullptr ? std::nullopt : std::optional(event->id);
+  };
+  const timeline::State* state =
+      context_.barrier.pass(context_.delta(channel), pending.arrived, now, version_of);
+  if (const timeline::Event* event = state == nullptr ? nullptr : open_event(*state, pending.where)) {
+    admit(pending, *event, now);
+  } else if (state == nullptr || open_event(context_.barrier.newest(), pending.where) != nullptr) {
+    context_.hold(pending, Wait::kBarrier);
+  } else {
+    start(pending, nullptr);
+  }
+}
+
+void MasterHandler::admit(PendingRequest& pending, const timeline::Event& event, Instant now) {
+  pending.session = context_.loop.random();
+  // HEAD gets no token, so it takes no place.
+  if (!pending.options.head_only) {
+    redirector_.note_arrival(*pending.join);
+    const bool may_wait = context_.held() < overload::kCrowd;
+    const overload::Verdict verdict =
+        context_.sessions.admit(pending.session, pending.queued + (now - pending.arrived),
+                                may_wait && !pending.join->grant.hops.empty(), now);
+    if (verdict.answer != overload::Verdict::kAdmit)
+      return turn_away(pending, verdict.limit, may_wait && verdict.answer == overload::Verdict::kWait, now);
+    context_.meters.admitted();
+  }
+  gate_.pass(pending, event, now);
+}
+
+void MasterHandler::start(PendingRequest& pending, const timeline::Event* event) {
+  if (event == nullptr) return context_.answer(pending, error_reply(404, "this channel is not on the air"));
+  context_.answer(pending,
+                  private_reply(kPlaylistType, master_playlist(pending, *event), pending.options.gzip));
+}
+
+void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now) {
+  // A short wait is better than a second redirect.
+  if (may_wait && !pending.join->grant.hops.empty()) return context_.hold(pending, Wait::kAdmission);
+  if (auto redirect = redirector_.send_elsewhere(*pending.join, now))
+    return context_.answer(pending, *std::move(redirect));
+  if (may_wait || pending.join->turn_at) return context_.hold(pending, Wait::kAdmission);
+  refuse(pending, limit);
+}
+
+void MasterHandler::refuse(PendingRequest& pending, overload::Limit limit) {
+  context_.meters.refused(limit);
+  const std::uint64_t spread = context_.sessions.refuse(context_.loop.now()) / 1s - kLeastRetrySeconds + 1;
+  const std::uint64_t retry_after = kLeastRetrySeconds + context_.loop.random() % spread;
+  context_.answer(pending,
+                  error_reply(503, fmt::format("this edge takes no new viewers now ({})", to_string(limit)),
+                              fmt::format("Retry-After: {}\r\nConnection: close\r\n", retry_after)));
+}
+
+std::string MasterHandler::master_playlist(const PendingRequest& pending,
+                                           const timeline::Event& event) const {
+  const Configuration& configuration = *context_.configuration;
+  const std::string& channel = pending.where.channel;
+  const bool can_be_lowered = !(keeps_its_init(pending.player) && has_init_segments(event));
+  // Before format 3, other edges may take a subject for a part of the site's name.
+  const bool logs_subject = configuration.settings.access_log && configuration.format >= 3;
+  const std::string token = tokens_.write(
+      channel, {.id = pending.session,
+                .site = can_be_lowered ? configuration.site : "",
+                .expiry = context_.expiry_after(configuration.channel(channel).session_lifetime),
+                .has_access = pending.has_access,
+                .subject = logs_subject ? pending.subject : "",
+                .is_chromium = pending.player == Player::kChromium && event.policy.spares_players()});
+
+  const Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};
+  manifest::Offer offer{.pathways = {session_pathway(session)}};
+  if (!configuration.settings.backup_url.empty()) {
+    offer.pathways.push_back(session_pathway(session, configuration.settings.backup_url));
+    offer.pathways.front().id = kMainPathway;
+    offer.pathways.back().id = kBackupPathway;
+    offer.steering_uri = steering_uri(token);
+  }
+  return manifest::write_master_playlist(*manifest::offered_master(event, pending.where.rewind), offer);
+}
+
+http::Response MasterHandler::steering_manifest() const {
+  const bool leave = context_.actions.draining;
+  return private_reply(
+      "application/json",
+      fmt::format(R"({{"VERSION":1,"TTL":{},"PATHWAY-PRIORITY":["{}","{}"]}})", kSteeringPeriod.count(),
+                  leave ? kBackupPathway : kMainPathway, leave ? kMainPathway : kBackupPathway),
+      false);
+}
+
+}  // namespace tidewave::edge

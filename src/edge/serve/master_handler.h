@@ -1,0 +1,37 @@
+// Admits newcomers: the one place where a viewer can be refused, and only if no other edge has room.
+#pragma once
+
+#include "edge/auth/session.h"
+#include "edge/redirect/redirector.h"
+#include "edge/serve/start_gate.h"
+#include "edge/serve/worker_context.h"
+
+namespace tidewave::edge {
+
+class MasterHandler {
+ public:
+  MasterHandler(WorkerContext& context, const SessionTokens& tokens, Redirector& redirector)
+      : context_(context), tokens_(tokens), redirector_(redirector) {}
+
+  // Answers or holds the request.
+  void serve(PendingRequest& pending, Instant now);
+  // Answers the admitted newcomers that can start by now.
+  void release(Instant now) { gate_.release(now); }
+  // The content steering manifest, which sends players to the backup while this edge drains.
+  http::Response steering_manifest() const;
+
+ private:
+  void admit(PendingRequest& pending, const timeline::Event& event, Instant now);
+  // `may_wait`: there will soon be room here.
+  void turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now);
+  void start(PendingRequest& pending, const timeline::Event* event);
+  void refuse(PendingRequest& pending, overload::Limit limit);
+  std::string master_playlist(const PendingRequest& pending, const timeline::Event& event) const;
+
+  WorkerContext& context_;
+  const SessionTokens& tokens_;
+  Redirector& redirector_;
+  StartGate gate_{context_, std::bind_front(&MasterHandler::start, this)};
+};
+
+}  // namespace tidewave::edge

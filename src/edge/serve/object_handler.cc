@@ -1,0 +1,143 @@
+#include "edge/serve/object_handler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidewave::edge {
+namespace {
+
+constexpr timeline::Number kNearLive = 4;  // Players join three segments behind.
+constexpr Duration kKeptReadyFor = 3s;
+
+// A viewer gets an error only when its player must long since have given up.
+constexpr Duration kLongestWait = cache::SegmentCache::kKeepTrying;
+constexpr Duration kRetryDelay = 250ms;
+
+bool near_live(const timeline::Located& located) {
+  return located.behind_live < kNearLive;
+}
+
+std::string_view cache_status(cache::Lookup lookup) {
+  if (lookup == cache::Lookup::kHit) return "hit";
+  return lookup == cache::Lookup::kMiss ? "fwd=uri-miss" : "fwd=uri-miss; collapsed";
+}
+
+}  // namespace
+
+void ObjectHandler::serve(PendingRequest& pending, Instant now) {
+  const timeline::Event* event = context_.barrier.newest().event(pending.where.channel, pending.where.event);
+  const auto located = event == nullptr ? std::nullopt : timeline::locate(*event, pending.object);
+  if (!located) return serve_unknown(pending);
+  if (pending.put_off_until && now < *pending.put_off_until) return context_.hold(pending, Wait::kFill);
+  if (!pending.grant) {
+    pending.grant = charge(pending, *event, *located, now);
+    const double bytes = pending.options.head_only ? 0 : located->object.size;
+    if (pending.grant->is_excess && !context_.control.take_spare(bytes, now))
+      return context_.await_spare(pending, bytes,
+                                  [this](PendingRequest& later) { serve(later, context_.loop.now()); });
+  }
+
+  const auto ready = ready_.find(located->object.digest);
+  if (ready == ready_.end()) return await(pending, *located);
+  if (near_live(*located)) ready->second.used_at = now;
+  context_.meters.hit();
+  send(pending, ready->second.replies.reply(pending.options), *located, now);
+}
+
+// A session's home may have listed it just now, unless a refresh that began after this request says
+// otherwise.
+void ObjectHandler::serve_unknown(PendingRequest& pending) {
+  if (context_.barrier.floor(0s, pending.arrived) == nullptr) {
+    return context_.hold(pending, Wait::kBarrier);
+  }
+  context_.answer(pending,
+                  absent_reply(context_.barrier.newest().event(pending.where.channel, pending.where.event),
+                               pending.object));
+}
+
+overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timeline::Event& event,
+                                      const timeline::Located& located, Instant now) {
+  const std::optional<timeline::Number> number = pending.object.number;
+  if (!number)
+    return {.is_excess = !context_.control.charge_request(pending.responder, pending.session, now)};
+  std::uint32_t top_size = std::max<std::uint32_t>(1, located.object.size);
+  for (const auto& track : event.tracks) {
+    if (track->has(*number)) top_size = std::max(top_size, track->at(*number).object.size);
+  }
+  // A packager may list an audio track as a variant too.
+  const timeline::TrackId own = pending.object.track;
+  const bool is_alternative =
+      event.master && std::ranges::count(event.master->alternatives, own, &timeline::Alternative::track) > 0;
+  const overload::Segment segment{*number, event.tracks[own]->at(*number).duration,
+                                  static_cast<double>(located.object.size) / top_size, near_live(located),
+                                  is_alternative};
+  return context_.control.charge_segment(pending.responder, pending.session, segment, now);
+}
+
+void ObjectHandler::await(PendingRequest& pending, const timeline::Located& located) {
+  const cache::ObjectRef ref{pending.where.channel, pending.where.event, pending.object, located};
+  const auto [entry, is_new] = awaited_.try_emplace(ref.digest());
+  entry->second.emplace_back(std::move(pending));
+  if (!is_new) return;
+  fetch_(ref, [this, located](const Result<VerifiedBody>& body, cache::Lookup lookup) {
+    on_fetched(located, body, lookup);
+  });
+}
+
+void ObjectHandler::on_fetched(const timeline::Located& located, const Result<VerifiedBody>& body,
+                               cache::Lookup lookup) {
+  const Instant now = context_.loop.now();
+  const std::vector<ParkedRequest> waiting = std::move(awaited_.extract(located.object.digest).mapped());
+  if (!body) {
+    for (const ParkedRequest& parked : waiting) {
+      const auto pending = parked.get();
+      if (!pending) continue;
+      pending->put_off_until = now + kRetryDelay;
+      if (now - pending->arrived < kLongestWait) {
+        context_.hold(*pending, Wait::kFill);
+      } else {
+        context_.answer(*pending, error_reply(503, "no shield has given this segment", "Retry-After: 1\r\n"));
+      }
+    }
+    return;
+  }
+
+  const timeline::Format format = located.object.format;
+  if (near_live(located)) ready_.emplace(located.object.digest, Ready{{*body, format, "hit"}, now});
+  std::optional<ObjectReplies> replies;
+  for (const ParkedRequest& parked : waiting) {
+    const auto pending = parked.get();
+    if (!pending) continue;
+    // Only the first can have caused a fetch. The others joined it.
+    if (!replies || lookup == cache::Lookup::kMiss) {
+      if (replies) lookup = cache::Lookup::kCollapsed;
+      replies.emplace(*body, format, cache_status(lookup));
+    }
+    lookup == cache::Lookup::kHit ? context_.meters.hit() : context_.meters.miss();
+    send(*pending, replies->reply(pending->options), located, now);
+  }
+}
+
+void ObjectHandler::send(PendingRequest& pending, http::Response response, const timeline::Located& located,
+                         Instant now) {
+  // A HEAD, a 304 or a small range does not count as playing.
+  if (pending.object.number && !pending.options.head_only && 2 * response.body.size() > located.object.size) {
+    if (const timeline::Event* event =
+            context_.barrier.newest().event(pending.where.channel, pending.where.event))
+      context_.note_activity(pending, *event);
+    if (context_.control.sending(pending.responder, response, *pending.grant, pending.arrived, now))
+      context_.meters.wait_began(Wait::kLink);
+  }
+  context_.answer(pending, std::move(response));
+}
+
+void ObjectHandler::tick(Instant now, Observation& observation) {
+  for (auto& [digest, waiting] : awaited_) {
+    std::erase_if(waiting, std::mem_fn(&ParkedRequest::is_over));
+    observation.waiting += waiting.size();
+  }
+  boost::unordered::erase_if(ready_,
+                             [&](const auto& entry) { return now - entry.second.used_at > kKeptReadyFor; });
+}
+
+}  // namespace tidewave::edge

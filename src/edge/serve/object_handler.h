@@ -1,0 +1,46 @@
+// Serves segments, init segments and keys. Replies for the live end are kept ready on each loop. All else
+// comes from the process's one cache, so there is one fetch however many loops ask.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "cache/segment_cache.h"
+#include "edge/serve/replies.h"
+#include "edge/serve/worker_context.h"
+
+namespace tidewave::edge {
+
+// Calls `done` on the loop that asked, and never before returning.
+using Fetch = std::function<void(const cache::ObjectRef&, cache::SegmentCache::Done done)>;
+
+class ObjectHandler {
+ public:
+  ObjectHandler(WorkerContext& context, Fetch fetch) : context_(context), fetch_(std::move(fetch)) {}
+
+  // Answers, holds or keeps the request.
+  void serve(PendingRequest& pending, Instant now);
+  void tick(Instant now, Observation& observation);
+
+ private:
+  struct Ready {
+    ObjectReplies replies;
+    Instant used_at;
+  };
+
+  void serve_unknown(PendingRequest& pending);
+  overload::Grant charge(const PendingRequest& pending, const timeline::Event& event,
+                         const timeline::Located& located, Instant now);
+  void await(PendingRequest& pending, const timeline::Located& located);
+  void on_fetched(const timeline::Located& located, const Result<VerifiedBody>& body, cache::Lookup lookup);
+  void send(PendingRequest& pending, http::Response response, const timeline::Located& located, Instant now);
+
+  WorkerContext& context_;
+  Fetch fetch_;
+  boost::unordered_flat_map<Digest, Ready, std::hash<Digest>> ready_;
+  std::map<Digest, std::vector<ParkedRequest>> awaited_;  // An entry for each fetch under way.
+};
+
+}  // namespace tidewave::edge

@@ -1,0 +1,133 @@
+#include "edge/serve/playlist_handler.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "manifest/live_end.h"
+
+namespace tidewave::edge {
+namespace {
+
+constexpr Duration kUnwantedAfter = 10s;
+constexpr int kLongestBlockInTargetDurations = 3;
+// The server closes a connection whose request has had no answer for two minutes.
+constexpr Duration kLongestBlock = 100s;
+
+// Until an event has its master, a ceiling may still change what its playlists list.
+const timeline::Event* settled_event(const timeline::State& state, const PlaylistId& id) {
+  const timeline::Event* event = state.event(id.channel, id.event);
+  return event != nullptr && event->master ? event : nullptr;
+}
+
+std::optional<manifest::PlaylistVersion> version_in(const timeline::State& state, const PlaylistId& id) {
+  const timeline::Event* event = settled_event(state, id);
+  return event == nullptr ? std::nullopt : manifest::playlist_version(*event, id.view());
+}
+
+}  // namespace
+
+void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
+  const PlaylistId& id = pending.where;
+  const auto version_of = [&](const timeline::State& state) { return version_in(state, id); };
+  const timeline::State* state = context_.barrier.pass(context_.delta(id.channel), pending.arrived, now,
+                                                       version_of, pending.may_have_seen_unsettled);
+  if (state == nullptr) return context_.hold(pending, Wait::kBarrier);
+
+  const timeline::Event* event = settled_event(*state, id);
+  if (event != nullptr && id.track < event->tracks.size()) return serve_from(*event, pending, now);
+  if (version_of(context_.barrier.newest())) return context_.hold(pending, Wait::kBarrier);
+  context_.answer(pending, error_reply(404, "there is no such playlist"));
+}
+
+void PlaylistHandler::serve_from(const timeline::Event& event, PendingRequest& pending, Instant now) {
+  const manifest::PlaylistVersion version = *manifest::playlist_version(event, pending.where.view());
+  Playlist& playlist = playlists_[pending.where];
+  playlist.asked_at = now;
+  if (playlist.version != version) {
+    playlist.version = version;
+    playlist.replies = {};
+    playlist.unblock_at = now;
+  }
+
+  // Chromium gives up if it switches at its start to a playlist that ends sooner than the one it began with.
+  const bool is_new_to_chromium = pending.where.for_chromium && pending.options.if_none_match.empty();
+  if (is_new_to_chromium && !pending.options.block_until && manifest::is_behind(event, pending.where.view()))
+    pending.options.block_until = version.next;
+
+  if (const auto wanted = pending.options.block_until; wanted && *wanted >= version.next && !version.ended) {
+    if (*wanted > version.next + 1) {
+      return context_.answer(pending, error_reply(400, "_HLS_msn is more than two beyond the last segment"));
+    }
+    // When the stream pauses, the last playlist is the answer: a 503 would end some players.
+    const Duration usual =
+        kLongestBlockInTargetDurations * std::chrono::seconds(event.policy.target_duration);
+    const Instant deadline = pending.arrived + std::min(usual, kLongestBlock);
+    if (now < deadline) return block(playlist, pending, Wait::kNextSegment, deadline);
+  }
+
+  ++playlist.requests;
+  context_.note_activity(pending, event);
+  context_.answer(pending, replies(playlist, event, pending).reply(pending.options));
+}
+
+// Until the playlist changes, or at the latest until `deadline`.
+void PlaylistHandler::block(Playlist& playlist, PendingRequest& pending, Wait reason, Instant deadline) {
+  playlist.unblock_at = playlist.blocked.empty() ? deadline : std::min(playlist.unblock_at, deadline);
+  context_.note_wait(pending, reason);
+  if (playlist.blocked.size() == playlist.blocked.capacity()) {
+    std::erase_if(playlist.blocked, std::mem_fn(&ParkedRequest::is_over));
+    playlist.blocked.reserve(2 * playlist.blocked.size());
+  }
+  playlist.blocked.emplace_back(std::move(pending));
+}
+
+TextReplies& PlaylistHandler::replies(Playlist& playlist, const timeline::Event& event,
+                                      const PendingRequest& pending) const {
+  const bool delta_update = pending.options.delta_update && !playlist.version.ended;
+  std::optional<TextReplies>& made = playlist.replies[delta_update ? 1 : 0];
+  if (!made) {
+    made.emplace(kPlaylistType,
+                 Bytes(manifest::write_media_playlist(event, pending.where.view(), delta_update)),
+                 server_data_header(pending.where.site));
+  }
+  return *made;
+}
+
+// Common Media Server Data (CTA-5006): the site's ceiling, and whether a player had better go elsewhere.
+// The ceiling has a key of its own: Shaka Player obeys `mb`, and stops if no variant that it can play fits.
+std::string PlaylistHandler::server_data_header(std::string_view site) const {
+  const auto& ceilings = context_.barrier.newest().ceilings();
+  const auto ceiling = ceilings.find(site.empty() ? context_.configuration->site : site);
+  const std::uint64_t bandwidth = ceiling == ceilings.end() ? 0 : ceiling->second.in_force();
+  const bool under_duress = context_.actions.draining || context_.actions.overloaded;
+  return fmt::format("CMSD-Dynamic: \"tidewave\"{}{}\r\n",
+                     bandwidth == 0 ? "" : fmt::format(";tidewave-ceiling={}", (bandwidth + 999) / 1000),
+                     under_duress ? ";du" : "");
+}
+
+void PlaylistHandler::release(Instant now) {
+  for (auto& [id, playlist] : playlists_) {
+    if (playlist.blocked.empty()) continue;
+    const timeline::State* servable = context_.barrier.settled(context_.delta(id.channel), now);
+    const bool changed = servable != nullptr && version_in(*servable, id) != playlist.version;
+    if (!changed && now < playlist.unblock_at) continue;
+    for (ParkedRequest& parked : std::exchange(playlist.blocked, {})) context_.hold(std::move(parked));
+  }
+}
+
+void PlaylistHandler::tick(Instant now, Observation& observation) {
+  for (auto entry = playlists_.begin(); entry != playlists_.end();) {
+    auto& [id, playlist] = *entry;
+    observation.waiting += playlist.blocked.size();
+    if (playlist.requests != 0) observation.demand.push_back({id, std::exchange(playlist.requests, 0)});
+    const bool unwanted = playlist.blocked.empty() && now - playlist.asked_at > kUnwantedAfter;
+    entry = unwanted ? playlists_.erase(entry) : std::next(entry);
+  }
+}
+
+void PlaylistHandler::forget_replies() {
+  for (auto& [id, playlist] : playlists_) playlist.replies = {};
+}
+
+}  // namespace tidewave::edge

@@ -1,0 +1,46 @@
+// Serves media playlists: writes each version once, and holds blocking reloads until their segment is listed.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "edge/serve/replies.h"
+#include "edge/serve/worker_context.h"
+
+namespace tidewave::edge {
+
+class PlaylistHandler {
+ public:
+  explicit PlaylistHandler(WorkerContext& context) : context_(context) {}
+
+  // Answers, holds or keeps the request.
+  void serve(PendingRequest& pending, Instant now);
+  // Hands the blocking reloads that can now be answered back to the context.
+  void release(Instant now);
+  // Reports what was asked for, and forgets the playlists that nobody wants.
+  void tick(Instant now, Observation& observation);
+  // Call when anything in the replies' heads may have changed.
+  void forget_replies();
+
+ private:
+  struct Playlist {
+    manifest::PlaylistVersion version;
+    std::array<std::optional<TextReplies>, 2> replies;  // Whole, and as a delta update.
+    std::vector<ParkedRequest> blocked;
+    Instant unblock_at;
+    Instant asked_at;
+    std::uint32_t requests = 0;
+  };
+
+  void serve_from(const timeline::Event& event, PendingRequest& pending, Instant now);
+  void block(Playlist& playlist, PendingRequest& pending, Wait reason, Instant deadline);
+  TextReplies& replies(Playlist& playlist, const timeline::Event& event, const PendingRequest& pending) const;
+  std::string server_data_header(std::string_view site) const;
+
+  WorkerContext& context_;
+  std::map<PlaylistId, Playlist> playlists_;
+};
+
+}  // namespace tidewave::edge

@@ -1,0 +1,57 @@
+// The URLs that an edge answers.
+//
+//   /live/<channel>/master.m3u8                            starts a session
+//   /live/<channel>/rewind.m3u8                            the same, with the long playlists
+//   /live/<channel>/previous.m3u8                          the same, for the last event that has ended
+//   /live/<channel>/s/<token>/steering.json
+//   /live/<channel>/s/<token>/<event>/<track>.m3u8
+//   /live/<channel>/s/<token>/<event>/<track>-rewind.m3u8
+//   /live/<channel>/s/<token>/<event>/<object name>
+//   /watch/<channel>, /assets/<file>                       the watch page
+//   /site/standing                                         asked by the other edges of the site
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "manifest/playlist.h"
+#include "timeline/names.h"
+
+namespace tidewave::edge {
+
+inline constexpr std::string_view kSiteHealthPath = "/site/standing";
+
+enum class Resource : std::uint8_t {
+  kUnknown,
+  kMaster,
+  kPlaylist,
+  kObject,
+  kSteering,
+  kWatchPage,
+  kAsset,
+  kSiteHealth
+};
+
+// The event id that previous.m3u8 asks for.
+inline constexpr timeline::EventId kLastEndedEvent = ~timeline::EventId{0};
+
+struct Route {
+  Resource resource = Resource::kUnknown;
+  std::string_view channel;
+  std::string_view token;
+  std::string_view asset;
+  timeline::EventId event = 0;
+  timeline::TrackId track = 0;  // Of a media playlist.
+  bool rewind = false;
+  timeline::ObjectName object;
+};
+
+// The views refer to `path`.
+Route parse_route(std::string_view path);
+
+// How a master playlist reaches a session's media playlists: relatively, or on the server at `base_url`.
+manifest::Pathway session_pathway(const Route& session, std::string_view base_url = {});
+std::string steering_uri(std::string_view token);
+
+}  // namespace tidewave::edge

@@ -1,0 +1,47 @@
+// Holds an admitted newcomer's master for a few seconds, while its player could not start at the live end.
+// Such requests are no load, and so do not count among those that wait.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "edge/serve/worker_context.h"
+
+namespace tidewave::edge {
+
+class StartGate {
+ public:
+  // The event is null if it is gone.
+  using Start = std::function<void(PendingRequest&, const timeline::Event*)>;
+
+  StartGate(WorkerContext& context, Start start) : context_(context), start_(std::move(start)) {}
+
+  // Starts it now or later.
+  void pass(PendingRequest& pending, const timeline::Event& event, Instant now);
+  void release(Instant now);
+
+ private:
+  struct Waiting {
+    Instant since;
+    ParkedRequest request;
+  };
+  struct Group {
+    std::string channel;
+    timeline::EventId event = 0;
+    Player player = Player::kOther;
+    bool met_gap = false;
+    std::optional<timeline::Number> stale_end;  // They wait for the playlists to get past this.
+
+    auto operator<=>(const Group&) const = default;
+  };
+
+  // How long a newcomer may be held as things stand. Zero: it can start.
+  Duration patience(const timeline::Event& event, const Group& group) const;
+
+  WorkerContext& context_;
+  Start start_;
+  std::map<Group, std::deque<Waiting>> waiting_;
+};
+
+}  // namespace tidewave::edge

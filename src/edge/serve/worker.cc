@@ -1,0 +1,213 @@
+#include "edge/serve/worker.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "edge/redirect/site_watch.h"
+#include "edge/serve/route.h"
+
+namespace tidewave::edge {
+namespace {
+
+constexpr std::uint32_t kFirstFormatWithoutHomes = 4;
+
+bool same_ceilings(const timeline::State& a, const timeline::State& b) {
+  return std::ranges::equal(a.ceilings(), b.ceilings(), [](const auto& one, const auto& other) {
+    return one.first == other.first && one.second.in_force() == other.second.in_force();
+  });
+}
+
+}  // namespace
+
+Worker::Worker(Scheduler& loop, metrics::Registry& registry,
+               std::shared_ptr<const Configuration> configuration, Links links)
+    : context_(loop, links.sessions, registry, std::move(configuration)),
+      tokens_(context_.configuration->keys.session),
+      redirector_(loop, links.balancer, registry, context_.configuration),
+      masters_(context_, tokens_, redirector_),
+      playlists_(context_),
+      objects_(context_, std::move(links.fetch)),
+      observe_(std::move(links.observe)),
+      read_totals_(std::move(links.read_totals)),
+      tick_timer_(loop.after(kTick, [this] { tick(); })) {}
+
+void Worker::handle(const http::Request& request, http::Responder responder) {
+  const Route route = parse_route(request.path());
+  context_.meters.request(route.resource);
+  PendingRequest pending{.responder = std::move(responder),
+                         .arrived = context_.loop.now(),
+                         .resource = route.resource,
+                         .where = {route.event, route.track, route.rewind, std::string(route.channel)},
+                         .object = route.object};
+  pending.cors_headers = redirector_.cors_headers_for(request, route);
+
+  if (auto reply = reply_unless_reading(request)) return context_.answer(pending, *std::move(reply));
+  if (const Result<> read = read_options(request, pending.options); !read) {
+    return context_.answer(pending, error_reply(400, read.error().message));
+  }
+  context_.meters.client_data(pending.options.client);
+
+  switch (route.resource) {
+    case Resource::kMaster:
+    case Resource::kPlaylist:
+    case Resource::kObject:
+    case Resource::kSteering: {
+      const Result<> allowed = route.resource == Resource::kMaster ? check_access(request, pending)
+                                                                   : check_session(route, pending);
+      if (!allowed) return context_.answer(pending, error_reply(403, allowed.error().message));
+      if (route.resource == Resource::kPlaylist) {
+        if (auto moved = redirector_.move(request, pending.session, context_.sessions, pending.arrived))
+          return context_.answer(pending, *std::move(moved));
+      }
+      return charge_and_dispatch(pending);
+    }
+    default:
+      return send_fixed(pending, fixed_reply(request, route, pending.options));
+  }
+}
+
+Result<> Worker::check_access(const http::Request& request, PendingRequest& pending) const {
+  pending.player = player_of(request);
+  return redirector_.read_join(request, pending.where.channel).map([&](Join join) {
+    pending.has_access = join.grant.has_access;
+    pending.subject = join.grant.subject;
+    pending.join = std::make_shared<Join>(std::move(join));
+  });
+}
+
+Result<> Worker::check_session(const Route& route, PendingRequest& pending) const {
+  std::optional<Session> session = tokens_.read(route.channel, route.token);
+  if (!session) return fail("this is not a session of this channel: start from master.m3u8");
+  if (auto lasts = context_.check(session->expiry, pending.arrived); !lasts) return lasts;
+  if (!session->has_access && context_.configuration->channel(route.channel).require_entry) {
+    return fail("this channel needs an access token, and the session began without one");
+  }
+  pending.session = session->id;
+  pending.expiry = session->expiry;
+  pending.may_have_seen_unsettled =
+      session->has_home && context_.configuration->format < kFirstFormatWithoutHomes;
+  pending.subject = std::move(session->subject);
+  pending.where.site = std::move(session->site);
+  pending.where.for_chromium = session->is_chromium;
+  return {};
+}
+
+http::Response Worker::fixed_reply(const http::Request& request, const Route& route,
+                                   const RequestOptions& options) {
+  switch (route.resource) {
+    case Resource::kWatchPage:
+      return watch_page_.page(options);
+    case Resource::kAsset:
+      return watch_page_.script(route.asset, options);
+    case Resource::kSiteHealth:
+      return site_health_reply(request, context_.configuration->keys.session, context_.actions.steady);
+    default:
+      return error_reply(404, "there is nothing here: a stream starts at /live/<channel>/master.m3u8");
+  }
+}
+
+// The watch page's script is large, and belongs to no session's share.
+void Worker::send_fixed(PendingRequest& pending, http::Response response) {
+  const auto bytes = static_cast<double>(response.body.size());
+  if (pending.resource != Resource::kAsset || context_.control.take_spare(bytes, pending.arrived))
+    return context_.answer(pending, std::move(response));
+  context_.await_spare(pending, bytes,
+                       [this, response](PendingRequest& later) { context_.answer(later, response); });
+}
+
+// An object is charged once its size is known.
+void Worker::charge_and_dispatch(PendingRequest& pending) {
+  overload::LoopControl& control = context_.control;
+  const Instant now = pending.arrived;
+  const bool is_within_share = pending.resource == Resource::kObject ||
+                               (pending.resource == Resource::kMaster
+                                    ? control.charge_master(pending.responder, now)
+                                    : control.charge_request(pending.responder, pending.session, now));
+  if (pending.resource == Resource::kMaster) pending.queued = pending.responder.socket_counters().input_age;
+  if (is_within_share || control.take_spare(0, now)) return dispatch(pending, now);
+  context_.await_spare(pending, 0, [this](PendingRequest& later) { dispatch(later, loop().now()); });
+}
+
+void Worker::dispatch(PendingRequest& pending, Instant now) {
+  context_.barrier.distrust_until(freezes_.last_thaw());
+  // It may have come before this edge knew the stream clock.
+  if (pending.waiting_for && pending.expiry) {
+    if (const Result<> lasts = context_.check(*pending.expiry, pending.arrived); !lasts)
+      return context_.answer(pending, error_reply(403, lasts.error().message));
+  }
+  switch (pending.resource) {
+    case Resource::kPlaylist:
+      return playlists_.serve(pending, now);
+    case Resource::kObject:
+      // A playlist waits for a refresh anyway.
+      if (pending.expiry && context_.may_have_passed(*pending.expiry, pending.arrived))
+        return context_.hold(pending, Wait::kBarrier);
+      return objects_.serve(pending, now);
+    case Resource::kMaster:
+      return masters_.serve(pending, now);
+    default:
+      return context_.answer(pending, masters_.steering_manifest());
+  }
+}
+
+void Worker::refresh(const cache::Refresh& refresh) {
+  const bool is_new = refresh.state.position() > context_.barrier.newest().position();
+  if (is_new && !same_ceilings(refresh.state, context_.barrier.newest())) playlists_.forget_replies();
+  context_.barrier.add(refresh.state, refresh.began, refresh.received);
+  context_.session_clock.hear(context_.barrier.newest(), refresh.began, refresh.received);
+  if (is_new) {
+    watch_for_settling();
+  } else if (context_.held() != 0) {
+    retry_waiting();
+  }
+}
+
+void Worker::watch_for_settling() {
+  const Instant now = context_.loop.now();
+  if (const auto due = context_.barrier.next_settling(now)) {
+    settling_timer_ = context_.loop.after(*due - now, [this] { watch_for_settling(); });
+  }
+  retry_waiting();
+}
+
+void Worker::retry_waiting() {
+  const Instant now = context_.loop.now();
+  playlists_.release(now);
+  masters_.release(now);
+  std::vector<ParkedRequest> newcomers;
+  for (ParkedRequest& parked : context_.take_held()) {
+    const auto pending = parked.get();
+    if (!pending) continue;
+    pending->resource == Resource::kMaster ? newcomers.push_back(std::move(parked)) : dispatch(*pending, now);
+  }
+  for (const ParkedRequest& parked : newcomers) {
+    if (const auto pending = parked.get()) dispatch(*pending, now);
+  }
+}
+
+void Worker::apply_actions(const OverloadActions& actions) {
+  context_.actions = actions;
+  playlists_.forget_replies();
+}
+
+void Worker::reconfigure(std::shared_ptr<const Configuration> configuration) {
+  tokens_ = SessionTokens(configuration->keys.session);
+  redirector_.reconfigure(configuration);
+  context_.configuration = std::move(configuration);
+}
+
+void Worker::tick() {
+  const Instant now = context_.loop.now();
+  tick_timer_ = context_.loop.after(kTick, [this] { tick(); });
+
+  context_.barrier.distrust_until(freezes_.last_thaw());
+  retry_waiting();
+  Observation observation{.waiting = context_.held() + context_.control.waiting()};
+  playlists_.tick(now, observation);
+  objects_.tick(now, observation);
+  observation.usage = context_.control.tick(read_totals_(), now);
+  context_.meters.flush();
+  observe_(std::move(observation));
+}
+
+}  // namespace tidewave::edge

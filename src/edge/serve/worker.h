@@ -1,0 +1,71 @@
+// The part of an edge that faces viewers on one loop. It checks each request and gives it to the right
+// handler.
+//
+// A request for a playlist or a live segment touches only what belongs to this loop and immutable states of
+// the timeline: it takes no lock and moves no shared counter.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/freeze_watch.h"
+#include "edge/auth/session.h"
+#include "edge/serve/master_handler.h"
+#include "edge/serve/object_handler.h"
+#include "edge/serve/playlist_handler.h"
+#include "edge/serve/watch_page.h"
+#include "edge/serve/worker_context.h"
+
+namespace tidewave::edge {
+
+// Belongs to its loop, but may be made before that runs.
+class Worker final : public http::Handler {
+ public:
+  // The worker's ways to the control part.
+  struct Links {
+    overload::SessionTable& sessions;
+    Balancer& balancer;
+    Fetch fetch;
+    std::function<void(Observation)> observe;
+    std::function<overload::LoopTotals()> read_totals;
+  };
+
+  Worker(Scheduler& loop, metrics::Registry& registry, std::shared_ptr<const Configuration> configuration,
+         Links links);
+
+  void handle(const http::Request& request, http::Responder responder) override;
+  void on_closed(http::ConnectionState& state) override { context_.control.on_closed(state, loop().now()); }
+
+  void refresh(const cache::Refresh& refresh);
+  void apply_actions(const OverloadActions& actions);
+  void apply_rates(const overload::Rates& rates) { context_.control.apply(rates); }
+  void reconfigure(std::shared_ptr<const Configuration> configuration);
+
+  Scheduler& loop() const { return context_.loop; }
+
+ private:
+  Result<> check_access(const http::Request& request, PendingRequest& pending) const;
+  Result<> check_session(const Route& route, PendingRequest& pending) const;
+  http::Response fixed_reply(const http::Request& request, const Route& route, const RequestOptions& options);
+  void charge_and_dispatch(PendingRequest& pending);
+  void send_fixed(PendingRequest& pending, http::Response response);
+  void dispatch(PendingRequest& pending, Instant now);
+  void watch_for_settling();
+  void retry_waiting();
+  void tick();
+
+  WorkerContext context_;
+  FreezeWatch freezes_{context_.loop};
+  SessionTokens tokens_;
+  Redirector redirector_;
+  MasterHandler masters_;
+  PlaylistHandler playlists_;
+  ObjectHandler objects_;
+  WatchPage watch_page_;
+  std::function<void(Observation)> observe_;
+  std::function<overload::LoopTotals()> read_totals_;
+  Handle tick_timer_;
+  Handle settling_timer_;
+};
+
+}  // namespace tidewave::edge

@@ -1,0 +1,89 @@
+#include "edge/serve/worker_context.h"
+
+#include <algorithm>
+
+#include "edge/serve/web_origins.h"
+
+namespace tidewave::edge {
+namespace {
+
+constexpr std::uint32_t kFirstFormatWithStreamExpiry = 4;
+
+// "<session> <subject>". A newcomer that is sent away has no session.
+Bytes log_note(const PendingRequest& pending, const http::Response& response) {
+  const bool has_session =
+      pending.session != 0 && (pending.resource != Resource::kMaster || response.status == 200);
+  return Bytes(
+      fmt::format("{} {}", has_session ? fmt::format("{:016x}", pending.session) : "", pending.subject));
+}
+
+}  // namespace
+
+void WorkerContext::answer(PendingRequest& pending, http::Response response) {
+  note_wait(pending, std::nullopt);
+  if (response.status >= 400) meters.error(response.status);
+  if (!pending.cors_headers.empty()) replace_cors_headers(response, pending.cors_headers);
+  if (configuration->settings.access_log) response.log_note = log_note(pending, response);
+  pending.responder.send(std::move(response));
+}
+
+void WorkerContext::hold(PendingRequest& pending, Wait reason) {
+  note_wait(pending, reason);
+  held_.emplace_back(std::move(pending));
+}
+
+void WorkerContext::await_spare(PendingRequest& pending, double bytes,
+                                std::function<void(PendingRequest&)> serve) {
+  note_wait(pending, Wait::kRationing);
+  const http::Responder responder = pending.responder;
+  auto resume = [parked = ParkedRequest(std::move(pending)), serve = std::move(serve)] {
+    if (const auto later = parked.get()) serve(*later);
+  };
+  control.await_spare(responder, bytes, std::move(resume), loop.now());
+}
+
+void WorkerContext::note_wait(PendingRequest& pending, std::optional<Wait> reason) {
+  if (pending.waiting_for == reason) return;
+  if (pending.waiting_for == Wait::kBarrier) meters.barrier_wait_ended(loop.now() - pending.arrived);
+  if (reason) meters.wait_began(*reason);
+  pending.waiting_for = reason;
+}
+
+Duration WorkerContext::delta(std::string_view channel) const {
+  const timeline::Channel* known = barrier.newest().channel(channel);
+  return known == nullptr ? 0s : known->newest().policy.delta;
+}
+
+Duration WorkerContext::read_clock(bool is_stream_clock, Instant now) const {
+  return is_stream_clock ? session_clock.read(now) : loop.wall_time().time_since_epoch();
+}
+
+Expiry WorkerContext::expiry_after(Duration lifetime) const {
+  const bool by_stream = configuration->format >= kFirstFormatWithStreamExpiry;
+  return {std::chrono::ceil<std::chrono::seconds>(read_clock(by_stream, loop.now()) + lifetime), by_stream,
+          by_stream ? barrier.newest().history() : 0};
+}
+
+Result<> WorkerContext::check(const Expiry& expiry, Instant now) const {
+  const timeline::HistoryId history = barrier.newest().history();
+  if (expiry.history != 0 && history != 0 && expiry.history != history)
+    return fail("the origins have begun afresh since the session began: start from master.m3u8");
+  if (expiry.time <= read_clock(expiry.is_by_stream_clock, now))
+    return fail("the session has expired: start from master.m3u8");
+  return {};
+}
+
+bool WorkerContext::may_have_passed(const Expiry& expiry, Instant now) const {
+  return expiry.is_by_stream_clock && expiry.time <= session_clock.if_it_ran_on(now);
+}
+
+void WorkerContext::note_activity(const PendingRequest& pending, const timeline::Event& event) {
+  const bool is_segment = pending.resource == Resource::kObject;
+  const timeline::Track& track = *event.tracks[is_segment ? pending.object.track : pending.where.track];
+  const Duration linger =
+      std::max<Duration>(overload::kLinger, 3 * std::chrono::seconds(event.policy.target_duration));
+  control.note({pending.session, overload::channel_mark(pending.where.channel),
+                static_cast<std::uint32_t>(track.next), linger, is_segment});
+}
+
+}  // namespace tidewave::edge

@@ -1,0 +1,20 @@
+// Whether the newest entries are a place at which every player can start.
+#pragma once
+
+#include "manifest/playlist.h"
+
+namespace tidewave::manifest {
+
+// Whether another variant, or sound that is cut alike, lists more than this playlist does.
+bool is_behind(const Event& event, const View& view);
+// Whether any offered variant or sound is.
+bool is_uneven(const Event& event, std::string_view site);
+
+// Where the first variant's playlist ends, if the sound has playlists of its own and the event is live.
+std::optional<Number> end_beside_sound(const Event& event, std::string_view site);
+
+// Whether sound or pictures have a gap where players start, which the next segments will move out of the way.
+// A track that has stopped does not count. `view` describes the player, whatever its track.
+bool has_passing_gap(const Event& event, View view);
+
+}  // namespace tidewave::manifest

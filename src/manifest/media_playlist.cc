@@ -1,0 +1,294 @@
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/text.h"
+#include "manifest/playlist.h"
+#include "timeline/date_ranges.h"
+#include "timeline/gaps.h"
+#include "timeline/names.h"
+#include "timeline/release.h"
+
+namespace tidewave::manifest {
+namespace {
+
+using timeline::Key;
+using timeline::LoweringStep;
+using timeline::Marker;
+using timeline::ObjectName;
+using timeline::Policy;
+using timeline::Shown;
+using timeline::Stretch;
+using timeline::Track;
+
+// The least that the HLS specification allows for CAN-SKIP-UNTIL.
+Duration skip_boundary(const Policy& policy) {
+  return 6 * std::chrono::seconds(policy.target_duration);
+}
+
+// As the version of the playlist that ends before `next` shows it.
+Policy listed_policy(const Event& event, TrackId track, Number next) {
+  Policy policy = event.policy;
+  if (event.first_target_duration != 0 && next <= event.tracks[track]->raised_from) {
+    policy.target_duration = event.first_target_duration;
+  }
+  return policy;
+}
+
+// A lowered number is listed once both tracks have it, for only then is it known whether they can be spliced.
+Number next_in_both(const Event& event, const View& view) {
+  const Track& own = *event.tracks[view.track];
+  const Number released = view.ahead ? own.next : released_end(event, view.track, view.site);
+  const Number own_end = listable_end(event, view.track, released);
+  const auto steps = event.lowering.find(view.site);
+  if (steps == event.lowering.end()) return own_end;
+  Number next = own_end;
+  for (const LoweringStep& step : steps->second) {
+    if (const auto source = step.sources.find(view.track); source != step.sources.end()) {
+      next = std::min(next, event.tracks[source->second]->next);
+    }
+  }
+  for (next = std::max(next, own.first); next < released; ++next) {
+    if (next >= event.tracks[event.lowering_source(view.site, view.track, next)]->next) break;
+    const bool is_lowered = event.lowered(view.site, view.track, next) != view.track;
+    if (next >= own_end && (!is_lowered || own.at(next).placement.closing)) break;
+  }
+  return next;
+}
+
+// One past the last number up to which every number's source has a slot to list.
+Number next_listed(const Event& event, const View& view) {
+  if (event.policy.checks_splices()) return next_in_both(event, view);
+  Number from = event.tracks[view.track]->first;
+  const auto reach = [&] {
+    return std::max(from, listable_end(event, event.lowered(view.site, view.track, from)));
+  };
+  if (const auto steps = event.lowering.find(view.site); steps != event.lowering.end()) {
+    for (const LoweringStep& step : steps->second) {
+      if (step.from <= from) continue;
+      if (reach() < step.from) break;
+      from = step.from;
+    }
+  }
+  return reach();
+}
+
+// The highest number from which the entries below `next` last `span`, or else the track's first.
+Number start_of_span(const Event& event, const View& view, Number next, Duration span) {
+  const Number oldest = event.tracks[view.track]->first;
+  while (next > oldest && span > Duration::zero()) span -= listed_slot(event, view, --next).span();
+  return next;
+}
+
+// Gaps that were held back, or that came together, may last longer than a short window. Each is listed once,
+// and so is a closing segment that was held back with them.
+Number with_unlisted_gaps(const Event& event, const View& view, Number first, Number next) {
+  constexpr Number kMostExtra = 8;
+  const Track& own = *event.tracks[view.track];
+  const auto may_be_held = [&](Number number) {
+    return own.has(number) &&
+           (listed_slot(event, view, number).kind == Slot::Kind::kGap || own.at(number).placement.closing);
+  };
+  if (first >= next || !own.has(next - 1) || !may_be_held(first - 1)) return first;
+  const Number unlisted = listable_end_before(event, view.track, next - 1);
+  if (unlisted >= first || first - unlisted > kMostExtra) return first;
+  for (Number number = unlisted; number < first; ++number) {
+    if (!may_be_held(number)) return first;
+  }
+  return unlisted;
+}
+
+std::string key_lines(const std::vector<Key>& keys, TrackId source) {
+  std::string lines;
+  for (const Key& key : keys) {
+    lines += "#EXT-X-KEY:" + key.attributes;
+    if (key.stored) lines += fmt::format(",URI=\"{}\"", ObjectName::of(source, {}, *key.stored).text());
+    lines += '\n';
+  }
+  return lines;
+}
+
+// A key stays in force until one of its KEYFORMAT replaces it, or METHOD=NONE ends them all.
+bool replace_all(std::string_view lines, std::string_view in_force) {
+  const auto formats = [](std::string_view keys) {
+    std::set<std::string_view> all;
+    while (!keys.empty()) {
+      constexpr std::string_view kName = "KEYFORMAT=\"";
+      const std::string_view key = take_until(keys, '\n');
+      const std::size_t at = key.find(kName);
+      std::string_view format = at == std::string_view::npos ? "identity" : key.substr(at + kName.size());
+      all.insert(take_until(format, '"'));
+    }
+    return all;
+  };
+  return std::ranges::includes(formats(lines), formats(in_force));
+}
+
+class MediaWriter {
+ public:
+  MediaWriter(const Event& event, const View& view)
+      : event_(event),
+        view_(view),
+        next_(next_listed(event, view)),
+        policy_(listed_policy(event, view.track, next_)) {}
+
+  std::string write(bool delta_update) {
+    const Number first = first_listed(event_, view_);
+    const Number shown = delta_update && !event_.ended ? first_unskipped(first) : first;
+    head(first, shown > first);
+    if (shown > first) skip(first, shown);
+    if (first < next_) {
+      const Stretch listed{first, shown, next_, first_date(first)};
+      for (const std::string_view range : leading_date_ranges(event_, view_.track, listed)) line("{}", range);
+    }
+    for (Number number = shown; number < next_; ++number) entry(number);
+    if (event_.ended) {
+      for (const std::string_view range : trailing_date_ranges(*event_.tracks[view_.track], next_))
+        line("{}", range);
+      line("#EXT-X-ENDLIST");
+    }
+    return std::move(text_);
+  }
+
+ private:
+  template <class... Args>
+  void line(fmt::format_string<Args...> format, Args&&... args) {
+    fmt::format_to(std::back_inserter(text_), format, std::forward<Args>(args)...);
+    text_ += '\n';
+  }
+
+  // The gap that this player gets in place of a stand-in that it could not decode.
+  std::optional<Slot> gap_for(const Slot& slot) const {
+    return view_.keeps_its_init && slot.own_decoding ? std::optional(as_gap(slot, view_.track))
+                                                     : std::nullopt;
+  }
+
+  // A gap after a restart may have no date.
+  std::optional<WallTime> first_date(Number number) const {
+    while (policy_.guards_date_ranges() && number + 1 < next_ && !listed_slot(event_, view_, number).date)
+      ++number;
+    return listed_slot(event_, view_, number).date;
+  }
+
+  // Shaka Player does not count the discontinuities that a delta update skips, so none is skipped.
+  Number first_unskipped(Number first) const {
+    const Number recent = std::max(first, start_of_span(event_, view_, next_, skip_boundary(policy_)));
+    for (Number number = first; number < recent && policy_.has_exact_deltas(); ++number) {
+      if (event_.breaks_before(view_.track, number)) return number;
+    }
+    return recent;
+  }
+
+  // ExoPlayer carries on the last skipped segment's keys. hls.js and Shaka Player begin with none.
+  void skip(Number first, Number shown) {
+    line("#EXT-X-SKIP:SKIPPED-SEGMENTS={}", shown - first);
+    const Slot& listed = listed_slot(event_, view_, shown - 1);
+    const Slot last = gap_for(listed).value_or(listed);
+    if (policy_.has_exact_deltas() && last.decoding)
+      skipped_keys_ = key_lines(last.decoding->keys, last.source);
+  }
+
+  void head(Number first, bool skips) {
+    line("#EXTM3U\n#EXT-X-VERSION:{}\n#EXT-X-TARGETDURATION:{}", skips ? 9 : 6, policy_.target_duration);
+    line("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL={:.1f},HOLD-BACK={:.1f}",
+         to_seconds(skip_boundary(policy_)), to_seconds(policy_.effective_hold_back()));
+    line("#EXT-X-MEDIA-SEQUENCE:{}", first);
+    line("#EXT-X-DISCONTINUITY-SEQUENCE:{}", event_.discontinuities_before(view_.track, first));
+  }
+
+  void entry(Number number) {
+    const Slot& listed = listed_slot(event_, view_, number);
+    const std::optional<Slot> gap = gap_for(listed);
+    const Slot& slot = gap ? *gap : listed;
+    if (event_.breaks_before(view_.track, number)) line("#EXT-X-DISCONTINUITY");
+    decoding(slot);
+    if (slot.date) date(slot.listed_date());
+    const Slot& marked = policy_.checks_splices() ? event_.tracks[view_.track]->at(number) : slot;
+    if (marked.markers) {
+      for (const Marker& marker : *marked.markers) line("{}", marker.line);
+    }
+    const TrackId source = event_.lowered(view_.site, view_.track, number);
+    const Shown shown = gap ? shown_as_gap(*gap) : shown_at(event_, source, number, view_.skips_gaps);
+    ObjectName name = ObjectName::of(slot.source, number, shown.object);
+    const auto repeated =
+        shown.marked && view_.skips_gaps ? repeated_for(*event_.tracks[source], number) : std::nullopt;
+    if (repeated) {
+      const Slot& earlier = event_.tracks[source]->at(*repeated);
+      name = ObjectName::of(earlier.source, repeated, earlier.object);
+    } else if (shown.marked) {
+      line("#EXT-X-GAP");
+    }
+    line("#EXTINF:{:.3f},\n{}", to_seconds(slot.listed_duration()), name.text());
+  }
+
+  void date(WallTime when) {
+    constexpr WallTime kLastWritable = std::chrono::sys_days(std::chrono::year(9999) / 12 / 31);
+    const auto millis =
+        std::chrono::floor<std::chrono::milliseconds>(std::clamp(when, WallTime(), kLastWritable));
+    const auto count = millis.time_since_epoch().count();
+    line("#EXT-X-PROGRAM-DATE-TIME:{:%FT%T}.{:03}Z", fmt::gmtime(static_cast<std::time_t>(count / 1000)),
+         count % 1000);
+  }
+
+  void decoding(const Slot& slot) {
+    if (!slot.decoding) return use_keys("");
+    if (slot.decoding->init) {
+      std::string name = ObjectName::of(slot.source, {}, *slot.decoding->init).text();
+      if (name != init_in_force_) {
+        use_keys(key_lines(slot.decoding->init_keys, slot.source));
+        line("#EXT-X-MAP:URI=\"{}\"", name);
+        init_in_force_ = std::move(name);
+      }
+    }
+    use_keys(key_lines(slot.decoding->keys, slot.source));
+  }
+
+  void use_keys(std::string lines) {
+    const std::string skipped = std::exchange(skipped_keys_, {});
+    if (lines == keys_in_force_ && skipped.empty()) return;
+    if (lines.empty() || (policy_.has_exact_deltas() && !replace_all(lines, keys_in_force_ + skipped))) {
+      line("#EXT-X-KEY:METHOD=NONE");
+    }
+    text_ += lines;
+    keys_in_force_ = std::move(lines);
+  }
+
+  const Event& event_;
+  const View& view_;
+  const Number next_;
+  const Policy policy_;
+  std::string text_;
+  std::string skipped_keys_;  // Until the first entry has stated its own.
+  std::string init_in_force_;
+  std::string keys_in_force_;
+};
+
+}  // namespace
+
+std::optional<PlaylistVersion> playlist_version(const Event& event, const View& view) {
+  if (view.track >= event.tracks.size()) return std::nullopt;
+  return PlaylistVersion{next_listed(event, view), event.ended.has_value()};
+}
+
+Number first_listed(const Event& event, const View& view) {
+  const auto first_before = [&](Number next) {
+    return start_of_span(event, view, next, listed_policy(event, view.track, next).listed_span(view.rewind));
+  };
+  const Number next = next_listed(event, view);
+  // A higher target duration may ask for a longer playlist, but what has slid out does not come back.
+  const Number raised_from = event.tracks[view.track]->raised_from;
+  const Number first = std::max(first_before(next), next > raised_from ? first_before(raised_from) : 0);
+  return event.policy.format >= 4 ? with_unlisted_gaps(event, view, first, next) : first;
+}
+
+const Slot& listed_slot(const Event& event, const View& view, Number number) {
+  return event.tracks[event.lowered(view.site, view.track, number)]->at(number);
+}
+
+std::string write_media_playlist(const Event& event, const View& view, bool delta_update) {
+  return MediaWriter(event, view).write(delta_update);
+}
+
+}  // namespace tidewave::manifest

@@ -1,0 +1,70 @@
+// Writes viewers' playlists. Each is a pure function of the timeline, so all edges give the same text.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "timeline/event.h"
+
+namespace tidewave::manifest {
+
+using timeline::Event;
+using timeline::Master;
+using timeline::Number;
+using timeline::Slot;
+using timeline::TrackId;
+
+// One media playlist of an event.
+struct View {
+  TrackId track = 0;
+  std::string_view site;        // Where the session began. Empty: it is never lowered.
+  bool rewind = false;          // List the rewind window instead of the live one.
+  bool keeps_its_init = false;  // The player decodes all segments with the first init segment that it got.
+  bool skips_gaps = false;      // The player gives a gap no time, so its sound and pictures would part.
+  bool ahead = false;           // For caches, and no player: what it will list once every slot is released.
+};
+
+// How far a playlist has come. It never falls as the timeline grows, and equal versions have equal text.
+struct PlaylistVersion {
+  Number next = 0;  // One past the last number listed.
+  bool ended = false;
+
+  auto operator<=>(const PlaylistVersion&) const = default;
+};
+
+// None if the event has no such track.
+std::optional<PlaylistVersion> playlist_version(const Event& event, const View& view);
+
+// The first number listed. The track must exist.
+Number first_listed(const Event& event, const View& view);
+
+// The slot whose bytes the playlist lists at `number`, after lowering and stand-ins: a segment or a gap.
+const Slot& listed_slot(const Event& event, const View& view, Number number);
+
+// The track must exist. A delta update leaves out what a player with a recent copy already has.
+std::string write_media_playlist(const Event& event, const View& view, bool delta_update = false);
+
+// One way to reach the media playlists. Several make redundant variants.
+struct Pathway {
+  std::string id;  // For content steering. May be empty.
+  // The URI of a track's playlist is <before><track><after>.
+  std::string before;
+  std::string after = ".m3u8";
+};
+
+struct Offer {
+  std::vector<Pathway> pathways;
+  // Leaves out higher variants, but never a family's lowest. Zero: no limit.
+  std::uint64_t max_bandwidth = 0;
+  std::string steering_uri;  // Empty: no content steering.
+};
+
+// The event's master, with the highest BANDWIDTH and codec profiles of what its playlists still list.
+std::shared_ptr<const Master> offered_master(const Event& event, bool rewind);
+
+std::string write_master_playlist(const Master& master, const Offer& offer);
+
+}  // namespace tidewave::manifest

@@ -1,0 +1,276 @@
+#include "net/client/client.h"
+
+#include <cassert>
+#include <utility>
+
+#include "net/client/client_reply.h"
+#include "net/client/client_socket.h"
+#include "net/io/loop.h"
+
+namespace tidewave::net {
+namespace {
+
+using Kind = ClientFailure::Kind;
+using Socket = ClientSocket::Socket;
+
+// A connection does this many reads or writes, and then lets the others have a turn.
+constexpr int kTransfersPerTurn = 32;
+constexpr std::size_t kPacedReadsPerSecond = 4;
+constexpr std::size_t kSmallBody = 8 << 10;
+// The read rate limit does not apply to a head, whose progress is not reported. It is read in small steps, to
+// take little of the body.
+constexpr std::size_t kPacedHeadRead = 256;
+
+// Shared by the connections of a thread, as each hands on or keeps what it has read before the next reads.
+std::span<char> read_buffer() {
+  thread_local std::vector<char> buffer(128 << 10);
+  return buffer;
+}
+
+std::string host_line(const Address& to) {
+  const bool is_ipv6 = to.host.find(':') != std::string::npos;
+  return fmt::format("Host: {}:{}\r\n", is_ipv6 ? "[" + to.host + "]" : to.host, to.port);
+}
+
+std::string write_head(const ClientRequest& request, std::string_view host_line) {
+  std::string head;
+  head.reserve(request.target.size() + host_line.size() + request.headers.size() + 64);
+  head.append(to_string(request.method)).append(" ").append(request.target).append(" HTTP/1.1\r\n");
+  head.append(host_line).append(request.headers);
+  if (!request.body.empty() || request.method == http::Method::kPut ||
+      request.method == http::Method::kPost) {
+    head += fmt::format("Content-Length: {}\r\n", request.body.size());
+  }
+  return std::move(head.append("\r\n"));
+}
+
+}  // namespace
+
+// The connection itself. Pending handlers share it, so that a callback may destroy the ClientConnection.
+// Once connected it always waits to read, which is how it learns that the server has closed an idle
+// connection.
+class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchanger> {
+ public:
+  Exchanger(Loop& loop, const Address& to)
+      : loop_(loop), socket_(loop.context()), host_line_(host_line(to)) {}
+
+  void connect(const Address& to, const ClientOptions& options) {
+    socket_.connect(to, options, [self = shared_from_this()](tl::expected<void, ClientFailure> result) {
+      if (result) {
+        self->connected_ = true;
+        self->write();
+        self->await_input();
+      } else {
+        self->fail(result.error());
+      }
+      if (self->on_connected_) std::exchange(self->on_connected_, {})(result);
+    });
+  }
+
+  void send(const ClientRequest& request, ReplyReader& reader) {
+    assert(!reader_);
+    reader_ = &reader;
+    if (closed_) {
+      return loop_.post([self = shared_from_this()] { self->fail(self->failure_); });
+    }
+    method_ = request.method;
+    parser_.emplace(method_);
+    reply_begun_ = false;
+    pace_ = request.read_bytes_per_second;
+    unsent_head_ = write_head(request, host_line_);
+    unsent_body_ = request.body;
+    // Under TLS each would be a record and a packet of its own, and wake the server twice.
+    if (unsent_body_.size() <= kSmallBody) unsent_head_ += std::exchange(unsent_body_, {}).view();
+    if (connected_) write();
+  }
+
+  void send(Call call, Done done) {
+    const Call request = {call.method, std::move(call.target), std::move(call.headers), std::move(call.body)};
+    keeper_ = std::make_shared<ReplyKeeper>(std::move(call), std::move(done), [this](std::string why) {
+      fail({Kind::kBroken, std::move(why)});
+    });
+    send({request.method, request.target, request.headers, request.body}, *keeper_);
+  }
+
+  void abandon() {
+    on_connected_ = nullptr;
+    reader_ = nullptr;
+    keeper_.reset();
+    close();
+  }
+
+  void when_connected(Connected connected) { on_connected_ = std::move(connected); }
+  bool shaking_hands() const { return !connected_ && socket_.has_tls(); }
+  void keep_probing(Duration limit) { socket_.keep_probing(limit); }
+  bool is_unheard() { return socket_.is_unheard(); }
+  bool usable() const { return !closed_; }
+
+ private:
+  bool sent_all() const { return unsent_head_.empty() && unsent_body_.empty(); }
+
+  // An error is left for the reading side to find, as the server may have answered before it closed.
+  void write() {
+    for (int turn = 0; turn < kTransfersPerTurn && !sent_all(); ++turn) {
+      const ClientSocket::Transfer sent = socket_.write(unsent_head_, unsent_body_.view());
+      if (!sent.error.empty()) return;
+      if (sent.bytes == 0) break;
+      const std::size_t of_head = std::min(sent.bytes, unsent_head_.size());
+      unsent_head_.erase(0, of_head);
+      unsent_body_ = unsent_body_.slice(sent.bytes - of_head);
+    }
+    if (sent_all()) {
+      unsent_head_.shrink_to_fit();
+      unsent_body_ = {};
+      return;
+    }
+    socket_.wait(Socket::wait_write, [self = shared_from_this()](boost::system::error_code) {
+      if (!self->closed_) self->write();
+    });
+  }
+
+  void await_input() {
+    if (socket_.holds_input()) {
+      loop_.post([self = shared_from_this()] { self->read(); });
+    } else {
+      await_socket();
+    }
+  }
+
+  void await_socket() {
+    socket_.wait(Socket::wait_read, [self = shared_from_this()](boost::system::error_code) { self->read(); });
+  }
+
+  void read() {
+    for (int turn = 0; turn < kTransfersPerTurn && !closed_; ++turn) {
+      const std::span<char> buffer = read_buffer().first(std::min(read_buffer().size(), read_limit()));
+      const ClientSocket::Transfer got = socket_.read(buffer);
+      if (!got.error.empty()) return on_read_error(got);
+      if (got.bytes == 0) return await_socket();
+      const bool paced = pacing_body();
+      take({buffer.data(), got.bytes});
+      if (paced && pacing_body() && !closed_) return rest_after(got.bytes);
+      if (got.bytes < buffer.size() && !socket_.holds_input()) break;
+    }
+    if (!closed_) await_input();
+  }
+
+  bool pacing_body() const { return pace_ > 0 && reader_ && parser_ && parser_->is_header_done(); }
+
+  std::size_t read_limit() const {
+    if (pace_ == 0) return SIZE_MAX;
+    return pacing_body() ? std::max<std::size_t>(1, pace_ / kPacedReadsPerSecond) : kPacedHeadRead;
+  }
+
+  void rest_after(std::size_t bytes) {
+    const Duration rest = from_seconds(static_cast<double>(bytes) / static_cast<double>(pace_));
+    rest_ = loop_.after(rest, [this] { shared_from_this()->read(); });
+  }
+
+  void take(std::string_view input) {
+    if (!reader_ || !parser_) return fail({Kind::kStale, "the server sent bytes that were not asked for"});
+    reply_begun_ = true;
+    const std::shared_ptr<ReplyKeeper> alive = keeper_;
+    std::string joined;
+    if (!unparsed_.empty()) {
+      joined = std::move(unparsed_.append(input));
+      input = joined;
+    }
+    while (!input.empty()) {
+      const Result<bool> advanced = parser_->advance(input, *reader_);
+      if (closed_) return;
+      if (!advanced) return fail({Kind::kBroken, advanced.error().message});
+      if (!*advanced) break;
+      if (!parser_->is_done()) continue;
+      if (!parser_->is_interim()) return complete(input.empty() && parser_->keep_alive() && sent_all());
+      parser_.emplace(method_);
+    }
+    unparsed_ = input;
+  }
+
+  void on_read_error(const ClientSocket::Transfer& got) {
+    const bool ends_reply = reader_ && parser_ && parser_->is_header_done() && parser_->need_eof();
+    if (got.closed && ends_reply) return complete(false);
+    const bool stale = !reader_ || (reused_ && !reply_begun_);
+    fail({stale ? Kind::kStale : Kind::kBroken, got.error});
+  }
+
+  void complete(bool reusable) {
+    reused_ = true;
+    unparsed_.clear();
+    if (!reusable) close();
+    const std::shared_ptr<ReplyKeeper> alive = std::move(keeper_);
+    std::exchange(reader_, nullptr)->on_complete();
+  }
+
+  void fail(ClientFailure failure) {
+    close();
+    failure_ = failure;
+    const std::shared_ptr<ReplyKeeper> alive = std::move(keeper_);
+    if (reader_) std::exchange(reader_, nullptr)->on_failure(failure);
+  }
+
+  void close() {
+    closed_ = true;
+    rest_.reset();
+    socket_.close();
+  }
+
+  Loop& loop_;
+  ClientSocket socket_;
+  std::string host_line_;
+  Connected on_connected_;
+  bool connected_ = false;
+  bool closed_ = false;
+  bool reused_ = false;
+  ClientFailure failure_{Kind::kStale, "closed"};  // What a request gets once `closed_`.
+
+  ReplyReader* reader_ = nullptr;  // Set while an exchange is in progress.
+  std::shared_ptr<ReplyKeeper> keeper_;
+  http::Method method_ = http::Method::kGet;
+  bool reply_begun_ = false;
+  std::string unsent_head_;
+  Bytes unsent_body_;
+  std::optional<ReplyParser> parser_;
+  std::string unparsed_;
+  std::size_t pace_ = 0;
+  Handle rest_;
+};
+
+ClientConnection::ClientConnection(Loop& loop, const Address& to, const ClientOptions& options)
+    : exchanger_(std::make_shared<Exchanger>(loop, to)) {
+  exchanger_->connect(to, options);
+}
+
+ClientConnection::~ClientConnection() {
+  exchanger_->abandon();
+}
+
+void ClientConnection::send(const ClientRequest& request, ReplyReader& reader) {
+  exchanger_->send(request, reader);
+}
+
+void ClientConnection::send(Call call, Done done) {
+  exchanger_->send(std::move(call), std::move(done));
+}
+
+void ClientConnection::when_connected(Connected connected) {
+  exchanger_->when_connected(std::move(connected));
+}
+
+bool ClientConnection::shaking_hands() const {
+  return exchanger_->shaking_hands();
+}
+
+void ClientConnection::keep_probing(Duration limit) {
+  exchanger_->keep_probing(limit);
+}
+
+bool ClientConnection::is_unheard() const {
+  return exchanger_->is_unheard();
+}
+
+bool ClientConnection::usable() const {
+  return exchanger_->usable();
+}
+
+}  // namespace tidewave::net

@@ -1,0 +1,62 @@
+// Parses one HTTP/1.1 reply from bytes as they come, and hands its parts to a ReplyReader.
+#pragma once
+
+#include <boost/beast/http/basic_parser.hpp>
+
+#include "net/client/client.h"
+
+namespace tidewave::net {
+
+class ReplyParser final : public boost::beast::http::basic_parser<false> {
+ public:
+  explicit ReplyParser(http::Method method);
+
+  // Parses the head or one piece of the body from the front of `input`, and removes it. Returns false if it
+  // needs more input first. The reader is called last, so it may do anything.
+  Result<bool> advance(std::string_view& input, ReplyReader& reader);
+
+  // A 1xx, which the reader is not told of. Another reply follows it.
+  bool is_interim() const { return status_ / 100 == 1; }
+
+ private:
+  using Text = boost::beast::string_view;
+  using ErrorCode = boost::beast::error_code;
+
+  void on_response_impl(int status, Text, int, ErrorCode&) override { status_ = status; }
+  std::size_t on_body_impl(Text piece, ErrorCode&) override;
+  std::size_t on_chunk_body_impl(std::uint64_t, Text piece, ErrorCode& error) override {
+    return on_body_impl(piece, error);
+  }
+  void on_request_impl(boost::beast::http::verb, Text, Text, int, ErrorCode&) override {}
+  void on_field_impl(boost::beast::http::field, Text, Text, ErrorCode&) override {}
+  void on_header_impl(ErrorCode&) override {}
+  void on_body_init_impl(const boost::optional<std::uint64_t>&, ErrorCode&) override {}
+  void on_chunk_header_impl(std::uint64_t, Text, ErrorCode&) override {}
+  void on_finish_impl(ErrorCode&) override {}
+
+  int status_ = 0;
+  std::string_view piece_;
+};
+
+// Keeps a whole reply for ClientConnection::Done.
+class ReplyKeeper final : public ReplyReader {
+ public:
+  // `abort` is asked to fail the exchange if the reply is too long.
+  ReplyKeeper(Call call, ClientConnection::Done done, std::function<void(std::string)> abort);
+
+  void on_head(const ReplyHead& head) override;
+  void on_body(std::string_view piece) override;
+  void on_complete() override;
+  void on_failure(const ClientFailure& failure) override;
+
+ private:
+  void report_progress(std::uint64_t size);
+
+  Call call_;
+  ClientConnection::Done done_;
+  std::function<void(std::string)> abort_;
+  http::Response response_;
+  std::string body_;
+};
+
+}  // namespace tidewave::net

@@ -1,0 +1,65 @@
+// The bytes of one outgoing connection, plain or TLS. Reads and writes never block and use no buffer of ours.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "net/client/client.h"
+#include "net/tls/tls.h"
+
+namespace tidewave::net {
+
+class ClientSocket {
+ public:
+  using Tcp = boost::asio::ip::tcp;
+  using Socket = boost::asio::basic_stream_socket<Tcp, boost::asio::io_context::executor_type>;
+  using Connected = std::function<void(tl::expected<void, ClientFailure>)>;
+
+  struct Transfer {
+    std::size_t bytes = 0;  // 0 if it would block, or has failed.
+    bool closed = false;    // By the other side, in good order.
+    std::string error;      // Also set if `closed`.
+  };
+
+  explicit ClientSocket(boost::asio::io_context& context) : socket_(context.get_executor()) {}
+
+  // Connects and shakes hands. `done` must keep this object alive, and is not called after close().
+  void connect(const Address& to, const ClientOptions& options, Connected done);
+  void close();
+  // From now on the kernel probes the other machine in each second of silence, and gives up after `limit`.
+  void keep_probing(Duration limit);
+  // Whether the other machine has let two of TCP's timeouts in a row pass without acknowledging anything.
+  bool is_unheard();
+
+  Transfer read(std::span<char> into);
+  // After a transfer of 0 bytes, the next must begin with the same bytes.
+  Transfer write(std::string_view first, std::string_view second);
+  // Whether read() may have more, though the socket does not.
+  bool holds_input() const;
+  bool has_tls() const { return ssl_ != nullptr; }
+
+  template <class Handler>
+  void wait(Socket::wait_type ready_for, Handler handler) {
+    socket_.async_wait(ready_for, std::move(handler));
+  }
+
+ private:
+  struct Attempt;
+
+  void try_next_address(std::shared_ptr<Attempt> attempt);
+  boost::system::error_code open(const Tcp::endpoint& to, const ClientOptions& options);
+  void begin_tls(std::shared_ptr<Attempt> attempt);
+  void shake_hands(std::shared_ptr<Attempt> attempt);
+  Transfer tls_transfer(int result) const;
+
+  Socket socket_;
+  Ssl ssl_;
+  TlsTicket* ticket_ = nullptr;
+  bool closed_ = false;
+};
+
+}  // namespace tidewave::net

@@ -1,0 +1,331 @@
+#include "net/http/connection.h"
+
+#include <sys/epoll.h>
+
+#include "net/http/first_bytes.h"
+#include "net/http/forwarding.h"
+
+namespace tidewave::net {
+namespace {
+
+// Reads or pipelined requests before other connections get their turn.
+constexpr int kStepsPerTurn = 8;
+// A stranger's turn ends after this, and beyond twice as much in all it is costly. A request takes a tenth.
+constexpr Duration kStrangersTurn = 1ms;
+// It may go on using this part of the time.
+constexpr int kStrangersPart = 1000;
+// Closing over unread input sends a reset, which can destroy the last reply. So the client gets to close
+// first.
+constexpr Duration kLingerTime = 2s;
+constexpr std::size_t kSmallReply = 1200;
+// Players come back every segment, so this spares them.
+constexpr Duration kCrowdedPatience = 4s;
+// A connection's own objects.
+constexpr std::size_t kBaseMemory = 1 << 10;
+// A dozen open requests, with the state of TLS and HTTP/2.
+constexpr std::size_t kPlayerRequestMemory = 40 << 10;
+// Longer than a player's reload, and than a few retransmissions.
+constexpr Duration kLagOfStall = 3s;
+
+}  // namespace
+
+Connection::Connection(Owner& owner, Service& service, Socket socket, const IpAddress& peer)
+    : owner_(owner),
+      service_(service),
+      socket_(std::move(socket)),
+      peer_(peer),
+      awaits_proxy_header_(service.options.proxy_protocol_from.contains(peer)),
+      unsent_is_limited_(service.options.limits.unsent_in_kernel != 0) {
+  if (service.options.tls) {
+    stream_ = make_tls_stream(*service.options.tls, service.stats);
+  } else {
+    stream_ = make_plain_stream();
+    protocol_ = make_http1(service, *this);
+  }
+}
+
+Connection::~Connection() {
+  if (protocol_) protocol_->detach();
+  if (!output_ended_) stream_->say_goodbye(socket_);
+}
+
+void Connection::note_events(std::uint32_t epoll_events) {
+  hung_up_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  readable_ |= hung_up_ || (epoll_events & EPOLLIN) != 0;
+  writable_ |= (epoll_events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
+}
+
+// The header stays in the socket until it is whole, and nothing beyond it is read.
+bool Connection::take_proxy_header() {
+  std::array<char, ProxyHeader::kLargest> buffer;
+  const Result<ProxyHeader> header = read_proxy_header(peek(socket_, buffer));
+  if (!header) {
+    ++service_.stats.refused;
+    if (service_.options.on_refusal) service_.options.on_refusal(400, header.error().message);
+    return false;
+  }
+  if (header->size == 0) return !hung_up_;
+  socket_.receive(std::span(buffer).first(header->size));
+  peer_ = header->client.value_or(peer_);
+  awaits_proxy_header_ = false;
+  return true;
+}
+
+void Connection::wake() {
+  if (!advancing_) owner_.schedule(*this);
+}
+
+void Connection::limit_output(std::optional<std::size_t> bytes) {
+  output_limit_ = bytes;
+  if (bytes != 0) wake();
+}
+
+http::SocketCounters Connection::socket_counters() const {
+  http::SocketCounters counters = socket_.counters();
+  counters.backlog += unsent();
+  return counters;
+}
+
+void Connection::wind_down(Unanswered unanswered) {
+  drop_unanswered_ = unanswered == Unanswered::kDrop;
+  if (handshaking() || (!advancing_ && current_phase() == Phase::kIdle)) input_ended_ = true;
+  if (protocol_) protocol_->wind_down();
+  owner_.schedule(*this);
+}
+
+bool Connection::advance() {
+  if (awaits_proxy_header_) return false;  // It has been told to wind down.
+  // A client that gave up in the queue can never finish, and work for it would only lengthen the queue.
+  if (handshaking() && hung_up_ && !handshake_begun_) return false;
+  advancing_ = true;
+  kernel_is_clear_ = false;
+  const std::uint64_t requests_before = service_.stats.requests;
+  const bool was_handshaking = handshaking();
+  const Instant began = is_stranger() ? service_.clock.now() : Instant();
+  Duration used{};
+  bool moved = true;
+  for (int step = 0; moved && step < kStepsPerTurn && used < kStrangersTurn; ++step) {
+    moved = offer_held_input();
+    moved |= read();
+    moved |= write();
+    used = is_stranger() ? service_.clock.now() - began : Duration();
+  }
+  if (!was_handshaking) spent_ += used;
+  has_asked_ |= service_.stats.requests != requests_before || (protocol_ && protocol_->uploads());
+  advancing_ = false;
+  if (!moved) return settle();
+  owner_.schedule(*this);
+  return true;
+}
+
+bool Connection::is_stranger() const {
+  const ServerOptions& options = service_.options;
+  if (!options.faces_strangers) return false;
+  if (protocol_ && (protocol_->favoured || (options.screens_uploads && protocol_->uploads()))) return false;
+  return !options.trusted_proxies.contains(peer_);
+}
+
+bool Connection::is_costly() const {
+  return spent_ > 2 * kStrangersTurn && is_stranger();
+}
+
+// Reads ahead of the protocol by up to a whole request. A packager that pipelines and never reads its replies
+// resets the connection when it closes, and with that goes whatever it had not been able to send. A body can
+// be hundreds of megabytes, so a stranger gets room for a head only.
+std::size_t Connection::read_ahead() const {
+  const ServerLimits& limits = service_.options.limits;
+  return limits.head_size + (protocol_ && protocol_->uploads() ? limits.body_size : 0);
+}
+
+bool Connection::read() {
+  if (!readable_ || input_ended_ || held_.size() > read_ahead()) return false;
+  Stream::Received received = stream_->receive(socket_);
+  readable_ = received.more || hung_up_;
+  input_ended_ = received.ended;
+  if (handshaking()) {
+    handshake_begun_ = true;
+    if (stream_->handshaking()) return true;
+    protocol_ = stream_->chose_http2() ? make_http2(service_, *this) : make_http1(service_, *this);
+  }
+  if (held_.empty()) received.data.remove_prefix(offer(received.data));
+  held_.append(received.data);
+  return true;
+}
+
+bool Connection::offer_held_input() {
+  if (held_.empty()) return false;
+  const std::size_t taken = offer(held_.view());
+  held_.consume(taken);
+  return taken > 0;
+}
+
+// A client that does not take its replies gets no further ones.
+std::size_t Connection::offer(std::string_view input) {
+  if (protocol_->phase() == Phase::kClose) return input.size();
+  return input.empty() || unsent() > 0 ? 0 : protocol_->receive(input);
+}
+
+bool Connection::write() {
+  SendQueue nothing;
+  SendQueue& queue = protocol_ ? protocol_->output() : nothing;
+  if (protocol_ && queue.empty()) protocol_->produce();
+  const std::size_t queued = queue.size();
+  const std::size_t before = unsent();
+  if (before == 0 || !(writable_ || output_ended_)) return false;
+
+  if (!output_ended_) {
+    if (unsent_is_limited_ && blocked_) trust_quick_reader();
+    // A connection's last reply then shares a packet with its end.
+    if (before <= kSmallReply && !output_limit_ && protocol_ && protocol_->phase() == Phase::kClose)
+      socket_.cork(true);
+    const Stream::Sent sent = output_limit_ ? send_within_limit(queue) : stream_->send(socket_, queue);
+    service_.stats.bytes_sent += queued - queue.size();
+    sent_since_ += static_cast<std::int64_t>(queued - queue.size());
+    if (std::exchange(blocked_, sent == Stream::Sent::kBlocked) && unsent() < before) restart_wait();
+    writable_ = sent == Stream::Sent::kAll;
+    output_ended_ = sent == Stream::Sent::kBroken;
+  }
+  // Requests that came whole are still delivered when their replies have nowhere to go.
+  if (output_ended_) queue.consume(queue.size());
+  return unsent() < before;
+}
+
+// Small writes cost more, so the limit is lifted once the client has taken it several times over in a second.
+void Connection::trust_quick_reader() {
+  const http::SocketCounters counters = socket_.counters();
+  const double seconds = std::max(1.0, to_seconds(counters.sending));
+  const auto enough = static_cast<double>(4 * service_.options.limits.unsent_in_kernel);
+  if (static_cast<double>(counters.acknowledged) < enough * seconds) return;
+  socket_.limit_unsent(0);
+  unsent_is_limited_ = false;
+}
+
+Stream::Sent Connection::send_within_limit(SendQueue& queue) {
+  SendQueue part;
+  std::array<std::string_view, Socket::kMostPieces> places;
+  for (const std::string_view piece : queue.peek(places, *output_limit_)) part.push(Bytes(nullptr, piece));
+  const std::size_t offered = part.size();
+  const Stream::Sent sent = stream_->send(socket_, part);
+  queue.consume(offered - part.size());
+  *output_limit_ -= offered - part.size();
+  return sent;
+}
+
+std::size_t Connection::unsent() const {
+  return (protocol_ ? protocol_->output().size() : 0) + (output_ended_ ? 0 : stream_->unsent());
+}
+
+Phase Connection::current_phase() const {
+  if (handshaking()) return Phase::kHead;
+  if (unsent() > 0) return Phase::kSend;
+  const Phase phase = protocol_->phase();
+  return phase == Phase::kIdle && !held_.empty() ? Phase::kHead : phase;
+}
+
+// Nothing more can be done for now.
+bool Connection::settle() {
+  const Phase previous = std::exchange(phase_, current_phase());
+  if ((protocol_ && protocol_->take_progress()) || phase_ != previous) restart_wait();
+  if (phase_ == Phase::kClose && !output_ended_) {
+    output_ended_ = true;
+    stream_->say_goodbye(socket_);
+    socket_.close_output();
+  }
+  if (phase_ == Phase::kAnswer && drop_unanswered_) return false;
+  if (!input_ended_) return true;
+  if (phase_ == Phase::kAnswer) return !held_.empty() || protocol_->answer_outlasts_input();
+  return phase_ == Phase::kSend && unsent() > 0;
+}
+
+void Connection::restart_wait() {
+  waited_ = {};
+  last_undelivered_ = SIZE_MAX;
+}
+
+Duration Connection::patience() const {
+  const ServerLimits& limits = service_.options.limits;
+  const Duration cap = service_.crowded ? kCrowdedPatience : Duration::max();
+  switch (phase_) {
+    case Phase::kIdle:
+      return std::min(limits.idle_time, cap);
+    case Phase::kHead:
+      return std::min(limits.head_time, cap);
+    case Phase::kBody:
+      return std::min(limits.body_silence, cap);
+    case Phase::kAnswer:
+      return limits.answer_time;
+    case Phase::kSend:
+      return limits.send_silence;
+    case Phase::kClose:
+      break;
+  }
+  return kLingerTime;
+}
+
+Footprint Connection::footprint() const {
+  const Footprint own = Footprint{kBaseMemory + held_.memory(), kernel_memory_} + stream_->footprint();
+  return protocol_ ? own + protocol_->footprint() + Footprint{0, protocol_->output().memory()} : own;
+}
+
+// A body and the input read ahead of it may each have doubled their buffer.
+bool Connection::is_over_its_limit(const Footprint& footprint) const {
+  const ServerLimits& limits = service_.options.limits;
+  return footprint.requests > limits.request_memory + 4 * limits.body_size;
+}
+
+bool Connection::is_playing(const Footprint& footprint) const {
+  return protocol_ && protocol_->favoured &&
+         (footprint.requests <= kPlayerRequestMemory || service_.options.trusted_proxies.contains(peer_)) &&
+         lagging_for_ < kLagOfStall;
+}
+
+bool Connection::makes_progress() const {
+  if (handshaking() || stuck_for() >= kLagOfStall) return false;
+  const Phase phase = current_phase();
+  return phase == Phase::kBody ? protocol_->uploads() : phase != Phase::kHead;
+}
+
+// A useful pace would deliver what it holds within `send_silence`. The kernel is asked only about a
+// connection that has replies in hand, or has been quiet for longer than a player is.
+void Connection::measure_pace(Duration elapsed) {
+  kernel_memory_ = 0;
+  const std::size_t replies = phase_ == Phase::kIdle ? 0 : footprint().replies;
+  const bool is_suspect = replies > 0 || lagging_for_ > 0s || (waited_ >= kLagOfStall && !kernel_is_clear_);
+  if (!is_suspect || output_limit_) {
+    lagging_for_ = {};
+    sent_since_ = 0;
+    return;
+  }
+  const auto undelivered = static_cast<std::int64_t>(socket_.undelivered());
+  const auto owed = static_cast<double>(replies) + static_cast<double>(undelivered);
+  lagging_for_ += elapsed;
+  const double due = owed * to_seconds(lagging_for_) / to_seconds(service_.options.limits.send_silence);
+  if (static_cast<double>(sent_since_ - undelivered) >= due) {
+    lagging_for_ = {};
+    sent_since_ = undelivered;
+  }
+  kernel_is_clear_ = undelivered == 0;
+  if (lagging_for_ >= kLagOfStall) kernel_memory_ = socket_.kernel_memory();
+}
+
+bool Connection::age(Duration elapsed) {
+  if (protocol_ && protocol_->take_progress()) restart_wait();
+  spent_ -= std::min(spent_, elapsed / kStrangersPart);
+  measure_pace(elapsed);
+  const bool within_limit = waited_ < patience();
+  waited_ += elapsed;
+  if (within_limit) return true;
+
+  // A slow reader can take minutes to make room in the socket, so only the kernel sees its progress.
+  const std::size_t undelivered = socket_.undelivered();
+  if (undelivered > 0 && phase_ != Phase::kHead &&
+      undelivered < std::exchange(last_undelivered_, undelivered)) {
+    waited_ = {};
+    return true;
+  }
+  if (undelivered > 0) socket_.discard_on_close();
+  if (phase_ != Phase::kClose) ++service_.stats.timeouts;
+  return false;
+}
+
+}  // namespace tidewave::net

@@ -1,0 +1,183 @@
+// HTTP/1.1: one request at a time. Pipelined ones wait in the connection's input.
+#include <fmt/compile.h>
+
+#include <boost/beast/http/status.hpp>
+#include <optional>
+
+#include "net/http/protocol.h"
+#include "net/http/request_parser.h"
+
+namespace tidewave::net {
+namespace {
+
+using namespace std::string_view_literals;
+
+class Http1 final : public Protocol {
+ public:
+  using Protocol::Protocol;
+
+  std::size_t receive(std::string_view input) override {
+    if (upload_) return receive_body(input);
+    return exchange_ || closing_ ? 0 : receive_head(input);
+  }
+
+  void reply(std::uint64_t ticket, http::Response response) override {
+    if (wants(ticket)) write(std::move(response));
+  }
+  bool wants(std::uint64_t ticket) const override { return attached() && exchange_ && ticket == ticket_; }
+  bool keep(std::uint64_t ticket, const std::shared_ptr<void>& state) override {
+    if (!exchange_ || !wants(ticket)) return false;
+    exchange_->parked = state;
+    return true;
+  }
+
+  void wind_down() override { closing_ = true; }
+
+  Phase phase() const override {
+    if (upload_) return Phase::kBody;
+    if (exchange_) return Phase::kAnswer;
+    if (closing_) return Phase::kClose;
+    return ticket_ == 0 ? Phase::kHead : Phase::kIdle;
+  }
+
+  bool answer_outlasts_input() const override { return exchange_ && exchange_->method != http::Method::kGet; }
+  bool uploads() const override { return uploads_; }
+
+  Footprint footprint() const override {
+    return {(exchange_ ? exchange_->memory() + head_size_ : 0) +
+            (upload_ ? sizeof(Upload) + upload_->head.size() + upload_->parser.body_memory() : 0)};
+  }
+
+ private:
+  void release() override {
+    exchange_.reset();
+    upload_.reset();
+  }
+
+  // A request whose body is arriving.
+  struct Upload {
+    Upload(std::string_view text, const ServerLimits& limits) : head(text), parser(limits) {
+      parser.read_head(head);
+    }
+
+    std::string head;
+    RequestParser parser;
+    bool answered = false;
+  };
+
+  static http::Request request_of(RequestParser& parser) {
+    http::Request request{method_named(parser.method()), parser.target(), parser.headers()};
+    request.is_http10 = parser.is_http10();
+    if (std::string body = parser.take_body(); !body.empty()) request.body = Bytes(std::move(body));
+    return request;
+  }
+
+  std::size_t receive_head(std::string_view input) {
+    if (input.starts_with("\r\n")) return 2;  // Some clients end a body with a blank line.
+    if (input == "\r") return 0;
+    RequestParser parser(service().options.limits);
+    const RequestParser::Taken taken = parser.read_head(input);
+    if (!taken) return refuse(taken.error(), method_named(parser.method()));
+    if (*taken == 0) return 0;
+    head_size_ = *taken;
+    if (parser.is_done()) {
+      deliver(parser);
+    } else {
+      begin_upload(input.substr(0, *taken));
+    }
+    return *taken;
+  }
+
+  void begin_upload(std::string_view head) {
+    note_progress();
+    upload_ = std::make_unique<Upload>(head, service().options.limits);
+    RequestParser& parser = upload_->parser;
+    http::Request request = request_of(parser);
+    std::optional<http::Response> refusal = service().handler.screen(request);
+    if (!refusal) {
+      uploads_ = true;
+      if (parser.expects_continue()) output().push(Bytes(nullptr, "HTTP/1.1 100 Continue\r\n\r\n"));
+      return;
+    }
+    // A body that is on its way is skipped, so that the requests behind it are not lost. One that awaits
+    // our word may or may not come, so nothing can follow it.
+    begin(parser, request);
+    upload_->answered = true;
+    parser.discard_body();
+    if (parser.expects_continue()) {
+      closing_ = true;
+      upload_.reset();
+    }
+    write(std::move(*refusal));
+  }
+
+  std::size_t receive_body(std::string_view input) {
+    const RequestParser::Taken taken = upload_->parser.read_body(input);
+    if (taken && *taken > 0) note_progress();
+    if (taken && !upload_->parser.is_done()) return *taken;
+    const std::unique_ptr<Upload> upload = std::move(upload_);
+    if (upload->answered) {
+      closing_ |= !taken;
+    } else if (taken) {
+      deliver(upload->parser);
+    } else {
+      refuse(taken.error(), method_named(upload->parser.method()));
+    }
+    return taken.value_or(0);
+  }
+
+  void begin(const RequestParser& parser, http::Request& request) {
+    exchange_ = begin_exchange(request);
+    ++ticket_;
+    closing_ |= !parser.keep_alive();
+    http10_ = parser.is_http10();
+  }
+
+  void deliver(RequestParser& parser) {
+    http::Request request = request_of(parser);
+    begin(parser, request);
+    service().handler.handle(request, http::Responder(shared_from_this(), ticket_));
+  }
+
+  // Where the next request begins is unknown, so this ends the connection. Gives the bytes taken.
+  std::size_t refuse(const Refusal& refusal, http::Method method) {
+    exchange_ = Exchange{.method = method};
+    closing_ = true;
+    write(reply_to(refusal));
+    return 0;
+  }
+
+  void write(http::Response response) {
+    const bool says_close = asks_to_close(response);
+    closing_ |= says_close;
+    const auto reason = boost::beast::http::obsolete_reason(boost::beast::http::status(response.status));
+    fmt::memory_buffer head;
+    fmt::format_to(fmt::appender(head), FMT_COMPILE("HTTP/1.1 {} {}\r\nDate: {}\r\n"), response.status,
+                   std::string_view(reason), date());
+    if (has_length(response.status)) {
+      fmt::format_to(fmt::appender(head), FMT_COMPILE("Content-Length: {}\r\n"), response.body.size());
+    }
+    head.append(response.headers.view());
+    if (closing_ && !says_close) head.append("Connection: close\r\n"sv);
+    if (!closing_ && http10_) head.append("Connection: keep-alive\r\n"sv);
+    head.append("\r\n"sv);
+    output().push(Bytes(fmt::to_string(head)));
+    output().push(end_exchange(*std::exchange(exchange_, std::nullopt), response));
+  }
+
+  std::optional<Exchange> exchange_;  // The request that awaits its answer.
+  std::unique_ptr<Upload> upload_;
+  std::uint64_t ticket_ = 0;
+  std::size_t head_size_ = 0;  // Of the latest request. The handler may keep any of it until it answers.
+  bool closing_ = false;
+  bool http10_ = false;
+  bool uploads_ = false;
+};
+
+}  // namespace
+
+std::shared_ptr<Protocol> make_http1(Service& service, Protocol::Carrier& carrier) {
+  return std::make_shared<Http1>(service, carrier);
+}
+
+}  // namespace tidewave::net

@@ -1,0 +1,137 @@
+// A version of HTTP on one connection: bytes in, requests to the handler, replies out. Does no I/O.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/http.h"
+#include "net/http/server.h"
+#include "net/http/swapped_arena.h"
+#include "net/io/buffers.h"
+#include "net/io/memory_budget.h"
+
+namespace tidewave::net {
+
+// What the connections of one server have in common.
+struct Service {
+  Scheduler& clock;
+  http::Handler& handler;
+  ServerOptions options;
+  ServerStats stats;
+  bool crowded = false;  // Descriptors are running out.
+  std::shared_ptr<SwappedArena> http2_memory = std::make_shared<SwappedArena>();
+};
+
+// What a connection is waiting for, which decides how long it may wait.
+enum class Phase : std::uint8_t { kIdle, kHead, kBody, kAnswer, kSend, kClose };
+
+// A request that the server turns down without asking the handler.
+struct Refusal {
+  int status = 400;
+  std::string reason;
+
+  static Refusal head_too_large(const ServerLimits& limits);
+  static Refusal body_too_large(const ServerLimits& limits);
+};
+
+class Protocol : public http::ReplySink, public std::enable_shared_from_this<Protocol> {
+ public:
+  // The connection that carries a protocol.
+  class Carrier {
+   public:
+    virtual ~Carrier() = default;
+    // There is new output.
+    virtual void wake() = 0;
+    virtual const IpAddress& peer() const = 0;
+    virtual http::SocketCounters socket_counters() const { return {}; }
+    virtual void limit_output(std::optional<std::size_t> bytes) = 0;
+    virtual void retry_output() {}
+  };
+
+  Protocol(Service& service, Carrier& carrier) : service_(service), carrier_(&carrier) {}
+
+  // Gives how much of `input` it took. The rest must be offered again, with whatever follows it.
+  virtual std::size_t receive(std::string_view input) = 0;
+  // Adds to output() what was kept back while that was not empty.
+  virtual void produce() {}
+  // Finishes the requests in hand, and then reaches Phase::kClose.
+  virtual void wind_down() = 0;
+  // Apart from any output.
+  virtual Phase phase() const = 0;
+  // Whether the answer that is awaited is wanted even by a client that has stopped sending.
+  virtual bool answer_outlasts_input() const { return false; }
+  // Whether the handler has agreed to take a body from this client.
+  virtual bool uploads() const { return false; }
+  // Apart from output().
+  virtual Footprint footprint() const = 0;
+
+  http::SocketCounters socket_counters() const override {
+    return attached() ? carrier_->socket_counters() : http::SocketCounters{.is_closed = true};
+  }
+  void limit_output(std::optional<std::size_t> bytes) override {
+    if (attached()) carrier_->limit_output(bytes);
+  }
+  void retry_output() override {
+    if (attached()) carrier_->retry_output();
+  }
+
+  bool is_urgent() const { return is_urgent_; }
+  SendQueue& output() { return output_; }
+  // Whether a request or a body has moved on since the last call. Mere traffic does not count.
+  bool take_progress() { return std::exchange(progress_, false); }
+  // The connection is gone. Responders may keep the protocol, but it no longer touches the server.
+  void detach();
+
+ protected:
+  // What is remembered of a request until it is answered.
+  struct Exchange {
+    struct Logged {
+      IpAddress client;
+      std::string target;
+      Instant arrival;
+    };
+    http::Method method = http::Method::kGet;
+    std::unique_ptr<Logged> logged;  // Only for an access log.
+    std::shared_ptr<void> parked;    // The handler's, while the request waits.
+
+    // With an allowance for `parked`, and its place in a queue.
+    std::size_t memory() const { return 1024 + (logged ? logged->target.size() : 0); }
+  };
+
+  // Frees all that is left, which a handler's Responder would otherwise keep.
+  virtual void release() = 0;
+
+  static http::Method method_named(std::string_view name);
+  // For the Date header.
+  static std::string_view date();
+  static bool has_length(int status) { return status != 204 && status != 304; }
+
+  // Only errors are searched, which keeps the search off the common path.
+  static bool asks_to_close(const http::Response& response) {
+    return (response.status >= 400 || response.status == 302) && response.header("connection") == "close";
+  }
+
+  bool attached() const { return carrier_ != nullptr; }
+  Service& service() const { return service_; }
+  void note_progress() { progress_ = true; }
+
+  // Also fills in who the client is.
+  Exchange begin_exchange(http::Request& request);
+  // Logs the exchange, wakes the carrier, and gives the part of the body that is to be sent.
+  Bytes end_exchange(Exchange exchange, http::Response& response);
+  // Counts and reports a refusal, and gives the reply to it.
+  http::Response reply_to(const Refusal& refusal);
+
+ private:
+  Service& service_;
+  Carrier* carrier_;
+  SendQueue output_;
+  bool progress_ = false;
+  bool is_urgent_ = false;
+};
+
+std::shared_ptr<Protocol> make_http1(Service& service, Protocol::Carrier& carrier);
+std::shared_ptr<Protocol> make_http2(Service& service, Protocol::Carrier& carrier);
+
+}  // namespace tidewave::net

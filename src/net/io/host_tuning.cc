@@ -1,0 +1,40 @@
+#include "net/io/host_tuning.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/assets.h"
+#include "base/text.h"
+#include "net/io/ack_filter.h"
+
+namespace tidewave::net {
+
+std::string_view wanted_sysctls() {
+  return asset("net/60-tidewave.conf");
+}
+
+std::vector<std::string> missing_sysctls(const std::filesystem::path& proc_sys) {
+  std::vector<std::string> missing;
+  for (std::string_view lines = wanted_sysctls(); !lines.empty();) {
+    const std::string_view line = take_until(lines, '\n');
+    if (line.empty() || line.starts_with('#')) continue;
+    std::string_view wanted = line;
+    std::string file(trim(take_until(wanted, '=')));
+    wanted = trim(wanted);
+    std::ranges::replace(file, '.', '/');
+    std::string value;
+    std::ifstream(proc_sys / file) >> value;
+    const auto least = parse_number<int>(wanted);
+    if (least ? parse_number<int>(value) < least : value != wanted) missing.emplace_back(line);
+  }
+  return missing;
+}
+
+std::vector<std::string> missing_tuning() {
+  std::vector<std::string> missing = missing_sysctls();
+  for (std::string& line : missing) line.insert(0, "the sysctl ");
+  if (!ack_filter()) missing.push_back("the acknowledgement filter: " + ack_filter().error().message);
+  return missing;
+}
+
+}  // namespace tidewave::net

@@ -1,0 +1,45 @@
+// How a server connection's bytes cross its socket: as they are, or through TLS.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "net/http/server.h"
+#include "net/io/buffers.h"
+#include "net/io/memory_budget.h"
+#include "net/io/socket.h"
+
+namespace tidewave::net {
+
+// The most that one receive() takes from the socket.
+constexpr std::size_t kReadSize = 64 << 10;
+
+class Stream {
+ public:
+  struct Received {
+    std::string_view data;  // In a buffer of the thread's, valid until any stream's next receive().
+    bool more = false;      // The socket may have more at once.
+    bool ended = false;
+  };
+  enum class Sent : std::uint8_t { kAll, kBlocked, kBroken };
+
+  virtual ~Stream() = default;
+
+  virtual Received receive(const Socket& socket) = 0;
+  // Sends until `queue` is empty or the socket is full.
+  virtual Sent send(const Socket& socket, SendQueue& queue) = 0;
+  // Tells the client that nothing follows: close_notify under TLS, and otherwise nothing.
+  virtual void say_goodbye(const Socket& /*socket*/) {}
+
+  // Bytes taken from the queue, or the stream's own, that the socket has not taken yet.
+  virtual std::size_t unsent() const { return 0; }
+  virtual Footprint footprint() const { return {}; }
+  virtual bool handshaking() const { return false; }
+  virtual bool chose_http2() const { return false; }
+};
+
+std::unique_ptr<Stream> make_plain_stream();
+// Counts its handshake in `stats`.
+std::unique_ptr<Stream> make_tls_stream(const TlsServer& tls, ServerStats& stats);
+
+}  // namespace tidewave::net

@@ -1,0 +1,145 @@
+// HTTPS. Records are sealed in batches into one buffer of the thread's, which stays in the processor's cache.
+// A batch is no larger than the socket has room for, so a slow client is left holding about one record.
+#include <algorithm>
+#include <vector>
+
+#include "net/io/stream.h"
+#include "net/tls/tls_engine.h"
+
+namespace tidewave::net {
+namespace {
+
+constexpr std::size_t kLargestBatch = 128 << 10;
+// More can only pile up for a client that provokes alerts and never reads them.
+constexpr std::size_t kMostUnsent = 4 * kLargestBatch;
+
+// Empty on return.
+Buffer& wire_buffer() {
+  thread_local Buffer wire;
+  wire.clear();
+  return wire;
+}
+
+class TlsStream final : public Stream {
+ public:
+  TlsStream(const TlsServer& tls, ServerStats& stats) : tls_(tls), stats_(stats) {}
+
+  Received receive(const Socket& socket) override {
+    thread_local std::vector<char> raw(kReadSize);
+    thread_local Buffer plain;
+    plain.clear();
+    const Transfer read = socket.receive(raw);
+    if (read.bytes > 0) open({raw.data(), read.bytes}, plain);
+    return {plain.view(), read.bytes == raw.size(), read.ended || state_ != TlsEngine::State::kOpen};
+  }
+
+  Sent send(const Socket& socket, SendQueue& queue) override {
+    const bool cork = queue.size() > kLargestBatch;
+    if (cork) socket.cork(true);
+    Sent result = send_remainder(socket);
+    while (result == Sent::kAll && !queue.empty()) result = send_batch(socket, queue);
+    if (cork) socket.cork(false);
+    return result;
+  }
+
+  void say_goodbye(const Socket& socket) override {
+    if (!established_ || state_ == TlsEngine::State::kFailed || !remainder_.empty()) return;
+    Buffer& wire = wire_buffer();
+    engine_->close(wire);
+    if (!wire.empty()) socket.send(wire.view());
+  }
+
+  std::size_t unsent() const override { return remainder_.size(); }
+  Footprint footprint() const override {
+    return {partial_.memory() + (engine_ ? engine_->memory() : 0), remainder_.memory()};
+  }
+  bool handshaking() const override { return !established_; }
+  bool chose_http2() const override { return http2_; }
+
+ private:
+  void open(std::string_view input, Buffer& plain) {
+    const bool continues = !partial_.empty();
+    if (continues) {
+      partial_.append(input);
+      input = partial_.view();
+    }
+    Buffer& wire = wire_buffer();
+    if (!established_) shake_hands(input, plain, wire);
+    if (established_ && !input.empty()) state_ = engine_->open(input, plain, wire);
+    if (continues) {
+      partial_.consume(partial_.size() - input.size());
+    } else {
+      partial_.append(input);
+    }
+    remainder_.append(wire.view());
+    if (remainder_.size() > kMostUnsent) state_ = TlsEngine::State::kFailed;
+  }
+
+  void shake_hands(std::string_view& input, Buffer& plain, Buffer& wire) {
+    // Made only now, so that a connection that is waiting its turn or says nothing costs little.
+    if (!engine_) engine_ = std::make_unique<OpenSslEngine>(tls_.new_connection());
+    auto& openssl = static_cast<OpenSslEngine&>(*engine_);
+    state_ = openssl.open(input, plain, wire);
+    if (state_ != TlsEngine::State::kOpen) ++stats_.handshakes_failed;
+    if (!openssl.established()) return;
+    established_ = true;
+    http2_ = openssl.chose_http2();
+    ++stats_.handshakes;
+    stats_.handshakes_resumed += openssl.resumed() ? 1 : 0;
+    if (std::unique_ptr<TlsEngine> records = openssl.hand_over(tls_.records_per_key()))
+      engine_ = std::move(records);
+  }
+
+  static Sent outcome(const Transfer& sent, std::size_t offered) {
+    if (sent.ended) return Sent::kBroken;
+    return sent.bytes == offered ? Sent::kAll : Sent::kBlocked;
+  }
+
+  Sent send_remainder(const Socket& socket) {
+    if (remainder_.empty()) return Sent::kAll;
+    const std::size_t offered = remainder_.size();
+    const Transfer sent = socket.send(remainder_.view());
+    remainder_.consume(sent.bytes);
+    return outcome(sent, offered);
+  }
+
+  Sent send_batch(const Socket& socket, SendQueue& queue) {
+    // Asking is not worth a system call for a small reply.
+    const std::size_t limit = queue.size() <= 2 * kRecordContentSize
+                                  ? kLargestBatch
+                                  : std::clamp<std::size_t>(socket.room(), 1, kLargestBatch);
+    Buffer& wire = wire_buffer();
+    while (!queue.empty() && wire.size() < limit) {
+      if (state_ == TlsEngine::State::kFailed) return Sent::kBroken;
+      if (!engine_->seal(queue, wire)) return give_up(socket, wire);
+    }
+    const Transfer sent = socket.send(wire.view());
+    remainder_.append(wire.view().substr(sent.bytes));
+    return outcome(sent, wire.size());
+  }
+
+  // The socket is sound, so only this tells the client not to wait for the rest.
+  Sent give_up(const Socket& socket, Buffer& wire) {
+    engine_->close(wire);
+    socket.send(wire.view());
+    socket.close_output();
+    return Sent::kBroken;
+  }
+
+  const TlsServer& tls_;
+  ServerStats& stats_;
+  std::unique_ptr<TlsEngine> engine_;  // An OpenSslEngine until established.
+  Buffer partial_;                     // The start of a record from the client.
+  Buffer remainder_;                   // Sealed, but not taken by the socket.
+  TlsEngine::State state_ = TlsEngine::State::kOpen;
+  bool established_ = false;
+  bool http2_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> make_tls_stream(const TlsServer& tls, ServerStats& stats) {
+  return std::make_unique<TlsStream>(tls, stats);
+}
+
+}  // namespace tidewave::net

@@ -1,0 +1,74 @@
+// Chooses the log's entries: Multi-Paxos among three, one entry at a time.
+//
+// There are no requests or replies. Each origin publishes its PeerState, and draws conclusions from the
+// latest three. Raising one's own promise asks the others for theirs, and accepting an entry offers it to
+// them.
+//
+// Invariant: a position has one chosen entry, which two origins have synced in one ballot. It assumes that
+// an origin joins only as may_rejoin() allows, and that a peer's state never goes back to an earlier one.
+//
+// Does no I/O and reads no clock.
+#pragma once
+
+#include <optional>
+
+#include "origin/consensus/vote.h"
+
+namespace tidewave::origin {
+
+// By origin. None for one that has not been heard since this process began.
+using PeerStates = std::array<std::optional<PeerState>, kOrigins>;
+
+class Agreement {
+ public:
+  // `stored` is what the disk held, and does not vote yet.
+  Agreement(std::size_t self, Incarnation incarnation, PeerState stored);
+
+  const PeerState& mine() const { return *peer_states_[self_]; }
+  const PeerStates& peer_states() const { return peer_states_; }
+  bool voting() const { return mine().phase == Phase::kVoting; }
+  // The highest position that this origin has accepted an entry for, or knows to be committed.
+  Position accepted_position() const;
+
+  void hear(std::size_t peer, PeerState peer_state);
+  // The peer has restarted, so its old state no longer binds it.
+  void forget(std::size_t peer) { peer_states_[peer].reset(); }
+  // The caller has applied the entries up to `position`.
+  void learn(Position position);
+  // Whoever holds the next position's entry of the highest ballot, or null.
+  const HardState* best_proposal() const;
+  // Whether this origin has every entry that an earlier run of it can have helped to choose, as far as the
+  // peers heard so far tell. Busy peers may stay ahead of it for ever, with entries that it has had no part
+  // in.
+  bool has_caught_up() const;
+  // The next entry, once it is chosen.
+  std::optional<Bytes> chosen() const;
+
+  // Takes over every promise and accepted entry of the peers, as its own may be lost, and begins to vote.
+  void rejoin();
+  // What to write to the disk next. Call synced() with it once that is durable.
+  HardState to_store() const;
+  void synced(const HardState& hard_state);
+
+  bool owns_ballot() const { return mine().hard_state.vote.promised.owner == incarnation_; }
+  void campaign();
+  // Whether this origin leads, and no entry is under way.
+  bool may_propose() const;
+  void propose(Bytes entry);
+
+ private:
+  PeerState& own() { return *peer_states_[self_]; }
+  Ballot highest_promise() const;
+  // Whether this origin has that peer's accepted entry, or one that outranks it, or no need for either.
+  bool knows_proposal_of(const PeerState& peer_state) const;
+  bool promised_by_quorum() const;
+  void accept(Ballot ballot, Bytes entry);
+  void follow_peers();
+
+  std::size_t self_;
+  Incarnation incarnation_;
+  PeerStates peer_states_;
+  Position first_heard_ = 0;  // The highest that a peer had accepted when it was first heard.
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,86 @@
+#include "origin/consensus/committed_log.h"
+
+#include <algorithm>
+#include <cassert>
+
+#include "base/codec.h"
+
+namespace tidewave::origin {
+namespace {
+
+constexpr std::uint64_t kMostNeeded = 64 << 20;
+// One of this size is read and stored before contact lapses.
+constexpr std::uint64_t kQuickSnapshot = 4 << 20;
+
+}  // namespace
+
+Result<LogEntry> CommittedLog::append(const Bytes& entry) {
+  auto decoded = codec::decode<LogEntry>(entry.view());
+  if (!decoded) return decoded;
+  if (const auto applied = ledger_.apply(decoded->record); !applied) return fail(applied.error());
+  authors_.add(position(), decoded->author);
+  history_.push_back({entry, state().clock()});
+  history_size_ += entry.size();
+  while (history_.size() > 1 && !keeps_oldest()) {
+    history_size_ -= history_.front().entry.size();
+    history_.pop_front();
+  }
+  return decoded;
+}
+
+// An origin is silent while it reads or stores a large snapshot. If the entries of that time were dropped, it
+// would need the next, for ever. So they stay for as long as they are less to copy than a snapshot.
+bool CommittedLog::keeps_oldest() const {
+  const Position before = position() - history_.size();
+  if (before >= needs_.anywhere && needs_.snapshot_size > kQuickSnapshot &&
+      history_size_ <= needs_.snapshot_size)
+    return true;
+  if (state().clock() - history_.front().clock > kOldestHistory) return false;
+  return history_size_ <= history_limit_ || (before >= needs_.in_contact && history_size_ <= kMostNeeded);
+}
+
+Result<CommittedLog::Loaded> CommittedLog::load(const JournalContent& journal) {
+  auto ledger = ingest::Ledger::from_snapshot(journal.snapshot.view());
+  if (!ledger) return fail(ledger.error());
+  ledger_ = std::move(*ledger);
+  authors_ = journal.authors;
+  history_.clear();
+  history_size_ = 0;
+  for (const Bytes& entry : journal.committed) {
+    if (!append(entry))
+      return is_out_of_place(entry) ? Loaded::kUpToOneOutOfPlace : Loaded::kUpToOneUnreadable;
+  }
+  return Loaded::kAll;
+}
+
+bool CommittedLog::is_out_of_place(const Bytes& entry) const {
+  const auto decoded = codec::decode<LogEntry>(entry.view()).and_then([](const LogEntry& read) {
+    return timeline::decode_entry(read.record.entry);
+  });
+  return decoded && decoded->position != 0 && decoded->previous != state().chain();
+}
+
+std::vector<Bytes> CommittedLog::entries_after(Position position, std::size_t budget) const {
+  assert(has_entries_after(position));
+  std::vector<Bytes> entries;
+  for (std::size_t size = 0; position < this->position() && size < budget; ++position) {
+    entries.push_back(history_[history_.size() - (this->position() - position)].entry);
+    size += entries.back().size();
+  }
+  return entries;
+}
+
+Result<Bytes> compacted(std::string_view journal, const JournalHeader& header) {
+  const auto content = decode_journal(journal, header);
+  CommittedLog log(0);
+  if (!content || !content->whole || log.load(*content) != CommittedLog::Loaded::kAll)
+    return fail("the journal does not replay");
+  return Bytes(encode_journal(header, log.checkpoint(content->hard_state)));
+}
+
+Result<Digest> chain_after(std::string_view entry) {
+  return codec::decode<LogEntry>(entry).map(
+      [](const LogEntry& read) { return Digest::of(read.record.entry); });
+}
+
+}  // namespace tidewave::origin

@@ -1,0 +1,133 @@
+#include "origin/consensus/courier.h"
+
+#include <numeric>
+
+#include "base/codec.h"
+
+namespace tidewave::origin {
+namespace {
+
+// The most that a message holds of each of the three.
+constexpr std::size_t kSmall = 64 << 10;
+// Entries are added until they hold so many bytes.
+constexpr std::size_t kUsualCatchUp = 16 << 10;
+constexpr std::size_t kBulkCatchUp = 1 << 20;
+
+constexpr double kSlowestLink = 250e3;  // Bytes a second.
+constexpr Duration kLeastTimeout = 1s;
+constexpr Duration kResend = 1s;
+
+std::size_t size_of(const std::vector<Bytes>& entries) {
+  return std::transform_reduce(entries.begin(), entries.end(), std::size_t{0}, std::plus(),
+                               std::mem_fn(&Bytes::size));
+}
+
+bool is_large(const std::vector<Submission>& batch) {
+  const auto size = [](const Submission& submission) {
+    return submission.fact ? submission.fact->size() : 0;
+  };
+  return std::transform_reduce(batch.begin(), batch.end(), std::size_t{0}, std::plus(), size) > kSmall;
+}
+
+// The entries after `position` that a message takes.
+std::vector<Bytes> small_entries(const CommittedLog& log, Position position) {
+  std::vector<Bytes> entries = log.entries_after(position, kUsualCatchUp);
+  if (size_of(entries) > kSmall) entries.pop_back();
+  return entries;
+}
+
+}  // namespace
+
+void Courier::pack(std::size_t peer, Message& message) {
+  if (context_.peers.contact(peer)) add_entries(peer, message);
+  if (context_.election.leader() == peer) message.submissions = context_.submissions.batch();
+  if (!context_.peers.takes_parcels(peer)) return;
+  if (Bytes& proposal = message.peer_state.hard_state.proposal; proposal.size() > kSmall) proposal = {};
+  if (is_large(message.submissions))
+    message.parcelled_from = std::exchange(message.submissions, {}).front().serial;
+  send(peer, /*overdue=*/false);
+}
+
+void Courier::add_entries(std::size_t peer, Message& message) {
+  const CommittedLog& log = context_.log;
+  const auto& theirs = context_.agreement.peer_states()[peer];
+  if (!theirs || theirs->committed >= log.position()) return;
+  message.too_far_behind = !log.has_entries_after(theirs->committed);
+  if (message.too_far_behind) return;
+  message.first_entry = theirs->committed + 1;
+  if (context_.peers.takes_parcels(peer)) {
+    message.entries = small_entries(log, theirs->committed);
+    return;
+  }
+  const Instant now = context_.scheduler.now();
+  const bool bulk = now - links_[peer].bulk_sent_at >= kHeartbeat / 2;
+  if (bulk) links_[peer].bulk_sent_at = now;
+  message.entries = log.entries_after(theirs->committed, bulk ? kBulkCatchUp : kUsualCatchUp);
+}
+
+void Courier::tick() {
+  for (const std::size_t peer : context_.peers.others()) {
+    Link& link = links_[peer];
+    if (!link.call && context_.scheduler.now() - link.done_at >= kResend) link.sent = {};
+    send(peer, /*overdue=*/true);
+  }
+}
+
+void Courier::send(std::size_t peer, bool overdue) {
+  const Peers& peers = context_.peers;
+  const auto& theirs = context_.agreement.peer_states()[peer];
+  if (links_[peer].call || !theirs || !peers.contact(peer) || !peers.takes_parcels(peer)) return;
+  const Parcel parcel = fill(peer, *theirs, overdue);
+  if (parcel.entries.empty() && parcel.proposal.empty() && parcel.submissions.empty()) return;
+
+  Call call{.method = http::Method::kPost,
+            .target = std::string(kParcelPath),
+            .body = Bytes(codec::encode(parcel))};
+  call.timeout = kLeastTimeout + from_seconds(static_cast<double>(call.body.size()) / kSlowestLink);
+  const auto finished = [this, peer](const Result<http::Response>& reply) {
+    const Handle ended = std::move(links_[peer].call);
+    links_[peer].done_at = context_.scheduler.now();
+    http::body_of(reply) ? send(peer, /*overdue=*/false) : forget(peer);
+  };
+  links_[peer].call = context_.transport.send(peers.member(peer).address, std::move(call), finished);
+}
+
+Parcel Courier::fill(std::size_t peer, const PeerState& theirs, bool overdue) {
+  const CommittedLog& log = context_.log;
+  const std::size_t self = context_.peers.self();
+  Sent& sent = links_[peer].sent;
+  Parcel parcel{.from = static_cast<std::uint8_t>(self), .incarnation = context_.peers.incarnation(self)};
+
+  // A peer soon sees for itself that the entry which it has accepted is chosen.
+  const Vote& their_vote = theirs.hard_state.vote;
+  const Position expected = overdue ? theirs.committed : std::max(theirs.committed, their_vote.accepted);
+  if (std::max(expected, sent.entry) < log.position() && log.has_entries_after(theirs.committed) &&
+      theirs.committed + small_entries(log, theirs.committed).size() < log.position()) {
+    const Position known = std::max(theirs.committed, sent.entry);
+    parcel.first_entry = known + 1;
+    parcel.entries = log.entries_after(known, kBulkCatchUp);
+    sent.entry = known + parcel.entries.size();
+    if (size_of(parcel.entries) >= kBulkCatchUp) return parcel;
+  }
+
+  const HardState& mine = context_.agreement.mine().hard_state;
+  const std::pair proposal(mine.vote.accepted_in, mine.vote.accepted);
+  const bool is_known =
+      theirs.committed >= mine.vote.accepted ||
+      (their_vote.accepted == mine.vote.accepted && their_vote.accepted_in >= mine.vote.accepted_in);
+  if (mine.proposal.size() > kSmall && !is_known && (overdue || context_.agreement.owns_ballot()) &&
+      std::exchange(sent.proposal, proposal) != proposal) {
+    parcel.vote = mine.vote;
+    parcel.proposal = mine.proposal;
+  }
+
+  if (context_.election.leader() != peer) return parcel;
+  std::vector<Submission> batch = context_.submissions.batch();
+  if (is_large(batch) && batch.back().serial > sent.serial) {
+    sent.serial = batch.back().serial;
+    parcel.submissions = std::move(batch);
+  }
+  return parcel;
+}
+
+}  // namespace tidewave::origin

@@ -1,0 +1,44 @@
+#include "origin/consensus/election.h"
+
+#include <algorithm>
+
+namespace tidewave::origin {
+namespace {
+
+// An origin that has just woken regains its two links at slightly different times.
+constexpr Duration kSteadyContact = 2 * kHeartbeat;
+// Each move for this reason is to a clearly shorter link, so the lead cannot go round in a circle.
+constexpr Duration kMuchSlower = 100ms;
+
+}  // namespace
+
+std::optional<std::size_t> Election::leader() const {
+  if (agreement_.owns_ballot()) return peers_.self();
+  const Incarnation owner = agreement_.mine().hard_state.vote.promised.owner;
+  for (const std::size_t peer : peers_.others()) {
+    if (peers_.incarnation(peer) == owner && peers_.contact(peer)) return peer;
+  }
+  return std::nullopt;
+}
+
+bool Election::leaderless() const {
+  const auto steady = [&](std::size_t peer) { return peers_.contact(peer) >= kSteadyContact; };
+  const auto lead = leader();
+  const auto would_do_better = [&](std::size_t peer) {
+    return steady(peer) && (!lead || peers_.round_trip(*lead) > peers_.round_trip(peer) + kMuchSlower);
+  };
+  return agreement_.voting() && !agreement_.owns_ballot() &&
+         std::ranges::any_of(peers_.others(), would_do_better);
+}
+
+bool Election::should_campaign() const {
+  const PeerState& mine = agreement_.mine();
+  const auto complains = [&](std::size_t peer) {
+    const auto& theirs = agreement_.peer_states()[peer];
+    return complaints_[peer] && theirs && peers_.contact(peer) && theirs->committed <= mine.committed &&
+           theirs->hard_state.vote.promised == mine.hard_state.vote.promised;
+  };
+  return agreement_.voting() && !agreement_.owns_ballot() && std::ranges::any_of(peers_.others(), complains);
+}
+
+}  // namespace tidewave::origin

@@ -1,0 +1,32 @@
+// Decides when to campaign. It affects only how soon entries are chosen, never which.
+//
+// An origin that reaches the leader badly or not at all does not campaign itself. It says so, and a peer that
+// hears it campaigns. So a leader that is gone is replaced by either survivor, one cut link moves the lead to
+// the origin that reaches both others, and an origin that is isolated or keeps stalling disturbs nobody.
+#pragma once
+
+#include <optional>
+
+#include "origin/consensus/agreement.h"
+#include "origin/consensus/peers.h"
+
+namespace tidewave::origin {
+
+class Election {
+ public:
+  Election(const Agreement& agreement, const Peers& peers) : agreement_(agreement), peers_(peers) {}
+
+  // The owner of the promised ballot, if it is this origin or in contact.
+  std::optional<std::size_t> leader() const;
+  // What to tell the peers as Message::leaderless.
+  bool leaderless() const;
+  void hear(std::size_t peer, bool leaderless) { complaints_[peer] = leaderless; }
+  bool should_campaign() const;
+
+ private:
+  const Agreement& agreement_;
+  const Peers& peers_;
+  std::array<bool, kOrigins> complaints_{};
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,110 @@
+// What origins send each other, and what their log holds. Sent and stored as it is: add fields only at the
+// end.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/digest.h"
+#include "base/time.h"
+#include "ingest/fact.h"
+#include "ingest/ledger.h"
+#include "origin/consensus/upload_clock.h"
+#include "origin/consensus/vote.h"
+
+namespace tidewave::origin {
+
+inline constexpr std::string_view kMessagePath = "/peer/message";  // POST a Message.
+inline constexpr std::string_view kParcelPath = "/peer/parcel";    // POST a Parcel.
+// GET the ledger, as a journal file of the storage `version` in the query, or else of the first.
+inline constexpr std::string_view kSnapshotPath = "/peer/snapshot";
+inline constexpr std::string_view kCopyPath = "/peer/objects/";  // GET or PUT, with the SHA-256 in hex.
+// POST a list of checksums, for a list of the objects' bytes. The reply ends early once it holds kBatchBytes,
+// and has nothing in the place of an object with no good copy.
+inline constexpr std::string_view kBatchPath = "/peer/batch";
+inline constexpr std::size_t kBatchObjects = 128;
+inline constexpr std::size_t kBatchBytes = 512 << 10;
+
+// A fact that waits for the leader's decision.
+struct Submission {
+  std::uint64_t serial = 0;   // Rises within one incarnation.
+  std::optional<Bytes> fact;  // Encoded. None: it only waits for an entry.
+};
+
+// Tells the submitter, and any later leader, that a submission has been decided.
+struct Receipt {
+  std::uint8_t origin = 0;
+  Incarnation incarnation = 0;
+  std::uint64_t serial = 0;
+  ingest::Verdict verdict;
+};
+
+struct LogEntry {
+  ingest::Record record;
+  std::vector<Receipt> receipts;
+  std::vector<timeline::Object>
+      uploaded;            // By its facts, so that each origin can look for its copies at once.
+  Incarnation author = 0;  // Zero: some origin runs an earlier release.
+};
+
+// Names one message. The time is its sender's own, and only its sender compares it with a clock.
+struct Stamp {
+  Incarnation incarnation = 0;
+  Instant sent;
+};
+
+struct Envelope {
+  std::uint8_t from = 0;
+  Stamp stamp;
+  Stamp echo;          // The last message from the run of the addressee that the sender listens to.
+  Stamp other_run;     // The last from any other run, which needs to see it echoed before it is listened to.
+  bool hears = false;  // Whether the run that is listened to has been heard lately.
+  bool takes_parcels = false;  // Release 5c03064 does not, and needs everything in messages.
+};
+
+// Says all that the addressee needs, but for what is in parcels. So it replaces every earlier message and has
+// no reply.
+struct Message {
+  Envelope envelope;
+  PeerState peer_state;
+  Digest chain;             // The timeline's, at `peer_state.committed`.
+  bool leaderless = false;  // The sender reaches its ballot's owner badly or not at all.
+
+  // Committed entries that the addressee lacked when last heard, or else a hint to fetch a snapshot.
+  Position first_entry = 0;
+  std::vector<Bytes> entries;
+  bool too_far_behind = false;
+
+  std::vector<Submission> submissions;  // The sender's oldest, if the addressee is its leader.
+
+  Duration
+      clock_gain{};  // How far the sender's stream clock has run since the entry at `peer_state.committed`.
+
+  bool has_runs = false;  // The sender's release can read today's ingest notes (ingest/upgrade.h).
+  std::optional<UploadClock::Reading> upload_clock;
+
+  // Unless it is zero, the submissions are those of the sender's last parcel, from this serial on.
+  std::uint64_t parcelled_from = 0;
+
+  Incarnation author = 0;            // Of the entry at `peer_state.committed`. Zero: not known.
+  bool rules_out_addressee = false;  // The sender knows that the addressee has another history.
+  bool began_with_entries = false;   // The sender did not start on an empty folder.
+};
+
+// What is too large for a message. It may come before or after the messages that leave it out.
+struct Parcel {
+  std::uint8_t from = 0;
+  Incarnation incarnation = 0;
+
+  Position first_entry = 0;
+  std::vector<Bytes> entries;
+
+  // A ballot proposes only one entry for a position, so a vote names it.
+  Vote vote;
+  Bytes proposal;
+
+  std::vector<Submission> submissions;
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,76 @@
+#include "origin/consensus/proposer.h"
+
+#include "base/codec.h"
+
+namespace tidewave::origin {
+namespace {
+
+// The most time between making an entry and committing it that the stream clock counts.
+constexpr Duration kLongestRound = 500ms;
+// How long the stream clock runs on without a word from a peer.
+constexpr Duration kLongestAlone = 500ms;
+
+}  // namespace
+
+Duration Proposer::clock_gain(Instant now) const {
+  return std::min(now, in_touch_at_ + kLongestAlone) - clock_set_at_;
+}
+
+std::optional<Duration> Proposer::until_deadline(Instant now) const {
+  const auto deadline = ledger_.next_deadline();
+  return deadline ? std::optional(*deadline - clock(now)) : std::nullopt;
+}
+
+std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, bool forced, Instant now,
+                                          WallTime wall_time) {
+  LogEntry entry{.author = names_authors_ ? self_ : 0};
+  std::vector<ingest::Fact> facts;
+  std::vector<std::size_t> receipt_of_fact;
+  for (const Backlog& backlog : backlogs) {
+    const Decided& decided = decided_.at(backlog.origin);
+    for (const Submission& submission : backlog.submissions) {
+      if (decided.incarnation == backlog.incarnation && submission.serial <= decided.serial) continue;
+      Receipt& receipt =
+          entry.receipts.emplace_back(Receipt{backlog.origin, backlog.incarnation, submission.serial});
+      if (!submission.fact) continue;
+      if (auto fact = codec::decode<ingest::Fact>(submission.fact->view())) {
+        if (const auto* file = std::get_if<ingest::Uploaded>(&fact->what))
+          entry.uploaded.push_back(file->object);
+        facts.push_back(std::move(*fact));
+        receipt_of_fact.push_back(entry.receipts.size() - 1);
+      } else {
+        receipt.verdict = {ingest::Verdict::Kind::kFailed,
+                           "the leading origin runs an older release: upgrade it"};
+      }
+    }
+  }
+  if (entry.receipts.empty() && !forced) return std::nullopt;
+
+  const ingest::ClockNote clocks = upload_clock_.note(clock(now), now, wall_time);
+  ingest::Decision decision = ingest::decide(ledger_, facts, clock(now), wall_time, clocks);
+  for (std::size_t fact = 0; fact < facts.size(); ++fact) {
+    entry.receipts[receipt_of_fact[fact]].verdict = std::move(decision.verdicts[fact]);
+  }
+  entry.record =
+      decision.record ? std::move(*decision.record) : ingest::empty_record(ledger_, clock(now), wall_time);
+  entry.record.clocks = clocks;
+  made_ = Made{entry.record.entry, now, std::move(decision.notices)};
+  std::string encoded = codec::encode(entry);
+  encoded.shrink_to_fit();  // The history keeps it, and counts only its size.
+  return Bytes(std::move(encoded));
+}
+
+std::vector<ingest::Notice> Proposer::committed(const LogEntry& entry, Instant now) {
+  for (const Receipt& receipt : entry.receipts) {
+    if (receipt.origin < kOrigins) decided_[receipt.origin] = {receipt.incarnation, receipt.serial};
+  }
+  std::optional<Made> made = std::exchange(made_, std::nullopt);
+  if (!made || made->entry != entry.record.entry) {
+    set_clock(now, now);
+    return {};
+  }
+  set_clock(std::max(made->at, now - kLongestRound), now);
+  return std::move(made->notices);
+}
+
+}  // namespace tidewave::origin

@@ -1,0 +1,81 @@
+// Makes the next entry from the origins' submissions. Every origin keeps one up to date, ready to lead.
+//
+// It also keeps the stream clock. Between the commit of one entry and the making of a later one, that clock
+// gains at most half a second on real time, so that no pause or restart can expire a segment early. It stands
+// still while no two origins are in touch, so that ingest does not take their outage for a packager's
+// silence.
+//
+// Does no I/O and reads no clock.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <span>
+
+#include "ingest/decide.h"
+#include "origin/consensus/messages.h"
+
+namespace tidewave::origin {
+
+// What one origin has submitted, by rising serial. Some may have been decided already.
+struct Backlog {
+  std::uint8_t origin = 0;
+  Incarnation incarnation = 0;
+  std::span<const Submission> submissions;
+};
+
+class Proposer {
+ public:
+  // `ledger` and `upload_clock` must outlive this.
+  Proposer(const ingest::Ledger& ledger, const UploadClock& upload_clock, Incarnation self, Instant now)
+      : ledger_(ledger), upload_clock_(upload_clock), self_(self), clock_set_at_(now), in_touch_at_(now) {}
+
+  // How long it is until the ledger needs an entry though nothing is submitted.
+  std::optional<Duration> until_deadline(Instant now) const;
+  // Only while both peers keep them: see Authors.
+  void name_authors(bool names) { names_authors_ = names; }
+  // An encoded LogEntry. None if nothing is undecided, unless `forced`.
+  std::optional<Bytes> next_entry(std::span<const Backlog> backlogs, bool forced, Instant now,
+                                  WallTime wall_time);
+
+  // Call once the ledger has applied `entry`. Gives its notices, if it was made here.
+  std::vector<ingest::Notice> committed(const LogEntry& entry, Instant now);
+  // Call once the ledger has jumped to a snapshot.
+  void jumped(Instant now) { set_clock(now, now); }
+  // Call whenever a peer is heard with which this origin could commit.
+  void in_touch(Instant now) { set_clock(now - clock_gain(now), now); }
+  // How far the stream clock has run since the last entry. An origin that learned of that entry late takes
+  // over a peer's count, or the clock would lose the difference when it leads.
+  Duration clock_gain(Instant now) const;
+  timeline::StreamClock clock(Instant now) const { return ledger_.state().clock() + clock_gain(now); }
+  void hear_clock_gain(Duration gain, Instant now) {
+    clock_set_at_ -= std::max(gain - clock_gain(now), Duration::zero());
+  }
+
+ private:
+  struct Made {
+    std::string entry;  // The timeline's.
+    Instant at;
+    std::vector<ingest::Notice> notices;
+  };
+  struct Decided {
+    Incarnation incarnation = 0;
+    std::uint64_t serial = 0;
+  };
+
+  void set_clock(Instant at, Instant now) {
+    clock_set_at_ = at;
+    in_touch_at_ = now;
+  }
+
+  const ingest::Ledger& ledger_;
+  const UploadClock& upload_clock_;
+  Incarnation self_;
+  bool names_authors_ = false;
+  Instant clock_set_at_;
+  Instant in_touch_at_;
+  std::optional<Made> made_;
+  std::array<Decided, kOrigins> decided_;  // Each origin's submissions are decided in order.
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,65 @@
+#include "origin/consensus/rejoin.h"
+
+#include <fmt/format.h>
+
+namespace tidewave::origin {
+namespace {
+
+// Long enough for every shield to call, on new connections between regions.
+constexpr Duration kPatience = 1s;
+
+}  // namespace
+
+Result<> may_rejoin(const Agreement& agreement, const StartUp& start_up) {
+  std::vector<std::string_view> silent;
+  std::vector<std::string_view> blank;
+  std::size_t voting = 0;
+  bool any_history = false;
+  for (std::size_t origin = 0; origin < kOrigins; ++origin) {
+    const auto& peer_state = agreement.peer_states()[origin];
+    if (!peer_state) {
+      silent.push_back(start_up.names[origin]);
+      continue;
+    }
+    if (peer_state->phase == Phase::kBlank) blank.push_back(start_up.names[origin]);
+    voting += peer_state->phase == Phase::kVoting ? 1 : 0;
+    any_history = any_history || peer_state->committed > 0;
+  }
+  // It may take no entries until it has heard both, so a silent one is what it waits for.
+  const bool has_caught_up = agreement.has_caught_up();
+  if (!has_caught_up && silent.empty()) return fail("catching up with another origin");
+  // While the others commit, a shield may simply be ahead of their last messages.
+  if (has_caught_up && start_up.shields_know_more && voting < kQuorum) {
+    const std::string cure =
+        silent.empty()
+            ? "put back the data folder that has them, or give them up as the runbook says for a restore"
+            : fmt::format("start {}, or mend the link", fmt::join(silent, " and "));
+    return fail("a shield knows entries that the origins heard so far lack: {}", cure);
+  }
+  if (!silent.empty() && agreement.mine().phase == Phase::kBlank) {
+    return fail(
+        "its data folder is empty, damaged or old, so it needs both other origins and waits for {0}: "
+        "start {0} on the same disk as before, or mend the link",
+        fmt::join(silent, " and "));
+  }
+  if (!silent.empty() && !blank.empty()) {
+    return fail(
+        "waits for {0}, which may hold the only copy of what {1} has lost: start {0} on the same disk as "
+        "before, or mend the link",
+        silent.front(), blank.front());
+  }
+  if (!silent.empty()) {
+    return fail(
+        "waits for {0}, as a starting origin's folder may be old and so it needs both other origins: "
+        "start {0}, or mend the link. Only if the data of {1} are lost for good, start it on an empty "
+        "folder or run `tidewave replace-origin {1}`",
+        fmt::join(silent, " and "), silent.size() == 1 ? silent.front() : "NAME");
+  }
+  // Where all three start, all three folders may be old or empty, and only a shield can tell.
+  const bool has_witness = voting > 0 || start_up.has_heard_all_shields;
+  const bool certain = has_witness && (kOrigins - blank.size() >= kQuorum || !any_history);
+  if (!certain && start_up.waited < kPatience) return fail("waiting to hear the shields");
+  return {};
+}
+
+}  // namespace tidewave::origin

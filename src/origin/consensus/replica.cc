@@ -1,0 +1,502 @@
+#include "origin/consensus/replica.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/log.h"
+#include "origin/consensus/rejoin.h"
+
+namespace tidewave::origin {
+namespace {
+
+const metrics::CounterDef kCampaigns{
+    "tidewave_origin_campaigns_total",
+    "Times that this origin tried to take the lead. Each follows a start, a stall or a broken link."};
+const metrics::CounterDef kSnapshots{
+    "tidewave_origin_snapshots_installed_total",
+    "Times that this origin was so far behind that it copied a peer's ledger."};
+const metrics::GaugeDef kPosition{"tidewave_origin_position", "The last entry known here to be committed."};
+
+constexpr Duration kLazyStore = 1s;  // For what no vote depends on, and after a failure.
+constexpr Duration kJournalScrub = 10s;
+constexpr Duration kLongestLag = 1s;
+constexpr Duration kShortestWait = 5ms;  // The stream clock may stand still just short of a deadline.
+
+}  // namespace
+
+Replica::Replica(const Context& context, const std::optional<HardState>& stored)
+    : scheduler_(context.scheduler),
+      journal_(context.journal),
+      log_(context.log),
+      observer_(context.observer),
+      shields_(context.shields),
+      campaigns_(context.registry.counter(kCampaigns)),
+      snapshots_(context.registry.counter(kSnapshots)),
+      position_(context.registry.gauge(kPosition)),
+      peers_(scheduler_, context.transport, context.fleet, context.self, *this),
+      agreement_(context.self, peers_.incarnation(context.self),
+                 {stored ? Phase::kStarting : Phase::kBlank, log_.position(), stored.value_or(HardState{})}),
+      submissions_(scheduler_),
+      courier_({scheduler_, context.transport, peers_, agreement_, election_, log_, submissions_}),
+      upload_clock_(log_.ledger(), context.self, scheduler_.now(), scheduler_.wall_time()),
+      proposer_(log_.ledger(), upload_clock_, peers_.incarnation(context.self), scheduler_.now()),
+      snapshot_fetch_(scheduler_, context.transport, peers_,
+                      [this](std::string_view journal) { install_snapshot(journal); }),
+      started_at_(scheduler_.now()),
+      position_at_start_(log_.position()),
+      stored_position_(log_.position()),
+      synced_position_(stored_position_),
+      scrubbed_at_(started_at_),
+      tick_(scheduler_.after(0s, [this] { tick(); })) {}
+
+void Replica::submit(const std::optional<ingest::Fact>& fact, Submissions::Done done) {
+  submissions_.add(fact, std::move(done));
+  const auto leader = election_.leader();
+  if (!leader) return;
+  if (*leader != peers_.self()) return peers_.tell(*leader);
+  if (std::exchange(advance_posted_, true)) return;
+  scheduler_.post([this] {
+    advance_posted_ = false;
+    advance();
+  });
+}
+
+void Replica::hear_shield(Position position, const Digest& chain) {
+  if (position > known_to_shields_.first) known_to_shields_ = {position, chain};
+}
+
+Result<> Replica::joined() const {
+  if (agreement_.voting()) return {};
+  return caught_up().and_then([]() -> Result<> { return fail("about to join the other origins"); });
+}
+
+Result<> Replica::in_touch() const {
+  return joined().and_then([&]() -> Result<> {
+    const auto lags = [this](std::size_t peer) { return lags_behind(peer); };
+    if (snapshot_fetch_.active() || std::ranges::any_of(peers_.others(), lags))
+      return fail("catching up with another origin");
+    if (!peers_.any_contact()) return fail("has no contact with another origin");
+    const auto votes = [this](std::size_t peer) { return votes_within_reach(peer); };
+    if (std::ranges::none_of(peers_.others(), votes))
+      return fail("no other origin that it reaches has joined");
+    const auto vouches = [this](std::size_t peer) {
+      return votes_within_reach(peer) && peers_.is_current(peer);
+    };
+    if (std::ranges::none_of(peers_.others(), vouches)) return fail("catching up with another origin");
+    return can_vote();
+  });
+}
+
+bool Replica::votes_within_reach(std::size_t peer) const {
+  const auto& theirs = agreement_.peer_states()[peer];
+  return peers_.contact(peer) && theirs && theirs->phase == Phase::kVoting;
+}
+
+// To lag for a moment is normal, but not when contact has only just come back.
+bool Replica::lags_behind(std::size_t peer) const {
+  const std::optional<Duration> contact = peers_.contact(peer);
+  const Heard& heard = heard_[peer];
+  const auto& theirs = agreement_.peer_states()[peer];
+  if (!contact || !theirs || theirs->committed <= log_.position()) return false;
+  return *contact < kLongestLag ||
+         (log_.position() < heard.goal && scheduler_.now() - heard.goal_since > kLongestLag);
+}
+
+Result<> Replica::can_vote() const {
+  if (disk_trouble_) return fail("cannot vote: {}", disk_trouble_->message);
+  if (journal_.busy() && scheduler_.now() - stored_at_ > kHungDisk)
+    return fail("cannot vote: a write to the journal has taken over {} s", kHungDisk / 1s);
+  return {};
+}
+
+void Replica::add_status(NodeStatus& status) const {
+  using Severity = Problem::Severity;
+  status.figures["position"] = static_cast<double>(log_.position());
+  status.figures["leader"] = leads() ? 1 : 0;
+  status.figures["publish_delay_seconds"] = to_seconds(submissions_.last_delay());
+  const auto report = [&](Severity severity, std::string text) {
+    status.problems.push_back({severity, std::move(text)});
+  };
+  const Severity silence = peers_.any_contact() ? Severity::kWarning : Severity::kCritical;
+  for (const std::size_t peer : peers_.others()) {
+    const std::string& name = peers_.member(peer).name;
+    if (!peers_.contact(peer)) report(silence, fmt::format("has no contact with {}", name));
+    if (peers_.refuses(peer)) {
+      report(Severity::kCritical,
+             fmt::format("refuses {}, which runs an earlier release though all three have been upgraded: "
+                         "install this one there, and start it again",
+                         name));
+    }
+    if (heard_[peer].forked) {
+      report(Severity::kCritical,
+             fmt::format("has another history than {}: one of them has lost acknowledged uploads. Keep every "
+                         "data folder, and see the runbook",
+                         name));
+    }
+  }
+  if (const auto& failure = snapshot_fetch_.failure())
+    report(Severity::kWarning, fmt::format("could not copy a peer's journal: {}", failure->message));
+  if (const auto votes = can_vote(); !votes) report(Severity::kCritical, votes.error().message);
+}
+
+Message Replica::compose(std::size_t peer) {
+  Message message{.peer_state = agreement_.mine(),
+                  .chain = log_.state().chain(),
+                  .leaderless = election_.leaderless(),
+                  .clock_gain = proposer_.clock_gain(scheduler_.now()),
+                  .has_runs = true,
+                  .upload_clock = upload_clock_.read(scheduler_.now(), scheduler_.wall_time()),
+                  .author = log_.authors().at(log_.position()),
+                  .rules_out_addressee = heard_[peer].is_ruled_out || is_outvoted(peer),
+                  .began_with_entries = position_at_start_ > 0};
+  if (must_not_vouch_for(peer)) message.peer_state.phase = Phase::kBlank;
+  courier_.pack(peer, message);
+  return message;
+}
+
+// Whether the end of a peer's log shows another history. Only one that is not behind can tell.
+bool Replica::contradicts(const Heard& heard) const {
+  if (heard.committed < log_.position()) return log_.authors().rule_out(heard.committed, heard.author);
+  return heard.committed == log_.position() && heard.chain != log_.state().chain();
+}
+
+// An earlier release votes once one peer shows it a folder, even if the third origin refuses it.
+bool Replica::must_not_vouch_for(std::size_t peer) const {
+  if (peers_.takes_parcels(peer) || heard_[peer].votes) return false;
+  const std::size_t third = peers_.third(peer);
+  return !agreement_.peer_states()[third] || heard_[third].author != 0 || !log_.authors().terms.empty();
+}
+
+// An empty or old folder fits every history, so it must get the likelier one first: the other then shows as a
+// fork. Waiting costs little, as an origin joins only once it has heard both peers.
+bool Replica::takes_entries_from(std::size_t peer) const {
+  const Heard& heard = heard_[peer];
+  if (agreement_.voting()) return heard.votes;
+  // An earlier release votes without having heard both.
+  const bool is_earlier_release = !peers_.takes_parcels(peer);
+  if (heard.votes && !is_earlier_release) return true;
+  const std::size_t third = peers_.third(peer);
+  const auto& theirs = agreement_.peer_states()[third];
+  const bool goes_first =
+      (heard_[third].votes && !heard.votes) || (heard_[third].author != 0 && is_earlier_release);
+  return theirs && (!goes_first || theirs->committed <= log_.position());
+}
+
+// Whether the other peer votes with another history, so that this one must be given nothing.
+bool Replica::is_outvoted(std::size_t peer) const {
+  const Heard& third = heard_[peers_.third(peer)];
+  return !agreement_.voting() && third.forked && third.votes;
+}
+
+// One of them would have accepted each entry of their history. This needs no authors.
+bool Replica::has_more_than_both_voters() const {
+  return !agreement_.voting() && std::ranges::all_of(peers_.others(), [&](std::size_t peer) {
+    const auto& theirs = agreement_.peer_states()[peer];
+    return theirs && theirs->phase == Phase::kVoting &&
+           std::max(theirs->committed, theirs->hard_state.vote.accepted) < position_at_start_;
+  });
+}
+
+void Replica::deliver(std::size_t peer, Message message) {
+  Heard& heard = heard_[peer];
+  heard.votes = message.peer_state.phase == Phase::kVoting;
+  heard.began_with_entries = message.began_with_entries;
+  heard.committed = message.peer_state.committed;
+  heard.chain = message.chain;
+  heard.author = message.author;
+  heard.is_ruled_out =
+      heard.lacks_what_was_stored || (heard.committed < log_.position() && contradicts(heard));
+  // Whatever a starting origin has, a voting one can take once that has joined.
+  if (agreement_.voting() && !heard.votes && message.peer_state.committed > log_.position()) {
+    message.peer_state = {.committed = log_.position()};
+    message.clock_gain = {};
+  }
+  if (!takes_entries_from(peer)) {
+    message.entries.clear();
+    message.too_far_behind = false;
+  }
+  const bool withholds = is_outvoted(peer);
+  const bool fits = !heard.is_ruled_out && !withholds && !message.rules_out_addressee &&
+                    catch_up(message.first_entry, message.entries) && heard.misfit != log_.position() + 1 &&
+                    !contradicts(heard);
+  const bool was_forked = std::exchange(heard.forked, !fits);
+  if (heard.forked && !was_forked)
+    log::error("a peer has another history", {{"peer", peers_.member(peer).name}});
+  if (heard.forked) {
+    // It keeps getting this origin's entries, and so learns of the fork too.
+    message.peer_state = {.committed = withholds ? log_.position()
+                                                 : std::min(message.peer_state.committed, log_.position())};
+    message.submissions.clear();
+    message.parcelled_from = 0;
+  }
+  const Instant now = scheduler_.now();
+  if (log_.position() >= heard.goal) {
+    heard.goal = message.peer_state.committed;
+    heard.goal_since = now;
+  }
+  const bool is_partner =
+      peers_.contact(peer) && agreement_.voting() && message.peer_state.phase == Phase::kVoting;
+  if (is_partner) proposer_.in_touch(now);
+  if (!heard.forked && message.peer_state.committed == log_.position())
+    proposer_.hear_clock_gain(message.clock_gain, now);
+  if (peers_.contact(peer) && !heard.forked && message.upload_clock)
+    upload_clock_.hear(peer, *message.upload_clock, now - message.envelope.echo.sent, now,
+                       scheduler_.wall_time());
+  if (is_partner && !heard.forked && message.peer_state.committed <= log_.position())
+    upload_clock_.in_touch(now);
+  const bool first_word = !agreement_.peer_states()[peer];
+  heard.submissions = std::move(message.submissions);
+  heard.parcelled_from = message.parcelled_from;
+  hear(peer, std::move(message.peer_state));
+  if (has_more_than_both_voters()) {
+    for (const std::size_t other : peers_.others())
+      heard_[other].lacks_what_was_stored = heard_[other].forked = true;
+  }
+  // An older release could not follow this one's lead, so it is left to take the lead itself.
+  election_.hear(peer, message.leaderless && message.has_runs);
+  if (first_word) peers_.tell(peer);
+  const auto ahead = [&](const std::optional<PeerState>& peer_state) {
+    return peer_state && peer_state->committed > log_.position();
+  };
+  if (std::ranges::none_of(agreement_.peer_states(), ahead)) {
+    snapshot_fetch_.no_longer_needed();
+  } else if (message.too_far_behind && message.envelope.echo.sent >= jumped_at_) {
+    snapshot_fetch_.offered(peer);
+  }
+  advance();
+}
+
+void Replica::restarted(std::size_t peer) {
+  agreement_.forget(peer);
+  courier_.forget(peer);
+  heard_[peer] = {};
+}
+
+void Replica::reconnected(std::size_t peer) {
+  courier_.forget(peer);
+  observer_.reconnected(peer);
+}
+
+Result<> Replica::receive_parcel(std::string_view encoded_parcel, std::string_view caller) {
+  auto parcel = codec::decode<Parcel>(encoded_parcel);
+  if (!parcel) return fail(parcel.error());
+  const std::size_t peer = parcel->from;
+  if (auto sender = peers_.check_sender(peer, caller); !sender) return sender;
+  if (parcel->incarnation != peers_.incarnation(peer))
+    return fail("this origin listens to another run of the sender");
+
+  Heard& heard = heard_[peer];
+  if (!takes_entries_from(peer)) parcel->entries.clear();
+  const bool skips_entries = !parcel->entries.empty() && parcel->first_entry > log_.position() + 1;
+  if (!catch_up(parcel->first_entry, parcel->entries)) heard.misfit = log_.position() + 1;
+  if (!parcel->entries.empty()) peers_.tell_all();
+  if (!parcel->proposal.empty()) {
+    heard.parcel.vote = parcel->vote;
+    heard.parcel.proposal = std::move(parcel->proposal);
+  }
+  if (!parcel->submissions.empty()) heard.parcel.submissions = std::move(parcel->submissions);
+  if (const auto& peer_state = agreement_.peer_states()[peer]) hear(peer, *peer_state);
+  advance();
+  // The sender then begins again from this origin's position, which is in vain if their histories differ.
+  if (skips_entries && !heard.forked) return fail("this origin lacks the entries before these");
+  return {};
+}
+
+// Completes what the peer's last message said with what its parcels have brought.
+void Replica::hear(std::size_t peer, PeerState peer_state) {
+  Heard& heard = heard_[peer];
+  Parcel& parcel = heard.parcel;
+  HardState& theirs = peer_state.hard_state;
+  if (parcel.vote.accepted <= log_.position()) parcel.proposal = {};
+  if (theirs.proposal.empty() && theirs.vote.accepted == parcel.vote.accepted &&
+      theirs.vote.accepted_in == parcel.vote.accepted_in) {
+    theirs.proposal = parcel.proposal;
+  }
+  agreement_.hear(peer, std::move(peer_state));
+  if (heard.parcelled_from == 0) return;
+  std::erase_if(parcel.submissions, [&](const Submission& one) { return one.serial < heard.parcelled_from; });
+  heard.submissions = parcel.submissions;
+}
+
+// False if a peer's entries do not fit this origin's.
+bool Replica::catch_up(Position first_entry, const std::vector<Bytes>& entries) {
+  Position position = first_entry;
+  return std::ranges::all_of(
+      entries, [&](const Bytes& entry) { return position++ != log_.position() + 1 || commit(entry); });
+}
+
+void Replica::install_snapshot(std::string_view journal) {
+  const auto content = decode_journal(journal, journal_.header());
+  CommittedLog loaded(log_.history_limit());
+  const auto read = content.and_then([&](const JournalContent& whole) { return loaded.load(whole); });
+  if (!read) return snapshot_fetch_.failed(read.error());
+  if (loaded.position() <= log_.position()) return;
+  if (loaded.authors().rule_out(log_.position(), log_.authors().at(log_.position())))
+    return snapshot_fetch_.failed({"it is of another history"});
+  log_ = std::move(loaded);
+  log::info("caught up from a snapshot", {{"position", log_.position()}});
+  snapshots_.Increment();
+  jumped_at_ = scheduler_.now();
+  agreement_.learn(log_.position());
+  proposer_.jumped(scheduler_.now());
+  submissions_.renumber();
+  observer_.jumped();
+  peers_.tell_all();
+  advance();
+}
+
+// A snapshot is served from the journal, so whoever takes one needs the entries after those on the disk.
+CommittedLog::Needs Replica::needs() const {
+  CommittedLog::Needs needs{synced_position_, synced_position_, journal_.largest_size()};
+  for (const std::size_t peer : peers_.others()) {
+    const auto& theirs = agreement_.peer_states()[peer];
+    if (theirs && peers_.contact(peer)) needs.in_contact = std::min(needs.in_contact, theirs->committed);
+    needs.anywhere = std::min(needs.anywhere, theirs ? theirs->committed : 0);
+  }
+  return needs;
+}
+
+Result<> Replica::commit(const Bytes& entry) {
+  log_.keep(needs());
+  const auto applied = log_.append(entry);
+  if (!applied) return fail(applied.error());
+  agreement_.learn(log_.position());
+  for (const Receipt& receipt : applied->receipts) {
+    if (receipt.incarnation == peers_.incarnation(peers_.self())) submissions_.answer(receipt);
+  }
+  observer_.committed(*applied, proposer_.committed(*applied, scheduler_.now()));
+  return {};
+}
+
+void Replica::tick() {
+  tick_ = scheduler_.after(kHeartbeat, [this] { tick(); });
+  const Instant now = scheduler_.now();
+  submissions_.expire();
+  if (now - scrubbed_at_ >= kJournalScrub) {
+    scrubbed_at_ = now;
+    journal_.read_back([](const std::optional<Bytes>&) {});
+  }
+  snapshot_fetch_.check_progress();
+  position_.Set(static_cast<double>(log_.position()));
+  advance();
+  peers_.beat();
+  courier_.tick();
+}
+
+void Replica::advance() {
+  while (const auto entry = agreement_.chosen()) {
+    if (const auto committed = commit(*entry); !committed) {
+      log::error("a chosen entry cannot be applied", {{"cause", committed.error().message}});
+      break;
+    }
+  }
+  if (!agreement_.voting()) {
+    if (!caught_up()) return;
+    log::info("joined the other origins", {{"position", log_.position()}});
+    agreement_.rejoin();
+    observer_.joined();
+  }
+  if (election_.should_campaign()) {
+    log::info("taking the lead", {{"position", log_.position()}});
+    campaigns_.Increment();
+    agreement_.campaign();
+  }
+  if (agreement_.may_propose()) propose();
+
+  // A follower's vote is news only once it is stored.
+  const Vote& vote = agreement_.mine().hard_state.vote;
+  if (leads() && std::exchange(announced_, vote) != vote) peers_.tell_all();
+  const bool leaderless = election_.leaderless();
+  if (std::exchange(announced_leaderless_, leaderless) != leaderless) peers_.tell_all();
+  store();
+}
+
+// An empty folder agrees with whichever history it has met first.
+Result<> Replica::has_one_history() const {
+  const auto [one, other] = peers_.others();
+  if (heard_[one].forked && heard_[other].forked) return fail("has another history than both other origins");
+  const bool has_heard_both = agreement_.peer_states()[one] && agreement_.peer_states()[other];
+  if (!has_heard_both) return {};
+  // What has been copied since a peer's last message can show a fork, which its next one marks.
+  for (const std::size_t peer : {one, other}) {
+    if (!heard_[peer].forked && contradicts(heard_[peer]))
+      return fail("has another history than {}", peers_.member(peer).name);
+  }
+  if (!heard_[one].forked && !heard_[other].forked) return {};
+  const auto [differs, agrees] = heard_[one].forked ? std::pair(one, other) : std::pair(other, one);
+  const bool both_have_folders = position_at_start_ > 0 && heard_[agrees].began_with_entries;
+  if (heard_[agrees].votes || (both_have_folders && !is_outvoted(agrees))) return {};
+  return fail("has another history than {}, and {} cannot tell which to keep: see the runbook",
+              peers_.member(differs).name, peers_.member(agrees).name);
+}
+
+Result<> Replica::caught_up() const {
+  if (auto one = has_one_history(); !one) return one;
+  const StartUp start_up{.waited = scheduler_.now() - started_at_,
+                         .shields_know_more = shields_know_more(),
+                         .has_heard_all_shields = shields_.has_heard_all(),
+                         .names = {peers_.member(0).name, peers_.member(1).name, peers_.member(2).name}};
+  return may_rejoin(agreement_, start_up);
+}
+
+bool Replica::shields_know_more() const {
+  const auto& [position, chain] = known_to_shields_;
+  if (position <= log_.position()) return position == log_.position() && chain != log_.state().chain();
+  // The last entry that was chosen may be known to nobody here as more than a proposal.
+  const HardState* best = agreement_.best_proposal();
+  return best == nullptr || chain_after(best->proposal.view()).value_or(Digest{}) != chain;
+}
+
+void Replica::propose() {
+  const std::vector<Submission> own = submissions_.batch();
+  std::vector<Backlog> backlogs;
+  for (std::uint8_t origin = 0; origin < kOrigins; ++origin) {
+    if (origin == peers_.self()) {
+      backlogs.push_back({origin, peers_.incarnation(origin), own});
+    } else if (peers_.contact(origin)) {
+      backlogs.push_back({origin, peers_.incarnation(origin), heard_[origin].submissions});
+    }
+  }
+  const Instant now = scheduler_.now();
+  // A deadline that its entry fails to meet must not make entries without pause.
+  const Duration wait =
+      std::max(proposer_.until_deadline(now).value_or(kHeartbeat), forced_at_ + kHeartbeat - now);
+  if (wait <= 0s) forced_at_ = now;
+  if (wait > 0s && wait < kHeartbeat)
+    deadline_ = scheduler_.after(std::max(wait, kShortestWait), [this] { advance(); });
+  const auto keeps_authors = [this](std::size_t peer) { return peers_.takes_parcels(peer); };
+  proposer_.name_authors(std::ranges::all_of(peers_.others(), keeps_authors));
+  auto entry = proposer_.next_entry(backlogs, /*forced=*/wait <= 0s, now, scheduler_.wall_time());
+  if (entry) agreement_.propose(std::move(*entry));
+}
+
+void Replica::store() {
+  if (journal_.busy()) return;
+  const PeerState& mine = agreement_.mine();
+  const bool urgent = !disk_trouble_ && (mine.hard_state.vote != mine.synced || journal_.needs_checkpoint());
+  const bool wanted = disk_trouble_ || stored_position_ < log_.position();
+  if (!urgent && !(wanted && scheduler_.now() - stored_at_ >= kLazyStore)) return;
+
+  const HardState hard_state = agreement_.to_store();
+  const auto finish = [this, hard_state](const Result<>& result) {
+    if (result) {
+      disk_trouble_.reset();
+      synced_position_ = stored_position_;
+      agreement_.synced(hard_state);
+      peers_.tell_all();
+    } else {
+      if (!disk_trouble_) log::error("the journal cannot be written", {{"cause", result.error().message}});
+      disk_trouble_ = result.error();
+    }
+    advance();
+  };
+  if (journal_.needs_checkpoint() || !log_.has_entries_after(stored_position_)) {
+    journal_.write(log_.checkpoint(hard_state), finish);
+  } else {
+    journal_.write(Update{log_.entries_after(stored_position_, SIZE_MAX), hard_state}, finish);
+  }
+  stored_position_ = log_.position();
+  stored_at_ = scheduler_.now();
+}
+
+}  // namespace tidewave::origin

@@ -1,0 +1,153 @@
+// One origin's copy of the replicated log. Drives the Agreement with the network and the disk: after every
+// event it commits what is chosen, proposes if it leads, stores its vote and tells its peers.
+#pragma once
+
+#include "base/metrics.h"
+#include "base/node.h"
+#include "origin/consensus/committed_log.h"
+#include "origin/consensus/courier.h"
+#include "origin/consensus/election.h"
+#include "origin/consensus/proposer.h"
+#include "origin/consensus/shield_contact.h"
+#include "origin/consensus/snapshot_fetch.h"
+#include "origin/consensus/submissions.h"
+#include "origin/storage/journal.h"
+
+namespace tidewave::origin {
+
+class Replica : private Peers::Listener {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // The ledger has applied an entry. Only its proposer gets the notices.
+    virtual void committed(const LogEntry& entry, std::span<const ingest::Notice> notices) = 0;
+    // The ledger has been replaced by a later one.
+    virtual void jumped() = 0;
+    virtual void joined() = 0;
+    // As in Peers::Listener.
+    virtual void reconnected(std::size_t peer) = 0;
+  };
+  struct Context {
+    Scheduler& scheduler;
+    Transport& transport;
+    Journal& journal;
+    CommittedLog& log;
+    const Fleet& fleet;
+    std::size_t self;
+    Observer& observer;
+    metrics::Registry& registry;
+    const ShieldContact& shields;
+  };
+
+  // `context.log` has been loaded. `stored` is none if the journal's votes are lost.
+  Replica(const Context& context, const std::optional<HardState>& stored);
+
+  // `caller` is as in Peers::check_sender().
+  Result<> receive(std::string_view message, std::string_view caller) {
+    return peers_.receive(message, caller, /*admits_earlier_release=*/log_.authors().terms.empty());
+  }
+  Result<> receive_parcel(std::string_view encoded_parcel, std::string_view caller);
+  void submit(const std::optional<ingest::Fact>& fact, Submissions::Done done);
+  // A shield holds the timeline up to `position`, so it has been committed.
+  void hear_shield(Position position, const Digest& chain);
+
+  // Succeeds once this origin has caught up, and votes.
+  Result<> joined() const;
+  // Succeeds while it has joined, is not far behind, reaches a peer to commit with, and can store its votes.
+  Result<> in_touch() const;
+  bool leads() const { return agreement_.owns_ballot(); }
+  Position accepted_position() const { return agreement_.accepted_position(); }
+  const Peers& peers() const { return peers_; }
+  const UploadClock& upload_clock() const { return upload_clock_; }
+  void add_status(NodeStatus& status) const;
+
+ private:
+  // The last word from a peer, beside its state.
+  struct Heard {
+    // Where its log ends, as in Message.
+    Position committed = 0;
+    Digest chain;
+    Incarnation author = 0;  // Unless it is zero, all three origins of its history have been upgraded.
+
+    std::vector<Submission> submissions;
+    bool forked = false;
+    bool is_ruled_out = false;  // By what this origin knows, which the peer may not.
+    bool votes = false;
+    bool began_with_entries = false;
+    bool lacks_what_was_stored = false;  // Like the other peer, though both vote.
+    std::uint64_t parcelled_from = 0;    // As in Message.
+    Parcel parcel;                       // The last proposal and submissions that came in parcels.
+    Position misfit = 0;                 // Of the last entry in a parcel that did not apply.
+    Position goal = 0;  // What the peer had committed at `goal_since`. It stays until it is reached here.
+    Instant goal_since;
+  };
+
+  bool contradicts(const Heard& heard) const;
+  bool takes_entries_from(std::size_t peer) const;
+  bool must_not_vouch_for(std::size_t peer) const;
+  bool is_outvoted(std::size_t peer) const;
+  bool has_more_than_both_voters() const;
+  Result<> has_one_history() const;
+
+  Message compose(std::size_t peer) override;
+  void deliver(std::size_t peer, Message message) override;
+  void restarted(std::size_t peer) override;
+  void reconnected(std::size_t peer) override;
+
+  void hear(std::size_t peer, PeerState peer_state);
+  bool catch_up(Position first_entry, const std::vector<Bytes>& entries);
+  void install_snapshot(std::string_view journal);
+  CommittedLog::Needs needs() const;
+  Result<> commit(const Bytes& entry);
+
+  void tick();
+  void advance();
+  Result<> caught_up() const;
+  bool votes_within_reach(std::size_t peer) const;
+  bool lags_behind(std::size_t peer) const;
+  Result<> can_vote() const;
+  bool shields_know_more() const;
+  void propose();
+  void store();
+
+  Scheduler& scheduler_;
+  Journal& journal_;
+  CommittedLog& log_;
+  Observer& observer_;
+  const ShieldContact& shields_;
+  metrics::Counter& campaigns_;
+  metrics::Counter& snapshots_;
+  metrics::Gauge& position_;
+
+  Peers peers_;
+  Agreement agreement_;
+  Election election_{agreement_, peers_};
+  Submissions submissions_;
+  Courier courier_;
+  UploadClock upload_clock_;
+  Proposer proposer_;
+  SnapshotFetch snapshot_fetch_;
+  std::array<Heard, kOrigins> heard_;
+
+  Instant started_at_;
+  Instant jumped_at_ =
+      Instant::min();  // A peer that has heard nothing since cannot tell what is lacking here.
+  std::pair<Position, Digest> known_to_shields_;
+  Vote announced_;  // As leader.
+  bool announced_leaderless_ = false;
+  bool advance_posted_ = false;
+  Instant forced_at_;  // When it last made an entry for a deadline.
+
+  Position position_at_start_ = 0;
+  Position stored_position_ = 0;  // As of the last write, which may be under way.
+  Position synced_position_ = 0;
+  Instant stored_at_;
+  Instant scrubbed_at_;
+  std::optional<Error> disk_trouble_;
+
+  Handle tick_;
+  Handle deadline_;
+};
+
+}  // namespace tidewave::origin

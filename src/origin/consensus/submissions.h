@@ -1,0 +1,47 @@
+// This origin's facts that no committed entry has answered yet. They are offered to whoever leads, again and
+// again, so a change of leader loses none.
+//
+// Invariant: each callback runs exactly once, and no fact is offered after its deadline.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "base/ports.h"
+#include "origin/consensus/messages.h"
+
+namespace tidewave::origin {
+
+class Submissions {
+ public:
+  using Done = std::function<void(Result<ingest::Verdict>)>;
+
+  explicit Submissions(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void add(const std::optional<ingest::Fact>& fact, Done done);
+  // The oldest, as many as one entry should answer.
+  std::vector<Submission> batch() const;
+  void answer(const Receipt& receipt);
+  void expire();
+  // Makes them all new again, when their receipts may have been skipped.
+  void renumber();
+
+  // From submission to commit, for the last one answered.
+  Duration last_delay() const { return last_delay_; }
+
+ private:
+  struct Waiting {
+    Submission submission;
+    Instant since;
+    Done done;
+  };
+
+  void finish(Done done, Result<ingest::Verdict> result);
+
+  Scheduler& scheduler_;
+  std::deque<Waiting> waiting_;  // By serial.
+  std::uint64_t last_serial_ = 0;
+  Duration last_delay_{};
+};
+
+}  // namespace tidewave::origin

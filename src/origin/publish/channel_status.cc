@@ -1,0 +1,138 @@
+#include "origin/publish/channel_status.h"
+
+#include <algorithm>
+
+#include "ingest/source_status.h"
+#include "manifest/playlist.h"
+#include "timeline/splicing.h"
+#include "timeline/target_duration.h"
+
+namespace tidewave::origin {
+namespace {
+
+// By the stream clock, because the origins' wall clocks may be far apart. It moves at least every 5 s.
+bool is_stalled(const timeline::Event& event, timeline::StreamClock clock) {
+  const Duration patience = 3 * std::chrono::seconds(event.policy.target_duration) + 2s;
+  const auto goes_on = [&](const std::shared_ptr<const timeline::Track>& track) {
+    for (auto number = track->next - 1; track->has(number) && clock - track->at(number).added <= patience;
+         --number) {
+      if (track->at(number).kind == timeline::Slot::Kind::kSegment) return true;
+    }
+    return false;
+  };
+  if (event.ended) return false;
+  if (!event.master) return std::ranges::none_of(event.tracks, goes_on);
+  const timeline::Master& master = *event.master;
+  const auto rank = [&](const timeline::Variant& variant) {
+    return std::pair(
+        variant.attributes.find("RESOLUTION=") != std::string::npos,
+        std::ranges::count(master.alternatives, variant.track, &timeline::Alternative::track) == 0);
+  };
+  // A master may offer its sound as a variant too, so only those count that most surely have pictures.
+  std::pair<bool, bool> best;
+  for (const timeline::Variant& variant : master.variants) best = std::max(best, rank(variant));
+  return std::ranges::none_of(master.variants, [&](const timeline::Variant& each) {
+    return rank(each) == best && goes_on(event.tracks[each.track]);
+  });
+}
+
+void add_duration_problems(const std::string& name, const timeline::Event& event, NodeStatus& status) {
+  const std::uint32_t target = event.policy.target_duration;
+  if (event.first_target_duration != 0) {
+    status.problems.push_back(
+        {Problem::Severity::kNotice,
+         fmt::format("{}: the target duration rose from {} s to {} s; set `target_duration` to begin with it",
+                     name, event.first_target_duration, target)});
+  }
+  Duration longest{};
+  for (std::size_t id = 0; id < event.tracks.size(); ++id) {
+    const timeline::Track& track = *event.tracks[id];
+    for (auto number = manifest::first_listed(event, {static_cast<timeline::TrackId>(id)});
+         number < track.next; ++number) {
+      if (exceeds_target(event, track.at(number))) longest = std::max(longest, track.at(number).duration);
+    }
+  }
+  if (longest == Duration::zero()) return;
+  status.problems.push_back({Problem::Severity::kWarning,
+                             fmt::format("{}: a segment of {:.1f} s exceeds the target duration of {} s",
+                                         name, to_seconds(longest), target)});
+}
+
+// Names the highest variant that a ceiling cannot bring down to the lowest of its kind.
+void add_lowering_problem(const std::string& name, const timeline::Event& event, NodeStatus& status) {
+  const timeline::Variant* stuck = nullptr;
+  for (const timeline::Variant& variant : event.master->variants) {
+    const timeline::Variant& floor = lowered_variant(event, variant, 1);
+    const auto is_out_of_reach = [&](const timeline::Variant& other) {
+      const bool is_alike =
+          other.family == variant.family || (!other.ladder.empty() && other.ladder == variant.ladder);
+      const timeline::TrackId lowest = lowered_variant(event, other, 1).track;
+      return is_alike && other.bandwidth < floor.bandwidth && lowest != floor.track;
+    };
+    const bool is_higher = stuck == nullptr || floor.bandwidth > stuck->bandwidth;
+    if (is_higher && std::ranges::any_of(event.master->variants, is_out_of_reach)) stuck = &floor;
+  }
+  if (stuck == nullptr) return;
+  status.problems.push_back(
+      {Problem::Severity::kNotice,
+       fmt::format("{}: cannot be lowered below {} bit/s, as lower variants lag, have "
+                   "other PIDs, audio or segment lengths, or cannot be read (see `splice_encrypted`)",
+                   name, stuck->bandwidth)});
+}
+
+// Whether viewers of some variant get another's segments under this ceiling.
+bool lowers(const timeline::Event& event, std::uint64_t ceiling) {
+  return event.master && std::ranges::any_of(event.master->variants, [&](const timeline::Variant& variant) {
+           return lowered_variant(event, variant, ceiling).track != variant.track;
+         });
+}
+
+void add_sources(const std::string& name, const ingest::Ledger& ledger, NodeStatus& status) {
+  using State = ingest::SourceStatus::State;
+  const ingest::SourceStatus sources = ingest::source_status(ledger, name);
+  NodeStatus::Figures& figures = status.channels[name];
+  double& backups = figures["backups"] = 0;
+  for (const auto& [source, state] : sources.sources) {
+    figures["source:" + source] = static_cast<double>(state);
+    backups += state == State::kStandingBy ? 1 : 0;
+  }
+  if (!sources.better_url) return;
+  status.problems.push_back(
+      {Problem::Severity::kNotice,
+       fmt::format("{}: its packager uses file names again, so its restarts have to be guessed: send to {}",
+                   name, *sources.better_url)});
+}
+
+}  // namespace
+
+void add_channels(const ingest::Ledger& ledger, WallTime now, NodeStatus& status) {
+  // The timeline has forgotten these.
+  for (const auto& [name, note] : ledger.notes().tables().channels) {
+    if (note.taken_down) status.channels[name]["taken_down"] = 1;
+  }
+  const timeline::State& state = ledger.state();
+  for (const auto& [name, channel] : state.channels()) {
+    const timeline::Event& event = channel->newest();
+    NodeStatus::Figures& figures = status.channels[name];
+    figures["renditions"] = static_cast<double>(event.tracks.size());
+    figures["ended"] = event.ended ? 1 : 0;
+    const ingest::ChannelNote* note = ingest::find_note(ledger.notes().tables().channels, name);
+    if (event.ended && note != nullptr && note->operator_ended != ingest::kLongAgo)
+      figures["ended_by_operator"] = 1;
+    if (event.frontier() > 0) {
+      figures["last_segment"] = static_cast<double>(event.frontier() - 1);
+      figures["segment_age_seconds"] = to_seconds(now - event.last_published);
+      figures["stalled"] = is_stalled(event, state.clock()) ? 1 : 0;
+    }
+    for (const auto& [site, ceiling] : state.ceilings()) {
+      if (lowers(event, ceiling.in_force()))
+        figures["ceiling:" + site] = static_cast<double>(ceiling.in_force());
+    }
+    if (!event.ended) add_sources(name, ledger, status);
+    if (event.ended || !event.master) continue;
+    add_duration_problems(name, event, status);
+    add_lowering_problem(name, event, status);
+  }
+}
+
+}  // namespace tidewave::origin

@@ -1,0 +1,38 @@
+#include "origin/publish/waiting_settings.h"
+
+#include <fmt/format.h>
+
+#include "ingest/keeping.h"
+
+namespace tidewave::origin {
+
+void add_waiting_settings(const ingest::Ledger& ledger, const ingest::Settings& settings,
+                          NodeStatus& status) {
+  for (const auto& [name, channel] : ledger.state().channels()) {
+    const timeline::Event& event = channel->newest();
+    if (event.ended) continue;
+    const ingest::ChannelSettings& wanted = settings.of(name);
+    const timeline::Policy& policy = event.policy;
+    const Duration raised =
+        ingest::raised_retention(ingest::find_note(ledger.notes().tables().channels, name), event.id);
+    const auto target = std::chrono::ceil<std::chrono::seconds>(wanted.target_duration).count();
+    const std::pair<std::string_view, bool> changes[] = {
+        {"`format`", wanted.format != policy.format},
+        {"`live_window`", wanted.live_window != policy.live_window},
+        {"`rewind_window`", wanted.rewind_window != policy.rewind_window},
+        {"`retention`", wanted.retention < std::max(policy.retention, raised)},
+        {"`hold_back`", wanted.hold_back != policy.hold_back},
+        {"`target_duration`",
+         target != 0 && target != policy.target_duration && target != event.first_target_duration},
+        {"`delta` (once its earlier events have expired)", wanted.delta != policy.delta}};
+    std::vector<std::string_view> waiting;
+    for (const auto& [setting, has_changed] : changes) {
+      if (has_changed) waiting.push_back(setting);
+    }
+    if (waiting.empty()) continue;
+    status.problems.push_back({Problem::Severity::kNotice,
+                               fmt::format("{}: {} {}", name, kWaitsForNextEvent, fmt::join(waiting, ", "))});
+  }
+}
+
+}  // namespace tidewave::origin

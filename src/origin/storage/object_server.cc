@@ -1,0 +1,100 @@
+#include "origin/storage/object_server.h"
+
+#include "base/codec.h"
+
+namespace tidewave::origin {
+namespace {
+
+const metrics::CounterDef kShed{
+    "tidewave_origin_reads_shed_total",
+    "Reads for rewinds or repair that were refused because too many were waiting."};
+
+constexpr std::size_t kBackgroundReads = 4;
+constexpr std::size_t kMaxWaiting = 4096;
+
+http::Response to_response(const std::optional<VerifiedBody>& body) {
+  if (body) return {.body = body->bytes()};
+  return http::text_response(404, "no good copy of this object was found");
+}
+
+Found reply_to(const http::Responder& responder) {
+  return [responder](const std::optional<VerifiedBody>& body) { responder.send(to_response(body)); };
+}
+
+}  // namespace
+
+ObjectServer::ObjectServer(ObjectStore& store, PeerFetcher& fetcher, metrics::Registry& registry)
+    : store_(store), fetcher_(fetcher), shed_(registry.counter(kShed)) {}
+
+void ObjectServer::serve_shield(const cache::OriginFill& fill, const http::Responder& responder) {
+  const auto found = [this, fill, responder](const std::optional<VerifiedBody>& body) {
+    body ? responder.send(to_response(body)) : fetcher_.fetch(fill.digest, !fill.rewind, reply_to(responder));
+  };
+  read(!fill.rewind, {fill.digest, responder, found});
+}
+
+void ObjectServer::serve_peer(const http::Request& request, const http::Responder& responder) {
+  const auto digest = Digest::from_hex(request.path().substr(kCopyPath.size()));
+  if (!digest) return responder.send(http::text_response(400, "an object's name is its SHA-256 in hex"));
+  if (request.method == http::Method::kPut) return take_copy(*digest, request.body, responder);
+  read(request.query("urgent").has_value(), {*digest, responder, reply_to(responder)});
+}
+
+void ObjectServer::serve_batch(const http::Request& request, const http::Responder& responder) {
+  auto digests = codec::decode<std::vector<Digest>>(request.body.view());
+  if (!digests || digests->size() > kBatchObjects) {
+    return responder.send(
+        http::text_response(400, fmt::format("a batch is a list of up to {} checksums", kBatchObjects)));
+  }
+  continue_batch(std::make_shared<Batch>(Batch{std::move(*digests)}), responder);
+}
+
+void ObjectServer::continue_batch(const std::shared_ptr<Batch>& batch, const http::Responder& responder) {
+  if (batch->parts.size() == batch->digests.size() || batch->size >= kBatchBytes)
+    return responder.send({.body = Bytes(codec::encode(batch->parts))});
+  const auto found = [this, batch, responder](const std::optional<VerifiedBody>& body) {
+    batch->size += batch->parts.emplace_back(body ? body->bytes() : Bytes()).size();
+    continue_batch(batch, responder);
+  };
+  read(/*urgent=*/false, {batch->digests[batch->parts.size()], responder, found});
+}
+
+void ObjectServer::take_copy(const Digest& digest, const Bytes& bytes, const http::Responder& responder) {
+  const auto body = VerifiedBody::check(bytes, digest);
+  if (!body) return responder.send(http::text_response(400, "the bytes do not match their checksum"));
+  store_.put(*body, Disk::Lane::kPublish, [responder](const Result<>& stored) {
+    responder.send(stored ? http::Response{} : http::text_response(507, stored.error().message));
+  });
+}
+
+void ObjectServer::read(bool urgent, Read read) {
+  if (urgent || !store_.holds(read.digest) || store_.writing(read.digest))
+    return start(Disk::Lane::kLiveRead, read);
+  if (waiting_.size() >= kMaxWaiting) {
+    shed_.Increment();
+    return read.responder.send(http::text_response(503, "too many reads of old segments are waiting"));
+  }
+  waiting_.push_back(std::move(read));
+  start_waiting_reads();
+}
+
+void ObjectServer::start(Disk::Lane lane, const Read& read) {
+  store_.get(read.digest, lane, [this, lane, read](const std::optional<VerifiedBody>& body) {
+    read.found(body);
+    if (lane != Disk::Lane::kBackground) return;
+    --background_reads_;
+    start_waiting_reads();
+  });
+}
+
+void ObjectServer::start_waiting_reads() {
+  while (!waiting_.empty() && background_reads_ < kBackgroundReads) {
+    const Read next = std::move(waiting_.front());
+    waiting_.pop_front();
+    if (next.responder.client_gone()) continue;
+    ++background_reads_;
+    start(Disk::Lane::kBackground, next);
+  }
+}
+
+}  // namespace tidewave::origin

@@ -1,0 +1,228 @@
+#include "origin/storage/object_store.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/object_size.h"
+#include "origin/consensus/vote.h"
+
+namespace tidewave::origin {
+namespace {
+
+const metrics::CounterDef kDamaged{
+    "tidewave_origin_copies_damaged_total",
+    "Stored objects found corrupt, unreadable or gone, by a read or the scrub."};
+const metrics::CounterDef kWriteFailures{
+    "tidewave_origin_object_write_failures_total",
+    "Objects that this origin's disk was too full, slow or broken to take."};
+
+constexpr const char* kFolder = "objects";
+constexpr std::string_view kDraftSuffix = ".new";
+// The same upload arrives from all three origins within this time, and is not checked again.
+constexpr Duration kTrustFreshCopy = 10s;
+constexpr Duration kUsualWrite = 1s;
+// One in the background may wait for much else.
+constexpr Duration kHungRead = 60s;
+constexpr Duration kProbeInterval = 1s;
+constexpr std::size_t kMaxWrites = 8192;
+constexpr std::uint64_t kMaxBytesInWrites = std::uint64_t{1} << 30;
+
+std::string path_of(const Digest& digest) {
+  return fmt::format("{}/{}", kFolder, digest.hex());
+}
+
+}  // namespace
+
+ObjectStore::ObjectStore(Scheduler& scheduler, Disk& disk, metrics::Registry& registry)
+    : scheduler_(scheduler),
+      disk_(disk),
+      damaged_(registry.counter(kDamaged)),
+      write_failures_(registry.counter(kWriteFailures)),
+      most_in_writes_(kMaxBytesInWrites) {}
+
+// Repair and both peers' copies share the room, so it is never very small.
+void ObjectStore::limit_writes(std::uint64_t bytes) {
+  most_in_writes_ = std::clamp(bytes, kMaxBytesInWrites / 16, kMaxBytesInWrites);
+}
+
+template <class Callback, class Value>
+void ObjectStore::soon(Callback callback, Value value) {
+  scheduler_.post([callback = std::move(callback), value = std::move(value)] { callback(value); });
+}
+
+void ObjectStore::open(Disk::Done done) {
+  const auto on_listed = [this, done = std::move(done)](const Result<std::vector<Disk::File>>& files) {
+    if (!files) return done(fail("the data folder cannot be read: {}", files.error().message));
+    const Instant now = scheduler_.now();
+    for (const Disk::File& file : *files) {
+      if (file.name.ends_with(kDraftSuffix))
+        disk_.remove(Disk::Lane::kPublish, fmt::format("{}/{}", kFolder, file.name), [](const Result<>&) {});
+      const auto digest = Digest::from_hex(file.name);
+      if (!digest) continue;
+      // A corrupt length must not use up the scrub's allowance for hours.
+      const std::uint64_t size = std::min<std::uint64_t>(file.size, kLargestObject);
+      index_.emplace_hint(index_.end(), *digest, Copy{.size = size, .touched = now, .checked = false});
+      bytes_ += size;
+    }
+    unchecked_ = index_.size();
+    done({});
+  };
+  disk_.list(Disk::Lane::kPublish, kFolder, on_listed);
+}
+
+bool ObjectStore::holds(const Digest& digest) const {
+  const auto copy = index_.find(digest);
+  return copy != index_.end() && copy->second.good;
+}
+
+bool ObjectStore::about_to_hold(const Digest& digest) const {
+  const auto write = writes_.find(digest);
+  return write != writes_.end() && scheduler_.now() - write->second.begun < kUsualWrite;
+}
+
+Result<> ObjectStore::works() const {
+  if (trouble_) return fail("cannot store segments: {}", trouble_->message);
+  const auto has_hung = [now = scheduler_.now()](const auto& write) {
+    return write.second.lane == Disk::Lane::kPublish && now - write.second.begun > kHungDisk;
+  };
+  if (std::ranges::any_of(writes_, has_hung))
+    return fail("cannot store segments: a write has taken over {} s", kHungDisk / 1s);
+  if (!reads_begun_.empty() && scheduler_.now() - *reads_begun_.begin() > kHungRead)
+    return fail("cannot check its segments: a read has taken over {} s", kHungRead / 1s);
+  return {};
+}
+
+void ObjectStore::probe() {
+  if (!trouble_ || !writes_.empty() || scheduler_.now() - probed_at_ < kProbeInterval) return;
+  probed_at_ = scheduler_.now();
+  const auto body = VerifiedBody::at_ingest(Bytes(fmt::format("probe {}", scheduler_.random())));
+  put(body, Disk::Lane::kBackground,
+      [this, digest = body.digest()](const Result<>&) { discard(digest, Instant::max()); });
+}
+
+void ObjectStore::put(const VerifiedBody& body, Disk::Lane lane, Disk::Done done) {
+  const Digest& digest = body.digest();
+  if (const auto write = writes_.find(digest); write != writes_.end()) {
+    return write->second.waiters.push_back(std::move(done));
+  }
+  if (holds(digest)) {
+    Copy& copy = index_.at(digest);
+    copy.touched = scheduler_.now();
+    if (copy.synced && copy.touched - *copy.synced < kTrustFreshCopy)
+      return soon(std::move(done), Result<>());
+  }
+  if (writes_.size() >= kMaxWrites || bytes_in_writes_ > most_in_writes_) {
+    write_failures_.Increment();
+    return soon(std::move(done), fail("the disk is too slow: {} objects are waiting for it", writes_.size()));
+  }
+  writes_.emplace(digest, Write{body, lane, {std::move(done)}, scheduler_.now()});
+  bytes_in_writes_ += body.bytes().size();
+  if (!removals_.contains(digest)) begin_write(digest);
+}
+
+void ObjectStore::get(const Digest& digest, Disk::Lane lane, Found found) {
+  if (const auto write = writes_.find(digest); write != writes_.end())
+    return soon(std::move(found), write->second.body);
+  if (!index_.contains(digest)) return soon(std::move(found), std::nullopt);
+  read(digest, lane, std::move(found));
+}
+
+void ObjectStore::discard(const Digest& digest, Instant untouched_since) {
+  const auto copy = index_.find(digest);
+  if (copy != index_.end() && copy->second.touched < untouched_since && !writing(digest)) remove_file(digest);
+}
+
+void ObjectStore::read(const Digest& digest, Disk::Lane lane, Found found) {
+  const auto synced = index_.at(digest).synced;
+  const auto begun = reads_begun_.insert(scheduler_.now());
+  const auto check = [=, this, found = std::move(found)](Result<std::optional<Bytes>> file) {
+    reads_begun_.erase(begun);
+    auto body = file && *file ? VerifiedBody::check(**file, digest) : std::nullopt;
+    const auto copy = index_.find(digest);
+    if (copy != index_.end() && !std::exchange(copy->second.checked, true)) --unchecked_;
+    // What was read says nothing about a file that has been replaced meanwhile.
+    const bool is_same_file = copy != index_.end() && copy->second.synced == synced;
+    if (is_same_file && std::exchange(copy->second.good, body.has_value()) && !body) {
+      log::error("a stored object is damaged",
+                 {{"sha256", digest.hex()}, {"cause", file ? "wrong or no bytes" : file.error().message}});
+      damaged_.Increment();
+      on_damage(digest);
+    }
+    found(std::move(body));
+  };
+  disk_.read(lane, path_of(digest), check);
+}
+
+void ObjectStore::begin_write(const Digest& digest) {
+  if (!index_.contains(digest)) return write_file(digest);
+  read(digest, writes_.at(digest).lane, [this, digest](const std::optional<VerifiedBody>& stored) {
+    stored ? sync_file(digest) : replace_file(digest);
+  });
+}
+
+void ObjectStore::write_file(const Digest& digest) {
+  const Write& write = writes_.at(digest);
+  disk_.write(write.lane, path_of(digest), write.body.bytes(), [this, digest](const Result<>& result) {
+    result ? sync_file(digest) : finish_write(digest, result);
+  });
+}
+
+// A file that could not be read may still be good, so it stays until a synced one takes its place.
+void ObjectStore::replace_file(const Digest& digest) {
+  const Disk::Lane lane = writes_.at(digest).lane;
+  const std::string draft = path_of(digest).append(kDraftSuffix);
+  const auto then = [=, this](const std::function<void()>& next) -> Disk::Done {
+    return [=, this](const Result<>& result) {
+      if (result) return next();
+      disk_.remove(lane, draft, [=, this](const Result<>&) { finish_write(digest, result); });
+    };
+  };
+  const auto rename = [=, this] {
+    disk_.rename(lane, draft, path_of(digest), then([=, this] { sync_file(digest); }));
+  };
+  disk_.write(lane, draft, writes_.at(digest).body.bytes(),
+              then([=, this] { disk_.sync(lane, draft, then(rename)); }));
+}
+
+void ObjectStore::sync_file(const Digest& digest) {
+  disk_.sync(writes_.at(digest).lane, path_of(digest),
+             [this, digest](const Result<>& result) { finish_write(digest, result); });
+}
+
+void ObjectStore::finish_write(const Digest& digest, const Result<>& result) {
+  const Write write = std::move(writes_.extract(digest).mapped());
+  const std::uint64_t size = write.body.bytes().size();
+  bytes_in_writes_ -= size;
+  if (result) {
+    const Instant now = scheduler_.now();
+    forget(digest);
+    index_.emplace(digest, Copy{.size = size, .touched = now, .synced = now});
+    bytes_ += size;
+    trouble_.reset();
+  } else {
+    if (!trouble_) log::error("objects cannot be stored", {{"cause", result.error().message}});
+    trouble_ = result.error();
+    write_failures_.Increment();
+    if (!index_.contains(digest)) remove_file(digest);
+  }
+  for (const Disk::Done& waiter : write.waiters) waiter(result);
+}
+
+void ObjectStore::remove_file(const Digest& digest) {
+  forget(digest);
+  removals_.insert(digest);
+  disk_.remove(Disk::Lane::kBackground, path_of(digest), [this, digest](const Result<>& result) {
+    if (!result) log::warn("an object cannot be removed", {{"cause", result.error().message}});
+    removals_.erase(digest);
+    if (writing(digest)) begin_write(digest);
+  });
+}
+
+void ObjectStore::forget(const Digest& digest) {
+  const auto copy = index_.extract(digest);
+  if (!copy) return;
+  bytes_ -= copy.mapped().size;
+  if (!copy.mapped().checked) --unchecked_;
+}
+
+}  // namespace tidewave::origin

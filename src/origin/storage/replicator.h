@@ -1,0 +1,65 @@
+// Puts an upload on two disks. It goes to all three at once, so no single origin can delay it.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "origin/consensus/vote.h"
+#include "origin/storage/object_store.h"
+
+namespace tidewave::origin {
+
+class Replicator {
+ public:
+  // Gives the holders: bit i for origin i.
+  using Done = std::function<void(Result<std::uint8_t>)>;
+
+  // `fleet` must outlive this.
+  Replicator(Scheduler& scheduler, Transport& transport, const Fleet& fleet, std::size_t self,
+             ObjectStore& store)
+      : scheduler_(scheduler), transport_(transport), fleet_(fleet), self_(self), store_(store) {}
+
+  // Calls back once, later, within a few seconds. The third copy goes on after that. One with priority never
+  // waits for the others' calls.
+  void replicate(VerifiedBody body, bool has_priority, Done done);
+  // Drops the calls to `peer`, and makes those anew that an upload still waits for.
+  void resend(std::size_t peer);
+
+ private:
+  struct Upload {
+    std::uint64_t number = 0;
+    VerifiedBody body;
+    bool has_priority = false;
+    Instant deadline;
+    Done done;  // Empty once called.
+    std::uint8_t holders = 0;
+    std::array<std::string, kOrigins> troubles;
+    std::array<Handle, kOrigins> retries;
+    Handle timeout;
+  };
+  using Shared = std::shared_ptr<Upload>;
+  struct Outbox {
+    std::array<std::deque<Shared>, 2> waiting;                 // Without priority, and with.
+    std::map<std::uint64_t, std::pair<Shared, Handle>> calls;  // By upload.
+    std::optional<Duration> quickest;                          // Of the copies since contact last came back.
+  };
+
+  void copy_to(std::size_t origin, const Shared& upload);
+  void pump(std::size_t peer);
+  void call(std::size_t peer, const Shared& upload);
+  void copied(std::size_t origin, const Shared& upload, const Result<>& result);
+  void time_out(const Shared& upload);
+  void finish(Upload& upload, Result<std::uint8_t> result);
+
+  Scheduler& scheduler_;
+  Transport& transport_;
+  const Fleet& fleet_;
+  std::size_t self_;
+  ObjectStore& store_;
+  std::array<Outbox, kOrigins> outboxes_;
+  std::map<std::uint64_t, Shared> unfinished_;
+  std::uint64_t uploads_ = 0;
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,35 @@
+// Reads every stored object again and again, so that the store finds a bad copy before anybody needs it.
+#pragma once
+
+#include "base/settings.h"
+#include "origin/storage/object_store.h"
+
+namespace tidewave::origin {
+
+class Scrubber {
+ public:
+  // `rate` is bytes a second. It must outlive this, and may change.
+  Scrubber(Scheduler& scheduler, ObjectStore& store, const ByteSize& rate)
+      : scheduler_(scheduler), store_(store), rate_(rate) {
+    tick();
+  }
+
+ private:
+  void tick();
+  void check_next();
+  void sync(const VerifiedBody& body);
+
+  Scheduler& scheduler_;
+  ObjectStore& store_;
+  const ByteSize& rate_;
+  Digest last_checked_;
+  // What may still be read before the next tick. A large object is paid for over several.
+  std::int64_t bytes_allowed_ = 0;
+  std::size_t files_allowed_ = 0;
+  std::size_t suspects_ = 0;  // The files that are left of a whole pass since the last bad one.
+  bool reading_ = false;
+  std::size_t syncs_ = 0;
+  Handle tick_;
+};
+
+}  // namespace tidewave::origin

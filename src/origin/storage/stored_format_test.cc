@@ -1,0 +1,154 @@
+// Every release must open the folders that earlier ones wrote. Add a folder for a new version; never replace
+// one.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+#include "origin/consensus/messages.h"
+#include "origin/storage/journal_format.h"
+#include "support/data_folder.h"
+#include "support/origin_trio.h"
+
+namespace tidewave::origin {
+namespace {
+
+// It holds a checkpoint and then updates: six segments of "match", an ended fMP4 channel, and a ceiling.
+TEST(StoredFormat, AVersion1FolderOpensAndItsStreamGoesOn) {
+  Trio trio;
+  trio.host(0).disk().restore(read_data_folder("origin-v1"));
+  trio.published = 6;
+  ASSERT_TRUE(trio.form());
+  EXPECT_EQ(trio.metric(0, "tidewave_origin_journal_damage_total"), 0);
+  ASSERT_TRUE(trio.repaired_within(10s));
+
+  ASSERT_EQ(trio.publish(1).status / 100, 2);
+  const timeline::State state = trio.origin(1).state();
+  const timeline::Event& match = state.channel("match")->newest();
+  EXPECT_EQ(match.frontier(), 7U);
+  EXPECT_TRUE(match.discontinuities.empty());
+  EXPECT_EQ(match.master->variants.at(0).bandwidth, 800'000U);
+  EXPECT_EQ(match.tracks.at(0)->at(2).object.digest, Digest::of(Trio::segment(2)));
+
+  const timeline::Event& studio = state.channel("studio")->newest();
+  EXPECT_TRUE(studio.ended);
+  EXPECT_EQ(studio.tracks.at(0)->at(0).decoding->init.value_or(timeline::Object{}).digest,
+            Digest::of("init"));
+  EXPECT_EQ(state.ceilings().at("pier").by_operator, 3'000'000U);
+}
+
+// Release 919eca0 wrote it while "match" was live in fMP4, after a restart of its packager. Segment 6 of the
+// second run had been uploaded, and not yet listed.
+TEST(StoredFormat, AFolderWithTheOldIngestNotesOpensAndItsStreamGoesOn) {
+  Trio trio;
+  trio.host(0).disk().restore(read_data_folder("origin-919eca0"));
+  ASSERT_TRUE(trio.form());
+  EXPECT_EQ(trio.metric(0, "tidewave_origin_journal_damage_total"), 0);
+  const auto list = [&](int first, int last) {
+    std::string text = fmt::format(
+        "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-MAP:URI=\"init.mp4\"\n", first);
+    for (int number = first; number <= last; ++number) text += fmt::format("#EXTINF:2,\n{}.m4s\n", number);
+    return trio.upload(1, "video.m3u8", text).status;
+  };
+  EXPECT_EQ(list(3, 6), 200);
+  trio.world.run_for(2s);
+  trio.upload(2, "init.mp4", "third init");
+  trio.upload(2, "0.m4s", "third 0");
+  EXPECT_EQ(list(0, 0), 200);
+
+  const timeline::State state = trio.origin(1).state();
+  const timeline::Event& match = state.channel("match")->newest();
+  const timeline::Track& track = *match.tracks.at(0);
+  ASSERT_EQ(track.next, 11U);
+  EXPECT_THAT(match.discontinuities, testing::ElementsAre(3, 10));
+  for (const auto& [number, bytes, init] : {std::tuple{2, "first 2", "first init"},
+                                            {8, "second 5", "second init"},
+                                            {9, "second 6", "second init"},
+                                            {10, "third 0", "third init"}}) {
+    EXPECT_EQ(track.at(number).object.digest, Digest::of(bytes));
+    EXPECT_EQ(track.at(number).decoding->init.value_or(timeline::Object{}).digest, Digest::of(init));
+    for (const char* stored : {bytes, init})
+      EXPECT_EQ(trio.host(0).disk().image()["objects/" + Digest::of(stored).hex()], stored);
+  }
+}
+
+TEST(StoredFormat, ADiscontinuityThatTheOldIngestNotesHaveGonePastBeginsNoRun) {
+  Trio trio;
+  trio.host(0).disk().restore(read_data_folder("origin-919eca0"));
+  ASSERT_TRUE(trio.form());
+  std::string text =
+      "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:3\n#EXT-X-MAP:URI=\"init.mp4\"\n";
+  for (int number = 3; number <= 6; ++number)
+    text += fmt::format("{}#EXTINF:2,\n{}.m4s\n", number == 4 ? "#EXT-X-DISCONTINUITY\n" : "", number);
+  EXPECT_EQ(trio.upload(1, "video.m3u8", text).status, 200);
+  const timeline::State state = trio.origin(1).state();
+  EXPECT_EQ(state.channel("match")->newest().frontier(), 10U);
+  EXPECT_THAT(state.channel("match")->newest().discontinuities, testing::ElementsAre(3));
+}
+
+// By the same origin as before, as the same bytes by another may be a copy that lags.
+TEST(StoredFormat, ARestartOnTheSameInputShowsAgainstTheOldIngestNotes) {
+  Trio trio;
+  trio.host(0).disk().restore(read_data_folder("origin-919eca0"));
+  ASSERT_TRUE(trio.form());
+  trio.world.run_for(5s);
+  trio.upload(0, "init.mp4", "second init");
+  std::string text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MAP:URI=\"init.mp4\"\n";
+  for (int number = 0; number < 3; ++number) {
+    trio.world.run_for(2s);
+    trio.upload(0, fmt::format("{}.m4s", number), fmt::format("second {}", number));
+    trio.upload(0, "video.m3u8", text += fmt::format("#EXTINF:2,\n{}.m4s\n", number));
+  }
+  const timeline::State state = trio.origin(1).state();
+  const timeline::Event& match = state.channel("match")->newest();
+  EXPECT_EQ(match.frontier(), 12U);
+  EXPECT_THAT(match.discontinuities, testing::ElementsAre(3, 9));
+}
+
+TEST(StoredFormat, AFolderOfALaterVersionIsRefusedUntouched) {
+  sim::MemoryDisk::Image folder = read_data_folder("origin-v1");
+  folder["journal"] = encode_journal({.version = JournalHeader().version + 1}, {Bytes("a later ledger")});
+  Trio trio;
+  trio.host(0).disk().restore(folder);
+  EXPECT_FALSE(trio.form());
+  trio.world.run_for(5min);  // Long enough for a running origin to delete objects that it does not know.
+
+  const Result<> opened = trio.origin(0).opened().value_or(Result<>());
+  ASSERT_FALSE(opened);
+  EXPECT_THAT(opened.error().message, testing::HasSubstr("has storage version 3"));
+  EXPECT_EQ(trio.host(0).disk().image(), folder);
+}
+
+// Earlier releases take an entry that they cannot apply for damage, and write the journal anew without it.
+// Only another version in the header stops them.
+TEST(StoredFormat, NothingIsWrittenUnderTheHeaderOfAnEarlierVersion) {
+  const sim::MemoryDisk::Image folder = read_data_folder("origin-5c03064");
+  const std::string header = folder.at("journal").substr(0, folder.at("journal").find("TWJ\n", 1));
+  Trio trio;
+  trio.host(0).disk().restore(folder);
+  ASSERT_TRUE(trio.form());
+  trio.world.run_for(1s);
+  for (std::size_t at = 0; at < kOrigins; ++at)
+    EXPECT_FALSE(trio.host(at).disk().synced_image().at("journal").starts_with(header));
+  // An origin of such a release must still be able to catch up.
+  const Bytes snapshot = trio.call_as(Role::kOrigin, 0, {.target = std::string(kSnapshotPath)}).body;
+  EXPECT_TRUE(snapshot.view().starts_with(header));
+}
+
+TEST(StoredFormat, AnUndamagedFrameOrEntryThatCannotBeReadIsRefusedUntouched) {
+  const Bytes later_entry(codec::encode(LogEntry{{.entry = "of a later release"}}));
+  const std::string header_frame_in_the_wrong_place = encode_journal({.cluster_id = "harbor"}, {});
+  for (const std::string& frames : {encode_update({{later_entry}}), header_frame_in_the_wrong_place}) {
+    sim::MemoryDisk::Image folder = read_data_folder("origin-5c03064");
+    folder["journal"] += frames;
+    Trio trio;
+    trio.host(0).disk().restore(folder);
+    EXPECT_FALSE(trio.form());
+    trio.world.run_for(2s);
+    const Result<> opened = trio.origin(0).opened().value_or(Result<>());
+    EXPECT_THAT(opened ? "" : opened.error().message, testing::HasSubstr("cannot read the journal"));
+    EXPECT_TRUE(trio.host(0).disk().image() == folder);
+  }
+}
+
+}  // namespace
+}  // namespace tidewave::origin

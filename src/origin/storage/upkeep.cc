@@ -1,0 +1,166 @@
+#include "origin/storage/upkeep.h"
+
+#include <algorithm>
+
+namespace tidewave::origin {
+namespace {
+
+const metrics::GaugeDef kMissing{
+    "tidewave_origin_copies_missing",
+    "Objects in use of which this origin has no good copy, or one that it has not "
+    "checked since it started. Normally zero."};
+const metrics::GaugeDef kStored{"tidewave_origin_stored_bytes",
+                                "The size of the objects on this origin's disk."};
+
+constexpr Duration kTick = 250ms;
+constexpr Duration kSurveyInterval = 4s;
+// While nothing is amiss, a large store is surveyed less often. It would take a fifth of the loop.
+constexpr Duration kSurveyIntervalPerObject = 40us;
+// The third copy of an upload may come this long after its entry.
+constexpr Duration kOnItsWay = 1s;
+// A survey goes in short steps, as uploads wait for each.
+constexpr Duration kStep = 20ms;
+constexpr std::size_t kSurveyedPerStep = 3000;
+constexpr int kRestsPerStep = 9;
+
+// Longer than from a put to the last moment at which its fact can be proposed.
+constexpr Duration kGrace = 60s;
+
+std::uint8_t first_byte(const Digest& digest) {
+  return digest.bytes[0];
+}
+
+Digest lowest_with(std::uint8_t first_byte) {
+  return {.bytes = {first_byte}};
+}
+
+}  // namespace
+
+Upkeep::Upkeep(const Context& context)
+    : scheduler_(context.scheduler),
+      ledger_(context.ledger),
+      replica_(context.replica),
+      store_(context.store),
+      repair_(scheduler_, store_, context.fetcher, context.registry),
+      missing_gauge_(context.registry.gauge(kMissing)),
+      stored_gauge_(context.registry.gauge(kStored)),
+      tick_(scheduler_.after(0s, [this] { tick(); })) {
+  store_.on_damage = [this](const Digest& digest) { repair_.want(digest, store_.index().at(digest).size); };
+  survey_now();
+}
+
+void Upkeep::expect(std::span<const timeline::Object> objects) {
+  for (const timeline::Object& object : objects) {
+    if (!store_.holds(object.digest)) awaited_.emplace(object.digest, Awaited{object.size, scheduler_.now()});
+  }
+}
+
+void Upkeep::survey_now() {
+  begin_survey();
+  continue_survey(SIZE_MAX);
+}
+
+std::size_t Upkeep::count_missing() const {
+  const auto is_late = [this](const auto& awaited) {
+    const Digest& digest = awaited.first;
+    return !store_.holds(digest) && !store_.about_to_hold(digest) && !repair_.is_missing(digest);
+  };
+  const std::size_t missing =
+      repair_.missing() + store_.unchecked() + std::ranges::count_if(awaited_, is_late);
+  missing_gauge_.Set(static_cast<double>(missing));
+  return missing;
+}
+
+std::size_t Upkeep::count_unobtainable() const {
+  return repair_.unobtainable_since(scheduler_.now() - 3 * kSurveyInterval);
+}
+
+void Upkeep::fetch_overdue() {
+  std::erase_if(awaited_, [this](const auto& awaited) {
+    const auto& [digest, copy] = awaited;
+    if (store_.holds(digest)) return true;
+    if (store_.writing(digest) || scheduler_.now() - copy.since < kOnItsWay) return false;
+    repair_.want(digest, copy.size);
+    return true;
+  });
+}
+
+Duration Upkeep::survey_interval() const {
+  if (repair_.missing() > 0 || !store_.works()) return kSurveyInterval;
+  return std::max(kSurveyInterval, kSurveyIntervalPerObject * std::ssize(store_.index()));
+}
+
+void Upkeep::tick() {
+  if (survey_.in_use.empty() && scheduler_.now() - survey_.begun >= survey_interval()) begin_survey();
+  const Instant began = scheduler_.now();
+  continue_survey(kSurveyedPerStep);
+  const Duration rest = std::clamp(kRestsPerStep * (scheduler_.now() - began), kStep, kTick);
+  tick_ = scheduler_.after(survey_.in_use.empty() ? kTick : rest, [this] { tick(); });
+  fetch_overdue();
+  repair_.start_batches();
+  store_.probe();
+}
+
+void Upkeep::begin_survey() {
+  survey_ = {.begun = scheduler_.now(), .deletable_before = deletable_before_};
+  survey_.in_use.resize(UINT8_MAX + 1);
+  if (ledger_.has_old_notes()) {
+    ledger_.for_each_object([this](const timeline::Object& object) { note_in_use(object); });
+  } else {
+    survey_.channels_left = ledger_.channel_names();
+  }
+}
+
+void Upkeep::note_in_use(const timeline::Object& object) {
+  survey_.in_use[first_byte(object.digest)].push_back(object);
+}
+
+// Each channel is listed in one go, so an object that moves from its notes to its timeline is not missed. An
+// object comes into another channel only by an upload, which makes it too fresh to delete.
+void Upkeep::continue_survey(std::size_t budget) {
+  std::size_t done = 0;
+  for (auto& left = survey_.channels_left; done < budget && !left.empty(); left.erase(left.begin())) {
+    ledger_.for_each_object(*left.begin(), [&](const timeline::Object& object) {
+      note_in_use(object);
+      ++done;
+    });
+  }
+  for (; done < budget && !survey_.in_use.empty(); survey_.in_use.pop_back()) {
+    std::vector<timeline::Object>& in_use = survey_.in_use.back();
+    std::ranges::sort(in_use, {}, &timeline::Object::digest);
+    const auto slice = static_cast<std::uint8_t>(survey_.in_use.size() - 1);
+    find_missing(slice, in_use);
+    delete_unused(slice, in_use);
+    done += in_use.size();
+  }
+  stored_gauge_.Set(static_cast<double>(store_.bytes()));
+}
+
+void Upkeep::find_missing(std::uint8_t slice, std::span<const timeline::Object> in_use) {
+  for (const timeline::Object& object : in_use) {
+    if (store_.holds(object.digest) || awaited_.contains(object.digest)) continue;
+    store_.writing(object.digest) ? expect({&object, 1}) : repair_.want(object.digest, object.size);
+  }
+  repair_.forget(slice, survey_.begun);
+}
+
+void Upkeep::delete_unused(std::uint8_t slice, std::span<const timeline::Object> in_use) {
+  const ObjectStore::Index& index = store_.index();
+  for (auto at = index.lower_bound(lowest_with(slice));
+       at != index.end() && first_byte(at->first) == slice;) {
+    const auto [digest, copy] = *at++;
+    if (std::ranges::binary_search(in_use, digest, {}, &timeline::Object::digest)) continue;
+    store_.discard(digest, survey_.deletable_before);
+    if (copy.touched >= deletable_before_ && survey_.begun - copy.touched > kGrace) pass_barrier();
+  }
+}
+
+void Upkeep::pass_barrier() {
+  if (std::exchange(barrier_under_way_, true)) return;
+  replica_.submit(std::nullopt, [this, begun = scheduler_.now()](const Result<ingest::Verdict>& passed) {
+    barrier_under_way_ = false;
+    if (passed) deletable_before_ = begun - kGrace;
+  });
+}
+
+}  // namespace tidewave::origin

@@ -1,0 +1,83 @@
+// Makes the stored objects match the ledger: fetches the copies that are missing, and deletes the unused.
+//
+// Bytes are stored before the fact that names them is committed, and no clock bounds how long a half-accepted
+// entry may wait. So a copy is deleted only if its last put was a minute before a barrier: an empty
+// submission, whose commit shows that every earlier proposal has been settled.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+
+#include "origin/consensus/replica.h"
+#include "origin/storage/repair.h"
+
+namespace tidewave::origin {
+
+class Upkeep {
+ public:
+  struct Context {
+    Scheduler& scheduler;
+    const ingest::Ledger& ledger;
+    Replica& replica;
+    ObjectStore& store;
+    PeerFetcher& fetcher;
+    metrics::Registry& registry;
+  };
+
+  // Make it once the replica has joined: before that, the ledger does not say what is in use.
+  explicit Upkeep(const Context& context);
+
+  // Call with the uploads of each entry that is committed.
+  void expect(std::span<const timeline::Object> objects);
+  // Call once the ledger has jumped to a snapshot.
+  void survey_now();
+
+  // An object counts from its entry until it is synced here, but for a write's usual time. A copy from before
+  // this process counts until it has been checked. Also brings the metric up to date.
+  std::size_t count_missing() const;
+  // Those of them that the peers have failed to give for so long that they cannot just have expired.
+  std::size_t count_unobtainable() const;
+
+ private:
+  // One comparison of the store with the ledger, in steps: by channel, then by a checksum's first byte.
+  struct Survey {
+    Instant begun;
+    Instant deletable_before;                           // As it was before the ledger was read.
+    std::vector<std::vector<timeline::Object>> in_use;  // The slices that are left.
+    std::set<std::string> channels_left;                // Whose objects are not in `in_use` yet.
+  };
+
+  // A copy that is probably on its way.
+  struct Awaited {
+    std::uint64_t size = 0;
+    Instant since;
+  };
+
+  Duration survey_interval() const;
+  void tick();
+  void fetch_overdue();
+  void begin_survey();
+  void note_in_use(const timeline::Object& object);
+  void continue_survey(std::size_t budget);
+  void find_missing(std::uint8_t slice, std::span<const timeline::Object> in_use);
+  void delete_unused(std::uint8_t slice, std::span<const timeline::Object> in_use);
+
+  void pass_barrier();
+
+  Scheduler& scheduler_;
+  const ingest::Ledger& ledger_;
+  Replica& replica_;
+  ObjectStore& store_;
+  Repair repair_;
+  metrics::Gauge& missing_gauge_;
+  metrics::Gauge& stored_gauge_;
+
+  std::map<Digest, Awaited> awaited_;
+  Survey survey_;
+  Instant deletable_before_ = Instant::min();
+  bool barrier_under_way_ = false;
+  Handle tick_;
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,171 @@
+#include "overload/admission/controller.h"
+
+#include <gtest/gtest.h>
+
+#include "support/known_issue.h"
+
+namespace tidewave::overload {
+namespace {
+
+// One loop, whose viewers each take a megabyte every 2 s.
+class Control : public testing::Test {
+ protected:
+  struct Load {
+    double serves = 0;  // Viewers.
+    double use = 1;
+    bool has_queue = false;
+    double reloads = 0;  // In each tick.
+    Duration tick = kTick;
+  };
+
+  void run(Duration span, const Load& load) {
+    for (const Instant end = now_ + span; now_ < end;) {
+      now_ += load.tick;
+      Usage usage{.elapsed = load.tick};
+      usage.requests = usage.media_seconds = load.serves * to_seconds(load.tick);
+      usage.reloads = load.reloads;
+      usage.bytes = usage.needed_bytes = 5e5 * usage.media_seconds;
+      (load.has_queue ? usage.in_loop.queued : usage.in_loop.clear) = usage.requests / 2;
+      totals_.awake += from_seconds(load.use * to_seconds(load.tick));
+      totals_.bytes_sent += usage.bytes;
+      usage.totals = totals_;
+      controller_.add(0, usage, now_);
+      decision_ = controller_.decide(situation_, now_);
+    }
+  }
+
+  void overload_until_viewers_must_move() {
+    situation_ = {.viewers = 400, .room_in_site = 2000};
+    run(10s, {400, 0.5});
+    for (int tick = 0; tick < 100 && decision_.excess == 0; ++tick) run(kTick, {240, 1, true});
+    ASSERT_GT(decision_.excess, 100);
+    ASSERT_FALSE(decision_.strained);
+  }
+
+  Situation situation_;
+  Decision decision_;
+
+ private:
+  Controller controller_{1};
+  LoopTotals totals_;
+  Instant now_{1h};
+};
+
+TEST_F(Control, MovesHaveNotFailedWhileNobodyHasAskedForAPlaylist) {
+  overload_until_viewers_must_move();
+  run(900ms, {240, 1, true});
+  EXPECT_FALSE(decision_.strained);
+  run(200ms, {240, 1, true});
+  EXPECT_TRUE(decision_.strained);
+}
+
+TEST_F(Control, MovesHaveFailedOnceThoseWhoAskedHaveStayed) {
+  overload_until_viewers_must_move();
+  run(kLoadWindow + kTick, {.serves = 240, .has_queue = true, .reloads = 6});
+  EXPECT_TRUE(decision_.strained);
+}
+
+TEST_F(Control, TheSitesRoomIsRememberedForAMomentOnceManyHaveMoved) {
+  overload_until_viewers_must_move();
+  situation_ = {.viewers = 250};
+  run(400ms, {200, 1, true});
+  EXPECT_FALSE(decision_.strained);
+  run(kReaction, {200, 1, true});
+  EXPECT_TRUE(decision_.strained);
+}
+
+TEST_F(Control, RoomThatNobodyHasUsedIsNotRemembered) {
+  overload_until_viewers_must_move();
+  situation_.room_in_site = 0;
+  run(kTick, {240, 1, true});
+  EXPECT_TRUE(decision_.strained);
+}
+
+// Under a quota that cannot be read, the stops are remembered for seconds, and so are a few viewers' waits.
+TEST_F(Control, AnEdgeThatHasCaughtUpMovesNobodyElseAndLowersNothing) {
+  situation_ = {.viewers = 400, .room_in_site = 2000};
+  run(10s, {400, 0.06});
+  run(5s, {.serves = 240, .has_queue = true, .tick = 100ms});
+  ASSERT_GT(decision_.excess, 100);
+  situation_.viewers = 40;
+  run(kRecent + kLoadWindow + kTick, {20, 0.01});
+  for (int tick = 0; tick < 80; ++tick) {
+    run(kTick, {20, 0.01});
+    ASSERT_EQ(decision_.excess, 0) << tick;
+    ASSERT_FALSE(decision_.is_short) << tick;
+  }
+}
+
+TEST_F(Control, AnIdleEdgeThatWaitsForItsCoreStillOffersRoom) {
+  situation_ = {.viewers = 3};
+  run(10s, {3, 0.05});
+  for (int tick = 0; tick < 20; ++tick) {
+    run(kTick, {.serves = 3, .tick = 150ms});
+    ASSERT_GT(decision_.spare, kFewestViewers / 2) << tick;
+  }
+}
+
+TEST_F(Control, AnEdgeThatItsViewersHaveJustFilledOffersNone) {
+  for (const double viewers : {100, 1000}) {
+    situation_ = {.viewers = viewers};
+    run(30s, {viewers, 0.2});
+    ASSERT_GT(decision_.spare, 0);
+    run(3s, {viewers, 1, viewers < kFewestViewers});
+    run(2s, {viewers, 0.2});
+    EXPECT_EQ(decision_.spare, 0) << viewers;
+  }
+}
+
+TEST_F(Control, ALoopWhoseRequestsKeepWaitingAdmitsNobodyAndKeepsAReserve) {
+  situation_ = {.viewers = 10'000};
+  run(3s, {10'000, 1, true});
+  EXPECT_EQ(decision_.allowance.places_while_joining, 0);
+  EXPECT_LE(decision_.allowance.places, 8'500);
+}
+
+TEST_F(Control, TheRoomThatStopsHaveShownDoesNotGrowInLulls) {
+  situation_ = {.viewers = 10'000};
+  run(3s, {.serves = 10'000, .has_queue = true, .tick = 120ms});
+  situation_.viewers = 9'000;
+  const auto places_after_lulls = [&](int count) {
+    for (; count > 0; --count) {
+      run(kTick, {.serves = 9'000, .has_queue = true, .tick = 120ms});
+      run(5s, {9'000, 0.15});
+    }
+    return decision_.allowance.places;
+  };
+  EXPECT_LE(places_after_lulls(1), 10'000);
+  KNOWN_ISSUE("sudden-loss", { EXPECT_LE(places_after_lulls(10), 10'000); });
+}
+
+TEST_F(Control, TheRoomThatStopsHaveShownIsForgottenWhenAllDelayHasGone) {
+  situation_ = {.viewers = 10'000};
+  run(2s, {.serves = 10'000, .has_queue = true, .tick = 120ms});
+  situation_.viewers = 9'000;
+  run(11s, {9'000, 0.15});
+  KNOWN_ISSUE("crowd-refused-with-room", { EXPECT_GT(decision_.allowance.places, 40'000); });
+  run(11s, {9'000, 0.15});
+  EXPECT_GT(decision_.allowance.places, 40'000);
+}
+
+TEST_F(Control, NoRoomIsLearntFromAPauseOrASmallAudience) {
+  situation_ = {.viewers = 10'000};
+  run(5s, {10'000, 0.15});
+  run(5s, {.serves = 10'000, .has_queue = true, .tick = 5s});
+  run(3s, {10'000, 0.15});
+  EXPECT_GT(decision_.allowance.places, 40'000);
+  situation_.viewers = 100;
+  run(5s, {.serves = 100, .tick = 120ms});
+  EXPECT_GT(decision_.allowance.places, 100);
+}
+
+TEST_F(Control, AQuotaThatIsNearlySpentKeepsAReserve) {
+  for (const double quota : {0.5, 0.9}) {
+    situation_ = {.vitals = {.quota = quota}, .viewers = 1000};
+    run(3s, {1000, 0.1});
+    EXPECT_EQ(decision_.allowance.places > 1000, quota == 0.5);
+  }
+}
+
+}  // namespace
+}  // namespace tidewave::overload

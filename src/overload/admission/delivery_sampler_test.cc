@@ -1,0 +1,64 @@
+#include "overload/admission/delivery_sampler.h"
+
+#include <gtest/gtest.h>
+
+namespace tidewave::overload {
+namespace {
+
+struct Socket final : http::ReplySink {
+  void reply(std::uint64_t, http::Response) override {}
+  bool wants(std::uint64_t) const override { return true; }
+  http::SocketCounters socket_counters() const override { return counters; }
+  void retry_output() override { ++retries; }
+
+  http::SocketCounters counters;
+  int retries = 0;
+};
+
+class Sampler : public testing::Test {
+ protected:
+  std::shared_ptr<Socket> send(double bytes, bool advances) {
+    auto socket = std::make_shared<Socket>();
+    sampler.sending(http::Responder(socket, 0), bytes, {.advances = advances}, false, {}, now);
+    return socket;
+  }
+
+  Usage tick() {
+    Usage usage;
+    sampler.tick(usage, now += kTick);
+    return usage;
+  }
+
+  DeliverySampler sampler;
+  Instant now{1h};
+};
+
+TEST_F(Sampler, TakesNoAudioForTheVideoBesideIt) {
+  double released = 0;
+  for (int round = 0; round < 40; ++round) {
+    for (int viewer = 0; viewer < 20; ++viewer) {
+      send(1e6, true);
+      send(1e4, false);
+    }
+    released = tick().released_bytes;
+  }
+  EXPECT_NEAR(released, 20 * 1.01e6, 1e6);
+}
+
+TEST_F(Sampler, RetriesASegmentThatTheLinkHoldsUp) {
+  const auto stuck = send(1e6, true);
+  const auto moving = send(1e6, true);
+  const auto unread = send(1e6, true);
+  for (int round = 0; round < 4; ++round) {
+    for (const auto& socket : {stuck, moving, unread}) socket->counters.sending += kTick;
+    moving->counters.acknowledged += 1000;
+    unread->counters.held_by_receiver += kTick;
+    tick();
+  }
+  EXPECT_EQ(stuck->retries, 4);
+  EXPECT_EQ(moving->retries, 0);
+  EXPECT_EQ(unread->retries, 0);
+}
+
+}  // namespace
+}  // namespace tidewave::overload

@@ -1,0 +1,182 @@
+#include "overload/admission/session_table.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "overload/tuning.h"
+
+namespace tidewave::overload {
+
+std::uint32_t channel_mark(std::string_view channel) {
+  return static_cast<std::uint32_t>(std::hash<std::string_view>()(channel));
+}
+
+double SessionTable::places_taken() const {
+  return static_cast<double>(viewers_.size()) + likely_to_play_ * static_cast<double>(bookings_.size());
+}
+
+Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redirected, Instant now) {
+  const std::lock_guard lock(mutex_);
+  // Long enough for the bookings that are in its way to be used or to lapse.
+  const Verdict::Answer later = waited < kFirstRequest + kRecent ? Verdict::kWait : Verdict::kFull;
+  if (static_cast<double>(viewers_.size()) >= allowance_.places) {
+    const bool is_measured = allowance_.limit == Limit::kProcessor || allowance_.limit == Limit::kLink;
+    const bool is_refusing_many = retries_booked_until_ > now + kRecent;
+    return {is_measured && !is_refusing_many ? later : Verdict::kFull, allowance_.limit};
+  }
+  const double joining = joins_ * to_seconds(kJoinCost) / to_seconds(kFirstRequest);
+  const bool is_booked_out = places_taken() >= allowance_.places;
+  if (is_booked_out || places_taken() + joining >= allowance_.places_while_joining) {
+    held_up_at_ = now;
+    // Bookings that are seldom used can make a newcomer wait, but not keep it out.
+    const bool only_unused_bookings = likely_to_play_ < kLateShare &&
+                                      static_cast<double>(viewers_.size()) < allowance_.places_while_joining;
+    if (later == Verdict::kWait || !only_unused_bookings)
+      return {later, is_booked_out ? allowance_.limit : allowance_.joining_limit};
+  }
+  // Redirects come in bursts, sized by an estimate. Let in a few at a time, they show a narrow link in time.
+  const double at_once = kLateShare * std::max(kFewestVotes, static_cast<double>(viewers_.size()));
+  if (was_redirected && waited < kFirstRequest &&
+      likely_to_play_ * static_cast<double>(bookings_.size()) >= at_once)
+    return {Verdict::kWait, Limit::kLink};
+  bookings_[newcomer] = {now, was_redirected};
+  joins_ += likely_to_play_;
+  return {};
+}
+
+void SessionTable::note_arrival(Duration queued, Instant now) {
+  const std::lock_guard lock(mutex_);
+  queued_in_a_row_ = queued >= kRecent ? queued_in_a_row_ + 1 : 0;
+  arrived_at_ = now;
+}
+
+bool SessionTable::newcomers_queue(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return queued_in_a_row_ >= kFewestViewers && now - arrived_at_ < kRecent;
+}
+
+Duration SessionTable::refuse(Instant now) {
+  const std::lock_guard lock(mutex_);
+  refused_at_ = now;
+  const double rate = kRetriesPerViewerSecond * static_cast<double>(std::max(kCrowd, viewers_.size()));
+  const Duration booked = std::max(retries_booked_until_, now) - now + from_seconds(1 / rate);
+  retries_booked_until_ = now + std::min(booked, kPatience / 2);
+  return std::clamp(from_seconds(to_seconds(kLongestRetry) * to_seconds(booked) / to_seconds(kPatience / 2)),
+                    kLongestRetry / 4, kLongestRetry);
+}
+
+bool SessionTable::refuses(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return now - kLongestRetry / 4 < refused_at_;
+}
+
+void SessionTable::learn(double& share, bool played) {
+  share = std::lerp(share, played ? 1.0 : 0.0, 1 / kFewestVotes);
+}
+
+void SessionTable::note(std::span<const SessionActivity> activities, Instant now) {
+  const std::lock_guard lock(mutex_);
+  for (const SessionActivity& activity : activities) {
+    const Instant leaves = now + activity.linger;
+    if (activity.is_segment) {
+      if (moved_at_.contains(activity.session)) continue;
+      const auto [viewer, is_new] = viewers_.try_emplace(activity.session);
+      viewer->second = {leaves, activity.channel, activity.live_end, viewer->second.can_move};
+      const auto booking = is_new ? bookings_.find(activity.session) : bookings_.end();
+      if (booking == bookings_.end()) continue;
+      learn(likely_to_play_, true);
+      if (booking->second.was_redirected) learn(redirected_that_play_, true);
+      bookings_.erase(booking);
+    } else if (const auto viewer = viewers_.find(activity.session); viewer != viewers_.end()) {
+      // Reloads keep a place only while there is nothing new to fetch, as when the stream pauses.
+      if (activity.live_end <= viewer->second.live_end + 1) viewer->second.leaves = leaves;
+    } else if (const auto booking = bookings_.find(activity.session); booking != bookings_.end()) {
+      booking->second.has_playlist = true;
+    }
+  }
+}
+
+void SessionTable::leave(SessionId session) {
+  const std::lock_guard lock(mutex_);
+  viewers_.erase(session);
+  bookings_.erase(session);
+}
+
+void SessionTable::release(SessionId session, Instant now) {
+  leave(session);
+  const std::lock_guard lock(mutex_);
+  moved_at_[session] = now;
+}
+
+bool SessionTable::counts(SessionId session) const {
+  const std::lock_guard lock(mutex_);
+  return viewers_.contains(session);
+}
+
+void SessionTable::note_mobility(SessionId session, bool can_move) {
+  const std::lock_guard lock(mutex_);
+  if (const auto viewer = viewers_.find(session); viewer != viewers_.end())
+    viewer->second.can_move = can_move;
+}
+
+double SessionTable::share_that_cannot_move() const {
+  const std::lock_guard lock(mutex_);
+  return cannot_move_;
+}
+
+void SessionTable::allow(const Allowance& allowance, Instant now) {
+  const std::lock_guard lock(mutex_);
+  allowance_ = allowance;
+  joins_ *= std::exp(-to_seconds(now - std::exchange(allowed_at_, now)) / to_seconds(kFirstRequest));
+  // Unused bookings count against later ones only if they have been in somebody's way.
+  const bool were_in_the_way = held_up_at_ > now - kFirstRequest && !allowance.has_queue;
+  boost::unordered::erase_if(bookings_, [&](const auto& entry) {
+    const bool lapsed = now - entry.second.made >=
+                        (entry.second.has_playlist || allowance.has_queue ? kReaction : kFirstRequest);
+    if (lapsed && were_in_the_way) learn(likely_to_play_, false);
+    if (lapsed && entry.second.was_redirected && !allowance.has_queue) learn(redirected_that_play_, false);
+    return lapsed;
+  });
+  if (now - swept_at_ < kLoadWindow) return;
+  swept_at_ = now;
+  boost::unordered::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second > kTrendWindow; });
+  boost::unordered::erase_if(viewers_, [&](const auto& viewer) { return viewer.second.leaves <= now; });
+  double sampled = 0;
+  double staying = 0;
+  for (const auto& [session, viewer] : viewers_) {
+    sampled += viewer.can_move.has_value() ? 1 : 0;
+    staying += viewer.can_move.value_or(true) ? 0 : 1;
+  }
+  cannot_move_ = staying / std::max(1.0, sampled);
+}
+
+std::size_t SessionTable::viewers() const {
+  const std::lock_guard lock(mutex_);
+  return viewers_.size();
+}
+
+double SessionTable::free_places() const {
+  const std::lock_guard lock(mutex_);
+  const double joining = (allowance_.places_while_joining - places_taken()) / to_seconds(kJoinCost);
+  const double proven = allowance_.first_offer + 2 * joins_ / to_seconds(kFirstRequest);
+  return std::max(0.0, std::min({allowance_.places - places_taken(), joining, proven}));
+}
+
+double SessionTable::vacant_places() const {
+  const std::lock_guard lock(mutex_);
+  return std::max(0.0, allowance_.places - places_taken());
+}
+
+double SessionTable::share_of_redirected_that_play() const {
+  const std::lock_guard lock(mutex_);
+  return redirected_that_play_;
+}
+
+std::map<std::uint32_t, std::size_t> SessionTable::viewers_by_channel() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::uint32_t, std::size_t> counts;
+  for (const auto& [session, viewer] : viewers_) ++counts[viewer.channel];
+  return counts;
+}
+
+}  // namespace tidewave::overload

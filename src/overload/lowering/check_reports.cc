@@ -1,0 +1,30 @@
+#include "overload/lowering/check_reports.h"
+
+#include <algorithm>
+
+namespace tidewave::overload {
+namespace {
+
+// Twice what 51 channels with ten renditions each need.
+constexpr std::size_t kMostRungs = 1024;
+
+}  // namespace
+
+void check_reports(std::vector<Report>& reports, const Caller& caller, const SiteDirectory& sites) {
+  std::erase_if(reports, [&](const Report& report) {
+    return !sites.may_report(caller, report.edge, report.site) || report.ladder.size() > kMostRungs;
+  });
+  for (Report& report : reports) report.site_edges = sites.edges_in(report.site);
+}
+
+void check_places(PlacesQuery& query, const Caller& caller, const SiteDirectory& sites) {
+  std::erase_if(query.heard, [&](const SitePlaces& places) { return !caller.speaks_for(places.site); });
+  if (query.heard.empty() || caller.role != Role::kEdge || caller.name.empty()) return;
+  std::vector<EdgeId> neighbours;
+  std::ranges::transform(sites.neighbours_of(caller.name), std::back_inserter(neighbours), edge_id);
+  for (SitePlaces& places : query.heard)
+    std::erase_if(places.edges,
+                  [&](const EdgePlaces& edge) { return std::ranges::count(neighbours, edge.id) == 0; });
+}
+
+}  // namespace tidewave::overload

@@ -1,0 +1,19 @@
+// Keeps a report's effect within the site of the node that sent it. Every tier that takes reports calls this.
+#pragma once
+
+#include <vector>
+
+#include "base/site_directory.h"
+#include "overload/lowering/report.h"
+#include "overload/routing/places.h"
+
+namespace tidewave::overload {
+
+// Drops the reports that `caller` may not make, or that are too large to pass on. Takes each site's size from
+// the directory.
+void check_reports(std::vector<Report>& reports, const Caller& caller, const SiteDirectory& sites);
+
+// Drops the figures of the edges that `caller` does not speak for.
+void check_places(PlacesQuery& query, const Caller& caller, const SiteDirectory& sites);
+
+}  // namespace tidewave::overload

@@ -1,0 +1,64 @@
+#include "overload/lowering/check_reports.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+namespace tidewave::overload {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The edges whose reports remain, each with the size of its site.
+std::vector<std::string> believed(const Caller& caller) {
+  const SiteDirectory sites(Fleet{.edges = {{"n0", {}, "north"}, {"n1", {}, "north"}, {"s0", {}, "south"}}});
+  std::vector<Report> reports{{.edge = "n0", .site = "north", .site_edges = 99},
+                              {.edge = "n1", .site = "north"},
+                              {.edge = "s0", .site = "south"},
+                              {.edge = "n0", .site = "south"},
+                              {.edge = "s0", .site = "north"},
+                              {.edge = "n9", .site = "north"},
+                              {.edge = "n0", .site = "nowhere"},
+                              {.edge = "n1", .site = "north", .ladder = std::vector<Rung>(100'000)}};
+  check_reports(reports, caller, sites);
+  std::vector<std::string> kept;
+  kept.reserve(reports.size());
+  for (const Report& report : reports)
+    kept.push_back(fmt::format("{} of {}", report.edge, report.site_edges));
+  return kept;
+}
+
+TEST(CheckReports, AnEdgeReportsOnlyForListedEdgesOfItsSite) {
+  EXPECT_THAT(believed({"n0", Role::kEdge, "north"}), ElementsAre("n0 of 2", "n1 of 2"));
+  EXPECT_THAT(believed({"s0", Role::kEdge, "south"}), ElementsAre("s0 of 1"));
+}
+
+TEST(CheckReports, AShieldPassesOnEveryListedEdgesReport) {
+  EXPECT_THAT(believed({"shield-0", Role::kShield}), ElementsAre("n0 of 2", "n1 of 2", "s0 of 1"));
+}
+
+TEST(CheckReports, InALargeSiteAnEdgeSpeaksOnlyForThoseThatCouldBeInItsCell) {
+  Fleet fleet;
+  std::vector<Report> reports;
+  PlacesQuery query{{{"north"}, {"south", {{edge_id("n100"), 1}}}}};
+  for (int i = 0; i < 1000; ++i) {
+    const std::string name = fmt::format("n{}", i);
+    fleet.edges.push_back({name, {}, "north"});
+    reports.push_back({.edge = name, .site = "north"});
+    query.heard[0].edges.push_back({edge_id(name), 1});
+  }
+  const Caller caller{"n100", Role::kEdge, "north"};
+  check_reports(reports, caller, SiteDirectory(fleet));
+  ASSERT_EQ(reports.size(), 71);
+  EXPECT_EQ(reports.front().edge, "n65");
+  check_places(query, caller, SiteDirectory(fleet));
+  ASSERT_EQ(query.heard.size(), 1);
+  EXPECT_EQ(query.heard[0].edges.size(), 71);
+}
+
+TEST(CheckReports, ARouterReportsNothing) {
+  EXPECT_THAT(believed({"router-0", Role::kRouter, "north"}), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tidewave::overload

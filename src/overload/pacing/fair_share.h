@@ -1,0 +1,57 @@
+// Splits a session's requests, over all its connections, into what a player needs and the excess.
+//
+// A session's next live segment is always within its share. Everything else draws on an allowance of about
+// twice the top rendition. Belongs to one loop, does no I/O and reads no clock.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "overload/admission/session_table.h"
+#include "overload/tuning.h"
+
+namespace tidewave::overload {
+
+struct Segment {
+  std::uint64_t number = 0;
+  Duration duration{};
+  double share_of_top = 1;  // Its size, beside the largest rendition's.
+  bool is_live = false;
+  bool is_alternative = false;  // Audio or subtitles, which a player fetches beside its variant.
+};
+
+struct Grant {
+  bool is_excess = false;
+  bool advances = false;   // The session has not had a segment of this number, or a later one.
+  bool is_needed = false;  // It is a part of what a player needs for that number.
+  bool votes = false;      // Its delivery may be sampled for queueing: it advances a real player.
+  bool keeps_up = false;   // The session has been seen to fetch such segments in real time.
+  Instant needed_by;       // When the player's buffer would run empty without it.
+  Duration duration{};
+};
+
+class FairShare {
+ public:
+  // `is_starting`: the session has only just been admitted, so its player cannot stall yet.
+  Grant charge(SessionId session, const Segment& segment, bool is_starting, Instant now);
+  // For a playlist or another small reply. Says whether it is within the share.
+  bool charge(SessionId session, Instant now);
+  void forget_idle(Instant now);
+
+ private:
+  struct Account {
+    Instant charged_until;  // The allowance is used up to this time.
+    Instant buffer_end;
+    Duration burst = kShareBurst;  // More with long segments.
+    Instant advanced_at = Instant::min();
+    double kept_up_with = 0;  // The most that it has taken in real time, as a share of the top rendition.
+    std::uint64_t next = 0;
+    std::uint64_t next_alternative = 0;
+    bool has_variant = false;  // If not, as for a listener, its alternatives stand for one.
+    double taken = 0;          // Of the last number, as a share of the top rendition.
+  };
+
+  boost::unordered_flat_map<SessionId, Account> accounts_;
+  Instant swept_at_;
+};
+
+}  // namespace tidewave::overload

@@ -1,0 +1,140 @@
+#include "overload/pacing/loop_control.h"
+
+#include <utility>
+
+#include "overload/tuning.h"
+
+namespace tidewave::overload {
+namespace {
+
+// At least what a server adds to a reply's head.
+constexpr std::size_t kFraming = 128;
+
+}  // namespace
+
+// A player that restarts gets its own place back. Only one that has had the connection to itself is believed,
+// and only once, since a proxy's connection brings one viewer after another.
+bool LoopControl::charge_master(const http::Responder& responder, Instant now) {
+  Connection& connection = Connection::of(responder);
+  vacate(connection, now);
+  connection.is_shared |= connection.session != 0;
+  return !std::exchange(connection.awaits_playing, true);
+}
+
+Connection& LoopControl::carry(const http::Responder& responder, SessionId session, Instant now) {
+  Connection& connection = Connection::of(responder);
+  if (connection.session == session) return connection;
+  connection.is_shared |= connection.session != 0;
+  connection.session = session;
+  connection.session_since = now;
+  responder.favour_connection();
+  return connection;
+}
+
+bool LoopControl::charge_request(const http::Responder& responder, SessionId session, Instant now) {
+  carry(responder, session, now);
+  const bool is_within_share = shares_.charge(session, now);
+  ++usage_.reloads;
+  usage_.requests += is_within_share ? 1 : 0;
+  return is_within_share;
+}
+
+Grant LoopControl::charge_segment(const http::Responder& responder, SessionId session, const Segment& segment,
+                                  Instant now) {
+  Connection& connection = carry(responder, session, now);
+  connection.is_alone = now - connection.session_since >= segment.duration / 2;
+  const bool is_starting = std::exchange(connection.awaits_playing, false);
+  const Grant grant = shares_.charge(session, segment, is_starting, now);
+  usage_.joins += is_starting ? 1 : 0;
+  if (grant.votes && !is_starting && connection.segments == 0) ++usage_.reconnections;
+  usage_.requests += grant.is_excess ? 0 : 1;
+  usage_.has_players |= grant.votes;
+  return grant;
+}
+
+void LoopControl::count_excess(double bytes) {
+  ++usage_.excess_requests;
+  usage_.excess_bytes += bytes;
+}
+
+bool LoopControl::take_spare(double bytes, Instant now) {
+  if (!spare_.take(bytes + kRequestBytes, now)) return false;
+  count_excess(bytes);
+  return true;
+}
+
+void LoopControl::await_spare(const http::Responder& responder, double bytes, std::function<void()> answer,
+                              Instant now) {
+  const auto is_wanted = [responder] { return !responder.client_gone(); };
+  const auto release = [this, bytes, answer = std::move(answer)] {
+    count_excess(bytes);
+    answer();
+  };
+  // Small replies go first: a newcomer behind a proxy should not wait for somebody's download.
+  spare_.wait(bytes == 0 ? now - kReaction : now, {bytes + kRequestBytes, now, is_wanted, release});
+}
+
+bool LoopControl::sending(const http::Responder& responder, const http::Response& response,
+                          const Grant& grant, Instant arrived, Instant now) {
+  const auto bytes = static_cast<double>(response.body.size());
+  if (!grant.is_excess) usage_.bytes += bytes;
+  if (grant.is_needed) usage_.needed_bytes += bytes;
+  if (grant.advances) usage_.media_seconds += to_seconds(grant.duration);
+  if (grant.is_excess) pacer_.charge(bytes);
+  if (grant.is_excess || pacer_.take(bytes, now)) {
+    sampler_.sending(responder, bytes, grant, false, now - arrived, now);
+    return false;
+  }
+
+  responder.limit_output(0);
+  const auto is_wanted = [responder] { return !Connection::of(responder).is_closed; };
+  const auto release = [this, responder, bytes, grant, arrived] {
+    responder.limit_output(std::nullopt);
+    const Instant released = pacer_.now();
+    sampler_.sending(responder, bytes, grant, true, released - arrived, released);
+  };
+  // Players give up on a silent connection, so a reply that waits sends its head, and then a few bytes.
+  const auto remind = [responder, size = response.headers.size() + kFraming]() mutable {
+    responder.limit_output(std::exchange(size, kFraming / 4));
+  };
+  pacer_.wait(grant.needed_by, {bytes, now, is_wanted, release, remind, grant.is_needed});
+  return true;
+}
+
+void LoopControl::flush_activity(Instant now) {
+  if (!activities_.empty()) sessions_.note(activities_, now);
+  activities_.clear();
+}
+
+void LoopControl::on_closed(http::ConnectionState& state, Instant now) {
+  auto& connection = static_cast<Connection&>(state);
+  connection.is_closed = true;
+  vacate(connection, now);
+}
+
+void LoopControl::vacate(const Connection& connection, Instant now) {
+  if (!connection.is_alone || connection.is_shared) return;
+  flush_activity(now);
+  sessions_.leave(connection.session);
+}
+
+void LoopControl::apply(const Rates& rates) {
+  pacer_.set_rate(rates.segments);
+  if (rates.link_is_idle) pacer_.forgive();
+  spare_.set_rate(rates.excess);
+}
+
+Usage LoopControl::tick(const LoopTotals& totals, Instant now) {
+  flush_activity(now);
+  shares_.forget_idle(now);
+  // By then the viewer is about to stall, and the fault may lie with the estimate of the link.
+  usage_.paced_for = pacer_.tick(kLinger, now);
+  spare_.tick(Duration::max(), now);
+  usage_.paced_bytes = pacer_.waiting_bytes();
+  sampler_.tick(usage_, now);
+  usage_.totals = totals;
+  usage_.elapsed = now - std::exchange(ticked_at_, now);
+  return std::exchange(usage_, {});
+}
+
+}  // namespace tidewave::overload

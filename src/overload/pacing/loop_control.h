@@ -1,0 +1,57 @@
+// Overload control on one of an edge's loops: measures what it serves, and keeps to the controller's rates.
+//
+// What a session takes beyond its share is answered only as capacity is spare. On a full link, segments wait
+// in order of need, and playlists pass them. Belongs to its loop, and takes no lock but once a tick.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "overload/admission/delivery_sampler.h"
+#include "overload/pacing/rate_limiter.h"
+
+namespace tidewave::overload {
+
+class LoopControl {
+ public:
+  LoopControl(Scheduler& loop, SessionTable& sessions)
+      : sessions_(sessions), pacer_(loop), spare_(loop), ticked_at_(loop.now()) {}
+
+  // Call one of these three for each request. The first two say whether it is within a share.
+  bool charge_master(const http::Responder& responder, Instant now);
+  bool charge_request(const http::Responder& responder, SessionId session, Instant now);
+  Grant charge_segment(const http::Responder& responder, SessionId session, const Segment& segment,
+                       Instant now);
+
+  // For a request beyond a share: says whether it may be answered now. If not, call await_spare().
+  bool take_spare(double bytes, Instant now);
+  void await_spare(const http::Responder& responder, double bytes, std::function<void()> answer, Instant now);
+
+  // Call just before sending a segment. Says whether it will wait for the link.
+  bool sending(const http::Responder& responder, const http::Response& response, const Grant& grant,
+               Instant arrived, Instant now);
+
+  void note(const SessionActivity& activity) { activities_.push_back(activity); }
+  void on_closed(http::ConnectionState& state, Instant now);
+
+  void apply(const Rates& rates);
+  Usage tick(const LoopTotals& totals, Instant now);
+  std::size_t waiting() const { return pacer_.waiting() + spare_.waiting(); }
+
+ private:
+  Connection& carry(const http::Responder& responder, SessionId session, Instant now);
+  void vacate(const Connection& connection, Instant now);
+  void count_excess(double bytes);
+  void flush_activity(Instant now);
+
+  SessionTable& sessions_;
+  FairShare shares_;
+  DeliverySampler sampler_;
+  RateLimiter pacer_;
+  RateLimiter spare_;
+  std::vector<SessionActivity> activities_;
+  Usage usage_;
+  Instant ticked_at_;
+};
+
+}  // namespace tidewave::overload

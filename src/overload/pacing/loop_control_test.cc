@@ -1,0 +1,87 @@
+#include "overload/pacing/loop_control.h"
+
+#include <gtest/gtest.h>
+
+#include "overload/tuning.h"
+#include "sim/world/world.h"
+
+namespace tidewave::overload {
+namespace {
+
+// At 100 segments a second.
+class Pacing : public testing::Test {
+ protected:
+  struct Viewer : http::ReplySink {
+    explicit Viewer(const Scheduler& clock) : clock(clock) {}
+    void reply(std::uint64_t /*ticket*/, http::Response /*response*/) override {}
+    bool wants(std::uint64_t /*ticket*/) const override { return true; }
+    void limit_output(std::optional<std::size_t> bytes) override {
+      const Instant now = clock.now();
+      if (bytes != 0) longest_silence = std::max(longest_silence, now - heard_at);
+      heard_at = now;
+      released_at = bytes ? Instant::max() : now;
+    }
+
+    const Scheduler& clock;
+    Instant heard_at = clock.now();
+    Instant released_at = clock.now();
+    Duration longest_silence{};
+  };
+
+  Pacing() { control_.apply({.segments = 100.0 * kSize}); }
+
+  void send(int count, Duration buffer = 4s) {
+    for (; count > 0; --count) {
+      const http::Responder responder(viewers_.emplace_back(std::make_shared<Viewer>(host_)), 0);
+      const Grant grant{.is_needed = true, .needed_by = host_.now() + buffer};
+      control_.sending(responder, segment_, grant, host_.now(), host_.now());
+    }
+  }
+
+  void run(Duration span) {
+    for (; span > 0s; span -= kTick) {
+      world_.run_for(kTick);
+      control_.tick({}, host_.now());
+    }
+  }
+
+  static constexpr std::size_t kSize = 10'000;
+
+  sim::World world_;
+  sim::Host& host_ = world_.add_host("edge");
+  SessionTable sessions_;
+  LoopControl control_{host_, sessions_};
+  const http::Response segment_{.body = Bytes(std::string(kSize, 'x'))};
+  std::vector<std::shared_ptr<Viewer>> viewers_;
+};
+
+TEST_F(Pacing, KeepsTheLinkBusyItsQueueShortAndEveryViewerInTouch) {
+  Instant link_free_at = host_.now();
+  send(300);
+  run(3200ms);
+  for (const auto& viewer : viewers_) {
+    ASSERT_LE(viewer->released_at, host_.now());
+    link_free_at = std::max(link_free_at, viewer->released_at) + 10ms;
+    EXPECT_LT(link_free_at - viewer->released_at, 150ms);
+    EXPECT_LT(viewer->longest_silence, 1100ms);
+  }
+  EXPECT_LE(link_free_at, host_.now());
+}
+
+TEST_F(Pacing, AViewerWithLessBufferPassesThoseWhoHaveWaited) {
+  send(100);
+  send(1, 3s);
+  run(2s);
+  EXPECT_LT(viewers_.back()->released_at, viewers_[20]->released_at);
+}
+
+TEST_F(Pacing, LetsEverythingGoWhenTheLinkIsNoLongerTight) {
+  send(100);
+  ASSERT_GT(control_.waiting(), 90);
+  control_.apply({});
+  run(kTick);
+  EXPECT_EQ(control_.waiting(), 0);
+}
+
+}  // namespace
+}  // namespace tidewave::overload

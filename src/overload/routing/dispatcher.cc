@@ -1,0 +1,389 @@
+#include "overload/routing/dispatcher.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <random>
+
+#include "base/digest.h"
+
+namespace tidewave::overload {
+namespace {
+
+// A newcomer waits this long for a site that it prefers, and this long for any.
+constexpr Duration kShortWait = 250ms;
+constexpr Duration kLongWait = 1s;
+// As a patience: it takes no turn, and asks again after kShortWait.
+constexpr Duration kWithoutTurn = Duration::max();
+constexpr double kPlacesOfEdgeWithRoom = 30;
+constexpr Duration kOldestForMoves = 1200ms;
+
+// Steps of the golden ratio cover [0, 1) more evenly than random numbers do. So edges fill in step, and the
+// last free places are found in one hop.
+double advance(double& cursor) {
+  cursor += std::numbers::phi - 1;
+  return cursor -= std::floor(cursor);
+}
+
+bool allows(const Constraints& constraints, const EdgeListing& edge, EdgeId id) {
+  if (std::ranges::count(constraints.passed, id) > 0) return false;
+  if (edge.on_this_machine && !constraints.reaches_this_machine) return false;
+  if (!constraints.secure) return true;
+  return *constraints.secure ? edge.has_https_name() : !is_https(edge.url);
+}
+
+std::uint64_t rank(std::uint64_t channel, std::uint64_t site) {
+  std::uint64_t mixed = (channel ^ site) * 0x9e3779b97f4a7c15;
+  return (mixed ^ (mixed >> 32)) * 0xd6e8feb86659fd93;
+}
+
+bool has_missed_twice(const Newcomer& newcomer) {
+  return newcomer.constraints.passed.size() >= 2;
+}
+
+bool is_made(const Choice& choice) {
+  return choice.destination || choice.wait > 0s;
+}
+
+}  // namespace
+
+// A crowd is let in gradually, so that the edges can say what it costs them before most of it has been sent.
+double Dispatcher::Budget::depth() const {
+  constexpr double kHarmlessBurst = 200;
+  return std::min(size_, std::max(kHarmlessBurst, size_ / 10));
+}
+
+void Dispatcher::Budget::refill(Instant now) {
+  if (now <= filled_at_) return;
+  left_ = std::min(depth(), left_ + size_ * to_seconds(now - filled_at_));
+  filled_at_ = now;
+}
+
+// Among many senders a share may be a fraction of a place, which is rounded at random.
+void Dispatcher::Budget::resize(double size, double rounding, Instant now) {
+  refill(now);
+  size = std::floor(size + rounding);
+  const double growth = std::max(0.0, size - std::exchange(size_, size));
+  left_ = std::clamp(left_ + growth, -size, depth());
+}
+
+std::optional<Duration> Dispatcher::Budget::next_token(Duration patience, Instant now) {
+  refill(now);
+  if (size_ == 0) return std::nullopt;
+  const Duration wait = from_seconds(std::max(0.0, (1 - left_) / size_));
+  return wait > patience ? std::nullopt : std::optional(wait);
+}
+
+std::optional<Duration> Dispatcher::Budget::take(Duration patience, Instant now) {
+  const std::optional<Duration> wait = next_token(patience, now);
+  if (wait) --left_;
+  return wait;
+}
+
+void Dispatcher::WeightedEdges::add(const Target& target, double weight) {
+  if (weight == 0) return;
+  targets.push_back(target);
+  sums.push_back(total() + weight);
+}
+
+const Dispatcher::Target* Dispatcher::WeightedEdges::pick(const Constraints& constraints) {
+  constexpr std::size_t kMostTries = 16;
+  const std::size_t first = std::ranges::upper_bound(sums, advance(cursor) * total()) - sums.begin();
+  for (std::size_t i = 0; i < std::min(targets.size(), kMostTries); ++i) {
+    const Target& target = targets[(first + i) % targets.size()];
+    if (allows(constraints, *target.listing, target.id)) return &target;
+  }
+  return nullptr;
+}
+
+void Dispatcher::reconfigure(std::shared_ptr<const Directory> directory, const Self& self) {
+  std::map<std::string, Site, std::less<>> sites;
+  NetworkTable<Site*> networks;
+  for (const auto& [name, listing] : *directory) {
+    Site& site = sites[name];
+    site.listing = &listing;
+    site.hash = Digest::of(name).prefix();
+    for (const EdgeListing& edge : listing.edges) {
+      if (edge.has_own_name() && edge.name != self.name) site.named.push_back({&edge, edge_id(edge.name)});
+    }
+    std::ranges::sort(site.named, {}, &Target::id);
+    if (listing.settings.overflow) {
+      site.overflow.emplace();
+      for (const std::string& other : *listing.settings.overflow) site.overflow->push_back(&sites[other]);
+    }
+    if (!self.site.empty()) continue;
+    for (const std::string& text : listing.settings.networks) {
+      if (const auto network = IpNetwork::parse(text)) networks.add(*network, &site);
+    }
+  }
+
+  const std::lock_guard lock(mutex_);
+  std::swap(directory_, directory);
+  std::swap(sites_, sites);
+  std::swap(networks_, networks);
+  const auto own = sites_.find(self.site);
+  own_site_ = own == sites_.end() ? nullptr : &own->second;
+  routers_ = self.routers;
+  live_sites_.clear();
+  apply_places(1);
+}
+
+void Dispatcher::update(Places places, std::uint64_t random, Instant now) {
+  const std::lock_guard lock(mutex_);
+  std::swap(places_, places);
+  updated_at_ = now;
+  apply_places(random);
+}
+
+void Dispatcher::apply_places(std::uint64_t random) {
+  const Instant now = updated_at_;
+  std::minstd_rand dice(random);
+  const auto roll = [&] { return std::uniform_real_distribution<>()(dice); };
+  for (Site* site : std::exchange(live_sites_, {})) {
+    site->free = site->vacant = 0;
+    site->alive.clear();
+  }
+  for_viewers_ = {.cursor = for_viewers_.cursor};
+  totals_ = {};
+
+  double senders = 0;
+  for (const SitePlaces& told : places_) senders += told.redirecting;
+  for (const SitePlaces& told : places_) {
+    const auto found = sites_.find(told.site);
+    if (found == sites_.end() || found->second.listing == nullptr) continue;
+    Site& site = found->second;
+    if (site.for_newcomers.cursor == 0) site.for_newcomers.cursor = roll();
+    update_site(site, told);
+    // Edges share with the others that are redirecting. A router takes twice its share, as some may be down.
+    double sharing = &site == own_site_ ? told.redirecting : senders;
+    if (own_site_ == nullptr) sharing = static_cast<double>(routers_) / 2;
+    if (own_site_ == nullptr || &site == own_site_) update_boost(site, told, now);
+    site.budget.resize(site.boost * site.free / std::max(1.0, sharing), roll(), now);
+    site.vacant /= std::max(1.0, sharing);
+    site.turns.resize(2 * site.boost * site.free, 0, now);
+    live_sites_.push_back(&site);
+    totals_ = {totals_.sites + 1, totals_.edges + told.edges.size(), totals_.free + told.free};
+  }
+  moves_.resize(for_viewers_.total(), 0, now);
+}
+
+// Newcomers are sent at the full rate, and yet hardly any arrive: then they are no players, and need no
+// places.
+void Dispatcher::update_boost(Site& site, const SitePlaces& places, Instant now) {
+  constexpr Duration kTimeToArrive = 400ms;
+  constexpr Duration kBoostLasts = 3s;
+  constexpr double kStep = 8;
+  constexpr double kMostBoost = 1e5;
+  double arriving = 0;
+  std::uint32_t age_ms = 0;
+  for (const EdgePlaces& edge : places.edges) {
+    arriving += edge.arriving;
+    age_ms = std::max(age_ms, edge.age_ms);
+  }
+  if (now > site.queued_at + kTimeToArrive) site.queued_since.reset();
+  if (20 * arriving >= site.free) {
+    site.boost = 1;
+  } else if (site.queued_since &&
+             now > *site.queued_since + kTimeToArrive + std::chrono::milliseconds(age_ms)) {
+    site.boost = std::min(kStep * site.boost, kMostBoost);
+    site.queued_since.reset();
+  } else if (site.boost > 1 && now > site.queued_at + kBoostLasts) {
+    site.boost = std::max(1.0, site.boost / 2);
+    site.queued_at = now - kTimeToArrive;
+  }
+}
+
+void Dispatcher::update_site(Site& site, const SitePlaces& places) {
+  site.for_newcomers = {.cursor = site.for_newcomers.cursor};
+  site.for_the_patient = {};
+  // The site's own name would lead a viewer back to the edge that it is at.
+  const bool by_site_name = &site != own_site_ && !site.listing->settings.url.empty();
+  std::size_t late = 0;
+  for (const EdgePlaces& edge : places.edges) {
+    late += edge.late ? 1 : 0;
+    const auto target = std::ranges::lower_bound(site.named, edge.id, {}, &Target::id);
+    const bool is_named = target != site.named.end() && target->id == edge.id;
+    if (is_named || by_site_name) site.vacant += edge.vacant;
+    if (!is_named) continue;
+    site.for_newcomers.add(*target, edge.free);
+    site.for_the_patient.add(*target, edge.vacant);
+    if (&site != own_site_) continue;
+    site.alive.push_back(*target);
+    for_viewers_.add(*target, edge.spare);
+  }
+  // When half of a site is short, the rest is about to be, and moves would only add connections.
+  const std::size_t short_of_room = std::ranges::count(places.edges, 0U, &EdgePlaces::spare);
+  if (&site == own_site_) half_is_short_ = short_of_room > 1 && 2 * short_of_room >= places.edges.size();
+  site.late = 2 * late > places.edges.size();
+  site.free = by_site_name ? static_cast<double>(places.free) : site.for_newcomers.total();
+}
+
+Choice Dispatcher::place_newcomer(const Newcomer& newcomer, Instant now) {
+  const std::lock_guard lock(mutex_);
+  // A site's last places are promised by all of its edges at once. Whoever has missed two tries elsewhere.
+  if (own_site_ != nullptr && has_missed_twice(newcomer)) {
+    const double own_free = std::exchange(own_site_->free, 0);
+    Choice choice = try_sites(newcomer, kLongWait, false, now);
+    own_site_->free = own_free;
+    if (is_made(choice)) return choice;
+  }
+  for (const bool late : {false, true}) {
+    for (const Duration patience : {kShortWait, kLongWait}) {
+      if (Choice choice = try_sites(newcomer, patience, late, now); is_made(choice)) return choice;
+    }
+  }
+  return newcomer.may_wait_long ? try_sites(newcomer, kWithoutTurn, false, now) : Choice{};
+}
+
+// The home site first, and then those to which it overflows.
+Choice Dispatcher::try_sites(const Newcomer& newcomer, Duration patience, bool late, Instant now) {
+  Site* const* by_address = networks_.find(newcomer.address);
+  Site* home = by_address != nullptr ? *by_address : own_site_;
+  const bool in_order = home != nullptr && home->overflow;
+  std::span<Site* const> others = in_order ? *home->overflow : live_sites_;
+
+  // Every node ranks the sites alike for a channel. An edge's own site already has the channel.
+  std::vector<Site*> ranked;
+  std::span<Site* const> few;
+  if (newcomer.max_sites != 0) {
+    ranked.assign(others.begin(), others.end());
+    if (in_order) ranked.push_back(home);
+    const std::uint64_t channel = Digest::of(newcomer.channel).prefix();
+    std::ranges::sort(ranked, {}, [&](const Site* site) { return rank(channel, site->hash); });
+    others = ranked;
+    few = others.first(std::min(others.size(), newcomer.max_sites));
+  }
+
+  if (home != nullptr && (few.empty() || home == own_site_ || std::ranges::count(few, home) > 0)) {
+    if (Choice choice = try_site(*home, newcomer, patience, late, now); is_made(choice)) return choice;
+  }
+  if (few.empty() && !in_order) return try_by_weight(others, newcomer, patience, late, now);
+  if (Choice choice = try_by_weight(few, newcomer, patience, late, now); is_made(choice)) return choice;
+  for (Site* site : others) {
+    if (Choice choice = try_site(*site, newcomer, patience, late, now); is_made(choice)) return choice;
+  }
+  return {};
+}
+
+// Among the sites that could take this newcomer. Nobody can check a site's claim, so its share of the free
+// places counts only up to its share of the listed edges. What that leaves over is dealt by listed edges. A
+// site with the share f of the edges is thus drawn f * (2 - f) of the time at most, whatever it reports.
+// That favours sites that are nearly full, so a newcomer who is running out of hops goes by free places
+// alone.
+std::size_t Dispatcher::draw_site(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience,
+                                  bool late, Instant now) {
+  // A site's last places are often gone by the time that a newcomer comes, so they count as fewer edges.
+  const auto edges_of = [](const Site* site) {
+    return std::min(static_cast<double>(site->listing->edges.size()), site->free / kPlacesOfEdgeWithRoom);
+  };
+  double free = 0;
+  double edges = 0;
+  for (Site* site : sites) {
+    const bool has_token = newcomer.has_waited ? site->turns.next_token(0s, now).has_value()
+                                               : site->budget.next_token(patience, now).has_value();
+    site->weight = site->late == late && has_token ? site->free : 0;
+    free += site->weight;
+    edges += site->weight > 0 ? edges_of(site) : 0;
+  }
+  double left_over = 1;
+  for (Site* site : sites) {
+    if (site->weight == 0) continue;
+    site->weight = std::min(site->weight / free, has_missed_twice(newcomer) ? 1 : edges_of(site) / edges);
+    left_over -= site->weight;
+  }
+  double rest = advance(cursor_);
+  for (std::size_t i = 0; i < sites.size(); ++i) {
+    if (sites[i]->weight > 0) rest -= sites[i]->weight + left_over * edges_of(sites[i]) / edges;
+    if (rest < 0) return i;
+  }
+  return 0;
+}
+
+Choice Dispatcher::try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience,
+                                 bool late, Instant now) {
+  if (sites.empty()) return {};
+  const std::size_t first =
+      sites.size() == 1 || patience == kWithoutTurn ? 0 : draw_site(sites, newcomer, patience, late, now);
+  for (std::size_t i = 0; i < sites.size(); ++i) {
+    Site& site = *sites[(first + i) % sites.size()];
+    if (Choice choice = try_site(site, newcomer, patience, late, now); is_made(choice)) return choice;
+  }
+  return {};
+}
+
+Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patience, bool late, Instant now) {
+  if (patience == kWithoutTurn) return wait_without_turn(site, newcomer.constraints, now);
+  if (site.free == 0 || site.late != late) return {};
+  const double cursor = site.for_newcomers.cursor;
+  const Target* target = site.for_newcomers.pick(newcomer.constraints);
+  if (target == nullptr && !can_go_by_name(site, newcomer.constraints)) return {};
+  const std::optional<Duration> wait =
+      newcomer.has_waited ? site.turns.take(0s, now) : site.budget.take(patience, now);
+  if (wait == 0s) return {destination(site, target)};
+  site.for_newcomers.cursor = cursor;
+  site.queued_since = site.queued_since.value_or(now);
+  site.queued_at = now;
+  return {.wait = wait.value_or(0s)};
+}
+
+bool Dispatcher::can_go_by_name(const Site& site, const Constraints& constraints) const {
+  const std::string& url = site.listing->settings.url;
+  return &site != own_site_ && !url.empty() && (constraints.secure != true || is_https(url));
+}
+
+// Each of those who wait asks once in a period.
+Choice Dispatcher::wait_without_turn(Site& site, const Constraints& constraints, Instant now) const {
+  if (site.vacant == 0) return {};
+  if (site.for_the_patient.pick(constraints) == nullptr && !can_go_by_name(site, constraints)) return {};
+  if (now >= site.counted_since + kShortWait) {
+    site.counted_since = now;
+    site.without_turn = 0;
+  }
+  if (site.without_turn + 1 > site.vacant) return {};
+  ++site.without_turn;
+  return {.wait = kShortWait, .is_turn = false};
+}
+
+std::optional<Destination> Dispatcher::place_viewer(const Constraints& constraints, Instant now,
+                                                    bool is_over_max_viewers) {
+  const std::lock_guard lock(mutex_);
+  // A playing viewer is not staked on old figures, as the edge may have died since.
+  if (now - updated_at_ > kOldestForMoves) return std::nullopt;
+  if (half_is_short_ && !is_over_max_viewers) return std::nullopt;
+  const Target* target = for_viewers_.pick(constraints);
+  if (target == nullptr || !moves_.take(0s, now)) return std::nullopt;
+  return destination(*own_site_, target);
+}
+
+bool Dispatcher::allows_any_move(const Constraints& constraints) const {
+  const std::lock_guard lock(mutex_);
+  const auto is_allowed = [&](const Target& to) { return allows(constraints, *to.listing, to.id); };
+  return own_site_ != nullptr && std::ranges::any_of(own_site_->named, is_allowed);
+}
+
+std::optional<Destination> Dispatcher::find(EdgeId id, const Constraints& constraints) const {
+  const std::lock_guard lock(mutex_);
+  if (own_site_ == nullptr) return std::nullopt;
+  const auto target = std::ranges::lower_bound(own_site_->alive, id, {}, &Target::id);
+  if (target == own_site_->alive.end() || target->id != id || !allows(constraints, *target->listing, id))
+    return std::nullopt;
+  return destination(*own_site_, &*target);
+}
+
+Destination Dispatcher::destination(const Site& site, const Target* target) const {
+  return {{directory_, site.listing},
+          target != nullptr ? target->listing : nullptr,
+          target != nullptr ? target->id : 0};
+}
+
+std::size_t Dispatcher::room_in_site() const {
+  const std::lock_guard lock(mutex_);
+  return half_is_short_ ? 0 : static_cast<std::size_t>(for_viewers_.total());
+}
+
+Dispatcher::Totals Dispatcher::totals() const {
+  const std::lock_guard lock(mutex_);
+  return totals_;
+}
+
+}  // namespace tidewave::overload

@@ -1,0 +1,175 @@
+// Chooses where a newcomer or a playing viewer goes, from free places that are a little out of date.
+//
+// Three things keep old figures from causing a herd. Viewers are dealt to edges in proportion to their free
+// places. A node sends a site no more in a second than its share of that site's free places. And those who
+// come faster wait their turn for up to a second, so a client that asks over and over only queues behind
+// itself; and redirects that nobody follows soon stop counting. A crowd that the edges cannot take so fast
+// waits longer, as far as they have places for it. The edge that a viewer reaches still decides whether to
+// admit it.
+//
+// Safe on any thread. Does no I/O and reads no clock.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ip.h"
+#include "overload/routing/directory.h"
+#include "overload/routing/places.h"
+
+namespace tidewave::overload {
+
+// What limits the choice for one viewer.
+struct Constraints {
+  std::span<const EdgeId> passed;    // The nodes that have already redirected it.
+  bool reaches_this_machine = true;  // False behind a proxy, which hides the other ports.
+  std::optional<bool> secure;        // Whether the edge's URL must be HTTPS, or must not.
+};
+
+struct Newcomer {
+  Constraints constraints;
+  IpAddress address;
+  std::string_view channel;
+  std::size_t max_sites = 0;   // The channel's setting.
+  bool has_waited = false;     // For the turn that it was given.
+  bool may_wait_long = false;  // For places that the edges cannot fill within a turn.
+};
+
+// Keeps its directory alive.
+struct Destination {
+  std::shared_ptr<const SiteListing> site;
+  const EdgeListing* edge = nullptr;  // Null: the site's own URL.
+  EdgeId id = 0;
+};
+
+// With neither, there is no room.
+struct Choice {
+  std::optional<Destination> destination;
+  Duration wait{};      // Ask again after this.
+  bool is_turn = true;  // If not, it has yet to get one.
+};
+
+class Dispatcher {
+ public:
+  // The node that it chooses for. A router has no site.
+  struct Self {
+    std::string name;
+    std::string site;
+    std::size_t routers = 0;
+  };
+
+  void reconfigure(std::shared_ptr<const Directory> directory, const Self& self);
+  void update(Places places, std::uint64_t random, Instant now);
+
+  Choice place_newcomer(const Newcomer& newcomer, Instant now);
+  // Another edge of this one's site. None while half of the site is short, unless this edge is over its
+  // max_viewers: that is a count, and says nothing about what the other edges are about to measure.
+  std::optional<Destination> place_viewer(const Constraints& constraints, Instant now,
+                                          bool is_over_max_viewers = false);
+  // That edge of this one's site, if it is still alive.
+  std::optional<Destination> find(EdgeId id, const Constraints& constraints) const;
+
+  // How many playing viewers the site's other edges could take over.
+  std::size_t room_in_site() const;
+  // Whether such a viewer could be sent to any of them, if it had room.
+  bool allows_any_move(const Constraints& constraints) const;
+
+  struct Totals {
+    std::size_t sites = 0;
+    std::size_t edges = 0;
+    std::uint64_t free = 0;
+  };
+  // Of those that are alive.
+  Totals totals() const;
+
+ private:
+  // A token bucket that gains `size` a second, and lends as much.
+  class Budget {
+   public:
+    void resize(double size, double rounding, Instant now);
+    // How long until a token is due. None if that would be more than `patience`.
+    std::optional<Duration> next_token(Duration patience, Instant now);
+    // The same, and takes it.
+    std::optional<Duration> take(Duration patience, Instant now);
+
+   private:
+    void refill(Instant now);
+    double depth() const;
+
+    double size_ = 0;
+    double left_ = 0;
+    Instant filled_at_;
+  };
+
+  struct Target {
+    const EdgeListing* listing = nullptr;
+    EdgeId id = 0;
+  };
+  // Edges, with the running sum of their weights.
+  struct WeightedEdges {
+    std::vector<Target> targets;
+    std::vector<double> sums;
+    double cursor = 0;
+
+    void add(const Target& target, double weight);
+    const Target* pick(const Constraints& constraints);
+    double total() const { return sums.empty() ? 0 : sums.back(); }
+  };
+  struct Site {
+    const SiteListing* listing = nullptr;
+    std::uint64_t hash = 0;
+    std::vector<Target> named;  // The edges that have names of their own, by rising id. Not this one.
+    std::optional<std::vector<Site*>> overflow;
+
+    std::vector<Target> alive;
+    WeightedEdges for_newcomers;
+    WeightedEdges for_the_patient;  // By the places that they would fill in the end.
+    double free = 0;
+    double vacant = 0;        // This node's share.
+    double without_turn = 0;  // Newcomers that it told to wait for those, in the period that began at:
+    Instant counted_since;
+    double weight = 0;  // In the draw that is under way.
+    bool late = false;
+    Budget budget;
+    Budget turns;                         // For those who have waited, in case the room has shrunk meanwhile.
+    double boost = 1;                     // Redirects for each one that is followed.
+    std::optional<Instant> queued_since;  // While newcomers have to wait for their turn.
+    Instant queued_at = Instant::min();
+  };
+
+  void apply_places(std::uint64_t random);
+  static void update_boost(Site& site, const SitePlaces& places, Instant now);
+  void update_site(Site& site, const SitePlaces& places);
+  Choice try_sites(const Newcomer& newcomer, Duration patience, bool late, Instant now);
+  std::size_t draw_site(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience, bool late,
+                        Instant now);
+  Choice try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience, bool late,
+                       Instant now);
+  Choice try_site(Site& site, const Newcomer& newcomer, Duration patience, bool late, Instant now);
+  Choice wait_without_turn(Site& site, const Constraints& constraints, Instant now) const;
+  bool can_go_by_name(const Site& site, const Constraints& constraints) const;
+  Destination destination(const Site& site, const Target* target) const;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Directory> directory_;
+  std::map<std::string, Site, std::less<>> sites_;
+  NetworkTable<Site*> networks_;
+  Site* own_site_ = nullptr;
+  std::size_t routers_ = 0;
+
+  Places places_;
+  Instant updated_at_;
+  std::vector<Site*> live_sites_;
+  Totals totals_;
+  double cursor_ = 0;
+  WeightedEdges for_viewers_;
+  bool half_is_short_ = false;  // Of its own site.
+  Budget moves_;
+};
+
+}  // namespace tidewave::overload

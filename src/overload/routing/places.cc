@@ -1,0 +1,256 @@
+#include "overload/routing/places.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+#include "base/digest.h"
+
+namespace tidewave::overload {
+namespace {
+
+// How often figures travel each way. A large fleet's table is large, so it travels less often.
+constexpr Duration kShortestPeriod = 90ms;
+constexpr Duration kPeriodPerEdge = 50us;
+constexpr Duration kLongestCalmPeriod = 290ms;
+// Figures wait for a period at each of the nodes that they pass. They count for that long and this much more.
+constexpr int kLongestWay = 5;
+constexpr Duration kSlack = 600ms;
+// An edge is told of about this many edges outside its site, and of at least one in each site.
+constexpr std::size_t kSampleSize = 128;
+// The other sites are most of an edge's table. While its site redirects nobody, it asks for them this seldom.
+constexpr int kPeriodsForOtherSites = 10;
+
+// Two processes of an edge are taken for one, once in so many restarts.
+constexpr std::uint32_t kMostRuns = (1U << 21) - 1;
+// TCP goes on repeating a request for minutes after its caller has given up.
+constexpr Duration kLongestOvertaking = 5min;
+// An edge's earlier processes are forgotten in the end, as a new one may be taken for one of them.
+constexpr std::size_t kMostEarlierRuns = 4;
+constexpr Duration kEarlierRunsKept = 5min;
+
+struct Table {
+  Places places;
+};
+
+// `size` of the edges, beginning with the nth such group, so that all get their turn. Those with room come
+// first.
+std::vector<EdgePlaces> sample_of(const std::vector<EdgePlaces>& edges, std::size_t size, std::size_t nth) {
+  if (edges.size() <= size) return edges;
+  std::vector<EdgePlaces> sample;
+  for (const bool with_room : {true, false}) {
+    for (std::size_t i = 0; i < edges.size() && sample.size() < size; ++i) {
+      const EdgePlaces& edge = edges[(nth * size + i) % edges.size()];
+      if ((edge.free > 0) == with_room) sample.push_back(edge);
+    }
+  }
+  std::ranges::sort(sample, {}, &EdgePlaces::id);
+  return sample;
+}
+
+}  // namespace
+
+EdgeId edge_id(std::string_view name) {
+  return static_cast<EdgeId>(Digest::of(name).prefix());
+}
+
+void PlacesTable::reconfigure(const Fleet& fleet, std::string site) {
+  own_site_ = std::move(site);
+  period_ = std::max<Duration>(kShortestPeriod, kPeriodPerEdge * fleet.edges.size());
+  calm_period_ = std::min<Duration>(kLongestCalmPeriod, 3 * kPeriodPerEdge * fleet.edges.size());
+  const std::map<std::string, Site, std::less<>> before = sites_;
+  for (auto& [name, site] : sites_) {
+    site.listed.clear();
+    site.most_free = 0;
+  }
+  for (const Member& edge : fleet.edges) {
+    const std::uint32_t most = edge.max_viewers == 0 ? kMostFree : std::min(edge.max_viewers, kMostFree);
+    Site& site = sites_[edge.site];
+    const EdgeId id = edge_id(edge.name);
+    Listing& listing = site.listed[id];
+    if (const auto old = before.find(edge.site); old != before.end() && old->second.listed.contains(id))
+      listing = old->second.listed.at(id);
+    listing.most = most;
+    site.most_free += most;
+  }
+  std::erase_if(sites_, [](const auto& site) { return site.second.listed.empty(); });
+  for (auto& known : sites_) {
+    Site& site = known.second;
+    const auto gone = std::remove_if(site.edges.begin(), site.edges.end(),
+                                     [&](const auto& edge) { return !site.listed.contains(edge.first); });
+    site.edges.erase(gone, site.edges.end());
+  }
+}
+
+Duration PlacesTable::lifetime() const {
+  return kLongestWay * period_ + kSlack;
+}
+
+void PlacesTable::report(const EdgePlaces& own, Instant now) {
+  const auto site = sites_.find(own_site_);
+  if (site == sites_.end()) return;
+  const Instant began = *(first_report_at_ = first_report_at_.value_or(now));
+  EdgePlaces& figures = (site->second.edges[own.id] = {own, now, true}).figures;
+  figures.run = 1 + static_cast<std::uint64_t>(began.time_since_epoch() / 1us) % kMostRuns;
+  figures.uptime_ms = (now - began) / 1ms;
+  if (const auto listed = site->second.listed.find(own.id); listed != site->second.listed.end())
+    listed->second.last = {figures.run, figures.uptime_ms, now, now, now};
+}
+
+bool PlacesTable::needs_other_sites(Instant now) const {
+  const auto own = sites_.find(own_site_);
+  if (own == sites_.end() || now >= heard_of_others_at_ + kPeriodsForOtherSites * period_) return true;
+  return std::ranges::any_of(own->second.edges,
+                             [](const auto& edge) { return edge.second.figures.redirecting; });
+}
+
+PlacesQuery PlacesTable::ask(Instant now) {
+  if (now < asked_at_ + period_) return {};
+  asked_at_ = now;
+  PlacesQuery query{.wants_table = true, .site = own_site_, .own_site_only = !needs_other_sites(now)};
+  for (auto& [name, site] : sites_) {
+    SitePlaces news{name};
+    for (auto& [id, entry] : site.edges) {
+      if (!std::exchange(entry.to_pass_on, false)) continue;
+      news.edges.emplace_back(entry.figures).age_ms = std::min(now - entry.measured_at, lifetime()) / 1ms;
+    }
+    if (!news.edges.empty()) query.heard.push_back(std::move(news));
+  }
+  return query;
+}
+
+bool PlacesTable::take_turn_at_shield(Instant now) {
+  const auto site = sites_.find(own_site_);
+  const bool calm = site != sites_.end() && std::ranges::none_of(site->second.edges, [](const auto& edge) {
+                      return edge.second.figures.redirecting || edge.second.figures.free == 0;
+                    });
+  if (calm && now < shield_asked_at_ + calm_period_) return false;
+  shield_asked_at_ = now;
+  return true;
+}
+
+void PlacesTable::hear(const Bytes& table, Instant now) {
+  if (table.view().empty()) return;
+  const auto decoded = codec::decode<Table>(table.view());
+  // A table that was long on its way would leave this node with no edge at all.
+  if (!decoded || !merge(decoded->places, false, now)) return;
+  heard_at_ = now;
+  if (std::ranges::any_of(decoded->places, [&](const SitePlaces& told) { return told.site != own_site_; }))
+    heard_of_others_at_ = now;
+}
+
+Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
+  merge(query.heard, true, now);
+  if (!query.wants_table || !(query.site.empty() || sites_.contains(query.site))) return {};
+  if (now >= answers_made_at_ + period_ / 4) {
+    answers_.clear();
+    selected_ = select(now);
+    answers_made_at_ = now;
+  }
+  const auto [answer, is_new] = answers_.try_emplace({query.site, query.own_site_only});
+  if (!is_new) return answer->second;
+
+  Table table;
+  samples_drawn_ += query.own_site_only ? 0 : 1;
+  for (const SitePlaces& site : selected_) {
+    const bool in_full = query.site.empty() || site.site == query.site;
+    if (!in_full && query.own_site_only) continue;
+    const std::size_t size =
+        in_full ? site.edges.size() : std::max<std::size_t>(1, kSampleSize / selected_.size());
+    table.places.push_back(
+        {site.site, sample_of(site.edges, size, samples_drawn_), site.free, site.redirecting});
+  }
+  return answer->second = Bytes(codec::encode(table));
+}
+
+bool PlacesTable::merge(const Places& places, bool from_below, Instant now) {
+  bool any_young = false;
+  for (const SitePlaces& told : places) {
+    const auto site = sites_.find(told.site);
+    if (site == sites_.end()) continue;
+    bool is_young = false;
+    for (const EdgePlaces& figures : told.edges) is_young |= merge(site->second, figures, from_below, now);
+    any_young |= is_young;
+    if (from_below || !is_young) continue;
+    auto& [listed, most_free, edges, free, redirecting] = site->second;
+    free = std::min(told.free, most_free);
+    redirecting = std::min<std::size_t>(told.redirecting, listed.size());
+    // Edges that were only sampled once make way for others.
+    const auto is_dead = [&](const auto& edge) { return edge.second.measured_at + lifetime() < now; };
+    edges.erase(std::remove_if(edges.begin(), edges.end(), is_dead), edges.end());
+  }
+  return any_young;
+}
+
+Duration PlacesTable::Heard::until(const EdgePlaces& figures) const {
+  return std::chrono::milliseconds(static_cast<std::int32_t>(figures.uptime_ms - uptime_ms));
+}
+
+Instant PlacesTable::Heard::bound_for(const EdgePlaces& figures) const {
+  return measured_at + allowing_for_slew(std::max(until(figures), Duration()));
+}
+
+bool PlacesTable::merge(Site& site, EdgePlaces figures, bool from_below, Instant now) const {
+  const auto listed = site.listed.find(figures.id);
+  if (listed == site.listed.end()) return false;
+  auto& [most, last, earlier] = listed->second;
+  for (std::uint32_t* claim : {&figures.free, &figures.vacant, &figures.spare})
+    *claim = std::min(*claim, most);
+
+  Instant measured_at = now - std::chrono::milliseconds(figures.age_ms);
+  const auto known = site.edges.find(figures.id);
+  const auto former = std::ranges::find(earlier, figures.run, &Heard::run);
+  if (former != earlier.end() && now < former->came_at + kEarlierRunsKept)
+    measured_at = std::min(measured_at, former->bound_for(figures));
+  const Duration later_by = last.until(figures);
+  // No delay explains figures from long before the last, so a wrong clock cannot shut an edge out for good.
+  const bool is_reset = later_by < -kLongestOvertaking && last.measured_at + lifetime() < now;
+  const bool is_unbroken = now < last.came_at + lifetime();
+  bool is_news = known == site.edges.end();
+  if (figures.run != 0 && figures.run == last.run && !is_reset) {
+    // Late figures that keep coming are no backlog: their edge lives, and its clock may have stood still.
+    const bool keep_coming = later_by > 0s && is_unbroken && now - last.late_since >= 2 * lifetime();
+    if (!keep_coming) measured_at = std::min(measured_at, last.bound_for(figures));
+    is_news = later_by > 0s || (later_by == 0s && from_below);
+  } else if (!is_news) {
+    // By their ages alone, figures that have come the long way round seem too young.
+    is_news = from_below ? measured_at + period_ > known->second.measured_at
+                         : !known->second.to_pass_on && measured_at > known->second.measured_at;
+  }
+  const bool counts = measured_at + lifetime() > now;
+  if (is_news) {
+    site.edges[figures.id] = {figures, measured_at, from_below};
+    if (former != earlier.end()) earlier.erase(former);
+    if (last.run != 0 && last.run != figures.run) earlier.insert(earlier.begin(), last);
+    if (earlier.size() > kMostEarlierRuns) earlier.pop_back();
+    last = {figures.run, figures.uptime_ms, measured_at, now, is_unbroken && !counts ? last.late_since : now};
+  }
+  return counts;
+}
+
+Places PlacesTable::select(Instant now) const {
+  Places places;
+  for (const auto& [name, site] : sites_) {
+    SitePlaces live{name};
+    const bool is_sampled = !own_site_.empty() && name != own_site_;
+    // Figures that were not asked for do not age.
+    const Instant at = is_sampled && heard_at_ != Instant::min()
+                           ? std::max(heard_of_others_at_, now - kPeriodsForOtherSites * period_)
+                           : now;
+    for (const auto& [id, entry] : site.edges) {
+      if (entry.measured_at + lifetime() <= at) continue;
+      live.edges.emplace_back(entry.figures).age_ms = std::max<Duration>(at - entry.measured_at, 0s) / 1ms;
+      live.free += entry.figures.free;
+      live.redirecting += entry.figures.redirecting ? 1 : 0;
+    }
+    if (live.edges.empty()) continue;
+    if (is_sampled) {
+      live.free = site.free;
+      live.redirecting = site.redirecting;
+    }
+    places.push_back(std::move(live));
+  }
+  return places;
+}
+
+}  // namespace tidewave::overload

@@ -1,0 +1,292 @@
+#include "overload/routing/places.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "support/known_issue.h"
+
+namespace tidewave::overload {
+namespace {
+
+// An origin, two shields, a router, and edges that each poll one of the shields.
+class Tables : public testing::Test {
+ protected:
+  void build(std::size_t sites, std::size_t edges_a_site) {
+    for (std::size_t i = 0; i < sites * edges_a_site; ++i)
+      fleet_.edges.push_back(
+          {.name = fmt::format("edge-{}", i), .site = fmt::format("site-{}", i / edges_a_site)});
+    for (PlacesTable* table : {&origin_, &shields_[0], &shields_[1], &router_}) table->reconfigure(fleet_);
+    edges_.resize(fleet_.edges.size());
+    for (std::size_t i = 0; i < edges_.size(); ++i) edges_[i].reconfigure(fleet_, fleet_.edges[i].site);
+    free_.assign(edges_.size(), 10);
+  }
+
+  void poll(PlacesTable& asker, PlacesTable& parent) {
+    const Bytes table = parent.answer(asker.ask(now_), now_);
+    if (&asker == edges_.data()) bytes_to_first_edge_ += table.size();
+    asker.hear(table, now_);
+  }
+
+  void run(Duration span, bool router_is_cut_off = false) {
+    for (const Instant end = now_ + span; now_ < end; now_ += 50ms) {
+      if (!router_is_cut_off) poll(router_, shields_[0]);
+      for (PlacesTable& shield : shields_) poll(shield, origin_);
+      for (std::size_t i = 0; i < edges_.size(); ++i) {
+        if (!free_[i]) continue;
+        edges_[i].report({edge_id(fleet_.edges[i].name), free_[i].value_or(0), 0, redirecting_}, now_);
+        poll(edges_[i], shields_[i % 2]);
+      }
+    }
+  }
+
+  static std::uint64_t free_in(const PlacesTable& table) {
+    std::uint64_t sum = 0;
+    for (const SitePlaces& site : table.live()) sum += site.free;
+    return sum;
+  }
+
+  Fleet fleet_;
+  PlacesTable origin_;
+  std::array<PlacesTable, 2> shields_;
+  PlacesTable router_;
+  std::vector<PlacesTable> edges_;
+  std::vector<std::optional<std::uint32_t>> free_;  // None: it is dead.
+  bool redirecting_ = false;
+  std::size_t bytes_to_first_edge_ = 0;
+  Instant now_{100s};
+};
+
+TEST_F(Tables, ADeadEdgeDropsOutWithinASecond) {
+  build(1, 3);
+  run(1s);
+  free_[1].reset();
+  run(1s);
+  KNOWN_ISSUE("dead-edge-counts-too-long", {
+    EXPECT_EQ(free_in(router_), 20);
+    EXPECT_LE(router_.lifetime(), 1s);
+  });
+}
+
+TEST_F(Tables, ADeadEdgeDropsOutAsSoonAtASiteThatRedirectsNobody) {
+  build(2, 3);
+  int late = 0;
+  for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
+    free_[3] = 10;
+    run(3s + phase);
+    free_[3].reset();
+    run(1300ms);
+    late += free_in(edges_[0]) == 50 ? 0 : 1;
+    run(1s);
+    EXPECT_EQ(free_in(edges_[0]), 50);
+  }
+  KNOWN_ISSUE("dead-edge-counts-too-long", { EXPECT_EQ(late, 0); });
+}
+
+TEST_F(Tables, NewsReachesEverybodyWithinHalfASecondAndADeadEdgeDropsOut) {
+  build(2, 3);
+  redirecting_ = true;
+  run(500ms);
+  EXPECT_EQ(free_in(router_), 60);
+  free_[1] = 3;
+  run(500ms);
+  EXPECT_EQ(free_in(router_), 53);
+  EXPECT_EQ(free_in(edges_[4]), 53);
+  free_[1].reset();
+  run(1300ms);
+  EXPECT_EQ(free_in(router_), 50);
+  EXPECT_EQ(edges_[0].live().front().edges.size(), 2);
+}
+
+TEST_F(Tables, FiguresThatWereLongOnTheirWayUpDoNotBringADeadEdgeBack) {
+  build(1, 3);
+  run(1s);
+  now_ += 100ms;
+  edges_[0].report({edge_id("edge-0"), 10}, now_);
+  const PlacesQuery late = edges_[0].ask(now_);
+  free_[0].reset();
+  run(6s);
+  shields_[0].answer(late, now_);
+  for (int step = 0; step < 30; ++step) {
+    run(50ms);
+    ASSERT_EQ(free_in(router_), 20) << step;
+  }
+}
+
+// TCP repeats a poll that a cut has held up, long after the polls that followed it.
+TEST_F(Tables, NorDoThoseThatLaterOnesOvertookLongAgo) {
+  build(1, 3);
+  for (const Duration held : {13s, 26s, 52s, 105s}) {
+    free_[0] = 10;
+    run(1s);
+    now_ += 100ms;
+    edges_[0].report({edge_id("edge-0"), 10}, now_);
+    const PlacesQuery late = edges_[0].ask(now_);
+    run(held - 2s);
+    free_[0].reset();
+    run(2s);
+    shields_[0].answer(late, now_);
+    for (int step = 0; step < 30; ++step) {
+      run(50ms);
+      ASSERT_EQ(free_in(router_), 20) << held / 1s << " s, step " << step;
+    }
+  }
+}
+
+TEST_F(Tables, NorDoThoseOfAnEarlierProcess) {
+  build(1, 3);
+  run(1s);
+  now_ += 100ms;
+  edges_[0].report({edge_id("edge-0"), 10}, now_);
+  const PlacesQuery late = edges_[0].ask(now_);
+  for (int restart = 0; restart < 2; ++restart) {
+    run(15s);
+    (edges_[0] = {}).reconfigure(fleet_, "site-0");
+  }
+  run(1s);
+  free_[0].reset();
+  run(3s);
+  shields_[0].answer(late, now_);
+  for (int step = 0; step < 30; ++step) {
+    run(50ms);
+    ASSERT_EQ(free_in(router_), 20) << step;
+  }
+}
+
+TEST_F(Tables, NorDoesATableThatWasLongOnItsWayDown) {
+  build(1, 3);
+  run(1s);
+  run(200ms, true);
+  const Bytes late = shields_[0].answer(router_.ask(now_), now_);
+  free_[0].reset();
+  run(6s);
+  router_.hear(late, now_);
+  EXPECT_EQ(free_in(router_), 20);
+}
+
+TEST_F(Tables, AProcessThatWasNeverHeardBeforeDoesNotShutOutTheOneThatLives) {
+  build(1, 3);
+  edges_[0].report({edge_id("edge-0"), 3}, now_);
+  const PlacesQuery late = edges_[0].ask(now_);
+  (edges_[0] = {}).reconfigure(fleet_, "site-0");
+  now_ += 1s;
+  run(1s);
+  shields_[0].answer(late, now_);
+  run(500ms);
+  for (int step = 0; step < 50; ++step) {
+    run(50ms);
+    ASSERT_EQ(free_in(router_), 30) << step;
+  }
+}
+
+TEST_F(Tables, AnEdgeCountsAtOnceAfterARestartOrAPause) {
+  build(1, 3);
+  for (const Duration ran : {3s, 60s}) {
+    for (const bool restarts : {true, false}) {
+      run(ran);
+      free_[0].reset();
+      run(5s);
+      if (restarts) (edges_[0] = {}).reconfigure(fleet_, "site-0");
+      free_[0] = 10;
+      run(500ms);
+      EXPECT_EQ(free_in(router_), 30);
+    }
+  }
+}
+
+TEST_F(Tables, AnEdgeWhoseClockStoodStillSoonCountsAgain) {
+  build(1, 3);
+  run(1s);
+  free_[0].reset();
+  run(60s);
+  for (int step = 0; step < 100; ++step) {
+    edges_[0].report({edge_id("edge-0"), 10}, now_ - 60s);
+    shields_[0].answer(edges_[0].ask(now_ - 60s), now_);
+    run(50ms);
+  }
+  EXPECT_EQ(free_in(router_), 30);
+}
+
+TEST_F(Tables, OneFalseClockDoesNotShutAnEdgeOutForGood) {
+  build(1, 3);
+  run(1s);
+  PlacesQuery query{router_.live()};
+  for (EdgePlaces& figures : query.heard[0].edges) figures.uptime_ms += 3'600'000;
+  shields_[0].answer(query, now_);
+  run(10s);
+  EXPECT_EQ(free_in(router_), 30);
+}
+
+TEST_F(Tables, ANodeThatIsCutOffKeepsWhatItKnew) {
+  build(2, 3);
+  run(1s);
+  run(30s, true);
+  EXPECT_EQ(free_in(router_), 60);
+}
+
+TEST_F(Tables, AnEdgeHearsOfItsOwnSiteInFullAndOfTheOthersInSums) {
+  build(20, 30);
+  redirecting_ = true;
+  run(600ms);
+  EXPECT_EQ(free_in(edges_[0]), 6000);
+  EXPECT_EQ(edges_[0].live().front().edges.size(), 30);
+  EXPECT_LT(shields_[0].answer({.wants_table = true, .site = "site-0"}, now_).size(), 4700);
+}
+
+TEST_F(Tables, ASiteThatRedirectsNobodySeldomHearsOfTheOthersYetAlwaysKnowsThem) {
+  build(20, 30);
+  run(2s);
+  bytes_to_first_edge_ = 0;
+  for (int step = 0; step < 60; ++step) {
+    run(50ms);
+    ASSERT_EQ(free_in(edges_[0]), 6000) << step;
+  }
+  const std::size_t calm = std::exchange(bytes_to_first_edge_, 0);
+  redirecting_ = true;
+  run(3s);
+  EXPECT_LT(3 * calm, bytes_to_first_edge_);
+}
+
+TEST_F(Tables, AReporterCannotMakeTheTableGrow) {
+  build(1, 3);
+  PlacesQuery query{{{"site-0"}, {"unknown", {{1, 5}}}}, true, "unknown"};
+  for (EdgeId id = 0; id < 1000; ++id) query.heard[0].edges.push_back({id, 1});
+  query.heard[0].edges.push_back({edge_id("edge-1"), 7});
+  EXPECT_EQ(origin_.answer(query, now_).size(), 0);
+  poll(router_, origin_);
+  EXPECT_EQ(free_in(router_), 7);
+}
+
+TEST_F(Tables, NoEdgeCountsForMoreThanAnEmptyOne) {
+  build(2, 1);
+  free_ = {4'000'000'000, kMostFree};
+  run(500ms);
+  EXPECT_EQ(free_in(router_), 2 * kMostFree);
+  EXPECT_EQ(free_in(edges_[1]), 2 * kMostFree);
+}
+
+TEST_F(Tables, NoEdgeCountsForMoreThanItsListedCapacity) {
+  build(2, 1);
+  fleet_.edges[0].max_viewers = 800;
+  for (PlacesTable& shield : shields_) shield.reconfigure(fleet_);
+  edges_[0].report({edge_id("edge-0"), kMostFree, kMostFree}, now_);
+  poll(edges_[0], shields_[0]);
+  poll(router_, shields_[0]);
+  EXPECT_EQ(free_in(router_), 800);
+  EXPECT_EQ(router_.live().front().edges.front().spare, 800);
+}
+
+TEST_F(Tables, ARemovedEdgeIsForgottenAtOnce) {
+  build(1, 3);
+  run(500ms);
+  fleet_.edges.pop_back();
+  router_.reconfigure(fleet_);
+  EXPECT_EQ(free_in(router_), 20);
+  run(500ms);
+  EXPECT_EQ(free_in(router_), 20);
+}
+
+}  // namespace
+}  // namespace tidewave::overload
