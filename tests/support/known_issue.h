@@ -1,4 +1,4 @@
-// Marks a test as expected to fail. The name is that of its line under "Known issues" in README.md.
+// Marks a test as expected to fail. The name is that of its row in docs/known-issues.md.
 //
 //   TEST(Relays, AreQuick) {
 //     KNOWN_ISSUE("slow-relays", { EXPECT_LT(delay(), 4s); });
@@ -27,8 +27,7 @@ void expect_known_issue(std::string_view name, const Block& block) {
     std::cout << "Known issue " << name << ": " << results.GetTestPartResult(index).message() << '\n';
     return;
   }
-  ADD_FAILURE() << "The known issue " << name
-                << " has begun to pass: remove its mark and its line in README.md";
+  ADD_FAILURE() << "The known issue " << name << " has begun to pass: remove its mark and its row";
 }
 
 }  // namespace tidewave

@@ -5,7 +5,7 @@ import { test } from "node:test";
 /**
  * Only a failed assertion shows the issue. Any other error, as from a cluster that does not start, fails the
  * test. Real processes may miss a fault now and then, so a pass is reported and fails nothing.
- * @param {string} name That of its line under "Known issues" in README.md.
+ * @param {string} name That of its row in docs/known-issues.md.
  * @param {(test: import("node:test").TestContext) => Promise<void>} body
  */
 export function knownIssue(name, body) {
@@ -17,6 +17,6 @@ export function knownIssue(name, body) {
       t.todo(`still open: ${error.message.split("\n")[0]}`);
       return;
     }
-    t.diagnostic(`${name} has begun to pass: if it is fixed, remove its mark and its line in README.md`);
+    t.diagnostic(`${name} has begun to pass: if it is fixed, remove its mark and its row`);
   });
 }
