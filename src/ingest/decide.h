@@ -8,17 +8,9 @@
 
 #include "ingest/fact.h"
 #include "ingest/ledger.h"
+#include "ingest/notice.h"
 
 namespace tidewave::ingest {
-
-// Something that an operator should know, and that no reply can carry.
-struct Notice {
-  enum class Kind : std::uint8_t { kBegan, kRestarted, kEnded, kStoodIn, kGap, kLeftOut, kFailed, kSwitched };
-
-  Kind kind = Kind::kBegan;
-  std::string channel;
-  std::string detail;
-};
 
 struct Decision {
   // None if nothing changes. The verdicts then hold only if `ledger` was the newest committed one: commit an

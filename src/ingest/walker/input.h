@@ -1,0 +1,78 @@
+// What the walker is told about a run's playlists. Parts of it are stored.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "ingest/fact.h"
+
+namespace tidewave::ingest::walker {
+
+// One start of an encoder.
+struct RunStart {
+  RunId id = 0;        // Rises with each run of the channel.
+  Label label;         // Of its URL.
+  std::string source;  // As operators know it. Runs of one source replace each other.
+  // The run whose process this may still be, as after a pause. If that one is closed, so is this.
+  RunId continues = 0;
+  bool predates_end = false;  // It was already running when an operator last ended an event.
+
+  bool operator==(const RunStart&) const = default;
+};
+
+// What a playlist says of one segment.
+struct Entry {
+  Duration duration{};
+  std::optional<WallTime> date;
+  std::vector<timeline::Marker> markers;
+  timeline::Format format = timeline::Format::kTs;
+  bool discontinuity = false;
+  bool gap = false;  // EXT-X-GAP: no bytes will follow.
+
+  bool operator==(const Entry&) const = default;
+};
+
+// The channel's settings, as they came with a playlist.
+struct Rules {
+  timeline::Policy policy;  // For an event that the playlist's run begins.
+  bool operator_ends = false;
+  bool locked_encoders = false;
+  std::vector<std::string> sources;
+
+  bool operator==(const Rules&) const = default;
+};
+
+// A media playlist, less its file names.
+struct Listing {
+  Sequence first = 0;
+  std::vector<Entry> entries;
+  bool ended = false;
+  Rules rules;
+
+  Sequence next() const { return first + std::ssize(entries); }
+};
+
+Listing listing_of(const MediaPlaylist& playlist);
+
+// The files of one entry. Final.
+struct Segment {
+  timeline::Object object;
+  timeline::Decoding decoding;
+  bool unreadable = false;            // As in ListedSegment.
+  std::optional<Duration> timestamp;  // Of its first sample. It may wrap at 33 bits of 90 kHz.
+  // What it holds, as far as its bytes show. All empty for opaque bytes.
+  std::string video_codec;
+  std::string audio_codec;
+};
+
+// What became of an entry.
+enum class Fate : std::uint8_t {
+  kListed,      // It is in the timeline.
+  kWaiting,     // For its files, or for its turn.
+  kStandingBy,  // Another source is on air, or was when it came.
+  kPassed,      // Its place has gone by, or a later run has replaced its own. It will never be listed.
+  kEnded,       // The end of an event has closed its run.
+};
+
+}  // namespace tidewave::ingest::walker

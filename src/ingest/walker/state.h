@@ -1,0 +1,135 @@
+// What the walker stores for one channel. Where each track stands is not here: its newest slot says that.
+//
+// A *feed* is one media playlist of one run, and a *track* is a rendition as viewers get it. Both go by the
+// playlist's path. A *period* is the time between two discontinuities. *Run time* is one axis for all of a
+// run's feeds, which goes on across its discontinuities.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "ingest/walker/input.h"
+
+namespace tidewave::ingest::walker {
+
+using timeline::StreamClock;
+
+inline constexpr StreamClock kLongAgo = StreamClock::min() / 4;
+inline constexpr StreamClock kNever = StreamClock::max() / 4;
+
+// One segment on each of the clocks that a run's feeds may share.
+struct Mark {
+  Sequence sequence = 0;
+  Duration start{};  // In run time.
+  Duration duration{};
+  std::optional<Duration> timestamp;
+  std::optional<WallTime> date;
+
+  Duration middle() const { return start + duration / 2; }
+  Duration end() const { return start + duration; }
+  bool operator==(const Mark&) const = default;
+};
+
+// An entry that is neither listed nor passed.
+struct Pending {
+  Entry entry;
+  std::shared_ptr<const Segment> segment;  // Null: its files have not come.
+  std::optional<Duration> start;           // In run time. None: not known yet.
+  StreamClock made{};                      // When its playlist came, less the media listed after it.
+  StreamClock since{};                     // When its files came, or else its playlist.
+  bool last = false;                       // Before an end marker.
+
+  bool is_ready() const { return start && (segment || entry.gap); }
+  bool operator==(const Pending&) const = default;
+};
+
+struct Feed {
+  std::map<Sequence, Pending> pending;
+  std::optional<Mark> done;               // The newest entry that has left `pending`.
+  std::map<Sequence, Fate> fates;         // Of the entries up to `done`: each holds until the next.
+  StreamClock fed{};                      // When it last listed a new entry.
+  StreamClock supplied = kLongAgo;        // Pending::made of its newest entry that was ready.
+  Duration usual{};                       // The longest segment of its playlist.
+  Duration target{};                      // How long its next segment may take.
+  std::optional<StreamClock> ended;       // When its end marker came.
+  bool doubted = false;                   // Neither timestamps nor dates vouch for its run time, and it lags.
+  bool owes_discontinuity = false;        // The entry that had it was passed.
+  std::vector<timeline::Marker> carried;  // For its next slot.
+  std::set<std::uint64_t> date_ranges;    // Checksums of those that it has taken.
+
+  bool operator==(const Feed&) const = default;
+};
+
+struct Run {
+  enum class Bar : std::uint8_t {
+    kNone,
+    kNoNewEvent,  // Another run's end marker ended its event.
+    kOffAir,      // An operator did.
+  };
+
+  RunStart start;
+  Rules rules;
+  StreamClock heard{};        // When it began.
+  std::optional<Mark> first;  // The entry from which its run time counts.
+  std::uint64_t turn = 0;     // Rises each time that a run goes on air. Zero: never.
+  Bar bar = Bar::kNone;
+  StreamClock steady_since{};  // It has not been overdue since.
+
+  bool operator==(const Run&) const = default;
+};
+
+struct Period {
+  std::uint64_t id = 0;  // Its discontinuity sequence number.
+  RunId run = 0;
+  Mark first;                   // The entry that began it.
+  std::optional<Duration> end;  // None: it is the last.
+  StreamClock opened{};
+
+  bool operator==(const Period&) const = default;
+};
+
+// One of the live event's tracks.
+struct Track {
+  timeline::TrackId id = 0;
+  Duration shortfall{};  // How much less it has listed than the periods before its own have lasted.
+
+  bool operator==(const Track&) const = default;
+};
+
+// The newest master under one label.
+struct Master {
+  Label label;
+  std::shared_ptr<const MasterPlaylist> playlist;
+  std::shared_ptr<const MasterPlaylist> next;  // It counts from the next segment under this label.
+  StreamClock came{};
+  StreamClock resized{};    // Since when it has had so many renditions.
+  bool is_vouched = false;  // It came the way that the run's playlists do.
+
+  bool operator==(const Master&) const = default;
+};
+
+// What is on air. It changes only with a period, a track or an order.
+struct Program {
+  std::vector<Period> periods;  // The live event's, from the oldest that a track is in.
+  std::map<std::string, Track, std::less<>> tracks;
+  RunId air = 0;  // It stays when its event has ended.
+  std::string air_source;
+  std::optional<std::string> wanted;  // The source that an operator has asked for.
+  StreamClock opened = kLongAgo;      // When the event began.
+  StreamClock resumed = kLongAgo;  // When a file last came that may be the next run's, after an end marker.
+  bool master_stale = false;
+
+  bool operator==(const Program&) const = default;
+};
+
+using Feeds = std::map<std::string, Feed, std::less<>>;
+
+struct State {
+  Program program;
+  std::map<RunId, Run> runs;
+  std::map<RunId, Feeds> feeds;                        // Has every run.
+  std::map<std::string, Master, std::less<>> masters;  // By the label's text.
+};
+
+}  // namespace tidewave::ingest::walker
