@@ -12,6 +12,7 @@
 #include <variant>
 #include <vector>
 
+#include "media/reading.h"
 #include "timeline/entry.h"
 
 namespace tidewave::ingest {
@@ -70,6 +71,7 @@ struct Uploaded {
   timeline::Object object;
   bool is_locked = false;  // No key that its origin had been sent makes MPEG-TS of it.
   std::string sample;      // See key_trial.h.
+  media::Reading reading;
 };
 
 struct ListedKey {

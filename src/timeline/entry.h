@@ -15,6 +15,11 @@
 #include "base/digest.h"
 #include "base/fleet.h"
 #include "base/time.h"
+#include "media/stream.h"
+#include "timeline/decoding.h"
+#include "timeline/marker.h"
+#include "timeline/master.h"
+#include "timeline/object.h"
 
 namespace tidewave::timeline {
 
@@ -23,8 +28,6 @@ using Position = std::uint64_t;
 // One broadcast on a channel, named by the position of the entry that opened it.
 using EventId = std::uint64_t;
 using HistoryId = std::uint32_t;
-// One media playlist of an event: a video, audio or subtitle rendition. Counted from 0.
-using TrackId = std::uint16_t;
 // A media sequence number. In tracks of one Placement::family, equal numbers cover the same media time.
 using Number = std::uint64_t;
 // The time that proposers have seen pass since the cluster formed. It never runs faster than real time.
@@ -32,62 +35,6 @@ using StreamClock = Duration;
 
 inline constexpr std::size_t kMaxTracks = 64;
 inline constexpr Duration kLongestTarget = 60s;  // Of EXT-X-TARGETDURATION.
-
-// kInit is an init segment in fMP4; a TS or WebVTT track's init segment has its track's format.
-enum class Format : std::uint8_t { kTs, kMp4, kAac, kAc3, kEc3, kMp3, kVtt, kKey, kInit };
-
-// Stored bytes: a segment, an init segment or a key.
-struct Object {
-  Digest digest;
-  std::uint32_t size = 0;
-  Format format = Format::kTs;
-  std::uint8_t holders = 0;  // Bit i: origin i had synced the bytes when they were published.
-  // Equal for media that a player's demuxer takes as one stream (hls/signature.h). Zero: unknown.
-  std::uint32_t signature = 0;
-
-  // Where the bytes were first stored is no part of what they are.
-  bool operator==(const Object& other) const { return digest == other.digest && format == other.format; }
-};
-
-// One EXT-X-KEY line.
-struct Key {
-  std::string attributes;        // With an explicit IV where the method has one. Has URI only if no `stored`.
-  std::optional<Object> stored;  // The key itself, if the packager uploaded it.
-
-  bool operator==(const Key&) const = default;
-};
-
-// What a player needs beside a segment's bytes.
-struct Decoding {
-  std::optional<Object> init;
-  std::vector<Key> init_keys;  // In force at the EXT-X-MAP line.
-  std::vector<Key> keys;       // In force at the segment. None: it is not encrypted.
-
-  template <class Visit>
-  void for_each_object(const Visit& visit) const {
-    if (init) visit(*init);
-    for (const auto* list : {&init_keys, &keys}) {
-      for (const Key& key : *list) {
-        if (key.stored) visit(*key.stored);
-      }
-    }
-  }
-
-  bool operator==(const Decoding&) const = default;
-};
-
-// A tag line passed on before a segment: EXT-X-DATERANGE, EXT-X-CUE-OUT and the like.
-struct Marker {
-  std::string line;
-  // Date ranges only. The line stays in a playlist while its first segment begins before this, even when
-  // its own segment has slid out. A later line with the same `id` replaces this time.
-  std::optional<WallTime> until;
-  std::string id;
-
-  // Tells a date range that has been passed on from a new one, or from one with a new `until`.
-  std::uint64_t checksum() const;
-  bool operator==(const Marker&) const = default;
-};
 
 // Fixed for an event's life, but that the target duration may rise once. All events of a channel have the
 // same delta.
@@ -144,39 +91,6 @@ struct Policy {
   bool operator==(const Policy&) const = default;
 };
 
-// An EXT-X-STREAM-INF line and its URI.
-struct Variant {
-  TrackId track = 0;
-  std::uint64_t bandwidth = 0;
-  std::string attributes;  // All of them, BANDWIDTH too.
-  // Equal for variants with the same groups and kinds of codec. A shortened master keeps one of each.
-  std::string family;
-  // Equal for variants whose segments may be listed in place of each other's, as far as the master tells.
-  std::string ladder;
-
-  bool operator==(const Variant&) const = default;
-};
-
-// An EXT-X-MEDIA line.
-struct Alternative {
-  std::optional<TrackId> track;  // None: it has no URI, as with closed captions.
-  std::string attributes;        // All but URI.
-
-  bool operator==(const Alternative&) const = default;
-};
-
-struct Master {
-  // Passed on, such as EXT-X-INDEPENDENT-SEGMENTS. The first is EXT-X-VERSION, if 6 is too low.
-  std::vector<std::string> lines;
-  std::vector<Alternative> alternatives;
-  std::vector<Variant> variants;
-
-  // `variant` if it fits under the ceiling (zero: none), else its family's best that does, else their lowest.
-  const Variant& within(const Variant& variant, std::uint64_t ceiling) const;
-
-  bool operator==(const Master&) const = default;
-};
-
 // Begins a new event, whose id is this entry's position. The channel's last event, if any, must have ended.
 struct OpenEvent {
   Policy policy;
@@ -223,6 +137,7 @@ struct AddSegment {
   Decoding decoding;
   std::vector<Marker> markers;
   Placement placement;
+  media::Timing timing;  // Unwrapped: it rises from one discontinuity to the next.
 };
 
 // Fills a track's next number when its own bytes never came.

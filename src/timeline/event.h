@@ -34,6 +34,7 @@ struct Slot {
   std::shared_ptr<const Decoding>
       own_decoding;       // Its track's last, if it stands in with another init segment.
   bool is_sound = false;  // A gap in what the master then offered as an audio rendition.
+  media::Timing timing;   // Unknown for a gap. Its codecs are in `decoding`.
 
   const std::shared_ptr<const Decoding>& tracks_decoding() const {
     return own_decoding ? own_decoding : decoding;

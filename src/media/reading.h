@@ -1,0 +1,73 @@
+// What the headers of one upload say. Any bytes are valid: those that are not understood have only a
+// checksum.
+//
+// A Reading is stored and replicated for every upload (base/codec.h), so keep it small.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "media/stream.h"
+
+namespace tidewave::media {
+
+// kFmp4 has fragments, and perhaps a movie header too. kFmp4Init has only the header.
+enum class Container : std::uint8_t { kUnknown, kTs, kFmp4, kFmp4Init, kPackedAudio, kWebVtt };
+
+// A stream as a PMT or a movie header declares it.
+struct Track {
+  std::uint32_t id = 0;  // The PID, or the track_ID.
+  Stream stream;
+  std::uint32_t timescale = 0;
+  std::int64_t edit_offset = 0;        // What its edit list adds to every time, in ticks.
+  std::uint32_t default_duration = 0;  // Of a sample, from `trex`.
+
+  bool operator==(const Track&) const = default;
+};
+
+// One track's samples in an upload, in that track's ticks.
+struct Samples {
+  std::uint32_t track = 0;
+  std::int64_t start = 0;   // The earliest presentation time, before any edit list.
+  std::int64_t length = 0;  // Without those of the default duration.
+  std::uint32_t count = 0;
+  std::uint32_t of_default_duration = 0;
+
+  bool operator==(const Samples&) const = default;
+};
+
+struct Reading {
+  Container container = Container::kUnknown;
+  // Equal for copies of one upload. It skips what packagers change between those: `prft` boxes, and an init
+  // segment's creation times and durations.
+  std::uint64_t content = 0;
+  // Equal for media that a player's demuxer takes as one stream. Zero: unknown, as for a fragment.
+  std::uint32_t signature = 0;
+  // These two are for describe().
+  std::vector<Track> tracks;
+  std::vector<Samples> samples;
+
+  bool operator==(const Reading&) const = default;
+};
+
+Reading read(std::string_view upload);
+
+// All that is known of a segment together with its init segment.
+struct Description {
+  Container container = Container::kUnknown;
+  std::vector<Stream> streams;  // Video first, then audio.
+  Timing timing;                // Unknown for WebVTT.
+  std::uint32_t frames = 0;     // Of its video.
+
+  // MPEG-TS and packed audio count in 33 bits, which wrap after 26.5 hours. For those, this is the timing
+  // with as many wraps added or removed as bring its start closest to `expected`.
+  Timing timing_near(Duration expected) const;
+
+  bool operator==(const Description&) const = default;
+};
+
+// `init` is the reading of the segment's init segment, if it has one.
+Description describe(const Reading& segment, const Reading* init = nullptr);
+
+}  // namespace tidewave::media

@@ -1,0 +1,55 @@
+// What a segment holds, and when: the model of the media that ingest, the timeline and manifests share.
+//
+// These structs are stored and sent (base/codec.h).
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/time.h"
+
+namespace tidewave::media {
+
+enum class Kind : std::uint8_t { kVideo, kAudio, kSubtitles };
+
+// One elementary stream. Zero or empty: it does not apply, or the headers do not tell.
+struct Stream {
+  Kind kind = Kind::kVideo;
+  std::string codec;  // As in RFC 6381. Only its first part, such as "avc1", if the profile was not found.
+  std::uint16_t width = 0;
+  std::uint16_t height = 0;
+  std::uint32_t sample_rate = 0;
+  std::uint8_t channels = 0;
+  std::string language;  // ISO 639-2.
+
+  // The codec, whatever its profile, level and sample entry: "h264", "hevc", "aac", "mp3", "ac-3" and so on.
+  std::string_view codec_family() const;
+
+  bool operator==(const Stream&) const = default;
+};
+
+bool has_kind(std::span<const Stream> streams, Kind kind);
+// Whether both have the same codec families, so that the same decoders play them.
+bool same_codecs(std::span<const Stream> some, std::span<const Stream> others);
+
+// A segment's place on its encoder's clock: that of its video, or else of its first audio stream.
+struct Timing {
+  std::int64_t start = 0;    // The earliest presentation time, in ticks. An edit list can make it negative.
+  std::uint32_t length = 0;  // In ticks. Zero: unknown.
+  std::uint32_t timescale = 0;  // Ticks a second. Zero: nothing is known.
+
+  bool is_known() const { return timescale != 0; }
+  // Both are zero if unknown.
+  Duration start_time() const;
+  Duration duration() const;
+
+  bool operator==(const Timing&) const = default;
+};
+
+// Ticks of one timescale as the nearest of another. It saturates far enough from overflow for sums to be
+// safe.
+std::int64_t rescale(std::int64_t ticks, std::uint32_t from, std::uint32_t to);
+
+}  // namespace tidewave::media
