@@ -12,7 +12,7 @@ END_TO_END ?= $(wildcard tests/end_to_end/*.test.mjs)
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
 JS_FILES = 'src/**/*.js' 'tools/**/*.js' 'tests/**/*.mjs'
 
-.PHONY: all run demo bench test unit-test end-to-end-test known-issues-test everything lint format docs package configure clean
+.PHONY: all run demo bench test test-long unit-test end-to-end-test known-issues-test everything lint format docs package configure clean
 .NOTPARALLEL:
 
 all: configure
@@ -44,6 +44,10 @@ end-to-end-test: needs-test all
 # These are expected to fail. They come last, so that they cannot disturb a timed test.
 known-issues-test:
 	$(MAKE) end-to-end-test END_TO_END="$(wildcard tests/known_issues/*.test.mjs)"
+
+# What takes too long for CI: seed sweeps, planted bugs and soaks. Each is a tidewave_long_test() in cmake/tests.cmake.
+test-long: everything
+	cmake --build $(BUILD) -j $(JOBS) --target long_tests -- -k 0
 
 lint: needs-lint configure
 	@clang-format --dry-run --Werror $(CXX_FILES)

@@ -2,6 +2,13 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+# Adds a command to `make test-long`, as the target long_<name>. They run one at a time, so each may use every core.
+add_custom_target(long_tests)
+function(tidewave_long_test name)
+  add_custom_target(long_${name} COMMAND ${ARGN} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} USES_TERMINAL VERBATIM)
+  add_dependencies(long_tests long_${name})
+endfunction()
+
 file(GLOB world_sources CONFIGURE_DEPENDS tests/sim/world/*.cc)
 add_library(sim_world STATIC ${world_sources})
 target_include_directories(sim_world PUBLIC tests)
@@ -44,6 +51,12 @@ add_executable(load_test tests/sim/load/known_issues_test.cc)
 target_link_libraries(load_test PRIVATE load_model test_support)
 gtest_discover_tests(load_test DISCOVERY_MODE PRE_TEST TEST_PREFIX load. PROPERTIES TIMEOUT 600)
 include(tests/sim/planted/bugs.cmake)
+
+add_dependencies(long_tests planted)
+tidewave_long_test(faults simulate --seeds 2000)
+tidewave_long_test(unnamed_runs simulate --unnamed --seed 1000001 --seeds 1000)
+tidewave_long_test(pool simulate --pool --seeds 500)
+tidewave_long_test(overload simulate_overload)
 
 # The target `fuzz` runs every fuzzer for a short while, from the seeds in tests/fuzz/corpus/<name>, if any.
 add_custom_target(fuzz)
