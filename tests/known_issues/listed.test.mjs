@@ -20,7 +20,7 @@ test("each known issue has a row in the manual that links a test of it", async (
   for (const folder of ["src", "tests", "tools"]) {
     for await (const path of testFiles(folder)) {
       const text = await readFile(join(ROOT, path), "utf8");
-      for (const [, name] of text.matchAll(/\b(?:KNOWN_ISSUE|knownIssue)\(\s*"([^"]+)"/g))
+      for (const [, name] of text.matchAll(/(?:KNOWN_ISSUE|[kK]nownIssue)\(\s*(?:t,\s*)?"([^"]+)"/g))
         marked.set(name, [...(marked.get(name) ?? []), path]);
     }
   }
