@@ -66,7 +66,7 @@ take_out(bookings_always_count admission/session_table.cc "lapsed && were_in_the
 
 # Likewise for ingest: with each bug, the rough packager's oracle must report the expected fault in that setting.
 add_library(rough_broadcasts OBJECT EXCLUDE_FROM_ALL src/ingest/broadcast_test.cc)
-target_link_libraries(rough_broadcasts PUBLIC tidewave_origin tidewave_ingest tidewave_hls test_support)
+target_link_libraries(rough_broadcasts PUBLIC ingest_rig tidewave_origin test_support)
 
 function(mislist name file find put setting expected)
   edit_copy(${name} ingest/${file} "${find}" "${put}")
