@@ -2,6 +2,13 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+# Adds a command to `make test-long`, as the target long_<name>. They run one at a time, so each may use every core.
+add_custom_target(long_tests)
+function(tidewave_long_test name)
+  add_custom_target(long_${name} COMMAND ${ARGN} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} USES_TERMINAL VERBATIM)
+  add_dependencies(long_tests long_${name})
+endfunction()
+
 file(GLOB world_sources CONFIGURE_DEPENDS tests/sim/world/*.cc)
 add_library(sim_world STATIC ${world_sources})
 target_include_directories(sim_world PUBLIC tests)
@@ -11,6 +18,9 @@ add_library(test_support INTERFACE)
 target_include_directories(test_support INTERFACE tests)
 target_compile_definitions(test_support INTERFACE TIDEWAVE_TEST_DATA="${PROJECT_SOURCE_DIR}/tests/data")
 target_link_libraries(test_support INTERFACE GTest::gmock GTest::gtest_main rapidcheck sim_world)
+
+add_library(ingest_rig STATIC tests/support/ingest_rig.cc)
+target_link_libraries(ingest_rig PUBLIC sim_world tidewave_ingest tidewave_manifest)
 
 get_property(folders GLOBAL PROPERTY tidewave_folders)
 foreach(name IN LISTS folders)
@@ -23,7 +33,8 @@ foreach(name IN LISTS folders)
   endif()
 endforeach()
 # The rough broadcasts date uploads with the origins' own clock.
-target_link_libraries(ingest_test PRIVATE tidewave_origin)
+target_link_libraries(ingest_test PRIVATE ingest_rig tidewave_origin)
+target_link_libraries(origin_test PRIVATE ingest_rig)
 
 file(GLOB sim_sources CONFIGURE_DEPENDS tests/sim/*.cc)
 list(FILTER sim_sources EXCLUDE REGEX "/main\\.cc$")
@@ -44,6 +55,12 @@ add_executable(load_test tests/sim/load/known_issues_test.cc)
 target_link_libraries(load_test PRIVATE load_model test_support)
 gtest_discover_tests(load_test DISCOVERY_MODE PRE_TEST TEST_PREFIX load. PROPERTIES TIMEOUT 600)
 include(tests/sim/planted/bugs.cmake)
+
+add_dependencies(long_tests planted)
+tidewave_long_test(faults simulate --seeds 2000)
+tidewave_long_test(unnamed_runs simulate --unnamed --seed 1000001 --seeds 1000)
+tidewave_long_test(pool simulate --pool --seeds 500)
+tidewave_long_test(overload simulate_overload)
 
 # The target `fuzz` runs every fuzzer for a short while, from the seeds in tests/fuzz/corpus/<name>, if any.
 add_custom_target(fuzz)
@@ -67,5 +84,5 @@ foreach(source IN LISTS fuzz_sources)
     add_library(${name} OBJECT ${source})
   endif()
   target_include_directories(${name} PRIVATE tests)
-  target_link_libraries(${name} PRIVATE tidewave_config tidewave_net sim_world)
+  target_link_libraries(${name} PRIVATE tidewave_config tidewave_net ingest_rig)
 endforeach()
