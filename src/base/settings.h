@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/time.h"
 
@@ -27,6 +28,7 @@ class SettingVisitor {
 
   virtual void flag(std::string_view name, bool& value, std::string_view help) = 0;
   virtual void text(std::string_view name, std::string& value, std::string_view help) = 0;
+  virtual void texts(std::string_view name, std::vector<std::string>& value, std::string_view help) = 0;
   virtual void number(std::string_view name, std::int64_t& value, Range<std::int64_t> range,
                       std::string_view help) = 0;
   virtual void size(std::string_view name, ByteSize& value, Range<std::uint64_t> range,

@@ -26,7 +26,7 @@ inline constexpr Role kRoles[] = {Role::kOrigin, Role::kShield, Role::kEdge, Rol
 std::optional<Role> role_named(std::string_view name);
 
 // Settings by name, as the file has them: sizes and durations are text. config/settings.h gives them types.
-using Value = std::variant<bool, std::int64_t, std::string>;
+using Value = std::variant<bool, std::int64_t, std::string, std::vector<std::string>>;
 using Values = std::map<std::string, Value, std::less<>>;
 
 // One process. A port of 0 is not opened.

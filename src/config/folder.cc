@@ -1,5 +1,7 @@
 #include "config/folder.h"
 
+#include <fmt/ranges.h>
+
 #include "base/program.h"
 #include "base/text.h"
 #include "config/files.h"

@@ -10,10 +10,20 @@
 namespace tidewave::config {
 namespace {
 
+auto to_node(const auto& scalar) {
+  return toml::value(scalar);
+}
+
+toml::array to_node(const std::vector<std::string>& texts) {
+  toml::array array;
+  array.insert(array.cend(), texts.begin(), texts.end());
+  return array;
+}
+
 std::string literal(const Value& value) {
   std::ostringstream out;
   const auto print = [&](const auto& held) {
-    out << toml::toml_formatter(toml::value(held), toml::format_flags::allow_unicode_strings);
+    out << toml::toml_formatter(to_node(held), toml::format_flags::allow_unicode_strings);
   };
   std::visit(print, value);
   return out.str();

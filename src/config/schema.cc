@@ -1,5 +1,7 @@
 #include "config/schema.h"
 
+#include <fmt/ranges.h>
+
 #include "config/host_settings.h"
 #include "config/router_settings.h"
 #include "config/units.h"
@@ -45,6 +47,9 @@ class Lister final : public SettingVisitor {
   }
   void text(std::string_view name, std::string& value, std::string_view help) override {
     add(name, quote(value), "", help);
+  }
+  void texts(std::string_view name, std::vector<std::string>& value, std::string_view help) override {
+    add(name, fmt::format("{}", value), "", help);
   }
   void number(std::string_view name, std::int64_t& value, Range<std::int64_t> range,
               std::string_view help) override {

@@ -25,6 +25,13 @@ class Assigner final : public SettingVisitor {
     value = *given;
   }
 
+  void texts(std::string_view name, std::vector<std::string>& value, std::string_view /*help*/) override {
+    if (!values_.contains(name)) return;
+    const auto* given = get<std::vector<std::string>>(name);
+    if (given == nullptr) return reject(name, R"(a list of texts, such as ["one", "two"])");
+    value = *given;
+  }
+
   void number(std::string_view name, std::int64_t& value, Range<std::int64_t> range,
               std::string_view /*help*/) override {
     if (!values_.contains(name)) return;

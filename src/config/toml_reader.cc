@@ -11,6 +11,12 @@ namespace {
 
 // Other types become a value that no setting accepts, so that the setting's own error describes them.
 Value value_of(const toml::node& node) {
+  if (const toml::array* array = node.as_array();
+      array && (array->empty() || array->is_homogeneous<std::string>())) {
+    std::vector<std::string> texts;
+    for (const toml::node& text : *array) texts.emplace_back(text.value_or(""));
+    return texts;
+  }
   if (const auto* flag = node.as_boolean()) return flag->get();
   if (const auto* number = node.as_integer()) return number->get();
   if (const auto* text = node.as_string()) return text->get();

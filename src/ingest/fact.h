@@ -124,6 +124,8 @@ struct MediaPlaylist {
   Duration earlier{};      // What the playlist lists before `first`, since its last discontinuity.
   Sequence dropped = 0;    // How many segments it lists before `first`.
   bool is_making = false;  // It also names a segment whose length is yet to come, which is not in `segments`.
+  bool locked_encoders = false;
+  std::vector<std::string> sources;
 
   Sequence next() const { return first + std::ssize(segments); }
   const ListedSegment& at(Sequence sequence) const { return segments[sequence - first]; }

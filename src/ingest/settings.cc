@@ -1,7 +1,10 @@
 #include "ingest/settings.h"
 
+#include <algorithm>
+
 #include "base/object_size.h"
 #include "ingest/limits.h"
+#include "timeline/names.h"
 
 namespace tidewave::ingest {
 
@@ -21,6 +24,14 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
                    "The EXT-X-TARGETDURATION that viewers get. Zero: that of the packager's first playlist.");
   visitor.flag("operator_ends", operator_ends,
                "Ignore the packager's EXT-X-ENDLIST, so that only an operator ends the event.");
+  visitor.texts(
+      "sources", sources,
+      "Source names, best first. The best one that is sending goes on air, and takes the air back once "
+      "it has sent for 10 s. Empty: the source on air stays until it falls silent.");
+  visitor.flag(
+      "locked_encoders", locked_encoders,
+      "All sources give a frame the same timestamp, or else the same date, so a takeover goes on at the "
+      "same media time.");
   visitor.flag(
       "splice_encrypted", splice_encrypted,
       "Lower variants, and let them stand in for each other, under METHOD=AES-128 with a key server. "
@@ -36,6 +47,13 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
 }
 
 Result<> ChannelSettings::check() const {
+  if (sources.size() > kMostRuns) return fail("`sources` may have at most {} names", kMostRuns);
+  for (const std::string& source : sources) {
+    if (!timeline::is_channel_name(source))
+      return fail("`sources` has \"{}\", but a source's name is 1 to 64 letters, digits, '-' and '_'",
+                  source);
+    if (std::ranges::count(sources, source) > 1) return fail("`sources` has \"{}\" twice", source);
+  }
   if (ingest_key_sha256.empty() || TokenCheck::from_hex(ingest_key_sha256)) return {};
   return fail("`ingest_key_sha256` must be SHA-256 checksums of 64 hex digits, with spaces between them");
 }

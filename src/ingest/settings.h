@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/fleet.h"
 #include "base/settings.h"
@@ -31,6 +32,13 @@ struct ChannelSettings {
   // Off, as viewers then wait for `tidewave end`, and so does a last segment under a second. Turn it on for
   // an event that an operator watches. See journal/bug-short-last-loops.md.
   bool operator_ends = false;
+  // Empty, as Tidewave cannot tell a slate from a backup. Set it where a channel has three sources, or where
+  // the main should take the air back. See journal/ingest-placement.md.
+  std::vector<std::string> sources;
+  // A takeover then repeats and loses nothing, where it otherwise does either by about a segment, or by the
+  // backup's lag. Off, as the timestamps of encoders that started apart look the same and mean nothing. Turn
+  // it on if all sources stamp the same frame alike. See journal/ingest-placement.md.
+  bool locked_encoders = false;
   // Gives a channel with a key server its lowering and stand-ins back. The gain was not measured. Off, as we
   // cannot see into such segments, and variants that differ would give silence or wrong sound. Turn it on if
   // all have the same PIDs and audio. See journal/splicing.md.

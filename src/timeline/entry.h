@@ -120,6 +120,9 @@ struct Placement {
   bool closing = false;
   // Its number may mean another time than it does in the rest of its family. It counts from format 4.
   bool doubted = false;
+  // Where it begins, on an axis that all slots of its discontinuity sequence share. Gaps and opaque bytes
+  // have one too.
+  Duration start{};
 
   bool is_level_with(const Placement& other) const {
     return family == other.family && discontinuity_sequence == other.discontinuity_sequence && !doubted &&

@@ -58,12 +58,9 @@ Listing listing_of(const MediaPlaylist& playlist);
 // The files of one entry. Final.
 struct Segment {
   timeline::Object object;
-  timeline::Decoding decoding;
-  bool unreadable = false;            // As in ListedSegment.
-  std::optional<Duration> timestamp;  // Of its first sample. It may wrap at 33 bits of 90 kHz.
-  // What it holds, as far as its bytes show. All empty for opaque bytes.
-  std::string video_codec;
-  std::string audio_codec;
+  timeline::Decoding decoding;  // With its streams, if it could be read.
+  media::Timing timing;         // As read, so it may have wrapped.
+  bool unreadable = false;      // As in ListedSegment.
 };
 
 // What became of an entry.

@@ -25,6 +25,7 @@ struct Mark {
   Duration duration{};
   std::optional<Duration> timestamp;
   std::optional<WallTime> date;
+  StreamClock made{};  // As in Pending.
 
   Duration middle() const { return start + duration / 2; }
   Duration end() const { return start + duration; }
@@ -40,20 +41,23 @@ struct Pending {
   StreamClock since{};                     // When its files came, or else its playlist.
   bool last = false;                       // Before an end marker.
 
-  bool is_ready() const { return start && (segment || entry.gap); }
+  bool is_whole() const { return segment || entry.gap; }
+  bool is_ready() const { return start && is_whole(); }
   bool operator==(const Pending&) const = default;
 };
 
 struct Feed {
   std::map<Sequence, Pending> pending;
   std::optional<Mark> done;               // The newest entry that has left `pending`.
+  bool is_done_placed = false;            // Its run time was known by then.
   std::map<Sequence, Fate> fates;         // Of the entries up to `done`: each holds until the next.
   StreamClock fed{};                      // When it last listed a new entry.
-  StreamClock supplied = kLongAgo;        // Pending::made of its newest entry that was ready.
+  StreamClock supplied = kLongAgo;        // When an entry last became whole.
   Duration usual{};                       // The longest segment of its playlist.
   Duration target{};                      // How long its next segment may take.
   std::optional<StreamClock> ended;       // When its end marker came.
-  bool doubted = false;                   // Neither timestamps nor dates vouch for its run time, and it lags.
+  std::optional<media::Kind> kind;        // Of the first stream in its last readable segment.
+  bool doubted = false;                   // Its run time rests on numbers or arrivals, and they disagree.
   bool owes_discontinuity = false;        // The entry that had it was passed.
   std::vector<timeline::Marker> carried;  // For its next slot.
   std::set<std::uint64_t> date_ranges;    // Checksums of those that it has taken.
@@ -74,15 +78,24 @@ struct Run {
   std::optional<Mark> first;  // The entry from which its run time counts.
   std::uint64_t turn = 0;     // Rises each time that a run goes on air. Zero: never.
   Bar bar = Bar::kNone;
-  StreamClock steady_since{};  // It has not been overdue since.
+  StreamClock steady_since{};  // Its variants have not been overdue since then,
+  Duration was_overdue{};      // and were overdue by so much until then.
 
   bool operator==(const Run&) const = default;
 };
 
 struct Period {
+  enum class Cause : std::uint8_t {
+    kStart,     // Of a run.
+    kTakeover,  // By a run that was standing by.
+    kTag,       // The packager's discontinuity, or a step back in its timestamps.
+    kOutage,    // No rendition has the time before it.
+  };
+
   std::uint64_t id = 0;  // Its discontinuity sequence number.
   RunId run = 0;
-  Mark first;                   // The entry that began it.
+  Cause cause = Cause::kStart;
+  Duration start{};             // In run time.
   std::optional<Duration> end;  // None: it is the last.
   StreamClock opened{};
 
@@ -115,10 +128,12 @@ struct Program {
   std::map<std::string, Track, std::less<>> tracks;
   RunId air = 0;  // It stays when its event has ended.
   std::string air_source;
-  std::optional<std::string> wanted;  // The source that an operator has asked for.
+  std::optional<std::string> wanted;  // The source that an operator has asked for, until it falls silent.
   StreamClock opened = kLongAgo;      // When the event began.
   StreamClock resumed = kLongAgo;  // When a file last came that may be the next run's, after an end marker.
+  std::optional<std::string> offered;  // The key of the packager's master that sessions get.
   bool master_stale = false;
+  std::uint32_t last_family = 0;
 
   bool operator==(const Program&) const = default;
 };

@@ -1,0 +1,57 @@
+#include "ingest/walker/context.h"
+
+#include <algorithm>
+
+#include "ingest/walker/masters.h"
+
+namespace tidewave::ingest::walker {
+
+const timeline::Event* Context::event() const {
+  const timeline::Event* last = output.last_event();
+  return last == nullptr || last->ended ? nullptr : last;
+}
+
+const Role& Context::role(RunId run, std::string_view path) const {
+  static const Role kNone;
+  const auto [roles, is_new] = roles_.try_emplace(run);
+  if (is_new) roles->second = roles_of(state, state.runs.at(run));
+  const Role* role = find(roles->second, path);
+  return role == nullptr ? kNone : *role;
+}
+
+Period* Context::period(std::uint64_t id) const {
+  std::vector<Period>& periods = program.periods;
+  const bool is_kept = !periods.empty() && periods.front().id <= id && id <= periods.back().id;
+  return is_kept ? &periods[id - periods.front().id] : nullptr;
+}
+
+Duration Context::live_edge(bool only_main) const {
+  const Period& last = program.periods.back();
+  Duration edge = last.start;
+  for (const auto& [path, track] : program.tracks) {
+    const Slot& newest = slots(track).newest();
+    if (newest.placement.discontinuity_sequence == last.id && (!only_main || role(last.run, path).is_main))
+      edge = std::max(edge, end_of(newest));
+  }
+  return edge;
+}
+
+void Context::begin_period(RunId run, Period::Cause cause, Duration start, Duration last_end) {
+  std::vector<Period>& periods = program.periods;
+  Period next{.run = run, .cause = cause, .start = start, .opened = now()};
+  if (periods.empty()) return periods.push_back(next);
+  const auto is_in_last = [&](const auto& each) {
+    return slots(each.second).newest().placement.discontinuity_sequence == periods.back().id;
+  };
+  next.id = periods.back().id;
+  if (std::ranges::any_of(program.tracks, is_in_last)) {
+    periods.back().end = last_end;
+    ++next.id;
+  } else {
+    if (periods.back().run == run) next.cause = periods.back().cause;
+    periods.pop_back();
+  }
+  periods.push_back(next);
+}
+
+}  // namespace tidewave::ingest::walker

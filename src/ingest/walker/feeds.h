@@ -1,0 +1,27 @@
+// A feed's queue: entries come in from listings, and leave in order, listed or passed.
+#pragma once
+
+#include "ingest/walker/context.h"
+
+namespace tidewave::ingest::walker {
+
+// Takes the entries and date ranges that are new, and the end marker.
+void take_listing(const Context& context, Feed& feed, const Listing& listing);
+
+// The entry must have its start.
+Mark mark_of(Sequence sequence, const Pending& pending);
+// Of the newest entry whose run time is known, pending or not.
+std::optional<Mark> newest_mark(const Feed& feed);
+// Of the first entry that could be listed now, if it is not before `from`.
+std::optional<Mark> first_ready(const Feed& feed, Duration from = Duration::min());
+
+// When the feed's next entry is due.
+inline StreamClock next_due(const Feed& feed) {
+  return feed.fed + feed.target;
+}
+
+// Removes the first pending entry. The feed carries its date ranges on, and its other markers if
+// `keeps_markers`.
+void pop_entry(Feed& feed, Fate fate, bool keeps_markers);
+
+}  // namespace tidewave::ingest::walker

@@ -1,0 +1,234 @@
+#include "ingest/walker/fillers.h"
+
+#include <algorithm>
+
+#include "ingest/walker/feeds.h"
+#include "timeline/splicing.h"
+
+namespace tidewave::ingest::walker {
+namespace {
+
+// Visits the slots of a period that end after `from`, newest first, but for the gaps that we made.
+template <class Visit>
+void for_each_media(const timeline::Track& slots, const Period& period, Duration from, const Visit& visit) {
+  for (Number number = slots.next - 1; slots.has(number); --number) {
+    const Slot& slot = slots.at(number);
+    if (std::pair(slot.placement.discontinuity_sequence, end_of(slot)) <= std::pair(period.id, from)) return;
+    if (slot.placement.discontinuity_sequence == period.id &&
+        (slot.kind != Slot::Kind::kGap || slot.declared))
+      visit(slot);
+  }
+}
+
+// One track's wait for the time at its end.
+class Wait {
+ public:
+  Wait(const Context& context, const Spot& from, const Pending* missing, Duration shortfall)
+      : context_(context),
+        period_(from.period),
+        next_(context.period(period_.id + 1)),
+        feed_(context.feed(period_.run, from.path)),
+        missing_(missing),
+        twin_(twin_of(context, from.path, period_, from.start)),
+        later_(feed_ == nullptr ? std::nullopt : first_ready(*feed_)),
+        spot_(from) {
+    measure(shortfall);
+  }
+
+  std::optional<Spot> due() const {
+    // Since when another track has had the time, and since when a variant has: only then do viewers wait for
+    // it.
+    StreamClock listed = next_ == nullptr ? kNever : next_->opened;
+    StreamClock needed = listed;
+    const Duration covered = spot_.start + (missing_ != nullptr || later_
+                                                ? spot_.duration / 2
+                                                : std::max(spot_.duration / 2, spot_.duration - kTolerance));
+    for (const auto& [path, track] : context_.program.tracks) {
+      StreamClock since = kNever;
+      for_each_media(context_.slots(track), period_, covered, [&](const Slot& slot) { since = slot.added; });
+      listed = std::min(listed, since);
+      if (since < needed && context_.role(period_.run, path).is_main) needed = since;
+    }
+    if (listed == kNever) return std::nullopt;
+    const bool is_due = context_.is_ending
+                            ? has_more()
+                            : context_.reached(std::min(deadline(listed, needed), listed + kMostLag));
+    return is_due ? std::optional(spot_) : std::nullopt;
+  }
+
+ private:
+  // As the packager listed it, else as its family is cut, else as usual.
+  void measure(Duration shortfall) {
+    if (missing_ != nullptr) {
+      spot_.start = missing_->start.value_or(spot_.start);
+      spot_.duration = missing_->entry.duration;
+    } else if (twin_ != nullptr) {
+      spot_.start = twin_->placement.start;
+      spot_.duration = twin_->duration;
+    } else {
+      const Duration usual = usual_length(context_, spot_.path, feed_);
+      std::optional<Duration> end;
+      if (next_ != nullptr)
+        end = period_.end.value_or(0s) + (next_->cause == Period::Cause::kTag ? 0s : shortfall);
+      const auto own =
+          feed_ == nullptr || feed_->pending.empty() ? std::nullopt : feed_->pending.begin()->second.start;
+      if (own > spot_.start + kTolerance && (!end || own < end)) end = own;
+      const Duration left = end.value_or(context_.live_edge()) - spot_.start;
+      spot_.duration = !end || left > usual * 3 / 2 ? usual : std::max(left, kTolerance);
+      // So long a time is a jump, which one gap stands for.
+      if (left > kLongestFill) spot_.start += left - usual;
+    }
+  }
+
+  StreamClock deadline(StreamClock listed, StreamClock needed) const {
+    const bool is_coming = feed_ != nullptr && !feed_->ended;
+    const bool has_lender = lender_for(context_, spot_).has_value();
+    if (const RunId air = context_.program.air; air != period_.run) {
+      // A source that has given way may live on, and still bring this segment.
+      const bool may_come =
+          is_coming && context_.state.runs.at(period_.run).start.source != context_.program.air_source;
+      if (has_later_run()) return may_come ? next_due(*feed_) + kSilence : kLongAgo;
+      return std::max(listed, is_coming ? next_due(*feed_) : kLongAgo) + kPatience;
+    }
+    if (missing_ != nullptr) return std::max(listed, missing_->since) + kPatience;
+    if (later_)
+      return feed_->done && feed_->done->sequence + 1 == later_->sequence ? kLongAgo : listed + kPatience;
+    if (feed_ == nullptr)
+      return std::max(needed, has_lender ? kLongAgo : context_.air()->heard + kLongestAwaited) + kPatience;
+    // The event may be ending.
+    if (feed_->ended) return std::max(listed, has_lender ? kLongAgo : *feed_->ended + kEndHold) + kPatience;
+    // A variant has nothing to gain from a gap, and its segment may only be long.
+    if (context_.role(period_.run, spot_.path).is_main && !has_lender && !has_sibling_ahead()) return kNever;
+    return std::max(needed, feed_->fed + std::max(feed_->target, spot_.duration)) + kPatience;
+  }
+
+  // Whether a run that has since gone on air has something for the track.
+  bool has_later_run() const {
+    return std::ranges::any_of(context_.program.periods, [&](const Period& period) {
+      const Feed* feed = period.id > period_.id && period.run != period_.run
+                             ? context_.feed(period.run, spot_.path)
+                             : nullptr;
+      return feed != nullptr && first_ready(*feed, period.start);
+    });
+  }
+
+  // One of its ladder, which can stand in again after this slot.
+  bool has_sibling_ahead() const {
+    const timeline::Track& own = context_.slots(context_.program.tracks.at(spot_.path));
+    return (feed_ == nullptr || !feed_->doubted) &&
+           std::ranges::any_of(context_.program.tracks, [&](const auto& each) {
+             const timeline::Track& other = context_.slots(each.second);
+             const Slot& newest = other.newest();
+             return other.next > own.next + 1 && newest.kind == Slot::Kind::kSegment &&
+                    !newest.placement.doubted && newest.placement.family == own.newest().placement.family &&
+                    timeline::can_splice(own.newest(), newest) &&
+                    share_ladder(context_, period_.run, spot_.path, each.first);
+           });
+  }
+
+  // No playlist ends with a gap.
+  bool has_more() const {
+    return later_ || has_later_run() || lender_for(context_, spot_) || has_sibling_ahead();
+  }
+
+  const Context& context_;
+  const Period& period_;
+  const Period* const next_;
+  const Feed* const feed_;
+  const Pending* const missing_;
+  const Slot* const twin_;
+  const std::optional<Mark> later_;  // The feed's next entry that is ready.
+  Spot spot_;
+};
+
+}  // namespace
+
+Duration usual_length(const Context& context, std::string_view path, const Feed* feed) {
+  constexpr Number kNewest = 3;
+  if (feed != nullptr) return std::max(std::min(feed->usual, feed->target), kTolerance);
+  const timeline::Track& slots = context.slots(*find(context.program.tracks, path));
+  Duration longest = kTolerance;
+  for (Number back = 1; back <= kNewest && slots.has(slots.next - back); ++back)
+    longest = std::max(longest, slots.at(slots.next - back).duration);
+  return longest;
+}
+
+const Slot* twin_of(const Context& context, std::string_view path, const Period& period, Duration reach) {
+  const timeline::Track& own = context.slots(*find(context.program.tracks, path));
+  const timeline::Placement& last = own.newest().placement;
+  const Slot* best = nullptr;
+  for (const auto& [other, track] : context.program.tracks) {
+    const timeline::Track& slots = context.slots(track);
+    if (!slots.has(own.next)) continue;
+    const Slot& slot = slots.at(own.next);
+    const Slot& before = slots.has(own.next - 1) ? slots.at(own.next - 1) : slot;
+    if (before.placement.family != last.family || slot.placement.discontinuity_sequence != period.id)
+      continue;
+    const bool is_sibling = share_ladder(context, period.run, path, other);
+    // Each run may cut its renditions anew.
+    const Feed* feed = context.feed(period.run, path);
+    const Feed* its = context.feed(period.run, other);
+    if (!is_sibling && feed != nullptr && its != nullptr && !agree(feed->target, its->target)) continue;
+    if (end_of(slot) > reach && (best == nullptr || is_sibling)) best = &slot;
+  }
+  return best;
+}
+
+bool is_listed_elsewhere(const Context& context, const Period& period, Duration from, Duration to) {
+  bool is_listed = false;
+  for (const auto& [path, track] : context.program.tracks) {
+    for_each_media(context.slots(track), period, from, [&](const Slot& slot) {
+      const Duration shared = std::min(end_of(slot), to) - std::max(slot.placement.start, from);
+      is_listed |= shared > std::min(slot.duration, to - from) / 2;
+    });
+  }
+  return is_listed;
+}
+
+bool is_cut_like_first(const Context& context, const Period& period, const Mark& mark) {
+  return std::ranges::any_of(context.program.tracks, [&](const auto& each) {
+    const Slot* first = nullptr;
+    for_each_media(context.slots(each.second), period, Duration::min(),
+                   [&](const Slot& slot) { first = &slot; });
+    return first != nullptr && first->placement.start > mark.middle() &&
+           agree(first->duration, mark.duration);
+  });
+}
+
+std::optional<Spot> due_filler(const Context& context, const Spot& from, const Pending* missing,
+                               Duration shortfall) {
+  if (!from.period.end && context.live_edge() <= from.start) return std::nullopt;
+  return Wait(context, from, missing, shortfall).due();
+}
+
+bool awaits_lender(const Context& context, const Spot& spot, const Pending& gap) {
+  const Track* own = find(context.program.tracks, spot.path);
+  if (own == nullptr || lender_for(context, spot)) return false;
+  const auto may_lend = [&](const auto& each) {
+    const Feed* feed = context.feed(spot.period.run, each.first);
+    const bool has_gap = feed != nullptr && !feed->pending.empty() && feed->pending.begin()->second.entry.gap;
+    return share_ladder(context, spot.period.run, spot.path, each.first) && !has_gap &&
+           context.slots(each.second).next <= context.slots(*own).next;
+  };
+  return std::ranges::any_of(context.program.tracks, may_lend) && !context.reached(gap.since + kPatience);
+}
+
+bool is_lost_by_all(const Context& context, const Spot& hole) {
+  const Feed& own = *context.feed(hole.period.run, hole.path);
+  const StreamClock since = own.pending.at(first_ready(own).value_or(Mark{}).sequence).since;
+  const Duration end = hole.start + hole.duration;
+  const Duration middle = hole.start + std::min(hole.duration, usual_length(context, hole.path, &own)) / 2;
+  if (!context.reached(since + kPatience) || context.live_edge() > middle) return false;
+  const auto may_bring_it = [&](const auto& each) {
+    const Feed& feed = each.second;
+    if (&feed == &own) return false;
+    if (const auto ready = first_ready(feed)) return ready->start + kTolerance < end;
+    const std::optional<Mark> newest = newest_mark(feed);
+    return !feed.ended && (!newest || newest->end() + kTolerance < end) &&
+           !context.reached(next_due(feed) + kSilence);
+  };
+  return std::ranges::none_of(context.state.feeds.at(hole.period.run), may_bring_it) ||
+         context.reached(since + kMostLag);
+}
+
+}  // namespace tidewave::ingest::walker

@@ -1,0 +1,296 @@
+#include "ingest/walker/masters.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "hls/attributes.h"
+#include "ingest/paths.h"
+#include "ingest/walker/feeds.h"
+#include "timeline/earlier_variants.h"
+
+namespace tidewave::ingest::walker {
+namespace {
+
+// ffmpeg sends its master once every playlist exists, and x264's first segment has 10 s by default.
+constexpr Duration kAudioOnlyWait = 15s;
+
+// A URL on another host may lead into the packager's folders: the longest path that it ends with is meant.
+template <class Map>
+std::string_view path_in(const Map& playlists, const ListedRendition& rendition) {
+  const std::string_view url = rendition.url_path;
+  for (std::size_t slash = url.find('/'); slash != std::string_view::npos; slash = url.find('/', slash + 1)) {
+    if (playlists.contains(url.substr(slash + 1))) return url.substr(slash + 1);
+  }
+  return rendition.path;
+}
+
+// Whether it names one of the feeds that have been fed since then.
+bool names_any(const MasterPlaylist& playlist, const Feeds& feeds, StreamClock since = kLongAgo) {
+  const auto is_fed = [&](const ListedRendition& rendition) {
+    const Feed* feed = find(feeds, path_in(feeds, rendition));
+    return feed != nullptr && feed->fed >= since;
+  };
+  return std::ranges::any_of(playlist.variants, is_fed) || std::ranges::any_of(playlist.alternatives, is_fed);
+}
+
+// The run's own, else its source's newest, else the one on offer. It must name one of the run's playlists.
+const Master* master_of(const State& state, const Run& run) {
+  const Master* best = nullptr;
+  std::tuple<bool, bool, std::optional<std::uint64_t>> best_rank;
+  for (const auto& [key, master] : state.masters) {
+    const bool is_its_sources = master.label.source == run.start.label.source;
+    const std::tuple rank(master.label == run.start.label, is_its_sources, master.label.start);
+    if ((!is_its_sources && key != state.program.offered) || (best != nullptr && rank <= best_rank) ||
+        !names_any(*master.playlist, state.feeds.at(run.start.id)))
+      continue;
+    best = &master;
+    best_rank = rank;
+  }
+  return best;
+}
+
+// A variant must not name a group that has no member.
+std::string without_groups(const std::string& attributes, const std::set<std::string>& groups) {
+  const auto parsed = hls::Attributes::parse(attributes);
+  if (groups.empty() || !parsed) return attributes;
+  std::vector<std::string_view> kept;
+  for (const hls::Attribute& attribute : parsed->all) {
+    if (!groups.contains(std::string(attribute.text))) kept.push_back(attribute.text);
+  }
+  return fmt::format("{}", fmt::join(kept, ","));
+}
+
+timeline::Master available_part(const Program& program, const MasterPlaylist& playlist) {
+  timeline::Master part{.lines = playlist.lines};
+  const auto id_of = [&](const ListedRendition& rendition) {
+    const Track* track = find(program.tracks, path_in(program.tracks, rendition));
+    return track == nullptr ? std::nullopt : std::optional(track->id);
+  };
+  std::set<std::string> empty_groups;
+  for (const ListedRendition& alternative : playlist.alternatives) empty_groups.insert(alternative.group);
+  for (const ListedRendition& alternative : playlist.alternatives) {
+    if (const auto id = id_of(alternative); id || alternative.path.empty()) {
+      part.alternatives.push_back({id, alternative.attributes});
+      empty_groups.erase(alternative.group);
+    }
+  }
+  for (const ListedRendition& variant : playlist.variants) {
+    if (const auto id = id_of(variant)) {
+      part.variants.push_back({*id, variant.bandwidth, without_groups(variant.attributes, empty_groups),
+                               variant.family, variant.ladder});
+    }
+  }
+  return part;
+}
+
+bool changes_codec(const Context& context, const MasterPlaylist& playlist) {
+  const timeline::Event* event = context.event();
+  return event != nullptr && event->master && context.program.offered &&
+         timeline::changes_codec(*event->master, available_part(context.program, playlist));
+}
+
+// As the last run's does, when a restart has given a playlist's name to another kind of media.
+bool contradicts_media(const MasterPlaylist& playlist, const Feeds& feeds) {
+  return std::ranges::any_of(playlist.alternatives, [&](const ListedRendition& alternative) {
+    const Feed* feed = find(feeds, path_in(feeds, alternative));
+    return feed != nullptr && feed->kind == media::Kind::kVideo && alternative.group.starts_with("AUDIO=") &&
+           std::ranges::count(playlist.variants, alternative.path, &ListedRendition::path) == 0;
+  });
+}
+
+std::size_t rendition_count(const auto& master) {
+  return master.variants.size() + master.alternatives.size();
+}
+
+// Shaka Packager begins each run with masters that name only the streams that it has seen so far. It has seen
+// them all when a variant has gone on by two segments.
+bool may_still_grow(const timeline::Event& event, const timeline::Master& part, const Master& master) {
+  if (event.master ? rendition_count(part) >= rendition_count(*event.master) : !master.playlist->grows)
+    return false;
+  return std::ranges::none_of(part.variants, [&](const timeline::Variant& variant) {
+    const timeline::Track& track = *event.tracks[variant.track];
+    const auto is_new = [&](Number number) {
+      return track.has(number) && (!event.master || (track.at(number).kind == Slot::Kind::kSegment &&
+                                                     track.at(number).added > master.resized));
+    };
+    return is_new(track.next - 1) && is_new(track.next - 2);
+  });
+}
+
+// For a packager that sends one media playlist and no master.
+timeline::Master made_master(const timeline::Event& event) {
+  if (event.tracks.size() != 1 || event.master) return {};
+  const timeline::Track& track = *event.tracks.front();
+  double peak = 1;
+  for (Number number = track.first; number < track.next; ++number) {
+    const Slot& slot = track.at(number);
+    peak = std::max(peak, 8.0 * slot.object.size / std::max(0.1, to_seconds(slot.duration)));
+  }
+  const auto bandwidth = static_cast<std::uint64_t>(peak);
+  return {.variants = {{0, bandwidth, fmt::format("BANDWIDTH={}", bandwidth)}}};
+}
+
+// Since when the run on air has been overdue with all offered variants, and has fed only playlists that its
+// master does not name. It may lie ahead.
+StreamClock left_master_at(const Context& context) {
+  const timeline::Event* event = context.event();
+  const Run* air = context.air();
+  if (event == nullptr || !event->master || air == nullptr) return kNever;
+  const Feeds& feeds = context.state.feeds.at(air->start.id);
+  StreamClock since = air->heard;
+  StreamClock other_fed = kLongAgo;
+  for (const auto& [path, feed] : feeds) {
+    const Track* track = find(context.program.tracks, path);
+    if (track != nullptr &&
+        std::ranges::count(event->master->variants, track->id, &timeline::Variant::track) > 0) {
+      since = std::max(since, next_due(feed) + kSilence);
+    } else {
+      other_fed = std::max(other_fed, feed.fed);
+    }
+  }
+  if (other_fed < since) return kNever;
+  const Master* master = master_of(context.state, *air);
+  return master != nullptr && names_any(*master->playlist, feeds, since) ? kNever : since;
+}
+
+}  // namespace
+
+void take_master(Context& context, const Label& label, MasterPlaylist playlist, bool vouched) {
+  const auto [at, is_new] = context.state.masters.try_emplace(text_of(label));
+  Master& master = at->second;
+  if (!is_new && playlist == *master.playlist) {
+    master.is_vouched |= vouched;
+    return master.next.reset();
+  }
+  if (!is_new && !vouched) {
+    if (!master.next || *master.next != playlist)
+      master.next = std::make_shared<MasterPlaylist>(std::move(playlist));
+    return;
+  }
+  const bool is_resized = is_new || rendition_count(playlist) != rendition_count(*master.playlist);
+  master = {.label = label,
+            .playlist = std::make_shared<MasterPlaylist>(std::move(playlist)),
+            .came = context.now(),
+            .resized = is_resized ? context.now() : master.resized,
+            .is_vouched = vouched};
+  context.program.master_stale = true;
+}
+
+void adopt_master(Context& context, const Label& label) {
+  for (auto& [key, master] : context.state.masters) {
+    if (!master.next || master.label != label) continue;
+    const auto next = std::exchange(master.next, nullptr);
+    if (!changes_codec(context, *next)) take_master(context, label, *next, true);
+  }
+}
+
+void forget_masters(Context& context) {
+  const State& state = context.state;
+  std::erase_if(context.state.masters, [&](const auto& each) {
+    const Master& master = each.second;
+    if (each.first == state.program.offered || context.now() < master.came + kMostLag) return false;
+    const bool is_newest = std::ranges::none_of(state.masters, [&](const auto& other) {
+      return other.second.label.source == master.label.source &&
+             other.second.label.start > master.label.start;
+    });
+    const auto needs_it = [&](const auto& run) {
+      const Label& label = run.second.start.label;
+      const auto is_sending = [&](const auto& feed) { return context.now() < feed.second.fed + kMostLag; };
+      return is_newest ? label.source == master.label.source
+                       : label == master.label && std::ranges::any_of(state.feeds.at(run.first), is_sending);
+    };
+    return std::ranges::none_of(state.runs, needs_it) &&
+           (!is_newest || master.came + kChannelMemory < context.now());
+  });
+}
+
+Roles roles_of(const State& state, const Run& run) {
+  const Feeds& feeds = state.feeds.at(run.start.id);
+  Roles roles;
+  if (const Master* master = master_of(state, run)) {
+    // A ladder's name begins with its video codecs.
+    const auto is_audio = [](const ListedRendition& variant) { return variant.ladder.starts_with('/'); };
+    const std::vector<ListedRendition>& variants = master->playlist->variants;
+    const bool has_video = std::ranges::any_of(variants, [&](const ListedRendition& variant) {
+      return !is_audio(variant) && !variant.ladder.starts_with("unknown");
+    });
+    for (const ListedRendition& variant : variants) {
+      roles[std::string(path_in(feeds, variant))] = {!has_video || !is_audio(variant),
+                                                     variant.ladder.empty() ? variant.family : variant.ladder,
+                                                     variant.bandwidth};
+    }
+    if (!roles.empty()) return roles;
+  }
+  media::Kind first = media::Kind::kSubtitles;
+  for (const auto& [path, feed] : feeds) first = std::min(first, feed.kind.value_or(first));
+  for (const auto& [path, feed] : feeds) {
+    // The segments' signatures still tell which of these can be spliced.
+    roles[path] = {feed.kind.value_or(first) == first, feed.kind == media::Kind::kVideo ? "video" : ""};
+  }
+  return roles;
+}
+
+// Only a numbered run's master is known to be its own.
+bool names_another_codec(const Context& context, RunId run) {
+  if (!context.program.master_stale || run != context.program.air) return false;
+  const Master* master = master_of(context.state, *context.air());
+  return master != nullptr && master->is_vouched && master->label.start &&
+         master->label == context.air()->start.label && changes_codec(context, *master->playlist);
+}
+
+Admission admission_of(const Context& context, RunId run) {
+  // One entry of the timeline opens one event at most.
+  if (context.event() == nullptr)
+    return context.output.reached(context.program.opened + 1ms) ? Admission::kNow : Admission::kNotYet;
+  if (context.event()->tracks.size() >= timeline::kMaxTracks)
+    return renames_all(context.state, run) && !context.is_ending ? Admission::kInNextEvent
+                                                                 : Admission::kNever;
+  const StreamClock since =
+      run == context.program.air && !context.is_ending ? left_master_at(context) : kNever;
+  if (since > context.now()) return Admission::kNow;
+  return context.reached(since + kMasterPatience) ? Admission::kInNextEvent : Admission::kNotYet;
+}
+
+bool renames_all(const State& state, RunId run) {
+  std::map<timeline::TrackId, bool> is_fed;
+  for (const auto& [path, track] : state.program.tracks)
+    is_fed[track.id] = state.feeds.at(run).contains(path);
+  return !is_fed.empty() && !is_fed.begin()->second &&
+         std::ranges::is_sorted(is_fed, {}, [](const auto& each) { return each.second; });
+}
+
+bool has_left_its_master(const Context& context) {
+  return context.reached(left_master_at(context) + kMasterPatience);
+}
+
+void publish_master(Context& context) {
+  Program& program = context.program;
+  const timeline::Event* event = context.event();
+  if (event == nullptr || !program.master_stale) return;
+  const Feeds& feeds = context.state.feeds.at(program.air);
+  const auto is_audio = [](const auto& each) { return each.second.kind > media::Kind::kVideo; };
+  const auto is_opaque = [](const auto& each) { return !each.second.kind; };
+  const Master* master = master_of(context.state, *context.air());
+  timeline::Master offer;
+  if (master == nullptr || contradicts_media(*master->playlist, feeds)) {
+    // Players read a master once, so one that the packager may yet send is worth the wait.
+    const Duration wait = std::ranges::all_of(feeds, is_audio) ? kAudioOnlyWait : kMasterPatience;
+    if (!context.reached(program.opened + wait)) return;
+    if (!event->master) program.offered.reset();
+    if (!program.offered) offer = made_master(*event);
+  } else {
+    if (std::ranges::all_of(feeds, is_opaque) && names_another_codec(context, program.air)) return;
+    offer = available_part(program, *master->playlist);
+    const bool may_grow = !offer.variants.empty() && may_still_grow(*event, offer, *master);
+    if (may_grow && event->master && !context.is_ending) return;
+    const bool is_whole = rendition_count(offer) == rendition_count(*master->playlist) && !may_grow;
+    if (!is_whole && !context.reached(program.opened + kMasterPatience)) return;
+    if (!offer.variants.empty()) program.offered = text_of(master->label);
+  }
+  program.master_stale = false;
+  if (!offer.variants.empty() && (!event->master || *event->master != offer))
+    context.output.emit(timeline::SetMaster{std::move(offer)});
+}
+
+}  // namespace tidewave::ingest::walker

@@ -1,0 +1,31 @@
+// Decides what new sessions are offered: the packager's master, less the renditions that have not come. With
+// no master that names its playlists, one is made from their media.
+#pragma once
+
+#include "ingest/walker/context.h"
+
+namespace tidewave::ingest::walker {
+
+void take_master(Context& context, const Label& label, MasterPlaylist playlist, bool vouched);
+// A segment has come under the label, so a master that was waiting for one counts.
+void adopt_master(Context& context, const Label& label);
+void forget_masters(Context& context);
+
+Roles roles_of(const State& state, const Run& run);
+
+// Whether the run's own master names another codec than sessions were offered.
+bool names_another_codec(const Context& context, RunId run);
+
+// When a playlist of the run that is no track yet may become one.
+enum class Admission : std::uint8_t { kNow, kNotYet, kInNextEvent, kNever };
+Admission admission_of(const Context& context, RunId run);
+
+// Whether the run has left the live event's older tracks behind, so that viewers lose nothing by a new event.
+bool renames_all(const State& state, RunId run);
+// Whether the run on air has long fed no offered variant, but another playlist that no master names.
+bool has_left_its_master(const Context& context);
+
+// Sets the event's master if that is due.
+void publish_master(Context& context);
+
+}  // namespace tidewave::ingest::walker

@@ -1,0 +1,239 @@
+#include "ingest/walker/run_time.h"
+
+#include <algorithm>
+
+#include "ingest/walker/feeds.h"
+
+namespace tidewave::ingest::walker {
+namespace {
+
+using std::chrono::abs;
+using Clock = std::optional<Duration> (*)(const Mark& from, const Mark& to);
+using Entries = std::map<Sequence, Pending>;
+
+constexpr Sequence kUnnumbered = -1;
+
+// MPEG-TS counts 33 bits at 90 kHz, so the shorter way round is meant.
+std::optional<Duration> by_timestamps(const Mark& from, const Mark& to) {
+  constexpr Duration kWrap = Duration(1s) * (std::int64_t{1} << 33) / 90'000;
+  if (!from.timestamp || !to.timestamp) return std::nullopt;
+  const Duration distance = *to.timestamp - *from.timestamp;
+  if (abs(abs(distance) - kWrap) > kWrap / 2) return distance;
+  return distance > 0s ? distance - kWrap : distance + kWrap;
+}
+
+std::optional<Duration> by_dates(const Mark& from, const Mark& to) {
+  return from.date && to.date ? std::optional<Duration>(*to.date - *from.date) : std::nullopt;
+}
+
+class Placer {
+ public:
+  Placer(const Context& context, Run& run, Feed& feed) : context_(context), run_(run), feed_(feed) {}
+
+  void place() {
+    std::optional<Mark> last = feed_.is_done_placed ? feed_.done : std::nullopt;
+    for (auto at = feed_.pending.begin(); at != feed_.pending.end();) {
+      auto stop = std::adjacent_find(at, feed_.pending.end(), [](const auto& one, const auto& next) {
+        return one.first + 1 != next.first;
+      });
+      if (stop != feed_.pending.end()) ++stop;
+      if (!at->second.start && (!last || last->sequence + 1 != at->first)) place_first(at, stop, last);
+      for (; at != stop; ++at) {
+        if (last && last->sequence + 1 == at->first) at->second.start = start_after(*last, at->second);
+        if (at->second.start) last = mark_of(at->first, at->second);
+      }
+    }
+    if (feed_.doubted && last) review_doubt(*last);
+  }
+
+ private:
+  Duration half() const { return feed_.usual / 2; }
+
+  // Where an entry begins that follows `last`. Timestamps keep rounded lengths from adding up to a drift.
+  Duration start_after(const Mark& last, Pending& pending) {
+    const Mark mark = mark_of(last.sequence + 1, pending);
+    const std::optional<Duration> stamped = by_timestamps(last, mark);
+    pending.entry.discontinuity |= stamped && *stamped < 0s;
+    const std::optional<Duration> step = clock_distance(last, mark);
+    const Duration pause = mark.made - last.made - mark.duration;
+    if (!step) return pause > kMostLag ? start_after_pause(last, mark) : last.end();
+    const Duration jump = *step - last.duration;
+    if (!pending.entry.discontinuity && jump <= half())
+      return stamped && abs(jump) < last.duration / 2 ? last.start + *stamped : last.end();
+    if (const auto shared = by_clocks(mark, last.end() - half(), last.end(), 0s)) return *shared;
+    // Unless the feed was silent for as long, it is only its clock that has jumped.
+    return jump > half() && jump < pause + half() ? last.end() + jump : last.end();
+  }
+
+  // A feed with no clock may go on with its next number when the others have long gone on without it.
+  Duration start_after_pause(const Mark& last, const Mark& mark) {
+    const auto is_far_ahead = [&](const Mark& other) { return other.start > last.end() + kMostLag; };
+    if (std::ranges::none_of(others(), is_far_ahead)) return last.end();
+    feed_.doubted = true;
+    return by_arrival(mark, last);
+  }
+
+  // For consecutive entries that follow none: the feed's first, or those after playlists that were lost.
+  void place_first(Entries::iterator first, Entries::iterator stop, const std::optional<Mark>& last) {
+    Duration before{};
+    auto whole = first;
+    for (; whole != stop && !whole->second.is_whole(); ++whole) before += whole->second.entry.duration;
+    if (whole == stop) return;
+    const Mark mark = mark_of(whole->first, whole->second);
+    if (!run_.first) {
+      first->second.start = 0s;
+      run_.first = mark_of(first->first, first->second);
+      return;
+    }
+    const Duration arrived = by_arrival(mark, last);
+    const Duration earliest = last ? last->end() + before - kTolerance : Duration::min();
+    std::optional<Duration> numbered = first->first == run_.first->sequence ? before : by_numbers(mark);
+    if (numbered < earliest || (numbered && abs(lag(*numbered, arrived)) > kMostLag)) numbered.reset();
+    std::optional<Duration> start = by_clocks(mark, earliest, numbered.value_or(arrived), kMostLag);
+    // Each rendition's dates may come from its own reading of the clock.
+    if (start && numbered && !mark.timestamp && abs(*start - *numbered) < shortest() / 2) start = numbered;
+    if (start) feed_.doubted = false;
+    if (!start && !last) {
+      // With other numbers or cuts, only beginning together shows that they begin at one time.
+      if (!numbered && abs(arrived - before) <= std::min(half(), kPatience)) numbered = before;
+      feed_.doubted = !numbered || !is_level(*numbered, arrived);
+    }
+    if (!start) start = numbered;
+    if (!start && last) start = start_after_loss(*last, mark, before, arrived);
+    first->second.start = start.value_or(arrived) - before;
+  }
+
+  // Something is missing, so a hole stays unless the feed's own clock shows that there is none.
+  Duration start_after_loss(const Mark& last, const Mark& mark, Duration before, Duration arrived) const {
+    const Duration start = last.start + clock_distance(last, mark).value_or(-1s);
+    if (start + kTolerance >= last.end() + before && start <= arrived + kMostLag) return start;
+    return std::max(arrived, last.end() + before + feed_.usual);
+  }
+
+  // One that began late with the same numbers can never come as early as the others.
+  void review_doubt(const Mark& newest) {
+    const std::optional<Duration> numbered = by_numbers(newest);
+    if (!numbered || !agree(*numbered, newest.start)) return;
+    const auto ended_there = [&](const auto& each) {
+      const std::optional<Mark> other = newest_mark(each.second);
+      return !each.second.doubted && each.second.ended && other && other->sequence == newest.sequence;
+    };
+    feed_.doubted = !is_level(newest.start, by_arrival(newest, std::nullopt)) &&
+                    !(feed_.ended && std::ranges::any_of(feeds(), ended_there));
+  }
+
+  // Renditions may also be sent one after the other, faster than real time.
+  Duration lag(Duration start, Duration arrived) const {
+    return std::min(arrived - start, context_.now() - run_.heard);
+  }
+  bool is_level(Duration start, Duration arrived) const {
+    return abs(lag(start, arrived)) < feed_.target * 3 / 4;
+  }
+
+  // The start that the others' segments give it, if one is no further than `range` from it. Clocks may begin
+  // again at a discontinuity, so of several answers the nearest to `expected` is taken.
+  std::optional<Duration> by_clocks(const Mark& mark, Duration earliest, Duration expected, Duration range) {
+    for (const Clock clock : {by_timestamps, by_dates}) {
+      std::optional<std::tuple<Duration, Duration, Duration>> best;
+      for (const Mark& other : others()) {
+        const std::optional<Duration> distance = clock(other, mark);
+        if (!distance) continue;
+        const Duration start = other.start + *distance;
+        const Duration outside =
+            std::max<Duration>({-*distance - kTolerance, *distance - other.duration + kTolerance, 0s});
+        const std::tuple rank(outside, abs(start - expected), start);
+        if (outside <= range && start >= earliest && (!best || rank < *best)) best = rank;
+      }
+      if (best) return std::get<2>(*best);
+    }
+    return std::nullopt;
+  }
+
+  // From the nearest number among the segments of its own length.
+  std::optional<Duration> by_numbers(const Mark& mark) {
+    const Mark* best = nullptr;
+    for (const Mark& other : others()) {
+      if (other.sequence == kUnnumbered || !agree(other.duration, mark.duration)) continue;
+      if (best == nullptr ||
+          std::abs(other.sequence - mark.sequence) < std::abs(best->sequence - mark.sequence))
+        best = &other;
+    }
+    if (best == nullptr || std::abs(mark.sequence - best->sequence) > kMostLag / feed_.usual)
+      return std::nullopt;
+    return best->start + (mark.sequence - best->sequence) * mark.duration;
+  }
+
+  // Where it begins if it came as promptly as the promptest feed that is still sending.
+  Duration by_arrival(const Mark& mark, const std::optional<Mark>& own) const {
+    StreamClock latest = kLongAgo;
+    for (const auto& [path, other] : feeds()) {
+      if (&other != &feed_ && newest_mark(other)) latest = std::max(latest, other.fed);
+    }
+    std::optional<std::pair<bool, Duration>> best;
+    for (const auto& [path, other] : feeds()) {
+      const std::optional<Mark> newest = &other == &feed_ ? std::nullopt : newest_mark(other);
+      if (newest && next_due(other) + kPatience >= latest)
+        best = std::max(best, std::optional(std::pair(!other.doubted, newest->end() - newest->made)));
+    }
+    const Mark& fallback = own ? *own : run_.first.value_or(mark);
+    return (best ? best->second : fallback.end() - fallback.made) + mark.made - mark.duration;
+  }
+
+  Duration shortest() const {
+    Duration shortest = feed_.usual;
+    for (const auto& [path, other] : feeds()) shortest = std::min(shortest, other.usual);
+    return shortest;
+  }
+
+  const Feeds& feeds() const { return context_.state.feeds.at(run_.start.id); }
+
+  // The run's first segment, and what its other feeds hold or have lately listed.
+  const std::vector<Mark>& others() {
+    if (!others_.empty() || !run_.first) return others_;
+    others_.push_back(*run_.first);
+    for (const auto& [path, other] : feeds()) {
+      if (&other == &feed_ || other.doubted) continue;
+      for (const auto& [sequence, pending] : other.pending) {
+        if (pending.start) others_.push_back(mark_of(sequence, pending));
+      }
+      if (!other.done || !other.is_done_placed) continue;
+      others_.push_back(*other.done);
+      if (const Track* track = find(context_.program.tracks, path))
+        add_slots(context_.slots(*track), *other.done);
+    }
+    return others_;
+  }
+
+  void add_slots(const timeline::Track& slots, const Mark& done) {
+    Mark later{.sequence = done.sequence + 1, .start = done.end()};
+    for (Number number = slots.next - 1; slots.has(number); --number) {
+      const Slot& slot = slots.at(number);
+      const Period* period = context_.period(slot.placement.discontinuity_sequence);
+      if (period == nullptr || period->run != run_.start.id || slot.added + kMostLag < context_.now()) break;
+      if (slot.kind != Slot::Kind::kSegment) continue;
+      const bool is_counted = later.sequence > 0 && agree(end_of(slot), later.start);
+      later = {
+          is_counted ? later.sequence - 1 : kUnnumbered, slot.placement.start, slot.duration, {}, slot.date};
+      if (slot.timing.is_known()) later.timestamp = slot.timing.start_time();
+      others_.push_back(later);
+    }
+  }
+
+  const Context& context_;
+  Run& run_;
+  Feed& feed_;
+  std::vector<Mark> others_;
+};
+
+}  // namespace
+
+void place_entries(const Context& context, Run& run, Feed& feed) {
+  Placer(context, run, feed).place();
+}
+
+std::optional<Duration> clock_distance(const Mark& from, const Mark& to) {
+  const std::optional<Duration> stamped = by_timestamps(from, to);
+  return stamped ? stamped : by_dates(from, to);
+}
+
+}  // namespace tidewave::ingest::walker

@@ -1,0 +1,16 @@
+// Gives entries their place in run time. One that follows another begins where that ends. Any other is
+// compared with the run's other feeds, on the best clock that they share: timestamps, else dates, else equal
+// numbers, else when they came.
+#pragma once
+
+#include "ingest/walker/context.h"
+
+namespace tidewave::ingest::walker {
+
+// Also marks a step back in the feed's timestamps as a discontinuity.
+void place_entries(const Context& context, Run& run, Feed& feed);
+
+// How much later `to` begins than `from`, by their timestamps, or else by their dates.
+std::optional<Duration> clock_distance(const Mark& from, const Mark& to);
+
+}  // namespace tidewave::ingest::walker

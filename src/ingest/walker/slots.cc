@@ -1,0 +1,278 @@
+#include "ingest/walker/slots.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "ingest/walker/date_ranges.h"
+#include "ingest/walker/feeds.h"
+#include "timeline/splicing.h"
+
+namespace tidewave::ingest::walker {
+namespace {
+
+using timeline::Format;
+
+bool has_time_of(const Slot& slot, const Spot& spot) {
+  return slot.placement.discontinuity_sequence == spot.period.id && agree(slot.placement.start, spot.start) &&
+         agree(end_of(slot), spot.start + spot.duration);
+}
+
+// Packed audio that is encrypted whole, under a key that was uploaded.
+bool is_sealed_audio(const Segment& segment) {
+  const auto seals = [](const timeline::Key& key) {
+    return key.stored && key.attributes.find("METHOD=AES-") != std::string::npos;
+  };
+  const Format format = segment.object.format;
+  return (format == Format::kAac || format == Format::kAc3 || format == Format::kEc3 ||
+          format == Format::kMp3) &&
+         std::ranges::any_of(segment.decoding.keys, seals);
+}
+
+// What a new track takes from the one that it lines up with.
+struct Joining {
+  Number number = 0;
+  std::optional<std::uint32_t> family;
+  Duration shortfall{};
+};
+
+// The number of the slot that covers the spot, or will. Tracks that are cut alike count first, then its
+// ladder.
+Joining joining_at(const Context& context, const Spot& spot) {
+  Joining best;
+  std::optional<std::tuple<bool, bool, bool>> best_rank;
+  for (const auto& [path, track] : context.program.tracks) {
+    const timeline::Track& slots = context.slots(track);
+    const auto is_later = [&](const timeline::Placement& place) {
+      return std::pair(place.discontinuity_sequence, place.start) >
+             std::pair(spot.period.id, spot.start + kTolerance);
+    };
+    Number number = slots.next - 1;
+    while (number > slots.first && is_later(slots.at(number).placement)) --number;
+    const Slot& slot = slots.at(number);
+    const Period* its = context.period(slot.placement.discontinuity_sequence);
+    Duration beyond = spot.start - end_of(slot);
+    if (its != nullptr && its->id < spot.period.id) beyond += its->end.value_or(0s) - spot.period.start;
+    bool is_alike = has_time_of(slot, spot);
+    if (!is_alike && beyond >= -kTolerance) {
+      const Duration length = std::max(spot.duration, kTolerance);
+      const auto between = (beyond + length / 2) / length;
+      number += 1 + between;
+      is_alike = agree(beyond, between * length) && agree(slot.duration, spot.duration);
+    }
+    const std::tuple rank(is_alike, share_ladder(context, spot.period.run, spot.path, path),
+                          context.role(spot.period.run, path).is_main);
+    if (rank <= best_rank) continue;
+    best_rank = rank;
+    best = is_alike ? Joining{number, slot.placement.family, track.shortfall} : Joining{number};
+  }
+  return best;
+}
+
+class SlotWriter {
+ public:
+  SlotWriter(Context& context, const Spot& spot)
+      : context_(context), spot_(spot), feed_(context.feed(spot.period.run, spot.path)), track_(join()) {}
+
+  void add_segment(Pending& pending) {
+    const Segment& segment = *pending.segment;
+    timeline::AddSegment change{.track = track_.id,
+                                .number = slots().next,
+                                .object = signed_object(segment),
+                                .duration = spot_.duration,
+                                .date = pending.entry.date,
+                                .decoding = segment.decoding,
+                                .markers = take_markers(pending),
+                                .placement = place(),
+                                .timing = unwrapped(segment)};
+    change.placement.closing = pending.last && spot_.duration < 1s;
+    context_.output.emit(std::move(change));
+  }
+
+  // `declared` is the packager's EXT-X-GAP, if it listed one.
+  void add_filler(Pending* declared) {
+    timeline::AddStandIn change{track_.id, slots().next, lender_for(context_, spot_), spot_.duration};
+    change.placement = place();
+    if (declared != nullptr) {
+      change.declared = true;
+      change.date = declared->entry.date;
+      change.format = declared->entry.format;
+      change.markers = take_markers(*declared);
+    } else {
+      context_.output.notify(change.source ? Notice::Kind::kStoodIn : Notice::Kind::kGap,
+                             fmt::format("{} at number {}", spot_.path, change.number));
+    }
+    context_.output.emit(std::move(change));
+  }
+
+ private:
+  const timeline::Track& slots() const { return context_.slots(track_); }
+  const Slot* last() const { return slots().blocks.empty() ? nullptr : &slots().newest(); }
+
+  const Track& join() {
+    Program& program = context_.program;
+    if (const Track* known = find(program.tracks, spot_.path)) {
+      family_ = context_.slots(*known).newest().placement.family;
+      return *known;
+    }
+    if (context_.event() == nullptr) {
+      timeline::Policy policy = context_.state.runs.at(spot_.period.run).rules.policy;
+      if (const timeline::Event* before = context_.output.last_event()) policy.delta = before->policy.delta;
+      context_.output.emit(timeline::OpenEvent{policy});
+      context_.output.notify(Notice::Kind::kBegan, spot_.path);
+      program.opened = context_.now();
+    }
+    const Joining joining = joining_at(context_, spot_);
+    const auto id = static_cast<timeline::TrackId>(context_.event()->tracks.size());
+    context_.output.emit(timeline::AddTrack{id, joining.number});
+    program.master_stale = true;
+    family_ = joining.family;
+    return program.tracks[spot_.path] = {id, joining.shortfall};
+  }
+
+  // Slots share a family only if their number, period and times agree. A track keeps its family while that is
+  // true, and changes it otherwise only to join its ladder, as each change interrupts lowering.
+  std::uint32_t family() const {
+    bool is_kept = false;
+    bool is_taken = false;
+    std::optional<std::pair<bool, std::uint32_t>> alike;
+    for (const auto& [path, track] : context_.program.tracks) {
+      if (!context_.slots(track).has(slots().next)) continue;
+      const Slot& slot = context_.slots(track).at(slots().next);
+      const bool is_own = slot.placement.family == family_;
+      if (!has_time_of(slot, spot_)) {
+        is_taken |= is_own;
+      } else if (is_own) {
+        is_kept = true;
+      } else {
+        const bool is_sibling = share_ladder(context_, spot_.period.run, spot_.path, path);
+        alike = std::max(alike, std::optional(std::pair(is_sibling, slot.placement.family)));
+      }
+    }
+    const bool may_stay = family_ && (is_kept || !is_taken);
+    if (alike && (!may_stay || (alike->first && !is_kept))) return alike->second;
+    return may_stay ? family_.value_or(0) : ++context_.program.last_family;
+  }
+
+  timeline::Placement place() const {
+    return {.family = family(),
+            .discontinuity_sequence = spot_.period.id,
+            .doubted = feed_ != nullptr && feed_->doubted,
+            .start = spot_.start};
+  }
+
+  // Only fMP4 counts beyond 33 bits. The rest go on from what the period has listed.
+  media::Timing unwrapped(const Segment& segment) const {
+    media::Description description{.container = media::Container::kTs, .timing = segment.timing};
+    if (segment.object.format == Format::kMp4 || !segment.timing.is_known()) return segment.timing;
+    for (const auto& [path, track] : context_.program.tracks) {
+      if (context_.slots(track).blocks.empty()) continue;
+      const Slot& slot = context_.slots(track).newest();
+      if (slot.placement.discontinuity_sequence == spot_.period.id && slot.timing.is_known())
+        return description.timing_near(slot.timing.start_time());
+    }
+    return segment.timing;
+  }
+
+  // An encrypted segment's headers may not have been read, and it must still be spliced only with its like.
+  timeline::Object signed_object(const Segment& segment) const {
+    timeline::Object object = segment.object;
+    const bool has_init = segment.decoding.init && segment.decoding.init->signature != 0;
+    if (object.signature != 0 || has_init || segment.decoding.keys.empty()) return object;
+    // An even number is no readable segment's signature, and this one is no other track's.
+    const std::uint32_t unlike_any = 2 * (track_.id + 1);
+    if (segment.unreadable) {
+      object.signature = unlike_any;
+    } else if (last() != nullptr && last()->object.signature != unlike_any) {
+      // The origin that took it did not have its key, as after a restart.
+      object.signature = last()->object.signature;
+    }
+    // A master does not tell sample rates or channels, which are all that packed audio can differ in.
+    if (object.signature == 0 && is_sealed_audio(segment)) object.signature = unlike_any;
+    return object;
+  }
+
+  // The entry's own, after those of the entries that were passed, unless a stand-in or another source has
+  // listed them.
+  std::vector<timeline::Marker> take_markers(Pending& pending) {
+    std::vector<timeline::Marker> markers = std::exchange(feed_->carried, {});
+    for (Number number = slots().next - 1; !markers.empty() && slots().has(number); --number) {
+      const Slot& slot = slots().at(number);
+      if (slot.added + kMostLag < context_.now()) break;
+      const Period* period = context_.period(slot.placement.discontinuity_sequence);
+      const bool is_own =
+          slot.kind == Slot::Kind::kSegment && period != nullptr && period->run == spot_.period.run;
+      if (is_own || !slot.markers) continue;
+      std::erase_if(markers, [&](const timeline::Marker& marker) {
+        return !marker.until && std::ranges::count(*slot.markers, marker) > 0;
+      });
+    }
+    std::ranges::move(std::exchange(pending.entry.markers, {}), std::back_inserter(markers));
+    reconcile_date_ranges(*context_.event(), markers);
+    return markers;
+  }
+
+  Context& context_;
+  const Spot& spot_;
+  Feed* const feed_;
+  std::optional<std::uint32_t> family_;  // The track's so far.
+  const Track& track_;
+};
+
+}  // namespace
+
+void list_entry(Context& context, const Spot& spot, Feed& feed) {
+  Pending& pending = feed.pending.begin()->second;
+  SlotWriter writer(context, spot);
+  pending.segment ? writer.add_segment(pending) : writer.add_filler(&pending);
+  pending.start = spot.start;
+  feed.owes_discontinuity = false;
+  pop_entry(feed, Fate::kListed, false);
+}
+
+void list_filler(Context& context, const Spot& spot) {
+  SlotWriter(context, spot).add_filler(nullptr);
+}
+
+std::optional<timeline::TrackId> lender_for(const Context& context, const Spot& spot) {
+  const RunId run = spot.period.run;
+  const Track* own = find(context.program.tracks, spot.path);
+  const Feed* feed = context.feed(run, spot.path);
+  if (own == nullptr || (feed != nullptr && feed->doubted)) return std::nullopt;
+  const Number number = context.slots(*own).next;
+  const std::uint64_t bandwidth = context.role(run, spot.path).bandwidth;
+  std::optional<std::tuple<bool, std::uint64_t, timeline::TrackId>> best;
+  for (const auto& [path, track] : context.program.tracks) {
+    if (!timeline::can_stand_in(*context.event(), own->id, track.id, number)) continue;
+    const Slot& slot = context.slots(track).at(number);
+    if (slot.placement.doubted || !has_time_of(slot, spot) || !share_ladder(context, run, spot.path, path))
+      continue;
+    const auto [low, high] = std::minmax(context.role(run, path).bandwidth, bandwidth);
+    const std::tuple distance(high > bandwidth, high - low, track.id);
+    if (!best || distance < *best) best = distance;
+  }
+  return best ? std::optional(std::get<2>(*best)) : std::nullopt;
+}
+
+bool share_ladder(const Context& context, RunId run, std::string_view path, std::string_view other) {
+  const std::string& ladder = context.role(run, path).ladder;
+  return path != other && !ladder.empty() && context.role(run, other).ladder == ladder;
+}
+
+bool can_follow(const Slot& last, const Segment& segment) {
+  const auto& before = last.tracks_decoding();
+  if (last.object.format != segment.object.format || (before && before->init && !segment.decoding.init))
+    return false;
+  const std::vector<media::Stream>& streams = segment.decoding.streams;
+  if (!before || before->streams.empty() || streams.empty()) return true;
+  // Audio may come and go beside the video.
+  return before->streams.front().kind == streams.front().kind &&
+         std::ranges::all_of(std::array{media::Kind::kVideo, media::Kind::kAudio}, [&](media::Kind kind) {
+           const auto old = std::ranges::find(before->streams, kind, &media::Stream::kind);
+           const auto now = std::ranges::find(streams, kind, &media::Stream::kind);
+           return old == before->streams.end() || now == streams.end() ||
+                  old->codec_family() == now->codec_family();
+         });
+}
+
+}  // namespace tidewave::ingest::walker

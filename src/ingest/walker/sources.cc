@@ -1,0 +1,296 @@
+#include "ingest/walker/sources.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "ingest/walker/feeds.h"
+#include "ingest/walker/masters.h"
+#include "ingest/walker/run_time.h"
+
+namespace tidewave::ingest::walker {
+namespace {
+
+using Cause = Period::Cause;
+
+// Clocks step back, so after this long a silence a lower start number is taken for a restart.
+constexpr Duration kClockStep = 60s;
+// A source must send for so long before it takes the air from a later one of `sources`, so that an encoder in
+// a crash loop does not.
+constexpr Duration kProbation = 10s;
+
+StreamClock last_fed(const State& state, const Run& run) {
+  StreamClock fed = run.heard;
+  for (const auto& [path, feed] : state.feeds.at(run.start.id)) fed = std::max(fed, feed.fed);
+  return fed;
+}
+
+struct Choice {
+  Run* run = nullptr;
+  Cause cause = Cause::kStart;
+  Duration start{};
+};
+
+class Chooser {
+ public:
+  explicit Chooser(Context& context) : context_(context), state_(context.state), air_(context.air()) {
+    for (auto& [id, run] : context.state.runs) {
+      const auto has_entries = [](const auto& each) { return !each.second.pending.empty(); };
+      if ((&run != air_ || context.program.periods.empty()) &&
+          std::ranges::any_of(feeds_of(run), has_entries) && !is_closed(context.program, run) &&
+          !is_superseded(state_, run))
+        candidates_.push_back(&run);
+    }
+    std::ranges::stable_sort(
+        candidates_, {}, [&](const Run* run) { return std::pair(rank_of(*run), run->start.label.start); });
+  }
+
+  std::optional<Choice> choose() {
+    if (candidates_.empty()) return std::nullopt;
+    if (context_.program.periods.empty()) return first_start([](const Run& /*run*/) { return true; });
+    health_ = health_of(state_, *air_);
+    if (auto preferred = preferred_source()) return preferred;
+    if (has_more()) return std::nullopt;
+    if (auto restart = first_start([&](const Run& run) { return follows(run, *air_); })) return restart;
+    return context_.reached(health_.variants_silent) ? takeover() : std::nullopt;
+  }
+
+ private:
+  const Feeds& feeds_of(const Run& run) const { return state_.feeds.at(run.start.id); }
+  bool is_main(const Run& run, std::string_view path) const {
+    return context_.role(run.start.id, path).is_main;
+  }
+
+  // The operator's choice, then `sources`, then the rest.
+  std::ptrdiff_t rank_of(const Run& run) const {
+    if (context_.program.wanted == run.start.source) return -1;
+    const std::vector<std::string>& order = run.rules.sources;
+    const auto found = std::ranges::find(order, run.start.source);
+    return found == order.end() ? PTRDIFF_MAX : found - order.begin();
+  }
+
+  // The earliest such run that has a segment, from its first entry.
+  template <class Test>
+  std::optional<Choice> first_start(const Test& qualifies) const {
+    for (Run* run : candidates_) {
+      std::optional<Duration> start;
+      for (const auto& [path, feed] : feeds_of(*run)) {
+        if (!qualifies(*run) || !first_ready(feed)) continue;
+        const auto placed = std::ranges::find_if(
+            feed.pending, [](const auto& each) { return each.second.start.has_value(); });
+        if (!start || placed->second.start < start) start = placed->second.start;
+      }
+      if (start) return Choice{run, Cause::kStart, *start};
+    }
+    return std::nullopt;
+  }
+
+  // Whether the run on air has segments beyond the live edge, which wait behind a missing one.
+  bool has_more() const {
+    return std::ranges::any_of(feeds_of(*air_), [&](const auto& each) {
+      const auto ready = first_ready(each.second, context_.live_edge());
+      return ready && is_main(*air_, each.first) &&
+             !context_.reached(std::max(each.second.pending.at(ready->sequence).since,
+                                        context_.program.periods.back().opened) +
+                               2 * kPatience);
+    });
+  }
+
+  std::optional<Choice> preferred_source() const {
+    for (Run* run : candidates_) {
+      if (rank_of(*run) >= rank_of(*air_)) break;
+      if (alive_until(state_, *run) <= context_.now() || has_successor(*run)) continue;
+      if (rank_of(*run) >= 0 && context_.now() < run->steady_since + kProbation) continue;
+      std::optional<Duration> start = continuation(*run, false);
+      if (!start) start = next_cut(*run);
+      return start ? std::optional(Choice{run, Cause::kTakeover, *start}) : std::nullopt;
+    }
+    return std::nullopt;
+  }
+
+  std::optional<Choice> takeover() const {
+    // When only the variants have stopped, the input may be late in both encoders.
+    const bool may_be_late = !context_.reached(health_.all_silent);
+    const bool had_no_variants = health_.variants_silent + kPatience <= health_.all_silent;
+    std::optional<std::ptrdiff_t> awaited;
+    for (Run* run : candidates_) {
+      if (awaited && *awaited < rank_of(*run)) break;
+      if (has_successor(*run) || (may_be_late && !has_outlived_variants(*run))) continue;
+      std::optional<Duration> start = continuation(*run, true);
+      if (!start && had_no_variants && !may_be_late)
+        start = first_made_after(*run, last_fed(state_, *air_), false);
+      if (start) return Choice{run, Cause::kTakeover, *start};
+      if (!context_.reached(std::min(alive_until(state_, *run), health_.variants_silent + kPatience)))
+        awaited = rank_of(*run);
+    }
+    return std::nullopt;
+  }
+
+  // Whether its variants have gone on since those on air were due. If they were late too, those get as long.
+  bool has_outlived_variants(const Run& run) const {
+    if (health_of(state_, run).supplied + kSilence <= health_.variants_silent) return false;
+    return run.was_overdue == 0s || health_.supplied > run.steady_since ||
+           context_.reached(std::min(health_.variants_silent + run.was_overdue + kPatience,
+                                     run.steady_since + kLongestAwaited));
+  }
+
+  bool has_successor(const Run& run) const {
+    return std::ranges::any_of(candidates_, [&](const Run* other) {
+      return follows(*other, run) && health_of(state_, *other).supplied != kLongAgo;
+    });
+  }
+
+  // Where a run that stood by takes up from the one on air, if it has that segment yet.
+  std::optional<Duration> continuation(const Run& run, bool is_urgent) const {
+    if (const auto same_time = run.rules.locked_encoders ? locked_edge(run) : std::nullopt) {
+      const auto has_it = [&](const auto& each) {
+        return is_main(run, each.first) && first_ready(each.second, *same_time);
+      };
+      return !is_urgent || std::ranges::any_of(feeds_of(run), has_it) ? same_time : std::nullopt;
+    }
+    // Encoders that share no clock can only be compared by when their segments came.
+    Duration half{};
+    for (const auto& [path, feed] : feeds_of(run))
+      half = std::max(half, is_main(run, path) ? feed.usual / 2 : 0s);
+    const StreamClock last = std::max(health_.supplied, air_->heard);
+    const auto clearly_newer = first_made_after(run, last + half, true);
+    return clearly_newer || !is_urgent ? clearly_newer
+                                       : first_made_after(run, last + kSilence - kTolerance, true);
+  }
+
+  std::optional<Duration> first_made_after(const Run& run, StreamClock time, bool only_main) const {
+    // A variant that lags must not bring back a time that another has shown to be old.
+    Duration from = Duration::min();
+    for (const auto& [path, feed] : feeds_of(run)) {
+      for (const auto& [sequence, pending] : feed.pending) {
+        if (pending.start && pending.made <= time && (!only_main || is_main(run, path)))
+          from = std::max(from, *pending.start + pending.entry.duration);
+      }
+    }
+    std::optional<Duration> start;
+    for (const auto& [path, feed] : feeds_of(run)) {
+      const auto ready = !only_main || is_main(run, path) ? first_ready(feed, from) : std::nullopt;
+      if (ready) start = std::min(start.value_or(ready->start), ready->start);
+    }
+    return start;
+  }
+
+  // The live edge in the time of a run that shares the clock of the one on air.
+  std::optional<Duration> locked_edge(const Run& run) const {
+    for (const auto& [path, feed] : feeds_of(run)) {
+      const Feed* on_air = context_.feed(air_->start.id, path);
+      const std::optional<Mark> ours = newest_mark(feed);
+      const std::optional<Mark> theirs =
+          on_air == nullptr || !on_air->is_done_placed ? std::nullopt : on_air->done;
+      const std::optional<Mark> timed = first_ready(feed);
+      if (!ours || !theirs || !is_main(run, path)) continue;
+      const Mark& mark = timed ? *timed : *ours;
+      const std::optional<Duration> ahead = clock_distance(*theirs, mark);
+      if (ahead && std::chrono::abs(*ahead) <= 2 * kMostLag)
+        return mark.start - *ahead + context_.live_edge(true) - theirs->start;
+    }
+    return std::nullopt;
+  }
+
+  // Where its next segment will begin, unless viewers would wait too long for that.
+  std::optional<Duration> next_cut(const Run& run) const {
+    std::optional<Duration> cut;
+    for (const auto& [path, feed] : feeds_of(run)) {
+      const std::optional<Mark> newest = newest_mark(feed);
+      if (!newest || !is_main(run, path) || next_due(feed) + kSilence < context_.now()) continue;
+      if (next_due(feed) + kSilence > health_.variants_silent + kPatience) return std::nullopt;
+      cut = std::max(cut, std::optional(newest->end()));
+    }
+    return cut;
+  }
+
+  Context& context_;
+  const State& state_;
+  const Run* const air_;
+  std::vector<Run*> candidates_;  // By rank, and a source's runs in order.
+  Health health_;                 // Of the run on air.
+};
+
+}  // namespace
+
+Health health_of(const State& state, const Run& run) {
+  const Roles roles = roles_of(state, run);
+  const Feeds& feeds = state.feeds.at(run.start.id);
+  Health health{.has_ended = !feeds.empty()};
+  for (const auto& [path, feed] : feeds) {
+    const StreamClock silent =
+        (feed.supplied == kLongAgo ? run.heard : feed.supplied) + feed.target + kSilence;
+    health.all_silent = std::max(health.all_silent, silent);
+    health.has_ended &= feed.ended.has_value();
+    if (const Role* role = find(roles, path); role == nullptr || !role->is_main) continue;
+    health.supplied = std::max(health.supplied, feed.supplied);
+    health.variants_silent = std::max(health.variants_silent, silent);
+  }
+  // Its audio may come long before its first video is due.
+  if (health.variants_silent == kLongAgo)
+    health.variants_silent = std::min(health.all_silent, run.heard + kLongestAwaited + kSilence);
+  return health;
+}
+
+bool follows(const Run& run, const Run& other) {
+  const RunStart& one = run.start;
+  const RunStart& two = other.start;
+  if (one.source != two.source || one.label.start.has_value() != two.label.start.has_value()) return false;
+  return std::pair(one.label.start, one.id) > std::pair(two.label.start, two.id);
+}
+
+bool is_superseded(const State& state, const Run& run) {
+  const Run* last = nullptr;
+  for (const auto& [id, other] : state.runs) {
+    if (other.start.source == run.start.source && other.turn > (last == nullptr ? 0 : last->turn))
+      last = &other;
+  }
+  return last != nullptr && follows(*last, run) &&
+         (last->start.label == run.start.label || last_fed(state, run) < last_fed(state, *last) + kClockStep);
+}
+
+bool is_closed(const Program& program, const Run& run) {
+  return run.bar == Run::Bar::kOffAir || (run.bar == Run::Bar::kNoNewEvent && program.periods.empty());
+}
+
+StreamClock alive_until(const State& state, const Run& run) {
+  if (is_closed(state.program, run) || is_superseded(state, run)) return kLongAgo;
+  const Health health = health_of(state, run);
+  return health.has_ended ? kLongAgo : health.variants_silent;
+}
+
+void note_lateness(const Context& context, Run& run) {
+  const Health health = health_of(context.state, run);
+  if (health.supplied == kLongAgo || health.variants_silent >= context.now()) return;
+  run.steady_since = context.now();
+  run.was_overdue = context.now() - health.variants_silent;
+}
+
+bool change_air(Context& context) {
+  Program& program = context.program;
+  const auto is_wanted = [&](const auto& each) {
+    return each.second.start.source == program.wanted &&
+           context.now() < alive_until(context.state, each.second) + kPatience;
+  };
+  if (program.wanted && std::ranges::none_of(context.state.runs, is_wanted)) program.wanted.reset();
+  const std::optional<Choice> choice = Chooser(context).choose();
+  if (!choice) return false;
+
+  Run& run = *choice->run;
+  if (context.event() != nullptr) {
+    context.output.notify(
+        program.air_source == run.start.source ? Notice::Kind::kRestarted : Notice::Kind::kSwitched,
+        fmt::format("source {}", run.start.source));
+  }
+  const bool is_seamless = choice->cause == Cause::kTakeover && run.rules.locked_encoders;
+  context.begin_period(run.start.id, choice->cause, choice->start,
+                       program.periods.empty() ? 0s : context.live_edge(is_seamless));
+  run.turn = context.air() == nullptr ? 1 : context.air()->turn + 1;
+  run.bar = Run::Bar::kNone;
+  program.air = run.start.id;
+  program.air_source = run.start.source;
+  program.master_stale = true;
+  return true;
+}
+
+}  // namespace tidewave::ingest::walker

@@ -1,0 +1,32 @@
+// Which run is on air. A source's later run replaces its earlier one. Another source takes over when the one
+// on air falls silent, when an operator asks for it, or when it comes earlier in the channel's `sources`.
+#pragma once
+
+#include "ingest/walker/context.h"
+
+namespace tidewave::ingest::walker {
+
+struct Health {
+  StreamClock supplied = kLongAgo;         // When its variants last brought a segment.
+  StreamClock variants_silent = kLongAgo;  // When they count as silent, unless they go on.
+  StreamClock all_silent = kLongAgo;       // The same with its audio and subtitles.
+  bool has_ended = false;                  // Each playlist has its end marker.
+};
+Health health_of(const State& state, const Run& run);
+
+// Whether `run` is a later start of the same source.
+bool follows(const Run& run, const Run& other);
+// Whether a later run of its source has been on air.
+bool is_superseded(const State& state, const Run& run);
+// Whether an end keeps it off the air.
+bool is_closed(const Program& program, const Run& run);
+// Until when it could go on air.
+StreamClock alive_until(const State& state, const Run& run);
+
+// Before the run's variant brings a segment.
+void note_lateness(const Context& context, Run& run);
+
+// Begins a period of another run, or an event's first, if one is due. True if it did.
+bool change_air(Context& context);
+
+}  // namespace tidewave::ingest::walker

@@ -1,0 +1,290 @@
+#include "ingest/walker/tracks.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "ingest/walker/date_ranges.h"
+#include "ingest/walker/feeds.h"
+#include "ingest/walker/fillers.h"
+#include "ingest/walker/masters.h"
+#include "ingest/walker/run_time.h"
+#include "ingest/walker/slots.h"
+
+namespace tidewave::ingest::walker {
+namespace {
+
+using Cause = Period::Cause;
+
+// One track, at the place where its next slot begins.
+class Cursor {
+ public:
+  Cursor(Context& context, const std::string& path, Track& track)
+      : context_(context), path_(path), track_(&track) {
+    const Slot& newest = context.slots(track).newest();
+    enter(*context.period(newest.placement.discontinuity_sequence), end_of(newest));
+    last_feed_ = feed_;
+    shortfall_ = track.shortfall;
+  }
+
+  // For a playlist that is no track yet. It begins at its first entry.
+  Cursor(Context& context, const std::string& path, const Period& period, const Mark& first)
+      : context_(context), path_(path) {
+    enter(period, first.start);
+    is_at_start_ = first.start < period.start + half();
+  }
+
+  bool step(bool may_fill) {
+    for (;; cross()) {
+      pass_old_entries();
+      if (!is_period_over()) break;
+    }
+    Pending* next = entry_here();
+    if (next != nullptr && next->is_whole() && needs_period(*next)) {
+      context_.begin_period(period_->run, Cause::kTag, *next->start, *next->start);
+      return true;
+    }
+    if (next != nullptr && next->segment) return list(*next);
+    if (!may_fill) return false;
+    if (next != nullptr && next->entry.gap)
+      return !awaits_lender(context_, spot_of(*next), *next) && list(*next);
+    return track_ != nullptr && (fill(next) || leave_out());
+  }
+
+ private:
+  void enter(const Period& period, Duration reach) {
+    period_ = &period;
+    feed_ = context_.feed(period.run, path_);
+    reach_ = reach;
+  }
+  const Period* next_period() const { return context_.period(period_->id + 1); }
+  Duration half() const { return usual_length(context_, path_, feed_) / 2; }
+  Spot spot_of(const Pending& pending) const {
+    return {path_, *period_, pending.start.value_or(reach_), pending.entry.duration};
+  }
+  Pending* front() const {
+    return feed_ == nullptr || feed_->pending.empty() ? nullptr : &feed_->pending.begin()->second;
+  }
+  Mark front_mark() const { return mark_of(feed_->pending.begin()->first, *front()); }
+  bool is_tagged(const Pending& pending) const {
+    return pending.entry.discontinuity || feed_->owes_discontinuity;
+  }
+
+  // Whether the feed's first entry follows the one that the track listed last.
+  bool is_sequel() const {
+    return track_ != nullptr && feed_ == last_feed_ && feed_->done &&
+           feed_->done->sequence + 1 == feed_->pending.begin()->first &&
+           feed_->fates.rbegin()->second == Fate::kListed && feed_->done->end() == reach_;
+  }
+
+  // Those whose time the track has listed, or that are from before the period.
+  void pass_old_entries() {
+    while (track_ != nullptr && front() != nullptr && !is_sequel()) {
+      const Mark mark = front_mark();
+      if (front()->start ? mark.middle() >= earliest() : !first_ready(*feed_)) return;
+      if (front()->entry.discontinuity) feed_->owes_discontinuity = mark.start >= period_->start + half();
+      const bool stood_by = period_->cause == Cause::kTakeover && mark.middle() < period_->start;
+      pop_entry(*feed_, stood_by ? Fate::kStandingBy : Fate::kPassed, true);
+    }
+  }
+
+  // Players add up lengths, so a track that has fallen short takes a segment that lies across the start. And
+  // a run may have gone on air with a rendition that began after the others.
+  Duration earliest() const {
+    if (!is_at_start_ || period_->cause == Cause::kTag) return reach_;
+    const bool is_first =
+        period_->cause == Cause::kStart && twin_of(context_, path_, *period_, reach_) == nullptr;
+    return reach_ - (is_first ? kMostLag : shortfall_);
+  }
+
+  // The entry for the track's next slot, if the feed has listed it. A pause of all renditions leaves no hole.
+  Pending* entry_here() const {
+    if (front() == nullptr || !front()->start) return nullptr;
+    const Mark mark = front_mark();
+    if (mark.start > reach_ + half() &&
+        (!is_sequel() || is_listed_elsewhere(context_, *period_, reach_, mark.start)))
+      return nullptr;
+    const Slot* twin =
+        track_ == nullptr || is_sequel() ? nullptr : twin_of(context_, path_, *period_, reach_);
+    if (twin != nullptr && twin->duration > kTolerance && mark.start + kTolerance >= end_of(*twin))
+      return nullptr;
+    return is_of_this_period(mark) ? front() : nullptr;
+  }
+
+  // A rendition enters the packager's discontinuity at its own tag. Time decides for one that has none.
+  bool is_of_this_period(const Mark& mark) const {
+    const Period* next = next_period();
+    if (next == nullptr) return true;
+    if (needs_period(*front())) return false;
+    if (next->cause == Cause::kTag)
+      return mark.start + kTolerance < next->start || mark.end() <= next->start + half();
+    const Duration end = period_->end.value_or(0s);
+    return mark.end() <= end + kTolerance || mark.middle() < end + std::min<Duration>(shortfall_, 0s);
+  }
+
+  // Whether a discontinuity must stand before the entry, and none does yet.
+  bool needs_period(const Pending& pending) const {
+    if (!is_tagged(pending) || is_at_start_) return false;
+    if (track_ == nullptr) return next_period() == nullptr;
+    // After nothing but gaps, the period's own discontinuity serves.
+    const timeline::Track& slots = context_.slots(*track_);
+    for (Number number = slots.next - 1; slots.has(number) && slots.at(number).kind == Slot::Kind::kGap;
+         --number) {
+      if (slots.at(number).breaks) return false;
+    }
+    return true;
+  }
+
+  // Every track lists something in every period, so that all count the same discontinuities.
+  bool is_period_over() const {
+    const Period* next = next_period();
+    if (next == nullptr || track_ == nullptr || is_at_start_ || entry_here() != nullptr) return false;
+    if (next->cause == Cause::kTag && front() != nullptr && is_sequel() &&
+        front_mark().start <= reach_ + half())
+      return true;
+    if (twin_of(context_, path_, *period_, reach_) != nullptr) return false;
+    return reach_ + half() >= period_->end.value_or(0s) + (next->cause == Cause::kTag ? 0s : shortfall_);
+  }
+
+  void cross() {
+    const Period& next = *next_period();
+    if (next.cause != Cause::kTag) shortfall_ += period_->end.value_or(0s) - reach_;
+    enter(next, next.cause == Cause::kTag ? reach_ : next.start);
+    is_at_start_ = true;
+  }
+
+  bool list(const Pending& pending) {
+    if (pending.segment && !fits_event(*pending.segment)) {
+      if (!is_at_start_ && track_ != nullptr && next_period() == nullptr) {
+        context_.begin_period(period_->run, Cause::kTag, reach_, reach_);
+        return true;
+      }
+      context_.next_event_from = std::min(context_.next_event_from.value_or(period_->id), period_->id);
+      return false;
+    }
+    Spot spot = spot_of(pending);
+    // With no clock, the packager's discontinuity is the one moment that renditions are known to share.
+    const Mark mark = front_mark();
+    const bool is_moved = is_at_start_ && period_->cause == Cause::kTag && pending.entry.discontinuity &&
+                          !mark.timestamp && !mark.date &&
+                          (feed_->doubted || std::chrono::abs(mark.start - period_->start) < half());
+    if (is_moved) spot.start = period_->start;
+    leave_last_period(spot);
+    list_entry(context_, spot, *feed_);
+    if (is_moved) place_entries(context_, context_.state.runs.at(period_->run), *feed_);
+    return true;
+  }
+
+  bool fits_event(const Segment& segment) const {
+    if (track_ == nullptr) return true;
+    return can_follow(context_.slots(*track_).newest(), segment) &&
+           (!segment.decoding.streams.empty() || !names_another_codec(context_, period_->run));
+  }
+
+  void leave_last_period(const Spot& spot) {
+    if (track_ == nullptr || !is_at_start_) return;
+    if (period_->cause != Cause::kTag) track_->shortfall = shortfall_ + spot.start - reach_;
+    if (feed_ != nullptr && last_feed_ != nullptr && feed_ != last_feed_)
+      hand_on_date_ranges(*last_feed_, *feed_);
+  }
+
+  bool fill(const Pending* missing) {
+    const std::optional<Spot> spot = due_filler(context_, {path_, *period_, reach_}, missing, shortfall_);
+    if (!spot) return false;
+    leave_last_period(*spot);
+    list_filler(context_, *spot);
+    if (missing == nullptr) return true;
+    feed_->owes_discontinuity = is_tagged(*missing) && !is_at_start_;
+    pop_entry(*feed_, Fate::kPassed, true);
+    return true;
+  }
+
+  bool leave_out() {
+    const std::optional<Mark> later = feed_ == nullptr || period_->end ? std::nullopt : first_ready(*feed_);
+    if (!later || !is_lost_by_all(context_, {path_, *period_, reach_, later->start - reach_})) return false;
+    context_.output.notify(Notice::Kind::kLeftOut,
+                           fmt::format("before number {}", context_.slots(*track_).next));
+    context_.begin_period(period_->run, Cause::kOutage, later->start,
+                          std::min(context_.live_edge(), later->start));
+    return true;
+  }
+
+  Context& context_;
+  const std::string& path_;
+  Track* track_ = nullptr;
+  const Period* period_ = nullptr;
+  Feed* feed_ = nullptr;       // Of the period's run.
+  Feed* last_feed_ = nullptr;  // Of the run of the track's newest slot.
+  Duration reach_{};
+  Duration shortfall_{};
+  bool is_at_start_ = false;  // It has no slot in this period yet.
+};
+
+// The period that has the entry's time, if one is still kept.
+const Period* period_for(const Context& context, RunId run, const Feed& feed, const Mark& mark) {
+  const bool is_tagged = feed.pending.at(mark.sequence).entry.discontinuity;
+  const Period* found = nullptr;
+  for (const Period& period : context.program.periods) {
+    if (period.run != run) continue;
+    const bool may_be_early = period.cause == Cause::kStart && !is_cut_like_first(context, period, mark);
+    const Duration at = period.cause != Cause::kTag || is_tagged ? mark.middle() : mark.start + kTolerance;
+    if (at < period.start && !may_be_early) continue;
+    const Period* next = context.period(period.id + 1);
+    found = next == nullptr || next->cause == Cause::kTag || mark.middle() < period.end ? &period : nullptr;
+  }
+  return found;
+}
+
+// For a playlist of a run that is or was on air, and that is no track yet.
+bool join(Context& context, RunId run, const std::string& path, Feed& feed, bool may_fill) {
+  const Period* period = nullptr;
+  std::optional<Mark> first;
+  while ((first = first_ready(feed)) && (period = period_for(context, run, feed, *first)) == nullptr) {
+    if (run != context.program.air) return false;
+    const bool stood_by = context.program.periods.back().cause == Cause::kTakeover;
+    pop_entry(feed, stood_by ? Fate::kStandingBy : Fate::kPassed, false);
+  }
+  if (!first) return false;
+  while (feed.pending.begin()->first != first->sequence) {
+    if (!context.reached(feed.pending.at(first->sequence).since + kPatience)) return false;
+    pop_entry(feed, Fate::kPassed, true);
+  }
+  switch (admission_of(context, run)) {
+    case Admission::kNow:
+      return Cursor(context, path, *period, *first).step(may_fill);
+    case Admission::kInNextEvent:
+      context.next_event_from = period->id;
+      return false;
+    case Admission::kNever:
+      pop_entry(feed, Fate::kPassed, false);
+      return true;
+    case Admission::kNotYet:
+      break;
+  }
+  return false;
+}
+
+bool step_each(Context& context, bool may_fill) {
+  Program& program = context.program;
+  bool moved = false;
+  for (auto& [path, track] : program.tracks) moved |= Cursor(context, path, track).step(may_fill);
+  std::vector<RunId> runs;
+  for (const Period& period : program.periods) {
+    if (std::ranges::count(runs, period.run) == 0) runs.push_back(period.run);
+  }
+  for (const RunId run : runs) {
+    for (auto& [path, feed] : context.state.feeds.at(run)) {
+      if (!feed.pending.empty() && !program.tracks.contains(path))
+        moved |= join(context, run, path, feed, may_fill);
+    }
+  }
+  return moved;
+}
+
+}  // namespace
+
+bool step_tracks(Context& context) {
+  return step_each(context, false) || step_each(context, true);
+}
+
+}  // namespace tidewave::ingest::walker

@@ -1,0 +1,225 @@
+#include "ingest/walker/walker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "ingest/walker/ending.h"
+#include "ingest/walker/feeds.h"
+#include "ingest/walker/masters.h"
+#include "ingest/walker/run_time.h"
+#include "ingest/walker/sources.h"
+#include "ingest/walker/tracks.h"
+
+namespace tidewave::ingest::walker {
+namespace {
+
+// Whether the entry's time lies in a period of its run that has been closed.
+const Period* closed_period_of(const Program& program, RunId run, const Pending& pending) {
+  const auto has_it = [&](const Period& period) {
+    return period.run == run && period.end && pending.start < period.end;
+  };
+  const auto found = std::find_if(program.periods.rbegin(), program.periods.rend(), has_it);
+  return found == program.periods.rend() ? nullptr : &*found;
+}
+
+// Those that no track is in, and that a rendition which lags can no longer join.
+void forget_periods(Context& context) {
+  std::vector<Period>& periods = context.program.periods;
+  std::uint64_t oldest = UINT64_MAX;
+  for (const auto& [path, track] : context.program.tracks)
+    oldest = std::min(oldest, context.slots(track).newest().placement.discontinuity_sequence);
+  // A crash loop must not keep more runs in use than a channel may have.
+  constexpr std::size_t kMostSpare = 16;
+  while (periods.size() > 1 && periods[0].id < oldest &&
+         (periods[1].opened + kMostLag < context.now() || periods.size() > kMostSpare))
+    periods.erase(periods.begin());
+}
+
+// Passes the entries that can no longer be listed, or for which there is no room.
+void forget_entries(Context& context, const Run& run) {
+  const Program& program = context.program;
+  const RunId id = run.start.id;
+  Feeds& feeds = context.state.feeds.at(id);
+  if (std::ranges::all_of(feeds, [](const auto& each) { return each.second.pending.empty(); })) return;
+  const bool is_over = is_closed(program, run) || is_superseded(context.state, run);
+  const bool stands_by = !program.periods.empty() && run.start.source != program.air_source;
+  const Fate fate = is_closed(program, run) ? Fate::kEnded : stands_by ? Fate::kStandingBy : Fate::kPassed;
+  // It would take over at the start of its longest segment, which is unknown until all have had time to come.
+  StreamClock spare_before = kLongAgo;
+  if (stands_by && run.heard + kLongestAwaited < context.now()) {
+    Duration kept = run.rules.locked_encoders ? kMostLag : 0s;
+    for (const auto& [path, feed] : feeds) kept = std::max(kept, 2 * feed.target);
+    spare_before = health_of(context.state, *context.air()).supplied - kept;
+  }
+  for (auto& [path, feed] : feeds) {
+    const Track* track = find(program.tracks, path);
+    const std::uint64_t at =
+        track == nullptr ? 0 : context.slots(*track).newest().placement.discontinuity_sequence;
+    std::size_t missing =
+        std::ranges::count_if(feed.pending, [](const auto& each) { return !each.second.is_whole(); });
+    while (!feed.pending.empty()) {
+      const Pending& oldest = feed.pending.begin()->second;
+      const Period* period = closed_period_of(program, id, oldest);
+      const bool is_awaited = (id == program.air && !is_over) || (period != nullptr && period->id >= at);
+      const bool is_useless =
+          is_over || oldest.made < spare_before || oldest.since + 2 * kMostLag < context.now();
+      const bool is_crowded =
+          feed.pending.size() > kMostAwaited || (!oldest.is_whole() && missing > kMostMissing);
+      if (!is_crowded && (is_awaited || !is_useless)) break;
+      missing -= oldest.is_whole() ? 0 : 1;
+      pop_entry(feed, fate, is_awaited);
+    }
+  }
+}
+
+}  // namespace
+
+void Walker::begin_run(const RunStart& start) {
+  if (state_.runs.contains(start.id)) return;
+  Run run{.start = start, .heard = output_.now(), .steady_since = output_.now()};
+  if (const Run* before = find(state_.runs, start.continues)) run.bar = before->bar;
+  if (start.predates_end) run.bar = Run::Bar::kOffAir;
+  state_.runs[start.id] = std::move(run);
+  state_.feeds[start.id];
+}
+
+void Walker::add_listing(RunId run, const std::string& path, const Listing& listing) {
+  Feeds& feeds = state_.feeds.at(run);
+  if (listing.entries.empty() && !feeds.contains(path)) return;
+  // Renditions differ in their target duration, and the event takes that of the one that begins it.
+  Rules rules = listing.rules;
+  Rules& stored = state_.runs.at(run).rules;
+  if (!state_.program.tracks.empty() && !feeds.empty())
+    rules.policy.target_duration = stored.policy.target_duration;
+  stored = std::move(rules);
+  take_listing(Context(state_, output_), feeds[path], listing);
+}
+
+void Walker::add_segment(RunId run, const std::string& path, Sequence sequence, Segment segment) {
+  Context context(state_, output_);
+  Feed* feed = context.feed(run, path);
+  Pending* pending = feed == nullptr ? nullptr : find(feed->pending, sequence);
+  if (pending == nullptr || pending->is_whole()) return;
+  if (feed->supplied + feed->target + kSilence < context.now() && context.role(run, path).is_main)
+    note_lateness(context, state_.runs.at(run));
+  if (!segment.decoding.streams.empty()) feed->kind = segment.decoding.streams.front().kind;
+  pending->segment = std::make_shared<Segment>(std::move(segment));
+  pending->since = feed->supplied = context.now();
+  adopt_master(context, state_.runs.at(run).start.label);
+}
+
+void Walker::add_master(const Label& label, MasterPlaylist playlist, bool vouched) {
+  Context context(state_, output_);
+  take_master(context, label, std::move(playlist), vouched);
+}
+
+void Walker::note_upload(std::string_view source) {
+  const Feeds* feeds = find(state_.feeds, state_.program.air);
+  const auto has_ended = [](const auto& each) { return each.second.ended.has_value(); };
+  if (feeds != nullptr && source == state_.program.air_source && std::ranges::all_of(*feeds, has_ended))
+    state_.program.resumed = output_.now();
+}
+
+void Walker::end_event() {
+  abandon_event("by an operator");
+  for (auto& [id, run] : state_.runs) run.bar = Run::Bar::kOffAir;
+}
+
+void Walker::allow() {
+  for (auto& [id, run] : state_.runs) run.bar = Run::Bar::kNone;
+}
+
+void Walker::take_down() {
+  Context context(state_, output_);
+  output_.emit(timeline::TakeDown{});
+  clear_event(context);
+}
+
+Result<> Walker::switch_to(const std::string& source) {
+  std::set<std::string> alive;
+  for (const auto& [id, run] : state_.runs) {
+    if (alive_until(state_, run) >= output_.now()) alive.insert(run.start.source);
+  }
+  if (!alive.contains(source)) {
+    return fail("source \"{}\" is not sending to this channel. Those that are: {}", source,
+                alive.empty() ? "none" : fmt::format("{}", fmt::join(alive, ", ")));
+  }
+  state_.program.wanted = source;
+  return {};
+}
+
+void Walker::abandon_event(std::string reason) {
+  Context context(state_, output_);
+  finish_event(context, std::move(reason));
+}
+
+bool Walker::advance() {
+  Context context(state_, output_);
+  for (auto& [id, feeds] : state_.feeds) {
+    for (auto& [path, feed] : feeds) place_entries(context, state_.runs.at(id), feed);
+  }
+  bool is_done = false;
+  while (!is_done && output_.may_step(state_.program.tracks.size())) {
+    context.next_event_from.reset();
+    is_done = !step_tracks(context) && !go_on_in_next_event(context) && !change_air(context);
+  }
+  publish_master(context);
+  if (!is_done) return false;
+  obey_end_marker(context);
+  forget_periods(context);
+  for (const auto& [id, run] : state_.runs) forget_entries(context, run);
+  forget_masters(context);
+  return true;
+}
+
+Fate fate_of(const Program& program, const Run& run, const Feed& feed, Sequence sequence) {
+  const bool stands_by = !program.periods.empty() && run.start.source != program.air_source;
+  if (feed.done && sequence <= feed.done->sequence) {
+    const auto after = feed.fates.upper_bound(sequence);
+    if (after != feed.fates.begin()) return std::prev(after)->second;
+    return after->second == Fate::kListed ? Fate::kPassed : after->second;
+  }
+  if (is_closed(program, run)) return Fate::kEnded;
+  const Pending* pending = find(feed.pending, sequence);
+  const bool is_owed =
+      pending != nullptr && pending->start && closed_period_of(program, run.start.id, *pending) != nullptr;
+  return stands_by && !is_owed ? Fate::kStandingBy : Fate::kWaiting;
+}
+
+bool has_room_for(const State& state, RunId run, std::string_view path) {
+  const Feeds* feeds = find(state.feeds, run);
+  if (feeds == nullptr || feeds->contains(path)) return true;
+  const auto& tracks = state.program.tracks;
+  const auto joiners =
+      std::ranges::count_if(*feeds, [&](const auto& each) { return !tracks.contains(each.first); });
+  return feeds->size() < timeline::kMaxTracks &&
+         (tracks.contains(path) || tracks.size() + joiners < timeline::kMaxTracks || renames_all(state, run));
+}
+
+bool is_in_use(const State& state, RunId run) {
+  return run == state.program.air || std::ranges::count(state.program.periods, run, &Period::run) > 0;
+}
+
+void forget_run(State& state, RunId run) {
+  state.runs.erase(run);
+  state.feeds.erase(run);
+}
+
+std::map<std::string, SourceState> source_states(const State& state, StreamClock now) {
+  std::map<std::string, SourceState> sources;
+  for (const auto& [id, run] : state.runs) {
+    // One segment that is a little late does not make a backup silent.
+    const bool is_alive = alive_until(state, run) + kPatience >= now;
+    const bool is_gone = run.bar != Run::Bar::kNone || run.start.label.source.empty() ||
+                         health_of(state, run).all_silent + kChannelMemory < now;
+    if (id != state.program.air && !is_alive && is_gone) continue;
+    SourceState& source = sources[run.start.source];
+    source = std::max(source, id == state.program.air ? SourceState::kOnAir
+                              : is_alive              ? SourceState::kStandingBy
+                                                      : SourceState::kSilent);
+  }
+  return sources;
+}
+
+}  // namespace tidewave::ingest::walker
