@@ -17,8 +17,7 @@ std::optional<Base> base_of(std::string_view url, std::string_view playlist, con
                             const Notes& notes) {
   constexpr int kDeepest = 8;
   const auto has_come = [&](std::string_view folder, std::string_view tail) {
-    const std::string key = name_key(fact.channel, fact.sender.label, fmt::format("{}{}", folder, tail));
-    const NameNote* name = find_note(notes.tables().names, key);
+    const NameNote* name = notes.name(fact.channel, fact.sender.label, fmt::format("{}{}", folder, tail));
     return name != nullptr && !name->files.empty();
   };
   std::optional<Base> base;
@@ -36,12 +35,10 @@ std::optional<Base> base_of(std::string_view url, std::string_view playlist, con
 // Whether the name's upload has only been listed under other URLs. Hosts that are known to stand for the
 // packager's uploads are all one.
 bool is_another_sites(const ListedSegment& segment, bool is_own_host, const Fact& fact, const Notes& notes) {
-  const NameNote* name =
-      find_note(notes.tables().names, name_key(fact.channel, fact.sender.label, segment.path));
+  const NameNote* name = notes.name(fact.channel, fact.sender.label, segment.path);
   if (name == nullptr || name->files.empty()) return false;
   const auto is_here = [&](const Use& use) {
-    const Site site = use.site.value_or(segment.site);
-    return site.folder == segment.site.folder && (is_own_host || site.host == segment.site.host);
+    return use.site.folder == segment.site.folder && (is_own_host || use.site.host == segment.site.host);
   };
   return std::ranges::count(name->uses, name->files.back().checksum(), &Use::checksum) > 0 &&
          std::ranges::none_of(name->uses, is_here);

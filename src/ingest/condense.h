@@ -13,10 +13,8 @@ void drop_oldest(MediaPlaylist& playlist);
 // packager's window. `notes` may be behind.
 void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes);
 
-// ffmpeg lists a segment by its bare name even when it uploads it to a folder below the playlist. Corrects
-// such a path where only one file can be meant: no other playlist lists it, and this one's earlier segments
-// are not where it says. False if no earlier playlist confirms the correction, so that an upload that is on
-// its way may yet refute it.
-bool find_in_subfolders(MediaPlaylist& playlist, const Fact& fact, const Notes& notes, UploadTime sent);
+// GStreamer's hlssink slides its last playlist's window without raising EXT-X-MEDIA-SEQUENCE. A name has one
+// number, so the names show by how much.
+void correct_sequence(MediaPlaylist& playlist, const Fact& fact, const Notes& notes);
 
 }  // namespace tidewave::ingest

@@ -4,19 +4,13 @@
 
 #include <algorithm>
 
-#include "ingest/copy_dates.h"
-#include "ingest/derived.h"
+#include "ingest/binder/binder.h"
 #include "ingest/draft.h"
-#include "ingest/ending.h"
 #include "ingest/keeping.h"
 #include "ingest/limits.h"
-#include "ingest/master.h"
-#include "ingest/named.h"
 #include "ingest/orders.h"
-#include "ingest/pools.h"
 #include "ingest/room.h"
 #include "ingest/settle.h"
-#include "ingest/sources.h"
 #include "ingest/turn.h"
 #include "timeline/expiry.h"
 #include "timeline/names.h"
@@ -24,6 +18,7 @@
 namespace tidewave::ingest {
 namespace {
 
+using binder::Arrival;
 using Kind = Verdict::Kind;
 
 // An origin's count of the upload clock may be a little ahead of the leader's.
@@ -32,22 +27,7 @@ Arrival arrival_of(const ChannelDraft& channel, const Fact& fact) {
   Times times = fact.sender.times.value_or(Times{now, now, now, now});
   for (UploadTime* time : {&times.opened, &times.sent, &times.latest, &times.done})
     *time = std::clamp(*time, kLongAgo, now + kSlack);
-  const RouteId route =
-      route_in(channel, fact.sender.label, route_of(fact.stamp.origin, fact.sender.address));
-  return {fact.sender.label, route, times, fact.stamp, fact.sender.via_proxy};
-}
-
-File file_of(const Uploaded& uploaded, const Arrival& arrival, StreamClock now) {
-  File file{uploaded.object, arrival.route, arrival.times, now, arrival.stamp};
-  file.is_locked = uploaded.is_locked;
-  file.sample = uploaded.sample;
-  return file;
-}
-
-// False if it is there already.
-bool take_file(ChannelDraft& channel, const Arrival& arrival, const std::string& path, const File& file) {
-  return arrival.label.start ? named::take_file(channel, arrival, path, file)
-                             : derived::take_file(channel, arrival, path, file);
+  return {fact.sender.label, {fact.stamp.origin, fact.sender.address}, times, fact.stamp, fact.sender.via_proxy};
 }
 
 // Applies one fact to its channel, and settles the channel.
@@ -60,51 +40,19 @@ class FactTaker {
     if (note_.uploads_counted >= kMostUploads) {
       return {Kind::kOverLimit, fmt::format("a channel takes {} uploads in 10 minutes", kMostUploads)};
     }
-    if (!make_room_for_run(channel_, arrival_.label)) return too_many_runs();
-    const bool is_new =
-        take_file(channel_, arrival_, uploaded.path, file_of(uploaded, arrival_, channel_.now()));
-    note_.uploads_counted += is_new ? 1 : 0;
+    note_.uploads_counted += binder::take_file(channel_, arrival_, uploaded) ? 1 : 0;
     return settled();
   }
 
   Verdict operator()(const MediaPlaylist& playlist) {
-    if (playlist.segments.empty()) {
-      if (playlist.ended) note_end_marker(channel_, arrival_, playlist.path);
-      return settled();
-    }
-    if (!make_room_for_track(channel_, arrival_.label, playlist.path)) {
-      return {Kind::kOverLimit, fmt::format("a channel has at most {} media playlists, with those that have "
-                                            "left its live event: `tidewave end` frees those",
-                                            timeline::kMaxTracks)};
-    }
-    if (!make_room_for_run(channel_, arrival_.label)) return too_many_runs();
-    note_.operator_ends = playlist.operator_ends;
-    take_policy(playlist.policy);
-    if (arrival_.label.start && named::may_be_beginning_again(channel_, arrival_, playlist))
-      return {Kind::kUndecided, "it is not yet clear whether this run has begun again"};
-    // One label may begin many runs. The refusal undoes this one.
-    if (channel_.runs.size() >= kMostRuns) forget_stale(channel_);
-    const std::size_t most = std::max(channel_.runs.size(), kMostRuns);
-    const RunId newest = note_.last_run;
-    Run& run = (arrival_.label.start ? named::run_of : derived::run_of)(channel_, arrival_, playlist);
-    if (channel_.runs.size() > most) return too_many_runs();
-    if (run.is_named() && channel_.upload_time() < arrival_.times.done + kPatience &&
-        is_clock_unknown(run, arrival_.route, playlist)) {
-      run.feeds.erase(playlist.path);
-      return {Kind::kUndecided, "this copy's dates cannot yet be compared with the others'"};
-    }
-    const RunId id = run.id;
-    run.policy = playlist.policy;
-    const auto redated = run.is_named() ? on_clock_of(run, arrival_, playlist) : playlist;
-    describe(channel_, run, redated, arrival_);
-    if (id > newest) run.barred |= goes_on_from_a_barred_run(channel_, run, playlist);
-    if (!run.label.source.empty()) note_pool(channel_, run, arrival_.route, playlist);
+    take_retention(playlist.policy.retention);
+    Verdict verdict = binder::take_playlist(channel_, arrival_, playlist);
     settled();
-    return {.kind = Kind::kPlaced, .run = id, .clock = channel_.now()};
+    return verdict;
   }
 
   Verdict operator()(const MasterPlaylist& playlist) {
-    note_master(channel_, playlist, stamp_, arrival_);
+    binder::take_master(channel_, arrival_, playlist);
     return settled();
   }
 
@@ -114,14 +62,17 @@ class FactTaker {
       settled();
       return {Kind::kNoSuchEvent, "the channel has no live event"};
     }
-    if (order == Order::kEnd) end_event(channel_, "by an operator");
-    if (order == Order::kTakeDown) {
-      channel_.emit(timeline::TakeDown{});
-      clear_event(channel_);
-      note_.cleared = note_.keeps_from = channel_.upload_time() + 1us;
+    if (order == Order::kEnd) {
+      channel_.allow_work(kMostEnding);
+      channel_.walker().end_event();
+      note_.operator_ended = channel_.upload_time();
+    } else if (order == Order::kAllow) {
+      channel_.walker().allow();
+      note_.operator_ended = kLongAgo;
     } else {
-      note_.operator_ended = order == Order::kEnd ? channel_.upload_time() : kLongAgo;
-      order == Order::kEnd ? bar_runs(channel_) : lift_bars(channel_);
+      channel_.walker().take_down();
+      binder::drop_waiting(channel_);
+      note_.cleared = channel_.upload_time() + 1us;
     }
     note_.taken_down = order == Order::kTakeDown;
     return settled();
@@ -129,17 +80,9 @@ class FactTaker {
 
   Verdict operator()(const Switch& order) {
     if (!is_new_order()) return {};
-    std::set<std::string> alive;
-    for (const auto& [id, run] : channel_.runs) {
-      if (alive_until(channel_, run) < channel_.now()) continue;
-      if (display_name(run.source) == order.source) note_.wanted = run.source;
-      alive.insert(display_name(run.source));
-    }
+    const Result<> switched = channel_.walker().switch_to(order.source);
     settled();
-    if (alive.contains(order.source)) return {};
-    return {Kind::kNoSuchEvent,
-            fmt::format("source \"{}\" is not sending to this channel. Those that are: {}", order.source,
-                        alive.empty() ? "none" : fmt::format("{}", fmt::join(alive, ", ")))};
+    return switched ? Verdict{} : Verdict{Kind::kNoSuchEvent, switched.error().message};
   }
 
   Verdict operator()(const timeline::SetCeiling& /*ceiling*/) {
@@ -158,14 +101,11 @@ class FactTaker {
   }
 
   // A longer retention changes no playlist, so it need not wait for the next event.
-  void take_policy(const timeline::Policy& policy) {
+  void take_retention(Duration retention) {
     const timeline::Event* event = channel_.event();
-    if (event == nullptr) {
-      note_.policy = policy;
-    } else if (policy.retention > event->policy.retention) {
-      Duration& raised = note_.retentions[event->id];
-      raised = std::max(raised, policy.retention);
-    }
+    note_.retention = event == nullptr ? retention : std::max(note_.retention, retention);
+    if (event != nullptr && note_.retention > event->policy.retention)
+      note_.retentions[event->id] = note_.retention;
   }
 
   bool is_new_order() {
@@ -173,10 +113,6 @@ class FactTaker {
     if (!stamp_.follows(last)) return false;
     last = stamp_;
     return true;
-  }
-
-  static Verdict too_many_runs() {
-    return {Kind::kOverLimit, fmt::format("a channel has at most {} runs at a time", kMostRuns)};
   }
 
   ChannelDraft& channel_;
@@ -214,28 +150,8 @@ Verdict take_upload(Draft& draft, const Fact& fact) {
   });
 }
 
-// A refused upload may have replaced a content that playlists go on to name. It is noted without its bytes,
-// so that they do not get the old ones.
-void note_refused(ChannelDraft& channel, const Arrival& arrival, const Uploaded& uploaded) {
-  const NameNote* name = channel.name(arrival.label, uploaded.path);
-  const File* in_force = file_in_force(channel, arrival.label, uploaded.path);
-  const File* last = name == nullptr || name->files.empty() ? in_force : &name->files.back();
-  File file = file_of(uploaded, arrival, channel.now());
-  file.released = true;
-  if (last == nullptr || (last->checksum() == file.checksum() && last->route == file.route) ||
-      !make_room_for_run(channel, arrival.label))
-    return;
-  if (in_force != nullptr) channel.edit_name(arrival.label, uploaded.path).shared = true;
-  take_file(channel, arrival, uploaded.path, file);
-}
-
-// Under any other label a master may be a stray's, and must not replace that of a run which goes on.
-bool is_numbered_restart(const ChannelDraft& channel, const Label& label, OriginIndex origin) {
-  const auto was_heard = [&](const auto& each) { return each.second.label == label && each.second.heard; };
-  return label.start && channel.master(label.source, origin) != nullptr &&
-         std::ranges::none_of(channel.runs, was_heard);
-}
-
+// A refused file may have replaced a content that playlists go on to name. And a run whose master is refused
+// would be given another run's, once the channel takes uploads again.
 Verdict refuse(Draft& draft, const Fact& fact, const Verdict& refusal) {
   const auto* uploaded = std::get_if<Uploaded>(&fact.what);
   const auto* master = gave_place_away(*draft.note_of(fact.channel), draft.clock)
@@ -244,12 +160,8 @@ Verdict refuse(Draft& draft, const Fact& fact, const Verdict& refusal) {
   if (uploaded == nullptr && master == nullptr) return refusal;
   const Verdict noted = take_turn(draft, fact.channel, SIZE_MAX, [&](ChannelDraft& channel) {
     const Arrival arrival = arrival_of(channel, fact);
-    if (uploaded != nullptr) {
-      note_refused(channel, arrival, *uploaded);
-    } else if (is_numbered_restart(channel, arrival.label, fact.stamp.origin)) {
-      // Its run would otherwise be given another run's, once the channel takes uploads again.
-      note_master(channel, *master, fact.stamp, arrival);
-    }
+    uploaded != nullptr ? binder::note_refused(channel, arrival, *uploaded)
+                        : binder::note_refused(channel, arrival, *master);
     return Verdict{};
   });
   return noted.kind == Kind::kUndecided ? noted : refusal;
@@ -307,7 +219,6 @@ void meet_deadline(Draft& draft, const std::string& name) {
 Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock clock, WallTime wall_time,
                 const ClockNote& clocks) {
   Draft draft{ledger.notes(), clock, ledger.state(), clocks};
-  draft.edits = ledger.upgraded_notes();
   Decision decision;
   for (const Fact& fact : facts) {
     const auto take = [&] { return take_fact(draft, fact); };

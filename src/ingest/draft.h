@@ -1,6 +1,7 @@
 // The record that decide() is making, and the working copy of one channel within it.
 #pragma once
 
+#include <boost/pfr/core.hpp>
 #include <functional>
 #include <string>
 #include <vector>
@@ -8,8 +9,19 @@
 #include "ingest/budget.h"
 #include "ingest/decide.h"
 #include "ingest/notes.h"
+#include "ingest/walker/walker.h"
 
 namespace tidewave::ingest {
+
+template <class Wanted, class AnyTables>
+auto& table_of(AnyTables& tables) {
+  using Reference = std::conditional_t<std::is_const_v<AnyTables>, const Wanted&, Wanted&>;
+  return std::get<Reference>(boost::pfr::structure_tie(tables));
+}
+
+// Notes in the order of their keys, which lack the channel's name.
+template <class Note>
+using NoteList = std::vector<std::pair<std::string_view, const Note*>>;
 
 struct Draft {
   const Notes& committed;
@@ -24,57 +36,76 @@ struct Draft {
   // Keeps the change only if the timeline takes it.
   Result<> add(timeline::Change change);
   void absorb(Draft later);
-  const ChannelNote* note_of(std::string_view channel) const;
-  // Of the notes that a ChannelDraft would copy, and the channel's masters.
+  template <class Note>
+  const Note* find(std::string_view key) const {
+    if (const auto* edit = find_note(table_of<Edits<Note>>(edits), key)) return *edit ? &**edit : nullptr;
+    return find_note(table_of<Table<Note>>(committed.tables()), key);
+  }
+  const ChannelNote* note_of(std::string_view channel) const { return find<ChannelNote>(channel); }
+  // Of all but the channel's names.
   std::size_t weight_of_notes(const std::string& channel) const;
 };
 
-// Changes reach the draft only by commit(), so a fact has all of its effect or none. Only the notes that
-// differ go into the record.
-class ChannelDraft {
+// Changes reach the draft only by commit(), so a fact has all of its effect or none. A note is copied when it
+// is first edited, and goes into the record only if it then differs.
+class ChannelDraft : public walker::Output {
  public:
   ChannelDraft(Draft& parent, std::string name);
 
-  StreamClock now() const { return own_.clock; }
+  const std::string& channel_name() const { return name_; }
+  StreamClock now() const override { return own_.clock; }
   UploadTime upload_time() const { return now() + own_.clocks.lost; }
   StreamClock on_stream_clock(UploadTime time) const { return own_.clocks.on_stream_clock(time); }
-  // Whether that time has come. If not, the channel is looked at again when it does.
-  bool reached(StreamClock time);
-  // Whether the ledger knew the channel before.
-  bool known() const { return known_; }
+  bool reached(StreamClock time) override;
 
   // The live event, or null. Valid until the next emit().
   const timeline::Event* event() const;
-  // The channel's newest event, live or not.
-  const timeline::Event* last_event() const;
+  const timeline::Event* last_event() const override;
   bool has_event(timeline::EventId id) const { return own_.state.event(name_, id) != nullptr; }
-
   void for_each_published(const Ledger::ObjectVisitor& visit) const {
     own_.state.for_each_object(name_, visit);
   }
+  void emit(decltype(timeline::Change::what) change) override;
+  void notify(Notice::Kind kind, std::string detail) override;
 
-  Run* air() { return find_note(runs, note.air); }
-  const Run* air() const { return find_note(runs, note.air); }
+  // Keys lack the channel's name. What find() and all() give does not show later edits.
+  template <class Note>
+  const Note* find(std::string_view key) const {
+    const std::string whole = prefix_ + std::string(key);
+    const auto* edit = find_note(table_of<Edits<Note>>(own_.edits), whole);
+    return edit == nullptr ? parent_.find<Note>(whole) : *edit ? &**edit : nullptr;
+  }
+  template <class Note>
+  NoteList<Note> all(std::string_view key_prefix = {}) const;
+  // Makes the note if there is none.
+  template <class Note>
+  Note& edit(std::string_view key) {
+    const auto [at, is_new] = table_of<Edits<Note>>(own_.edits).try_emplace(prefix_ + std::string(key));
+    std::optional<Note>& edited = at->second;
+    if (edited) return *edited;
+    const Note* before = is_new ? parent_.find<Note>(at->first) : nullptr;
+    return edited.emplace(before == nullptr ? Note{} : *before);
+  }
+  template <class Note>
+  void erase(std::string_view key) {
+    table_of<Edits<Note>>(own_.edits)[prefix_ + std::string(key)].reset();
+  }
 
-  // Valid until the next edit of the same name.
-  const NameNote* name(const Label& label, std::string_view path) const;
-  NameNote& edit_name(const Label& label, std::string_view path);
-  // The same by a key that for_each_name() has given. That visits the names as they were before this draft.
-  NameNote& edit_name(const std::string& key);
-  void for_each_name(const std::function<void(std::string_view key, const NameNote&)>& visit);
-  // The master of the source's latest run.
-  const MasterNote* master(std::string_view source, OriginIndex origin) const;
-  void set_master(OriginIndex origin, MasterNote master);
-  // That of an earlier run, which is kept while the run is on air or sends.
-  const MasterNote* earlier_master(const Label& label, OriginIndex origin) const;
-  void set_earlier_master(OriginIndex origin, MasterNote master);
+  const Run* run(RunId id) const { return find<Run>(run_key(id)); }
+  const Feed* feed(RunId id, std::string_view path) const { return find<Feed>(feed_key(id, path)); }
+  // An empty note if there is none.
+  const NameNote& name(const Label& label, std::string_view path) const;
+  // Also renews it.
+  NameNote& edit_name(std::string_view key);
 
-  void emit(decltype(timeline::Change::what) change);
-  void notify(Notice::Kind kind, std::string detail);
+  // The walker's notes are copied when either of these is first called.
+  walker::Walker walker() { return {walker_state(), *this}; }
+  walker::State& walker_state();
+  bool has_walker() const { return walker_.has_value(); }
 
-  // Counts one step of a loop over the tracks and families. False once this draft has done `most`.
-  bool may_step(Work most);
-  void count_work(Work work) { work_ += work; }
+  bool may_step(std::size_t tracks) override;
+  void allow_work(Work most) { most_work_ = most; }
+  void count_work(Work work) const { work_ += work; }
   Work work() const { return work_; }
 
   // Forgets all but the channel's own note, and its names.
@@ -91,34 +122,22 @@ class ChannelDraft {
   Result<> commit();
 
   ChannelNote note;
-  std::map<RunId, Run> runs;
-  Table<Track> tracks;  // By path.
-  std::map<FamilyId, Family> families;
-  std::vector<Route> routes;
-  Table<std::vector<Fence>> fences;  // By label.
 
  private:
   template <class Note>
-  const Note* find(std::string_view key) const;
-  // As they were before this draft.
-  template <class Note, class Visit>
-  void for_each_stored(const Visit& visit) const;
-  template <class Note>
   void save(Table<Note> notes);
-  void load();
-  void save_notes();
-  template <class Note>
-  std::ptrdiff_t growth_of(const Edits<Note>& edits) const;
+  void save_walker(walker::State state);
 
   Draft& parent_;
   Draft own_;
   std::string name_;
   std::string prefix_;
+  std::optional<walker::State> walker_;
   Result<> emitted_;
-  bool known_ = false;
   bool forgotten_ = false;
   std::optional<Effect> staged_;
-  Work work_ = 0;
+  mutable Work work_ = 0;
+  Work most_work_ = kMostSettling;
 };
 
 }  // namespace tidewave::ingest

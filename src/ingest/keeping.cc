@@ -10,10 +10,9 @@ namespace {
 
 // No origin deletes a file so soon after its fact.
 constexpr Duration kFresh = 25s;
-// Shorter than a fence lasts, so that each is seen.
 constexpr Duration kRenewal = kFileMemory / 2;
 
-bool is_in_timeline(ChannelDraft& channel, const Digest& digest) {
+bool is_in_timeline(const ChannelDraft& channel, const Digest& digest) {
   bool found = false;
   std::size_t objects = 0;
   channel.for_each_published([&](const timeline::Object& object) {
@@ -25,29 +24,20 @@ bool is_in_timeline(ChannelDraft& channel, const Digest& digest) {
 }
 
 // Marks the segments since the playlist's last discontinuity, if they are few enough to be an ad.
-void note_long_break(ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist,
+void note_long_break(ChannelDraft& channel, const Run& run, const Feed& feed, std::string_view path,
                      Sequence sequence) {
   constexpr Duration kLongest = 5min;
   constexpr Sequence kMost = kMostLasting / 4;
-  const timeline::Event* event = channel.event();
-  const Duration raised = event == nullptr ? 0s : raised_retention(&channel.note, event->id);
-  if (std::max(channel.note.policy.retention, raised) < kFileMemory) return;
-  const Sequence oldest = sequence - std::min<Sequence>(kMost, kLongest / longest_segment(playlist));
-  const std::uint32_t track = short_checksum(playlist.path);
-  std::map<Sequence, std::string> keys;
-  std::optional<Sequence> began;
-  if (!run.tagged && run.first_sequence >= oldest) began = run.first_sequence;
-  channel.for_each_name([&](std::string_view key, const NameNote& name) {
-    for (const Use& use : name.uses) {
-      if (use.track != track || (use.run != run.id && use.run != run.continues) || use.sequence < oldest ||
-          use.sequence >= sequence)
-        continue;
-      if (name.at_break) began = std::max(began, std::optional(use.sequence));
-      if (!name.at_break && !name.is_in_ring) keys[use.sequence] = key;
-    }
-  });
-  for (auto at = began ? keys.lower_bound(*began) : keys.end(); at != keys.end(); ++at)
-    channel.edit_name(at->second).is_between_breaks = true;
+  const Sequence began = feed.tag.value_or(feed.first);
+  if (channel.note.retention < kFileMemory || sequence - began > std::min<Sequence>(kMost, kLongest / feed.usual))
+    return;
+  const auto is_within = [&, track = short_checksum(path)](const Use& use) {
+    return use.run == run.id && use.track == track && began <= use.sequence && use.sequence < sequence;
+  };
+  for (const auto& [key, name] : channel.all<NameNote>(name_key(run.label, ""))) {
+    if (!name->at_break && std::ranges::any_of(name->uses, is_within))
+      channel.edit_name(key).is_between_breaks = true;
+  }
 }
 
 // Chooses among one channel's names that are no longer in use.
@@ -55,18 +45,30 @@ class Renewal {
  public:
   Renewal(Draft& draft, const std::string& channel)
       : draft_(draft), tables_(draft.committed.tables()), channel_(channel), note_(draft.note_of(channel)) {
-    for (const auto& [key, run] : of_channel(tables_.runs, channel)) labels_.insert(text_of(run.label));
+    for (const auto& [key, run] : of_channel(tables_.runs, channel)) {
+      UploadTime& restarted = restarts_.try_emplace(text_of(run.label), kLongAgo).first->second;
+      if (run.is_admitted() && run.is_start && run.previous != 0) restarted = run.born;
+    }
+    for (const auto& [key, feed] : of_channel(tables_.feeds, channel)) {
+      const Run* run = find_note(tables_.runs, key.substr(0, key.find('/', channel.size() + 1)));
+      if (run == nullptr) continue;
+      for (const std::string& path : feed.shared) in_force_.insert(channel + '/' + name_key(run->label, path));
+    }
   }
 
   void renew(const std::vector<std::string_view>& due) {
     std::vector<Candidate> all;
     for (const std::string_view key : due) {
       const NameNote& name = tables_.names.find(key)->second;
-      if (may_be_named(key, name)) all.push_back({key, &name});
+      if (in_force_.contains(key)) {
+        draft_.edits.names[std::string(key)].emplace(name).due = draft_.clock + kFileMemory;
+      } else if (may_be_named(key, name)) {
+        all.push_back({key, &name});
+      }
     }
     if (all.empty()) return;
     for (const auto& [key, name] : of_channel(tables_.names, channel_)) {
-      if (name.idle_since && name.due > draft_.clock && !draft_.edits.names.contains(key))
+      if (name.idle_since && name.due > draft_.clock && !draft_.edits.names.contains(key) && !in_force_.contains(key))
         all.push_back({key, &name});
     }
     std::ranges::stable_sort(all, std::greater(), &Candidate::worth);
@@ -103,7 +105,7 @@ class Renewal {
     }
   };
 
-  bool may_be_named(std::string_view key, const NameNote& name) {
+  bool may_be_named(std::string_view key, const NameNote& name) const {
     // A replacement that was refused has no bytes, but keeps the content in force from being listed again.
     if (note_ == nullptr || name.files.empty() ||
         (!name.shared && std::ranges::all_of(name.files, &File::released)))
@@ -112,28 +114,11 @@ class Renewal {
     if (!name.shared && (note_->taken_down || !may_return)) return false;
     key.remove_prefix(channel_.size() + 1);
     const std::string_view label = key.substr(0, key.find('/'));
-    const File& file = name.files.back();
-    if (file.run != 0) return labels_.contains(label);
-    // An unnamed run's files are not the next process's, and the proof of a restart is soon forgotten.
-    const auto [restart, is_new] = restarts_.try_emplace({label, file.route});
-    if (is_new) restart->second = last_restart(label.substr(label.empty() ? 0 : 1), file.route);
-    return restart->second <= file.times.sent + kMostLag;
-  }
-
-  UploadTime last_restart(std::string_view label, RouteId route_id) const {
-    const auto source_of = [&](RouteId id) {
-      const Route* route = find_note(tables_.routes, fmt::format("{}/{}/{}", channel_, label, id));
-      return route == nullptr ? label : std::string_view(route->source);
-    };
-    const auto* fences = find_note(tables_.fences, fmt::format("{}/{}", channel_, label));
-    UploadTime last = kLongAgo;
-    if (fences == nullptr) return last;
-    for (const Fence& fence : *fences) {
-      const NameNote* name = find_note(tables_.names, name_key(channel_, {std::string(label)}, fence.path));
-      if ((name == nullptr || !name->shared) && source_of(fence.later.route) == source_of(route_id))
-        last = std::max(last, fence.later.sent);
-    }
-    return last;
+    const UploadTime* restarted = find_note(restarts_, label);
+    // A key or a slate may be uploaded long before its encoder starts.
+    if (restarted == nullptr) return name.uses.empty();
+    // Other files of one process are not the next one's.
+    return name.reusable || name.at_break || *restarted <= name.files.back().times.sent + kMostLag;
   }
 
   void extend(const Candidate& each) {
@@ -146,8 +131,8 @@ class Renewal {
   const Tables<Table>& tables_;
   const std::string& channel_;
   const ChannelNote* const note_;
-  std::set<std::string, std::less<>> labels_;
-  std::map<std::pair<std::string_view, RouteId>, UploadTime> restarts_;
+  Table<UploadTime> restarts_;  // The last under each label that has a run.
+  std::set<std::string, std::less<>> in_force_;
 };
 
 }  // namespace
@@ -155,13 +140,13 @@ class Renewal {
 bool is_kept(const ChannelNote* channel, const NameNote& name, const File& file, StreamClock now) {
   if (file.released) return false;
   if (name.shared || name.reusable || name.at_break || now < file.came + kFresh) return true;
-  std::optional<UploadTime> given;
+  std::optional<UploadTime> bound;
   for (const Use& use : name.uses) {
-    if (use.checksum == file.checksum()) given = std::max(given.value_or(kLongAgo), use.given);
+    if (use.checksum == file.checksum()) bound = std::max(bound.value_or(kLongAgo), use.bound);
   }
-  if (!given) return channel == nullptr || file.times.done >= channel->cleared;
+  if (!bound) return channel == nullptr || file.times.done >= channel->cleared;
   return (now < file.kept_until || name.is_between_breaks) && channel != nullptr &&
-         *given >= channel->keeps_from;
+         *bound >= channel->cleared;
 }
 
 Duration raised_retention(const ChannelNote* channel, timeline::EventId event) {
@@ -173,67 +158,35 @@ void release_files(const ChannelNote& channel, NameNote& name, StreamClock now) 
   for (File& file : name.files) file.released = !is_kept(&channel, name, file, now);
 }
 
-bool has_bytes_of(ChannelDraft& channel, const Label& label, std::string_view path, const File& file) {
-  const NameNote* name = channel.name(label, path);
+bool has_bytes_of(const ChannelDraft& channel, const NameNote& name, const File& file) {
   const auto has_its_bytes = [&](const File& each) {
-    return each.object.digest == file.object.digest && is_kept(&channel.note, *name, each, channel.now());
+    return each.object.digest == file.object.digest && is_kept(&channel.note, name, each, channel.now());
   };
-  if (name != nullptr && std::ranges::any_of(name->files, has_its_bytes)) return true;
-  for (const auto& [id, run] : channel.runs) {
-    for (const auto& [playlist, feed] : run.feeds) {
-      const File* in_force = find_note(feed.shared, path);
-      if (in_force != nullptr && in_force->object.digest == file.object.digest) return true;
-    }
-  }
-  return is_in_timeline(channel, file.object.digest);
+  return std::ranges::any_of(name.files, has_its_bytes) || is_in_timeline(channel, file.object.digest);
 }
 
-const File* file_in_force(const ChannelDraft& channel, const Label& label, std::string_view path) {
-  const File* newest = nullptr;
-  for (const auto& [id, run] : channel.runs) {
-    for (const auto& [playlist, feed] : run.feeds) {
-      const File* file = run.label == label ? find_note(feed.shared, path) : nullptr;
-      newest = file == nullptr ? newest : file;
-    }
-  }
-  return newest;
-}
-
-void keep_for_retention(const ChannelDraft& channel, NameNote& name, const File& file) {
-  const timeline::Event* event = channel.event();
-  const Duration raised = event == nullptr ? 0s : raised_retention(&channel.note, event->id);
+void keep_for_retention(const ChannelDraft& channel, NameNote& name, const Digest& digest) {
   for (File& each : name.files) {
-    if (each.object.digest != file.object.digest) continue;
+    if (each.object.digest != digest) continue;
     each.released = false;
-    each.kept_until = channel.now() + std::max({channel.note.policy.retention, raised, kFresh});
+    each.kept_until = channel.now() + std::max(channel.note.retention, kFresh);
   }
 }
 
-void put_in_force(ChannelDraft& channel, const Place& place, const Table<File>& in_force) {
-  for (const auto& [path, file] : place.feed.shared) {
-    const NameNote* known = channel.name(place.run.label, path);
-    if (in_force.contains(path) ||
-        (known != nullptr && !known->files.empty() && !place.cell.segment.discontinuity))
-      continue;
-    NameNote& name = channel.edit_name(place.run.label, path);
-    if (name.files.empty()) name.files.emplace_back(file).released = false;
-    name.shared = true;
-    name.at_break |= place.cell.segment.discontinuity;
-  }
-  place.feed.shared = in_force;
-}
-
-void note_break(ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist, Sequence sequence) {
+void note_break(ChannelDraft& channel, const Run& run, const Feed& feed, const MediaPlaylist& playlist,
+                Sequence sequence) {
+  // The packager may go back to these.
+  for (const std::string& path : feed.shared) channel.edit_name(name_key(run.label, path)).at_break = true;
   // The most that a playlist shows of what is already published.
   constexpr Sequence kLongestAd = 12;
   Sequence from = std::max(sequence - 1, playlist.first);
   while (from > playlist.first && from > sequence - kLongestAd && !playlist.at(from).discontinuity) --from;
-  if (from == sequence || (!playlist.at(from).discontinuity && from != run.first_sequence)) {
-    note_long_break(channel, run, playlist, sequence);
+  if (from == sequence || (!playlist.at(from).discontinuity && from != feed.first)) {
+    note_long_break(channel, run, feed, playlist.path, sequence);
     from = sequence;
   }
   for (; from <= sequence; ++from) {
-    if (!playlist.at(from).gap) channel.edit_name(run.label, playlist.at(from).path).at_break = true;
+    if (!playlist.at(from).gap) channel.edit_name(name_key(run.label, playlist.at(from).path)).at_break = true;
   }
 }
 

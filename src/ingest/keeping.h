@@ -1,12 +1,12 @@
 // Which uploads the origins keep beside the timeline. There is one rule: what a playlist may still name is
 // kept, and what is not kept cannot be named.
 //
-// A file that was given to a segment is kept for the channel's retention, and any other while its name is
+// A file that is bound to a segment is kept for the channel's retention, and any other while its name is
 // known. Names are forgotten kFileMemory after their last use. Those of init segments, keys, slates and files
 // that no playlist has listed yet last while their run is remembered, within a quota.
 #pragma once
 
-#include "ingest/feeds.h"
+#include "ingest/draft.h"
 
 namespace tidewave::ingest {
 
@@ -20,21 +20,15 @@ Duration raised_retention(const ChannelNote* channel, timeline::EventId event);
 void release_files(const ChannelNote& channel, NameNote& name, StreamClock now);
 
 // Whether the origins are sure to have the bytes of a file of that name.
-bool has_bytes_of(ChannelDraft& channel, const Label& label, std::string_view path, const File& file);
+bool has_bytes_of(const ChannelDraft& channel, const NameNote& name, const File& file);
 
-// The init segment or key of that name that a run of the label has last given to a segment, or null.
-const File* file_in_force(const ChannelDraft& channel, const Label& label, std::string_view path);
-
-// For a file that is being given to a segment.
-void keep_for_retention(const ChannelDraft& channel, NameNote& name, const File& file);
-
-// Replaces the feed's init segments and keys. The packager may go back to the old ones, so their names keep
-// them.
-void put_in_force(ChannelDraft& channel, const Place& place, const Table<File>& in_force);
+// For a file that is being bound to a segment.
+void keep_for_retention(const ChannelDraft& channel, NameNote& name, const Digest& digest);
 
 // Keeps what may be a slate or an ad: the playlist's segment that follows a discontinuity, and those between
-// that and the one before.
-void note_break(ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist, Sequence sequence);
+// that and the feed's last one.
+void note_break(ChannelDraft& channel, const Run& run, const Feed& feed, const MediaPlaylist& playlist,
+                Sequence sequence);
 
 // Renews the names that would be forgotten with this record and are to last.
 void renew_names(Draft& draft);

@@ -13,7 +13,6 @@
 #include "base/result.h"
 #include "ingest/clocks.h"
 #include "ingest/notes.h"
-#include "ingest/upgrade.h"
 #include "timeline/state.h"
 
 namespace tidewave::ingest {
@@ -38,8 +37,6 @@ class Ledger {
   const Notes& notes() const { return notes_; }
   const ClockNote& clocks() const { return clocks_; }
   UploadTime upload_time() const { return state_.clock() + clocks_.lost; }
-  // While the notes are an earlier release's: the edits that replace them. Else none.
-  NoteEdits upgraded_notes() const;
 
   // Changes nothing if it fails.
   Result<> apply(const Record& record);
@@ -50,10 +47,9 @@ class Ledger {
   // Calls `visit`, perhaps more than once, for every object that is published or still may be. An object is
   // stored before its fact is committed, so keep a new one for a minute even if it is not visited.
   void for_each_object(const ObjectVisitor& visit) const;
-  // The same for one of channel_names(). It misses objects while has_old_notes().
+  // The same for one of channel_names().
   void for_each_object(const std::string& channel, const ObjectVisitor& visit) const;
   std::set<std::string> channel_names() const;
-  bool has_old_notes() const { return !old_notes_.empty(); }
 
   std::string snapshot() const;
   static Result<Ledger> from_snapshot(std::string_view snapshot);
@@ -64,7 +60,6 @@ class Ledger {
   timeline::State state_;
   Notes notes_;
   ClockNote clocks_;
-  OldNotes old_notes_;
 };
 
 }  // namespace tidewave::ingest

@@ -7,6 +7,7 @@
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 
+#include "base/text.h"
 #include "ingest/paths.h"
 
 namespace tidewave::ingest {
@@ -32,24 +33,10 @@ void reschedule(Notes::Schedule& schedule, const Table<Note>& table, const Edits
 
 }  // namespace
 
-bool NameNote::was_published(std::uint64_t checksum) const {
-  return std::ranges::any_of(uses, [&](const Use& use) { return use.published && use.checksum == checksum; });
-}
-
-bool NameNote::was_given_to(RunId run, std::uint64_t checksum) const {
-  return std::ranges::any_of(uses,
-                             [&](const Use& use) { return use.run == run && use.checksum == checksum; });
-}
-
-Position Run::next_of(FamilyId family) const {
-  const Position* known = find_note(next, family);
-  return known == nullptr ? kNoPosition : *known;
-}
-
-Duration Run::segment() const {
-  Duration longest{};
-  for (const auto& [path, feed] : feeds) longest = std::max(longest, feed.segment);
-  return longest;
+const Use* NameNote::use_at(RunId run, std::uint32_t track, Sequence sequence) const {
+  const auto found = std::ranges::find_if(
+      uses, [&](const Use& use) { return use.run == run && use.track == track && use.sequence == sequence; });
+  return found == uses.end() ? nullptr : &*found;
 }
 
 bool is_empty(const NoteEdits& edits) {
@@ -87,8 +74,25 @@ NoteEdits Notes::all() const {
   return edits;
 }
 
-std::string name_key(std::string_view channel, const Label& label, std::string_view path) {
-  return fmt::format("{}/{}/{}/{}", channel, text_of(label), name_of(path), folder_of(path));
+const NameNote* Notes::name(std::string_view channel, const Label& label, std::string_view path) const {
+  return find_note(tables_.names, fmt::format("{}/{}", channel, name_key(label, path)));
+}
+
+std::string name_key(const Label& label, std::string_view path) {
+  return text_of(label).append("/").append(path);
+}
+
+std::string run_key(RunId run) {
+  return fmt::format("{:010}", run);
+}
+
+std::string feed_key(RunId run, std::string_view path) {
+  return run_key(run).append("/").append(path);
+}
+
+std::pair<RunId, std::string_view> split_feed_key(std::string_view key) {
+  const RunId run = parse_number<RunId>(take_until(key, '/')).value_or(0);
+  return {run, key};
 }
 
 std::uint32_t short_checksum(std::string_view text) {

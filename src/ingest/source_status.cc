@@ -1,35 +1,44 @@
 #include "ingest/source_status.h"
 
+#include "ingest/draft.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
-#include "ingest/sources.h"
 
 namespace tidewave::ingest {
 
 SourceStatus source_status(const Ledger& ledger, const std::string& name) {
-  using State = SourceStatus::State;
   Draft draft{ledger.notes(), ledger.state().clock(), ledger.state(), ledger.clocks()};
-  const ChannelDraft channel(draft, name);
-  SourceStatus status;
-  if (channel.event() == nullptr) return status;
-  for (const auto& [id, run] : channel.runs) {
-    // One segment that is a little late does not make a backup silent.
-    const bool is_alive = alive_until(channel, run) + kPatience >= channel.now();
-    const bool is_gone =
-        run.barred || run.label.source.empty() || run.active + kChannelMemory < channel.now();
-    if (!run.heard || (id != channel.note.air && !is_alive && is_gone)) continue;
-    State& state = status.sources[display_name(run.source)];
-    state = std::max(state, id == channel.note.air ? State::kOnAir
-                            : is_alive             ? State::kStandingBy
-                                                   : State::kSilent);
+  ChannelDraft channel(draft, name);
+  if (channel.event() == nullptr) return {};
+  SourceStatus status{walker::source_states(channel.walker_state(), channel.now())};
+  for (const auto& [key, run] : channel.all<Run>()) {
+    if (run->is_admitted() && run->reuses_names && !run->label.start && run->fed + kMostLag > channel.now())
+      status.better_url = named_url(name, run->label.source);
   }
-  const std::optional<std::string>& source = channel.note.reuses_names;
-  const auto is_unnamed = [&](const auto& each) {
-    const Run& run = each.second;
-    return !run.is_named() && run.label.source == source && run.active + kMostLag > channel.now();
-  };
-  if (std::ranges::any_of(channel.runs, is_unnamed)) status.better_url = named_url(name, source.value_or(""));
   return status;
+}
+
+std::vector<Problem> unclaimed_uploads(const Ledger& ledger) {
+  const StreamClock now = ledger.state().clock();
+  std::vector<Problem> problems;
+  for (const auto& [key, label] : ledger.notes().tables().labels) {
+    if (label.unclaimed == 0 || now < label.unclaimed_since + kMostLag || now > label.active + kFileMemory)
+      continue;
+    const std::string channel = key.substr(0, key.find('/'));
+    const std::string text = key.substr(channel.size() + 1);
+    const auto has_run = [&](const auto& each) {
+      return each.second.has_segments && text_of(each.second.label) == text;
+    };
+    // An encoder that dies may leave its last files.
+    if (label.active < label.unclaimed_since + kMostLag &&
+        std::ranges::any_of(of_channel(ledger.notes().tables().runs, channel), has_run))
+      continue;
+    problems.push_back({now < label.active + kMostLag ? Problem::Severity::kWarning : Problem::Severity::kNotice,
+                        fmt::format("{}{}: no playlist lists its last uploads ({}, from {} on), so viewers do not "
+                                    "get them: send HLS media playlists too (ffmpeg -f dash: -hls_playlist 1)",
+                                    channel, text, label.unclaimed, label.unclaimed_path)});
+  }
+  return problems;
 }
 
 }  // namespace tidewave::ingest

@@ -5,13 +5,14 @@
 #include <optional>
 #include <string>
 
+#include "base/node.h"
 #include "ingest/ledger.h"
+#include "ingest/walker/walker.h"
 
 namespace tidewave::ingest {
 
 struct SourceStatus {
-  // Status and metrics show these as 0, 1 and 2.
-  enum class State : std::uint8_t { kSilent, kStandingBy, kOnAir };
+  using State = walker::SourceState;
 
   std::map<std::string, State> sources;  // By the name that `tidewave switch` takes.
   // An ingest URL that names its runs, if the packager names none and has used file names again.
@@ -19,5 +20,8 @@ struct SourceStatus {
 };
 
 SourceStatus source_status(const Ledger& ledger, const std::string& channel);
+
+// One for each URL whose uploads no playlist has claimed for a while.
+std::vector<Problem> unclaimed_uploads(const Ledger& ledger);
 
 }  // namespace tidewave::ingest

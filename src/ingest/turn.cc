@@ -9,46 +9,13 @@ namespace {
 
 using Kind = Verdict::Kind;
 
-void drop_waiting(Feed& feed, StreamClock since) {
-  const auto make_new_again = [&](const std::vector<timeline::Marker>& markers) {
-    for (const timeline::Marker& marker : markers) {
-      if (marker.until) feed.date_ranges.erase(marker.checksum());
-    }
-  };
-  std::erase_if(feed.cells, [&](const auto& each) {
-    const Cell& cell = each.second;
-    if (cell.is_whole() || cell.listed > since) return false;
-    make_new_again(cell.segment.markers);
-    return true;
-  });
-  if (feed.fed <= since) make_new_again(std::exchange(feed.carried, {}));
-}
-
-// Forgets the segments that have been listed for `age` and have not come, and the markers that have waited as
-// long for a segment. A playlist that still lists those segments enters them again.
-void drop_waiting(ChannelDraft& channel, Duration age) {
-  for (auto& [id, run] : channel.runs) {
-    for (auto& [path, feed] : run.feeds) drop_waiting(feed, channel.now() - age);
-  }
-}
-
-// For notes that are heavier than any upload may make them. An earlier release had no limit.
-void shed(Draft& draft, const std::string& name, std::size_t weight) {
-  ChannelDraft channel(draft, name);
-  drop_waiting(channel, 0s);
-  if (weight + channel.stage().growth > kHeaviestNotesForFiles || !channel.commit())
-    start_afresh(draft, name);
-}
-
-void begin(ChannelDraft& channel, std::size_t weight) {
+void restart_counts(ChannelDraft& channel) {
   ChannelNote& note = channel.note;
   if (channel.now() >= note.counting_since + kFileMemory) {
     note.counting_since = channel.now();
     note.uploads_counted = 0;
     note.weight_counted = 0;
   }
-  if (note.keeps_from == kNever) note.keeps_from = channel.upload_time();
-  if (weight > kHeaviestNotes / 2) drop_waiting(channel, 2 * kMostLag);
 }
 
 std::optional<Verdict> excess(const ChannelDraft::Effect& effect, std::size_t weight, std::size_t heaviest) {
@@ -70,14 +37,15 @@ Verdict take_turn(Draft& draft, const std::string& name, std::optional<std::size
   std::size_t weight = draft.weight_of_notes(name);
   if (heaviest && !budget.has_room_for(work_of_bytes(weight))) return later();
   if (weight > kHeaviestNotesForFiles) {
-    shed(draft, name, weight);
+    // No upload can have made them so heavy, but an earlier release had no limit.
+    start_afresh(draft, name);
     budget.spend(name, work_of_bytes(std::exchange(weight, draft.weight_of_notes(name))));
   }
 
   ChannelDraft channel(draft, name);
   Verdict verdict;
   try {
-    begin(channel, weight);
+    restart_counts(channel);
     verdict = act(channel);
   } catch (const std::exception& error) {
     budget.spend(name, channel.work() + work_of_bytes(weight));

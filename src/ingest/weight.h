@@ -19,7 +19,7 @@ std::size_t weigh(const T& value) {
       for (const auto& element : value) weight += weigh(element);
       return weight;
     }
-  } else if constexpr (requires { value.has_value(); }) {
+  } else if constexpr (requires { *value; }) {
     return kField + (value ? weigh(*value) : 0);
   } else if constexpr (requires { value.valueless_by_exception(); }) {
     return kField + std::visit([](const auto& held) { return weigh(held); }, value);

@@ -104,11 +104,7 @@ void Upkeep::tick() {
 void Upkeep::begin_survey() {
   survey_ = {.begun = scheduler_.now(), .deletable_before = deletable_before_};
   survey_.in_use.resize(UINT8_MAX + 1);
-  if (ledger_.has_old_notes()) {
-    ledger_.for_each_object([this](const timeline::Object& object) { note_in_use(object); });
-  } else {
-    survey_.channels_left = ledger_.channel_names();
-  }
+  survey_.channels_left = ledger_.channel_names();
 }
 
 void Upkeep::note_in_use(const timeline::Object& object) {

@@ -1,0 +1,302 @@
+#include "ingest/binder/binder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "ingest/binder/entries.h"
+#include "ingest/binder/runs.h"
+#include "ingest/limits.h"
+#include "ingest/paths.h"
+
+namespace tidewave::ingest::binder {
+namespace {
+
+using Kind = Verdict::Kind;
+using Status = Run::Status;
+
+// Of one name. Three copies through a few restarts fit.
+constexpr std::size_t kMostFiles = 24;
+
+struct Match {
+  const Run* run = nullptr;
+  Fit fit;
+};
+
+// Whether the playlist is rather the later run's. With equal numbers, a restart has taken the earlier run's
+// place, and runs that are both alive take turns.
+bool is_better(const Match& later, const Match& earlier) {
+  if (earlier.fit.kind == Fit::Kind::kCopy && !later.run->is_admitted() &&
+      !(earlier.fit.is_young && later.run->status == Status::kRestart))
+    return false;
+  if (later.fit.distance != earlier.fit.distance) return later.fit.distance < earlier.fit.distance;
+  if (later.run->status == Status::kUnproved) return later.run->differs && !later.run->is_stray;
+  return later.run->status == Status::kRestart || later.fit.drift + kDoubt / 2 < earlier.fit.drift;
+}
+
+// The run that the playlist belongs to, of those that were its sender's when it was sent.
+Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs, const Run& current,
+               const Arrival& arrival, const MediaPlaylist& playlist) {
+  const UploadTime sent = arrival.times.sent;
+  Match best;
+  for (const Run* run : runs) {
+    if (sent < run->born || (run->id < current.id && !(run->is_admitted() && sent < run->replaced))) continue;
+    const Match match{run, fit_of(channel, *run, arrival, playlist)};
+    const bool outlives_it =
+        run->status == Status::kRival && match.fit.kind == Fit::Kind::kJoins && match.fit.is_young;
+    if (!match.fit.is_claim() && !outlives_it && (best.run == nullptr || is_better(match, best))) best = match;
+  }
+  // A proxy may have held it up across a restart.
+  const Run* previous = channel.run(current.previous);
+  if (best.run != nullptr || previous == nullptr || sent > previous->made + kMostLag ||
+      (current.reuses_names && !arrival.via_proxy))
+    return best;
+  const Fit fit = fit_of(channel, *previous, arrival, playlist);
+  return fit.kind < Fit::Kind::kJoins ? Match{previous, fit} : Match{};
+}
+
+// One encoder's copies may come from several addresses, as by IPv4 and IPv6.
+void adopt_address(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
+  const ListedSegment& newest = playlist.segments.back();
+  const NameNote& name = channel.name(arrival.label, newest.path);
+  for (const Use& use : name.uses) {
+    const Run* run = channel.run(use.run);
+    const auto is_copy = [&](const File& file) {
+      return file.route == arrival.route && file.checksum() == use.checksum;
+    };
+    if (run == nullptr || !run->is_admitted() || run->addresses.size() >= kMostRoutes ||
+        arrival.times.sent > run->made + run->target || use.sequence != playlist.next() - 1 ||
+        std::ranges::none_of(name.files, is_copy))
+      continue;
+    channel.edit<Run>(run_key(use.run)).addresses.insert(arrival.route.address);
+    return;
+  }
+}
+
+bool has_room_for_run(ChannelDraft& channel) {
+  return channel.all<Run>().size() < kMostRuns;
+}
+
+bool has_room_for_feed(ChannelDraft& channel, const Run& run, std::string_view path) {
+  if (channel.feed(run.id, path) != nullptr) return true;
+  return channel.all<Feed>(feed_key(run.id, "")).size() < timeline::kMaxTracks &&
+         (!run.is_admitted() || walker::has_room_for(channel.walker_state(), run.id, path));
+}
+
+// Keeps what a rival uploads from the current run's entries.
+void note_route(ChannelDraft& channel, RunId current, const Run& run, Route route, std::string_view path) {
+  const Feed* feed = channel.feed(current, path);
+  const bool is_rival = !run.is_admitted() && run.differs;
+  if (feed == nullptr || is_rival == (std::ranges::count(feed->rival_routes, route) > 0)) return;
+  std::vector<Route>& routes = channel.edit<Feed>(feed_key(current, path)).rival_routes;
+  if (std::erase(routes, route) == 0 && routes.size() < kMostRoutes) routes.push_back(route);
+}
+
+tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<const Run*>& runs,
+                                    const Arrival& arrival, const MediaPlaylist& playlist) {
+  const auto refuse = [](Kind kind, std::string why) { return tl::unexpected(Verdict{kind, std::move(why)}); };
+  const Run* current = current_of(runs);
+  const Match match = current == nullptr ? Match{} : match_of(channel, runs, *current, arrival, playlist);
+  if (match.run != nullptr) {
+    // Another rendition may be about to show a restart.
+    if (match.fit.kind == Fit::Kind::kJoins && match.fit.is_young && !match.run->is_numbered() &&
+        channel.upload_time() < arrival.times.done + kDoubt)
+      return refuse(Kind::kUndecided, "it is not yet clear whether the encoder has restarted");
+    Run& run = channel.edit<Run>(run_key(match.run->id));
+    const Run* previous = run.status == Status::kUnproved ? channel.run(run.previous) : nullptr;
+    if (previous != nullptr) note_claim(channel, run, fit_of(channel, *previous, arrival, playlist), playlist);
+    return &run;
+  }
+  if (!has_room_for_run(channel))
+    return refuse(Kind::kOverLimit, fmt::format("a channel has at most {} runs at a time", kMostRuns));
+  if (current == nullptr) return &begin_first_run(channel, arrival, playlist);
+  const Run& previous = **std::find_if(runs.rbegin(), runs.rend(), [](const Run* run) {
+    return run->is_admitted() || run->status == Status::kRestart;
+  });
+  if (arrival.times.sent < previous.first_listed) {
+    return refuse(Kind::kLate, fmt::format("{} came too late: its encoder has restarted since",
+                                           playlist.segments.back().path));
+  }
+  return &begin_claim(channel, previous, fit_of(channel, previous, arrival, playlist), arrival, playlist);
+}
+
+// The oldest goes, but a content's only upload is the last to, and one that a run has taken the very last.
+void make_room(const ChannelDraft& channel, NameNote& name) {
+  std::vector<File>& files = name.files;
+  if (!name.shared)
+    std::erase_if(files, [&](const File& file) { return file.came + kFileMemory < channel.now(); });
+  if (files.size() < kMostFiles) return;
+  const auto worth = [&](const File& file) {
+    const Run* run = channel.run(file.run);
+    const auto is_like = [&](const File& other) { return other.run == file.run && other.is_like(file); };
+    return std::pair(std::ranges::count_if(files, is_like) == 1 && (run != nullptr || file.run == 0),
+                     run != nullptr && run->replaced == kNever);
+  };
+  files.erase(std::ranges::min_element(files, {}, worth));
+}
+
+// False if it is there already.
+bool add_file(ChannelDraft& channel, const Label& label, std::string_view path, File file) {
+  const std::vector<File>& files = channel.name(label, path).files;
+  const auto known = std::ranges::find(files, file.stamp, &File::stamp);
+  if (known != files.end()) {
+    // Its origin may have found out since that the sender was alive.
+    const std::ptrdiff_t at = known - files.begin();
+    if (known->times.sent < file.times.sent)
+      channel.edit_name(name_key(label, path)).files[at].times.sent = file.times.sent;
+    return false;
+  }
+  NameNote& name = channel.edit_name(name_key(label, path));
+  make_room(channel, name);
+  name.files.push_back(std::move(file));
+  return true;
+}
+
+File file_of(const ChannelDraft& channel, const Arrival& arrival, const Uploaded& uploaded) {
+  return {uploaded.object, uploaded.reading, uploaded.sample, arrival.route,
+          arrival.times,   arrival.stamp,    channel.now()};
+}
+
+// A file that comes after an end marker may be the first of the next process.
+void put_off_end(ChannelDraft& channel, const Arrival& arrival) {
+  for (const auto& [key, feed] : channel.all<Feed>()) {
+    const Run* run = feed->ended ? channel.run(split_feed_key(key).first) : nullptr;
+    if (run != nullptr && run->is_admitted() && run->label.source == arrival.label.source &&
+        run->comes_from(arrival.route) && arrival.times.sent > run->made + kSlack &&
+        channel.now() < run->fed + kMostLag)
+      return channel.walker().note_upload(run->source);
+  }
+}
+
+RunId on_air(const ChannelDraft& channel) {
+  const auto* program = channel.find<walker::Program>("");
+  return program == nullptr || channel.event() == nullptr ? 0 : program->air;
+}
+
+}  // namespace
+
+bool take_file(ChannelDraft& channel, const Arrival& arrival, const Uploaded& uploaded) {
+  const File file = file_of(channel, arrival, uploaded);
+  bool is_claimed = false;
+  bool is_repeated = false;
+  for (const File& other : channel.name(arrival.label, uploaded.path).files) {
+    is_claimed |= other.is_like(file) && other.run != 0;
+    is_repeated |= other.is_like(file) && other.route == file.route;
+  }
+  if (!add_file(channel, arrival.label, uploaded.path, file)) return false;
+  if (!is_claimed || is_repeated) put_off_end(channel, arrival);
+  if (is_claimed) return true;
+  auto& label = channel.edit<LabelNote>(text_of(arrival.label));
+  label.active = channel.now();
+  if (label.unclaimed++ == 0) {
+    label.unclaimed_since = channel.now();
+    label.unclaimed_path = uploaded.path;
+  }
+  return true;
+}
+
+Verdict take_playlist(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
+  if (!has_room_for_run(channel)) forget_stale(channel);
+  std::vector<const Run*> runs = runs_of(channel, arrival.label, arrival.route);
+  if (playlist.segments.empty()) {
+    const Run* run = current_of(runs);
+    if (playlist.ended && run != nullptr && run->first_listed <= arrival.times.sent &&
+        channel.feed(run->id, playlist.path) != nullptr) {
+      channel.edit<Feed>(feed_key(run->id, playlist.path)).ended = true;
+      channel.walker().add_listing(run->id, playlist.path, walker::listing_of(playlist));
+    }
+    return {};
+  }
+  if (runs.empty() && arrival.label.source.empty()) {
+    adopt_address(channel, arrival, playlist);
+    runs = runs_of(channel, arrival.label, arrival.route);
+  }
+  const auto found = run_for(channel, runs, arrival, playlist);
+  if (!found) return found.error();
+  Run& run = **found;
+  if (!has_room_for_feed(channel, run, playlist.path)) {
+    return {Kind::kOverLimit, fmt::format("a channel has at most {} media playlists, with those that have "
+                                          "left its live event: `tidewave end` frees those",
+                                          timeline::kMaxTracks)};
+  }
+  if (enter(channel, run, arrival, playlist)) refute_claims(channel, run, playlist.path, arrival);
+  if (const Run* current = current_of(runs_of(channel, arrival.label, arrival.route)))
+    note_route(channel, current->id, run, arrival.route, playlist.path);
+  return {.kind = Kind::kPlaced, .run = run.id, .clock = channel.now()};
+}
+
+void take_master(ChannelDraft& channel, const Arrival& arrival, const MasterPlaylist& master) {
+  auto& label = channel.edit<LabelNote>(text_of(arrival.label));
+  label.active = channel.now();
+  const std::vector<const Run*> runs = runs_of(channel, arrival.label, arrival.route);
+  const Run* current = current_of(runs);
+  // ffmpeg sends its master just after its playlists. A rival's, or that of another address which stands by,
+  // must not describe the run on air.
+  const auto last = std::ranges::max_element(runs, {}, &Run::made);
+  if (last != runs.end()) {
+    const Run& run = **last;
+    const Run* air = channel.run(on_air(channel));
+    if (run.is_admitted() ? air != nullptr && air->label == run.label && air->source != run.source
+                          : run.status != Status::kUnproved) {
+      channel.edit<Run>(run_key(run.id)).master = master;
+      return;
+    }
+  }
+  if (arrival.times.latest < label.master_sent) return;
+  label.master_sent = arrival.times.latest;
+  const auto came_here = [&](const auto& each) {
+    return each.second->origins.at(arrival.route.origin).sent != kLongAgo;
+  };
+  channel.walker().add_master(
+      arrival.label, master,
+      current == nullptr || std::ranges::any_of(channel.all<Feed>(feed_key(current->id, "")), came_here));
+}
+
+void note_refused(ChannelDraft& channel, const Arrival& arrival, const Uploaded& uploaded) {
+  const std::vector<File>& files = channel.name(arrival.label, uploaded.path).files;
+  File file = file_of(channel, arrival, uploaded);
+  file.released = true;
+  if (!files.empty() && !(files.back().is_like(file) && files.back().released))
+    add_file(channel, arrival.label, uploaded.path, std::move(file));
+}
+
+// Under any other label a master may be a stray's, and must not replace that of a run which goes on.
+void note_refused(ChannelDraft& channel, const Arrival& arrival, const MasterPlaylist& master) {
+  const auto is_its_sources = [&](const auto& each) { return each.second.label.source == arrival.label.source; };
+  const auto& masters = channel.walker_state().masters;
+  if (arrival.label.start && runs_of(channel, arrival.label, arrival.route).empty() &&
+      masters.size() < kMostRuns && std::ranges::any_of(masters, is_its_sources))
+    channel.walker().add_master(arrival.label, master, true);
+}
+
+void advance(ChannelDraft& channel) {
+  for (const auto& [key, feed] : channel.all<Feed>()) {
+    if (feed->waiting.empty()) continue;
+    const auto [run, path] = split_feed_key(key);
+    bind_waiting(channel, run, std::string(path));
+  }
+  for (const RunId id : admit_due(channel)) {
+    Run& run = channel.edit<Run>(run_key(id));
+    if (auto master = std::exchange(run.master, {})) channel.walker().add_master(run.label, *master, true);
+    for (const auto& [key, feed] : channel.all<Feed>(feed_key(id, ""))) {
+      const std::string path(split_feed_key(key).second);
+      list_waiting(channel, run, path);
+      bind_waiting(channel, id, path);
+    }
+    run.rules = {};
+  }
+}
+
+bool release_master(ChannelDraft& channel) {
+  const Run* air = channel.run(channel.walker_state().program.air);
+  if (air == nullptr || !air->master) return false;
+  channel.walker().add_master(air->label, *air->master, true);
+  channel.edit<Run>(run_key(air->id)).master.reset();
+  return true;
+}
+
+void drop_waiting(ChannelDraft& channel) {
+  for (const auto& [key, feed] : channel.all<Feed>()) channel.edit<Feed>(key).waiting.clear();
+}
+
+}  // namespace tidewave::ingest::binder

@@ -1,0 +1,239 @@
+#include "ingest/binder/fit.h"
+
+#include <algorithm>
+
+#include "ingest/binder/lookup.h"
+#include "ingest/limits.h"
+
+namespace tidewave::ingest::binder {
+namespace {
+
+using Kind = Fit::Kind;
+
+// Numbers from here on are taken from a clock, so no restart repeats them.
+constexpr Sequence kClockNumbers = 1'000'000'000;
+
+Duration length_of(Sequence segments, Duration each) {
+  constexpr Sequence kFarthest = Sequence{1} << 24;
+  return std::clamp(segments, -kFarthest, kFarthest) * std::min<Duration>(each, 1min);
+}
+
+class Comparison {
+ public:
+  Comparison(const ChannelDraft& channel, const Run& run, const Feed& feed, const Arrival& arrival,
+             const MediaPlaylist& playlist)
+      : channel_(channel),
+        run_(run),
+        feed_(feed),
+        arrival_(arrival),
+        playlist_(playlist),
+        track_(short_checksum(playlist.path)),
+        oldest_(playlist.first - playlist.dropped),
+        newest_(playlist.next() - 1),
+        silence_(arrival.times.sent - run.made),
+        is_young_(silence_ >= age() - longest_segment(playlist) / 2) {}
+
+  Fit fit() const {
+    const Kind kind = extends() ? kind_if_ahead() : kind_if_level();
+    const bool shows_start = begins() && (kind != Kind::kDiffers || is_sent_anew(playlist_.first));
+    const Duration expected = length_of(playlist_.next() - feed_.next, feed_.usual);
+    return {.kind = kind,
+            .is_young = is_young_,
+            .is_start = kind != Kind::kResumes && (is_young_ || shows_start),
+            .distance = std::abs(newest_ - feed_.next),
+            .drift = std::chrono::abs(arrival_.times.sent - feed_.made - expected)};
+  }
+
+ private:
+  Kind kind_if_ahead() const {
+    const bool is_remade = oldest_ <= feed_.first && is_rewritten(feed_.first) && is_rewritten(feed_.next - 1);
+    if (is_remade || contradicts()) return Kind::kDiffers;
+    // Under its own number an encoder may skip numbers, and pause for as long as it likes.
+    if (run_.is_numbered()) return Kind::kExtends;
+    const bool may_be_new = is_young_ && arrival_.times.opened > run_.made;
+    if (is_too_far() || (begins_afresh() && (oldest_ > feed_.next || may_be_new))) return Kind::kJumps;
+    return !run_.label.start && may_be_new && follows_long_pause() ? Kind::kResumes : Kind::kExtends;
+  }
+
+  Kind kind_if_level() const {
+    if (contradicts()) return Kind::kDiffers;
+    const bool may_repeat = goes_back() || silence_ > kMostLag || use_at(newest_) == nullptr;
+    if (begins() && run_.has_segments && may_repeat && (is_young_ || is_sent_anew(newest_)) &&
+        (!playlist_.ended || is_sent_anew(playlist_.first)))
+      return Kind::kRepeats;
+    return !goes_back() && upload_meant(newest_) != nullptr ? Kind::kCopy : Kind::kKnown;
+  }
+
+  bool extends() const { return newest_ >= feed_.next; }
+
+  // A window that is kept by time may lose an entry or two.
+  bool has_shrunk() const { return 2 * (playlist_.next() - oldest_) <= feed_.window; }
+
+  bool is_too_far() const {
+    const Duration shortest = std::ranges::min(playlist_.segments, {}, &ListedSegment::duration).duration;
+    return oldest_ >= feed_.next &&
+           length_of(newest_ - feed_.next - 1, shortest) > (arrival_.times.latest - feed_.made) * 5 / 4;
+  }
+
+  bool begins_afresh() const { return has_shrunk() && (!extends() || oldest_ >= feed_.next); }
+  bool begins() const { return oldest_ <= feed_.first || begins_afresh(); }
+
+  // How long a new process takes to send this playlist.
+  Duration age() const {
+    const Duration listed = duration_from(playlist_, playlist_.first);
+    const Sequence first = begins() || is_too_far() ? oldest_ : feed_.first;
+    return listed + length_of(playlist_.first - first, listed / std::ssize(playlist_.segments));
+  }
+
+  // Whether its origin has had that number before, in a playlist that was sent earlier.
+  bool goes_back() const {
+    const Progress& last = feed_.origins.at(arrival_.route.origin);
+    return last.sent != kLongAgo && last.next > newest_ && last.sent < arrival_.times.sent;
+  }
+
+  bool follows_long_pause() const {
+    const Use* last = use_at(feed_.next - 1);
+    if (feed_.first >= kClockNumbers ||
+        (last != nullptr && last->date && last->date == playlist_.at(last->sequence).date))
+      return false;
+    return pause() >= age();
+  }
+
+  // A packager that goes on exactly where it stopped may have been waiting for the origins. So its pause
+  // lacks the time that they were down or slow, and it has none if it has had to find another origin.
+  Duration pause() const {
+    if (newest_ != feed_.next) return silence_;
+    if (feed_.origins.at(arrival_.route.origin).sent == kLongAgo) return {};
+    StreamClock from = run_.fed;
+    const NameNote& last = channel_.name(run_.label, feed_.newest_path);
+    const Use* use = last.use_at(run_.id, track_, feed_.next - 1);
+    for (const File& retry : last.files) {
+      if (use != nullptr && retry.checksum() == use->checksum) from = std::max(from, retry.came);
+    }
+    UploadTime to = arrival_.times.sent;
+    const std::vector<File>& files = name_at(newest_).files;
+    for (const File& file : files) {
+      if (file.run == 0 && file.is_like(files.back()) && file.times.sent > run_.made)
+        to = std::min(to, file.times.done);
+    }
+    return channel_.on_stream_clock(to) - from;
+  }
+
+  // A second encoder may have written over the run's older names, so those count only against a playlist
+  // that a restart can have sent.
+  bool contradicts() const {
+    if (has_diverged(channel_, run_, feed_, playlist_.path, arrival_.route)) return true;
+    for (Sequence sequence = playlist_.first; sequence <= std::min(newest_, feed_.next - 1); ++sequence) {
+      const bool may_be_remade = is_young_ || (sequence == feed_.first && newest_ + 1 < feed_.next);
+      if (has_other_name(sequence) || (may_be_remade && is_rewritten(sequence))) return true;
+      if ((may_be_remade || sequence == newest_) && has_other_content(sequence)) return true;
+      if (may_be_remade && has_later_date(sequence)) return true;
+    }
+    return false;
+  }
+
+  bool has_other_name(Sequence sequence) const {
+    const ListedSegment& segment = playlist_.at(sequence);
+    if (segment.gap) return false;
+    if (sequence == feed_.next - 1) return !feed_.newest_path.empty() && segment.path != feed_.newest_path;
+    // Its playlist may have been overtaken, or the run may have listed it as a gap.
+    const bool is_near = length_of(feed_.next - sequence, feed_.usual) <= kMostLag;
+    if (extends() || sequence != newest_ || (sequence < feed_.unbroken_from && is_near)) return false;
+    return use_at(sequence) == nullptr && is_sent_anew(sequence);
+  }
+
+  bool has_other_content(Sequence sequence) const {
+    const Use* use = use_at(sequence);
+    const File* meant = use == nullptr || use->checksum == 0 ? nullptr : upload_meant(sequence);
+    return meant != nullptr && !is_bound_to(name_at(sequence), *use, *meant);
+  }
+
+  // Each copy may have a clock of its own.
+  bool has_later_date(Sequence sequence) const {
+    const Use* use = use_at(sequence);
+    return use != nullptr && use->date && playlist_.at(sequence).date > *use->date + kDoubt &&
+           (use->origin == arrival_.route.origin || goes_back() || is_young_);
+  }
+
+  // The last that came the playlist's way before it.
+  const File* upload_meant(Sequence sequence) const {
+    const File* meant = nullptr;
+    for (const File& file : name_at(sequence).files) {
+      if (file.route == arrival_.route && file.times.latest <= arrival_.times.latest + kTick &&
+          !is_left_over(run_, feed_, file) && (meant == nullptr || file.times.sent >= meant->times.sent))
+        meant = &file;
+    }
+    return meant;
+  }
+
+  bool is_new(const File& file) const {
+    return run_.comes_from(file.route) && file.run != run_.id && file.times.done > feed_.made &&
+           file.times.latest <= arrival_.times.latest + kTick && !is_left_over(run_, feed_, file);
+  }
+
+  // Whether its name has been uploaded since the feed's last new entry.
+  bool is_sent_anew(Sequence sequence) const {
+    return std::ranges::any_of(name_at(sequence).files, [&](const File& file) { return is_new(file); });
+  }
+
+  // The same, with another content.
+  bool is_rewritten(Sequence sequence) const {
+    const Use* use = use_at(sequence);
+    return use != nullptr && use->checksum != 0 &&
+           std::ranges::any_of(name_at(sequence).files, [&](const File& file) {
+             return is_new(file) && !is_bound_to(name_at(sequence), *use, file);
+           });
+  }
+
+  const NameNote& name_at(Sequence sequence) const {
+    return channel_.name(run_.label, playlist_.at(sequence).path);
+  }
+
+  const Use* use_at(Sequence sequence) const {
+    if (sequence < playlist_.first || sequence > newest_) return nullptr;
+    return name_at(sequence).use_at(run_.id, track_, sequence);
+  }
+
+  const ChannelDraft& channel_;
+  const Run& run_;
+  const Feed& feed_;
+  const Arrival& arrival_;
+  const MediaPlaylist& playlist_;
+  const std::uint32_t track_;
+  const Sequence oldest_;  // Of the playlist before it was condensed.
+  const Sequence newest_;
+  const Duration silence_;
+  const bool is_young_;
+};
+
+}  // namespace
+
+Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
+           const MediaPlaylist& playlist) {
+  if (const Feed* feed = channel.feed(run.id, playlist.path))
+    return Comparison(channel, run, *feed, arrival, playlist).fit();
+  const Duration age = duration_from(playlist, playlist.first) - longest_segment(playlist) / 2;
+  Fit fit{.is_young = arrival.times.sent - run.made >= age,
+          .distance = std::numeric_limits<Sequence>::max(),
+          .drift = kMostLag};
+  // Renditions mostly share their numbers.
+  for (const auto& [key, feed] : channel.all<Feed>(feed_key(run.id, ""))) {
+    const Sequence ahead = playlist.next() - feed->next;
+    fit.distance = std::min(fit.distance, ahead > 0 ? ahead - 1 : -ahead);
+  }
+  return fit;
+}
+
+Duration duration_from(const MediaPlaylist& playlist, Sequence from) {
+  Duration sum{};
+  for (; from < playlist.next(); ++from) sum += playlist.at(from).duration;
+  return sum;
+}
+
+Duration longest_segment(const MediaPlaylist& playlist) {
+  Duration longest = 10ms;
+  for (const ListedSegment& segment : playlist.segments) longest = std::max(longest, segment.duration);
+  return longest;
+}
+
+}  // namespace tidewave::ingest::binder

@@ -1,0 +1,39 @@
+// Holds a media playlist against one run: is it that run's, or does it claim to be another's?
+#pragma once
+
+#include "ingest/binder/binder.h"
+
+namespace tidewave::ingest::binder {
+
+struct Fit {
+  enum class Kind : std::uint8_t {
+    kCopy,     // It brings what the run has, by a way that lags.
+    kExtends,  // It has new entries.
+    kKnown,    // It has none.
+    kJoins,    // The run has no playlist of that name.
+    // The rest claim another run.
+    kRepeats,  // It lists the run's beginning again, as a retry does too.
+    kResumes,  // It goes on after a pause in which a new process could have counted as far.
+    kJumps,    // The run cannot have reached its numbers.
+    kDiffers,  // It has another name, content or date at one of the run's numbers.
+  };
+
+  Kind kind = Kind::kJoins;
+  // A process that started after the run's last segment had the time to send it, within half a segment.
+  bool is_young = false;
+  bool is_start = false;  // A claim shows the beginning of its process, or is young.
+  // How far it is from the run's next playlist, in segments and in time.
+  Sequence distance = 0;
+  Duration drift{};
+
+  bool is_claim() const { return kind >= Kind::kRepeats; }
+};
+
+Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
+           const MediaPlaylist& playlist);
+
+// The length of its segments from that one on.
+Duration duration_from(const MediaPlaylist& playlist, Sequence from);
+Duration longest_segment(const MediaPlaylist& playlist);
+
+}  // namespace tidewave::ingest::binder

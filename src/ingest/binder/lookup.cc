@@ -1,0 +1,303 @@
+#include "ingest/binder/lookup.h"
+
+#include <algorithm>
+
+#include "ingest/keeping.h"
+#include "ingest/key_trial.h"
+#include "ingest/limits.h"
+
+namespace tidewave::ingest::binder {
+namespace {
+
+using Outcome = Lookup::Outcome;
+using Choice = tl::expected<const File*, Outcome>;
+
+// The uploads of one name that may be meant.
+class Candidates {
+ public:
+  Candidates(const NameNote& name, const auto& may_be_meant) {
+    for (const File& file : name.files) {
+      if (may_be_meant(file)) files_.push_back(&file);
+    }
+    std::ranges::stable_sort(files_, {}, [](const File* file) { return file->times.latest; });
+  }
+
+  bool any(const auto& test) const {
+    return std::ranges::any_of(files_, [&](const File* file) { return test(*file); });
+  }
+  // Keeps only those that pass, unless none does.
+  void prefer(const auto& test) {
+    if (any(test)) std::erase_if(files_, [&](const File* file) { return !test(*file); });
+  }
+  bool agree() const {
+    return !any([&](const File& file) { return !file.is_like(oldest()); });
+  }
+  bool empty() const { return files_.empty(); }
+  const File& oldest() const { return *files_.front(); }
+  const File& newest() const { return *files_.back(); }
+
+ private:
+  std::vector<const File*> files_;
+};
+
+class SegmentLookup {
+ public:
+  SegmentLookup(const ChannelDraft& channel, const Place& place)
+      : channel_(channel),
+        place_(place),
+        run_(place.run),
+        entry_(place.entry),
+        name_(channel.name(run_.label, entry_.segment.path)),
+        track_(short_checksum(place.path)) {}
+
+  Choice find() const {
+    return choose().and_then([&](const File* file) -> Choice {
+      if (!has_bytes_of(channel_, name_, *file)) return tl::unexpected(Outcome::kMissing);
+      return file;
+    });
+  }
+
+ private:
+  Choice choose() const {
+    Candidates own(name_, [&](const File& file) { return is_own(file); });
+    if (const Use* use = name_.use_at(run_.id, track_, place_.sequence); use != nullptr && use->checksum != 0) {
+      Candidates bound(name_, [&](const File& file) { return file.checksum() == use->checksum; });
+      if (bound.empty()) return tl::unexpected(Outcome::kMissing);
+      bound.prefer([&](const File& file) { return is_own(file); });
+      return &bound.oldest();
+    }
+    if (entry_.is_replay) return choose_for_replay(own);
+    if (was_listed_before()) return tl::unexpected(Outcome::kNameAgain);
+    if (own.empty()) return tl::unexpected(has_older_file() ? Outcome::kOlderProcess : Outcome::kMissing);
+    if (may_be_held_by_proxy()) return tl::unexpected(Outcome::kBehindProxy);
+    if (!run_.via_proxy || run_.label.start) narrow(own);
+    if (!own.agree()) return tl::unexpected(Outcome::kTwoContents);
+    // A process that died before its first playlist may have left it.
+    if (is_first() && own.newest().times.done <= run_.began && is_in_doubt())
+      return tl::unexpected(Outcome::kInDoubt);
+    return &own.oldest();
+  }
+
+  Choice choose_for_replay(const Candidates& own) const {
+    const Candidates all =
+        own.empty() ? Candidates(name_, [&](const File& file) { return run_.comes_from(file.route); }) : own;
+    if (all.empty()) return tl::unexpected(Outcome::kMissing);
+    const auto had_other_content = [&](const Use& use) {
+      return use.run == run_.id && use.checksum != 0 && !is_bound_to(name_, use, all.newest());
+    };
+    if (!all.agree() || std::ranges::any_of(name_.uses, had_other_content))
+      return tl::unexpected(Outcome::kTwoContents);
+    // A ring of names that closes at a discontinuity looks the same, until its upload comes.
+    if (!run_.has_replayed && (own.empty() || was_listed_before()) && is_in_doubt())
+      return tl::unexpected(Outcome::kInDoubt);
+    return &all.newest();
+  }
+
+  // Leaves out what a dead process or another copy has sent.
+  void narrow(Candidates& own) const {
+    if (own.agree()) return;
+    own.prefer([&](const File& file) { return file.times.done > run_.began; });
+    own.prefer([&](const File& file) { return file.times.sent >= place_.feed.first_upload; });
+    own.prefer([&](const File& file) { return file.times.latest <= entry_.times.latest + kTick; });
+    own.prefer([&](const File& file) {
+      return std::ranges::none_of(name_.files, [&](const File& other) {
+        return other.run != 0 && other.run != run_.id && other.is_like(file);
+      });
+    });
+    // Only at a start, or at a restart that reads its playlist back, may a name be written again.
+    if (is_first() || entry_.segment.discontinuity) {
+      const UploadTime last = own.newest().times.latest;
+      own.prefer([&](const File& file) { return file.times.latest + kSlack >= last; });
+    }
+    own.prefer([&](const File& file) { return file.route == entry_.route; });
+  }
+
+  bool is_own(const File& file) const {
+    if (file.run != 0) return file.run == run_.id;
+    return run_.comes_from(file.route) && file.times.sent < run_.replaced &&
+           !(is_first() ? run_.previous != 0 && file.times.done <= run_.began
+                        : is_left_over(run_, place_.feed, file)) &&
+           !may_be_the_next_runs(file) && !is_a_rivals(file);
+  }
+
+  // It is so late that a new process can have made it. That doubt ends when the run goes on.
+  bool may_be_the_next_runs(const File& file) const {
+    const Sequence count = std::min<Sequence>(place_.sequence - place_.feed.first + 1, kMostAwaited);
+    return !run_.is_numbered() && run_.has_segments &&
+           file.times.done - run_.made >= std::max<Sequence>(count, 1) * place_.feed.usual;
+  }
+
+  bool is_a_rivals(const File& file) const {
+    return file.route != entry_.route && std::ranges::count(place_.feed.rival_routes, file.route) > 0;
+  }
+
+  bool may_be_held_by_proxy() const {
+    const Run* previous = run_.via_proxy && run_.reuses_names ? channel_.run(run_.previous) : nullptr;
+    return previous != nullptr && entry_.times.sent < previous->made + kMostLag;
+  }
+
+  // One that no run has taken, so that it may be this run's after all.
+  bool has_older_file() const {
+    return is_first() && std::ranges::any_of(name_.files, [&](const File& file) {
+             return run_.comes_from(file.route) && file.times.done <= run_.began &&
+                    std::ranges::count(name_.uses, file.checksum(), &Use::checksum) == 0;
+           });
+  }
+
+  bool was_listed_before() const {
+    return std::ranges::any_of(name_.uses, [&](const Use& use) {
+      return use.run == run_.id && use.track == track_ && use.sequence < place_.sequence;
+    });
+  }
+
+  bool is_first() const { return place_.sequence <= place_.feed.first; }
+  bool is_in_doubt() const { return channel_.now() < entry_.listed + kDoubt; }
+
+  const ChannelDraft& channel_;
+  const Place& place_;
+  const Run& run_;
+  const Entry& entry_;
+  const NameNote& name_;
+  const std::uint32_t track_;
+};
+
+// An init segment or key is fixed when the run first uses it, and again at each discontinuity, to the newest
+// that has been sent.
+class SharedLookup {
+ public:
+  SharedLookup(const ChannelDraft& channel, const Place& place, const File& segment, std::string_view path)
+      : channel_(channel),
+        run_(place.run),
+        entry_(place.entry),
+        segment_(segment),
+        path_(path),
+        name_(channel.name(run_.label, path)),
+        listed_by_(std::max(entry_.times.latest, segment.times.sent)),
+        made_by_(entry_.was_newest || entry_.is_replay ? listed_by_ : segment.times.done) {}
+
+  tl::expected<Lookup::Shared, Outcome> find() const {
+    const Use* use = name_.use_at(run_.id, 0, 0);
+    const UploadTime sent_by = use == nullptr ? made_by_ : use->bound;
+    const std::optional<Choice> tried = try_keys();
+    const Choice choice = tried ? *tried : choose(sent_by);
+    if (!choice) return tl::unexpected(choice.error());
+    const File& file = **choice;
+    if (!has_bytes_of(channel_, name_, file)) return tl::unexpected(Outcome::kSharedMissing);
+    return Lookup::Shared{path_, file, std::max(sent_by, file.times.latest)};
+  }
+
+ private:
+  // None unless the segment is encrypted whole. A key that opens it is right, whoever sent it and when.
+  std::optional<Choice> try_keys() const {
+    std::optional<Choice> choice;
+    for (const File& key : name_.files) {
+      const Trial trial = try_key(entry_.segment, path_, segment_.sample, key.sample);
+      if (trial == Trial::kOpens) return &key;
+      if (trial == Trial::kFails) choice = tl::unexpected(Outcome::kWrongKey);
+    }
+    return choice;
+  }
+
+  Choice choose(UploadTime sent_by) const {
+    const Candidates own(name_, [&](const File& file) { return is_own(file); });
+    if (own.empty()) return tl::unexpected(Outcome::kSharedMissing);
+    if (run_.via_proxy && !run_.label.start && !own.agree()) return tl::unexpected(Outcome::kBehindProxy);
+    if (const File& late = own.oldest(); late.times.latest > sent_by) {
+      // It may be the next process's, until this one has gone on.
+      if (!run_.label.start && late.times.sent > std::max(run_.made, listed_by_) + kSlack)
+        return tl::unexpected(Outcome::kSharedMissing);
+      sent_by = late.times.latest;
+    }
+    Candidates in_time = own;
+    in_time.prefer([&](const File& file) { return file.times.latest <= sent_by; });
+    if (run_.is_stray) {
+      in_time.prefer([&](const File& file) { return file.route == entry_.route; });
+      in_time.prefer([&](const File& file) { return file.run != run_.previous; });
+    }
+    const File& fixed = in_time.newest();
+    const bool is_replaced = own.any([&](const File& other) {
+      if (other.is_like(fixed) || is_a_later_runs(other)) return false;
+      return other.times.latest > sent_by ? other.times.latest <= listed_by_ : fixed.times.latest > made_by_;
+    });
+    if (is_replaced) return tl::unexpected(Outcome::kSharedReplaced);
+    return &fixed;
+  }
+
+  bool is_own(const File& file) const {
+    if (!run_.comes_from(file.route)) return false;
+    if (file.run != 0) return file.run == run_.id || (run_.is_stray && file.run < run_.id);
+    if (file.times.sent >= run_.replaced) return false;
+    if (run_.previous == 0 || run_.is_stray || file.times.sent > std::min(run_.after, run_.began)) return true;
+    // A second encoder sends it while the first goes on.
+    const Use* use = name_.use_at(run_.previous, 0, 0);
+    return use != nullptr && file.times.sent > use->bound && !is_bound_to(name_, *use, file);
+  }
+
+  bool is_a_later_runs(const File& file) const {
+    return std::ranges::any_of(name_.files,
+                               [&](const File& other) { return other.run > run_.id && other.is_like(file); });
+  }
+
+  const ChannelDraft& channel_;
+  const Run& run_;
+  const Entry& entry_;
+  const File& segment_;
+  const std::string_view path_;
+  const NameNote& name_;
+  const UploadTime listed_by_;  // What was sent after this is not for the segment.
+  const UploadTime made_by_;    // What was sent before this is not for a later one.
+};
+
+}  // namespace
+
+Lookup look_up(const ChannelDraft& channel, const Place& place) {
+  const Choice segment = SegmentLookup(channel, place).find();
+  if (!segment) return {segment.error()};
+  Lookup lookup{.segment = **segment};
+  for (const std::string_view path : shared_paths(place.entry.segment)) {
+    auto shared = SharedLookup(channel, place, **segment, path).find();
+    if (!shared) return {shared.error(), **segment, {}, path};
+    lookup.shared.push_back(std::move(*shared));
+  }
+  return lookup;
+}
+
+bool is_left_over(const Run& run, const Feed& feed, const File& file) {
+  if (file.run != 0) return file.run < run.id;
+  if (run.previous == 0) return false;
+  // Segments are sent in order.
+  return file.times.done <= run.began ||
+         ((run.reuses_names || !run.is_start) && file.times.sent < feed.first_upload);
+}
+
+bool is_bound_to(const NameNote& name, const Use& use, const File& file) {
+  return file.checksum() == use.checksum || std::ranges::any_of(name.files, [&](const File& other) {
+           return other.checksum() == use.checksum && other.is_like(file);
+         });
+}
+
+bool has_diverged(const ChannelDraft& channel, const Run& run, const Feed& feed, std::string_view path,
+                  Route route) {
+  const NameNote& name = channel.name(run.label, feed.newest_path);
+  const Use* use = name.use_at(run.id, short_checksum(path), feed.next - 1);
+  if (use == nullptr || use->checksum == 0) return false;
+  const Candidates brought(name, [&](const File& file) {
+    return file.route == route && !is_left_over(run, feed, file) && file.times.sent >= feed.first_upload &&
+           file.times.sent < run.replaced;
+  });
+  return !brought.empty() && !brought.any([&](const File& file) { return is_bound_to(name, *use, file); });
+}
+
+std::vector<std::string_view> shared_paths(const ListedSegment& segment) {
+  std::vector<std::string_view> paths;
+  if (segment.gap) return paths;
+  if (!segment.init_path.empty()) paths.emplace_back(segment.init_path);
+  for (const auto* keys : {&segment.init_keys, &segment.keys}) {
+    for (const ListedKey& key : *keys) {
+      if (!key.path.empty()) paths.emplace_back(key.path);
+    }
+  }
+  return paths;
+}
+
+}  // namespace tidewave::ingest::binder

@@ -1,0 +1,55 @@
+// Which uploads a playlist's entry means. Changes nothing, so replies ask the same question.
+#pragma once
+
+#include "ingest/draft.h"
+
+namespace tidewave::ingest::binder {
+
+// One entry, and where it is.
+struct Place {
+  const Run& run;
+  std::string_view path;  // Of its playlist.
+  const Feed& feed;
+  Sequence sequence;
+  const Entry& entry;
+};
+
+struct Lookup {
+  enum class Outcome : std::uint8_t {
+    kFound,
+    kMissing,       // Its segment has not come.
+    kInDoubt,       // A better upload may be on its way, until kDoubt after it was listed.
+    kOlderProcess,  // Only a file from before its run has come.
+    kNameAgain,     // The run has listed its name at another number.
+    kTwoContents,
+    kBehindProxy,     // Its name was the last run's too, whose requests a proxy may still hold.
+    kSharedMissing,   // The run has no such init segment or key.
+    kSharedReplaced,  // It has had two contents.
+    kWrongKey,
+  };
+
+  struct Shared {
+    std::string_view path;
+    File file;
+    UploadTime sent_by{};  // For Use::bound.
+  };
+
+  Outcome outcome = Outcome::kFound;
+  std::optional<File> segment;  // Also if a shared file is at fault.
+  std::vector<Shared> shared;
+  std::string_view culprit;  // That shared file.
+};
+
+Lookup look_up(const ChannelDraft& channel, const Place& place);
+
+// Whether the segment's upload is from before the run, or an earlier run has taken it.
+bool is_left_over(const Run& run, const Feed& feed, const File& file);
+bool is_bound_to(const NameNote& name, const Use& use, const File& file);
+// Whether the route has brought only other content for the feed's newest segment.
+bool has_diverged(const ChannelDraft& channel, const Run& run, const Feed& feed, std::string_view path,
+                  Route route);
+
+// Its init segment and its uploaded keys.
+std::vector<std::string_view> shared_paths(const ListedSegment& segment);
+
+}  // namespace tidewave::ingest::binder

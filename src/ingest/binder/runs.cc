@@ -1,0 +1,230 @@
+#include "ingest/binder/runs.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "ingest/limits.h"
+
+namespace tidewave::ingest::binder {
+namespace {
+
+using Status = Run::Status;
+
+Run& add_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
+  const RunId id = ++channel.note.last_run;
+  const UploadTime sent = arrival.times.sent;
+  return channel.edit<Run>(run_key(id)) = {.id = id,
+                                           .label = arrival.label,
+                                           .source = arrival.label.source,
+                                           .began = sent - duration_from(playlist, playlist.first),
+                                           .first_listed = sent,
+                                           .made = sent,
+                                           .via_proxy = arrival.via_proxy};
+}
+
+void erase_run(ChannelDraft& channel, RunId id) {
+  if (channel.run(id)->is_admitted()) walker::forget_run(channel.walker_state(), id);
+  for (const auto& [key, feed] : channel.all<Feed>(feed_key(id, ""))) channel.erase<Feed>(key);
+  channel.erase<Run>(run_key(id));
+}
+
+// For a sender that no origin has heard before: whether its process may be older than an operator's end.
+bool predates_end(const ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist) {
+  // A packager's window has at least so many, once it slides.
+  constexpr Sequence kShortestWindow = 3;
+  const UploadTime ended = channel.note.operator_ended;
+  if (ended == kLongAgo) return false;
+  Sequence tag = playlist.next() - 1;
+  while (tag > playlist.first && !playlist.at(tag).discontinuity) --tag;
+  const Duration since = run.first_listed + longest_segment(playlist) * 3 / 2 - ended;
+  if (duration_from(playlist, tag) > since) return true;
+  // A packager that has been cut off has never sent the older segments that it lists. Its numbers show how
+  // old it may be, if it counts from 0 or 1. A discontinuity may be a restart of a source that is known.
+  bool is_known = false;
+  bool has_restarted = false;
+  for (const auto& [key, other] : channel.all<Run>()) {
+    if (other->id == run.id || other->label.source != run.label.source) continue;
+    is_known = true;
+    const auto* walked = channel.find<walker::Run>(key);
+    has_restarted |= walked != nullptr && walked->bar != walker::Run::Bar::kOffAir;
+  }
+  const Sequence from = is_known ? tag : playlist.first;
+  const auto came_since = [&](const File& file) { return file.times.done > ended; };
+  if (has_restarted || (channel.event() != nullptr && run.first_listed > ended + kChannelMemory) ||
+      playlist.next() - from < kShortestWindow || playlist.at(from).gap ||
+      std::ranges::any_of(channel.name(run.label, playlist.at(from).path).files, came_since))
+    return false;
+  const Duration window = duration_from(playlist, playlist.first);
+  const Duration usual = std::max<Duration>(window / std::ssize(playlist.segments), 1ms);
+  return window > since || playlist.first - 1 > (since - window) / usual;
+}
+
+bool has_ended(const ChannelDraft& channel, RunId run) {
+  return std::ranges::any_of(channel.all<Feed>(feed_key(run, "")),
+                             [](const auto& each) { return each.second->ended; });
+}
+
+// A copy that has diverged may still keep the current run's other renditions going.
+UploadTime last_contested(const ChannelDraft& channel, const Run& current, const Run& rival) {
+  if (!rival.is_stray) return current.made;
+  UploadTime last = current.first_listed;
+  for (const auto& [key, feed] : channel.all<Feed>(feed_key(current.id, ""))) {
+    if (channel.feed(rival.id, split_feed_key(key).second) != nullptr) last = std::max(last, feed->made);
+  }
+  return last;
+}
+
+bool is_due(ChannelDraft& channel, const Run& run, const Run& current) {
+  const bool is_over = has_ended(channel, current.id);
+  // That is a little sooner than a backup would take over.
+  if (run.status == Status::kRestart)
+    return is_over || channel.reached(channel.on_stream_clock(current.made) + current.target + kDoubt);
+  // A copy that has diverged and lags must not undo the end of the process that it comes from.
+  const Duration margin = is_over && run.is_stray ? kMostLag : current.target + kSilence;
+  return run.made > last_contested(channel, current, run) + margin;
+}
+
+// A source's newest run may only be cut off. It must then find its init segment, or an operator's end.
+bool may_return(const NoteList<Run>& runs, const Run& run) {
+  return run.is_admitted() && std::ranges::none_of(runs, [&](const auto& each) {
+           const Run& other = *each.second;
+           return other.source == run.source && other.is_admitted() && other.has_segments &&
+                  other.id > run.id && other.label.start >= run.label.start;
+         });
+}
+
+}  // namespace
+
+std::vector<const Run*> runs_of(const ChannelDraft& channel, const Label& label, Route route) {
+  std::vector<const Run*> runs;
+  for (const auto& [key, run] : channel.all<Run>()) {
+    if (run->label == label && run->comes_from(route)) runs.push_back(run);
+  }
+  return runs;
+}
+
+const Run* current_of(const std::vector<const Run*>& runs) {
+  const auto found = std::find_if(runs.rbegin(), runs.rend(), std::mem_fn(&Run::is_admitted));
+  return found == runs.rend() ? nullptr : *found;
+}
+
+Run& begin_first_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
+  Run& run = add_run(channel, arrival, playlist);
+  if (run.source.empty()) {
+    const bool is_taken = std::ranges::any_of(channel.all<Run>(),
+                                              [](const auto& each) { return each.second->source == "unnamed"; });
+    run.source = is_taken ? fmt::format("unnamed+{}", run.id) : "unnamed";
+    run.addresses = {arrival.route.address};
+  }
+  channel.walker().begin_run(
+      {.id = run.id, .label = run.label, .source = run.source, .predates_end = predates_end(channel, run, playlist)});
+  return run;
+}
+
+Run& begin_claim(ChannelDraft& channel, const Run& previous, const Fit& fit, const Arrival& arrival,
+                 const MediaPlaylist& playlist) {
+  Run& run = add_run(channel, arrival, playlist);
+  run.source = previous.source;
+  run.addresses = previous.addresses;
+  run.status = Status::kUnproved;
+  run.previous = previous.id;
+  run.after = previous.made;
+  run.born = std::min(std::max(previous.made + 1us, std::min(run.began, arrival.times.opened)), run.made);
+  run.is_young = fit.is_young;
+  run.is_start = false;
+  run.is_stray = fit.kind != Fit::Kind::kResumes;
+  note_claim(channel, run, fit, playlist);
+  return run;
+}
+
+void note_claim(const ChannelDraft& channel, Run& run, const Fit& fit, const MediaPlaylist& playlist) {
+  run.differs |= fit.kind > Fit::Kind::kRepeats;
+  if (!fit.is_claim() || !fit.is_start) return;
+  run.is_start = true;
+  run.is_stray = false;
+  for (const ListedSegment& segment : playlist.segments) {
+    run.reuses_names |= std::ranges::any_of(channel.name(run.label, segment.path).uses,
+                                            [&](const Use& use) { return use.run != run.id; });
+  }
+}
+
+// Equal bytes are a retry, unless they follow an end marker or come at the pace of a broadcast.
+void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File& file) {
+  const NameNote& name = channel.name(run.label, place.entry.segment.path);
+  const Use* before = name.use_at(run.previous, short_checksum(place.path), place.sequence);
+  run.differs |= before != nullptr ? before->checksum != 0 && !is_bound_to(name, *before, file)
+                                   : !run.reuses_names;
+  const bool keeps_pace = run.is_young && place.feed.first_upload != kLongAgo &&
+                          file.times.done - place.feed.first_upload >= place.entry.segment.duration / 2;
+  if (!run.differs && !keeps_pace && !has_ended(channel, run.previous)) return;
+  run.status = run.is_stray ? Status::kRival : Status::kRestart;
+  if (!run.is_stray && channel.run(run.previous) != nullptr) {
+    UploadTime& replaced = channel.edit<Run>(run_key(run.previous)).replaced;
+    replaced = std::min(replaced, run.first_listed);
+  }
+}
+
+void refute_claims(ChannelDraft& channel, Run& run, std::string_view path, const Arrival& arrival) {
+  if (!run.is_admitted() && run.status != Status::kRestart) return;
+  for (const Run* claim : runs_of(channel, run.label, arrival.route)) {
+    const RunId id = claim->id;
+    if (id > run.id && claim->is_admitted()) return;
+    if (id <= run.id || claim->first_listed + kSlack >= arrival.times.sent ||
+        (claim->is_stray && channel.feed(id, path) == nullptr))
+      continue;
+    run.replaced = kNever;
+    if (claim->status == Status::kUnproved || !claim->differs) {
+      erase_run(channel, id);
+      continue;
+    }
+    channel.edit<Run>(run_key(id)).status = Status::kRival;
+    for (const auto& [key, held] : channel.all<Feed>(feed_key(id, ""))) {
+      if (held->floor == held->next) continue;
+      Feed& feed = channel.edit<Feed>(key);
+      feed.waiting.clear();
+      feed.floor = feed.next;
+    }
+  }
+}
+
+std::vector<RunId> admit_due(ChannelDraft& channel) {
+  std::vector<RunId> admitted;
+  for (const auto& [key, claim] : channel.all<Run>()) {
+    if (claim->status != Status::kRestart && claim->status != Status::kRival) continue;
+    const Route route{.address = claim->addresses.empty() ? 0 : *claim->addresses.begin()};
+    const Run* current = current_of(runs_of(channel, claim->label, route));
+    if (current != nullptr && (current->id > claim->id || !is_due(channel, *claim, *current))) continue;
+    Run& run = channel.edit<Run>(key);
+    if (current != nullptr)
+      channel.edit<Run>(run_key(current->id)).replaced = std::max(run.first_listed, current->made + kSlack);
+    run.status = Status::kAdmitted;
+    channel.walker().begin_run({.id = run.id,
+                                .label = run.label,
+                                .source = run.source,
+                                .continues = run.is_start ? 0 : run.previous,
+                                .predates_end = run.first_listed < channel.note.operator_ended});
+    admitted.push_back(run.id);
+  }
+  return admitted;
+}
+
+void forget_stale(ChannelDraft& channel) {
+  const NoteList<Run> runs = channel.all<Run>();
+  std::vector<RunId> spare;
+  for (const auto& [key, run] : runs) {
+    const bool is_newest = may_return(runs, *run);
+    // A crash loop leaves many, of which the oldest matter least.
+    const bool is_crowded = runs.size() - spare.size() > (is_newest ? kMostRuns * 3 / 4 : kMostRuns / 4);
+    const Duration usual = is_newest ? kLongestPause : run->is_admitted() ? kFileMemory : kMostLag;
+    if (run->fed + (is_crowded ? 2 * kReplyBy : usual) < channel.now() && run->status != Status::kRestart &&
+        !(run->is_admitted() && walker::is_in_use(channel.walker_state(), run->id)))
+      spare.push_back(run->id);
+  }
+  for (const RunId id : spare) erase_run(channel, id);
+  for (const auto& [key, label] : channel.all<LabelNote>()) {
+    if (label->active + kFileMemory < channel.now()) channel.erase<LabelNote>(key);
+  }
+}
+
+}  // namespace tidewave::ingest::binder

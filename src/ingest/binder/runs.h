@@ -1,0 +1,31 @@
+// The life of a run: it is claimed, proved, admitted or refused, and forgotten.
+//
+// A *sender* is a URL, or one address at a URL that names no source. It has one process at a time, so the
+// living run wins: a claim is admitted only once the sender's current run has ended or is overdue.
+#pragma once
+
+#include "ingest/binder/fit.h"
+#include "ingest/binder/lookup.h"
+
+namespace tidewave::ingest::binder {
+
+// Oldest first.
+std::vector<const Run*> runs_of(const ChannelDraft& channel, const Label& label, Route route);
+// The newest of them that is admitted, or null.
+const Run* current_of(const std::vector<const Run*>& runs);
+
+// A sender's first run, which is admitted at once.
+Run& begin_first_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist);
+// `fit` is the playlist's to the previous run.
+Run& begin_claim(ChannelDraft& channel, const Run& previous, const Fit& fit, const Arrival& arrival,
+                 const MediaPlaylist& playlist);
+// For each of a claim's playlists.
+void note_claim(const ChannelDraft& channel, Run& run, const Fit& fit, const MediaPlaylist& playlist);
+// For each segment that an unproved run binds.
+void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File& file);
+// For a run whose playlist of that path has gone on: the claims against it fail.
+void refute_claims(ChannelDraft& channel, Run& run, std::string_view path, const Arrival& arrival);
+// Gives the walker the claims that are due, and returns them.
+std::vector<RunId> admit_due(ChannelDraft& channel);
+
+}  // namespace tidewave::ingest::binder

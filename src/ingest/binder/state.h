@@ -1,0 +1,183 @@
+// What the binder stores. Replicated and stored (base/codec.h).
+//
+// A *label* is the part of an ingest URL after its '@'. A *run* is one start of an encoder, and a *feed* is
+// one media playlist of a run. A *shared file* is an init segment or a key.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "ingest/fact.h"
+#include "ingest/walker/state.h"
+
+namespace tidewave::ingest {
+
+using timeline::StreamClock;
+using walker::kLongAgo;
+using walker::kNever;
+
+// The way from one sender's address to one origin.
+struct Route {
+  OriginIndex origin = 0;
+  std::uint32_t address = 0;  // As in Sender.
+
+  bool operator==(const Route&) const = default;
+};
+
+// One upload of a segment, an init segment or a key.
+struct File {
+  timeline::Object object;
+  media::Reading reading;
+  std::string sample;  // As in Uploaded.
+  Route route;
+  Times times;
+  Stamp stamp;
+  StreamClock came{};        // When its fact was decided on.
+  RunId run = 0;             // The run that has taken it. Zero: none has.
+  StreamClock kept_until{};  // Once it is a segment.
+  bool released = false;     // The origins may have deleted it.
+
+  // Equal for copies of one upload.
+  std::uint64_t checksum() const { return reading.content; }
+  // Files that were converted from release 0.2.0 have no checksum of their content.
+  bool is_like(const File& other) const {
+    return checksum() == other.checksum() || object.digest == other.object.digest;
+  }
+  bool operator==(const File&) const = default;
+};
+
+// A place at which a run has listed a name.
+struct Use {
+  RunId run = 0;
+  std::uint32_t track = 0;  // A checksum of the playlist's path. Zero for a shared file.
+  Sequence sequence = 0;
+  std::uint64_t checksum = 0;  // Of the content that it is bound to. Zero: none yet.
+  // When it was bound. For a shared file, the time by which that content had to be sent.
+  UploadTime bound{};
+  std::optional<WallTime> date;  // As the playlist gave it,
+  OriginIndex origin = 0;        // which came to this origin.
+  Site site;                     // As in ListedSegment.
+
+  bool operator==(const Use&) const = default;
+};
+
+// One of the packager's file names, under one label.
+struct NameNote {
+  std::vector<File> files;  // As they came.
+  std::vector<Use> uses;
+  StreamClock due{};                      // When this note is forgotten.
+  std::optional<StreamClock> idle_since;  // It is kept beyond kFileMemory, within the quota.
+  bool shared = false;
+  bool reusable = false;           // It has been played again with no new upload, as a slate is.
+  bool at_break = false;           // It was listed at a discontinuity, so it may be.
+  bool is_between_breaks = false;  // It may be of an ad that no playlist has shown whole.
+
+  const Use* use_at(RunId run, std::uint32_t track, Sequence sequence) const;
+  bool operator==(const NameNote&) const = default;
+};
+
+// A listed segment that the walker has not been given.
+struct Entry {
+  ListedSegment segment;
+  // Of the first playlist that listed it.
+  Route route;
+  Times times;
+  StreamClock listed{};
+  bool was_newest = false;  // In that playlist.
+  bool is_replay = false;   // Of an ad, a slate or empty subtitles, so an old upload may serve.
+
+  bool operator==(const Entry&) const = default;
+};
+
+// The last playlist of a feed that one origin has received.
+struct Progress {
+  Sequence next = 0;
+  UploadTime sent = kLongAgo;
+
+  bool operator==(const Progress&) const = default;
+};
+
+struct Feed {
+  std::map<Sequence, Entry> waiting;
+  Sequence first = 0;          // Of its first playlist.
+  Sequence floor = 0;          // The walker hears of no entry below this.
+  Sequence unbroken_from = 0;  // Every entry from here to `next` has been listed.
+  Sequence next = 0;
+  std::optional<Sequence> tag;  // The newest entry that follows a discontinuity.
+  std::array<Progress, kOrigins> origins;
+  std::vector<Route> rival_routes;  // Their last playlist of this name was a rival run's.
+
+  // Of the playlist that last raised `next`.
+  UploadTime made = kLongAgo;  // When it was sent.
+  Sequence window = 0;
+  Duration usual{};   // Its longest segment.
+  Duration listed{};  // All media from `first` on.
+  std::string newest_path;
+  std::optional<WallTime> end_date;
+  bool is_replaying = false;
+  bool ended = false;
+
+  UploadTime first_upload = kLongAgo;  // When the first file that it bound was sent.
+  std::set<std::string> shared;        // The shared files in force.
+
+  bool operator==(const Feed&) const = default;
+};
+
+struct Run {
+  // A sender has one run at a time. Another one is first a claim to replace it.
+  enum class Status : std::uint8_t {
+    kUnproved,  // All that it has sent may be a retry.
+    kRestart,   // It is admitted, from its first segment, once the run before it is overdue.
+    kRival,     // It is alive beside that run, and is refused unless it outlives it.
+    kAdmitted,  // The walker has it.
+  };
+
+  RunId id = 0;
+  Label label;
+  std::string source;                 // The label's, or one that is made up for an address.
+  std::set<std::uint32_t> addresses;  // Only if the label names no source.
+  Status status = Status::kAdmitted;
+  RunId previous = 0;  // Its sender's run when it began.
+
+  UploadTime after = kLongAgo;  // `made` of the previous run, when this one began.
+  UploadTime began{};            // When its first media began, if it is made in real time.
+  UploadTime born = kLongAgo;    // No request that was sent earlier is its own.
+  UploadTime first_listed{};     // When its first playlist was sent.
+  UploadTime made{};             // When the last one was sent that had a new entry.
+  UploadTime replaced = kNever;  // `first_listed` of the run that has replaced it.
+  StreamClock fed{};             // When that last playlist was decided on.
+  Duration target{};             // How long its next segment may take.
+
+  bool differs = false;       // Its playlists cannot be retries of the previous run's.
+  bool is_young = false;      // It can have started after the previous run's last segment.
+  bool is_start = true;  // False: it may be a process that has sent before, as after a pause.
+  bool is_stray = false;  // It was first heard in mid-stream, beside the previous run.
+  bool reuses_names = false;  // Of an earlier run.
+  bool via_proxy = false;
+  bool has_segments = false;
+  bool has_replayed = false;
+
+  // Held for the walker.
+  walker::Rules rules;
+  std::optional<MasterPlaylist> master;
+
+  bool is_admitted() const { return status == Status::kAdmitted; }
+  // Whether the URL's number vouches that all of its uploads are this run's.
+  bool is_numbered() const { return label.start && previous == 0; }
+  bool comes_from(Route route) const { return !label.source.empty() || addresses.contains(route.address); }
+  bool operator==(const Run&) const = default;
+};
+
+// What has come under one label.
+struct LabelNote {
+  UploadTime master_sent = kLongAgo;
+  StreamClock active{};  // When its last master or new file came.
+  // The files that have come since a playlist last claimed one.
+  std::uint32_t unclaimed = 0;
+  StreamClock unclaimed_since{};
+  std::string unclaimed_path;  // The first of them.
+
+  bool operator==(const LabelNote&) const = default;
+};
+
+}  // namespace tidewave::ingest
