@@ -29,7 +29,8 @@ void note_long_break(ChannelDraft& channel, const Run& run, const Feed& feed, st
   constexpr Duration kLongest = 5min;
   constexpr Sequence kMost = kMostLasting / 4;
   const Sequence began = feed.tag.value_or(feed.first);
-  if (channel.note.retention < kFileMemory || sequence - began > std::min<Sequence>(kMost, kLongest / feed.usual))
+  if (channel.note.retention < kFileMemory ||
+      sequence - began > std::min<Sequence>(kMost, kLongest / feed.usual))
     return;
   const auto is_within = [&, track = short_checksum(path)](const Use& use) {
     return use.run == run.id && use.track == track && began <= use.sequence && use.sequence < sequence;
@@ -52,7 +53,8 @@ class Renewal {
     for (const auto& [key, feed] : of_channel(tables_.feeds, channel)) {
       const Run* run = find_note(tables_.runs, key.substr(0, key.find('/', channel.size() + 1)));
       if (run == nullptr) continue;
-      for (const std::string& path : feed.shared) in_force_.insert(channel + '/' + name_key(run->label, path));
+      for (const std::string& path : feed.shared)
+        in_force_.insert(channel + '/' + name_key(run->label, path));
     }
   }
 
@@ -68,7 +70,8 @@ class Renewal {
     }
     if (all.empty()) return;
     for (const auto& [key, name] : of_channel(tables_.names, channel_)) {
-      if (name.idle_since && name.due > draft_.clock && !draft_.edits.names.contains(key) && !in_force_.contains(key))
+      if (name.idle_since && name.due > draft_.clock && !draft_.edits.names.contains(key) &&
+          !in_force_.contains(key))
         all.push_back({key, &name});
     }
     std::ranges::stable_sort(all, std::greater(), &Candidate::worth);
@@ -186,7 +189,8 @@ void note_break(ChannelDraft& channel, const Run& run, const Feed& feed, const M
     from = sequence;
   }
   for (; from <= sequence; ++from) {
-    if (!playlist.at(from).gap) channel.edit_name(name_key(run.label, playlist.at(from).path)).at_break = true;
+    if (!playlist.at(from).gap)
+      channel.edit_name(name_key(run.label, playlist.at(from).path)).at_break = true;
   }
 }
 

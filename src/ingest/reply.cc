@@ -106,8 +106,9 @@ class Reading {
     }
     if (its == Fate::kStandingBy) return standby(segment.path);
     if (its == Fate::kPassed) {
-      return breach(Kind::kLate, fmt::format("{} came too late: viewers have gone on without it", segment.path),
-                    6, "send each segment before its playlist, and both on time");
+      return breach(Kind::kLate,
+                    fmt::format("{} came too late: viewers have gone on without it", segment.path), 6,
+                    "send each segment before its playlist, and both on time");
     }
     // It waits on only while its run goes on sending. Otherwise what it waits for may be behind this reply.
     if (now_ < std::clamp(run_.fed, came_, came_ + kLongestAwaited) + kReplyBy)
@@ -121,17 +122,19 @@ class Reading {
     const std::string& path = entry.segment.path;
     switch (lookup.outcome) {
       case Outcome::kNameAgain:
-        return breach(Kind::kDiverged, fmt::format("{} is listed again under another number", path), 4, kRename);
+        return breach(Kind::kDiverged, fmt::format("{} is listed again under another number", path), 4,
+                      kRename);
       case Outcome::kTwoContents:
         return breach(Kind::kDiverged, fmt::format("{} has had two contents in this run", path), 4, kRename);
       case Outcome::kSharedReplaced:
-        return breach(Kind::kDiverged,
-                      fmt::format("{} needs {}, which has had two contents in this run", path, lookup.culprit),
-                      4, kRename);
+        return breach(
+            Kind::kDiverged,
+            fmt::format("{} needs {}, which has had two contents in this run", path, lookup.culprit), 4,
+            kRename);
       case Outcome::kBehindProxy:
         return breach(Kind::kDiverged,
-                      fmt::format("{} may be a dead process's, as names are used again behind a proxy", path), 3,
-                      number_the_starts() + ", or set `prompt_proxy`");
+                      fmt::format("{} may be a dead process's, as names are used again behind a proxy", path),
+                      3, number_the_starts() + ", or set `prompt_proxy`");
       case Outcome::kSharedMissing:
       case Outcome::kWrongKey:
         // It may be on its way. A run that has lacked it for long is told at once.
@@ -145,8 +148,8 @@ class Reading {
 
   static Verdict lacks_shared(std::string_view path, const Lookup& lookup) {
     if (lookup.outcome == Outcome::kWrongKey) {
-      return breach(Kind::kIncomplete, fmt::format("{} is opened by no upload of {}", path, lookup.culprit), 5,
-                    "upload its key, and pad it as PKCS7 says");
+      return breach(Kind::kIncomplete, fmt::format("{} is opened by no upload of {}", path, lookup.culprit),
+                    5, "upload its key, and pad it as PKCS7 says");
     }
     return breach(Kind::kIncomplete,
                   fmt::format("{}: {} is listed but was never uploaded by this run", path, lookup.culprit), 5,
@@ -176,7 +179,8 @@ class Reading {
     std::set<OriginIndex> origins;
     for (const File& file : name.files) {
       if (file.route == route_ && !binder::is_left_over(run_, feed_, file) &&
-          file.times.latest <= times_.latest + kTick && (own == nullptr || file.times.sent >= own->times.sent))
+          file.times.latest <= times_.latest + kTick &&
+          (own == nullptr || file.times.sent >= own->times.sent))
         own = &file;
       if (binder::is_bound_to(name, *use, file)) origins.insert(file.route.origin);
     }
@@ -245,14 +249,16 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
   const std::string& newest = whole.segments.back().path;
   const Run* run = channel.run(placed.run);
   if (run != nullptr && !run->is_admitted() && (run->is_stray || run->status == Run::Status::kRival)) {
-    return breach(Kind::kDiverged,
-                  fmt::format("{} is refused, as these segments differ from those of the encoder that already "
-                              "sends to this URL",
-                              newest),
-                  1, "stop one of the two, or give each a source name of its own, as in CHANNEL@backup");
+    return breach(
+        Kind::kDiverged,
+        fmt::format("{} is refused, as these segments differ from those of the encoder that already "
+                    "sends to this URL",
+                    newest),
+        1, "stop one of the two, or give each a source name of its own, as in CHANNEL@backup");
   }
   if (run != nullptr && run->status == Run::Status::kUnproved) {
-    const Use* use = channel.name(run->label, newest).use_at(run->id, short_checksum(whole.path), whole.next() - 1);
+    const Use* use =
+        channel.name(run->label, newest).use_at(run->id, short_checksum(whole.path), whole.next() - 1);
     if (run->differs) return {Kind::kAwaitingBytes, fmt::format("waiting for {}", newest)};
     // A retry sends the same as a new process whose segment is yet to come.
     if (use == nullptr || use->checksum == 0)

@@ -33,10 +33,11 @@ std::vector<Problem> unclaimed_uploads(const Ledger& ledger) {
     if (label.active < label.unclaimed_since + kMostLag &&
         std::ranges::any_of(of_channel(ledger.notes().tables().runs, channel), has_run))
       continue;
-    problems.push_back({now < label.active + kMostLag ? Problem::Severity::kWarning : Problem::Severity::kNotice,
-                        fmt::format("{}{}: no playlist lists its last uploads ({}, from {} on), so viewers do not "
-                                    "get them: send HLS media playlists too (ffmpeg -f dash: -hls_playlist 1)",
-                                    channel, text, label.unclaimed, label.unclaimed_path)});
+    problems.push_back(
+        {now < label.active + kMostLag ? Problem::Severity::kWarning : Problem::Severity::kNotice,
+         fmt::format("{}{}: no playlist lists its last uploads ({}, from {} on), so viewers do not "
+                     "get them: send HLS media playlists too (ffmpeg -f dash: -hls_playlist 1)",
+                     channel, text, label.unclaimed, label.unclaimed_path)});
   }
   return problems;
 }

@@ -164,7 +164,12 @@ class ScriptedRuns : public Rig {
   }
 
   timeline::TrackId id_of(std::string_view name) const {
-    return publisher.ledger().notes().tables().tracks.at(fmt::format("{}/{}.m3u8", channel, name)).id.value();
+    return publisher.ledger()
+        .notes()
+        .tables()
+        .programs.at(channel + "/")
+        .tracks.at(fmt::format("{}.m3u8", name))
+        .id;
   }
 
   Duration last_upload_{};

@@ -44,7 +44,8 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
     const Match match{run, fit_of(channel, *run, arrival, playlist)};
     const bool outlives_it =
         run->status == Status::kRival && match.fit.kind == Fit::Kind::kJoins && match.fit.is_young;
-    if (!match.fit.is_claim() && !outlives_it && (best.run == nullptr || is_better(match, best))) best = match;
+    if (!match.fit.is_claim() && !outlives_it && (best.run == nullptr || is_better(match, best)))
+      best = match;
   }
   // A proxy may have held it up across a restart.
   const Run* previous = channel.run(current.previous);
@@ -94,7 +95,9 @@ void note_route(ChannelDraft& channel, RunId current, const Run& run, Route rout
 
 tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<const Run*>& runs,
                                     const Arrival& arrival, const MediaPlaylist& playlist) {
-  const auto refuse = [](Kind kind, std::string why) { return tl::unexpected(Verdict{kind, std::move(why)}); };
+  const auto refuse = [](Kind kind, std::string why) {
+    return tl::unexpected(Verdict{kind, std::move(why)});
+  };
   const Run* current = current_of(runs);
   const Match match = current == nullptr ? Match{} : match_of(channel, runs, *current, arrival, playlist);
   if (match.run != nullptr) {
@@ -104,7 +107,8 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
       return refuse(Kind::kUndecided, "it is not yet clear whether the encoder has restarted");
     Run& run = channel.edit<Run>(run_key(match.run->id));
     const Run* previous = run.status == Status::kUnproved ? channel.run(run.previous) : nullptr;
-    if (previous != nullptr) note_claim(channel, run, fit_of(channel, *previous, arrival, playlist), playlist);
+    if (previous != nullptr)
+      note_claim(channel, run, fit_of(channel, *previous, arrival, playlist), playlist);
     return &run;
   }
   if (!has_room_for_run(channel))
@@ -262,7 +266,9 @@ void note_refused(ChannelDraft& channel, const Arrival& arrival, const Uploaded&
 
 // Under any other label a master may be a stray's, and must not replace that of a run which goes on.
 void note_refused(ChannelDraft& channel, const Arrival& arrival, const MasterPlaylist& master) {
-  const auto is_its_sources = [&](const auto& each) { return each.second.label.source == arrival.label.source; };
+  const auto is_its_sources = [&](const auto& each) {
+    return each.second.label.source == arrival.label.source;
+  };
   const auto& masters = channel.walker_state().masters;
   if (arrival.label.start && runs_of(channel, arrival.label, arrival.route).empty() &&
       masters.size() < kMostRuns && std::ranges::any_of(masters, is_its_sources))

@@ -52,7 +52,8 @@ class Listing {
   // False if it has none.
   bool add_new_entries() {
     bool has_new = false;
-    for (Sequence sequence = std::max(playlist_.first, feed_.floor); sequence < playlist_.next(); ++sequence) {
+    for (Sequence sequence = std::max(playlist_.first, feed_.floor); sequence < playlist_.next();
+         ++sequence) {
       if (sequence < feed_.next && !was_missed(sequence)) continue;
       add(sequence);
       has_new = true;
@@ -64,7 +65,8 @@ class Listing {
   // Playlists may be lost, or overtake each other.
   bool was_missed(Sequence sequence) const {
     const ListedSegment& segment = playlist_.at(sequence);
-    return sequence < feed_.unbroken_from && !segment.gap && feed_.next - sequence <= Sequence{kMostMissing} &&
+    return sequence < feed_.unbroken_from && !segment.gap &&
+           feed_.next - sequence <= Sequence{kMostMissing} &&
            channel_.name(run_.label, segment.path).use_at(run_.id, track_, sequence) == nullptr;
   }
 
@@ -82,7 +84,8 @@ class Listing {
       use.site = segment.site;
     }
     for (const std::string_view path : shared_paths(segment)) {
-      if (!channel_.name(run_.label, path).shared) channel_.edit_name(name_key(run_.label, path)).shared = true;
+      if (!channel_.name(run_.label, path).shared)
+        channel_.edit_name(name_key(run_.label, path)).shared = true;
     }
     // The walker has an admitted run's tags and gaps.
     if (run_.is_admitted()) entry.segment.markers.clear();
@@ -133,7 +136,8 @@ class Listing {
 };
 
 // For a playlist that has a newer entry than its feed.
-void move_on(const ChannelDraft& channel, Run& run, Feed& feed, UploadTime sent, const MediaPlaylist& playlist) {
+void move_on(const ChannelDraft& channel, Run& run, Feed& feed, UploadTime sent,
+             const MediaPlaylist& playlist) {
   const ListedSegment& newest = playlist.segments.back();
   if (playlist.first > feed.next) feed.unbroken_from = playlist.first;
   feed.listed += duration_from(playlist, std::max(feed.next, playlist.first));
@@ -150,7 +154,8 @@ void move_on(const ChannelDraft& channel, Run& run, Feed& feed, UploadTime sent,
   run.made = std::max(run.made, sent);
   run.fed = channel.now();
   const Duration tag = std::chrono::seconds(playlist.policy.target_duration);
-  run.target = std::min(std::max({run.target, feed.usual, tag <= 2 * feed.usual ? tag : 0s}), kLongestAwaited);
+  run.target =
+      std::min(std::max({run.target, feed.usual, tag <= 2 * feed.usual ? tag : 0s}), kLongestAwaited);
 }
 
 walker::Segment segment_of(const ListedSegment& listed, const File& file, const Lookup& lookup) {

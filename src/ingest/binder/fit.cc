@@ -46,7 +46,8 @@ class Comparison {
 
  private:
   Kind kind_if_ahead() const {
-    const bool is_remade = oldest_ <= feed_.first && is_rewritten(feed_.first) && is_rewritten(feed_.next - 1);
+    const bool is_remade =
+        oldest_ <= feed_.first && is_rewritten(feed_.first) && is_rewritten(feed_.next - 1);
     if (is_remade || contradicts()) return Kind::kDiffers;
     // Under its own number an encoder may skip numbers, and pause for as long as it likes.
     if (run_.is_numbered()) return Kind::kExtends;

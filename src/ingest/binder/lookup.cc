@@ -60,7 +60,8 @@ class SegmentLookup {
  private:
   Choice choose() const {
     Candidates own(name_, [&](const File& file) { return is_own(file); });
-    if (const Use* use = name_.use_at(run_.id, track_, place_.sequence); use != nullptr && use->checksum != 0) {
+    if (const Use* use = name_.use_at(run_.id, track_, place_.sequence);
+        use != nullptr && use->checksum != 0) {
       Candidates bound(name_, [&](const File& file) { return file.checksum() == use->checksum; });
       if (bound.empty()) return tl::unexpected(Outcome::kMissing);
       bound.prefer([&](const File& file) { return is_own(file); });
@@ -227,7 +228,8 @@ class SharedLookup {
     if (!run_.comes_from(file.route)) return false;
     if (file.run != 0) return file.run == run_.id || (run_.is_stray && file.run < run_.id);
     if (file.times.sent >= run_.replaced) return false;
-    if (run_.previous == 0 || run_.is_stray || file.times.sent > std::min(run_.after, run_.began)) return true;
+    if (run_.previous == 0 || run_.is_stray || file.times.sent > std::min(run_.after, run_.began))
+      return true;
     // A second encoder sends it while the first goes on.
     const Use* use = name_.use_at(run_.previous, 0, 0);
     return use != nullptr && file.times.sent > use->bound && !is_bound_to(name_, *use, file);

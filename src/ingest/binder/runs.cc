@@ -112,13 +112,15 @@ const Run* current_of(const std::vector<const Run*>& runs) {
 Run& begin_first_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
   Run& run = add_run(channel, arrival, playlist);
   if (run.source.empty()) {
-    const bool is_taken = std::ranges::any_of(channel.all<Run>(),
-                                              [](const auto& each) { return each.second->source == "unnamed"; });
+    const bool is_taken = std::ranges::any_of(
+        channel.all<Run>(), [](const auto& each) { return each.second->source == "unnamed"; });
     run.source = is_taken ? fmt::format("unnamed+{}", run.id) : "unnamed";
     run.addresses = {arrival.route.address};
   }
-  channel.walker().begin_run(
-      {.id = run.id, .label = run.label, .source = run.source, .predates_end = predates_end(channel, run, playlist)});
+  channel.walker().begin_run({.id = run.id,
+                              .label = run.label,
+                              .source = run.source,
+                              .predates_end = predates_end(channel, run, playlist)});
   return run;
 }
 
@@ -153,8 +155,8 @@ void note_claim(const ChannelDraft& channel, Run& run, const Fit& fit, const Med
 void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File& file) {
   const NameNote& name = channel.name(run.label, place.entry.segment.path);
   const Use* before = name.use_at(run.previous, short_checksum(place.path), place.sequence);
-  run.differs |= before != nullptr ? before->checksum != 0 && !is_bound_to(name, *before, file)
-                                   : !run.reuses_names;
+  run.differs |=
+      before != nullptr ? before->checksum != 0 && !is_bound_to(name, *before, file) : !run.reuses_names;
   const bool keeps_pace = run.is_young && place.feed.first_upload != kLongAgo &&
                           file.times.done - place.feed.first_upload >= place.entry.segment.duration / 2;
   if (!run.differs && !keeps_pace && !has_ended(channel, run.previous)) return;

@@ -139,7 +139,7 @@ struct Run {
   Status status = Status::kAdmitted;
   RunId previous = 0;  // Its sender's run when it began.
 
-  UploadTime after = kLongAgo;  // `made` of the previous run, when this one began.
+  UploadTime after = kLongAgo;   // `made` of the previous run, when this one began.
   UploadTime began{};            // When its first media began, if it is made in real time.
   UploadTime born = kLongAgo;    // No request that was sent earlier is its own.
   UploadTime first_listed{};     // When its first playlist was sent.
@@ -150,8 +150,8 @@ struct Run {
 
   bool differs = false;       // Its playlists cannot be retries of the previous run's.
   bool is_young = false;      // It can have started after the previous run's last segment.
-  bool is_start = true;  // False: it may be a process that has sent before, as after a pause.
-  bool is_stray = false;  // It was first heard in mid-stream, beside the previous run.
+  bool is_start = true;       // False: it may be a process that has sent before, as after a pause.
+  bool is_stray = false;      // It was first heard in mid-stream, beside the previous run.
   bool reuses_names = false;  // Of an earlier run.
   bool via_proxy = false;
   bool has_segments = false;
