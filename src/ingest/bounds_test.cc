@@ -152,12 +152,14 @@ TEST_F(Bounds, HeavyChannelsTakeTurnsAtTheirDeadlines) {
   }
   plant([&](NoteEdits& edits) {
     for (auto& [key, note] : edits.channels) note->due = publisher.clock() + 1ms;
-    // Each feed then changes, as it passes a cell.
-    for (auto& [key, feed] : edits.feeds) feed->floor = std::max<Position>(feed->floor, 1);
+    // Each feed then changes, as it gives up an entry.
+    for (auto& [key, feed] : edits.feeds) {
+      if (feed->waiting.contains(0)) feed->waiting[0].listed = kLongAgo;
+    }
   });
   wait(1s);
   EXPECT_LT(publisher.largest_record, 12 * kMiB);
-  for (const auto& [key, feed] : notes().tables().feeds) EXPECT_FALSE(feed.cells.contains(0)) << key;
+  for (const auto& [key, feed] : notes().tables().feeds) EXPECT_FALSE(feed.waiting.contains(0)) << key;
 }
 
 TEST_F(Bounds, ABacklogIsPublishedWholeOverSeveralRecords) {
@@ -198,8 +200,8 @@ TEST_F(Bounds, NotesThatAnEarlierReleaseLeftTooHeavyAreShed) {
   ASSERT_TRUE(broadcast({v}, 0, 2));
   list_waiting("a");
   plant([&](NoteEdits& edits) {
-    for (auto& [position, cell] : edits.feeds.at("match/1/a.m3u8")->cells)
-      cell.segment.markers.resize(64, cell.segment.markers.front());
+    for (auto& [sequence, pending] : edits.walker_feeds.at("match/" + feed_key(1, "a.m3u8"))->pending)
+      pending.entry.markers.resize(64, pending.entry.markers.front());
   });
   EXPECT_TRUE(broadcast({v}, 2, 4));
   EXPECT_EQ(listed(0), "v0 v1 v2 v3");
@@ -209,7 +211,7 @@ TEST_F(Bounds, NotesThatAnEarlierReleaseLeftTooHeavyAreShed) {
 TEST_F(Bounds, AChannelThatCannotShedEnoughBeginsAnotherEvent) {
   ASSERT_TRUE(broadcast({v}, 0, 2));
   const timeline::EventId first = event().id;
-  plant([&](NoteEdits& edits) { edits.tracks.at("match/v.m3u8")->ladder.assign(8 * kMiB, 'x'); });
+  plant([&](NoteEdits& edits) { edits.programs.at("match/")->air_source.assign(8 * kMiB, 'x'); });
   EXPECT_TRUE(broadcast({v.as("@main.2")}, 0, 2));
   EXPECT_NE(event().id, first);
   EXPECT_LT(publisher.largest_record, kMiB);
@@ -219,7 +221,7 @@ TEST_F(Bounds, AChannelWhoseDecisionsThrowStopsNoOtherAndCanBeTakenDown) {
   ASSERT_TRUE(broadcast({v}, 0, 2));
   publisher.may_fail = true;
   plant([&](NoteEdits& edits) {
-    edits.tracks.at("match/v.m3u8")->family = 99;
+    edits.programs.at("match/")->tracks.at("v.m3u8").id = 99;
     edits.channels.at("match")->due = publisher.clock() + 1ms;
   });
   const http::Response response = upload("v2.ts", "v2");
