@@ -183,10 +183,9 @@ TEST_F(Joiners, OneFromBeforeAnUpgradeAddsNoDiscontinuity) {
   play("main.1", 0, {{.name = "v1", .lengths = "2*10 |2*8", .delay = 0.1}, {"v2", "2*7 |2*8", 6}});
   wait(13s);
   NoteEdits edits;
-  for (auto [key, feed] : publisher.ledger().notes().tables().feeds) {
-    feed.doubted = feed.by_arrival = false;
-    feed.zero = kNever;
-    edits.feeds[key] = feed;
+  for (auto [key, feed] : publisher.ledger().notes().tables().walker_feeds) {
+    feed.doubted = false;
+    edits.walker_feeds[key] = feed;
   }
   publisher.apply({state().next_entry(publisher.clock(), {}, {}), encode_notes(edits)});
   finish();
