@@ -57,7 +57,8 @@ class Context {
   State& state;
   Program& program;
   Output& output;
-  bool is_ending = false;  // Nothing is waited for.
+  bool is_ending = false;      // Nothing is waited for.
+  bool is_giving_way = false;  // The run on air lists nothing new, as a better source is about to take over.
   // The first period that the live event cannot hold, if a track has met one.
   std::optional<std::uint64_t> next_event_from;
 

@@ -32,7 +32,7 @@ std::optional<StreamClock> marker_due(const Context& context, const Run& run) {
   for (const auto& [path, feed] : feeds) {
     target = std::max(target, std::min(feed.usual, feed.target));
     // A rendition that has not ended keeps the event alive, until it is plain that its marker was lost.
-    if (!feed.ended) due = std::max(due, next_due(feed) + kSilence);
+    if (!feed.ended) due = std::max(due, feed.fed + feed.target + kSilence);
     // A segment that was made after a marker overrules it.
     if (feed.ended && advanced <= *feed.ended + std::min<Duration>(feed.target / 2, 1s))
       came = std::min(came, *feed.ended);
@@ -106,6 +106,7 @@ void finish_event(Context& context, std::string reason) {
     // An end cannot be put off, so it leaves out what still waits after so many steps.
     constexpr std::size_t kMostSteps = 4096;
     context.is_ending = true;
+    context.is_giving_way = false;
     for (std::size_t steps = 0; steps < kMostSteps && step_tracks(context);)
       steps += context.program.tracks.size();
     publish_master(context);

@@ -24,11 +24,6 @@ Duration target_of(const Context& context, const Listing& listing) {
   return std::min(std::max(usual, std::min(std::max(longest[0], tag), told)), timeline::kLongestTarget);
 }
 
-std::optional<Sequence> newest_sequence(const Feed& feed) {
-  if (!feed.pending.empty()) return feed.pending.rbegin()->first;
-  return feed.done ? std::optional(feed.done->sequence) : std::nullopt;
-}
-
 // Every playlist repeats its date ranges, and may put a new one anywhere. Each is passed on once.
 class NewDateRanges {
  public:
@@ -74,8 +69,8 @@ Listing listing_of(const MediaPlaylist& playlist) {
       .rules = {playlist.policy, playlist.operator_ends, playlist.locked_encoders, playlist.sources}};
   listing.entries.reserve(playlist.segments.size());
   for (const ListedSegment& each : playlist.segments)
-    listing.entries.push_back(
-        {each.duration, each.date, each.markers, each.format, each.discontinuity, each.gap});
+    listing.entries.push_back({each.duration, each.date, each.markers, each.format, each.discontinuity,
+                               each.gap, each.piece.value_or(0)});
   return listing;
 }
 
@@ -108,11 +103,18 @@ void take_listing(const Context& context, Feed& feed, const Listing& listing) {
     feed.fed = context.now();
     feed.usual = longest;
     feed.target = target_of(context, listing);
+    const Duration tag = std::chrono::seconds(listing.rules.policy.target_duration);
+    feed.promised = std::max(feed.target, std::min(std::max(longest, tag), kLongestAwaited));
     feed.ended.reset();
   }
   if (!listing.ended) return;
   feed.ended = feed.ended.value_or(context.now());
   if (!feed.pending.empty()) feed.pending.rbegin()->second.last = true;
+}
+
+std::optional<Sequence> newest_sequence(const Feed& feed) {
+  if (!feed.pending.empty()) return feed.pending.rbegin()->first;
+  return feed.done ? std::optional(feed.done->sequence) : std::nullopt;
 }
 
 Mark mark_of(Sequence sequence, const Pending& pending) {

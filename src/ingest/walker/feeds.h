@@ -8,6 +8,7 @@ namespace tidewave::ingest::walker {
 // Takes the entries and date ranges that are new, and the end marker.
 void take_listing(const Context& context, Feed& feed, const Listing& listing);
 
+std::optional<Sequence> newest_sequence(const Feed& feed);
 // The entry must have its start.
 Mark mark_of(Sequence sequence, const Pending& pending);
 // Of the newest entry whose run time is known, pending or not.
@@ -17,7 +18,7 @@ std::optional<Mark> first_ready(const Feed& feed, Duration from = Duration::min(
 
 // When the feed's next entry is due.
 inline StreamClock next_due(const Feed& feed) {
-  return feed.fed + feed.target;
+  return feed.fed + feed.promised;
 }
 
 // Removes the first pending entry. The feed carries its date ranges on, and its other markers if

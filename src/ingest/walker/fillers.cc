@@ -35,6 +35,8 @@ class Wait {
     measure(shortfall);
   }
 
+  const Spot& spot() const { return spot_; }
+
   std::optional<Spot> due() const {
     // Since when another track has had the time, and since when a variant has: only then do viewers wait for
     // it.
@@ -99,7 +101,9 @@ class Wait {
     if (feed_->ended) return std::max(listed, has_lender ? kLongAgo : *feed_->ended + kEndHold) + kPatience;
     // A variant has nothing to gain from a gap, and its segment may only be long.
     if (context_.role(period_.run, spot_.path).is_main && !has_lender && !has_sibling_ahead()) return kNever;
-    return std::max(needed, feed_->fed + std::max(feed_->target, spot_.duration)) + kPatience;
+    return std::max(needed,
+                    feed_->fed + std::max(has_lender ? feed_->target : feed_->promised, spot_.duration)) +
+           kPatience;
   }
 
   // Whether a run that has since gone on air has something for the track.
@@ -145,7 +149,7 @@ class Wait {
 
 Duration usual_length(const Context& context, std::string_view path, const Feed* feed) {
   constexpr Number kNewest = 3;
-  if (feed != nullptr) return std::max(std::min(feed->usual, feed->target), kTolerance);
+  if (feed != nullptr) return std::max(std::min(feed->usual, feed->promised), kTolerance);
   const timeline::Track& slots = context.slots(*find(context.program.tracks, path));
   Duration longest = kTolerance;
   for (Number back = 1; back <= kNewest && slots.has(slots.next - back); ++back)
@@ -168,7 +172,7 @@ const Slot* twin_of(const Context& context, std::string_view path, const Period&
     // Each run may cut its renditions anew.
     const Feed* feed = context.feed(period.run, path);
     const Feed* its = context.feed(period.run, other);
-    if (!is_sibling && feed != nullptr && its != nullptr && !agree(feed->target, its->target)) continue;
+    if (!is_sibling && feed != nullptr && its != nullptr && !agree(feed->promised, its->promised)) continue;
     if (end_of(slot) > reach && (best == nullptr || is_sibling)) best = &slot;
   }
   return best;
@@ -213,22 +217,30 @@ bool awaits_lender(const Context& context, const Spot& spot, const Pending& gap)
   return std::ranges::any_of(context.program.tracks, may_lend) && !context.reached(gap.since + kPatience);
 }
 
-bool is_lost_by_all(const Context& context, const Spot& hole) {
+Hole fate_of_hole(const Context& context, const Spot& hole) {
   const Feed& own = *context.feed(hole.period.run, hole.path);
   const StreamClock since = own.pending.at(first_ready(own).value_or(Mark{}).sequence).since;
   const Duration end = hole.start + hole.duration;
   const Duration middle = hole.start + std::min(hole.duration, usual_length(context, hole.path, &own)) / 2;
-  if (!context.reached(since + kPatience) || context.live_edge() > middle) return false;
-  const auto may_bring_it = [&](const auto& each) {
-    const Feed& feed = each.second;
-    if (&feed == &own) return false;
-    if (const auto ready = first_ready(feed)) return ready->start + kTolerance < end;
+  if (!context.reached(since + kPatience)) return Hole::kWaits;
+  if (context.reached(since + kMostLag)) return Hole::kLeftOut;
+  Hole fate = context.live_edge() > middle ? Hole::kFilled : Hole::kLeftOut;
+  for (const auto& [path, feed] : context.state.feeds.at(hole.period.run)) {
+    const std::optional<Mark> ready = first_ready(feed);
     const std::optional<Mark> newest = newest_mark(feed);
-    return !feed.ended && (!newest || newest->end() + kTolerance < end) &&
-           !context.reached(next_due(feed) + kSilence);
-  };
-  return std::ranges::none_of(context.state.feeds.at(hole.period.run), may_bring_it) ||
-         context.reached(since + kMostLag);
+    if (ready && ready->start + kTolerance < end) return Hole::kWaits;
+    if (ready || feed.ended || !newest || newest->end() > middle ||
+        context.reached(next_due(feed) + kSilence))
+      continue;
+    if (!own.doubted && !feed.doubted && share_ladder(context, hole.period.run, hole.path, path))
+      return Hole::kWaits;
+    fate = Hole::kFilled;
+  }
+  return fate;
+}
+
+Spot filler_at(const Context& context, const Spot& from, const Pending* missing) {
+  return Wait(context, from, missing, 0s).spot();
 }
 
 }  // namespace tidewave::ingest::walker

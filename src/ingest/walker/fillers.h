@@ -24,8 +24,15 @@ std::optional<Spot> due_filler(const Context& context, const Spot& from, const P
 // Whether a variant may yet bring a stand-in for a gap that the packager has declared.
 bool awaits_lender(const Context& context, const Spot& spot, const Pending& gap);
 
-// Whether the time before the feed's next ready entry is given up, as no rendition has it or may yet bring
-// it.
-bool is_lost_by_all(const Context& context, const Spot& hole);
+// What becomes of the time before the feed's next ready entry, while no track has listed it.
+enum class Hole : std::uint8_t {
+  kWaits,
+  kFilled,  // Another rendition may yet bring that time, but cannot stand in.
+  kLeftOut,
+};
+Hole fate_of_hole(const Context& context, const Spot& hole);
+
+// The filler at the start of `from`, whether or not it is due.
+Spot filler_at(const Context& context, const Spot& from, const Pending* missing);
 
 }  // namespace tidewave::ingest::walker

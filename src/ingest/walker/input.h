@@ -28,7 +28,8 @@ struct Entry {
   std::vector<timeline::Marker> markers;
   timeline::Format format = timeline::Format::kTs;
   bool discontinuity = false;
-  bool gap = false;  // EXT-X-GAP: no bytes will follow.
+  bool gap = false;                          // EXT-X-GAP: no bytes will follow.
+  std::uint64_t discontinuity_sequence = 0;  // Some packagers count only within each playlist.
 
   bool operator==(const Entry&) const = default;
 };

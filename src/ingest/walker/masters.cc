@@ -84,6 +84,10 @@ timeline::Master available_part(const Program& program, const MasterPlaylist& pl
   return part;
 }
 
+bool is_opaque(const Feeds& feeds) {
+  return std::ranges::none_of(feeds, [](const auto& each) { return each.second.kind.has_value(); });
+}
+
 bool changes_codec(const Context& context, const MasterPlaylist& playlist) {
   const timeline::Event* event = context.event();
   return event != nullptr && event->master && context.program.offered &&
@@ -239,6 +243,18 @@ bool names_another_codec(const Context& context, RunId run) {
          master->label == context.air()->start.label && changes_codec(context, *master->playlist);
 }
 
+bool awaits_master(const Context& context, const Run& run) {
+  if (!run.start.label.start || context.now() >= run.heard + kDoubt ||
+      !is_opaque(context.state.feeds.at(run.start.id)))
+    return false;
+  const Master* master = master_of(context.state, run);
+  const auto came_before_it = [&](const auto& each) {
+    return each.second.start.label == master->label && each.second.heard <= master->came;
+  };
+  return master != nullptr && master->label != run.start.label &&
+         std::ranges::any_of(context.state.runs, came_before_it) && !context.reached(run.heard + kDoubt);
+}
+
 Admission admission_of(const Context& context, RunId run) {
   // One entry of the timeline opens one event at most.
   if (context.event() == nullptr)
@@ -270,7 +286,6 @@ void publish_master(Context& context) {
   if (event == nullptr || !program.master_stale) return;
   const Feeds& feeds = context.state.feeds.at(program.air);
   const auto is_audio = [](const auto& each) { return each.second.kind > media::Kind::kVideo; };
-  const auto is_opaque = [](const auto& each) { return !each.second.kind; };
   const Master* master = master_of(context.state, *context.air());
   timeline::Master offer;
   if (master == nullptr || contradicts_media(*master->playlist, feeds)) {
@@ -280,7 +295,7 @@ void publish_master(Context& context) {
     if (!event->master) program.offered.reset();
     if (!program.offered) offer = made_master(*event);
   } else {
-    if (std::ranges::all_of(feeds, is_opaque) && names_another_codec(context, program.air)) return;
+    if (is_opaque(feeds) && names_another_codec(context, program.air)) return;
     offer = available_part(program, *master->playlist);
     const bool may_grow = !offer.variants.empty() && may_still_grow(*event, offer, *master);
     if (may_grow && event->master && !context.is_ending) return;

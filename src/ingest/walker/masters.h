@@ -16,6 +16,10 @@ Roles roles_of(const State& state, const Run& run);
 // Whether the run's own master names another codec than sessions were offered.
 bool names_another_codec(const Context& context, RunId run);
 
+// Whether the run's master may be just behind its first playlists, as ffmpeg's is, and only that can show its
+// codecs.
+bool awaits_master(const Context& context, const Run& run);
+
 // When a playlist of the run that is no track yet may become one.
 enum class Admission : std::uint8_t { kNow, kNotYet, kInNextEvent, kNever };
 Admission admission_of(const Context& context, RunId run);

@@ -46,6 +46,8 @@ class Placer {
     if (feed_.doubted && last) review_doubt(*last);
   }
 
+  Duration start_by_arrival(const Mark& mark) const { return by_arrival(mark, mark); }
+
  private:
   Duration half() const { return feed_.usual / 2; }
 
@@ -83,12 +85,17 @@ class Placer {
     if (!run_.first) {
       first->second.start = 0s;
       run_.first = mark_of(first->first, first->second);
+      run_.first_discontinuity_sequence = first->second.entry.discontinuity_sequence;
       return;
     }
     const Duration arrived = by_arrival(mark, last);
     const Duration earliest = last ? last->end() + before - kTolerance : Duration::min();
     std::optional<Duration> numbered = first->first == run_.first->sequence ? before : by_numbers(mark);
-    if (numbered < earliest || (numbered && abs(lag(*numbered, arrived)) > kMostLag)) numbered.reset();
+    const bool counts_anew = first->first == run_.first->sequence &&
+                             first->second.entry.discontinuity_sequence != run_.first_discontinuity_sequence;
+    if (counts_anew || numbered < earliest ||
+        (numbered && abs(lag(*numbered, arrived)) > (last ? kMostLag : kLongestAwaited)))
+      numbered.reset();
     std::optional<Duration> start = by_clocks(mark, earliest, numbered.value_or(arrived), kMostLag);
     // Each rendition's dates may come from its own reading of the clock.
     if (start && numbered && !mark.timestamp && abs(*start - *numbered) < shortest() / 2) start = numbered;
@@ -229,6 +236,10 @@ class Placer {
 
 void place_entries(const Context& context, Run& run, Feed& feed) {
   Placer(context, run, feed).place();
+}
+
+Duration start_by_arrival(const Context& context, Run& run, Feed& feed, const Mark& mark) {
+  return Placer(context, run, feed).start_by_arrival(mark);
 }
 
 std::optional<Duration> clock_distance(const Mark& from, const Mark& to) {

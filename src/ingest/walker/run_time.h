@@ -10,6 +10,9 @@ namespace tidewave::ingest::walker {
 // Also marks a step back in the feed's timestamps as a discontinuity.
 void place_entries(const Context& context, Run& run, Feed& feed);
 
+// Where an entry begins if it came as promptly as those of the run's other feeds.
+Duration start_by_arrival(const Context& context, Run& run, Feed& feed, const Mark& mark);
+
 // How much later `to` begins than `from`, by their timestamps, or else by their dates.
 std::optional<Duration> clock_distance(const Mark& from, const Mark& to);
 

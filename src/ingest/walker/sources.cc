@@ -25,6 +25,16 @@ StreamClock last_fed(const State& state, const Run& run) {
   return fed;
 }
 
+// Where the run on air leaves off. If it lives on, it finishes a variant's segment that its audio is well
+// into.
+Duration closing_edge(const Context& context) {
+  const Health health = health_of(context.state, *context.air());
+  const Duration edge = context.live_edge();
+  if (health.variants_silent <= context.now() || health.has_ended || health.usual == 0s) return edge;
+  const Duration variants = context.live_edge(true);
+  return std::max(edge, variants + (edge - variants + health.usual / 2) / health.usual * health.usual);
+}
+
 struct Choice {
   Run* run = nullptr;
   Cause cause = Cause::kStart;
@@ -38,18 +48,26 @@ class Chooser {
       const auto has_entries = [](const auto& each) { return !each.second.pending.empty(); };
       if ((&run != air_ || context.program.periods.empty()) &&
           std::ranges::any_of(feeds_of(run), has_entries) && !is_closed(context.program, run) &&
-          !is_superseded(state_, run))
+          !is_superseded(state_, run) && !awaits_master(context, run))
         candidates_.push_back(&run);
     }
     std::ranges::stable_sort(
         candidates_, {}, [&](const Run* run) { return std::pair(rank_of(*run), run->start.label.start); });
+    if (!candidates_.empty() && air_ != nullptr) health_ = health_of(state_, *air_);
+  }
+
+  bool is_giving_way() const {
+    const Run* run = context_.program.periods.empty() ? nullptr : preferred();
+    // A source that cannot take over after all must not keep the channel off the air.
+    return run != nullptr && is_near_a_cut(*run) && !context_.reached(given_up_at());
   }
 
   std::optional<Choice> choose() {
     if (candidates_.empty()) return std::nullopt;
     if (context_.program.periods.empty()) return first_start([](const Run& /*run*/) { return true; });
-    health_ = health_of(state_, *air_);
-    if (auto preferred = preferred_source()) return preferred;
+    if (Run* run = preferred()) {
+      if (const auto start = continuation(*run)) return Choice{run, Cause::kTakeover, *start};
+    }
     if (has_more()) return std::nullopt;
     if (auto restart = first_start([&](const Run& run) { return follows(run, *air_); })) return restart;
     return context_.reached(health_.variants_silent) ? takeover() : std::nullopt;
@@ -59,6 +77,15 @@ class Chooser {
   const Feeds& feeds_of(const Run& run) const { return state_.feeds.at(run.start.id); }
   bool is_main(const Run& run, std::string_view path) const {
     return context_.role(run.start.id, path).is_main;
+  }
+
+  // When the last segment came that a variant on air has listed.
+  StreamClock listed_at() const {
+    StreamClock last = air_->heard;
+    for (const auto& [path, feed] : feeds_of(*air_)) {
+      if (feed.done && is_main(*air_, path)) last = std::max(last, feed.done->made);
+    }
+    return last;
   }
 
   // The operator's choice, then `sources`, then the rest.
@@ -96,16 +123,13 @@ class Chooser {
     });
   }
 
-  std::optional<Choice> preferred_source() const {
+  Run* preferred() const {
     for (Run* run : candidates_) {
       if (rank_of(*run) >= rank_of(*air_)) break;
-      if (alive_until(state_, *run) <= context_.now() || has_successor(*run)) continue;
-      if (rank_of(*run) >= 0 && context_.now() < run->steady_since + kProbation) continue;
-      std::optional<Duration> start = continuation(*run, false);
-      if (!start) start = next_cut(*run);
-      return start ? std::optional(Choice{run, Cause::kTakeover, *start}) : std::nullopt;
+      const bool is_proven = rank_of(*run) < 0 || context_.now() >= run->steady_since + kProbation;
+      if (is_proven && !has_successor(*run) && !context_.reached(alive_until(state_, *run))) return run;
     }
-    return std::nullopt;
+    return nullptr;
   }
 
   std::optional<Choice> takeover() const {
@@ -116,7 +140,7 @@ class Chooser {
     for (Run* run : candidates_) {
       if (awaited && *awaited < rank_of(*run)) break;
       if (has_successor(*run) || (may_be_late && !has_outlived_variants(*run))) continue;
-      std::optional<Duration> start = continuation(*run, true);
+      std::optional<Duration> start = continuation(*run);
       if (!start && had_no_variants && !may_be_late)
         start = first_made_after(*run, last_fed(state_, *air_), false);
       if (start) return Choice{run, Cause::kTakeover, *start};
@@ -141,21 +165,22 @@ class Chooser {
   }
 
   // Where a run that stood by takes up from the one on air, if it has that segment yet.
-  std::optional<Duration> continuation(const Run& run, bool is_urgent) const {
+  std::optional<Duration> continuation(const Run& run) const {
     if (const auto same_time = run.rules.locked_encoders ? locked_edge(run) : std::nullopt) {
       const auto has_it = [&](const auto& each) {
         return is_main(run, each.first) && first_ready(each.second, *same_time);
       };
-      return !is_urgent || std::ranges::any_of(feeds_of(run), has_it) ? same_time : std::nullopt;
+      return std::ranges::any_of(feeds_of(run), has_it) ? same_time : std::nullopt;
     }
     // Encoders that share no clock can only be compared by when their segments came.
     Duration half{};
     for (const auto& [path, feed] : feeds_of(run))
       half = std::max(half, is_main(run, path) ? feed.usual / 2 : 0s);
-    const StreamClock last = std::max(health_.supplied, air_->heard);
+    const StreamClock last = listed_at();
     const auto clearly_newer = first_made_after(run, last + half, true);
-    return clearly_newer || !is_urgent ? clearly_newer
-                                       : first_made_after(run, last + kSilence - kTolerance, true);
+    return clearly_newer || !context_.reached(last + health_.target + kSilence)
+               ? clearly_newer
+               : first_made_after(run, last + kSilence - kTolerance, true);
   }
 
   std::optional<Duration> first_made_after(const Run& run, StreamClock time, bool only_main) const {
@@ -192,16 +217,15 @@ class Chooser {
     return std::nullopt;
   }
 
-  // Where its next segment will begin, unless viewers would wait too long for that.
-  std::optional<Duration> next_cut(const Run& run) const {
-    std::optional<Duration> cut;
-    for (const auto& [path, feed] : feeds_of(run)) {
-      const std::optional<Mark> newest = newest_mark(feed);
-      if (!newest || !is_main(run, path) || next_due(feed) + kSilence < context_.now()) continue;
-      if (next_due(feed) + kSilence > health_.variants_silent + kPatience) return std::nullopt;
-      cut = std::max(cut, std::optional(newest->end()));
-    }
-    return cut;
+  StreamClock given_up_at() const { return listed_at() + health_.target + kSilence + kPatience; }
+
+  // Whether viewers would not wait too long for its next segment.
+  bool is_near_a_cut(const Run& run) const {
+    return std::ranges::any_of(feeds_of(run), [&](const auto& each) {
+      const Feed& feed = each.second;
+      return is_main(run, each.first) && next_due(feed) + kSilence >= context_.now() &&
+             feed.fed + feed.usual + kSilence <= given_up_at();
+    });
   }
 
   Context& context_;
@@ -224,6 +248,8 @@ Health health_of(const State& state, const Run& run) {
     health.has_ended &= feed.ended.has_value();
     if (const Role* role = find(roles, path); role == nullptr || !role->is_main) continue;
     health.supplied = std::max(health.supplied, feed.supplied);
+    health.target = std::max(health.target, feed.target);
+    health.usual = std::max(health.usual, std::min(feed.usual, feed.target));
     health.variants_silent = std::max(health.variants_silent, silent);
   }
   // Its audio may come long before its first video is due.
@@ -266,6 +292,10 @@ void note_lateness(const Context& context, Run& run) {
   run.was_overdue = context.now() - health.variants_silent;
 }
 
+bool is_giving_way(Context& context) {
+  return Chooser(context).is_giving_way();
+}
+
 bool change_air(Context& context) {
   Program& program = context.program;
   const auto is_wanted = [&](const auto& each) {
@@ -282,9 +312,11 @@ bool change_air(Context& context) {
         program.air_source == run.start.source ? Notice::Kind::kRestarted : Notice::Kind::kSwitched,
         fmt::format("source {}", run.start.source));
   }
-  const bool is_seamless = choice->cause == Cause::kTakeover && run.rules.locked_encoders;
-  context.begin_period(run.start.id, choice->cause, choice->start,
-                       program.periods.empty() ? 0s : context.live_edge(is_seamless));
+  const Duration end = program.periods.empty()          ? 0s
+                       : choice->cause == Cause::kStart ? context.live_edge()
+                       : run.rules.locked_encoders      ? context.live_edge(true)
+                                                        : closing_edge(context);
+  context.begin_period(run.start.id, choice->cause, choice->start, end);
   run.turn = context.air() == nullptr ? 1 : context.air()->turn + 1;
   run.bar = Run::Bar::kNone;
   program.air = run.start.id;

@@ -10,6 +10,8 @@ struct Health {
   StreamClock supplied = kLongAgo;         // When its variants last brought a segment.
   StreamClock variants_silent = kLongAgo;  // When they count as silent, unless they go on.
   StreamClock all_silent = kLongAgo;       // The same with its audio and subtitles.
+  Duration target{};                       // The longest of its variants'.
+  Duration usual{};                        // Likewise.
   bool has_ended = false;                  // Each playlist has its end marker.
 };
 Health health_of(const State& state, const Run& run);
@@ -23,8 +25,11 @@ bool is_closed(const Program& program, const Run& run);
 // Until when it could go on air.
 StreamClock alive_until(const State& state, const Run& run);
 
-// Before the run's variant brings a segment.
+// Before the run's variant lists a new segment.
 void note_lateness(const Context& context, Run& run);
+
+// Whether a source that is preferred to the one on air is about to bring a segment to take over with.
+bool is_giving_way(Context& context);
 
 // Begins a period of another run, or an event's first, if one is due. True if it did.
 bool change_air(Context& context);

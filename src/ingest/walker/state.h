@@ -48,13 +48,15 @@ struct Pending {
 
 struct Feed {
   std::map<Sequence, Pending> pending;
-  std::optional<Mark> done;               // The newest entry that has left `pending`.
-  bool is_done_placed = false;            // Its run time was known by then.
-  std::map<Sequence, Fate> fates;         // Of the entries up to `done`: each holds until the next.
-  StreamClock fed{};                      // When it last listed a new entry.
-  StreamClock supplied = kLongAgo;        // When an entry last became whole.
-  Duration usual{};                       // The longest segment of its playlist.
-  Duration target{};                      // How long its next segment may take.
+  std::optional<Mark> done;         // The newest entry that has left `pending`.
+  bool is_done_placed = false;      // Its run time was known by then.
+  std::map<Sequence, Fate> fates;   // Of the entries up to `done`: each holds until the next.
+  StreamClock fed{};                // When it last listed a new entry.
+  StreamClock supplied = kLongAgo;  // When an entry last became whole.
+  Duration usual{};                 // The longest segment of its playlist.
+  Duration target{};                // How long its next segment may take before its source counts as late.
+  Duration promised{};  // How long its track waits for that. Viewers may have been told less than its
+                        // playlist says.
   std::optional<StreamClock> ended;       // When its end marker came.
   std::optional<media::Kind> kind;        // Of the first stream in its last readable segment.
   bool doubted = false;                   // Its run time rests on numbers or arrivals, and they disagree.
@@ -76,7 +78,8 @@ struct Run {
   Rules rules;
   StreamClock heard{};        // When it began.
   std::optional<Mark> first;  // The entry from which its run time counts.
-  std::uint64_t turn = 0;     // Rises each time that a run goes on air. Zero: never.
+  std::uint64_t first_discontinuity_sequence = 0;
+  std::uint64_t turn = 0;  // Rises each time that a run goes on air. Zero: never.
   Bar bar = Bar::kNone;
   StreamClock steady_since{};  // Its variants have not been overdue since then,
   Duration was_overdue{};      // and were overdue by so much until then.

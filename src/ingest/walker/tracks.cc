@@ -40,15 +40,23 @@ class Cursor {
       if (!is_period_over()) break;
     }
     Pending* next = entry_here();
+    if (context_.is_giving_way && !period_->end &&
+        (next == nullptr ? reach_ + half() : front_mark().middle()) > context_.live_edge())
+      return false;
     if (next != nullptr && next->is_whole() && needs_period(*next)) {
-      context_.begin_period(period_->run, Cause::kTag, *next->start, *next->start);
+      Run& run = context_.state.runs.at(period_->run);
+      const Duration at =
+          feed_->doubted ? start_by_arrival(context_, run, *feed_, front_mark()) : front_mark().start;
+      context_.begin_period(period_->run, Cause::kTag, at, at);
       return true;
     }
     if (next != nullptr && next->segment) return list(*next);
     if (!may_fill) return false;
     if (next != nullptr && next->entry.gap)
       return !awaits_lender(context_, spot_of(*next), *next) && list(*next);
-    return track_ != nullptr && (fill(next) || leave_out());
+    if (track_ == nullptr) return false;
+    const std::optional<Spot> due = due_filler(context_, {path_, *period_, reach_}, next, shortfall_);
+    return due ? fill(*due, next) : pass_hole(next);
   }
 
  private:
@@ -81,20 +89,24 @@ class Cursor {
   void pass_old_entries() {
     while (track_ != nullptr && front() != nullptr && !is_sequel()) {
       const Mark mark = front_mark();
-      if (front()->start ? mark.middle() >= earliest() : !first_ready(*feed_)) return;
+      if (front()->start ? !is_old(mark) : !first_ready(*feed_)) return;
       if (front()->entry.discontinuity) feed_->owes_discontinuity = mark.start >= period_->start + half();
       const bool stood_by = period_->cause == Cause::kTakeover && mark.middle() < period_->start;
       pop_entry(*feed_, stood_by ? Fate::kStandingBy : Fate::kPassed, true);
     }
   }
 
-  // Players add up lengths, so a track that has fallen short takes a segment that lies across the start. And
-  // a run may have gone on air with a rendition that began after the others.
-  Duration earliest() const {
-    if (!is_at_start_ || period_->cause == Cause::kTag) return reach_;
-    const bool is_first =
-        period_->cause == Cause::kStart && twin_of(context_, path_, *period_, reach_) == nullptr;
-    return reach_ - (is_first ? kMostLag : shortfall_);
+  bool is_old(const Mark& mark) const {
+    if (!is_at_start_ || period_->cause == Cause::kTag) return mark.middle() < reach_;
+    // A run may have gone on air with a rendition that began after the others.
+    if (period_->cause == Cause::kStart && twin_of(context_, path_, *period_, reach_) == nullptr)
+      return false;
+    const bool is_locked =
+        period_->cause == Cause::kTakeover && context_.state.runs.at(period_->run).rules.locked_encoders;
+    if (!is_locked && mark.start + kTolerance >= reach_) return false;
+    // Players add up lengths, so one that lies across the start is taken if that leaves the track nearer to
+    // the others.
+    return (!is_locked && mark.end() <= reach_ + kTolerance) || mark.middle() + shortfall_ < reach_;
   }
 
   // The entry for the track's next slot, if the feed has listed it. A pause of all renditions leaves no hole.
@@ -188,20 +200,22 @@ class Cursor {
       hand_on_date_ranges(*last_feed_, *feed_);
   }
 
-  bool fill(const Pending* missing) {
-    const std::optional<Spot> spot = due_filler(context_, {path_, *period_, reach_}, missing, shortfall_);
-    if (!spot) return false;
-    leave_last_period(*spot);
-    list_filler(context_, *spot);
+  bool fill(const Spot& spot, const Pending* missing) {
+    leave_last_period(spot);
+    list_filler(context_, spot);
     if (missing == nullptr) return true;
     feed_->owes_discontinuity = is_tagged(*missing) && !is_at_start_;
     pop_entry(*feed_, Fate::kPassed, true);
     return true;
   }
 
-  bool leave_out() {
+  bool pass_hole(const Pending* missing) {
     const std::optional<Mark> later = feed_ == nullptr || period_->end ? std::nullopt : first_ready(*feed_);
-    if (!later || !is_lost_by_all(context_, {path_, *period_, reach_, later->start - reach_})) return false;
+    if (!later) return false;
+    const Spot hole{path_, *period_, reach_, later->start - reach_};
+    const Hole fate = fate_of_hole(context_, hole);
+    if (fate != Hole::kLeftOut)
+      return fate == Hole::kFilled && fill(filler_at(context_, hole, missing), missing);
     context_.output.notify(Notice::Kind::kLeftOut,
                            fmt::format("before number {}", context_.slots(*track_).next));
     context_.begin_period(period_->run, Cause::kOutage, later->start,

@@ -17,7 +17,7 @@ namespace {
 // Whether the entry's time lies in a period of its run that has been closed.
 const Period* closed_period_of(const Program& program, RunId run, const Pending& pending) {
   const auto has_it = [&](const Period& period) {
-    return period.run == run && period.end && pending.start < period.end;
+    return period.run == run && period.end && pending.start < *period.end - pending.entry.duration / 2;
   };
   const auto found = std::find_if(program.periods.rbegin(), program.periods.rend(), has_it);
   return found == program.periods.rend() ? nullptr : &*found;
@@ -42,14 +42,16 @@ void forget_entries(Context& context, const Run& run) {
   const RunId id = run.start.id;
   Feeds& feeds = context.state.feeds.at(id);
   if (std::ranges::all_of(feeds, [](const auto& each) { return each.second.pending.empty(); })) return;
-  const bool is_over = is_closed(program, run) || is_superseded(context.state, run);
+  // A run that came later with a lower start number may yet go on air.
+  const bool is_over =
+      is_closed(program, run) || (is_superseded(context.state, run) && (run.turn > 0 || id < program.air));
   const bool stands_by = !program.periods.empty() && run.start.source != program.air_source;
   const Fate fate = is_closed(program, run) ? Fate::kEnded : stands_by ? Fate::kStandingBy : Fate::kPassed;
   // It would take over at the start of its longest segment, which is unknown until all have had time to come.
   StreamClock spare_before = kLongAgo;
   if (stands_by && run.heard + kLongestAwaited < context.now()) {
     Duration kept = run.rules.locked_encoders ? kMostLag : 0s;
-    for (const auto& [path, feed] : feeds) kept = std::max(kept, 2 * feed.target);
+    for (const auto& [path, feed] : feeds) kept = std::max(kept, 2 * feed.promised);
     spare_before = health_of(context.state, *context.air()).supplied - kept;
   }
   for (auto& [path, feed] : feeds) {
@@ -93,7 +95,12 @@ void Walker::add_listing(RunId run, const std::string& path, const Listing& list
   if (!state_.program.tracks.empty() && !feeds.empty())
     rules.policy.target_duration = stored.policy.target_duration;
   stored = std::move(rules);
-  take_listing(Context(state_, output_), feeds[path], listing);
+  const Context context(state_, output_);
+  Feed& feed = feeds[path];
+  if (feed.supplied + feed.target + kSilence < context.now() && listing.next() - 1 > newest_sequence(feed) &&
+      context.role(run, path).is_main)
+    note_lateness(context, state_.runs.at(run));
+  take_listing(context, feed, listing);
 }
 
 void Walker::add_segment(RunId run, const std::string& path, Sequence sequence, Segment segment) {
@@ -101,8 +108,6 @@ void Walker::add_segment(RunId run, const std::string& path, Sequence sequence, 
   Feed* feed = context.feed(run, path);
   Pending* pending = feed == nullptr ? nullptr : find(feed->pending, sequence);
   if (pending == nullptr || pending->is_whole()) return;
-  if (feed->supplied + feed->target + kSilence < context.now() && context.role(run, path).is_main)
-    note_lateness(context, state_.runs.at(run));
   if (!segment.decoding.streams.empty()) feed->kind = segment.decoding.streams.front().kind;
   pending->segment = std::make_shared<Segment>(std::move(segment));
   pending->since = feed->supplied = context.now();
@@ -162,6 +167,7 @@ bool Walker::advance() {
   bool is_done = false;
   while (!is_done && output_.may_step(state_.program.tracks.size())) {
     context.next_event_from.reset();
+    context.is_giving_way = is_giving_way(context);
     is_done = !step_tracks(context) && !go_on_in_next_event(context) && !change_air(context);
   }
   publish_master(context);
