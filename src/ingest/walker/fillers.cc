@@ -61,10 +61,12 @@ class Wait {
  private:
   // As the packager listed it, else as its family is cut, else as usual.
   void measure(Duration shortfall) {
+    const auto own =
+        feed_ == nullptr || feed_->pending.empty() ? std::nullopt : feed_->pending.begin()->second.start;
     if (missing_ != nullptr) {
       spot_.start = missing_->start.value_or(spot_.start);
       spot_.duration = missing_->entry.duration;
-    } else if (twin_ != nullptr) {
+    } else if (twin_ != nullptr && (own <= spot_.start + kTolerance || own >= end_of(*twin_) - kTolerance)) {
       spot_.start = twin_->placement.start;
       spot_.duration = twin_->duration;
     } else {
@@ -72,8 +74,6 @@ class Wait {
       std::optional<Duration> end;
       if (next_ != nullptr)
         end = period_.end.value_or(0s) + (next_->cause == Period::Cause::kTag ? 0s : shortfall);
-      const auto own =
-          feed_ == nullptr || feed_->pending.empty() ? std::nullopt : feed_->pending.begin()->second.start;
       if (own > spot_.start + kTolerance && (!end || own < end)) end = own;
       const Duration left = end.value_or(context_.live_edge()) - spot_.start;
       spot_.duration = !end || left > usual * 3 / 2 ? usual : std::max(left, kTolerance);
@@ -83,8 +83,11 @@ class Wait {
   }
 
   StreamClock deadline(StreamClock listed, StreamClock needed) const {
-    const bool is_coming = feed_ != nullptr && !feed_->ended;
+    const std::optional<Mark> newest = feed_ == nullptr ? std::nullopt : newest_mark(*feed_);
+    const bool is_coming =
+        newest && !feed_->ended && !later_ && newest->start < spot_.start + spot_.duration / 2;
     const bool has_lender = lender_for(context_, spot_).has_value();
+    if (twin_ == nullptr && !later_ && has_sibling_behind()) return kNever;
     if (const RunId air = context_.program.air; air != period_.run) {
       // A source that has given way may live on, and still bring this segment.
       const bool may_come =
@@ -128,6 +131,18 @@ class Wait {
                     timeline::can_splice(own.newest(), newest) &&
                     share_ladder(context_, period_.run, spot_.path, each.first);
            });
+  }
+
+  // One of its ladder that has a segment waiting, and will show how this time is cut.
+  bool has_sibling_behind() const {
+    const timeline::Track& own = context_.slots(context_.program.tracks.at(spot_.path));
+    return std::ranges::any_of(context_.program.tracks, [&](const auto& each) {
+      const timeline::Track& other = context_.slots(each.second);
+      const Feed* feed = context_.feed(period_.run, each.first);
+      return feed != nullptr && other.next <= own.next &&
+             other.newest().placement.family == own.newest().placement.family && first_ready(*feed) &&
+             share_ladder(context_, period_.run, spot_.path, each.first);
+    });
   }
 
   // No playlist ends with a gap.
@@ -224,8 +239,12 @@ Hole fate_of_hole(const Context& context, const Spot& hole) {
   const Duration middle = hole.start + std::min(hole.duration, usual_length(context, hole.path, &own)) / 2;
   if (!context.reached(since + kPatience)) return Hole::kWaits;
   if (context.reached(since + kMostLag)) return Hole::kLeftOut;
-  Hole fate = context.live_edge() > middle ? Hole::kFilled : Hole::kLeftOut;
-  for (const auto& [path, feed] : context.state.feeds.at(hole.period.run)) {
+  const Feeds& feeds = context.state.feeds.at(hole.period.run);
+  const auto is_main = [&](const auto& each) { return context.role(hole.period.run, each.first).is_main; };
+  const bool awaits_variants =
+      std::ranges::none_of(feeds, is_main) && context.now() < context.air()->heard + kLongestAwaited;
+  Hole fate = awaits_variants || context.live_edge() > middle ? Hole::kFilled : Hole::kLeftOut;
+  for (const auto& [path, feed] : feeds) {
     const std::optional<Mark> ready = first_ready(feed);
     const std::optional<Mark> newest = newest_mark(feed);
     if (ready && ready->start + kTolerance < end) return Hole::kWaits;

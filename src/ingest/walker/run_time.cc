@@ -85,15 +85,13 @@ class Placer {
     if (!run_.first) {
       first->second.start = 0s;
       run_.first = mark_of(first->first, first->second);
-      run_.first_discontinuity_sequence = first->second.entry.discontinuity_sequence;
       return;
     }
     const Duration arrived = by_arrival(mark, last);
     const Duration earliest = last ? last->end() + before - kTolerance : Duration::min();
     std::optional<Duration> numbered = first->first == run_.first->sequence ? before : by_numbers(mark);
-    const bool counts_anew = first->first == run_.first->sequence &&
-                             first->second.entry.discontinuity_sequence != run_.first_discontinuity_sequence;
-    if (counts_anew || numbered < earliest ||
+    if (numbered && is_after_a_later_tag(*numbered, whole->second.entry)) numbered.reset();
+    if (numbered < earliest ||
         (numbered && abs(lag(*numbered, arrived)) > (last ? kMostLag : kLongestAwaited)))
       numbered.reset();
     std::optional<Duration> start = by_clocks(mark, earliest, numbered.value_or(arrived), kMostLag);
@@ -108,6 +106,14 @@ class Placer {
     if (!start) start = numbered;
     if (!start && last) start = start_after_loss(*last, mark, before, arrived);
     first->second.start = start.value_or(arrived) - before;
+  }
+
+  // Whether its playlist counts a discontinuity that lies after this start.
+  bool is_after_a_later_tag(Duration start, const Entry& entry) const {
+    return std::ranges::any_of(context_.program.periods, [&](const Period& period) {
+      return period.run == run_.start.id && period.start > start + kTolerance &&
+             period.packagers_sequence > 0 && period.packagers_sequence <= entry.discontinuity_sequence;
+    });
   }
 
   // Something is missing, so a hole stays unless the feed's own clock shows that there is none.

@@ -319,6 +319,8 @@ bool change_air(Context& context) {
   context.begin_period(run.start.id, choice->cause, choice->start, end);
   run.turn = context.air() == nullptr ? 1 : context.air()->turn + 1;
   run.bar = Run::Bar::kNone;
+  for (auto& [path, feed] : context.state.feeds.at(run.start.id))
+    std::erase_if(feed.carried, [](const timeline::Marker& marker) { return !marker.until; });
   program.air = run.start.id;
   program.air_source = run.start.source;
   program.master_stale = true;

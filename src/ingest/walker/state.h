@@ -78,8 +78,7 @@ struct Run {
   Rules rules;
   StreamClock heard{};        // When it began.
   std::optional<Mark> first;  // The entry from which its run time counts.
-  std::uint64_t first_discontinuity_sequence = 0;
-  std::uint64_t turn = 0;  // Rises each time that a run goes on air. Zero: never.
+  std::uint64_t turn = 0;     // Rises each time that a run goes on air. Zero: never.
   Bar bar = Bar::kNone;
   StreamClock steady_since{};  // Its variants have not been overdue since then,
   Duration was_overdue{};      // and were overdue by so much until then.
@@ -101,6 +100,7 @@ struct Period {
   Duration start{};             // In run time.
   std::optional<Duration> end;  // None: it is the last.
   StreamClock opened{};
+  std::uint64_t packagers_sequence = 0;  // Entry::discontinuity_sequence of the tag that began it.
 
   bool operator==(const Period&) const = default;
 };

@@ -48,6 +48,7 @@ class Cursor {
       const Duration at =
           feed_->doubted ? start_by_arrival(context_, run, *feed_, front_mark()) : front_mark().start;
       context_.begin_period(period_->run, Cause::kTag, at, at);
+      context_.program.periods.back().packagers_sequence = next->entry.discontinuity_sequence;
       return true;
     }
     if (next != nullptr && next->segment) return list(*next);
@@ -113,9 +114,10 @@ class Cursor {
   Pending* entry_here() const {
     if (front() == nullptr || !front()->start) return nullptr;
     const Mark mark = front_mark();
-    if (mark.start > reach_ + half() &&
-        (!is_sequel() || is_listed_elsewhere(context_, *period_, reach_, mark.start)))
-      return nullptr;
+    const bool has_hole = is_sequel() ? mark.start > reach_ + half() &&
+                                            is_listed_elsewhere(context_, *period_, reach_, mark.start)
+                                      : mark.start > reach_ + (is_at_start_ ? half() : kTolerance);
+    if (has_hole) return nullptr;
     const Slot* twin =
         track_ == nullptr || is_sequel() ? nullptr : twin_of(context_, path_, *period_, reach_);
     if (twin != nullptr && twin->duration > kTolerance && mark.start + kTolerance >= end_of(*twin))
@@ -131,13 +133,15 @@ class Cursor {
     if (next->cause == Cause::kTag)
       return mark.start + kTolerance < next->start || mark.end() <= next->start + half();
     const Duration end = period_->end.value_or(0s);
-    return mark.end() <= end + kTolerance || mark.middle() < end + std::min<Duration>(shortfall_, 0s);
+    return mark.end() <= end + kTolerance ||
+           (mark.start + kTolerance < end && mark.middle() < end + shortfall_);
   }
 
   // Whether a discontinuity must stand before the entry, and none does yet.
   bool needs_period(const Pending& pending) const {
     if (!is_tagged(pending) || is_at_start_) return false;
     if (track_ == nullptr) return next_period() == nullptr;
+    if (pending.entry.discontinuity && pending.start >= period_->start + half()) return true;
     // After nothing but gaps, the period's own discontinuity serves.
     const timeline::Track& slots = context_.slots(*track_);
     for (Number number = slots.next - 1; slots.has(number) && slots.at(number).kind == Slot::Kind::kGap;
@@ -155,7 +159,8 @@ class Cursor {
         front_mark().start <= reach_ + half())
       return true;
     if (twin_of(context_, path_, *period_, reach_) != nullptr) return false;
-    return reach_ + half() >= period_->end.value_or(0s) + (next->cause == Cause::kTag ? 0s : shortfall_);
+    return reach_ + std::max(half() - kTolerance, kTolerance) >=
+           period_->end.value_or(0s) + (next->cause == Cause::kTag ? 0s : shortfall_);
   }
 
   void cross() {
@@ -263,6 +268,17 @@ bool join(Context& context, RunId run, const std::string& path, Feed& feed, bool
     if (!context.reached(feed.pending.at(first->sequence).since + kPatience)) return false;
     pop_entry(feed, Fate::kPassed, true);
   }
+  // Its number must be level with its ladder's, which shows only once that has entered the period.
+  const auto is_behind = [&](const auto& each) {
+    return context.slots(each.second).newest().placement.discontinuity_sequence < period->id &&
+           share_ladder(context, run, path, each.first);
+  };
+  const auto is_there = [&](const auto& each) {
+    return !is_behind(each) && share_ladder(context, run, path, each.first);
+  };
+  if (std::ranges::any_of(context.program.tracks, is_behind) &&
+      std::ranges::none_of(context.program.tracks, is_there) && !context.reached(period->opened + kPatience))
+    return false;
   switch (admission_of(context, run)) {
     case Admission::kNow:
       return Cursor(context, path, *period, *first).step(may_fill);
