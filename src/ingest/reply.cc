@@ -146,14 +146,15 @@ class Reading {
     }
   }
 
-  static Verdict lacks_shared(std::string_view path, const Lookup& lookup) {
+  Verdict lacks_shared(std::string_view path, const Lookup& lookup) const {
     if (lookup.outcome == Outcome::kWrongKey) {
       return breach(Kind::kIncomplete, fmt::format("{} is opened by no upload of {}", path, lookup.culprit),
                     5, "upload its key, and pad it as PKCS7 says");
     }
     return breach(Kind::kIncomplete,
                   fmt::format("{}: {} is listed but was never uploaded by this run", path, lookup.culprit), 5,
-                  "upload it to this URL under that path, or restart the encoder");
+                  "upload it to this URL under that path, or restart the encoder" +
+                      (run_.label.start ? "" : " and " + number_the_starts()));
   }
 
   Verdict missing(const Entry& entry, const Lookup& lookup) const {
@@ -191,7 +192,8 @@ class Reading {
   // Whether this playlist was the first to list its newest entry.
   bool goes_on() const {
     const Use* use = use_at(whole_.next() - 1);
-    return use != nullptr && use->origin == route_.origin;
+    return use != nullptr && (use->origin == route_.origin ||
+                              (whole_.next() == feed_.next && times_.sent + kSlack < feed_.made));
   }
 
   Verdict standby(std::string_view path) const {

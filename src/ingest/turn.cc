@@ -2,12 +2,35 @@
 
 #include <fmt/format.h>
 
+#include "ingest/binder/binder.h"
 #include "ingest/limits.h"
 
 namespace tidewave::ingest {
 namespace {
 
 using Kind = Verdict::Kind;
+
+// Forgets the segments that have been listed for `age` and have not come, with their tags.
+void drop_missing(ChannelDraft& channel, Duration age) {
+  for (auto& [run, feeds] : channel.walker_state().feeds) {
+    for (auto& [path, feed] : feeds) {
+      std::erase_if(feed.pending, [&](const auto& each) {
+        return !each.second.is_whole() && each.second.since + age <= channel.now();
+      });
+      if (feed.fed + age <= channel.now() && !std::exchange(feed.carried, {}).empty())
+        feed.date_ranges.clear();
+    }
+  }
+}
+
+// For notes that are heavier than any upload may make them. An earlier release had no limit.
+void shed(Draft& draft, const std::string& name, std::size_t weight) {
+  ChannelDraft channel(draft, name);
+  drop_missing(channel, 0s);
+  binder::drop_waiting(channel);
+  if (weight + channel.stage().growth > kHeaviestNotesForFiles || !channel.commit())
+    start_afresh(draft, name);
+}
 
 void restart_counts(ChannelDraft& channel) {
   ChannelNote& note = channel.note;
@@ -37,8 +60,7 @@ Verdict take_turn(Draft& draft, const std::string& name, std::optional<std::size
   std::size_t weight = draft.weight_of_notes(name);
   if (heaviest && !budget.has_room_for(work_of_bytes(weight))) return later();
   if (weight > kHeaviestNotesForFiles) {
-    // No upload can have made them so heavy, but an earlier release had no limit.
-    start_afresh(draft, name);
+    shed(draft, name, weight);
     budget.spend(name, work_of_bytes(std::exchange(weight, draft.weight_of_notes(name))));
   }
 
@@ -46,6 +68,7 @@ Verdict take_turn(Draft& draft, const std::string& name, std::optional<std::size
   Verdict verdict;
   try {
     restart_counts(channel);
+    if (weight > kHeaviestNotes / 2) drop_missing(channel, 2 * kMostLag);
     verdict = act(channel);
   } catch (const std::exception& error) {
     budget.spend(name, channel.work() + work_of_bytes(weight));

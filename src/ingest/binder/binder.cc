@@ -26,10 +26,14 @@ struct Match {
 // Whether the playlist is rather the later run's. With equal numbers, a restart has taken the earlier run's
 // place, and runs that are both alive take turns.
 bool is_better(const Match& later, const Match& earlier) {
-  if (earlier.fit.kind == Fit::Kind::kCopy && !later.run->is_admitted() &&
+  if (later.run->is_admitted()) return earlier.fit.is_young || later.fit.drift < earlier.fit.drift;
+  if (earlier.fit.kind == Fit::Kind::kCopy &&
       !(earlier.fit.is_young && later.run->status == Status::kRestart))
     return false;
   if (later.fit.distance != earlier.fit.distance) return later.fit.distance < earlier.fit.distance;
+  if (later.fit.is_usual_origin != earlier.fit.is_usual_origin && later.fit.kind != Fit::Kind::kJoins &&
+      !earlier.fit.is_young)
+    return later.fit.is_usual_origin;
   if (later.run->status == Status::kUnproved) return later.run->differs && !later.run->is_stray;
   return later.run->status == Status::kRestart || later.fit.drift + kDoubt / 2 < earlier.fit.drift;
 }
@@ -49,11 +53,12 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
   }
   // A proxy may have held it up across a restart.
   const Run* previous = channel.run(current.previous);
-  if (best.run != nullptr || previous == nullptr || sent > previous->made + kMostLag ||
+  if (best.run != nullptr || previous == nullptr || sent > current.first_listed + kMostLag ||
       (current.reuses_names && !arrival.via_proxy))
     return best;
   const Fit fit = fit_of(channel, *previous, arrival, playlist);
-  return fit.kind < Fit::Kind::kJoins ? Match{previous, fit} : Match{};
+  const bool is_its = fit.kind == Fit::Kind::kExtends ? arrival.via_proxy : fit.kind < Fit::Kind::kJoins;
+  return is_its ? Match{previous, fit} : Match{};
 }
 
 // One encoder's copies may come from several addresses, as by IPv4 and IPv6.
@@ -167,7 +172,7 @@ void put_off_end(ChannelDraft& channel, const Arrival& arrival) {
     const Run* run = feed->ended ? channel.run(split_feed_key(key).first) : nullptr;
     if (run != nullptr && run->is_admitted() && run->label.source == arrival.label.source &&
         run->comes_from(arrival.route) && arrival.times.sent > run->made + kSlack &&
-        channel.now() < run->fed + kMostLag)
+        channel.now() < run->fed + kMostLag && std::ranges::count(feed->rival_routes, arrival.route) == 0)
       return channel.walker().note_upload(run->source);
   }
 }

@@ -35,11 +35,15 @@ class Comparison {
 
   Fit fit() const {
     const Kind kind = extends() ? kind_if_ahead() : kind_if_level();
-    const bool shows_start = begins() && (kind != Kind::kDiffers || is_sent_anew(playlist_.first));
+    // No restart gets as far as the run at once, and by another way.
+    const bool is_abreast = playlist_.next() == feed_.next && !goes_back();
+    const bool shows_start =
+        begins() && (kind != Kind::kDiffers || (is_sent_anew(playlist_.first) && !is_abreast));
     const Duration expected = length_of(playlist_.next() - feed_.next, feed_.usual);
     return {.kind = kind,
             .is_young = is_young_,
             .is_start = kind != Kind::kResumes && (is_young_ || shows_start),
+            .is_usual_origin = is_usual_origin(),
             .distance = std::abs(newest_ - feed_.next),
             .drift = std::chrono::abs(arrival_.times.sent - feed_.made - expected)};
   }
@@ -49,9 +53,12 @@ class Comparison {
     const bool is_remade =
         oldest_ <= feed_.first && is_rewritten(feed_.first) && is_rewritten(feed_.next - 1);
     if (is_remade || contradicts()) return Kind::kDiffers;
-    // Under its own number an encoder may skip numbers, and pause for as long as it likes.
-    if (run_.is_numbered()) return Kind::kExtends;
     const bool may_be_new = is_young_ && arrival_.times.opened > run_.made;
+    // A rendition that comes back while the others go on may do so at any number.
+    if (!is_young_ && run_.made > feed_.made + run_.target) return Kind::kExtends;
+    // Under its own number an encoder may skip numbers, and pause for as long as it likes.
+    if (run_.is_numbered())
+      return may_be_new && has_shrunk() && oldest_ > feed_.next ? Kind::kJumps : Kind::kExtends;
     if (is_too_far() || (begins_afresh() && (oldest_ > feed_.next || may_be_new))) return Kind::kJumps;
     return !run_.label.start && may_be_new && follows_long_pause() ? Kind::kResumes : Kind::kExtends;
   }
@@ -59,12 +66,14 @@ class Comparison {
   Kind kind_if_level() const {
     if (contradicts()) return Kind::kDiffers;
     const bool may_repeat = goes_back() || silence_ > kMostLag || use_at(newest_) == nullptr;
-    if (begins() && run_.has_segments && may_repeat && (is_young_ || is_sent_anew(newest_)) &&
+    if (begins() && run_.has_segments && may_repeat &&
+        (is_sent_anew(newest_) || (is_young_ && !has_come_late())) &&
         (!playlist_.ended || is_sent_anew(playlist_.first)))
       return Kind::kRepeats;
     return !goes_back() && upload_meant(newest_) != nullptr ? Kind::kCopy : Kind::kKnown;
   }
 
+  bool is_usual_origin() const { return feed_.origins.at(arrival_.route.origin).sent != kLongAgo; }
   bool extends() const { return newest_ >= feed_.next; }
 
   // A window that is kept by time may lose an entry or two.
@@ -93,18 +102,24 @@ class Comparison {
   }
 
   bool follows_long_pause() const {
-    const Use* last = use_at(feed_.next - 1);
-    if (feed_.first >= kClockNumbers ||
-        (last != nullptr && last->date && last->date == playlist_.at(last->sequence).date))
-      return false;
-    return pause() >= age();
+    const std::optional<WallTime> date =
+        playlist_.first <= feed_.next ? playlist_.at(feed_.next).date : std::nullopt;
+    const bool dates_go_on = date && feed_.end_date && std::chrono::abs(*date - *feed_.end_date) <= kSlack;
+    return feed_.first < kClockNumbers && !dates_go_on && pause() >= age();
+  }
+
+  // Whether the run's own upload of the newest segment is as recent as a new process's would be.
+  bool has_come_late() const {
+    return std::ranges::any_of(name_at(newest_).files, [&](const File& file) {
+      return file.run == run_.id && file.times.done > arrival_.times.sent - feed_.usual / 2;
+    });
   }
 
   // A packager that goes on exactly where it stopped may have been waiting for the origins. So its pause
   // lacks the time that they were down or slow, and it has none if it has had to find another origin.
   Duration pause() const {
     if (newest_ != feed_.next) return silence_;
-    if (feed_.origins.at(arrival_.route.origin).sent == kLongAgo) return {};
+    if (!is_usual_origin()) return {};
     StreamClock from = run_.fed;
     const NameNote& last = channel_.name(run_.label, feed_.newest_path);
     const Use* use = last.use_at(run_.id, track_, feed_.next - 1);

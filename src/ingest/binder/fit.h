@@ -21,7 +21,8 @@ struct Fit {
   Kind kind = Kind::kJoins;
   // A process that started after the run's last segment had the time to send it, within half a segment.
   bool is_young = false;
-  bool is_start = false;  // A claim shows the beginning of its process, or is young.
+  bool is_start = false;         // A claim shows the beginning of its process, or is young.
+  bool is_usual_origin = false;  // Its origin has had that playlist from the run.
   // How far it is from the run's next playlist, in segments and in time.
   Sequence distance = 0;
   Duration drift{};

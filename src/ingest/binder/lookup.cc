@@ -70,7 +70,7 @@ class SegmentLookup {
     if (entry_.is_replay) return choose_for_replay(own);
     if (was_listed_before()) return tl::unexpected(Outcome::kNameAgain);
     if (own.empty()) return tl::unexpected(has_older_file() ? Outcome::kOlderProcess : Outcome::kMissing);
-    if (may_be_held_by_proxy()) return tl::unexpected(Outcome::kBehindProxy);
+
     if (!run_.via_proxy || run_.label.start) narrow(own);
     if (!own.agree()) return tl::unexpected(Outcome::kTwoContents);
     // A process that died before its first playlist may have left it.
@@ -100,11 +100,7 @@ class SegmentLookup {
     own.prefer([&](const File& file) { return file.times.done > run_.began; });
     own.prefer([&](const File& file) { return file.times.sent >= place_.feed.first_upload; });
     own.prefer([&](const File& file) { return file.times.latest <= entry_.times.latest + kTick; });
-    own.prefer([&](const File& file) {
-      return std::ranges::none_of(name_.files, [&](const File& other) {
-        return other.run != 0 && other.run != run_.id && other.is_like(file);
-      });
-    });
+    own.prefer([&](const File& file) { return !is_another_runs(file); });
     // Only at a start, or at a restart that reads its playlist back, may a name be written again.
     if (is_first() || entry_.segment.discontinuity) {
       const UploadTime last = own.newest().times.latest;
@@ -116,9 +112,20 @@ class SegmentLookup {
   bool is_own(const File& file) const {
     if (file.run != 0) return file.run == run_.id;
     return run_.comes_from(file.route) && file.times.sent < run_.replaced &&
-           !(is_first() ? run_.previous != 0 && file.times.done <= run_.began
-                        : is_left_over(run_, place_.feed, file)) &&
+           !(is_first() ? is_older_than_its_media(file) : is_left_over(run_, place_.feed, file)) &&
            !may_be_the_next_runs(file) && !is_a_rivals(file);
+  }
+
+  // A packager may have held its playlist back until the origins had taken the file.
+  bool is_older_than_its_media(const File& file) const {
+    return !run_.is_numbered() && file.times.done <= run_.began &&
+           (file.came < channel_.on_stream_clock(run_.began) || is_another_runs(file));
+  }
+
+  bool is_another_runs(const File& file) const {
+    return std::ranges::any_of(name_.files, [&](const File& other) {
+      return other.run != 0 && other.run != run_.id && other.is_like(file);
+    });
   }
 
   // It is so late that a new process can have made it. That doubt ends when the run goes on.
@@ -130,11 +137,6 @@ class SegmentLookup {
 
   bool is_a_rivals(const File& file) const {
     return file.route != entry_.route && std::ranges::count(place_.feed.rival_routes, file.route) > 0;
-  }
-
-  bool may_be_held_by_proxy() const {
-    const Run* previous = run_.via_proxy && run_.reuses_names ? channel_.run(run_.previous) : nullptr;
-    return previous != nullptr && entry_.times.sent < previous->made + kMostLag;
   }
 
   // One that no run has taken, so that it may be this run's after all.
@@ -221,12 +223,15 @@ class SharedLookup {
       return other.times.latest > sent_by ? other.times.latest <= listed_by_ : fixed.times.latest > made_by_;
     });
     if (is_replaced) return tl::unexpected(Outcome::kSharedReplaced);
+    if (!run_.is_stray && fixed.run != 0 && fixed.run != run_.id && name_.use_at(run_.id, 0, 0) == nullptr &&
+        channel_.now() < entry_.listed + kDoubt)
+      return tl::unexpected(Outcome::kInDoubt);
     return &fixed;
   }
 
   bool is_own(const File& file) const {
     if (!run_.comes_from(file.route)) return false;
-    if (file.run != 0) return file.run == run_.id || (run_.is_stray && file.run < run_.id);
+    if (file.run != 0) return file.run == run_.id || (may_inherit() && file.run < run_.id);
     if (file.times.sent >= run_.replaced) return false;
     if (run_.previous == 0 || run_.is_stray || file.times.sent > std::min(run_.after, run_.began))
       return true;
@@ -234,6 +239,9 @@ class SharedLookup {
     const Use* use = name_.use_at(run_.previous, 0, 0);
     return use != nullptr && file.times.sent > use->bound && !is_bound_to(name_, *use, file);
   }
+
+  // It need not be a new process. Under a number, numbers that jump ahead do not show that it is.
+  bool may_inherit() const { return run_.is_stray || (run_.label.start && !run_.reuses_names); }
 
   bool is_a_later_runs(const File& file) const {
     return std::ranges::any_of(name_.files,
@@ -255,6 +263,9 @@ class SharedLookup {
 Lookup look_up(const ChannelDraft& channel, const Place& place) {
   const Choice segment = SegmentLookup(channel, place).find();
   if (!segment) return {segment.error()};
+  const Run& run = place.run;
+  if (run.via_proxy && run.reuses_names && !run.label.start && place.entry.times.sent < run.after + kMostLag)
+    return {Outcome::kBehindProxy, **segment};
   Lookup lookup{.segment = **segment};
   for (const std::string_view path : shared_paths(place.entry.segment)) {
     auto shared = SharedLookup(channel, place, **segment, path).find();

@@ -50,7 +50,9 @@ bool predates_end(const ChannelDraft& channel, const Run& run, const MediaPlayli
     has_restarted |= walked != nullptr && walked->bar != walker::Run::Bar::kOffAir;
   }
   const Sequence from = is_known ? tag : playlist.first;
-  const auto came_since = [&](const File& file) { return file.times.done > ended; };
+  const auto came_since = [&](const File& file) {
+    return run.comes_from(file.route) && file.times.done > ended;
+  };
   if (has_restarted || (channel.event() != nullptr && run.first_listed > ended + kChannelMemory) ||
       playlist.next() - from < kShortestWindow || playlist.at(from).gap ||
       std::ranges::any_of(channel.name(run.label, playlist.at(from).path).files, came_since))
@@ -63,6 +65,16 @@ bool predates_end(const ChannelDraft& channel, const Run& run, const MediaPlayli
 bool has_ended(const ChannelDraft& channel, RunId run) {
   return std::ranges::any_of(channel.all<Feed>(feed_key(run, "")),
                              [](const auto& each) { return each.second->ended; });
+}
+
+// Whether a run's second segment has come at least half its length after the first.
+bool keeps_pace(const ChannelDraft& channel, const Place& place, const File& second) {
+  const Entry* first = find_note(place.feed.waiting, place.sequence - 1);
+  if (first == nullptr || place.feed.first_upload == kLongAgo) return false;
+  return std::ranges::none_of(channel.name(place.run.label, first->segment.path).files,
+                              [&](const File& file) {
+                                return file.times.done + place.entry.segment.duration / 2 > second.times.done;
+                              });
 }
 
 // A copy that has diverged may still keep the current run's other renditions going.
@@ -157,9 +169,9 @@ void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File
   const Use* before = name.use_at(run.previous, short_checksum(place.path), place.sequence);
   run.differs |=
       before != nullptr ? before->checksum != 0 && !is_bound_to(name, *before, file) : !run.reuses_names;
-  const bool keeps_pace = run.is_young && place.feed.first_upload != kLongAgo &&
-                          file.times.done - place.feed.first_upload >= place.entry.segment.duration / 2;
-  if (!run.differs && !keeps_pace && !has_ended(channel, run.previous)) return;
+  if (!run.differs && !(run.is_young && keeps_pace(channel, place, file)) &&
+      !has_ended(channel, run.previous))
+    return;
   run.status = run.is_stray ? Status::kRival : Status::kRestart;
   if (!run.is_stray && channel.run(run.previous) != nullptr) {
     UploadTime& replaced = channel.edit<Run>(run_key(run.previous)).replaced;
@@ -201,6 +213,8 @@ std::vector<RunId> admit_due(ChannelDraft& channel) {
     if (current != nullptr)
       channel.edit<Run>(run_key(current->id)).replaced = std::max(run.first_listed, current->made + kSlack);
     run.status = Status::kAdmitted;
+    // Its packager may have been waiting for a reply.
+    run.fed = channel.now();
     channel.walker().begin_run({.id = run.id,
                                 .label = run.label,
                                 .source = run.source,
