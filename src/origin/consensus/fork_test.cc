@@ -1,10 +1,7 @@
 // One origin comes back on a folder of a history that the cluster has given up.
 #include <gmock/gmock.h>
 
-#include <set>
-
 #include "origin/consensus/committed_log.h"
-#include "origin/storage/earlier_release_fixture.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -206,17 +203,12 @@ TEST_P(GivenUpAndLonger, NobodyChoosesBesideAnEmptyFolderThoughOneStartsLate) {
 // Origin 1 starts empty just as origin 2 does, and origin 0 stands still for that moment.
 class GivenUpAndHeardFirst : public GivenUp {
  protected:
-  void expect_the_empty_origin_to_pass_it_over(bool is_earlier_release) {
-    fork_.has_no_authors = is_earlier_release;
+  void expect_the_empty_origin_to_pass_it_over() {
     ASSERT_NO_FATAL_FAILURE(bring_it_back());
     host(1).kill();
     host(2).kill();
     host(1).disk().restore({});
     start(1);
-    std::array handlers{HearsEarlierRelease(origin(0), 2), HearsEarlierRelease(origin(1), 2)};
-    if (is_earlier_release) {
-      for (const std::size_t at : {0, 1}) host(at).serve(kPeerPort, handlers[at]);
-    }
     host(0).pause();
     start(2);
     world.run_for(300ms);
@@ -228,12 +220,13 @@ class GivenUpAndHeardFirst : public GivenUp {
 };
 INSTANTIATE_TEST_SUITE_P(FromABackup, GivenUpAndHeardFirst, testing::Values(3));
 
-TEST_P(GivenUpAndHeardFirst, AnEmptyOriginTakesNothingFromAnEarlierRelease) {
-  expect_the_empty_origin_to_pass_it_over(/*is_earlier_release=*/true);
+TEST_P(GivenUpAndHeardFirst, AnEmptyOriginTakesNothingFromAnEarlierReleasesFolder) {
+  fork_.has_no_authors = true;
+  expect_the_empty_origin_to_pass_it_over();
 }
 
 TEST_P(GivenUpAndHeardFirst, AnEmptyOriginTakesNothingFromThisRelease) {
-  expect_the_empty_origin_to_pass_it_over(/*is_earlier_release=*/false);
+  expect_the_empty_origin_to_pass_it_over();
 }
 
 // Origin 1 starts on a folder that fits both histories, and origin 2 with it.
@@ -268,58 +261,8 @@ TEST_P(GivenUpBesideAnOldFolder, TheRunningHistoryIsKeptWhoeverHearsItLate) {
   }
 }
 
-// Release 5c03064 votes once it has heard one peer that has a folder, and then answers shields.
-TEST_P(GivenUpBesideAnOldFolder, AnEarlierReleaseIsGivenNoGroundToVote) {
-  struct NotesPhases : HearsEarlierRelease {
-    using HearsEarlierRelease::HearsEarlierRelease;
-    void alter(Message& message) override { phases.insert(message.peer_state.phase); }
-    std::set<Phase> phases;
-  };
-  fork_.has_no_authors = true;
-  ASSERT_NO_FATAL_FAILURE(bring_it_back());
-  start_both();
-  std::array handlers{HearsEarlierRelease(origin(0), 2), HearsEarlierRelease(origin(1), 2)};
-  for (const std::size_t at : {0, 1}) host(at).serve(kPeerPort, handlers[at]);
-  NotesPhases heard(origin(2), 1);
-  host(0).pause();
-  world.run_for(700ms);
-  host(2).serve(kPeerPort, heard);
-  world.run_for(700ms);
-  host(0).resume();
-  world.run_for(10s);
-  EXPECT_THAT(heard.phases, testing::ElementsAre(Phase::kBlank));
-}
-
-TEST_P(GivenUpBesideAnOldFolder, TheVoteOfAnEarlierReleaseDoesNotPutItsHistoryFirst) {
-  struct HearsAVote : HearsEarlierRelease {
-    using HearsEarlierRelease::HearsEarlierRelease;
-    void alter(Message& message) override {
-      message.peer_state.phase = Phase::kVoting;
-      message.author = 0;
-      message.rules_out_addressee = false;
-    }
-  };
-  fork_.has_no_authors = true;
-  ASSERT_NO_FATAL_FAILURE(bring_it_back());
-  for (const bool third_restarts : {false, true}) {
-    start_both();
-    if (third_restarts) {
-      host(0).kill();
-      start(0);
-    }
-    std::array handlers{HearsAVote(origin(0), 2), HearsAVote(origin(1), 2)};
-    for (const std::size_t at : {0, 1}) host(at).serve(kPeerPort, handlers[at]);
-    host(0).pause();
-    world.run_for(700ms);
-    host(0).resume();
-    world.run_for(10s);
-    EXPECT_TRUE(lists(0, published)) << summary();
-    EXPECT_TRUE(third_restarts ? !refresh(1) : lists(1, published)) << summary();
-  }
-}
-
-// Origin 2 runs release 5c03064, whose checkpoints drop the authors. It is upgraded while origin 1 is far
-// behind, and perhaps origin 0 has lost its disk.
+// All three folders are from a release that kept no authors. They are upgraded while origin 1 is far behind,
+// and perhaps origin 0 has lost its disk.
 class Upgraded : public testing::TestWithParam<bool>, public Trio {};
 INSTANTIATE_TEST_SUITE_P(BesideASoundOrAnEmptyDisk, Upgraded, testing::Bool());
 
@@ -327,43 +270,22 @@ TEST_P(Upgraded, AnOriginThatKeptNoAuthorsIsNotTakenForAnotherHistory) {
   settings.log_history.bytes = 1 << 10;
   ASSERT_TRUE(form());
   ASSERT_LT(keep_publishing(0, 1s), 1s);
-  std::array handlers{HearsEarlierRelease(origin(0), 2), HearsEarlierRelease(origin(1), 2)};
-  for (const std::size_t at : {0, 1}) host(at).serve(kPeerPort, handlers[at]);
   ASSERT_LT(keep_publishing(0, 3s), 1s);
   host(1).kill();
   ASSERT_LT(keep_publishing(0, 10s), 1s);
   world.run_for(2s);
   host(0).kill();
   host(2).kill();
-  sim::MemoryDisk::Image folder = host(2).disk().image();
-  folder.at("journal") = without_authors(folder.at("journal"));
-  host(2).disk().restore(folder);
+  for (std::size_t at = 0; at < kOrigins; ++at) {
+    sim::MemoryDisk::Image folder = host(at).disk().image();
+    folder.at("journal") = without_authors(folder.at("journal"), host(at).name());
+    host(at).disk().restore(folder);
+  }
   if (GetParam()) host(0).disk().restore({});
 
   ASSERT_TRUE(form()) << summary();
   EXPECT_LT(keep_publishing(0, 1s), 1s);
   EXPECT_TRUE(repaired_within(10s)) << summary();
-}
-
-// It would drop the authors, and none of its messages could show that its folder is of another history.
-TEST(EarlierRelease, IsRefusedOnceAllThreeOriginsHaveBeenUpgraded) {
-  Trio trio;
-  ASSERT_TRUE(trio.form());
-  ASSERT_LT(trio.keep_publishing(0, 1s), 1s);
-  trio.host(2).kill();
-  trio.host(2).disk().restore({});
-  std::array handlers{HearsEarlierRelease(trio.origin(0), 2), HearsEarlierRelease(trio.origin(1), 2)};
-  for (const std::size_t at : {0, 1}) trio.host(at).serve(Trio::kPeerPort, handlers[at]);
-  trio.start(2);
-  EXPECT_LT(trio.keep_publishing(0, 10s), 1s);
-  EXPECT_EQ(trio.origin(2).state().position(), 0);
-  EXPECT_THAT(trio.summary(), testing::HasSubstr("refuses origin-2, which runs an earlier release"));
-
-  trio.host(2).kill();
-  for (const std::size_t at : {0, 1}) trio.host(at).serve(Trio::kPeerPort, trio.origin(at).peer_handler());
-  trio.start(2);
-  EXPECT_TRUE(trio.repaired_within(5s));
-  EXPECT_THAT(trio.summary(), testing::Not(testing::HasSubstr("refuses")));
 }
 
 TEST(Authors, ThoseThatWereDroppedForRoomRuleNothingOut) {

@@ -5,7 +5,6 @@
 #include "base/codec.h"
 #include "ingest/decide.h"
 #include "origin/consensus/messages.h"
-#include "origin/storage/earlier_release_fixture.h"
 #include "origin/storage/journal_format.h"
 #include "support/origin_trio.h"
 
@@ -152,21 +151,6 @@ TEST_F(LargeEntries, ADistantOriginJoinsThoughTheyNeverPause) {
     ASSERT_EQ(call(0, kIngestPort, "ingest", heavy_playlist(fmt::format("side-{}", round), 10)).status, 202);
   }
   EXPECT_TRUE(origin(2).ready()) << origin(2).ready().error().message;
-}
-
-// An origin of release 5c03064 would take a vote without its entry for no vote at all.
-TEST_F(LargeEntries, APeerThatTakesNoParcelsGetsEverythingInMessages) {
-  std::array handlers{HearsEarlierRelease(origin(0)), HearsEarlierRelease(origin(1)),
-                      HearsEarlierRelease(origin(2))};
-  for (std::size_t at = 0; at < kOrigins; ++at) host(at).serve(kPeerPort, handlers[at]);
-  world.run_for(1s);
-  world.on_request = [](const sim::Host&, const sim::Host&, const http::Request& request) {
-    EXPECT_NE(request.path(), kParcelPath);
-  };
-  for (std::size_t at = 0; at < kOrigins; ++at)
-    EXPECT_EQ(call(at, kIngestPort, "ingest", heavy_playlist(fmt::format("side-{}", at), 60)).status, 202);
-  EXPECT_LT(keep_publishing(0, 1s), 1s);
-  EXPECT_TRUE(repaired_within(1s)) << summary();
 }
 
 }  // namespace
