@@ -2,9 +2,8 @@
 // have the same author at a position are the same up to there. That shows a fork when its entries are long
 // gone.
 //
-// An entry names its author only if all three origins run a release that keeps authors, and from then on no
-// other is admitted. So a log that had none yet at some position is of another history than one that has an
-// author there.
+// Entries from before 0.2.0 name no author, and all later ones do. So a log that had none yet at some
+// position is of another history than one that has an author there.
 #pragma once
 
 #include <algorithm>

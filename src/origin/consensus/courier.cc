@@ -41,7 +41,6 @@ std::vector<Bytes> small_entries(const CommittedLog& log, Position position) {
 void Courier::pack(std::size_t peer, Message& message) {
   if (context_.peers.contact(peer)) add_entries(peer, message);
   if (context_.election.leader() == peer) message.submissions = context_.submissions.batch();
-  if (!context_.peers.takes_parcels(peer)) return;
   if (Bytes& proposal = message.peer_state.hard_state.proposal; proposal.size() > kSmall) proposal = {};
   if (is_large(message.submissions))
     message.parcelled_from = std::exchange(message.submissions, {}).front().serial;
@@ -55,14 +54,7 @@ void Courier::add_entries(std::size_t peer, Message& message) {
   message.too_far_behind = !log.has_entries_after(theirs->committed);
   if (message.too_far_behind) return;
   message.first_entry = theirs->committed + 1;
-  if (context_.peers.takes_parcels(peer)) {
-    message.entries = small_entries(log, theirs->committed);
-    return;
-  }
-  const Instant now = context_.scheduler.now();
-  const bool bulk = now - links_[peer].bulk_sent_at >= kHeartbeat / 2;
-  if (bulk) links_[peer].bulk_sent_at = now;
-  message.entries = log.entries_after(theirs->committed, bulk ? kBulkCatchUp : kUsualCatchUp);
+  message.entries = small_entries(log, theirs->committed);
 }
 
 void Courier::tick() {
@@ -76,7 +68,7 @@ void Courier::tick() {
 void Courier::send(std::size_t peer, bool overdue) {
   const Peers& peers = context_.peers;
   const auto& theirs = context_.agreement.peer_states()[peer];
-  if (links_[peer].call || !theirs || !peers.contact(peer) || !peers.takes_parcels(peer)) return;
+  if (links_[peer].call || !theirs || !peers.contact(peer)) return;
   const Parcel parcel = fill(peer, *theirs, overdue);
   if (parcel.entries.empty() && parcel.proposal.empty() && parcel.submissions.empty()) return;
 

@@ -42,7 +42,6 @@ class Courier {
     Handle call;
     Sent sent;
     Instant done_at;
-    Instant bulk_sent_at;
   };
 
   void add_entries(std::size_t peer, Message& message);

@@ -45,7 +45,7 @@ struct LogEntry {
   std::vector<Receipt> receipts;
   std::vector<timeline::Object>
       uploaded;            // By its facts, so that each origin can look for its copies at once.
-  Incarnation author = 0;  // Zero: some origin runs an earlier release.
+  Incarnation author = 0;  // Zero in entries that were stored before 0.2.0.
 };
 
 // Names one message. The time is its sender's own, and only its sender compares it with a clock.
@@ -60,7 +60,6 @@ struct Envelope {
   Stamp echo;          // The last message from the run of the addressee that the sender listens to.
   Stamp other_run;     // The last from any other run, which needs to see it echoed before it is listened to.
   bool hears = false;  // Whether the run that is listened to has been heard lately.
-  bool takes_parcels = false;  // Release 5c03064 does not, and needs everything in messages.
 };
 
 // Says all that the addressee needs, but for what is in parcels. So it replaces every earlier message and has
@@ -81,8 +80,7 @@ struct Message {
   Duration
       clock_gain{};  // How far the sender's stream clock has run since the entry at `peer_state.committed`.
 
-  bool has_runs = false;  // The sender's release can read today's ingest notes (ingest/upgrade.h).
-  std::optional<UploadClock::Reading> upload_clock;
+  UploadClock::Reading upload_clock;
 
   // Unless it is zero, the submissions are those of the sender's last parcel, from this serial on.
   std::uint64_t parcelled_from = 0;

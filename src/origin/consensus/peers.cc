@@ -69,22 +69,12 @@ Result<> Peers::check_sender(std::size_t from, std::string_view caller) const {
   return fail("the origins' lists of origins differ: cluster.toml must name them in one order everywhere");
 }
 
-bool Peers::refuses(std::size_t peer) const {
-  const std::optional<Instant>& at = links_[peer].refused_at;
-  return at && scheduler_.now() - *at <= kOldestEcho && !contact(peer);
-}
-
-Result<> Peers::receive(std::string_view encoded_message, std::string_view caller,
-                        bool admits_earlier_release) {
+Result<> Peers::receive(std::string_view encoded_message, std::string_view caller) {
   auto message = codec::decode<Message>(encoded_message);
   if (!message) return fail(message.error());
   const Envelope envelope = message->envelope;
   const std::size_t peer = envelope.from;
   if (auto sender = check_sender(peer, caller); !sender) return sender;
-  if (!envelope.takes_parcels && !admits_earlier_release && envelope.stamp.incarnation != incarnation(peer)) {
-    links_[peer].refused_at = scheduler_.now();
-    return fail("all three origins have been upgraded, so an earlier release cannot join them");
-  }
   if (!take_as_latest(peer, envelope)) return {};
 
   Link& link = links_[peer];
@@ -124,7 +114,6 @@ bool Peers::take_as_latest(std::size_t peer, const Envelope& envelope) {
     listener_.restarted(peer);
   }
   link.current = stamp;
-  link.takes_parcels = envelope.takes_parcels;
   return true;
 }
 
@@ -145,8 +134,7 @@ void Peers::send(std::size_t peer) {
                       .stamp = {incarnation(self_), link.sent_at},
                       .echo = link.current,
                       .other_run = link.other_run,
-                      .hears = link.told_heard,
-                      .takes_parcels = true};
+                      .hears = link.told_heard};
   Call call{.method = http::Method::kPost,
             .target = std::string(kMessagePath),
             .body = Bytes(codec::encode(message)),

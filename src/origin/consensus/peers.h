@@ -46,8 +46,6 @@ class Peers {
   // What a few calls have all taken, the last to end or some still under way. One lost packet does not count.
   Duration round_trip(std::size_t peer) const;
 
-  // Also true until it has been heard, as it reads only the envelope of a message until then.
-  bool takes_parcels(std::size_t peer) const { return links_[peer].takes_parcels; }
   // Succeeds if `from` is a peer, and the one that the transport has authenticated, if it knows a name.
   Result<> check_sender(std::size_t from, std::string_view caller) const;
 
@@ -56,18 +54,13 @@ class Peers {
   void tell_all();
   // Call every kHeartbeat.
   void beat();
-  // Unless `admits_earlier_release`, a new process of one is not listened to, and so is told nothing.
-  Result<> receive(std::string_view encoded_message, std::string_view caller, bool admits_earlier_release);
-  // Whether that has just happened, and there is no other contact.
-  bool refuses(std::size_t peer) const;
+  Result<> receive(std::string_view encoded_message, std::string_view caller);
 
  private:
   struct Link {
     Stamp current;    // From the run that is listened to.
     Stamp other_run;  // From any other.
     Instant adopted_at;
-    bool takes_parcels = true;
-    std::optional<Instant> refused_at;
     std::optional<Instant> heard_at;
     std::optional<Instant> answered_at;  // When it last said that it hears this origin.
     Instant echoed;                      // When the message left here that it then had.

@@ -23,7 +23,7 @@ std::optional<Duration> Proposer::until_deadline(Instant now) const {
 
 std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, bool forced, Instant now,
                                           WallTime wall_time) {
-  LogEntry entry{.author = names_authors_ ? self_ : 0};
+  LogEntry entry{.author = self_};
   std::vector<ingest::Fact> facts;
   std::vector<std::size_t> receipt_of_fact;
   for (const Backlog& backlog : backlogs) {
@@ -39,8 +39,9 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, boo
         facts.push_back(std::move(*fact));
         receipt_of_fact.push_back(entry.receipts.size() - 1);
       } else {
-        receipt.verdict = {ingest::Verdict::Kind::kFailed,
-                           "the leading origin runs an older release: upgrade it"};
+        receipt.verdict = {
+            ingest::Verdict::Kind::kFailed,
+            "the leading origin cannot read this upload's description: run one release on all three"};
       }
     }
   }

@@ -32,8 +32,6 @@ class Proposer {
 
   // How long it is until the ledger needs an entry though nothing is submitted.
   std::optional<Duration> until_deadline(Instant now) const;
-  // Only while both peers keep them: see Authors.
-  void name_authors(bool names) { names_authors_ = names; }
   // An encoded LogEntry. None if nothing is undecided, unless `forced`.
   std::optional<Bytes> next_entry(std::span<const Backlog> backlogs, bool forced, Instant now,
                                   WallTime wall_time);
@@ -71,7 +69,6 @@ class Proposer {
   const ingest::Ledger& ledger_;
   const UploadClock& upload_clock_;
   Incarnation self_;
-  bool names_authors_ = false;
   Instant clock_set_at_;
   Instant in_touch_at_;
   std::optional<Made> made_;

@@ -121,12 +121,6 @@ void Replica::add_status(NodeStatus& status) const {
   for (const std::size_t peer : peers_.others()) {
     const std::string& name = peers_.member(peer).name;
     if (!peers_.contact(peer)) report(silence, fmt::format("has no contact with {}", name));
-    if (peers_.refuses(peer)) {
-      report(Severity::kCritical,
-             fmt::format("refuses {}, which runs an earlier release though all three have been upgraded: "
-                         "install this one there, and start it again",
-                         name));
-    }
     if (heard_[peer].forked) {
       report(Severity::kCritical,
              fmt::format("has another history than {}: one of them has lost acknowledged uploads. Keep every "
@@ -144,12 +138,10 @@ Message Replica::compose(std::size_t peer) {
                   .chain = log_.state().chain(),
                   .leaderless = election_.leaderless(),
                   .clock_gain = proposer_.clock_gain(scheduler_.now()),
-                  .has_runs = true,
                   .upload_clock = upload_clock_.read(scheduler_.now(), scheduler_.wall_time()),
                   .author = log_.authors().at(log_.position()),
                   .rules_out_addressee = heard_[peer].is_ruled_out || is_outvoted(peer),
                   .began_with_entries = position_at_start_ > 0};
-  if (must_not_vouch_for(peer)) message.peer_state.phase = Phase::kBlank;
   courier_.pack(peer, message);
   return message;
 }
@@ -160,26 +152,15 @@ bool Replica::contradicts(const Heard& heard) const {
   return heard.committed == log_.position() && heard.chain != log_.state().chain();
 }
 
-// An earlier release votes once one peer shows it a folder, even if the third origin refuses it.
-bool Replica::must_not_vouch_for(std::size_t peer) const {
-  if (peers_.takes_parcels(peer) || heard_[peer].votes) return false;
-  const std::size_t third = peers_.third(peer);
-  return !agreement_.peer_states()[third] || heard_[third].author != 0 || !log_.authors().terms.empty();
-}
-
 // An empty or old folder fits every history, so it must get the likelier one first: the other then shows as a
 // fork. Waiting costs little, as an origin joins only once it has heard both peers.
 bool Replica::takes_entries_from(std::size_t peer) const {
   const Heard& heard = heard_[peer];
   if (agreement_.voting()) return heard.votes;
-  // An earlier release votes without having heard both.
-  const bool is_earlier_release = !peers_.takes_parcels(peer);
-  if (heard.votes && !is_earlier_release) return true;
+  if (heard.votes) return true;
   const std::size_t third = peers_.third(peer);
   const auto& theirs = agreement_.peer_states()[third];
-  const bool goes_first =
-      (heard_[third].votes && !heard.votes) || (heard_[third].author != 0 && is_earlier_release);
-  return theirs && (!goes_first || theirs->committed <= log_.position());
+  return theirs && (!heard_[third].votes || theirs->committed <= log_.position());
 }
 
 // Whether the other peer votes with another history, so that this one must be given nothing.
@@ -239,8 +220,8 @@ void Replica::deliver(std::size_t peer, Message message) {
   if (is_partner) proposer_.in_touch(now);
   if (!heard.forked && message.peer_state.committed == log_.position())
     proposer_.hear_clock_gain(message.clock_gain, now);
-  if (peers_.contact(peer) && !heard.forked && message.upload_clock)
-    upload_clock_.hear(peer, *message.upload_clock, now - message.envelope.echo.sent, now,
+  if (peers_.contact(peer) && !heard.forked)
+    upload_clock_.hear(peer, message.upload_clock, now - message.envelope.echo.sent, now,
                        scheduler_.wall_time());
   if (is_partner && !heard.forked && message.peer_state.committed <= log_.position())
     upload_clock_.in_touch(now);
@@ -252,8 +233,7 @@ void Replica::deliver(std::size_t peer, Message message) {
     for (const std::size_t other : peers_.others())
       heard_[other].lacks_what_was_stored = heard_[other].forked = true;
   }
-  // An older release could not follow this one's lead, so it is left to take the lead itself.
-  election_.hear(peer, message.leaderless && message.has_runs);
+  election_.hear(peer, message.leaderless);
   if (first_word) peers_.tell(peer);
   const auto ahead = [&](const std::optional<PeerState>& peer_state) {
     return peer_state && peer_state->committed > log_.position();
@@ -464,8 +444,6 @@ void Replica::propose() {
   if (wait <= 0s) forced_at_ = now;
   if (wait > 0s && wait < kHeartbeat)
     deadline_ = scheduler_.after(std::max(wait, kShortestWait), [this] { advance(); });
-  const auto keeps_authors = [this](std::size_t peer) { return peers_.takes_parcels(peer); };
-  proposer_.name_authors(std::ranges::all_of(peers_.others(), keeps_authors));
   auto entry = proposer_.next_entry(backlogs, /*forced=*/wait <= 0s, now, scheduler_.wall_time());
   if (entry) agreement_.propose(std::move(*entry));
 }

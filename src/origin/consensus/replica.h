@@ -45,7 +45,7 @@ class Replica : private Peers::Listener {
 
   // `caller` is as in Peers::check_sender().
   Result<> receive(std::string_view message, std::string_view caller) {
-    return peers_.receive(message, caller, /*admits_earlier_release=*/log_.authors().terms.empty());
+    return peers_.receive(message, caller);
   }
   Result<> receive_parcel(std::string_view encoded_parcel, std::string_view caller);
   void submit(const std::optional<ingest::Fact>& fact, Submissions::Done done);
@@ -68,7 +68,7 @@ class Replica : private Peers::Listener {
     // Where its log ends, as in Message.
     Position committed = 0;
     Digest chain;
-    Incarnation author = 0;  // Unless it is zero, all three origins of its history have been upgraded.
+    Incarnation author = 0;
 
     std::vector<Submission> submissions;
     bool forked = false;
@@ -85,7 +85,6 @@ class Replica : private Peers::Listener {
 
   bool contradicts(const Heard& heard) const;
   bool takes_entries_from(std::size_t peer) const;
-  bool must_not_vouch_for(std::size_t peer) const;
   bool is_outvoted(std::size_t peer) const;
   bool has_more_than_both_voters() const;
   Result<> has_one_history() const;
