@@ -1,7 +1,7 @@
 // An origin: takes uploads, agrees on the timeline with the other two, and serves both to the shields.
 //
 //   gateway --store--> Replicator --> ObjectStore <-- ObjectServer <-- shields' fills
-//      |                                  ^ Upkeep, Scrubber
+//      |                                  ^ Reconciler, Scrubber
 //      +----submit---> Replica --> CommittedLog --> Feed <-- shields' refreshes
 //
 // Belongs to one loop, and knows the world only through its ports, which must outlive it.

@@ -19,7 +19,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   codec::decode<Checkpoint>(input.view());
   codec::decode<Update>(input.view());
   codec::decode<Message>(input.view());
-  codec::decode<Parcel>(input.view());
+  codec::decode<LogBatch>(input.view());
   codec::decode<std::vector<Digest>>(input.view());  // A batch's request, and its reply.
   codec::decode<std::vector<Bytes>>(input.view());
   CommittedLog log(1 << 10);

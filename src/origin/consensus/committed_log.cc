@@ -18,7 +18,7 @@ Result<LogEntry> CommittedLog::append(const Bytes& entry) {
   auto decoded = codec::decode<LogEntry>(entry.view());
   if (!decoded) return decoded;
   if (const auto applied = ledger_.apply(decoded->record); !applied) return fail(applied.error());
-  authors_.add(position(), decoded->author);
+  term_history_.add(position(), decoded->leader);
   history_.push_back({entry, state().clock()});
   history_size_ += entry.size();
   while (history_.size() > 1 && !keeps_oldest()) {
@@ -43,7 +43,7 @@ Result<CommittedLog::Loaded> CommittedLog::load(const JournalContent& journal) {
   auto ledger = ingest::Ledger::from_snapshot(journal.snapshot.view());
   if (!ledger) return fail(ledger.error());
   ledger_ = std::move(*ledger);
-  authors_ = journal.authors;
+  term_history_ = journal.term_history;
   history_.clear();
   history_size_ = 0;
   for (const Bytes& entry : journal.committed) {

@@ -20,7 +20,7 @@ class CommittedLog {
 
   const ingest::Ledger& ledger() const { return ledger_; }
   const timeline::State& state() const { return ledger_.state(); }
-  const Authors& authors() const { return authors_; }
+  const TermHistory& term_history() const { return term_history_; }
   std::uint64_t history_limit() const { return history_limit_; }
   Position position() const { return state().position(); }
 
@@ -31,7 +31,7 @@ class CommittedLog {
   enum class Loaded { kAll, kUpToOneOutOfPlace, kUpToOneUnreadable };
   Result<Loaded> load(const JournalContent& journal);
   Checkpoint checkpoint(const HardState& hard_state) const {
-    return {Bytes(ledger_.snapshot()), hard_state, authors_};
+    return {Bytes(ledger_.snapshot()), hard_state, term_history_};
   }
 
   // What others still lack. The history keeps that beyond its limits, within reason.
@@ -55,7 +55,7 @@ class CommittedLog {
   bool is_out_of_place(const Bytes& entry) const;
 
   ingest::Ledger ledger_;
-  Authors authors_;
+  TermHistory term_history_;
   std::deque<Past> history_;
   std::uint64_t history_size_ = 0;
   std::uint64_t history_limit_;

@@ -13,8 +13,8 @@ constexpr Duration kMuchSlower = 100ms;
 }  // namespace
 
 std::optional<std::size_t> Election::leader() const {
-  if (agreement_.owns_ballot()) return peers_.self();
-  const Incarnation owner = agreement_.mine().hard_state.vote.promised.owner;
+  if (paxos_.owns_ballot()) return peers_.self();
+  const Incarnation owner = paxos_.mine().hard_state.vote.promised.owner;
   for (const std::size_t peer : peers_.others()) {
     if (peers_.incarnation(peer) == owner && peers_.contact(peer)) return peer;
   }
@@ -27,18 +27,17 @@ bool Election::leaderless() const {
   const auto would_do_better = [&](std::size_t peer) {
     return steady(peer) && (!lead || peers_.round_trip(*lead) > peers_.round_trip(peer) + kMuchSlower);
   };
-  return agreement_.voting() && !agreement_.owns_ballot() &&
-         std::ranges::any_of(peers_.others(), would_do_better);
+  return paxos_.voting() && !paxos_.owns_ballot() && std::ranges::any_of(peers_.others(), would_do_better);
 }
 
 bool Election::should_campaign() const {
-  const PeerState& mine = agreement_.mine();
+  const PeerState& mine = paxos_.mine();
   const auto complains = [&](std::size_t peer) {
-    const auto& theirs = agreement_.peer_states()[peer];
+    const auto& theirs = paxos_.peer_states()[peer];
     return complaints_[peer] && theirs && peers_.contact(peer) && theirs->committed <= mine.committed &&
            theirs->hard_state.vote.promised == mine.hard_state.vote.promised;
   };
-  return agreement_.voting() && !agreement_.owns_ballot() && std::ranges::any_of(peers_.others(), complains);
+  return paxos_.voting() && !paxos_.owns_ballot() && std::ranges::any_of(peers_.others(), complains);
 }
 
 }  // namespace tidewave::origin

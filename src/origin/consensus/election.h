@@ -7,14 +7,14 @@
 
 #include <optional>
 
-#include "origin/consensus/agreement.h"
+#include "origin/consensus/paxos.h"
 #include "origin/consensus/peers.h"
 
 namespace tidewave::origin {
 
 class Election {
  public:
-  Election(const Agreement& agreement, const Peers& peers) : agreement_(agreement), peers_(peers) {}
+  Election(const Paxos& paxos, const Peers& peers) : paxos_(paxos), peers_(peers) {}
 
   // The owner of the promised ballot, if it is this origin or in contact.
   std::optional<std::size_t> leader() const;
@@ -24,7 +24,7 @@ class Election {
   bool should_campaign() const;
 
  private:
-  const Agreement& agreement_;
+  const Paxos& paxos_;
   const Peers& peers_;
   std::array<bool, kOrigins> complaints_{};
 };

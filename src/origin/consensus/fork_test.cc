@@ -12,10 +12,10 @@ struct Fork {
   bool is_longer = false;    // The history that was given up.
   bool has_entries = false;  // Or else only a snapshot could close the gap.
   bool all_restart = false;
-  bool has_no_authors = false;  // The folder, as from an earlier release.
+  bool has_no_term_history = false;  // The folder, as from an earlier release.
 };
 
-std::string without_authors(const std::string& journal, const std::string& origin = "origin-2") {
+std::string without_term_history(const std::string& journal, const std::string& origin = "origin-2") {
   const JournalHeader header{.cluster_id = "harbor", .origin = origin};
   const JournalContent content = decode_journal(journal, header).value();
   CommittedLog log(0);
@@ -55,14 +55,15 @@ void GivenUp::bring_it_back() {
   const sim::MemoryDisk::Image backup = fork_.from_backup ? host(0).disk().image() : sim::MemoryDisk::Image();
   if (fork_.from_backup) {
     backup_ = host(1).disk().image();
-    if (fork_.has_no_authors) backup_.at("journal") = without_authors(backup_.at("journal"), "origin-1");
+    if (fork_.has_no_term_history)
+      backup_.at("journal") = without_term_history(backup_.at("journal"), "origin-1");
   }
   const std::size_t in_backup = fork_.from_backup ? published : 0;
   ASSERT_TRUE(form());
   ASSERT_LT(keep_publishing(0, fork_.is_longer ? 30s : 1s), 1s);
   stop_all();
   sim::MemoryDisk::Image given_up = host(2).disk().image();
-  if (fork_.has_no_authors) given_up.at("journal") = without_authors(given_up.at("journal"));
+  if (fork_.has_no_term_history) given_up.at("journal") = without_term_history(given_up.at("journal"));
   in_given_up_ = std::exchange(published, in_backup);
   its_chain_ = origin(2).state().chain();
 
@@ -91,7 +92,7 @@ TEST_P(GivenUp, ItIsNotSentTheSameBacklogAgainAndAgain) {
   ASSERT_NO_FATAL_FAILURE(bring_it_back());
   int backlogs = 0;
   world.on_request = [&](const sim::Host&, const sim::Host& to, const http::Request& request) {
-    if (&to == &host(2) && request.path() == kParcelPath && request.body.size() > 16 << 10) ++backlogs;
+    if (&to == &host(2) && request.path() == kLogBatchPath && request.body.size() > 16 << 10) ++backlogs;
   };
   EXPECT_LT(keep_publishing(0, 5s), 1s);
   world.on_request = {};
@@ -107,20 +108,20 @@ TEST_P(GivenUp, ItsOriginStaysOutAndKeepsItsFilesAndTheOthersGoOn) {
 using GivenUpAndLonger = GivenUp;
 INSTANTIATE_TEST_SUITE_P(WhileTheOthersRun, GivenUpAndLonger, testing::Values(2, 3, 6, 7));
 
-TEST_P(GivenUpAndLonger, ItStaysOutThoughItsFolderNamesNoAuthors) {
-  fork_.has_no_authors = true;
+TEST_P(GivenUpAndLonger, ItStaysOutThoughItsFolderHasNoTermHistory) {
+  fork_.has_no_term_history = true;
   ASSERT_NO_FATAL_FAILURE(bring_it_back());
   expect_it_to_stay_out();
 }
 
-TEST_P(GivenUpAndLonger, ItOverwritesNothingThoughItNamesNoAuthorsAndPeersStartWithIt) {
-  fork_.has_no_authors = fork_.all_restart = true;
+TEST_P(GivenUpAndLonger, ItOverwritesNothingThoughItHasNoTermHistoryAndPeersStartWithIt) {
+  fork_.has_no_term_history = fork_.all_restart = true;
   ASSERT_NO_FATAL_FAILURE(bring_it_back());
   expect_it_to_stay_out();
 }
 
-TEST_P(GivenUpAndLonger, ItStaysOutThoughItNamesNoAuthorsAndOnePeerStartsAgain) {
-  fork_.has_no_authors = true;
+TEST_P(GivenUpAndLonger, ItStaysOutThoughItHasNoTermHistoryAndOnePeerStartsAgain) {
+  fork_.has_no_term_history = true;
   ASSERT_NO_FATAL_FAILURE(bring_it_back());
   for (const bool is_emptied : {false, true}) {
     host(1).kill();
@@ -221,7 +222,7 @@ class GivenUpAndHeardFirst : public GivenUp {
 INSTANTIATE_TEST_SUITE_P(FromABackup, GivenUpAndHeardFirst, testing::Values(3));
 
 TEST_P(GivenUpAndHeardFirst, AnEmptyOriginTakesNothingFromAnEarlierReleasesFolder) {
-  fork_.has_no_authors = true;
+  fork_.has_no_term_history = true;
   expect_the_empty_origin_to_pass_it_over();
 }
 
@@ -261,12 +262,12 @@ TEST_P(GivenUpBesideAnOldFolder, TheRunningHistoryIsKeptWhoeverHearsItLate) {
   }
 }
 
-// All three folders are from a release that kept no authors. They are upgraded while origin 1 is far behind,
-// and perhaps origin 0 has lost its disk.
+// All three folders are from a release that kept no term history. They are upgraded while origin 1 is far
+// behind, and perhaps origin 0 has lost its disk.
 class Upgraded : public testing::TestWithParam<bool>, public Trio {};
 INSTANTIATE_TEST_SUITE_P(BesideASoundOrAnEmptyDisk, Upgraded, testing::Bool());
 
-TEST_P(Upgraded, AnOriginThatKeptNoAuthorsIsNotTakenForAnotherHistory) {
+TEST_P(Upgraded, AnOriginThatKeptNoTermHistoryIsNotTakenForAnotherHistory) {
   settings.log_history.bytes = 1 << 10;
   ASSERT_TRUE(form());
   ASSERT_LT(keep_publishing(0, 1s), 1s);
@@ -278,7 +279,7 @@ TEST_P(Upgraded, AnOriginThatKeptNoAuthorsIsNotTakenForAnotherHistory) {
   host(2).kill();
   for (std::size_t at = 0; at < kOrigins; ++at) {
     sim::MemoryDisk::Image folder = host(at).disk().image();
-    folder.at("journal") = without_authors(folder.at("journal"), host(at).name());
+    folder.at("journal") = without_term_history(folder.at("journal"), host(at).name());
     host(at).disk().restore(folder);
   }
   if (GetParam()) host(0).disk().restore({});
@@ -288,13 +289,13 @@ TEST_P(Upgraded, AnOriginThatKeptNoAuthorsIsNotTakenForAnotherHistory) {
   EXPECT_TRUE(repaired_within(10s)) << summary();
 }
 
-TEST(Authors, ThoseThatWereDroppedForRoomRuleNothingOut) {
-  Authors authors;
-  for (Position position = 1; position <= Authors::kMostTerms + 1; ++position)
-    authors.add(position, position);
-  EXPECT_FALSE(authors.rule_out(1, 1));
-  EXPECT_FALSE(authors.rule_out(2, 2));
-  EXPECT_TRUE(authors.rule_out(2, 1));
+TEST(TermHistory, ThoseThatWereDroppedForRoomRuleNothingOut) {
+  TermHistory term_history;
+  for (Position position = 1; position <= TermHistory::kMostTerms + 1; ++position)
+    term_history.add(position, position);
+  EXPECT_FALSE(term_history.rule_out(1, 1));
+  EXPECT_FALSE(term_history.rule_out(2, 2));
+  EXPECT_TRUE(term_history.rule_out(2, 1));
 }
 
 TEST(OverwrittenJournal, WithEntriesMissingInItsMiddleItIsDamagedAndIsRepaired) {

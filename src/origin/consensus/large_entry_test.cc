@@ -60,13 +60,13 @@ class LargeEntries : public testing::Test, public Trio {
   std::size_t largest_heartbeat = 0;
 };
 
-// A starting origin drops a parcel's entries until it has heard enough of both peers.
-class DropsFirstParcels : public http::Handler {
+// A starting origin drops a batch's entries until it has heard enough of both peers.
+class DropsFirstBatches : public http::Handler {
  public:
-  explicit DropsFirstParcels(http::Handler& next) : next_(next) {}
+  explicit DropsFirstBatches(http::Handler& next) : next_(next) {}
 
   void handle(const http::Request& request, http::Responder responder) override {
-    if (request.path() == kParcelPath && senders.insert(request.caller->name).second)
+    if (request.path() == kLogBatchPath && senders.insert(request.caller->name).second)
       return responder.send(http::Response{});
     next_.handle(request, responder);
   }
@@ -83,7 +83,7 @@ TEST_F(LargeEntries, AnOriginThatStartsBehindOneCatchesUpWhileTheOthersPublish) 
   call(0, kIngestPort, "ingest", heavy_playlist("heavy", 20));
   ASSERT_LT(keep_publishing(0, 1s), 1s);
   start(2);
-  DropsFirstParcels handler(origin(2).peer_handler());
+  DropsFirstBatches handler(origin(2).peer_handler());
   host(2).serve(kPeerPort, handler);
   EXPECT_LT(keep_publishing(0, 3s), 1s);
   EXPECT_EQ(handler.senders.size(), 2);

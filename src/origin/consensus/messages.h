@@ -15,14 +15,14 @@
 
 namespace tidewave::origin {
 
-inline constexpr std::string_view kMessagePath = "/peer/message";  // POST a Message.
-inline constexpr std::string_view kParcelPath = "/peer/parcel";    // POST a Parcel.
+inline constexpr std::string_view kMessagePath = "/peer/message";     // POST a Message.
+inline constexpr std::string_view kLogBatchPath = "/peer/log-batch";  // POST a LogBatch.
 // GET the ledger, as a journal file of the storage `version` in the query, or else of the first.
 inline constexpr std::string_view kSnapshotPath = "/peer/snapshot";
 inline constexpr std::string_view kCopyPath = "/peer/objects/";  // GET or PUT, with the SHA-256 in hex.
 // POST a list of checksums, for a list of the objects' bytes. The reply ends early once it holds kBatchBytes,
 // and has nothing in the place of an object with no good copy.
-inline constexpr std::string_view kBatchPath = "/peer/batch";
+inline constexpr std::string_view kObjectBatchPath = "/peer/batch";
 inline constexpr std::size_t kBatchObjects = 128;
 inline constexpr std::size_t kBatchBytes = 512 << 10;
 
@@ -45,7 +45,7 @@ struct LogEntry {
   std::vector<Receipt> receipts;
   std::vector<timeline::Object>
       uploaded;            // By its facts, so that each origin can look for its copies at once.
-  Incarnation author = 0;  // Zero in entries that were stored before 0.2.0.
+  Incarnation leader = 0;  // Zero in entries that were stored before 0.2.0.
 };
 
 // Names one message. The time is its sender's own, and only its sender compares it with a clock.
@@ -62,7 +62,7 @@ struct Envelope {
   bool hears = false;  // Whether the run that is listened to has been heard lately.
 };
 
-// Says all that the addressee needs, but for what is in parcels. So it replaces every earlier message and has
+// Says all that the addressee needs, but for what is in batches. So it replaces every earlier message and has
 // no reply.
 struct Message {
   Envelope envelope;
@@ -82,16 +82,16 @@ struct Message {
 
   UploadClock::Reading upload_clock;
 
-  // Unless it is zero, the submissions are those of the sender's last parcel, from this serial on.
-  std::uint64_t parcelled_from = 0;
+  // Unless it is zero, the submissions are those of the sender's last batch, from this serial on.
+  std::uint64_t batched_from = 0;
 
-  Incarnation author = 0;            // Of the entry at `peer_state.committed`. Zero: not known.
+  Incarnation leader = 0;            // Of the entry at `peer_state.committed`. Zero: not known.
   bool rules_out_addressee = false;  // The sender knows that the addressee has another history.
   bool began_with_entries = false;   // The sender did not start on an empty folder.
 };
 
 // What is too large for a message. It may come before or after the messages that leave it out.
-struct Parcel {
+struct LogBatch {
   std::uint8_t from = 0;
   Incarnation incarnation = 0;
 

@@ -23,7 +23,7 @@ std::optional<Duration> Proposer::until_deadline(Instant now) const {
 
 std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, bool forced, Instant now,
                                           WallTime wall_time) {
-  LogEntry entry{.author = self_};
+  LogEntry entry{.leader = self_};
   std::vector<ingest::Fact> facts;
   std::vector<std::size_t> receipt_of_fact;
   for (const Backlog& backlog : backlogs) {

@@ -6,17 +6,17 @@ namespace tidewave::origin {
 namespace {
 
 // Long enough for every shield to call, on new connections between regions.
-constexpr Duration kPatience = 1s;
+constexpr Duration kWaitForShields = 1s;
 
 }  // namespace
 
-Result<> may_rejoin(const Agreement& agreement, const StartUp& start_up) {
+Result<> may_rejoin(const Paxos& paxos, const StartUp& start_up) {
   std::vector<std::string_view> silent;
   std::vector<std::string_view> blank;
   std::size_t voting = 0;
   bool any_history = false;
   for (std::size_t origin = 0; origin < kOrigins; ++origin) {
-    const auto& peer_state = agreement.peer_states()[origin];
+    const auto& peer_state = paxos.peer_states()[origin];
     if (!peer_state) {
       silent.push_back(start_up.names[origin]);
       continue;
@@ -26,7 +26,7 @@ Result<> may_rejoin(const Agreement& agreement, const StartUp& start_up) {
     any_history = any_history || peer_state->committed > 0;
   }
   // It may take no entries until it has heard both, so a silent one is what it waits for.
-  const bool has_caught_up = agreement.has_caught_up();
+  const bool has_caught_up = paxos.has_caught_up();
   if (!has_caught_up && silent.empty()) return fail("catching up with another origin");
   // While the others commit, a shield may simply be ahead of their last messages.
   if (has_caught_up && start_up.shields_know_more && voting < kQuorum) {
@@ -36,7 +36,7 @@ Result<> may_rejoin(const Agreement& agreement, const StartUp& start_up) {
             : fmt::format("start {}, or mend the link", fmt::join(silent, " and "));
     return fail("a shield knows entries that the origins heard so far lack: {}", cure);
   }
-  if (!silent.empty() && agreement.mine().phase == Phase::kBlank) {
+  if (!silent.empty() && paxos.mine().phase == Phase::kBlank) {
     return fail(
         "its data folder is empty, damaged or old, so it needs both other origins and waits for {0}: "
         "start {0} on the same disk as before, or mend the link",
@@ -58,7 +58,7 @@ Result<> may_rejoin(const Agreement& agreement, const StartUp& start_up) {
   // Where all three start, all three folders may be old or empty, and only a shield can tell.
   const bool has_witness = voting > 0 || start_up.has_heard_all_shields;
   const bool certain = has_witness && (kOrigins - blank.size() >= kQuorum || !any_history);
-  if (!certain && start_up.waited < kPatience) return fail("waiting to hear the shields");
+  if (!certain && start_up.waited < kWaitForShields) return fail("waiting to hear the shields");
   return {};
 }
 

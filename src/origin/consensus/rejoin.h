@@ -4,7 +4,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "origin/consensus/agreement.h"
+#include "origin/consensus/paxos.h"
 
 namespace tidewave::origin {
 
@@ -17,6 +17,6 @@ struct StartUp {
 
 // Each of the peers' states must have been sent after that peer had heard this process. The error says
 // what the origin is waiting for.
-Result<> may_rejoin(const Agreement& agreement, const StartUp& start_up);
+Result<> may_rejoin(const Paxos& paxos, const StartUp& start_up);
 
 }  // namespace tidewave::origin

@@ -34,10 +34,10 @@ Replica::Replica(const Context& context, const std::optional<HardState>& stored)
       snapshots_(context.registry.counter(kSnapshots)),
       position_(context.registry.gauge(kPosition)),
       peers_(scheduler_, context.transport, context.fleet, context.self, *this),
-      agreement_(context.self, peers_.incarnation(context.self),
-                 {stored ? Phase::kStarting : Phase::kBlank, log_.position(), stored.value_or(HardState{})}),
+      paxos_(context.self, peers_.incarnation(context.self),
+             {stored ? Phase::kStarting : Phase::kBlank, log_.position(), stored.value_or(HardState{})}),
       submissions_(scheduler_),
-      courier_({scheduler_, context.transport, peers_, agreement_, election_, log_, submissions_}),
+      sender_({scheduler_, context.transport, peers_, paxos_, election_, log_, submissions_}),
       upload_clock_(log_.ledger(), context.self, scheduler_.now(), scheduler_.wall_time()),
       proposer_(log_.ledger(), upload_clock_, peers_.incarnation(context.self), scheduler_.now()),
       snapshot_fetch_(scheduler_, context.transport, peers_,
@@ -66,7 +66,7 @@ void Replica::hear_shield(Position position, const Digest& chain) {
 }
 
 Result<> Replica::joined() const {
-  if (agreement_.voting()) return {};
+  if (paxos_.voting()) return {};
   return caught_up().and_then([]() -> Result<> { return fail("about to join the other origins"); });
 }
 
@@ -79,16 +79,16 @@ Result<> Replica::in_touch() const {
     const auto votes = [this](std::size_t peer) { return votes_within_reach(peer); };
     if (std::ranges::none_of(peers_.others(), votes))
       return fail("no other origin that it reaches has joined");
-    const auto vouches = [this](std::size_t peer) {
+    const auto is_current = [this](std::size_t peer) {
       return votes_within_reach(peer) && peers_.is_current(peer);
     };
-    if (std::ranges::none_of(peers_.others(), vouches)) return fail("catching up with another origin");
+    if (std::ranges::none_of(peers_.others(), is_current)) return fail("catching up with another origin");
     return can_vote();
   });
 }
 
 bool Replica::votes_within_reach(std::size_t peer) const {
-  const auto& theirs = agreement_.peer_states()[peer];
+  const auto& theirs = paxos_.peer_states()[peer];
   return peers_.contact(peer) && theirs && theirs->phase == Phase::kVoting;
 }
 
@@ -96,7 +96,7 @@ bool Replica::votes_within_reach(std::size_t peer) const {
 bool Replica::lags_behind(std::size_t peer) const {
   const std::optional<Duration> contact = peers_.contact(peer);
   const Heard& heard = heard_[peer];
-  const auto& theirs = agreement_.peer_states()[peer];
+  const auto& theirs = paxos_.peer_states()[peer];
   if (!contact || !theirs || theirs->committed <= log_.position()) return false;
   return *contact < kLongestLag ||
          (log_.position() < heard.goal && scheduler_.now() - heard.goal_since > kLongestLag);
@@ -134,21 +134,21 @@ void Replica::add_status(NodeStatus& status) const {
 }
 
 Message Replica::compose(std::size_t peer) {
-  Message message{.peer_state = agreement_.mine(),
+  Message message{.peer_state = paxos_.mine(),
                   .chain = log_.state().chain(),
                   .leaderless = election_.leaderless(),
                   .clock_gain = proposer_.clock_gain(scheduler_.now()),
                   .upload_clock = upload_clock_.read(scheduler_.now(), scheduler_.wall_time()),
-                  .author = log_.authors().at(log_.position()),
+                  .leader = log_.term_history().at(log_.position()),
                   .rules_out_addressee = heard_[peer].is_ruled_out || is_outvoted(peer),
                   .began_with_entries = position_at_start_ > 0};
-  courier_.pack(peer, message);
+  sender_.pack(peer, message);
   return message;
 }
 
 // Whether the end of a peer's log shows another history. Only one that is not behind can tell.
 bool Replica::contradicts(const Heard& heard) const {
-  if (heard.committed < log_.position()) return log_.authors().rule_out(heard.committed, heard.author);
+  if (heard.committed < log_.position()) return log_.term_history().rule_out(heard.committed, heard.leader);
   return heard.committed == log_.position() && heard.chain != log_.state().chain();
 }
 
@@ -156,23 +156,23 @@ bool Replica::contradicts(const Heard& heard) const {
 // fork. Waiting costs little, as an origin joins only once it has heard both peers.
 bool Replica::takes_entries_from(std::size_t peer) const {
   const Heard& heard = heard_[peer];
-  if (agreement_.voting()) return heard.votes;
+  if (paxos_.voting()) return heard.votes;
   if (heard.votes) return true;
   const std::size_t third = peers_.third(peer);
-  const auto& theirs = agreement_.peer_states()[third];
+  const auto& theirs = paxos_.peer_states()[third];
   return theirs && (!heard_[third].votes || theirs->committed <= log_.position());
 }
 
 // Whether the other peer votes with another history, so that this one must be given nothing.
 bool Replica::is_outvoted(std::size_t peer) const {
   const Heard& third = heard_[peers_.third(peer)];
-  return !agreement_.voting() && third.forked && third.votes;
+  return !paxos_.voting() && third.forked && third.votes;
 }
 
-// One of them would have accepted each entry of their history. This needs no authors.
+// One of them would have accepted each entry of their history. This needs no term history.
 bool Replica::has_more_than_both_voters() const {
-  return !agreement_.voting() && std::ranges::all_of(peers_.others(), [&](std::size_t peer) {
-    const auto& theirs = agreement_.peer_states()[peer];
+  return !paxos_.voting() && std::ranges::all_of(peers_.others(), [&](std::size_t peer) {
+    const auto& theirs = paxos_.peer_states()[peer];
     return theirs && theirs->phase == Phase::kVoting &&
            std::max(theirs->committed, theirs->hard_state.vote.accepted) < position_at_start_;
   });
@@ -184,11 +184,11 @@ void Replica::deliver(std::size_t peer, Message message) {
   heard.began_with_entries = message.began_with_entries;
   heard.committed = message.peer_state.committed;
   heard.chain = message.chain;
-  heard.author = message.author;
+  heard.leader = message.leader;
   heard.is_ruled_out =
       heard.lacks_what_was_stored || (heard.committed < log_.position() && contradicts(heard));
   // Whatever a starting origin has, a voting one can take once that has joined.
-  if (agreement_.voting() && !heard.votes && message.peer_state.committed > log_.position()) {
+  if (paxos_.voting() && !heard.votes && message.peer_state.committed > log_.position()) {
     message.peer_state = {.committed = log_.position()};
     message.clock_gain = {};
   }
@@ -208,7 +208,7 @@ void Replica::deliver(std::size_t peer, Message message) {
     message.peer_state = {.committed = withholds ? log_.position()
                                                  : std::min(message.peer_state.committed, log_.position())};
     message.submissions.clear();
-    message.parcelled_from = 0;
+    message.batched_from = 0;
   }
   const Instant now = scheduler_.now();
   if (log_.position() >= heard.goal) {
@@ -216,7 +216,7 @@ void Replica::deliver(std::size_t peer, Message message) {
     heard.goal_since = now;
   }
   const bool is_partner =
-      peers_.contact(peer) && agreement_.voting() && message.peer_state.phase == Phase::kVoting;
+      peers_.contact(peer) && paxos_.voting() && message.peer_state.phase == Phase::kVoting;
   if (is_partner) proposer_.in_touch(now);
   if (!heard.forked && message.peer_state.committed == log_.position())
     proposer_.hear_clock_gain(message.clock_gain, now);
@@ -225,9 +225,9 @@ void Replica::deliver(std::size_t peer, Message message) {
                        scheduler_.wall_time());
   if (is_partner && !heard.forked && message.peer_state.committed <= log_.position())
     upload_clock_.in_touch(now);
-  const bool first_word = !agreement_.peer_states()[peer];
+  const bool first_word = !paxos_.peer_states()[peer];
   heard.submissions = std::move(message.submissions);
-  heard.parcelled_from = message.parcelled_from;
+  heard.batched_from = message.batched_from;
   hear(peer, std::move(message.peer_state));
   if (has_more_than_both_voters()) {
     for (const std::size_t other : peers_.others())
@@ -238,7 +238,7 @@ void Replica::deliver(std::size_t peer, Message message) {
   const auto ahead = [&](const std::optional<PeerState>& peer_state) {
     return peer_state && peer_state->committed > log_.position();
   };
-  if (std::ranges::none_of(agreement_.peer_states(), ahead)) {
+  if (std::ranges::none_of(paxos_.peer_states(), ahead)) {
     snapshot_fetch_.no_longer_needed();
   } else if (message.too_far_behind && message.envelope.echo.sent >= jumped_at_) {
     snapshot_fetch_.offered(peer);
@@ -247,55 +247,55 @@ void Replica::deliver(std::size_t peer, Message message) {
 }
 
 void Replica::restarted(std::size_t peer) {
-  agreement_.forget(peer);
-  courier_.forget(peer);
+  paxos_.forget(peer);
+  sender_.forget(peer);
   heard_[peer] = {};
 }
 
 void Replica::reconnected(std::size_t peer) {
-  courier_.forget(peer);
+  sender_.forget(peer);
   observer_.reconnected(peer);
 }
 
-Result<> Replica::receive_parcel(std::string_view encoded_parcel, std::string_view caller) {
-  auto parcel = codec::decode<Parcel>(encoded_parcel);
-  if (!parcel) return fail(parcel.error());
-  const std::size_t peer = parcel->from;
+Result<> Replica::receive_batch(std::string_view encoded_batch, std::string_view caller) {
+  auto batch = codec::decode<LogBatch>(encoded_batch);
+  if (!batch) return fail(batch.error());
+  const std::size_t peer = batch->from;
   if (auto sender = peers_.check_sender(peer, caller); !sender) return sender;
-  if (parcel->incarnation != peers_.incarnation(peer))
+  if (batch->incarnation != peers_.incarnation(peer))
     return fail("this origin listens to another run of the sender");
 
   Heard& heard = heard_[peer];
-  if (!takes_entries_from(peer)) parcel->entries.clear();
-  const bool skips_entries = !parcel->entries.empty() && parcel->first_entry > log_.position() + 1;
-  if (!catch_up(parcel->first_entry, parcel->entries)) heard.misfit = log_.position() + 1;
-  if (!parcel->entries.empty()) peers_.tell_all();
-  if (!parcel->proposal.empty()) {
-    heard.parcel.vote = parcel->vote;
-    heard.parcel.proposal = std::move(parcel->proposal);
+  if (!takes_entries_from(peer)) batch->entries.clear();
+  const bool skips_entries = !batch->entries.empty() && batch->first_entry > log_.position() + 1;
+  if (!catch_up(batch->first_entry, batch->entries)) heard.misfit = log_.position() + 1;
+  if (!batch->entries.empty()) peers_.tell_all();
+  if (!batch->proposal.empty()) {
+    heard.batch.vote = batch->vote;
+    heard.batch.proposal = std::move(batch->proposal);
   }
-  if (!parcel->submissions.empty()) heard.parcel.submissions = std::move(parcel->submissions);
-  if (const auto& peer_state = agreement_.peer_states()[peer]) hear(peer, *peer_state);
+  if (!batch->submissions.empty()) heard.batch.submissions = std::move(batch->submissions);
+  if (const auto& peer_state = paxos_.peer_states()[peer]) hear(peer, *peer_state);
   advance();
   // The sender then begins again from this origin's position, which is in vain if their histories differ.
   if (skips_entries && !heard.forked) return fail("this origin lacks the entries before these");
   return {};
 }
 
-// Completes what the peer's last message said with what its parcels have brought.
+// Completes what the peer's last message said with what its batches have brought.
 void Replica::hear(std::size_t peer, PeerState peer_state) {
   Heard& heard = heard_[peer];
-  Parcel& parcel = heard.parcel;
+  LogBatch& batch = heard.batch;
   HardState& theirs = peer_state.hard_state;
-  if (parcel.vote.accepted <= log_.position()) parcel.proposal = {};
-  if (theirs.proposal.empty() && theirs.vote.accepted == parcel.vote.accepted &&
-      theirs.vote.accepted_in == parcel.vote.accepted_in) {
-    theirs.proposal = parcel.proposal;
+  if (batch.vote.accepted <= log_.position()) batch.proposal = {};
+  if (theirs.proposal.empty() && theirs.vote.accepted == batch.vote.accepted &&
+      theirs.vote.accepted_in == batch.vote.accepted_in) {
+    theirs.proposal = batch.proposal;
   }
-  agreement_.hear(peer, std::move(peer_state));
-  if (heard.parcelled_from == 0) return;
-  std::erase_if(parcel.submissions, [&](const Submission& one) { return one.serial < heard.parcelled_from; });
-  heard.submissions = parcel.submissions;
+  paxos_.hear(peer, std::move(peer_state));
+  if (heard.batched_from == 0) return;
+  std::erase_if(batch.submissions, [&](const Submission& one) { return one.serial < heard.batched_from; });
+  heard.submissions = batch.submissions;
 }
 
 // False if a peer's entries do not fit this origin's.
@@ -311,13 +311,13 @@ void Replica::install_snapshot(std::string_view journal) {
   const auto read = content.and_then([&](const JournalContent& whole) { return loaded.load(whole); });
   if (!read) return snapshot_fetch_.failed(read.error());
   if (loaded.position() <= log_.position()) return;
-  if (loaded.authors().rule_out(log_.position(), log_.authors().at(log_.position())))
+  if (loaded.term_history().rule_out(log_.position(), log_.term_history().at(log_.position())))
     return snapshot_fetch_.failed({"it is of another history"});
   log_ = std::move(loaded);
   log::info("caught up from a snapshot", {{"position", log_.position()}});
   snapshots_.Increment();
   jumped_at_ = scheduler_.now();
-  agreement_.learn(log_.position());
+  paxos_.learn(log_.position());
   proposer_.jumped(scheduler_.now());
   submissions_.renumber();
   observer_.jumped();
@@ -329,7 +329,7 @@ void Replica::install_snapshot(std::string_view journal) {
 CommittedLog::Needs Replica::needs() const {
   CommittedLog::Needs needs{synced_position_, synced_position_, journal_.largest_size()};
   for (const std::size_t peer : peers_.others()) {
-    const auto& theirs = agreement_.peer_states()[peer];
+    const auto& theirs = paxos_.peer_states()[peer];
     if (theirs && peers_.contact(peer)) needs.in_contact = std::min(needs.in_contact, theirs->committed);
     needs.anywhere = std::min(needs.anywhere, theirs ? theirs->committed : 0);
   }
@@ -340,7 +340,7 @@ Result<> Replica::commit(const Bytes& entry) {
   log_.keep(needs());
   const auto applied = log_.append(entry);
   if (!applied) return fail(applied.error());
-  agreement_.learn(log_.position());
+  paxos_.learn(log_.position());
   for (const Receipt& receipt : applied->receipts) {
     if (receipt.incarnation == peers_.incarnation(peers_.self())) submissions_.answer(receipt);
   }
@@ -360,31 +360,31 @@ void Replica::tick() {
   position_.Set(static_cast<double>(log_.position()));
   advance();
   peers_.beat();
-  courier_.tick();
+  sender_.tick();
 }
 
 void Replica::advance() {
-  while (const auto entry = agreement_.chosen()) {
+  while (const auto entry = paxos_.chosen()) {
     if (const auto committed = commit(*entry); !committed) {
       log::error("a chosen entry cannot be applied", {{"cause", committed.error().message}});
       break;
     }
   }
-  if (!agreement_.voting()) {
+  if (!paxos_.voting()) {
     if (!caught_up()) return;
     log::info("joined the other origins", {{"position", log_.position()}});
-    agreement_.rejoin();
+    paxos_.rejoin();
     observer_.joined();
   }
   if (election_.should_campaign()) {
     log::info("taking the lead", {{"position", log_.position()}});
     campaigns_.Increment();
-    agreement_.campaign();
+    paxos_.campaign();
   }
-  if (agreement_.may_propose()) propose();
+  if (paxos_.may_propose()) propose();
 
   // A follower's vote is news only once it is stored.
-  const Vote& vote = agreement_.mine().hard_state.vote;
+  const Vote& vote = paxos_.mine().hard_state.vote;
   if (leads() && std::exchange(announced_, vote) != vote) peers_.tell_all();
   const bool leaderless = election_.leaderless();
   if (std::exchange(announced_leaderless_, leaderless) != leaderless) peers_.tell_all();
@@ -395,7 +395,7 @@ void Replica::advance() {
 Result<> Replica::has_one_history() const {
   const auto [one, other] = peers_.others();
   if (heard_[one].forked && heard_[other].forked) return fail("has another history than both other origins");
-  const bool has_heard_both = agreement_.peer_states()[one] && agreement_.peer_states()[other];
+  const bool has_heard_both = paxos_.peer_states()[one] && paxos_.peer_states()[other];
   if (!has_heard_both) return {};
   // What has been copied since a peer's last message can show a fork, which its next one marks.
   for (const std::size_t peer : {one, other}) {
@@ -416,14 +416,14 @@ Result<> Replica::caught_up() const {
                          .shields_know_more = shields_know_more(),
                          .has_heard_all_shields = shields_.has_heard_all(),
                          .names = {peers_.member(0).name, peers_.member(1).name, peers_.member(2).name}};
-  return may_rejoin(agreement_, start_up);
+  return may_rejoin(paxos_, start_up);
 }
 
 bool Replica::shields_know_more() const {
   const auto& [position, chain] = known_to_shields_;
   if (position <= log_.position()) return position == log_.position() && chain != log_.state().chain();
   // The last entry that was chosen may be known to nobody here as more than a proposal.
-  const HardState* best = agreement_.best_proposal();
+  const HardState* best = paxos_.best_proposal();
   return best == nullptr || chain_after(best->proposal.view()).value_or(Digest{}) != chain;
 }
 
@@ -445,22 +445,22 @@ void Replica::propose() {
   if (wait > 0s && wait < kHeartbeat)
     deadline_ = scheduler_.after(std::max(wait, kShortestWait), [this] { advance(); });
   auto entry = proposer_.next_entry(backlogs, /*forced=*/wait <= 0s, now, scheduler_.wall_time());
-  if (entry) agreement_.propose(std::move(*entry));
+  if (entry) paxos_.propose(std::move(*entry));
 }
 
 void Replica::store() {
   if (journal_.busy()) return;
-  const PeerState& mine = agreement_.mine();
+  const PeerState& mine = paxos_.mine();
   const bool urgent = !disk_trouble_ && (mine.hard_state.vote != mine.synced || journal_.needs_checkpoint());
   const bool wanted = disk_trouble_ || stored_position_ < log_.position();
   if (!urgent && !(wanted && scheduler_.now() - stored_at_ >= kLazyStore)) return;
 
-  const HardState hard_state = agreement_.to_store();
+  const HardState hard_state = paxos_.to_store();
   const auto finish = [this, hard_state](const Result<>& result) {
     if (result) {
       disk_trouble_.reset();
       synced_position_ = stored_position_;
-      agreement_.synced(hard_state);
+      paxos_.synced(hard_state);
       peers_.tell_all();
     } else {
       if (!disk_trouble_) log::error("the journal cannot be written", {{"cause", result.error().message}});

@@ -1,13 +1,13 @@
-// One origin's copy of the replicated log. Drives the Agreement with the network and the disk: after every
+// One origin's copy of the replicated log. Drives Paxos with the network and the disk: after every
 // event it commits what is chosen, proposes if it leads, stores its vote and tells its peers.
 #pragma once
 
 #include "base/metrics.h"
 #include "base/node.h"
 #include "origin/consensus/committed_log.h"
-#include "origin/consensus/courier.h"
 #include "origin/consensus/election.h"
 #include "origin/consensus/proposer.h"
+#include "origin/consensus/replication_sender.h"
 #include "origin/consensus/shield_contact.h"
 #include "origin/consensus/snapshot_fetch.h"
 #include "origin/consensus/submissions.h"
@@ -47,7 +47,7 @@ class Replica : private Peers::Listener {
   Result<> receive(std::string_view message, std::string_view caller) {
     return peers_.receive(message, caller);
   }
-  Result<> receive_parcel(std::string_view encoded_parcel, std::string_view caller);
+  Result<> receive_batch(std::string_view encoded_batch, std::string_view caller);
   void submit(const std::optional<ingest::Fact>& fact, Submissions::Done done);
   // A shield holds the timeline up to `position`, so it has been committed.
   void hear_shield(Position position, const Digest& chain);
@@ -56,8 +56,8 @@ class Replica : private Peers::Listener {
   Result<> joined() const;
   // Succeeds while it has joined, is not far behind, reaches a peer to commit with, and can store its votes.
   Result<> in_touch() const;
-  bool leads() const { return agreement_.owns_ballot(); }
-  Position accepted_position() const { return agreement_.accepted_position(); }
+  bool leads() const { return paxos_.owns_ballot(); }
+  Position accepted_position() const { return paxos_.accepted_position(); }
   const Peers& peers() const { return peers_; }
   const UploadClock& upload_clock() const { return upload_clock_; }
   void add_status(NodeStatus& status) const;
@@ -68,7 +68,7 @@ class Replica : private Peers::Listener {
     // Where its log ends, as in Message.
     Position committed = 0;
     Digest chain;
-    Incarnation author = 0;
+    Incarnation leader = 0;
 
     std::vector<Submission> submissions;
     bool forked = false;
@@ -76,9 +76,9 @@ class Replica : private Peers::Listener {
     bool votes = false;
     bool began_with_entries = false;
     bool lacks_what_was_stored = false;  // Like the other peer, though both vote.
-    std::uint64_t parcelled_from = 0;    // As in Message.
-    Parcel parcel;                       // The last proposal and submissions that came in parcels.
-    Position misfit = 0;                 // Of the last entry in a parcel that did not apply.
+    std::uint64_t batched_from = 0;      // As in Message.
+    LogBatch batch;                      // The last proposal and submissions that came in batches.
+    Position misfit = 0;                 // Of the last entry in a batch that did not apply.
     Position goal = 0;  // What the peer had committed at `goal_since`. It stays until it is reached here.
     Instant goal_since;
   };
@@ -120,10 +120,10 @@ class Replica : private Peers::Listener {
   metrics::Gauge& position_;
 
   Peers peers_;
-  Agreement agreement_;
-  Election election_{agreement_, peers_};
+  Paxos paxos_;
+  Election election_{paxos_, peers_};
   Submissions submissions_;
-  Courier courier_;
+  ReplicationSender sender_;
   UploadClock upload_clock_;
   Proposer proposer_;
   SnapshotFetch snapshot_fetch_;

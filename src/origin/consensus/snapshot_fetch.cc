@@ -7,8 +7,8 @@ namespace tidewave::origin {
 namespace {
 
 constexpr double kSlowestSource = 1e6;  // Bytes a second.
-// At this patience, a source is dropped only for silence.
-constexpr Duration kMostPatience = 10min;
+// At this timeout, a source is dropped only for silence.
+constexpr Duration kMostTimeout = 10min;
 constexpr Duration kShortestSilence = 3s;
 constexpr Duration kTimeout = 24h;
 
@@ -30,7 +30,7 @@ void SnapshotFetch::offered(std::size_t peer) {
     const Result<Bytes> journal = http::body_of(reply);
     if (!journal) return failed(journal.error());
     const Handle finished = std::move(call_);
-    patience_ = kFirstPatience;
+    timeout_ = kFirstTimeout;
     install_(journal->view());
   };
   call_ = transport_.send(peers_.member(peer).address, std::move(call), answered);
@@ -39,14 +39,14 @@ void SnapshotFetch::offered(std::size_t peer) {
 void SnapshotFetch::no_longer_needed() {
   call_.reset();
   failure_.reset();
-  patience_ = kFirstPatience;
+  timeout_ = kFirstTimeout;
 }
 
 void SnapshotFetch::check_progress() {
   const Duration earned = from_seconds(static_cast<double>(received_) / kSlowestSource);
   const Instant now = scheduler_.now();
-  const bool is_slow = patience_ < kMostPatience && now - begun_ > patience_ + earned;
-  if (active() && (is_slow || now - moved_at_ > std::max(patience_, kShortestSilence)))
+  const bool is_slow = timeout_ < kMostTimeout && now - begun_ > timeout_ + earned;
+  if (active() && (is_slow || now - moved_at_ > std::max(timeout_, kShortestSilence)))
     failed({"it came too slowly"});
 }
 
@@ -55,7 +55,7 @@ void SnapshotFetch::failed(const Error& cause) {
     log::warn("no copy of a peer's journal",
               {{"peer", peers_.member(source_).name}, {"cause", cause.message}});
   failure_ = cause;
-  patience_ = std::min(2 * patience_, kMostPatience);
+  timeout_ = std::min(2 * timeout_, kMostTimeout);
   source_avoided_until_ = scheduler_.now() + 2 * kHeartbeat;
   call_.reset();
 }

@@ -26,7 +26,7 @@ class SnapshotFetch {
   void check_progress();
 
  private:
-  static constexpr Duration kFirstPatience = 700ms;
+  static constexpr Duration kFirstTimeout = 700ms;
 
   Scheduler& scheduler_;
   Transport& transport_;
@@ -38,7 +38,7 @@ class SnapshotFetch {
   Instant moved_at_;
   std::size_t received_ = 0;
   // Doubles with each drop, so that any size and link succeed in the end.
-  Duration patience_ = kFirstPatience;
+  Duration timeout_ = kFirstTimeout;
   Instant source_avoided_until_;
   std::optional<Error> failure_;
 };

@@ -12,9 +12,9 @@ namespace {
 
 // By the stream clock, because the origins' wall clocks may be far apart. It moves at least every 5 s.
 bool is_stalled(const timeline::Event& event, timeline::StreamClock clock) {
-  const Duration patience = 3 * std::chrono::seconds(event.policy.target_duration) + 2s;
+  const Duration timeout = 3 * std::chrono::seconds(event.policy.target_duration) + 2s;
   const auto goes_on = [&](const std::shared_ptr<const timeline::Track>& track) {
-    for (auto number = track->next - 1; track->has(number) && clock - track->at(number).added <= patience;
+    for (auto number = track->next - 1; track->has(number) && clock - track->at(number).added <= timeout;
          --number) {
       if (track->at(number).kind == timeline::Slot::Kind::kSegment) return true;
     }

@@ -107,8 +107,9 @@ Result<JournalContent> decode_journal(std::string_view file, const JournalHeader
   const std::optional<Checkpoint>& checkpoint = *second;
   if (!checkpoint) return JournalContent{};
 
-  JournalContent content{
-      .snapshot = checkpoint->snapshot, .hard_state = checkpoint->hard_state, .authors = checkpoint->authors};
+  JournalContent content{.snapshot = checkpoint->snapshot,
+                         .hard_state = checkpoint->hard_state,
+                         .term_history = checkpoint->term_history};
   for (;;) {
     const auto next = take_record<Update>(file);
     if (!next) return fail(next.error());

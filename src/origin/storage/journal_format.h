@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "origin/consensus/authors.h"
+#include "origin/consensus/term_history.h"
 #include "origin/consensus/vote.h"
 
 namespace tidewave::origin {
@@ -26,7 +26,7 @@ struct JournalHeader {
 struct Checkpoint {
   Bytes snapshot;
   HardState hard_state;
-  Authors authors;  // Up to the snapshot.
+  TermHistory term_history;  // Up to the snapshot.
 };
 
 struct Update {
@@ -40,8 +40,8 @@ struct JournalContent {
   Bytes snapshot;      // Empty if there is no checkpoint.
   std::vector<Bytes> committed;
   HardState hard_state;
-  bool appendable = false;  // It is whole, not torn, and of today's version.
-  Authors authors;          // As in the checkpoint.
+  bool appendable = false;   // It is whole, not torn, and of today's version.
+  TermHistory term_history;  // As in the checkpoint.
 };
 
 std::string encode_journal(const JournalHeader& header, const Checkpoint& checkpoint);

@@ -20,7 +20,7 @@ class ObjectServer {
   void serve_shield(const cache::OriginFill& fill, const http::Responder& responder);
   // A GET or PUT under kCopyPath.
   void serve_peer(const http::Request& request, const http::Responder& responder);
-  // A POST to kBatchPath.
+  // A POST to kObjectBatchPath.
   void serve_batch(const http::Request& request, const http::Responder& responder);
 
  private:

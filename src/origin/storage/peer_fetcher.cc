@@ -42,7 +42,7 @@ void PeerFetcher::fetch_batch(const std::vector<Digest>& digests, std::function<
     done(std::move(bodies));
   };
   Call call{.method = http::Method::kPost,
-            .target = std::string(kBatchPath),
+            .target = std::string(kObjectBatchPath),
             .body = Bytes(codec::encode(digests))};
   *pending = transport_.send(peers_.member(sources(digests.front())[0]).address, std::move(call), take);
 }

@@ -150,7 +150,7 @@ TEST_P(SlowRepair, EndsAndCarriesEachSegmentAboutOnce) {
   trio.host(0).egress_bytes_per_second = trio.host(1).egress_bytes_per_second = kLink;
   int fetches = 0;
   trio.world.on_request = [&](const sim::Host&, const sim::Host&, const http::Request& request) {
-    fetches += request.path().starts_with(kCopyPath) || request.path() == kBatchPath ? 1 : 0;
+    fetches += request.path().starts_with(kCopyPath) || request.path() == kObjectBatchPath ? 1 : 0;
   };
   trio.start(2);
   trio.world.run_for(2s + from_seconds(segments * static_cast<double>(size) / kLink));

@@ -28,15 +28,15 @@ endfunction()
 plant(ack_after_one_copy origin/storage/replicator.cc ">= kQuorum" ">= 1" "one copy")
 plant(segment_not_synced origin/storage/object_store.cc
   "disk_.sync(writes_.at(digest).lane, path_of(digest)," "disk_.remove(writes_.at(digest).lane, \"nothing\"," "one copy")
-plant(listed_object_deleted origin/storage/upkeep.cc "std::ranges::binary_search(in_use," "false && std::ranges::binary_search(in_use,"
+plant(listed_object_deleted origin/storage/reconciler.cc "std::ranges::binary_search(in_use," "false && std::ranges::binary_search(in_use,"
   "one copy")
 plant(vote_not_synced origin/storage/journal.cc
   "then(finish, [this, finish] { disk_.sync(kLane, kPath, finish)" "then(finish, [finish] { finish({})"
   "lost|backwards|changed")
-# The entries' authors turn this loss into an origin that stays out, so it is planted with and without them.
+# The term history turns this loss into an origin that stays out, so it is planted with and without it.
 plant(vote_before_catching_up origin/consensus/replica.cc "return may_rejoin(" "return true ? Result<>() : may_rejoin("
   "lost|backwards|changed" "upload_clock_, peers_.incarnation(context.self)," "upload_clock_, 0,")
-plant(vote_before_catching_up_with_authors origin/consensus/replica.cc "return may_rejoin("
+plant(vote_before_catching_up_with_term_history origin/consensus/replica.cc "return may_rejoin("
   "return true ? Result<>() : may_rejoin(" "not repaired")
 plant(refresh_skips_the_floor shield/refresher.cc "!floor || *floor > state().position()" "!floor" backwards)
 plant(refresh_trusts_one_origin shield/refresher.cc

@@ -1,4 +1,4 @@
-#include "origin/consensus/agreement.h"
+#include "origin/consensus/paxos.h"
 
 #include <gtest/gtest.h>
 
@@ -16,8 +16,8 @@ using Log = std::vector<std::string>;
 // Three Agreements under an adversary who picks every step, with no timing to protect them.
 class Model {
  public:
-  // `with_parcels`: half of the states come without their proposals.
-  Model(std::uint64_t seed, bool with_parcels) : random_(seed), with_parcels_(with_parcels) {
+  // `with_batches`: half of the states come without their proposals.
+  Model(std::uint64_t seed, bool with_batches) : random_(seed), with_batches_(with_batches) {
     for (std::size_t at = 0; at < kOrigins; ++at) restart(at);
   }
 
@@ -50,7 +50,7 @@ class Model {
     Log log;
   };
   struct Member {
-    std::unique_ptr<Agreement> agreement;
+    std::unique_ptr<Paxos> paxos;
     Incarnation incarnation = 0;
     std::array<Incarnation, kOrigins> knows{};
     Log log;
@@ -81,7 +81,7 @@ class Model {
     member.incarnation = random_() | 1;
     member.knows = {};
     member.log = disk.log;
-    member.agreement = std::make_unique<Agreement>(
+    member.paxos = std::make_unique<Paxos>(
         at, member.incarnation,
         PeerState{disk.whole ? Phase::kStarting : Phase::kBlank, disk.log.size(), disk.hard_state});
   }
@@ -97,14 +97,14 @@ class Model {
 
   void adopt(std::size_t at, std::size_t peer) {
     const Incarnation now = members_[peer].incarnation;
-    if (std::exchange(members_[at].knows[peer], now) != now) members_[at].agreement->forget(peer);
+    if (std::exchange(members_[at].knows[peer], now) != now) members_[at].paxos->forget(peer);
   }
 
   void send(std::size_t from, std::size_t to) {
     const Member& sender = members_[from];
     auto& queue = members_[to].inbox[from];
     if (queue.size() == 3) queue.pop_back();
-    queue.push_back({sender.incarnation, sender.knows[to], sender.agreement->mine(), sender.log});
+    queue.push_back({sender.incarnation, sender.knows[to], sender.paxos->mine(), sender.log});
   }
 
   void deliver(std::size_t from, std::size_t to) {
@@ -115,10 +115,10 @@ class Model {
     if (word.from != member.knows[from] || word.knows != member.incarnation) return;
     if (member.catches_up && word.log.size() > member.log.size()) {
       member.log = word.log;
-      member.agreement->learn(member.log.size());
+      member.paxos->learn(member.log.size());
     }
-    if (with_parcels_ && one_in(2)) word.peer_state.hard_state.proposal = {};
-    member.agreement->hear(from, word.peer_state);
+    if (with_batches_ && one_in(2)) word.peer_state.hard_state.proposal = {};
+    member.paxos->hear(from, word.peer_state);
   }
 
   void write(std::size_t at) {
@@ -126,42 +126,42 @@ class Model {
     if (const auto written = std::exchange(member.writing, std::nullopt)) {
       member.disks.push_back(*written);
       member.lost_disk = false;
-      member.agreement->synced(written->hard_state);
-    } else if (member.agreement->voting()) {
-      member.writing = Image{true, member.agreement->to_store(), member.log};
+      member.paxos->synced(written->hard_state);
+    } else if (member.paxos->voting()) {
+      member.writing = Image{true, member.paxos->to_store(), member.log};
     }
   }
 
   void campaign(std::size_t at) {
-    if (members_[at].agreement->voting()) members_[at].agreement->campaign();
+    if (members_[at].paxos->voting()) members_[at].paxos->campaign();
   }
 
   void act(std::size_t at) {
     Member& member = members_[at];
-    Agreement& agreement = *member.agreement;
-    if (const auto entry = agreement.chosen()) {
+    Paxos& paxos = *member.paxos;
+    if (const auto entry = paxos.chosen()) {
       if (member.log.size() == chosen_.size()) chosen_.emplace_back(entry->view());
       ASSERT_EQ(chosen_.at(member.log.size()), entry->view());
       member.log.emplace_back(entry->view());
-      agreement.learn(member.log.size());
+      paxos.learn(member.log.size());
     }
     const StartUp start_up{.waited = 1min};
-    if (!agreement.voting() && may_rejoin(agreement, start_up)) agreement.rejoin();
-    if (agreement.may_propose()) agreement.propose(Bytes(std::to_string(random_())));
+    if (!paxos.voting() && may_rejoin(paxos, start_up)) paxos.rejoin();
+    if (paxos.may_propose()) paxos.propose(Bytes(std::to_string(random_())));
   }
 
   std::mt19937_64 random_;
-  bool with_parcels_;
+  bool with_batches_;
   std::uint64_t eagerness_ = 20 + random_() % 100;
   std::array<Member, kOrigins> members_;
   Log chosen_;
 };
 
-void expect_one_entry_a_position(bool with_parcels) {
+void expect_one_entry_a_position(bool with_batches) {
   constexpr std::uint64_t kSeeds = 1500;
   std::size_t entries = 0;
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
-    Model model(seed, with_parcels);
+    Model model(seed, with_batches);
     for (int step = 0; step < 5000 && !testing::Test::HasFailure(); ++step) model.step();
     ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed;
     entries += model.chosen().size();
@@ -169,12 +169,12 @@ void expect_one_entry_a_position(bool with_parcels) {
   EXPECT_GT(entries, 5 * kSeeds);
 }
 
-TEST(Agreement, ChoosesOneEntryAPositionThroughDuelsRestartsAndLostDisks) {
-  expect_one_entry_a_position(/*with_parcels=*/false);
+TEST(Paxos, ChoosesOneEntryAPositionThroughDuelsRestartsAndLostDisks) {
+  expect_one_entry_a_position(/*with_batches=*/false);
 }
 
-TEST(Agreement, ChoosesOneEntryAPositionWhenProposalsComeApartFromVotes) {
-  expect_one_entry_a_position(/*with_parcels=*/true);
+TEST(Paxos, ChoosesOneEntryAPositionWhenProposalsComeApartFromVotes) {
+  expect_one_entry_a_position(/*with_batches=*/true);
 }
 
 PeerState voter(Vote vote, std::string proposal = {}) {
@@ -183,16 +183,16 @@ PeerState voter(Vote vote, std::string proposal = {}) {
           .synced = vote};
 }
 
-TEST(Agreement, DoesNotCountAnEntryTakenOverAgainstAPromise) {
+TEST(Paxos, DoesNotCountAnEntryTakenOverAgainstAPromise) {
   const Ballot old{1, 11};
   const Ballot newer{2, 22};
-  Agreement agreement(0, 7, {.phase = Phase::kStarting, .hard_state = {.vote = {.promised = newer}}});
-  agreement.hear(1, voter({old, old, 1}, "entry"));
-  agreement.hear(2, voter({}));
-  agreement.rejoin();
-  agreement.synced(agreement.to_store());
-  EXPECT_EQ(agreement.accepted_position(), 1U);
-  EXPECT_FALSE(agreement.chosen());
+  Paxos paxos(0, 7, {.phase = Phase::kStarting, .hard_state = {.vote = {.promised = newer}}});
+  paxos.hear(1, voter({old, old, 1}, "entry"));
+  paxos.hear(2, voter({}));
+  paxos.rejoin();
+  paxos.synced(paxos.to_store());
+  EXPECT_EQ(paxos.accepted_position(), 1U);
+  EXPECT_FALSE(paxos.chosen());
 }
 
 TEST(Rejoin, NeedsWhatThePeersHadWhenFirstHeardAndNotWhatTheyChooseAfterwards) {
@@ -202,29 +202,29 @@ TEST(Rejoin, NeedsWhatThePeersHadWhenFirstHeardAndNotWhatTheyChooseAfterwards) {
     peer_state.committed = committed;
     return peer_state;
   };
-  Agreement agreement(0, 7, {.phase = Phase::kStarting});
+  Paxos paxos(0, 7, {.phase = Phase::kStarting});
   for (const Position committed : {10, 20}) {
-    for (const std::size_t peer : {1, 2}) agreement.hear(peer, at(committed));
+    for (const std::size_t peer : {1, 2}) paxos.hear(peer, at(committed));
   }
-  agreement.learn(10);
-  EXPECT_FALSE(may_rejoin(agreement, {}));
-  agreement.learn(11);
-  EXPECT_TRUE(may_rejoin(agreement, {}));
+  paxos.learn(10);
+  EXPECT_FALSE(may_rejoin(paxos, {}));
+  paxos.learn(11);
+  EXPECT_TRUE(may_rejoin(paxos, {}));
 }
 
 TEST(Rejoin, AnyDiskNeedsBothPeers) {
   for (const std::uint64_t known_writes : {5, 6}) {
-    Agreement agreement(0, 7, {.phase = Phase::kStarting, .hard_state = {.generations = {5, 0, 0}}});
+    Paxos paxos(0, 7, {.phase = Phase::kStarting, .hard_state = {.generations = {5, 0, 0}}});
     PeerState witness = voter({});
     witness.hard_state.generations = {known_writes, 9, 0};
-    agreement.hear(1, witness);
-    EXPECT_FALSE(may_rejoin(agreement, {.waited = 10ms}));
-    EXPECT_FALSE(may_rejoin(agreement, {.waited = 1min, .shields_know_more = true}));
-    EXPECT_FALSE(may_rejoin(agreement, {.waited = 1min}));
-    agreement.hear(2, voter({.promised = {3, 11}}));
-    EXPECT_TRUE(may_rejoin(agreement, {}));
-    agreement.rejoin();
-    EXPECT_EQ(agreement.mine().hard_state.vote.promised, (Ballot{3, 11}));
+    paxos.hear(1, witness);
+    EXPECT_FALSE(may_rejoin(paxos, {.waited = 10ms}));
+    EXPECT_FALSE(may_rejoin(paxos, {.waited = 1min, .shields_know_more = true}));
+    EXPECT_FALSE(may_rejoin(paxos, {.waited = 1min}));
+    paxos.hear(2, voter({.promised = {3, 11}}));
+    EXPECT_TRUE(may_rejoin(paxos, {}));
+    paxos.rejoin();
+    EXPECT_EQ(paxos.mine().hard_state.vote.promised, (Ballot{3, 11}));
   }
 }
 

@@ -19,10 +19,10 @@ namespace tidewave::origin {
 // By origin. None for one that has not been heard since this process began.
 using PeerStates = std::array<std::optional<PeerState>, kOrigins>;
 
-class Agreement {
+class Paxos {
  public:
   // `stored` is what the disk held, and does not vote yet.
-  Agreement(std::size_t self, Incarnation incarnation, PeerState stored);
+  Paxos(std::size_t self, Incarnation incarnation, PeerState stored);
 
   const PeerState& mine() const { return *peer_states_[self_]; }
   const PeerStates& peer_states() const { return peer_states_; }

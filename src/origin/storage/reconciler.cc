@@ -1,4 +1,4 @@
-#include "origin/storage/upkeep.h"
+#include "origin/storage/reconciler.h"
 
 #include <algorithm>
 
@@ -36,7 +36,7 @@ Digest lowest_with(std::uint8_t first_byte) {
 
 }  // namespace
 
-Upkeep::Upkeep(const Context& context)
+Reconciler::Reconciler(const Context& context)
     : scheduler_(context.scheduler),
       ledger_(context.ledger),
       replica_(context.replica),
@@ -49,18 +49,18 @@ Upkeep::Upkeep(const Context& context)
   survey_now();
 }
 
-void Upkeep::expect(std::span<const timeline::Object> objects) {
+void Reconciler::expect(std::span<const timeline::Object> objects) {
   for (const timeline::Object& object : objects) {
     if (!store_.holds(object.digest)) awaited_.emplace(object.digest, Awaited{object.size, scheduler_.now()});
   }
 }
 
-void Upkeep::survey_now() {
+void Reconciler::survey_now() {
   begin_survey();
   continue_survey(SIZE_MAX);
 }
 
-std::size_t Upkeep::count_missing() const {
+std::size_t Reconciler::count_missing() const {
   const auto is_late = [this](const auto& awaited) {
     const Digest& digest = awaited.first;
     return !store_.holds(digest) && !store_.about_to_hold(digest) && !repair_.is_missing(digest);
@@ -71,11 +71,11 @@ std::size_t Upkeep::count_missing() const {
   return missing;
 }
 
-std::size_t Upkeep::count_unobtainable() const {
+std::size_t Reconciler::count_unobtainable() const {
   return repair_.unobtainable_since(scheduler_.now() - 3 * kSurveyInterval);
 }
 
-void Upkeep::fetch_overdue() {
+void Reconciler::fetch_overdue() {
   std::erase_if(awaited_, [this](const auto& awaited) {
     const auto& [digest, copy] = awaited;
     if (store_.holds(digest)) return true;
@@ -85,12 +85,12 @@ void Upkeep::fetch_overdue() {
   });
 }
 
-Duration Upkeep::survey_interval() const {
+Duration Reconciler::survey_interval() const {
   if (repair_.missing() > 0 || !store_.works()) return kSurveyInterval;
   return std::max(kSurveyInterval, kSurveyIntervalPerObject * std::ssize(store_.index()));
 }
 
-void Upkeep::tick() {
+void Reconciler::tick() {
   if (survey_.in_use.empty() && scheduler_.now() - survey_.begun >= survey_interval()) begin_survey();
   const Instant began = scheduler_.now();
   continue_survey(kSurveyedPerStep);
@@ -101,7 +101,7 @@ void Upkeep::tick() {
   store_.probe();
 }
 
-void Upkeep::begin_survey() {
+void Reconciler::begin_survey() {
   survey_ = {.begun = scheduler_.now(), .deletable_before = deletable_before_};
   survey_.in_use.resize(UINT8_MAX + 1);
   if (ledger_.has_old_notes()) {
@@ -111,13 +111,13 @@ void Upkeep::begin_survey() {
   }
 }
 
-void Upkeep::note_in_use(const timeline::Object& object) {
+void Reconciler::note_in_use(const timeline::Object& object) {
   survey_.in_use[first_byte(object.digest)].push_back(object);
 }
 
 // Each channel is listed in one go, so an object that moves from its notes to its timeline is not missed. An
 // object comes into another channel only by an upload, which makes it too fresh to delete.
-void Upkeep::continue_survey(std::size_t budget) {
+void Reconciler::continue_survey(std::size_t budget) {
   std::size_t done = 0;
   for (auto& left = survey_.channels_left; done < budget && !left.empty(); left.erase(left.begin())) {
     ledger_.for_each_object(*left.begin(), [&](const timeline::Object& object) {
@@ -136,7 +136,7 @@ void Upkeep::continue_survey(std::size_t budget) {
   stored_gauge_.Set(static_cast<double>(store_.bytes()));
 }
 
-void Upkeep::find_missing(std::uint8_t slice, std::span<const timeline::Object> in_use) {
+void Reconciler::find_missing(std::uint8_t slice, std::span<const timeline::Object> in_use) {
   for (const timeline::Object& object : in_use) {
     if (store_.holds(object.digest) || awaited_.contains(object.digest)) continue;
     store_.writing(object.digest) ? expect({&object, 1}) : repair_.want(object.digest, object.size);
@@ -144,7 +144,7 @@ void Upkeep::find_missing(std::uint8_t slice, std::span<const timeline::Object> 
   repair_.forget(slice, survey_.begun);
 }
 
-void Upkeep::delete_unused(std::uint8_t slice, std::span<const timeline::Object> in_use) {
+void Reconciler::delete_unused(std::uint8_t slice, std::span<const timeline::Object> in_use) {
   const ObjectStore::Index& index = store_.index();
   for (auto at = index.lower_bound(lowest_with(slice));
        at != index.end() && first_byte(at->first) == slice;) {
@@ -155,7 +155,7 @@ void Upkeep::delete_unused(std::uint8_t slice, std::span<const timeline::Object>
   }
 }
 
-void Upkeep::pass_barrier() {
+void Reconciler::pass_barrier() {
   if (std::exchange(barrier_under_way_, true)) return;
   replica_.submit(std::nullopt, [this, begun = scheduler_.now()](const Result<ingest::Verdict>& passed) {
     barrier_under_way_ = false;

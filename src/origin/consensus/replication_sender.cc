@@ -1,4 +1,4 @@
-#include "origin/consensus/courier.h"
+#include "origin/consensus/replication_sender.h"
 
 #include <numeric>
 
@@ -38,18 +38,18 @@ std::vector<Bytes> small_entries(const CommittedLog& log, Position position) {
 
 }  // namespace
 
-void Courier::pack(std::size_t peer, Message& message) {
+void ReplicationSender::pack(std::size_t peer, Message& message) {
   if (context_.peers.contact(peer)) add_entries(peer, message);
   if (context_.election.leader() == peer) message.submissions = context_.submissions.batch();
   if (Bytes& proposal = message.peer_state.hard_state.proposal; proposal.size() > kSmall) proposal = {};
   if (is_large(message.submissions))
-    message.parcelled_from = std::exchange(message.submissions, {}).front().serial;
+    message.batched_from = std::exchange(message.submissions, {}).front().serial;
   send(peer, /*overdue=*/false);
 }
 
-void Courier::add_entries(std::size_t peer, Message& message) {
+void ReplicationSender::add_entries(std::size_t peer, Message& message) {
   const CommittedLog& log = context_.log;
-  const auto& theirs = context_.agreement.peer_states()[peer];
+  const auto& theirs = context_.paxos.peer_states()[peer];
   if (!theirs || theirs->committed >= log.position()) return;
   message.too_far_behind = !log.has_entries_after(theirs->committed);
   if (message.too_far_behind) return;
@@ -57,7 +57,7 @@ void Courier::add_entries(std::size_t peer, Message& message) {
   message.entries = small_entries(log, theirs->committed);
 }
 
-void Courier::tick() {
+void ReplicationSender::tick() {
   for (const std::size_t peer : context_.peers.others()) {
     Link& link = links_[peer];
     if (!link.call && context_.scheduler.now() - link.done_at >= kResend) link.sent = {};
@@ -65,16 +65,16 @@ void Courier::tick() {
   }
 }
 
-void Courier::send(std::size_t peer, bool overdue) {
+void ReplicationSender::send(std::size_t peer, bool overdue) {
   const Peers& peers = context_.peers;
-  const auto& theirs = context_.agreement.peer_states()[peer];
+  const auto& theirs = context_.paxos.peer_states()[peer];
   if (links_[peer].call || !theirs || !peers.contact(peer)) return;
-  const Parcel parcel = fill(peer, *theirs, overdue);
-  if (parcel.entries.empty() && parcel.proposal.empty() && parcel.submissions.empty()) return;
+  const LogBatch batch = fill(peer, *theirs, overdue);
+  if (batch.entries.empty() && batch.proposal.empty() && batch.submissions.empty()) return;
 
   Call call{.method = http::Method::kPost,
-            .target = std::string(kParcelPath),
-            .body = Bytes(codec::encode(parcel))};
+            .target = std::string(kLogBatchPath),
+            .body = Bytes(codec::encode(batch))};
   call.timeout = kLeastTimeout + from_seconds(static_cast<double>(call.body.size()) / kSlowestLink);
   const auto finished = [this, peer](const Result<http::Response>& reply) {
     const Handle ended = std::move(links_[peer].call);
@@ -84,11 +84,11 @@ void Courier::send(std::size_t peer, bool overdue) {
   links_[peer].call = context_.transport.send(peers.member(peer).address, std::move(call), finished);
 }
 
-Parcel Courier::fill(std::size_t peer, const PeerState& theirs, bool overdue) {
+LogBatch ReplicationSender::fill(std::size_t peer, const PeerState& theirs, bool overdue) {
   const CommittedLog& log = context_.log;
   const std::size_t self = context_.peers.self();
   Sent& sent = links_[peer].sent;
-  Parcel parcel{.from = static_cast<std::uint8_t>(self), .incarnation = context_.peers.incarnation(self)};
+  LogBatch batch{.from = static_cast<std::uint8_t>(self), .incarnation = context_.peers.incarnation(self)};
 
   // A peer soon sees for itself that the entry which it has accepted is chosen.
   const Vote& their_vote = theirs.hard_state.vote;
@@ -96,30 +96,30 @@ Parcel Courier::fill(std::size_t peer, const PeerState& theirs, bool overdue) {
   if (std::max(expected, sent.entry) < log.position() && log.has_entries_after(theirs.committed) &&
       theirs.committed + small_entries(log, theirs.committed).size() < log.position()) {
     const Position known = std::max(theirs.committed, sent.entry);
-    parcel.first_entry = known + 1;
-    parcel.entries = log.entries_after(known, kBulkCatchUp);
-    sent.entry = known + parcel.entries.size();
-    if (size_of(parcel.entries) >= kBulkCatchUp) return parcel;
+    batch.first_entry = known + 1;
+    batch.entries = log.entries_after(known, kBulkCatchUp);
+    sent.entry = known + batch.entries.size();
+    if (size_of(batch.entries) >= kBulkCatchUp) return batch;
   }
 
-  const HardState& mine = context_.agreement.mine().hard_state;
+  const HardState& mine = context_.paxos.mine().hard_state;
   const std::pair proposal(mine.vote.accepted_in, mine.vote.accepted);
   const bool is_known =
       theirs.committed >= mine.vote.accepted ||
       (their_vote.accepted == mine.vote.accepted && their_vote.accepted_in >= mine.vote.accepted_in);
-  if (mine.proposal.size() > kSmall && !is_known && (overdue || context_.agreement.owns_ballot()) &&
+  if (mine.proposal.size() > kSmall && !is_known && (overdue || context_.paxos.owns_ballot()) &&
       std::exchange(sent.proposal, proposal) != proposal) {
-    parcel.vote = mine.vote;
-    parcel.proposal = mine.proposal;
+    batch.vote = mine.vote;
+    batch.proposal = mine.proposal;
   }
 
-  if (context_.election.leader() != peer) return parcel;
-  std::vector<Submission> batch = context_.submissions.batch();
-  if (is_large(batch) && batch.back().serial > sent.serial) {
-    sent.serial = batch.back().serial;
-    parcel.submissions = std::move(batch);
+  if (context_.election.leader() != peer) return batch;
+  std::vector<Submission> pending = context_.submissions.batch();
+  if (is_large(pending) && pending.back().serial > sent.serial) {
+    sent.serial = pending.back().serial;
+    batch.submissions = std::move(pending);
   }
-  return parcel;
+  return batch;
 }
 
 }  // namespace tidewave::origin

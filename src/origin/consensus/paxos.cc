@@ -1,4 +1,4 @@
-#include "origin/consensus/agreement.h"
+#include "origin/consensus/paxos.h"
 
 #include <algorithm>
 #include <cassert>
@@ -16,17 +16,17 @@ bool quorum(const PeerStates& peer_states, Predicate holds) {
 
 }  // namespace
 
-Agreement::Agreement(std::size_t self, Incarnation incarnation, PeerState stored)
+Paxos::Paxos(std::size_t self, Incarnation incarnation, PeerState stored)
     : self_(self), incarnation_(incarnation) {
   peer_states_[self] = std::move(stored);
   learn(mine().committed);
 }
 
-Position Agreement::accepted_position() const {
+Position Paxos::accepted_position() const {
   return std::max(mine().committed, mine().hard_state.vote.accepted);
 }
 
-void Agreement::hear(std::size_t peer, PeerState peer_state) {
+void Paxos::hear(std::size_t peer, PeerState peer_state) {
   for (std::size_t other = 0; other < kOrigins; ++other) {
     std::uint64_t& known = own().hard_state.generations[other];
     const std::uint64_t told = peer_state.hard_state.generations[other];
@@ -43,13 +43,13 @@ void Agreement::hear(std::size_t peer, PeerState peer_state) {
   follow_peers();
 }
 
-void Agreement::learn(Position position) {
+void Paxos::learn(Position position) {
   own().committed = position;
   if (mine().hard_state.vote.accepted <= position) own().hard_state.proposal = {};
   follow_peers();
 }
 
-std::optional<Bytes> Agreement::chosen() const {
+std::optional<Bytes> Paxos::chosen() const {
   const HardState* best = best_proposal();
   if (best == nullptr) return std::nullopt;
   for (const auto& candidate : peer_states_) {
@@ -64,41 +64,41 @@ std::optional<Bytes> Agreement::chosen() const {
   return std::nullopt;
 }
 
-void Agreement::rejoin() {
+void Paxos::rejoin() {
   own().hard_state.vote.promised = highest_promise();
   if (const HardState* best = best_proposal()) accept(best->vote.accepted_in, best->proposal);
   own().phase = Phase::kVoting;
 }
 
-HardState Agreement::to_store() const {
+HardState Paxos::to_store() const {
   assert(voting());
   HardState hard_state = mine().hard_state;
   ++hard_state.generations[self_];
   return hard_state;
 }
 
-void Agreement::synced(const HardState& hard_state) {
+void Paxos::synced(const HardState& hard_state) {
   own().synced = hard_state.vote;
   own().hard_state.generations[self_] = hard_state.generations[self_];
   follow_peers();
 }
 
-void Agreement::campaign() {
+void Paxos::campaign() {
   assert(voting());
   Ballot& promised = own().hard_state.vote.promised;
   promised = {promised.round + 1, incarnation_};
 }
 
-bool Agreement::may_propose() const {
+bool Paxos::may_propose() const {
   return voting() && owns_ballot() && promised_by_quorum() && best_proposal() == nullptr;
 }
 
-void Agreement::propose(Bytes entry) {
+void Paxos::propose(Bytes entry) {
   assert(may_propose() && !entry.empty());
   accept(mine().hard_state.vote.promised, std::move(entry));
 }
 
-Ballot Agreement::highest_promise() const {
+Ballot Paxos::highest_promise() const {
   Ballot highest;
   for (const auto& peer_state : peer_states_) {
     if (peer_state) highest = std::max(highest, peer_state->hard_state.vote.promised);
@@ -106,7 +106,7 @@ Ballot Agreement::highest_promise() const {
   return highest;
 }
 
-const HardState* Agreement::best_proposal() const {
+const HardState* Paxos::best_proposal() const {
   const HardState* best = nullptr;
   for (const auto& peer_state : peer_states_) {
     if (!peer_state || peer_state->hard_state.proposal.empty()) continue;
@@ -117,7 +117,7 @@ const HardState* Agreement::best_proposal() const {
   return best;
 }
 
-bool Agreement::knows_proposal_of(const PeerState& peer_state) const {
+bool Paxos::knows_proposal_of(const PeerState& peer_state) const {
   const Vote& vote = peer_state.hard_state.vote;
   if (vote.accepted <= std::max(peer_state.committed, mine().committed)) return true;
   const HardState* best = best_proposal();
@@ -125,7 +125,7 @@ bool Agreement::knows_proposal_of(const PeerState& peer_state) const {
          best->vote.accepted_in >= vote.accepted_in;
 }
 
-bool Agreement::has_caught_up() const {
+bool Paxos::has_caught_up() const {
   const auto is_level = [this](const std::optional<PeerState>& peer_state) {
     return !peer_state || (peer_state->committed <= mine().committed && knows_proposal_of(*peer_state));
   };
@@ -134,21 +134,21 @@ bool Agreement::has_caught_up() const {
 
 // An origin accepts only the entry after its committed ones, so one that is not ahead holds no later
 // proposal.
-bool Agreement::promised_by_quorum() const {
+bool Paxos::promised_by_quorum() const {
   return quorum(peer_states_, [&](const PeerState& peer_state) {
     return peer_state.synced.promised == mine().hard_state.vote.promised &&
            peer_state.committed <= mine().committed && knows_proposal_of(peer_state);
   });
 }
 
-void Agreement::accept(Ballot ballot, Bytes entry) {
+void Paxos::accept(Ballot ballot, Bytes entry) {
   HardState& hard_state = own().hard_state;
   hard_state.vote.accepted_in = ballot;
   hard_state.vote.accepted = mine().committed + 1;
   hard_state.proposal = std::move(entry);
 }
 
-void Agreement::follow_peers() {
+void Paxos::follow_peers() {
   if (!voting()) return;
   const Ballot promised = own().hard_state.vote.promised = highest_promise();
   const HardState* best = best_proposal();

@@ -1,7 +1,7 @@
 // Gets entries, proposals and submissions to the peers. What is small goes in every Message. What is large
-// goes once, in a Parcel, so that no size can keep messages from arriving in time.
+// goes once, in a LogBatch, so that no size can keep messages from arriving in time.
 //
-// Invariant: a peer has at most one parcel under way.
+// Invariant: a peer has at most one batch under way.
 #pragma once
 
 #include "origin/consensus/committed_log.h"
@@ -10,19 +10,19 @@
 
 namespace tidewave::origin {
 
-class Courier {
+class ReplicationSender {
  public:
   struct Context {
     Scheduler& scheduler;
     Transport& transport;
     const Peers& peers;
-    const Agreement& agreement;
+    const Paxos& paxos;
     const Election& election;
     const CommittedLog& log;
     const Submissions& submissions;
   };
 
-  explicit Courier(const Context& context) : context_(context) {}
+  explicit ReplicationSender(const Context& context) : context_(context) {}
 
   // Adds what `peer` needs to a message that has this origin's state, and sends what does not fit.
   void pack(std::size_t peer, Message& message);
@@ -32,7 +32,7 @@ class Courier {
   void forget(std::size_t peer) { links_[peer] = {}; }
 
  private:
-  // What the last parcels held, which the peer needs time to show.
+  // What the last batches held, which the peer needs time to show.
   struct Sent {
     Position entry = 0;
     std::pair<Ballot, Position> proposal;
@@ -47,7 +47,7 @@ class Courier {
   void add_entries(std::size_t peer, Message& message);
   // `overdue`: also what the peer usually has from elsewhere.
   void send(std::size_t peer, bool overdue);
-  Parcel fill(std::size_t peer, const PeerState& theirs, bool overdue);
+  LogBatch fill(std::size_t peer, const PeerState& theirs, bool overdue);
 
   Context context_;
   std::array<Link, kOrigins> links_;

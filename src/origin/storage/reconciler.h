@@ -14,7 +14,7 @@
 
 namespace tidewave::origin {
 
-class Upkeep {
+class Reconciler {
  public:
   struct Context {
     Scheduler& scheduler;
@@ -26,7 +26,7 @@ class Upkeep {
   };
 
   // Make it once the replica has joined: before that, the ledger does not say what is in use.
-  explicit Upkeep(const Context& context);
+  explicit Reconciler(const Context& context);
 
   // Call with the uploads of each entry that is committed.
   void expect(std::span<const timeline::Object> objects);
