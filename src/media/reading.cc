@@ -5,6 +5,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/text.h"
+#include "media/parse/bits.h"
+#include "media/parse/containers.h"
+
 namespace tidewave::media {
 namespace {
 
@@ -18,20 +22,49 @@ Timing timing_of(const Track& track, const Samples& samples) {
           .timescale = track.timescale};
 }
 
+Reading read_headers(std::string_view upload) {
+  if (upload.starts_with(kTsSyncByte)) return read_transport_stream(upload);
+  if (upload.starts_with("ID3")) return read_packed_audio(upload);
+  std::string_view text = upload;
+  take_prefix(text, "\xEF\xBB\xBF");
+  if (!text.starts_with("WEBVTT")) return read_mp4(upload);
+  return {.container = Container::kWebVtt, .tracks = {{.stream = {Kind::kSubtitles, "wvtt"}}}};
+}
+
+bool is_headless_transport_stream(std::string_view bytes) {
+  const auto has_sync_byte = [&](std::size_t packet) {
+    return number_at(bytes, packet * kTsPacketSize) == kTsSyncByte;
+  };
+  return has_sync_byte(1) && has_sync_byte(2) && has_sync_byte(3);
+}
+
 }  // namespace
 
 Reading read(std::string_view upload) {
-  return {.content = XXH3_64bits(upload.data(), upload.size())};
+  Reading reading = read_headers(upload);
+  const bool is_mp4 = reading.container == Container::kFmp4 || reading.container == Container::kFmp4Init;
+  reading.content = is_mp4 ? checksum_of_mp4(upload) : XXH3_64bits(upload.data(), upload.size());
+  return reading;
+}
+
+bool is_headless_media(std::string_view start) {
+  return is_headless_transport_stream(start) || is_headless_mp4(start) ||
+         read_headless_packed_audio(start).container != Container::kUnknown;
+}
+
+Reading read_headless(std::string_view bytes) {
+  if (is_headless_mp4(bytes)) return read_headless_mp4(bytes);
+  if (!is_headless_transport_stream(bytes)) return read_headless_packed_audio(bytes);
+  Reading reading = read_transport_stream(bytes.substr(kTsPacketSize));
+  // With no tables before it, the lost packet had the first timestamp.
+  if (reading.tracks.empty()) reading.samples.clear();
+  return reading;
 }
 
 Timing Description::timing_near(Duration expected) const {
-  constexpr std::uint64_t kWrap = std::uint64_t{1} << 33;
-  if (!timing.is_known() || (container != Container::kTs && container != Container::kPackedAudio))
-    return timing;
-  const std::uint64_t earliest =
-      rescale(expected.count(), Duration::period::den, timing.timescale) - kWrap / 2;
   Timing unwrapped = timing;
-  unwrapped.start = static_cast<std::int64_t>(earliest + (timing.start - earliest) % kWrap);
+  if (timing.is_known() && (container == Container::kTs || container == Container::kPackedAudio))
+    unwrapped.start = unwrap(timing.start, rescale(expected.count(), Duration::period::den, kMpegTimescale));
   return unwrapped;
 }
 
@@ -47,6 +80,7 @@ Description describe(const Reading& segment, const Reading* init) {
     const auto samples = std::ranges::find(segment.samples, track.id, &Samples::track);
     if (description.timing.is_known() || samples == segment.samples.end()) continue;
     description.timing = timing_of(track, *samples);
+    description.edit_offset = Duration(rescale(track.edit_offset, track.timescale, Duration::period::den));
     if (track.stream.kind == Kind::kVideo) description.frames = samples->count;
   }
   return description;

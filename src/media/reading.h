@@ -53,12 +53,20 @@ struct Reading {
 
 Reading read(std::string_view upload);
 
+// AES-128 with the right key and the wrong IV garbles only the first 16 bytes. This tells from so many bytes,
+// or all if there are fewer, whether the rest is media.
+inline constexpr std::size_t kHeadlessProbe = 2048;
+bool is_headless_media(std::string_view start);
+// Reads such bytes. It gives no content checksum.
+Reading read_headless(std::string_view bytes);
+
 // All that is known of a segment together with its init segment.
 struct Description {
   Container container = Container::kUnknown;
   std::vector<Stream> streams;  // Video first, then audio.
   Timing timing;                // Unknown for WebVTT.
   std::uint32_t frames = 0;     // Of its video.
+  Duration edit_offset{};       // How much of its start comes from an edit list, which many players ignore.
 
   // MPEG-TS and packed audio count in 33 bits, which wrap after 26.5 hours. For those, this is the timing
   // with as many wraps added or removed as bring its start closest to `expected`.

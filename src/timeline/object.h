@@ -18,7 +18,7 @@ struct Object {
   std::uint32_t size = 0;
   Format format = Format::kTs;
   std::uint8_t holders = 0;  // Bit i: origin i had synced the bytes when they were published.
-  // Equal for media that a player's demuxer takes as one stream (hls/signature.h). Zero: unknown.
+  // Equal for media that a player's demuxer takes as one stream (media/reading.h). Zero: unknown.
   std::uint32_t signature = 0;
 
   // Where the bytes were first stored is no part of what they are.

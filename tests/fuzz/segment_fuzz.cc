@@ -1,9 +1,23 @@
-// Any upload's headers are read, whatever its bytes.
+// Any upload's headers are read, whatever its bytes, and what they say is small and fit for a manifest.
+#include <cassert>
 #include <cstdint>
 
-#include "hls/signature.h"
+#include "base/codec.h"
+#include "media/reading.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  tidewave::hls::media_signature({reinterpret_cast<const char*>(data), size});
+  using namespace tidewave;
+  const std::string_view upload(reinterpret_cast<const char*>(data), size);
+  media::is_headless_media(upload);
+  for (const media::Reading& reading : {media::read(upload), media::read_headless(upload)}) {
+    assert(codec::encode(reading).size() < 4096);
+    const media::Description description = media::describe(reading);
+    assert(description.timing_near(description.timing.start_time()) == description.timing);
+    assert(description.timing.duration() >= 0s);
+    for (const media::Stream& stream : description.streams) {
+      for (const unsigned char each : stream.codec + stream.language)
+        assert(std::isalnum(each) != 0 || each == '.' || each == '-');
+    }
+  }
   return 0;
 }

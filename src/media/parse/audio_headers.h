@@ -1,0 +1,43 @@
+// Reads the headers of audio frames, and the configuration boxes of MP4's audio sample entries.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "media/stream.h"
+
+namespace tidewave::media {
+
+// The header of an ADTS, MPEG audio, AC-3 or E-AC-3 frame. SAMPLE-AES leaves it in the clear.
+struct AudioFrame {
+  enum class Codec : std::uint8_t { kAac, kMpeg, kAc3, kEc3 };
+
+  Codec codec = Codec::kAac;
+  // These three are as the header codes them.
+  std::uint32_t profile_code = 0;
+  std::uint32_t rate_code = 0;
+  std::uint32_t channels_code = 0;
+  std::uint32_t sample_rate = 0;  // Zero, like the size, if the header has a reserved value.
+  std::uint32_t samples = 0;
+  std::size_t size = 0;
+
+  // None if no frame begins here.
+  static std::optional<AudioFrame> at(std::string_view bytes);
+
+  Stream stream() const;
+  // Its part of a signature's text.
+  std::string layout() const;
+};
+
+// How long the frames last that follow each other from the start of `bytes`. Zero if there is none.
+std::int64_t length_of_audio(std::string_view bytes, std::uint32_t timescale);
+
+// Each corrects what the sample entry said, from the content of the box that it is named for.
+void read_esds(std::string_view box, Stream& stream);
+void read_dac3(std::string_view box, Stream& stream);
+void read_dec3(std::string_view box, Stream& stream);
+void read_dfla(std::string_view box, Stream& stream);
+
+}  // namespace tidewave::media

@@ -1,0 +1,78 @@
+// The times of a fragment's samples (ISO 14496-12, 8.8).
+#include <bit>
+
+#include "media/parse/boxes.h"
+#include "media/parse/containers.h"
+
+namespace tidewave::media {
+namespace {
+
+// Sums wrap, as the bytes may say anything.
+std::int64_t plus(std::int64_t time, std::uint64_t more) {
+  return static_cast<std::int64_t>(time + more);
+}
+
+// The size of the optional four-byte fields that these flags announce.
+std::size_t size_of_fields(std::uint64_t flags) {
+  return std::size_t{4} * std::popcount(flags);
+}
+
+// From `tfhd`. None: it is in the init segment.
+std::optional<std::uint32_t> default_duration(std::string_view header) {
+  const std::uint64_t flags = number_at(header, 1, 3);
+  if ((flags & 8) == 0) return std::nullopt;
+  return number_at(header, 8 + 8 * (flags & 1) + size_of_fields(flags & 2), 4);
+}
+
+// Adds the samples of a `trun`. It gives their earliest presentation time, counted from the first's decode
+// time.
+std::optional<std::int64_t> add_run(std::string_view run, std::optional<std::uint32_t> duration,
+                                    Samples& samples) {
+  const std::uint64_t flags = number_at(run, 1, 3);
+  const std::uint32_t count = number_at(run, 4, 4);
+  const std::string_view table = after(run, 8 + size_of_fields(flags & 5));
+  const std::size_t stride = size_of_fields(flags & 0xF00);
+  if (count == 0 || table.size() < stride * count) return std::nullopt;
+  const bool has_durations = (flags & 0x100) != 0;
+  // Packagers write negative ones in either version of the box.
+  const auto composition_offset = [&](std::size_t at) -> std::int64_t {
+    return (flags & 0x800) == 0 ? 0 : static_cast<std::int32_t>(number_at(table, at + stride - 4, 4));
+  };
+  samples.count += count;
+  std::int64_t earliest = composition_offset(0);
+  if (!has_durations && !duration) {
+    samples.of_default_duration += count;
+    return earliest;
+  }
+  std::uint64_t length = stride == 0 ? std::uint64_t{count} * duration.value_or(0) : 0;
+  for (std::size_t at = 0; at < stride * count; at += stride) {
+    earliest = std::min(earliest, plus(composition_offset(at), length));
+    length += has_durations ? number_at(table, at, 4) : duration.value_or(0);
+  }
+  samples.length = plus(samples.length, length);
+  return earliest;
+}
+
+}  // namespace
+
+void read_track_fragment(std::string_view fragment, std::vector<Samples>& all) {
+  const std::string_view header = box_at(fragment, {"tfhd"});
+  const std::string_view time = box_at(fragment, {"tfdt"});
+  const std::uint32_t track = number_at(header, 4, 4);
+  const auto known = std::ranges::find(all, track, &Samples::track);
+  if (time.empty() || (known == all.end() && all.size() == kMostTracks)) return;
+  Samples samples = known == all.end() ? Samples{.track = track} : *known;
+  const std::uint64_t base = number_at(time, 4, time_size(time)) - samples.length;
+  while (const auto box = take_box(fragment)) {
+    if (box->type != "trun") continue;
+    const Samples before = samples;
+    const auto earliest = add_run(box->content, default_duration(header), samples);
+    // After samples whose duration only the init segment has, decode times are not known.
+    if (!earliest || before.of_default_duration > 0) continue;
+    const std::int64_t start = plus(*earliest, base + before.length);
+    samples.start = before.count == 0 ? start : std::min(start, before.start);
+  }
+  if (samples.count > 0) (known == all.end() ? all.emplace_back() : *known) = samples;
+}
+
+}  // namespace tidewave::media
