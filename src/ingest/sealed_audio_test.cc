@@ -3,7 +3,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "base/text.h"
-#include "hls/signature.h"
+#include "media/reading.h"
 #include "support/encrypted.h"
 #include "support/ingest_rig.h"
 
@@ -67,13 +67,13 @@ TEST(SealedAudio, DoesNotIfItCannotBeRead) {
 TEST(SealedAudio, IsReadPastOtherFramesAndPadding) {
   for (const std::string& more : {std::string(), "TXXX" + bytes("000000020000fff1"), bytes("000000")}) {
     const std::string audio = packed_audio(kMono, more);
-    EXPECT_NE(hls::media_signature(audio), 0);
-    EXPECT_EQ(hls::headless_audio_signature(audio.substr(16)), hls::media_signature(audio));
+    EXPECT_NE(media::read(audio).signature, 0);
+    EXPECT_EQ(media::read_headless(audio.substr(16)).signature, media::read(audio).signature);
   }
 }
 
 RC_GTEST_PROP(SealedAudio, TakesAnyBytesAfterTheTimestamp, (const std::string& noise)) {
-  const std::uint32_t signature = hls::headless_audio_signature(packed_audio("") + noise);
+  const std::uint32_t signature = media::read_headless(packed_audio("") + noise).signature;
   RC_ASSERT((signature == 0 || signature % 2 == 1));
 }
 

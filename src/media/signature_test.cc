@@ -1,17 +1,20 @@
 // Real encoders' segments are compared in tests/end_to_end/broadcast.test.mjs.
-#include "hls/signature.h"
-
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
 #include "base/text.h"
+#include "media/parse/containers.h"
 
-namespace tidewave::hls {
+namespace tidewave::media {
 namespace {
 
 std::string bytes(std::string_view hex) {
   return from_hex(hex).value_or("");
+}
+
+std::uint32_t media_signature(std::string_view upload) {
+  return read(upload).signature;
 }
 
 // One packet that begins a section or a PES packet.
@@ -31,12 +34,12 @@ std::string segment(int first_pid, std::string_view audio) {
 }
 
 TEST(Signature, NeedsNoFirstPacket) {
-  EXPECT_EQ(describe_media(segment(256, "fff14c80").substr(188)), describe_media(segment(256, "fff14c80")));
+  EXPECT_EQ(media_signature(segment(256, "fff14c80").substr(188)), media_signature(segment(256, "fff14c80")));
 }
 
 TEST(Signature, ReadsThePidsAndAudioOfATransportStream) {
-  EXPECT_EQ(describe_media(segment(256, "fff14c80")),
-            "PMT 4096, PID 256 type 27, PID 257 type 15 aac profile 1 rate 3 channels 2");
+  EXPECT_EQ(media_signature(segment(256, "fff14c80")),
+            signature_of("PMT 4096, PID 256 type 27, PID 257 type 15 aac profile 1 rate 3 channels 2"));
   EXPECT_EQ(media_signature(segment(256, "fff14c80")), media_signature(segment(256, "fff14c83ff")));
   EXPECT_NE(media_signature(segment(256, "fff14c80")), media_signature(segment(481, "fff14c80")));
   EXPECT_NE(media_signature(segment(256, "fff14c80")), media_signature(segment(256, "fff15840")));
@@ -44,9 +47,9 @@ TEST(Signature, ReadsThePidsAndAudioOfATransportStream) {
 
 TEST(Signature, ReadsPackedAudioBehindItsTag) {
   const std::string tag = "ID3" + bytes("04000000000002abcd");
-  EXPECT_EQ(describe_media(tag + bytes("fff15840")), "aac profile 1 rate 6 channels 1");
-  EXPECT_EQ(describe_media(tag + bytes("0b7700001c40e1")), "ac-3 rate 0 channels 15");
-  EXPECT_EQ(describe_media(tag + bytes("fffb9040")), "mpeg audio 13 rate 0 channels 2");
+  EXPECT_EQ(media_signature(tag + bytes("fff15840")), signature_of("aac profile 1 rate 6 channels 1"));
+  EXPECT_EQ(media_signature(tag + bytes("0b7700001c40e1")), signature_of("ac-3 rate 0 channels 15"));
+  EXPECT_EQ(media_signature(tag + bytes("fffb9040")), signature_of("mpeg audio 13 rate 0 channels 2"));
 }
 
 TEST(Signature, ReadsOnlyTheFirstTracksOfAnInitSegment) {
@@ -59,7 +62,14 @@ TEST(Signature, ReadsOnlyTheFirstTracksOfAnInitSegment) {
     const std::string table = box("stbl", box("stsd", skipped + box(std::to_string(codec), "")));
     tracks += box("trak", box("mdia", box("hdlr", skipped + "vide") + box("minf", table)));
   }
-  EXPECT_TRUE(describe_media(box("ftyp", "") + box("moov", tracks)).ends_with("1014, 1015"));
+  EXPECT_EQ(
+      media_signature(box("ftyp", "") + box("moov", tracks)),
+      signature_of(
+          "1000, 1001, 1002, 1003, 1004, 1005, 1006, 1007, 1008, 1009, 1010, 1011, 1012, 1013, 1014, 1015"));
+}
+
+TEST(Signature, IsAsReleasesHaveStoredIt) {
+  EXPECT_EQ(signature_of("avc1"), 485384705U);
 }
 
 RC_GTEST_PROP(Signature, IsZeroForBytesThatAreNotMedia, (const std::string& noise)) {
@@ -68,4 +78,4 @@ RC_GTEST_PROP(Signature, IsZeroForBytesThatAreNotMedia, (const std::string& nois
 }
 
 }  // namespace
-}  // namespace tidewave::hls
+}  // namespace tidewave::media
