@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "overload/lowering/governor.h"
+
 namespace tidewave::overload {
 namespace {
 
@@ -13,18 +15,19 @@ using testing::IsEmpty;
 std::vector<std::string> believed(const Caller& caller) {
   const SiteDirectory sites(Fleet{.edges = {{"n0", {}, "north"}, {"n1", {}, "north"}, {"s0", {}, "south"}}});
   std::vector<Report> reports{{.edge = "n0", .site = "north", .site_edges = 99},
-                              {.edge = "n1", .site = "north"},
+                              {.edge = "n1", .site = "north", .ladder = std::vector<Rung>(100'000)},
                               {.edge = "s0", .site = "south"},
                               {.edge = "n0", .site = "south"},
                               {.edge = "s0", .site = "north"},
                               {.edge = "n9", .site = "north"},
-                              {.edge = "n0", .site = "nowhere"},
-                              {.edge = "n1", .site = "north", .ladder = std::vector<Rung>(100'000)}};
+                              {.edge = "n0", .site = "nowhere"}};
   check_reports(reports, caller, sites);
   std::vector<std::string> kept;
   kept.reserve(reports.size());
-  for (const Report& report : reports)
+  for (const Report& report : reports) {
+    EXPECT_LE(report.ladder.size(), 32);
     kept.push_back(fmt::format("{} of {}", report.edge, report.site_edges));
+  }
   return kept;
 }
 
@@ -58,6 +61,31 @@ TEST(CheckReports, InALargeSiteAnEdgeSpeaksOnlyForThoseThatCouldBeInItsCell) {
 
 TEST(CheckReports, ARouterReportsNothing) {
   EXPECT_THAT(believed({"router-0", Role::kRouter, "north"}), IsEmpty());
+}
+
+TEST(CheckReports, AStrainedEdgeLowersItsSiteHoweverManyBandwidthsItServes) {
+  const SiteDirectory sites(Fleet{.edges = {{"n0", {}, "north"}}});
+  std::vector<Report> reports{{.edge = "n0", .site = "north", .strained = true}};
+  for (std::uint64_t rung = 0; rung < 256 * 64; ++rung)
+    reports[0].ladder.push_back({100'000 + 1000 * rung, 1});
+  const std::vector<Rung> whole = reports[0].ladder;
+  check_reports(reports, {"n0", Role::kEdge, "north"}, sites);
+  ASSERT_EQ(reports.size(), 1);
+  Governor governor;
+  governor.hear(reports[0], Instant());
+  EXPECT_EQ(governor.changes({}, Instant()), (Ceilings{{"north", 100'000}}));
+
+  // A ceiling at any rung that is left lets through exactly the viewers that are counted up to it.
+  const std::vector<Rung>& ladder = reports[0].ladder;
+  EXPECT_LE(ladder.size(), 32);
+  EXPECT_EQ(ladder.back().bandwidth, whole.back().bandwidth);
+  std::uint32_t viewers = 0;
+  std::uint64_t below = ladder.front().bandwidth;
+  for (const Rung& rung : ladder) {
+    viewers += rung.viewers;
+    EXPECT_EQ(whole.at(viewers - 1).bandwidth, rung.bandwidth);
+    EXPECT_LE(rung.bandwidth, std::exchange(below, rung.bandwidth) * 5 / 4);
+  }
 }
 
 }  // namespace
