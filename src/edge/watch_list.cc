@@ -95,6 +95,7 @@ std::vector<overload::Rung> WatchList::ladder(const timeline::State& state, Inst
   ladder.reserve(viewers.size());
   for (const auto& [bandwidth, count] : viewers)
     ladder.push_back({bandwidth, static_cast<std::uint32_t>(std::ceil(count))});
+  overload::shorten_ladder(ladder);
   return ladder;
 }
 

@@ -3,18 +3,14 @@
 #include <algorithm>
 
 namespace tidewave::overload {
-namespace {
-
-// Twice what 51 channels with ten renditions each need.
-constexpr std::size_t kMostRungs = 1024;
-
-}  // namespace
 
 void check_reports(std::vector<Report>& reports, const Caller& caller, const SiteDirectory& sites) {
-  std::erase_if(reports, [&](const Report& report) {
-    return !sites.may_report(caller, report.edge, report.site) || report.ladder.size() > kMostRungs;
-  });
-  for (Report& report : reports) report.site_edges = sites.edges_in(report.site);
+  std::erase_if(reports,
+                [&](const Report& report) { return !sites.may_report(caller, report.edge, report.site); });
+  for (Report& report : reports) {
+    report.site_edges = sites.edges_in(report.site);
+    shorten_ladder(report.ladder);
+  }
 }
 
 void check_places(PlacesQuery& query, const Caller& caller, const SiteDirectory& sites) {

@@ -9,7 +9,7 @@
 
 namespace tidewave::overload {
 
-// Drops the reports that `caller` may not make, or that are too large to pass on. Takes each site's size from
+// Drops the reports that `caller` may not make, and shortens the others' ladders. Takes each site's size from
 // the directory.
 void check_reports(std::vector<Report>& reports, const Caller& caller, const SiteDirectory& sites);
 

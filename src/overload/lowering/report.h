@@ -32,4 +32,8 @@ struct Report {
   bool operator==(const Report&) const = default;
 };
 
+// Merges the closest rungs until a report is small however many channels are watched. The lowest stays, and a
+// merged rung has the highest of its bandwidths, so that a ceiling at it lets all of them through.
+void shorten_ladder(std::vector<Rung>& ladder);
+
 }  // namespace tidewave::overload
