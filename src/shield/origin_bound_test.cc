@@ -1,6 +1,8 @@
 // No number of edges or viewers raises a segment's origin fetches.
 #include <gmock/gmock.h>
 
+#include <unordered_set>
+
 #include "cache/gate.h"
 #include "cache/tree.h"
 #include "support/known_issue.h"
@@ -45,6 +47,64 @@ TEST(OriginBound, HoldsWhenOneShieldsPollsPassButNoSegmentReachesIt) {
     tree.world.run_for(6s);
   }
   for (const ObjectRef& ref : old) EXPECT_LE(tree.origin_fetches(ref), 4);
+}
+
+// As behind a link that loses large packets, shield-0 gets small segments and single bytes, but no large
+// ones. One origin is slow too.
+class ShieldThatLosesLargeReplies : public testing::Test {
+ protected:
+  ShieldThatLosesLargeReplies() {
+    const auto loses = [this](const http::Request& request) { return is_lost(request); };
+    for (Parent& origin : tree.origins) gates_.emplace_back(origin.host, origin, loses);
+    for (Tree::ShieldNode& node : tree.shields) gates_.emplace_back(node.host, node.shield.value(), loses);
+    tree.origins[0].read_time = 10s;
+    large = publish_history(tree, 12, 100'000);
+  }
+
+  void publish_small_segments(Duration span) {
+    for (; span > 0s; span -= 500ms) {
+      small_.insert(tree.broadcast.publish(1, 100).digest());
+      tree.world.run_for(500ms);
+    }
+  }
+
+  Tree tree{1, 3, 8, 2};
+  std::vector<ObjectRef> large;
+  bool is_repaired = false;
+
+ private:
+  bool is_lost(const http::Request& request) const {
+    if (is_repaired || request.caller->name != "shield-0") return false;
+    if (const auto fill = OriginFill::parse(request)) return !small_.contains(fill->digest);
+    const auto fill = ShieldFill::parse(request);
+    return fill && fill->name.track == 0 && (!fill->options.range || fill->options.range->length > 1000);
+  }
+
+  std::deque<Gate> gates_;
+  std::unordered_set<Digest> small_;
+};
+
+TEST_F(ShieldThatLosesLargeReplies, KeepsToItsFetchesForAsLongAsThatLasts) {
+  for (Tree::EdgeNode& edge : tree.edges) {
+    publish_small_segments(15s);
+    for (const ObjectRef& ref : large) EXPECT_TRUE(is_served(tree, edge, ref, 1s));
+  }
+  for (const ObjectRef& ref : large) EXPECT_LE(tree.origin_fetches(ref), 4);
+}
+
+TEST_F(ShieldThatLosesLargeReplies, KeepsToThemForAnEdgeThatReachesNoOtherAndServesItOnceRepaired) {
+  for (const int other : {1, 2}) tree.world.cut_both_ways(tree.edges[0].host, tree.shields[other].host);
+  for (const ObjectRef& ref : large) EXPECT_FALSE(is_served(tree, tree.edges[0], ref, 20s));
+  is_repaired = true;
+  for (const ObjectRef& ref : large) EXPECT_TRUE(is_served(tree, tree.edges[0], ref, 4s));
+  for (const ObjectRef& ref : large) EXPECT_LE(tree.origin_fetches(ref), 4);
+}
+
+TEST_F(ShieldThatLosesLargeReplies, FetchesAgainOnceRepairedIfTheOtherKeeperHangs) {
+  is_repaired = true;
+  publish_small_segments(15s);
+  tree.shields[1].host.pause();
+  for (const ObjectRef& ref : large) EXPECT_TRUE(is_served(tree, tree.edges[0], ref, 4s));
 }
 
 TEST(OriginBound, ShieldsThatHaveSpentTheirFetchesTryAgainForAnEdgeWithNowhereElseToGo) {

@@ -22,32 +22,41 @@ std::optional<std::size_t> Routes::rank(const Digest& digest) const {
   return shields_above(digest).size();
 }
 
-cache::Filler::Plan Routes::plan(const cache::ObjectRef& ref, std::size_t origin_requests) const {
+cache::Filler::Plan Routes::plan(const cache::ObjectRef& ref, const cache::OriginTally& tally) const {
+  using enum Source::When;
   std::vector<const Member*> above = shields_above(ref.digest());
   const std::size_t rank = above.size();
   const bool keeper = rank < kKeepers;
+  const bool has_spent_share =
+      tally.requests_ever(ref.digest()) >= (keeper ? cache::OriginTally::kRequests : 1);
   // The two keepers share the work of filling the others.
   if (!keeper && rank % 2 == 1) std::swap(above[0], above[1]);
 
   cache::Route route;
-  if (const Member* second =
-          rank == 0 && ref.located.behind_live > 0 ? second_keeper(ref.digest()) : nullptr) {
+  const bool peeks = rank == 0 && (ref.located.behind_live > 0 || has_spent_share);
+  if (const Member* second = peeks ? second_keeper(ref.digest()) : nullptr)
     route.push_back({.address = second->address, .peek = true});
-  }
-  for (const Member* shield : above) {
-    route.push_back({shield->address, Source::Tier::kShield,
-                     route.size() < kKeepers ? Source::When::kSlow : Source::When::kUnreachable});
-  }
+  for (const Member* shield : above)
+    route.push_back({.address = shield->address, .when = route.size() < kKeepers ? kSlow : kUnreachable});
+  for (Source& shield : route) shield.begins_with_a_byte = has_spent_share;
+
   // The top shield may be slow because its first origin is, so the second starts with the other.
-  Source::When when = keeper             ? Source::When::kSlow
-                      : rank == kKeepers ? Source::When::kUnreachableOrSpared
-                                         : Source::When::kUnreachable;
-  // While a keeper may be asking two origins, the third shield has only one fetch to spend.
-  const Source::When then = keeper ? Source::When::kSlow : Source::When::kUnreachable;
   std::vector<std::size_t> origins = origins_to_ask(ref.located.object, rank == 1);
-  origins.resize(std::min(origins.size(), origin_requests));
+  origins.resize(std::min(origins.size(), tally.requests_left(ref.digest())));
   for (const std::size_t origin : origins) {
-    route.push_back({origins_[origin].address, Source::Tier::kOrigin, std::exchange(when, then)});
+    Source::When when = has_spent_share ? kEmptyHanded : kSlow;
+    if (!keeper && origin == origins.front()) {
+      when = rank == kKeepers && !has_spent_share ? kUnreachableOrSpared : kUnreachable;
+    } else if (!keeper) {
+      for (std::size_t nth = 0; nth < kKeepers; ++nth) {
+        route.push_back({.address = above[nth]->address,
+                         .when = nth == 0 ? kUnreachable : kSlow,
+                         .peek = true,
+                         .begins_with_a_byte = true});
+      }
+      when = kEmptyHanded;
+    }
+    route.push_back({origins_[origin].address, Source::Tier::kOrigin, when});
   }
   return {std::move(route), !keeper};
 }

@@ -5,7 +5,8 @@
 //   Any other asks those two. Only if neither can be reached does it go on down the ranking, and to the
 //   origins when nobody above it can be reached. The third also asks one when both their links are congested,
 //   if one of them says that it has the object and has left a fetch unspent.
-//   No shield asks more often than its OriginTally allows.
+//   A keeper's share is two requests to the origins, and any other shield's is one. It goes beyond that only
+//   as often as its OriginTally allows, and only if no other keeper can give it even one byte.
 //
 // A peek is answered at once. So a shield waits only on those that outrank it, and lists that disagree cannot
 // make a loop.
@@ -25,7 +26,7 @@ class Routes {
 
   // None while this shield is drained.
   std::optional<std::size_t> rank(const Digest& digest) const;
-  cache::Filler::Plan plan(const cache::ObjectRef& ref, std::size_t origin_requests) const;
+  cache::Filler::Plan plan(const cache::ObjectRef& ref, const cache::OriginTally& tally) const;
 
  private:
   const Member* second_keeper(const Digest& digest) const;

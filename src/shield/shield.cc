@@ -39,9 +39,7 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       routes_(fleet, name_, refresher_),
       filler_(
           scheduler, transport, metrics, kPolicy,
-          [this](const cache::ObjectRef& ref) {
-            return routes_.plan(ref, filler_.origin_tally().requests_left(ref.digest()));
-          },
+          [this](const cache::ObjectRef& ref) { return routes_.plan(ref, filler_.origin_tally()); },
           settings.cache_memory.bytes),
       fills_(scheduler, metrics, filler_,
              {.state = [this]() -> const timeline::State& { return refresher_.state(); },

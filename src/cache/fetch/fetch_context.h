@@ -21,7 +21,8 @@ struct Source {
   enum class Tier : std::uint8_t { kShield, kOrigin, kNeighbour };
   // What must be true of all the sources before it. Unreachable is asked only of the caches among them.
   // Spared: the links are congested, and one of those caches has a fetch to spare.
-  enum class When : std::uint8_t { kSlow, kFailed, kUnreachable, kUnreachableOrSpared };
+  // Empty-handed: each has had its time to give a byte, however full the links are.
+  enum class When : std::uint8_t { kSlow, kFailed, kUnreachable, kUnreachableOrSpared, kEmptyHanded };
 
   Address address;
   Tier tier = Tier::kShield;
@@ -31,6 +32,8 @@ struct Source {
   Duration first_patience{};
   // While an earlier source may still deliver, this one is not asked before the fetch is this old.
   Duration not_before{};
+  // That passes a link which loses large packets. If it comes, no origin after this source is asked.
+  bool begins_with_a_byte = false;
 };
 using Route = std::vector<Source>;
 

@@ -131,7 +131,7 @@ bool HedgedFetch::ask_for_pieces(WindowUse& use, Instant now) {
     }
     if (now < next_piece_due(attempt, now)) continue;
     std::size_t room = use.keeps_out_the_rest && !urgent ? 0 : use.room(attempt.source.address);
-    if (attempt.delivered == 0 && awaits_spare_fetch(now)) room = 1;
+    if (attempt.delivered == 0 && (attempt.source.begins_with_a_byte || awaits_spare_fetch(now))) room = 1;
     waiting |= room == 0;
     if (room == 0) continue;
     const ByteRange range =
@@ -340,7 +340,9 @@ bool HedgedFetch::awaits_spare_fetch(Instant now) const {
 void HedgedFetch::skip_to_origin(Instant now) {
   if (!ref_.live() || !context_.shields_links_are_full(now)) return;
   const auto origin = std::ranges::find(route_, Tier::kOrigin, &Source::tier);
-  if (origin == route_.end() || origin->when == Source::When::kUnreachable) return;
+  if (origin == route_.end() || origin->when == Source::When::kUnreachable ||
+      origin->when == Source::When::kEmptyHanded)
+    return;
   if (origin->when == Source::When::kUnreachableOrSpared && !spared_) return;
   while (std::ssize(attempts_) < origin - route_.begin())
     attempts_.push_back({.source = route_[attempts_.size()], .progress = {now, now}, .failed = true});
@@ -385,9 +387,14 @@ void HedgedFetch::consider_next_source(Instant now) {
   // Nor is the other relay rationed: while the first is slow, half of those hedges are bound to lose.
   const Attempt& last = attempts_.back();
   const Source& next = route_[attempts_.size()];
-  const bool free = last.unreachable || last.source.peek || next.tier == Tier::kNeighbour ||
-                    (next.tier == Tier::kShield && ref_.live() && is_unanswered(now)) ||
-                    is_only_way_left(next, now);
+  // The other keeper of an old segment has it. Live hedges may use up the budget for as long as a fault
+  // lasts.
+  const bool is_other_keeper =
+      !ref_.live() && attempts_.size() == 1 && next.tier == Tier::kShield &&
+      (last.failed || now >= std::max(last.progress.began, last.moved_at) + kLongestHold);
+  const bool free =
+      is_other_keeper || last.unreachable || last.source.peek || next.tier == Tier::kNeighbour ||
+      (next.tier == Tier::kShield && ref_.live() && is_unanswered(now)) || is_only_way_left(next, now);
   if (!free && !context_.budget.spend(ref_.live(), now)) {
     if (budget_retry_at_ == Instant::min()) context_.over_budget.Increment();
     budget_retry_at_ = now + kBudgetRetry;
@@ -485,10 +492,13 @@ std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
   for (const Attempt& attempt : attempts_) {
     if (needs_unreachable && attempt.source.tier != Tier::kOrigin && !attempt.unreachable)
       return std::nullopt;
+    if (next.tier == Tier::kOrigin && attempt.source.begins_with_a_byte && attempt.delivered > 0)
+      return std::nullopt;
     if (attempt.failed) continue;
     if (next.when == Source::When::kFailed) return std::nullopt;
     // A copy from an origin spares a full link, however steadily that delivers.
-    const bool spares_link = congested && next.tier == Tier::kOrigin && attempt.source.tier == Tier::kShield;
+    const bool spares_link = congested && next.when != Source::When::kEmptyHanded &&
+                             next.tier == Tier::kOrigin && attempt.source.tier == Tier::kShield;
     const Instant slow_at = spares_link ? attempts_.front().progress.began +
                                               (context_.shields_links_are_full(now) ? 0s : urgency_.patience)
                                         : attempt.progress.slow_at(patience_with(attempt));
