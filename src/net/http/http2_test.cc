@@ -50,18 +50,26 @@ class FrameClient : public SecureClient {
   }
 
   // The next head, reset or goodbye, as text.
-  std::string next() {
+  // Also the end of a body, if `with_ends`.
+  std::string next(bool with_ends = false) {
     for (std::string header = read(9); header.size() == 9; header = read(9)) {
       const unsigned char* octets = as_octets(header.data());
       const std::string payload = read(octets[1] << 8 | octets[2]);
       const int stream = octets[7] << 8 | octets[8];
       if (octets[3] == NGHTTP2_HEADERS) return fmt::format("{} {}", stream, inflate(payload));
+      if (octets[3] == NGHTTP2_DATA) bodies[stream] += payload;
+      if (octets[3] == NGHTTP2_DATA && with_ends && (octets[4] & NGHTTP2_FLAG_END_STREAM) != 0)
+        return fmt::format("{} ends", stream);
+      if (octets[3] == NGHTTP2_PING && octets[4] == 0)
+        send(frame(NGHTTP2_PING, NGHTTP2_FLAG_ACK, 0, payload));
       if (octets[3] == NGHTTP2_RST_STREAM)
         return fmt::format("{} {}", stream, nghttp2_http2_strerror(payload[3]));
       if (octets[3] == NGHTTP2_GOAWAY) return fmt::format("goaway {}", nghttp2_http2_strerror(payload[7]));
     }
     return "closed";
   }
+
+  std::map<int, std::string> bodies;  // By stream, as far as next() has read.
 
  private:
   std::string inflate(std::string_view block) {
@@ -95,6 +103,62 @@ TEST_F(Http2Test, AHeldRequestDoesNotBlockTheNextAndAResetReleasesIt) {
   EXPECT_TRUE(eventually([&] { return handler.held[0].client_gone(); }));
   for (const http::Responder& responder : handler.held) responder.send({.status = 304});
   EXPECT_THAT(client.next(), HasSubstr("3 :status=304"));
+}
+
+TEST_F(Http2Test, APacedReplyHoldsUpNoOtherAndIsReleasedAlone) {
+  start_tls();
+  FrameClient client = connect2();
+  client.send(head(1, "/hold") + head(3, "/hold"));
+  ASSERT_TRUE(eventually([&] { return handler.held.size() == 2; }));
+  for (const http::Responder& responder : handler.held) {
+    responder.limit_output(0);
+    responder.send({.body = Bytes(random_bytes(20'000))});
+  }
+  client.send(head(5, "/playlist"));
+  ASSERT_THAT(client.next(), HasSubstr("5 :status=200"));
+
+  handler.held[0].limit_output(100);
+  EXPECT_THAT(client.next(), HasSubstr("1 :status=200"));
+  handler.held[1].limit_output(std::nullopt);
+  EXPECT_THAT(client.next(), HasSubstr("3 :status=200"));
+  EXPECT_EQ(client.next(true), "3 ends");
+  EXPECT_EQ(client.bodies[1].size(), 100);
+  handler.held[0].limit_output(std::nullopt);
+  EXPECT_EQ(client.next(true), "1 ends");
+  EXPECT_TRUE(client.bodies[1] == random_bytes(20'000));
+}
+
+TEST_F(Http2Test, RepliesGoByTheirUrgencyAndOtherwiseTakeTurns) {
+  start_tls();
+  const auto first_to_end = [&](const Fields& of_large, const Fields& of_small) {
+    handler.held.clear();
+    FrameClient client = connect2();
+    client.send(head(1, "/hold", of_large) + head(3, "/hold", of_small));
+    EXPECT_TRUE(eventually([&] { return handler.held.size() == 2; }));
+    handler.held.at(0).send({.body = Bytes(random_bytes(60'000))});
+    handler.held.at(1).send({.body = Bytes(random_bytes(1000))});
+    client.next();
+    client.next();
+    return client.next(true);
+  };
+  EXPECT_EQ(first_to_end({}, {}), "3 ends");
+  EXPECT_EQ(first_to_end({{"priority", "u=1"}}, {{"priority", "u=5"}}), "1 ends");
+  EXPECT_EQ(first_to_end({{"priority", "u=5"}}, {{"priority", "u=1"}}), "3 ends");
+}
+
+TEST_F(Http2Test, ARefusedNewcomerEndsOnlyAConnectionThatNoViewerUses) {
+  start_tls();
+  for (const bool has_viewer : {false, true}) {
+    handler.held.clear();
+    FrameClient client = connect2();
+    client.send(head(1, "/hold"));
+    ASSERT_TRUE(eventually([&] { return !handler.held.empty(); }));
+    if (has_viewer) handler.held[0].favour_connection();
+    handler.held[0].send(http::text_response(503, "full", "Connection: close\r\n"));
+    EXPECT_THAT((std::array{client.next(), (client.send(head(3, "/")), client.next())}),
+                testing::UnorderedElementsAre(HasSubstr("1 :status=503"),
+                                              HasSubstr(has_viewer ? "3 :status=200" : "goaway NO_ERROR")));
+  }
 }
 
 TEST_F(Http2Test, WhatIsParkedGoesWithItsStreamOrConnection) {
@@ -209,12 +273,25 @@ TEST_F(Http2Test, AClosedPortSaysGoodbyeAndFinishesItsRequests) {
   busy.send(head(1, "/hold"));
   ASSERT_TRUE(eventually([&] { return !handler.held.empty(); }));
   server->close_port(Unanswered::kFinish);
+  busy.send(head(3, "/crosses-the-notice"));
+  EXPECT_EQ(idle.next(), "goaway NO_ERROR");
   EXPECT_EQ(idle.next(), "goaway NO_ERROR");
   EXPECT_EQ(idle.next(), "closed");
-  EXPECT_EQ(busy.next(), "goaway NO_ERROR");
+  EXPECT_THAT(
+      (std::array{busy.next(), busy.next(), busy.next()}),
+      testing::UnorderedElementsAre("goaway NO_ERROR", HasSubstr("3 :status=200"), "goaway NO_ERROR"));
   handler.held[0].send({});
   EXPECT_THAT(busy.next(), HasSubstr("1 :status=200"));
   EXPECT_EQ(busy.next(), "closed");
+}
+
+TEST_F(Http2Test, AClosedPortDoesNotWaitForAClientThatIsSilent) {
+  start_tls();
+  FrameClient silent = connect2();
+  silent.send(head(1, "/"));
+  silent.next();
+  server->close_port(Unanswered::kFinish);
+  EXPECT_TRUE(all_closed());
 }
 
 TEST_F(Http2Test, IdleClientsHoldLittleMemory) {
