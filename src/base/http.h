@@ -92,8 +92,8 @@ class ReplySink {
   virtual bool keep(std::uint64_t /*ticket*/, const std::shared_ptr<void>& /*state*/) { return false; }
   // Costs a system call.
   virtual SocketCounters socket_counters() const { return {}; }
-  // Lets the connection send only this many more bytes, until the next call. No value lifts the limit.
-  virtual void limit_output(std::optional<std::size_t> /*bytes*/) {}
+  // Lets one reply send only this many more bytes, until the next call. No value lifts the limit.
+  virtual void limit_output(std::uint64_t /*ticket*/, std::optional<std::size_t> /*bytes*/) {}
   // Sends again what this machine's own queue had no room for. TCP tries only twice a second.
   virtual void retry_output() {}
 
@@ -111,7 +111,7 @@ class Responder {
   void send(Response response) const { sink_->reply(ticket_, std::move(response)); }
   bool client_gone() const { return !sink_->wants(ticket_); }
   bool keep(const std::shared_ptr<void>& state) const { return sink_->keep(ticket_, state); }
-  void limit_output(std::optional<std::size_t> bytes) const { sink_->limit_output(bytes); }
+  void limit_output(std::optional<std::size_t> bytes) const { sink_->limit_output(ticket_, bytes); }
   void retry_output() const { sink_->retry_output(); }
   SocketCounters socket_counters() const { return sink_->socket_counters(); }
   std::unique_ptr<ConnectionState>& connection_state() const { return sink_->state; }

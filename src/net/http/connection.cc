@@ -17,6 +17,7 @@ constexpr int kStrangersPart = 1000;
 // Closing over unread input sends a reset, which can destroy the last reply. So the client gets to close
 // first.
 constexpr Duration kLingerTime = 2s;
+constexpr Duration kLongestRoundTrip = 500ms;
 constexpr std::size_t kSmallReply = 1200;
 // Players come back every segment, so this spares them.
 constexpr Duration kCrowdedPatience = 4s;
@@ -88,9 +89,13 @@ http::SocketCounters Connection::socket_counters() const {
 
 void Connection::wind_down(Unanswered unanswered) {
   drop_unanswered_ = unanswered == Unanswered::kDrop;
+  owner_.schedule(*this);
+  if (!drop_unanswered_ && !close_announced_for_ && protocol_ && protocol_->announce_close()) {
+    close_announced_for_ = 0s;
+    return;
+  }
   if (handshaking() || (!advancing_ && current_phase() == Phase::kIdle)) input_ended_ = true;
   if (protocol_) protocol_->wind_down();
-  owner_.schedule(*this);
 }
 
 bool Connection::advance() {
@@ -291,7 +296,7 @@ void Connection::measure_pace(Duration elapsed) {
   kernel_memory_ = 0;
   const std::size_t replies = phase_ == Phase::kIdle ? 0 : footprint().replies;
   const bool is_suspect = replies > 0 || lagging_for_ > 0s || (waited_ >= kLagOfStall && !kernel_is_clear_);
-  if (!is_suspect || output_limit_) {
+  if (!is_suspect || output_limit_ || (protocol_ && protocol_->is_pacing())) {
     lagging_for_ = {};
     sent_since_ = 0;
     return;
@@ -310,6 +315,9 @@ void Connection::measure_pace(Duration elapsed) {
 
 bool Connection::age(Duration elapsed) {
   if (protocol_ && protocol_->take_progress()) restart_wait();
+  if (close_announced_for_ &&
+      std::exchange(*close_announced_for_, *close_announced_for_ + elapsed) >= kLongestRoundTrip)
+    wind_down(drop_unanswered_ ? Unanswered::kDrop : Unanswered::kFinish);
   spent_ -= std::min(spent_, elapsed / kStrangersPart);
   measure_pace(elapsed);
   const bool within_limit = waited_ < patience();

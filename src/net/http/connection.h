@@ -107,6 +107,7 @@ class Connection final : private Protocol::Carrier {
   std::int64_t sent_since_ = 0;    // Plus what was then undelivered.
   std::size_t kernel_memory_ = 0;  // Known only while it lags.
   std::optional<std::size_t> output_limit_;
+  std::optional<Duration> close_announced_for_;
   std::size_t last_undelivered_ = SIZE_MAX;
   Phase phase_ = Phase::kHead;
   bool awaits_proxy_header_;

@@ -18,8 +18,9 @@ namespace {
 constexpr std::size_t kFrameHeaderSize = 9;
 // With its header, a frame fills one TLS record.
 constexpr std::size_t kDataPerFrame = (16 << 10) - kFrameHeaderSize;
-// How far framing runs ahead of the socket, and so the most that a new reply waits behind.
-constexpr std::size_t kMostOutput = 1 << 20;
+// How far framing runs ahead of the socket, and so the most that a new reply waits behind. TLS seals
+// and sends no more than this at once.
+constexpr std::size_t kMostOutput = 128 << 10;
 constexpr std::int32_t kUploadWindow = 1 << 20;
 
 std::string_view text_of(const std::uint8_t* bytes, std::size_t size) {
@@ -40,10 +41,11 @@ class Http2 final : public Protocol {
       : Protocol(service, carrier), session_(std::in_place, service.http2_memory, callbacks(), this) {
     const auto session = session_->use();
     const ServerLimits& limits = service.options.limits;
-    const std::array<nghttp2_settings_entry, 3> settings{{
+    const std::array<nghttp2_settings_entry, 4> settings{{
         {NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, static_cast<std::uint32_t>(limits.streams)},
         {NGHTTP2_SETTINGS_MAX_HEADER_LIST_SIZE, static_cast<std::uint32_t>(limits.head_size)},
         {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kUploadWindow},
+        {NGHTTP2_SETTINGS_NO_RFC7540_PRIORITIES, 1},
     }};
     nghttp2_submit_settings(session.get(), NGHTTP2_FLAG_NONE, settings.data(), settings.size());
     nghttp2_session_set_local_window_size(session.get(), NGHTTP2_FLAG_NONE, 0, kUploadWindow);
@@ -70,7 +72,16 @@ class Http2 final : public Protocol {
     }
   }
 
+  // Requests that cross the notice are still served. The answer to the ping shows that no more can.
+  bool announce_close() override {
+    if (is_winding_down_) return false;
+    has_announced_close_ = true;
+    nghttp2_submit_shutdown_notice(session_->use().get());
+    return true;
+  }
+
   void wind_down() override {
+    if (std::exchange(is_winding_down_, true)) return;
     nghttp2_submit_goaway(session_->use().get(), NGHTTP2_FLAG_NONE,
                           nghttp2_session_get_last_proc_stream_id(session_->use().get()), NGHTTP2_NO_ERROR,
                           nullptr, 0);
@@ -88,7 +99,7 @@ class Http2 final : public Protocol {
   void reply(std::uint64_t ticket, http::Response response) override {
     if (!wants(ticket)) return;
     const auto id = static_cast<std::int32_t>(ticket);
-    answer(id, streams_.at(id), std::move(response));
+    answer(id, streams_.at(id), response);
   }
 
   bool wants(std::uint64_t ticket) const override {
@@ -100,6 +111,29 @@ class Http2 final : public Protocol {
     if (!wants(ticket)) return false;
     streams_.at(static_cast<std::int32_t>(ticket)).exchange.parked = state;
     return true;
+  }
+
+  // A limit counts the body alone. The head goes as soon as any of that may.
+  void limit_output(std::uint64_t ticket, std::optional<std::size_t> bytes) override {
+    const auto found = streams_.find(static_cast<std::int32_t>(ticket));
+    if (!attached() || found == streams_.end()) return;
+    auto& [id, stream] = *found;
+    stream.limit = bytes;
+    if (bytes == 0 || stream.phase != Phase::kSend) return;
+    if (const auto head = std::exchange(stream.held_head, std::nullopt)) submit(id, stream, *head);
+    nghttp2_session_resume_data(session_->use().get(), id);
+    wake();
+  }
+
+  bool is_pacing() const override {
+    return std::ranges::any_of(streams_, [](const auto& stream) { return stream.second.limit.has_value(); });
+  }
+
+  // Also counts what is free to go but is not framed yet.
+  http::SocketCounters socket_counters() const override {
+    http::SocketCounters counters = Protocol::socket_counters();
+    for (const auto& [id, stream] : streams_) counters.backlog += stream.limit ? 0 : stream.unsent.size();
+    return counters;
   }
 
   Footprint footprint() const override {
@@ -127,6 +161,8 @@ class Http2 final : public Protocol {
     std::string body;
     Exchange exchange;
     Bytes unsent;
+    std::optional<std::size_t> limit;
+    std::optional<http::Response> held_head;
   };
   using Headers = boost::container::small_vector<http::Header, 24>;
 
@@ -170,6 +206,8 @@ class Http2 final : public Protocol {
   }
 
   void on_frame(const nghttp2_frame_hd& frame) {
+    if (frame.type == NGHTTP2_PING && (frame.flags & NGHTTP2_FLAG_ACK) != 0 && has_announced_close_)
+      wind_down();
     if (frame.type != NGHTTP2_HEADERS && frame.type != NGHTTP2_DATA) return;
     const bool last = (frame.flags & NGHTTP2_FLAG_END_STREAM) != 0;
     if (Stream* stream = find(frame.stream_id, Phase::kHead)) on_head(frame.stream_id, *stream, !last);
@@ -192,7 +230,7 @@ class Http2 final : public Protocol {
       answer(id, stream, reply_to(Refusal::body_too_large(limits)));
     } else if (std::optional<http::Response> refusal = service().handler.screen(request)) {
       stream.exchange = begin_exchange(request);
-      answer(id, stream, std::move(*refusal));
+      answer(id, stream, *refusal);
     } else if (equal_ignoring_case(request.header("expect"), "100-continue")) {
       const nghttp2_nv status = field(":status", "100");
       nghttp2_submit_headers(session_->use().get(), NGHTTP2_FLAG_NONE, id, nullptr, &status, 1, nullptr);
@@ -222,7 +260,22 @@ class Http2 final : public Protocol {
     service().handler.handle(request, http::Responder(shared_from_this(), id));
   }
 
-  void answer(std::int32_t id, Stream& stream, http::Response response) {
+  void answer(std::int32_t id, Stream& stream, const http::Response& response) {
+    stream.phase = Phase::kSend;
+    std::string().swap(stream.head);
+    std::string().swap(stream.body);
+    http::Response logged = response;
+    stream.unsent = end_exchange(std::move(stream.exchange), logged);
+    if (stream.limit == 0) {
+      stream.held_head = response;
+    } else {
+      submit(id, stream, response);
+    }
+    // Other viewers may be using it.
+    if (asks_to_close(response) && !favoured && !is_from_proxy()) wind_down();
+  }
+
+  void submit(std::int32_t id, Stream& stream, const http::Response& response) {
     const fmt::format_int status(response.status);
     const fmt::format_int length(response.body.size());
     boost::container::small_vector<nghttp2_nv, 24> fields{field(":status", status.c_str()),
@@ -233,18 +286,23 @@ class Http2 final : public Protocol {
       const std::string_view name = take_until(value, ':');
       if (!equal_ignoring_case(name, "connection")) fields.push_back(field(name, trim(value)));
     }
-    stream.phase = Phase::kSend;
-    std::string().swap(stream.head);
-    std::string().swap(stream.body);
-    stream.unsent = end_exchange(std::move(stream.exchange), response);
     const nghttp2_data_provider provider{{.ptr = &stream}, measure_frame};
     nghttp2_submit_response(session_->use().get(), id, fields.data(), fields.size(),
                             stream.unsent.empty() ? nullptr : &provider);
-    if (asks_to_close(response)) wind_down();
   }
 
-  // After an early answer, asks the client to stop sending its body.
+  // Without a Priority header, replies take turns. RFC 9218's default would put a playlist behind a segment.
+  void on_request(std::int32_t id) {
+    streams_.try_emplace(id);
+    const nghttp2_extpri taking_turns{.urgency = NGHTTP2_EXTPRI_DEFAULT_URGENCY, .inc = 1};
+    nghttp2_session_change_extpri_stream_priority(session_->use().get(), id, &taking_turns, 0);
+  }
+
   void on_frame_sent(const nghttp2_frame_hd& frame) {
+    // A ping that was submitted with the notice would overtake it.
+    if (frame.type == NGHTTP2_GOAWAY && has_announced_close_ && !is_winding_down_)
+      nghttp2_submit_ping(session_->use().get(), NGHTTP2_FLAG_NONE, nullptr);
+    // After an early answer, asks the client to stop sending its body.
     const bool last = (frame.flags & NGHTTP2_FLAG_END_STREAM) != 0;
     if (last && frame.stream_id != 0 &&
         nghttp2_session_get_stream_remote_close(session_->use().get(), frame.stream_id) == 0) {
@@ -254,8 +312,11 @@ class Http2 final : public Protocol {
 
   static ssize_t measure_frame(nghttp2_session*, std::int32_t, std::uint8_t*, std::size_t allowed,
                                std::uint32_t* flags, nghttp2_data_source* source, void*) {
-    const std::size_t left = static_cast<Stream*>(source->ptr)->unsent.size();
-    const std::size_t size = std::min({left, allowed, kDataPerFrame});
+    Stream& stream = *static_cast<Stream*>(source->ptr);
+    if (stream.limit == 0) return NGHTTP2_ERR_DEFERRED;
+    const std::size_t left = stream.unsent.size();
+    const std::size_t size = std::min({left, allowed, kDataPerFrame, stream.limit.value_or(left)});
+    if (stream.limit) *stream.limit -= size;
     *flags |= NGHTTP2_DATA_FLAG_NO_COPY | (size == left ? NGHTTP2_DATA_FLAG_EOF : 0);
     return static_cast<ssize_t>(size);
   }
@@ -286,7 +347,7 @@ class Http2 final : public Protocol {
     nghttp2_session_callbacks_new(&made);
     nghttp2_session_callbacks_set_on_begin_headers_callback(made, [](Session, Frame frame, void* user) {
       self(user).decoded_ = 0;
-      if (frame->headers.cat == NGHTTP2_HCAT_REQUEST) self(user).streams_.try_emplace(frame->hd.stream_id);
+      if (frame->headers.cat == NGHTTP2_HCAT_REQUEST) self(user).on_request(frame->hd.stream_id);
       return 0;
     });
     nghttp2_session_callbacks_set_on_header_callback(
@@ -328,6 +389,8 @@ class Http2 final : public Protocol {
   std::size_t decoded_ = 0;                      // Of the head or trailers being read.
   bool used_ = false;
   bool failed_ = false;
+  bool has_announced_close_ = false;
+  bool is_winding_down_ = false;
 };
 
 }  // namespace

@@ -8,6 +8,7 @@ const nghttp2_option* options() {
     nghttp2_option* made = nullptr;
     nghttp2_option_new(&made);
     nghttp2_option_set_no_closed_streams(made, 1);
+    nghttp2_option_set_builtin_recv_extension_type(made, NGHTTP2_PRIORITY_UPDATE);
     // Remembering the headers that we sent would save a reply some 200 bytes, and cost a viewer kilobytes.
     nghttp2_option_set_max_deflate_dynamic_table_size(made, 0);
     return made;

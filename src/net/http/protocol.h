@@ -57,19 +57,24 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
   virtual void produce() {}
   // Finishes the requests in hand, and then reaches Phase::kClose.
   virtual void wind_down() = 0;
+  // Tells the client to stop asking, and winds down once that has reached it. False if it has no way to.
+  virtual bool announce_close() { return false; }
   // Apart from any output.
   virtual Phase phase() const = 0;
   // Whether the answer that is awaited is wanted even by a client that has stopped sending.
   virtual bool answer_outlasts_input() const { return false; }
   // Whether the handler has agreed to take a body from this client.
   virtual bool uploads() const { return false; }
+  // Whether it holds back a reply for limit_output() by itself.
+  virtual bool is_pacing() const { return false; }
   // Apart from output().
   virtual Footprint footprint() const = 0;
 
   http::SocketCounters socket_counters() const override {
     return attached() ? carrier_->socket_counters() : http::SocketCounters{.is_closed = true};
   }
-  void limit_output(std::optional<std::size_t> bytes) override {
+  // For a protocol that sends one reply at a time.
+  void limit_output(std::uint64_t /*ticket*/, std::optional<std::size_t> bytes) override {
     if (attached()) carrier_->limit_output(bytes);
   }
   void retry_output() override {
@@ -114,6 +119,8 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
 
   bool attached() const { return carrier_ != nullptr; }
   Service& service() const { return service_; }
+  bool is_from_proxy() const { return service_.options.trusted_proxies.contains(carrier_->peer()); }
+  void wake() { carrier_->wake(); }
   void note_progress() { progress_ = true; }
 
   // Also fills in who the client is.

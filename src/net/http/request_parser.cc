@@ -1,5 +1,7 @@
 #include "net/http/request_parser.h"
 
+#include <nghttp2/nghttp2.h>
+
 #include "base/text.h"
 #include "net/http/beast_guard.h"
 
@@ -52,8 +54,9 @@ void RequestParser::on_request_impl(beast_http::verb, Text method, Text target, 
   target_ = target;
   http10_ = version == 10;
   // The absolute form, which a server must accept although only proxies are sent it.
-  if (take_prefix(target_, "http://") || take_prefix(target_, "https://")) {
-    const std::size_t path = target_.find('/');
+  for (const std::string_view scheme : {"http://", "https://"}) {
+    if (!equal_ignoring_case(target_.substr(0, scheme.size()), scheme)) continue;
+    const std::size_t path = target_.find('/', scheme.size());
     target_ = path == std::string_view::npos ? "/" : target_.substr(path);
   }
   if (!target_.starts_with('/') && target_ != "*") refuse({400, "the target must begin with /"}, error);
@@ -79,6 +82,9 @@ void RequestParser::on_field_impl(beast_http::field field, Text name, Text value
 
   if (field == beast_http::field::host) {
     ++hosts_;
+    if (nghttp2_check_authority(reinterpret_cast<const std::uint8_t*>(value.data()), value.size()) == 0 ||
+        value.find('@') != Text::npos)
+      refuse({400, "the Host header must be a host, and perhaps a port"}, error);
   } else if (field == beast_http::field::expect) {
     expects_continue_ = !http10_ && equal_ignoring_case(value, "100-continue");
   } else if (field == beast_http::field::transfer_encoding && !equal_ignoring_case(value, "chunked")) {

@@ -50,6 +50,20 @@ TEST_F(ServerTest, HeadAndNotModifiedHaveNoBody) {
   EXPECT_EQ(client.reply().body.view(), "/next ");
 }
 
+TEST_F(ServerTest, TakesAnyValidHostAndASchemeInAnyCase) {
+  start();
+  const auto status_for = [&](std::string_view host) {
+    return RawClient(loop, server->port())
+        .ask(fmt::format("GET / HTTP/1.1\r\nHost: {}\r\n\r\n", host))
+        .status;
+  };
+  for (const char* host :
+       {"", "a", "edge_1.example:8080", "192.0.2.1:80", "192.0.2.1.example", "[2001:db8::1]:443", "a:"})
+    EXPECT_EQ(status_for(host), 200) << host;
+  for (const char* host : {"a b/c", "a/b", "user@a", "a\"b"}) EXPECT_EQ(status_for(host), 400) << host;
+  EXPECT_EQ(RawClient(loop, server->port()).ask(get("HTTP://a/one")).body.view(), "/one ");
+}
+
 TEST_F(ServerTest, ReadsTheSameRequestsWhereverTheyAreSplit) {
   start();
   const std::string text = get("http://a/one", "Echo: x\r\n") + "\r\n" +

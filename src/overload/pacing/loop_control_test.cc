@@ -15,7 +15,7 @@ class Pacing : public testing::Test {
     explicit Viewer(const Scheduler& clock) : clock(clock) {}
     void reply(std::uint64_t /*ticket*/, http::Response /*response*/) override {}
     bool wants(std::uint64_t /*ticket*/) const override { return true; }
-    void limit_output(std::optional<std::size_t> bytes) override {
+    void limit_output(std::uint64_t /*ticket*/, std::optional<std::size_t> bytes) override {
       const Instant now = clock.now();
       if (bytes != 0) longest_silence = std::max(longest_silence, now - heard_at);
       heard_at = now;

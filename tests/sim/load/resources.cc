@@ -99,7 +99,7 @@ void Socket::reply(std::uint64_t /*ticket*/, http::Response response) {
   write();
 }
 
-void Socket::limit_output(std::optional<std::size_t> bytes) {
+void Socket::limit_output(std::uint64_t /*ticket*/, std::optional<std::size_t> bytes) {
   output_limit_ = bytes;
   write();
 }

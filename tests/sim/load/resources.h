@@ -81,7 +81,7 @@ class Socket : public http::ReplySink, public std::enable_shared_from_this<Socke
   void reply(std::uint64_t ticket, http::Response response) override;
   bool wants(std::uint64_t /*ticket*/) const override { return !closed; }
   http::SocketCounters socket_counters() const override;
-  void limit_output(std::optional<std::size_t> bytes) override;
+  void limit_output(std::uint64_t ticket, std::optional<std::size_t> bytes) override;
 
   bool closed = false;
   Duration input_at{};
