@@ -1,9 +1,9 @@
 // Encodes plain structs in the Protocol Buffers wire format, for messages between nodes and stored records.
 //
-// A struct's fields are numbered from 1 in their order, so a field may be added at the end: readers skip
-// fields they do not know, and leave missing ones at their defaults. A variant is a message with one field,
-// numbered by the alternative, so alternatives may be added at the end too. Never reorder either. A
-// container, an optional or a pointer is a message that holds each element as field 1.
+// What is stored has explicit tags (base/tags.h). Any other struct's fields, and any other variant's
+// alternatives, are numbered from 1 in their order, which is enough between nodes of one version. Readers
+// skip fields that they do not know, and leave missing ones at their defaults. A variant is a message with
+// one field. A container, an optional or a pointer is a message that holds each element as field 1.
 #pragma once
 
 #include <algorithm>
@@ -11,6 +11,8 @@
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 #include <chrono>
+#include <limits>
+#include <numeric>
 #include <optional>
 #include <protozero/pbf_reader.hpp>
 #include <protozero/pbf_writer.hpp>
@@ -19,6 +21,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "base/tags.h"
 
 namespace tidewave::codec {
 namespace detail {
@@ -38,6 +41,94 @@ constexpr bool kIsByteArray<std::array<unsigned char, Size>> = true;
 template <class T>
 concept Container = requires(T value) {
   value.begin();
+};
+
+template <class T>
+constexpr bool kIsBytes = kIsByteArray<T> || std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>;
+
+template <class T>
+concept Tagged = requires {
+  T::tagged_fields();
+};
+
+template <class T>
+concept TaggedAlternative = requires {
+  T::kAlternativeTag;
+};
+
+template <class Value, std::size_t Size>
+constexpr bool are_distinct(std::array<Value, Size> values) {
+  std::sort(values.begin(), values.end());
+  return std::adjacent_find(values.begin(), values.end()) == values.end();
+}
+
+// Whether the encoding of a `T` depends on no order of declaration. check_fields() looks inside tagged
+// structs.
+template <class T>
+constexpr bool is_storable() {
+  if constexpr (kIs<T, std::variant>) {
+    return []<class... Each>(std::variant<Each...>*) {
+      return ((TaggedAlternative<Each> && is_storable<Each>()) && ...);
+    }(static_cast<T*>(nullptr));
+  } else if constexpr (kIs<T, std::shared_ptr>) {
+    return is_storable<std::remove_const_t<typename T::element_type>>();
+  } else if constexpr (kIs<T, std::pair>) {
+    return is_storable<std::remove_const_t<typename T::first_type>>() &&
+           is_storable<typename T::second_type>();
+  } else if constexpr (kIs<T, std::optional> || (Container<T> && !kIsBytes<T>)) {
+    return is_storable<typename T::value_type>();
+  } else {
+    return Tagged<T> || std::is_empty_v<T> || !std::is_class_v<T> || kIsBytes<T> ||
+           kIs<T, std::chrono::duration> || kIs<T, std::chrono::time_point>;
+  }
+}
+
+template <class T, class... Fields>
+constexpr void check_fields(const std::tuple<Fields...>& /*fields*/) {
+  constexpr auto kTags = std::apply(
+      [](auto... each) {
+        return std::array{Tag{0}, each.tag...};
+      },
+      T::tagged_fields());
+  constexpr auto kNames =
+      std::apply([](auto... each) { return std::array{each.name...}; }, T::tagged_fields());
+  static_assert(sizeof...(Fields) == boost::pfr::tuple_size_v<T> && are_distinct(kNames),
+                "TIDEWAVE_TAGS must name each field once");
+  static_assert(std::is_sorted(kTags.begin(), kTags.end()) && are_distinct(kTags),
+                "TIDEWAVE_TAGS must have rising tags above 0");
+  static_assert((is_storable<typename Fields::Type>() && ...),
+                "a tagged struct holds a struct or an alternative that has no tags");
+}
+
+// Calls `visit(tag, field)` in the order of the tags.
+template <class T, class Visit>
+void for_each_field(T& value, const Visit& visit) {
+  if constexpr (Tagged<T>) {
+    static constexpr auto kFields = T::tagged_fields();
+    check_fields<std::remove_const_t<T>>(kFields);
+    std::apply([&](const auto&... each) { (visit(each.tag, value.*each.member), ...); }, kFields);
+  } else {
+    boost::pfr::for_each_field(value,
+                               [&](auto& field, std::size_t at) { visit(static_cast<Tag>(at + 1), field); });
+  }
+}
+
+template <class Variant>
+struct Alternatives;
+
+template <class... Each>
+struct Alternatives<std::variant<Each...>> {
+  static constexpr std::array<Tag, sizeof...(Each)> kTags = [] {
+    if constexpr ((TaggedAlternative<Each> && ...)) {
+      return std::array<Tag, sizeof...(Each)>{Each::kAlternativeTag...};
+    } else {
+      std::array<Tag, sizeof...(Each)> tags{};
+      std::iota(tags.begin(), tags.end(), 1);
+      return tags;
+    }
+  }();
+  static_assert(are_distinct(kTags) && std::count(kTags.begin(), kTags.end(), 0) == 0,
+                "each alternative must have a kAlternativeTag of its own, above 0");
 };
 
 struct Malformed : protozero::exception {
@@ -89,7 +180,7 @@ void write_field(std::string& out, std::size_t tag, const T& value) {
     protozero::pbf_writer(out).add_sint64(tag, value);
   } else if constexpr (std::is_unsigned_v<T>) {
     protozero::pbf_writer(out).add_uint64(tag, value);
-  } else if constexpr (kIsByteArray<T> || std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>) {
+  } else if constexpr (kIsBytes<T>) {
     write_bytes(out, tag, {reinterpret_cast<const char*>(value.data()), value.size()});
   } else {
     write_bytes(out, tag, write_message(value));
@@ -100,7 +191,8 @@ template <class T>
 std::string write_message(const T& value) {
   std::string out;
   if constexpr (kIs<T, std::variant>) {
-    std::visit([&](const auto& held) { write_field(out, value.index() + 1, held); }, value);
+    std::visit([&](const auto& held) { write_field(out, Alternatives<T>::kTags[value.index()], held); },
+               value);
   } else if constexpr (kIs<T, std::optional> || kIs<T, std::shared_ptr>) {
     if (value) write_field(out, 1, *value);
   } else if constexpr (kIs<T, std::pair>) {
@@ -109,8 +201,7 @@ std::string write_message(const T& value) {
   } else if constexpr (Container<T>) {
     for (const auto& element : value) write_field(out, 1, element);
   } else {
-    boost::pfr::for_each_field(value,
-                               [&](const auto& field, std::size_t at) { write_field(out, at + 1, field); });
+    detail::for_each_field(value, [&](Tag tag, const auto& field) { write_field(out, tag, field); });
   }
   return out;
 }
@@ -172,11 +263,36 @@ void read_elements(protozero::pbf_reader in, T& value) {
 }
 
 template <class T>
+void read_fields(protozero::pbf_reader in, T& value) {
+  constexpr Tag kEnd = std::numeric_limits<Tag>::max();
+  Tag current = 0;
+  const auto advance = [&] {
+    const Tag last = std::exchange(current, in.next() ? in.tag() : kEnd);
+    require(current > last);
+  };
+  const auto skip_to = [&](Tag tag) {
+    for (; current < tag; advance())
+      in.wire_type() == Wire::length_delimited ? void(read_bytes(in)) : in.skip();
+  };
+  advance();
+  detail::for_each_field(value, [&](Tag tag, auto& field) {
+    if (current < tag) skip_to(tag);
+    if (current != tag) return;
+    read_field(in, field);
+    advance();
+  });
+  skip_to(kEnd);
+}
+
+template <class T>
 void read_message(protozero::pbf_reader in, T& value) {
   if constexpr (kIs<T, std::variant>) {
-    require(in.next() && in.tag() <= std::variant_size_v<T>);
+    require(in.next());
+    const auto& tags = Alternatives<T>::kTags;
+    const auto index = static_cast<std::size_t>(std::find(tags.begin(), tags.end(), in.tag()) - tags.begin());
+    require(index < tags.size());
     boost::mp11::mp_with_index<std::variant_size_v<T>>(
-        in.tag() - 1, [&](auto at) { read_field(in, value.template emplace<decltype(at)::value>()); });
+        index, [&](auto at) { read_field(in, value.template emplace<decltype(at)::value>()); });
   } else if constexpr (kIs<T, std::optional>) {
     value.reset();
     if (in.next(1)) value = read_new<typename T::value_type>(in);
@@ -189,16 +305,7 @@ void read_message(protozero::pbf_reader in, T& value) {
   } else if constexpr (Container<T>) {
     read_elements(in, value);
   } else {
-    bool more = in.next();
-    boost::pfr::for_each_field(value, [&](auto& field, std::size_t at) {
-      if (!more || in.tag() != at + 1) return;
-      read_field(in, field);
-      more = in.next();
-    });
-    for (; more; more = in.next()) {
-      require(in.tag() > boost::pfr::tuple_size_v<T>);
-      in.wire_type() == Wire::length_delimited ? void(read_bytes(in)) : in.skip();
-    }
+    read_fields(in, value);
   }
 }
 

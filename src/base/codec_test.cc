@@ -48,6 +48,54 @@ TEST(Codec, AddedFieldsAreReadByOldAndNewPrograms) {
   EXPECT_EQ(decode<Old>(encode(New{"a", 1}))->name, "a");
 }
 
+struct Start {
+  int at = 0;
+
+  TIDEWAVE_TAGS(Start, (1, at));
+  static constexpr Tag kAlternativeTag = 1;
+};
+struct Pause {
+  static constexpr Tag kAlternativeTag = 2;
+};
+struct Stop {
+  static constexpr Tag kAlternativeTag = 5;
+};
+struct Before {
+  std::string name;
+  std::string dropped;
+  std::variant<Start, Pause, Stop> what;
+
+  TIDEWAVE_TAGS(Before, (1, name), (2, dropped), (4, what));
+};
+struct After {
+  int added = 7;
+  std::variant<Stop, Start> what;
+  std::string renamed;
+
+  TIDEWAVE_TAGS(After, (1, renamed), (3, added), (4, what));
+};
+
+TEST(Codec, TagsAreWhatIsWritten) {
+  EXPECT_EQ(encode(After{1, Start{2}, "a"}),
+            "\x0a\x01"
+            "a"
+            "\x18\x02\x22\x04\x0a\x02\x08\x04");
+}
+
+TEST(Codec, TaggedFieldsAndAlternativesMayBeRemovedAndReordered) {
+  const After after = decode<After>(encode(Before{"a", "b", Start{3}})).value();
+  EXPECT_EQ(after.renamed, "a");
+  EXPECT_EQ(after.added, 7);
+  EXPECT_EQ(std::get<Start>(after.what).at, 3);
+  EXPECT_TRUE(std::holds_alternative<Stop>(decode<After>(encode(Before{.what = Stop{}}))->what));
+  EXPECT_FALSE(decode<After>(encode(Before{.what = Pause{}})));
+}
+
+TEST(Codec, RefusesFieldsOutOfOrder) {
+  EXPECT_FALSE(decode<Old>(encode(Old{"a"}) + encode(Old{"b"})));
+  EXPECT_FALSE(decode<After>(encode(After{}) + encode(Old{"b"})));
+}
+
 // The long field is of pages that are never touched.
 TEST(Codec, AFieldMayBeLongerThanFourGibibytes) {
   struct Pair {

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/tags.h"
 
 namespace tidewave {
 
@@ -25,6 +26,8 @@ struct Digest {
   std::uint64_t prefix() const;
 
   auto operator<=>(const Digest&) const = default;
+
+  TIDEWAVE_TAGS(Digest, (1, bytes));
 };
 
 // `content` followed by its SHA-256, and the way back, which gives nothing if the two do not match.

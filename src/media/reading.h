@@ -8,12 +8,20 @@
 #include <string_view>
 #include <vector>
 
+#include "base/tags.h"
 #include "media/stream.h"
 
 namespace tidewave::media {
 
 // kFmp4 has fragments, and perhaps a movie header too. kFmp4Init has only the header.
-enum class Container : std::uint8_t { kUnknown, kTs, kFmp4, kFmp4Init, kPackedAudio, kWebVtt };
+enum class Container : std::uint8_t {
+  kUnknown = 0,
+  kTs = 1,
+  kFmp4 = 2,
+  kFmp4Init = 3,
+  kPackedAudio = 4,
+  kWebVtt = 5
+};
 
 // A stream as a PMT or a movie header declares it.
 struct Track {
@@ -24,6 +32,8 @@ struct Track {
   std::uint32_t default_duration = 0;  // Of a sample, from `trex`.
 
   bool operator==(const Track&) const = default;
+
+  TIDEWAVE_TAGS(Track, (1, id), (2, stream), (3, timescale), (4, edit_offset), (5, default_duration));
 };
 
 // One track's samples in an upload, in that track's ticks.
@@ -35,6 +45,8 @@ struct Samples {
   std::uint32_t of_default_duration = 0;
 
   bool operator==(const Samples&) const = default;
+
+  TIDEWAVE_TAGS(Samples, (1, track), (2, start), (3, length), (4, count), (5, of_default_duration));
 };
 
 struct Reading {
@@ -49,6 +61,8 @@ struct Reading {
   std::vector<Samples> samples;
 
   bool operator==(const Reading&) const = default;
+
+  TIDEWAVE_TAGS(Reading, (1, container), (2, content), (3, signature), (4, tracks), (5, samples));
 };
 
 Reading read(std::string_view upload);
@@ -73,6 +87,8 @@ struct Description {
   Timing timing_near(Duration expected) const;
 
   bool operator==(const Description&) const = default;
+
+  TIDEWAVE_TAGS(Description, (1, container), (2, streams), (3, timing), (4, frames), (5, edit_offset));
 };
 
 // `init` is the reading of the segment's init segment, if it has one.

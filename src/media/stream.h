@@ -8,11 +8,12 @@
 #include <string>
 #include <string_view>
 
+#include "base/tags.h"
 #include "base/time.h"
 
 namespace tidewave::media {
 
-enum class Kind : std::uint8_t { kVideo, kAudio, kSubtitles };
+enum class Kind : std::uint8_t { kVideo = 0, kAudio = 1, kSubtitles = 2 };
 
 // One elementary stream. Zero or empty: it does not apply, or the headers do not tell.
 struct Stream {
@@ -28,6 +29,9 @@ struct Stream {
   std::string_view codec_family() const;
 
   bool operator==(const Stream&) const = default;
+
+  TIDEWAVE_TAGS(Stream, (1, kind), (2, codec), (3, width), (4, height), (5, sample_rate), (6, channels),
+                (7, language));
 };
 
 bool has_kind(std::span<const Stream> streams, Kind kind);
@@ -46,6 +50,8 @@ struct Timing {
   Duration duration() const;
 
   bool operator==(const Timing&) const = default;
+
+  TIDEWAVE_TAGS(Timing, (1, start), (2, length), (3, timescale));
 };
 
 // Ticks of one timescale as the nearest of another. It saturates far enough from overflow for sums to be

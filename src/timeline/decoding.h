@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/tags.h"
 #include "media/stream.h"
 #include "timeline/object.h"
 
@@ -18,6 +19,8 @@ struct Key {
   std::optional<Object> stored;  // The key itself, if the packager uploaded it.
 
   bool operator==(const Key&) const = default;
+
+  TIDEWAVE_TAGS(Key, (1, attributes), (2, stored));
 };
 
 // What a player needs beside a segment's bytes.
@@ -38,6 +41,8 @@ struct Decoding {
   }
 
   bool operator==(const Decoding&) const = default;
+
+  TIDEWAVE_TAGS(Decoding, (1, init), (2, init_keys), (3, keys), (4, streams));
 };
 
 }  // namespace tidewave::timeline

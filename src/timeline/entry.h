@@ -1,8 +1,7 @@
 // What the origins decide: the entries of the one timeline that all channels share.
 //
-// These structs are stored and sent as they are (base/codec.h), so fields and alternatives are only ever
-// added at the end. Text in them is public, and fit to stand in a playlist: ingest has removed hosts and
-// passwords.
+// These structs are stored and sent. Text in them is public, and fit to stand in a playlist: ingest has
+// removed hosts and passwords.
 #pragma once
 
 #include <cstdint>
@@ -14,6 +13,7 @@
 
 #include "base/digest.h"
 #include "base/fleet.h"
+#include "base/tags.h"
 #include "base/time.h"
 #include "media/stream.h"
 #include "timeline/decoding.h"
@@ -89,11 +89,17 @@ struct Policy {
   Duration effective_hold_back() const;
 
   bool operator==(const Policy&) const = default;
+
+  TIDEWAVE_TAGS(Policy, (1, delta), (2, target_duration), (3, live_window), (4, rewind_window),
+                (5, retention), (6, hold_back), (7, format), (8, awaits_release));
 };
 
 // Begins a new event, whose id is this entry's position. The channel's last event, if any, must have ended.
 struct OpenEvent {
   Policy policy;
+
+  TIDEWAVE_TAGS(OpenEvent, (1, policy));
+  static constexpr codec::Tag kAlternativeTag = 1;
 };
 
 // Adds the next track, which will list from `first` on. It must then keep up with the others, by stand-ins if
@@ -101,12 +107,18 @@ struct OpenEvent {
 struct AddTrack {
   TrackId track = 0;
   Number first = 0;
+
+  TIDEWAVE_TAGS(AddTrack, (1, track), (2, first));
+  static constexpr codec::Tag kAlternativeTag = 2;
 };
 
 // Sets or replaces what new sessions are offered. Until then the event admits nobody. Each track that it
 // names must list something.
 struct SetMaster {
   Master master;
+
+  TIDEWAVE_TAGS(SetMaster, (1, master));
+  static constexpr codec::Tag kAlternativeTag = 3;
 };
 
 // Where a slot stands among those of the other tracks. It counts from format 3.
@@ -125,6 +137,8 @@ struct Placement {
     return family == other.family && discontinuity_sequence == other.discontinuity_sequence && !doubted &&
            !other.doubted;
   }
+
+  TIDEWAVE_TAGS(Placement, (1, family), (2, discontinuity_sequence), (3, closing), (4, doubted));
 };
 
 // Publishes a track's next segment.
@@ -138,6 +152,10 @@ struct AddSegment {
   std::vector<Marker> markers;
   Placement placement;
   media::Timing timing;  // Unwrapped: it rises from one discontinuity to the next.
+
+  TIDEWAVE_TAGS(AddSegment, (1, track), (2, number), (3, object), (4, duration), (5, date), (6, decoding),
+                (7, markers), (8, placement), (9, timing));
+  static constexpr codec::Tag kAlternativeTag = 4;
 };
 
 // Fills a track's next number when its own bytes never came.
@@ -153,16 +171,26 @@ struct AddStandIn {
   std::vector<Marker> markers;
   Format format = Format::kTs;
   Placement placement;
+
+  TIDEWAVE_TAGS(AddStandIn, (1, track), (2, number), (3, source), (4, duration), (5, declared), (6, date),
+                (7, markers), (8, format), (9, placement));
+  static constexpr codec::Tag kAlternativeTag = 5;
 };
 
 // Puts a discontinuity before `number` in every track. No track may have reached that number.
 struct AddDiscontinuity {
   Number number = 0;
+
+  TIDEWAVE_TAGS(AddDiscontinuity, (1, number));
+  static constexpr codec::Tag kAlternativeTag = 6;
 };
 
 struct EndEvent {
   // By track, the date ranges that came after its last segment. They count from format 3.
   std::map<TrackId, std::vector<Marker>> date_ranges;
+
+  TIDEWAVE_TAGS(EndEvent, (1, date_ranges));
+  static constexpr codec::Tag kAlternativeTag = 7;
 };
 
 // Forgets an event's numbers below `first`. Made by due_expiry().
@@ -170,15 +198,23 @@ struct Trim {
   EventId event = 0;
   Number first = 0;
   std::vector<TrackId> tracks;  // Empty: all of them.
+
+  TIDEWAVE_TAGS(Trim, (1, event), (2, first), (3, tracks));
+  static constexpr codec::Tag kAlternativeTag = 8;
 };
 
 // Forgets an event. Made by due_expiry().
 struct ForgetEvent {
   EventId event = 0;
+
+  TIDEWAVE_TAGS(ForgetEvent, (1, event));
+  static constexpr codec::Tag kAlternativeTag = 9;
 };
 
 // Forgets all of a channel's events at once.
-struct TakeDown {};
+struct TakeDown {
+  static constexpr codec::Tag kAlternativeTag = 10;
+};
 
 // Limits a site's playing viewers to variants of at most `bandwidth` (or else the lowest), on every channel,
 // for the segments that are published from now on. One that falls also covers those that are not yet
@@ -187,12 +223,18 @@ struct SetCeiling {
   std::string site;
   std::uint64_t bandwidth = 0;  // In bit/s. Zero lifts it.
   bool by_operator = false;
+
+  TIDEWAVE_TAGS(SetCeiling, (1, site), (2, bandwidth), (3, by_operator));
+  static constexpr codec::Tag kAlternativeTag = 11;
 };
 
 // Lets playlists list the slots that entries up to `through` added, on every channel.
 struct Release {
   Position through = 0;
   std::map<std::string, Position, std::less<>> held;  // By site: a lower position for its playlists.
+
+  TIDEWAVE_TAGS(Release, (1, through), (2, held));
+  static constexpr codec::Tag kAlternativeTag = 12;
 };
 
 struct Change {
@@ -201,6 +243,8 @@ struct Change {
   std::variant<OpenEvent, AddTrack, SetMaster, AddSegment, AddStandIn, AddDiscontinuity, EndEvent, Trim,
                ForgetEvent, TakeDown, SetCeiling, Release>
       what;
+
+  TIDEWAVE_TAGS(Change, (1, channel), (2, what));
 };
 
 struct Entry {
@@ -210,6 +254,9 @@ struct Entry {
   WallTime wall_time{};         // The proposer's. For dashboards only.
   std::vector<Change> changes;  // May be empty.
   bool names_history = false;   // Its checksum gives State::history().
+
+  TIDEWAVE_TAGS(Entry, (1, position), (2, previous), (3, clock), (4, wall_time), (5, changes),
+                (6, names_history));
 };
 
 }  // namespace tidewave::timeline

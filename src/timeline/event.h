@@ -8,13 +8,14 @@
 #include <string_view>
 #include <vector>
 
+#include "base/tags.h"
 #include "timeline/entry.h"
 
 namespace tidewave::timeline {
 
 // What stands at one number of one track.
 struct Slot {
-  enum class Kind : std::uint8_t { kSegment, kStandIn, kGap };
+  enum class Kind : std::uint8_t { kSegment = 0, kStandIn = 1, kGap = 2 };
 
   Object object;          // Segments only.
   Position position = 0;  // Of the entry that added it.
@@ -43,12 +44,19 @@ struct Slot {
   Duration listed_duration() const { return duration + Duration(duration_rounding); }
   // What it takes up of a playlist's window. Never nothing, or segments of no length would pile up for ever.
   Duration span() const { return std::max<Duration>(duration, 10ms); }
+
+  TIDEWAVE_TAGS(Slot, (1, object), (2, position), (3, added), (4, duration), (5, date), (6, decoding),
+                (7, markers), (8, kind), (9, source), (10, date_rounding), (11, duration_rounding),
+                (12, declared), (13, placement), (14, breaks), (15, own_decoding), (16, is_sound),
+                (17, timing));
 };
 
 // A marker with an `until`, and the first number that carried it. One with no line only renews its `id`.
 struct DateRange {
   Number number = 0;
   Marker marker;
+
+  TIDEWAVE_TAGS(DateRange, (1, number), (2, marker));
 };
 using DateRanges = std::vector<DateRange>;
 
@@ -71,18 +79,25 @@ struct Track {
   }
   // It must have had a slot.
   const Slot& newest() const { return blocks.back()->back(); }
+
+  TIDEWAVE_TAGS(Track, (1, first), (2, next), (3, first_of_blocks), (4, blocks), (5, date_ranges),
+                (6, raised_from));
 };
 
 // From `from` until the next step, a site's playlist for track t lists the segments of sources[t].
 struct LoweringStep {
   std::uint64_t from = 0;              // The Position of t's own slot. Before format 3, its Number.
   std::map<TrackId, TrackId> sources;  // Only the tracks that are lowered.
+
+  TIDEWAVE_TAGS(LoweringStep, (1, from), (2, sources));
 };
 
 // What earlier masters said of a variant's numbers below `until`.
 struct EarlierVariant {
   Variant variant;
   Number until = 0;
+
+  TIDEWAVE_TAGS(EarlierVariant, (1, variant), (2, until));
 };
 
 struct Event {
@@ -110,6 +125,10 @@ struct Event {
   TrackId lowering_source(std::string_view site, TrackId track, Number number) const;
   // Whose segment the site's playlist for `track` lists at a listed number, before stand-ins are followed.
   TrackId lowered(std::string_view site, TrackId track, Number number) const;
+
+  TIDEWAVE_TAGS(Event, (1, id), (2, policy), (3, master), (4, tracks), (5, discontinuities),
+                (6, forgotten_discontinuities), (7, lowering), (8, date_ranges), (9, ended),
+                (10, last_published), (11, first_target_duration), (12, earlier_variants), (13, released));
 };
 
 struct Channel {
@@ -117,6 +136,8 @@ struct Channel {
 
   const Event& newest() const { return *events.back(); }
   const Event* event(EventId id) const;
+
+  TIDEWAVE_TAGS(Channel, (1, events));
 };
 
 }  // namespace tidewave::timeline

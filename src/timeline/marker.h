@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/tags.h"
 #include "base/time.h"
 
 namespace tidewave::timeline {
@@ -22,6 +23,8 @@ struct Marker {
   // Tells a date range that has been passed on from a new one, or from one with a new `until`.
   std::uint64_t checksum() const;
   bool operator==(const Marker&) const = default;
+
+  TIDEWAVE_TAGS(Marker, (1, line), (2, until), (3, id));
 };
 
 }  // namespace tidewave::timeline

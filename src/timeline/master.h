@@ -24,6 +24,8 @@ struct Variant {
   std::string ladder;
 
   bool operator==(const Variant&) const = default;
+
+  TIDEWAVE_TAGS(Variant, (1, track), (2, bandwidth), (3, attributes), (4, family), (5, ladder));
 };
 
 // An EXT-X-MEDIA line.
@@ -32,6 +34,8 @@ struct Alternative {
   std::string attributes;        // All but URI.
 
   bool operator==(const Alternative&) const = default;
+
+  TIDEWAVE_TAGS(Alternative, (1, track), (2, attributes));
 };
 
 struct Master {
@@ -44,6 +48,8 @@ struct Master {
   const Variant& within(const Variant& variant, std::uint64_t ceiling) const;
 
   bool operator==(const Master&) const = default;
+
+  TIDEWAVE_TAGS(Master, (1, lines), (2, alternatives), (3, variants));
 };
 
 }  // namespace tidewave::timeline

@@ -6,11 +6,22 @@
 #include <cstdint>
 
 #include "base/digest.h"
+#include "base/tags.h"
 
 namespace tidewave::timeline {
 
 // kInit is an init segment in fMP4; a TS or WebVTT track's init segment has its track's format.
-enum class Format : std::uint8_t { kTs, kMp4, kAac, kAc3, kEc3, kMp3, kVtt, kKey, kInit };
+enum class Format : std::uint8_t {
+  kTs = 0,
+  kMp4 = 1,
+  kAac = 2,
+  kAc3 = 3,
+  kEc3 = 4,
+  kMp3 = 5,
+  kVtt = 6,
+  kKey = 7,
+  kInit = 8
+};
 
 // Stored bytes: a segment, an init segment or a key.
 struct Object {
@@ -23,6 +34,8 @@ struct Object {
 
   // Where the bytes were first stored is no part of what they are.
   bool operator==(const Object& other) const { return digest == other.digest && format == other.format; }
+
+  TIDEWAVE_TAGS(Object, (1, digest), (2, size), (3, format), (4, holders), (5, signature));
 };
 
 }  // namespace tidewave::timeline

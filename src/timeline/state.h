@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/tags.h"
 #include "timeline/event.h"
 
 namespace tidewave::timeline {
@@ -22,6 +23,8 @@ struct Ceiling {
 
   std::uint64_t in_force() const;
   bool operator==(const Ceiling&) const = default;
+
+  TIDEWAVE_TAGS(Ceiling, (1, automatic), (2, by_operator));
 };
 
 class State {
@@ -36,6 +39,8 @@ class State {
     Channels channels;
     Ceilings ceilings;
     HistoryId history = 0;
+
+    TIDEWAVE_TAGS(Data, (1, position), (2, chain), (3, clock), (4, channels), (5, ceilings), (6, history));
   };
 
   State();

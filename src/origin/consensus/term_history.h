@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/tags.h"
 #include "origin/consensus/vote.h"
 
 namespace tidewave::origin {
@@ -18,6 +19,8 @@ struct TermHistory {
   struct Term {
     Position from = 0;
     Incarnation leader = 0;
+
+    TIDEWAVE_TAGS(Term, (1, from), (2, leader));
   };
   static constexpr std::size_t kMostTerms = 4096;
 
@@ -42,6 +45,8 @@ struct TermHistory {
     if (terms.size() == kMostTerms) terms.erase(terms.begin());
     terms.push_back({position, leader});
   }
+
+  TIDEWAVE_TAGS(TermHistory, (1, terms));
 };
 
 }  // namespace tidewave::origin

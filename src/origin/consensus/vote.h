@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "base/tags.h"
 #include "base/time.h"
 #include "timeline/entry.h"
 
@@ -28,6 +29,8 @@ struct Ballot {
   Incarnation owner = 0;
 
   auto operator<=>(const Ballot&) const = default;
+
+  TIDEWAVE_TAGS(Ballot, (1, round), (2, owner));
 };
 
 struct Vote {
@@ -36,6 +39,8 @@ struct Vote {
   Position accepted = 0;  // At most one past the origin's committed position.
 
   bool operator==(const Vote&) const = default;
+
+  TIDEWAVE_TAGS(Vote, (1, promised), (2, accepted_in), (3, accepted));
 };
 
 // For each origin, the most journal writes that it is known to have synced. An origin whose disk shows fewer
@@ -47,6 +52,8 @@ struct HardState {
   Vote vote;
   Bytes proposal;  // The accepted entry, until it is known to be committed.
   Generations generations{};
+
+  TIDEWAVE_TAGS(HardState, (1, vote), (2, proposal), (3, generations));
 };
 
 enum class Phase : std::uint8_t {

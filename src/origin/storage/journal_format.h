@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/tags.h"
 #include "origin/consensus/term_history.h"
 #include "origin/consensus/vote.h"
 
@@ -21,17 +22,23 @@ struct JournalHeader {
   std::uint32_t version = kStorageVersion;
   std::string cluster_id;
   std::string origin;
+
+  TIDEWAVE_TAGS(JournalHeader, (1, version), (2, cluster_id), (3, origin));
 };
 
 struct Checkpoint {
   Bytes snapshot;
   HardState hard_state;
   TermHistory term_history;  // Up to the snapshot.
+
+  TIDEWAVE_TAGS(Checkpoint, (1, snapshot), (2, hard_state), (3, term_history));
 };
 
 struct Update {
   std::vector<Bytes> committed;  // The entries learned since the last frame.
   HardState hard_state;
+
+  TIDEWAVE_TAGS(Update, (1, committed), (2, hard_state));
 };
 
 // What could be read. A torn last frame is an ordinary crash, and leaves the rest whole.
