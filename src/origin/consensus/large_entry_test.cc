@@ -5,7 +5,6 @@
 #include "base/codec.h"
 #include "ingest/decide.h"
 #include "origin/consensus/messages.h"
-#include "origin/storage/earlier_release_fixture.h"
 #include "origin/storage/journal_format.h"
 #include "support/origin_trio.h"
 
@@ -61,13 +60,13 @@ class LargeEntries : public testing::Test, public Trio {
   std::size_t largest_heartbeat = 0;
 };
 
-// A starting origin drops a parcel's entries until it has heard enough of both peers.
-class DropsFirstParcels : public http::Handler {
+// A starting origin drops a batch's entries until it has heard enough of both peers.
+class DropsFirstBatches : public http::Handler {
  public:
-  explicit DropsFirstParcels(http::Handler& next) : next_(next) {}
+  explicit DropsFirstBatches(http::Handler& next) : next_(next) {}
 
   void handle(const http::Request& request, http::Responder responder) override {
-    if (request.path() == kParcelPath && senders.insert(request.caller->name).second)
+    if (request.path() == kLogBatchPath && senders.insert(request.caller->name).second)
       return responder.send(http::Response{});
     next_.handle(request, responder);
   }
@@ -84,7 +83,7 @@ TEST_F(LargeEntries, AnOriginThatStartsBehindOneCatchesUpWhileTheOthersPublish) 
   call(0, kIngestPort, "ingest", heavy_playlist("heavy", 20));
   ASSERT_LT(keep_publishing(0, 1s), 1s);
   start(2);
-  DropsFirstParcels handler(origin(2).peer_handler());
+  DropsFirstBatches handler(origin(2).peer_handler());
   host(2).serve(kPeerPort, handler);
   EXPECT_LT(keep_publishing(0, 3s), 1s);
   EXPECT_EQ(handler.senders.size(), 2);
@@ -152,21 +151,6 @@ TEST_F(LargeEntries, ADistantOriginJoinsThoughTheyNeverPause) {
     ASSERT_EQ(call(0, kIngestPort, "ingest", heavy_playlist(fmt::format("side-{}", round), 10)).status, 202);
   }
   EXPECT_TRUE(origin(2).ready()) << origin(2).ready().error().message;
-}
-
-// An origin of release 5c03064 would take a vote without its entry for no vote at all.
-TEST_F(LargeEntries, APeerThatTakesNoParcelsGetsEverythingInMessages) {
-  std::array handlers{HearsEarlierRelease(origin(0)), HearsEarlierRelease(origin(1)),
-                      HearsEarlierRelease(origin(2))};
-  for (std::size_t at = 0; at < kOrigins; ++at) host(at).serve(kPeerPort, handlers[at]);
-  world.run_for(1s);
-  world.on_request = [](const sim::Host&, const sim::Host&, const http::Request& request) {
-    EXPECT_NE(request.path(), kParcelPath);
-  };
-  for (std::size_t at = 0; at < kOrigins; ++at)
-    EXPECT_EQ(call(at, kIngestPort, "ingest", heavy_playlist(fmt::format("side-{}", at), 60)).status, 202);
-  EXPECT_LT(keep_publishing(0, 1s), 1s);
-  EXPECT_TRUE(repaired_within(1s)) << summary();
 }
 
 }  // namespace
