@@ -22,6 +22,14 @@ target_link_libraries(test_support INTERFACE GTest::gmock GTest::gtest_main rapi
 add_library(ingest_rig STATIC tests/support/ingest_rig.cc)
 target_link_libraries(ingest_rig PUBLIC sim_world tidewave_ingest tidewave_manifest)
 
+# Random broadcasts, and their oracle. A restarted origin dates uploads with the origins' own clock.
+file(GLOB packager_sources CONFIGURE_DEPENDS tests/packager/*.cc)
+list(FILTER packager_sources EXCLUDE REGEX "/(main|.*_test)\\.cc$")
+add_library(packager STATIC ${packager_sources})
+target_link_libraries(packager PUBLIC ingest_rig tidewave_origin)
+add_executable(simulate_ingest tests/packager/main.cc)
+target_link_libraries(simulate_ingest PRIVATE packager)
+
 get_property(folders GLOBAL PROPERTY tidewave_folders)
 foreach(name IN LISTS folders)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*_test.cc tools/${name}/*_test.cc)

@@ -8,9 +8,9 @@
 
 namespace tidewave {
 
-// With PKCS7 padding. The IV is 16 times 0x76.
-inline std::string sealed(const std::string& plain, std::string_view key) {
-  const std::string iv(16, 'v');
+// With PKCS7 padding.
+inline std::string sealed(const std::string& plain, std::string_view key,
+                          std::string_view iv = "vvvvvvvvvvvvvvvv") {
   const auto data = [](std::string_view text) { return reinterpret_cast<const unsigned char*>(text.data()); };
   std::string whole(plain.size() / 16 * 16 + 16, '\0');
   auto* const out = reinterpret_cast<unsigned char*>(whole.data());

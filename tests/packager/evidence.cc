@@ -1,0 +1,96 @@
+#include "packager/evidence.h"
+
+namespace tidewave::packager {
+
+bool shows_another_run(const Listing& listing, const Run& run, std::uint64_t after, std::uint64_t before) {
+  return std::ranges::any_of(listing, [&](const Entry& entry) {
+    return entry.segment != nullptr && entry.segment->run != &run && after < entry.period &&
+           entry.period < before;
+  });
+}
+
+Evidence::Evidence(Trial& trial) {
+  const Broadcast& broadcast = trial.broadcast;
+  for (const Segment& segment : broadcast.segments) {
+    if (!segment.gap) by_bytes_[segment.file->bytes].push_back(&segment);
+  }
+  for (const Request& request : broadcast.requests) {
+    const Upload& upload = *request.upload;
+    for (const Segment* segment : upload.listed) first_playlists_.try_emplace(segment, &request);
+    if (upload.file == nullptr) continue;
+    came_.try_emplace(upload.file, request.came);
+    if (upload.body != upload.file->bytes) by_bytes_.try_emplace(upload.body, by_bytes_[upload.file->bytes]);
+  }
+  for (auto& [id, event] : trial.events) {
+    for (SeenTrack& track : event.tracks) {
+      identify(track.listing, trial.findings);
+      identify(track.lowered, trial.findings);
+      for (const Entry& entry : track.listing) {
+        if (entry.is_own) published_.try_emplace(entry.segment, entry.added);
+      }
+    }
+  }
+}
+
+// Several segments can have the same bytes. An entry is then the one that the next entry goes on from, or
+// else the last that had been listed by the packager.
+void Evidence::identify(Listing& listing, Findings& findings) const {
+  const Entry* next = nullptr;
+  for (auto entry = listing.rbegin(); entry != listing.rend(); ++entry) {
+    if (entry->bytes.empty()) continue;
+    const auto candidates = by_bytes_.find(entry->bytes);
+    if (candidates == by_bytes_.end()) {
+      findings.add(kWrong, "no-segment", entry->added, "{} is no segment", entry->uri);
+      continue;
+    }
+    const auto fit = [&](const Segment* segment) {
+      const Request* playlist = first_playlist(*segment);
+      const bool is_before = next == nullptr || segment->start < next->segment->start;
+      const bool leads_on =
+          next != nullptr && segment->run == next->segment->run && entry->period == next->period &&
+          std::chrono::abs(next->segment->start - segment->start - (next->at - entry->at)) < kFrames;
+      return std::tuple(leads_on, playlist != nullptr && playlist->came <= entry->added, is_before,
+                        segment->start);
+    };
+    entry->segment = std::ranges::max(candidates->second, {}, fit);
+    next = &*entry;
+  }
+}
+
+Duration Evidence::came(const File* file) const {
+  return file == nullptr ? 0s : came_.contains(file) ? came_.at(file) : kNever;
+}
+
+const Request* Evidence::first_playlist(const Segment& segment) const {
+  return first_playlists_.contains(&segment) ? first_playlists_.at(&segment) : nullptr;
+}
+
+Duration Evidence::came_whole(const Segment& segment) const {
+  const Request* playlist = first_playlist(segment);
+  return std::max({playlist == nullptr ? kNever : playlist->came, came(segment.file), came(segment.init),
+                   came(segment.key)});
+}
+
+Duration Evidence::published(const Segment& segment) const {
+  return published_.contains(&segment) ? published_.at(&segment) : kNever;
+}
+
+Duration Evidence::bytes_published(const Segment& segment) const {
+  Duration first = published(segment);
+  for (const Segment* same : by_bytes_.at(segment.file->bytes)) {
+    if (same->run != segment.run) first = std::min(first, published(*same));
+  }
+  return first;
+}
+
+Evidence::Tracks Evidence::tracks_of(const SeenEvent& event) {
+  Tracks tracks;
+  for (const SeenTrack& track : event.tracks) {
+    const auto own = std::ranges::find_if(
+        track.listing, [](const Entry& entry) { return entry.is_own && entry.segment != nullptr; });
+    if (own != track.listing.end()) tracks[own->segment->rendition] = &track;
+  }
+  return tracks;
+}
+
+}  // namespace tidewave::packager

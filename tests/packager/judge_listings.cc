@@ -1,0 +1,220 @@
+// Is each entry the right bytes, in the right place, and level with the other tracks?
+#include <set>
+
+#include "packager/oracle.h"
+
+namespace tidewave::packager {
+namespace {
+
+std::string_view bytes_of(const File* file) {
+  return file == nullptr ? "" : std::string_view(file->bytes);
+}
+
+const Entry* entry_at(const Listing& listing, timeline::Number number) {
+  const auto found = std::ranges::lower_bound(listing, number, {}, &Entry::number);
+  return found == listing.end() || found->number != number ? nullptr : &*found;
+}
+
+bool is_same_time(const Segment& one, const Segment& other) {
+  return one.run == other.run && one.start == other.start;
+}
+
+class ListingJudge {
+ public:
+  ListingJudge(const Trial& trial, const Evidence& evidence, Findings& findings)
+      : broadcast_(trial.broadcast), plan_(broadcast_.plan), evidence_(evidence), findings_(findings) {}
+
+  void judge(const SeenEvent& event) {
+    const Evidence::Tracks tracks = Evidence::tracks_of(event);
+    for (const auto& [name, track] : tracks) {
+      judge_entries(name, track->listing, false);
+      judge_entries(name, track->lowered, true);
+      judge_order(name, track->listing);
+      judge_lowering(*track);
+      if (tracks.contains("v0") && name != "v0") judge_alignment(track->listing, tracks.at("v0")->listing);
+      for (const auto& [other_name, other] : tracks) {
+        if (name[0] == 'v' && name < other_name) judge_variants(track->listing, other->listing, event);
+      }
+      judge_offer(event, name, *track);
+    }
+    judge_gaps(event);
+  }
+
+ private:
+  void add(Harm harm, std::string_view kind, const Entry& entry, const Entry* other = nullptr) {
+    const auto text = [](const Entry& each) {
+      return fmt::format("{} at number {}", each.segment == nullptr ? "a gap" : each.segment->label(),
+                         each.number);
+    };
+    findings_.add(harm, kind, std::max(entry.added, other == nullptr ? 0s : other->added), "{}{}",
+                  text(entry), other == nullptr ? "" : ", and " + text(*other));
+  }
+
+  void judge_entry(const std::string& name, const Entry& entry) {
+    const Segment& segment = *entry.segment;
+    if (segment.kind() != name[0] || (name[0] != 'v' && segment.rendition != name))
+      add(kWrong, "foreign", entry);
+    if (entry.init != bytes_of(segment.init)) add(kWrong, "init", entry);
+    if (entry.key != bytes_of(segment.key) ||
+        (!entry.key.empty() && entry.iv != fmt::format("0x{:032X}", segment.iv)))
+      add(kWrong, "key", entry);
+    if (std::chrono::abs(entry.length - segment.length()) > 3ms) add(kWrong, "length", entry);
+    if (segment.run->intrudes) add(kWrong, "intruder", entry);
+  }
+
+  void judge_step(const Entry& last, const Entry& entry) {
+    const Segment& before = *last.segment;
+    const Segment& segment = *entry.segment;
+    const bool goes_on = before.run == segment.run && before.piece == segment.piece;
+    if (entry.period == last.period) {
+      if (!goes_on) return add(kWrong, "no-discontinuity", entry, &last);
+      if (std::chrono::abs(entry.at - last.at - (segment.start - before.start)) > 2 * kFrames)
+        add(kWrong, "slip", entry, &last);
+      return;
+    }
+    // An operator may have put another run on air, and this one back, before this rendition's next segment.
+    const bool was_away = plan_.has(kSwitches) && entry.period > last.period + 1;
+    const bool is_one_copy = (before.original == nullptr) == (segment.original == nullptr);
+    if (goes_on && segment.start < before.end + kFrames && !was_away && is_one_copy)
+      add(kFlaw, "needless-discontinuity", entry, &last);
+    // A source that lags cannot be told from one that does not, so this goes by when it sent.
+    const Request* playlist = evidence_.first_playlist(segment);
+    if (before.run->source != segment.run->source && segment.kind() == 'v' && playlist != nullptr &&
+        playlist->sent < before.end - std::max<Duration>({2s, before.length(), segment.length()}))
+      add(kWrong, "stale-takeover", entry, &last);
+  }
+
+  void judge_entries(const std::string& name, const Listing& listing, bool is_lowered) {
+    const Entry* last = nullptr;
+    std::set<std::string> markers;
+    for (const Entry& entry : listing) {
+      if (&entry != listing.data() && entry_at(listing, entry.number - 1) == nullptr)
+        add(kWrong, "skipped", entry);
+      for (const std::string& marker : entry.markers) {
+        if (!markers.insert(marker).second && !marker.starts_with("#EXT-X-DATERANGE"))
+          add(kWrong, "cue-twice", entry);
+      }
+      if (entry.segment == nullptr) continue;
+      const Segment& segment = *entry.segment;
+      judge_entry(name, entry);
+      if (!is_lowered && !segment.cue.empty() && std::ranges::count(entry.markers, segment.cue) == 0)
+        add(kWrong, "no-cue", entry);
+      if (!is_lowered && !segment.range.empty() && !markers.contains(segment.range))
+        add(kWrong, "no-date-range", entry);
+      if (last != nullptr) judge_step(*last, entry);
+      last = &entry;
+    }
+  }
+
+  // Also from one event to the next.
+  void judge_order(const std::string& name, const Listing& listing) {
+    for (const Entry& entry : listing) {
+      if (entry.segment == nullptr) continue;
+      const Entry* last = std::exchange(last_of_[{name, entry.segment->run->source}], &entry);
+      if (last != nullptr && entry.segment->start + kFrames < last->segment->end)
+        add(kWrong, "order", entry, last);
+    }
+  }
+
+  void judge_lowering(const SeenTrack& track) {
+    for (const Entry& own : track.listing) {
+      if (own.segment == nullptr || own.is_held || track.lowered.empty() ||
+          own.number < track.lowered[0].number)
+        continue;
+      const Entry* other = entry_at(track.lowered, own.number);
+      if (other == nullptr || other->segment == nullptr || !is_same_time(*own.segment, *other->segment))
+        add(kWrong, "lowered-time", own, other);
+    }
+  }
+
+  // Against the first variant.
+  void judge_alignment(const Listing& listing, const Listing& video) {
+    std::optional<Duration> first_offset;
+    Duration longest{};
+    for (const Entry& entry : listing) {
+      if (entry.segment == nullptr) continue;
+      const Segment& segment = *entry.segment;
+      const Entry* beside = nullptr;
+      for (const Entry& other : video) {
+        if (other.segment == nullptr || other.segment->run != segment.run ||
+            std::min(other.segment->end, segment.end) - std::max(other.segment->start, segment.start) <
+                kFrames)
+          continue;
+        // A run that comes back on air may go on in a time that a longer segment covered before it left.
+        if (entry.period < other.period && shows_another_run(video, *segment.run, entry.period, other.period))
+          continue;
+        if (beside == nullptr || beside->period != entry.period) beside = &other;
+      }
+      if (beside == nullptr) continue;
+      if (beside->period != entry.period)
+        add(kWrong, fmt::format("period-{}", segment.kind()), entry, beside);
+      const Duration offset = (entry.at - segment.start) - (beside->at - beside->segment->start);
+      if (!first_offset) {
+        first_offset = offset;
+        for (const Run& run : broadcast_.runs)
+          longest =
+              std::max({longest, usual_length(plan_, run, 'v'), usual_length(plan_, run, segment.kind())});
+      }
+      if (segment.kind() != 's' && std::chrono::abs(offset - *first_offset) > longest * 3 / 2)
+        add(kWrong, fmt::format("drift-{}", segment.kind()), entry, beside);
+    }
+  }
+
+  // Players change variants by number, and only variants that are level can stand in or be lowered.
+  void judge_variants(const Listing& listing, const Listing& other, const SeenEvent& event) {
+    for (const Entry& entry : listing) {
+      const Entry* beside = entry_at(other, entry.number);
+      if (beside == nullptr) continue;
+      if (entry.segment != nullptr && beside->segment != nullptr &&
+          !is_same_time(*entry.segment, *beside->segment)) {
+        const bool is_level = entry.placement.is_level_with(beside->placement);
+        add(is_level ? kWrong : kFlaw, "misaligned", entry, beside);
+      }
+      if (entry.period != beside->period || entry.placement.family != beside->placement.family)
+        add(kFlaw, "out-of-step", entry, beside);
+    }
+    if (event.ended && listing.back().number != other.back().number)
+      add(kFlaw, "uneven-end", listing.back(), &other.back());
+  }
+
+  // A time that no track has is left out, behind a discontinuity, so that nobody waits through it.
+  void judge_gaps(const SeenEvent& event) {
+    if (plan_.has(kAudioCuts) || plan_.has(kSubtitles) || plan_.has(kGaps) || event.tracks.empty()) return;
+    for (const Entry& entry : event.tracks.front().listing) {
+      const auto has_gap = [&](const SeenTrack& track) {
+        const Entry* beside = entry_at(track.listing, entry.number);
+        return beside == nullptr || beside->bytes.empty();
+      };
+      if (std::ranges::all_of(event.tracks, has_gap)) add(kFlaw, "gap-in-all", entry);
+    }
+  }
+
+  // A track is offered if its run's master came with it, or it has played for long without one.
+  void judge_offer(const SeenEvent& event, const std::string& name, const SeenTrack& track) {
+    if (track.is_offered) return;
+    const Entry& last =
+        *std::find_if(track.listing.rbegin(), track.listing.rend(), std::mem_fn(&Entry::segment));
+    const auto is_its_master = [&](const Request& request) {
+      return request.upload->path == "master.m3u8" && request.upload->run == last.segment->run &&
+             request.came < last.added + 1s;
+    };
+    if (std::ranges::any_of(broadcast_.requests, is_its_master) ||
+        (broadcast_.renditions.size() == 1 && last.added > track.listing.front().added + 8s))
+      findings_.add(kFlaw, event.has_master ? "not-offered" : "no-master", last.added, "{}", name);
+  }
+
+  const Broadcast& broadcast_;
+  const Plan& plan_;
+  const Evidence& evidence_;
+  Findings& findings_;
+  std::map<std::pair<std::string, std::string>, const Entry*> last_of_;  // By rendition and source.
+};
+
+}  // namespace
+
+void judge_listings(const Trial& trial, const Evidence& evidence, Findings& findings) {
+  ListingJudge judge(trial, evidence, findings);
+  for (const auto& [id, event] : trial.events) judge.judge(event);
+}
+
+}  // namespace tidewave::packager

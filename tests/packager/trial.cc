@@ -1,0 +1,146 @@
+#include "packager/trial.h"
+
+#include "support/ingest_rig.h"
+
+namespace tidewave::packager {
+namespace {
+
+constexpr Duration kStart = 1min;  // Of the broadcast, in the rig's time.
+constexpr Duration kStoring = 3ms;
+constexpr Duration kRoundTrip = 40ms;
+constexpr Duration kLookEvery = 5s;
+
+// A connection as the origin's kernel reports it.
+struct Connection : http::ReplySink {
+  void reply(std::uint64_t ticket, http::Response response) override { on_reply(ticket, response); }
+  bool wants(std::uint64_t /*ticket*/) const override { return true; }
+  http::SocketCounters socket_counters() const override { return counters; }
+
+  http::SocketCounters counters;
+  std::function<void(std::uint64_t, const http::Response&)> on_reply;
+};
+
+}  // namespace
+
+class Trial::Player {
+ public:
+  explicit Player(Trial& trial) : trial_(trial), broadcast_(trial.broadcast), plan_(broadcast_.plan) {
+    rig_.publisher.decides_twice = plan_.seed % 4 == 0;
+    ingest::ChannelSettings& channel = rig_.settings.defaults;
+    channel.operator_ends = plan_.has(kOperatorEnds);
+    if (plan_.has(kExpiry)) {
+      channel.live_window = 12s;
+      channel.rewind_window = channel.retention = 20s;
+    }
+    if (plan_.has(kNoRetention)) std::tie(channel.retention, channel.rewind_window) = std::tuple(1s, 0s);
+    rig_.reconfigure();
+  }
+
+  void play() {
+    try {
+      for (const Order& order : broadcast_.orders)
+        rig_.world.schedule(kStart + order.at, [&] { give(order); });
+      for (const Request& request : broadcast_.requests) send(request);
+      wait_until(now() + 45s);
+      viewer_.finish();
+      rig_.publisher.reload();
+      if (rig_.has_event() && (!rig_.command({"take-down", {{"channel", rig_.channel}}}) || rig_.has_event()))
+        throw std::logic_error("the channel cannot be taken down");
+    } catch (const std::exception& error) {
+      trial_.findings.add(kWrong, "threw", now(), "{}", error.what());
+    }
+    trial_.failures = rig_.publisher.failures;
+    trial_.largest_record = rig_.publisher.largest_record;
+    trial_.events = std::move(viewer_.events);
+  }
+
+ private:
+  Duration now() const { return rig_.world.elapsed() - kStart; }
+
+  void wait_until(Duration time) {
+    for (; next_look_ < time; next_look_ += kLookEvery) {
+      watch_until(next_look_);
+      viewer_.look();
+    }
+    watch_until(time);
+  }
+
+  // Gaps come several at a time, so in a short window some would slide out between two of the usual looks.
+  void watch_until(Duration time) {
+    const auto watch = [&] {
+      if (plan_.has(kExpiry) && viewer_.has_new_gaps()) viewer_.look();
+      const auto deadline = rig_.publisher.ledger().next_deadline();
+      if (!deadline || *deadline > rig_.publisher.clock() + 20ms) {
+        busy_since_ = kNever;
+      } else if (now() > (busy_since_ = std::min(busy_since_, now())) + 10s) {
+        throw std::logic_error("the channel never settles");
+      }
+      return false;
+    };
+    if (time >= now()) rig_.world.run_until(watch, time - now());
+  }
+
+  void give(const Order& order) {
+    const Command command{order.name,
+                          {{"channel", rig_.channel},
+                           {"source", order.argument},
+                           {"site", std::string(kSite)},
+                           {"bandwidth", order.argument}}};
+    rig_.gateways[0]->command(command, [](const Result<std::string>&) {});
+  }
+
+  void send(const Request& request) {
+    for (; outage_ != broadcast_.outages.end() && outage_->to <= request.came; ++outage_) {
+      wait_until(std::max(outage_->from + 2 * kStoring, now() + kStoring));
+      if (now() < outage_->to) rig_.publisher.stand_still(outage_->to - now());
+      busy_since_ = kNever;
+    }
+    wait_until(request.came);
+    if (plan_.has(kReloads) && reloads_.percent(3)) rig_.publisher.reload();
+    auto& connection = connections_[request.connection];
+    if (!connection) connection = std::make_shared<Connection>();
+    connection->counters = {.input_age = now() - request.done,
+                            .output_age = now() - request.opened,
+                            .peer_closed = !request.is_connected && !request.closes_soon,
+                            .round_trip = plan_.network.closes_late ? kRoundTrip : 0s};
+    if (request.closes_soon)
+      rig_.world.schedule(kRoundTrip, [connection] { connection->counters.peer_closed = true; });
+    connection->on_reply = [this](std::uint64_t ticket, const http::Response& response) {
+      trial_.replies[ticket] = {response.status, std::string(response.body.view()), now()};
+    };
+    const std::string target =
+        fmt::format("/ingest/{}{}/{}", rig_.channel, request.label, request.upload->path);
+    const http::Request put{http::Method::kPut,
+                            target,
+                            headers_,
+                            Bytes(request.upload->body),
+                            nullptr,
+                            IpAddress::from_bytes(request.address),
+                            false,
+                            plan_.network.proxy == Network::Proxy::kDeclared};
+    rig_.gateways.at(request.origin)
+        ->handle(put, {connection, static_cast<std::uint64_t>(&request - broadcast_.requests.data())});
+  }
+
+  Trial& trial_;
+  const Broadcast& broadcast_;
+  const Plan& plan_;
+  ingest::Rig rig_;
+  Viewer viewer_{rig_, kStart, trial_.findings};
+  const std::string bearer_ = fmt::format("Bearer {}", ingest::Rig::kToken);
+  const std::vector<http::Header> headers_{{"Authorization", bearer_}, {"Host", "origin.test:8000"}};
+  std::map<int, std::shared_ptr<Connection>> connections_;
+  std::vector<Interval>::const_iterator outage_ = broadcast_.outages.begin();
+  Dice reloads_ = plan_.dice("reloads");
+  Duration next_look_ = 3s;
+  Duration busy_since_ = kNever;  // Since then, the next decision has always been due at once.
+};
+
+Trial::Trial(const Broadcast& broadcast)
+    : broadcast(broadcast), replies(broadcast.requests.size()), player_(std::make_unique<Player>(*this)) {
+  player_->play();
+}
+
+Trial::~Trial() = default;
+
+}  // namespace tidewave::packager

@@ -1,0 +1,35 @@
+// Plays a broadcast to three gateways, and records the replies and what viewers are given.
+#pragma once
+
+#include <memory>
+
+#include "packager/viewer.h"
+
+namespace tidewave::packager {
+
+struct Reply {
+  int status = 0;
+  std::string text;
+  Duration at{};
+};
+
+class Trial {
+ public:
+  // `findings` gets what needs no knowledge of the broadcast: a decision that never ends, an entry
+  // that changes, and a channel that cannot be taken down.
+  explicit Trial(const Broadcast& broadcast);
+  ~Trial();
+
+  const Broadcast& broadcast;
+  Findings findings;
+  std::vector<Reply> replies;  // One for each request.
+  SeenEvents events;
+  std::vector<std::string> failures;  // Of decisions.
+  std::size_t largest_record = 0;
+
+ private:
+  class Player;
+  std::unique_ptr<Player> player_;  // Has the bytes that entries point at.
+};
+
+}  // namespace tidewave::packager
