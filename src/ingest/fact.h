@@ -12,6 +12,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/tags.h"
 #include "media/reading.h"
 #include "timeline/entry.h"
 
@@ -37,6 +38,8 @@ struct Stamp {
   // False for a fact that comes again, or comes after a later one.
   bool follows(const Stamp& last) const { return boot != last.boot || serial > last.serial; }
   bool operator==(const Stamp&) const = default;
+
+  TIDEWAVE_TAGS(Stamp, (1, origin), (2, boot), (3, serial));
 };
 
 // When a request was made. A request that was held up keeps the times of its sending.
@@ -47,6 +50,8 @@ struct Times {
   UploadTime done{};    // Its last byte came.
 
   bool operator==(const Times&) const = default;
+
+  TIDEWAVE_TAGS(Times, (1, opened), (2, sent), (3, latest), (4, done));
 };
 
 // The part of an ingest URL after the '@'.
@@ -55,6 +60,8 @@ struct Label {
   std::optional<std::uint64_t> start;  // None: runs are derived.
 
   bool operator==(const Label&) const = default;
+
+  TIDEWAVE_TAGS(Label, (1, source), (2, start));
 };
 
 struct Sender {
@@ -79,6 +86,8 @@ struct ListedKey {
   std::string path;        // Empty: a key server has it.
 
   bool operator==(const ListedKey&) const = default;
+
+  TIDEWAVE_TAGS(ListedKey, (1, attributes), (2, path));
 };
 
 // Checksums of where a URL on another host leads. Zero for any other URI.
@@ -87,6 +96,8 @@ struct Site {
   std::uint32_t folder = 0;
 
   auto operator<=>(const Site&) const = default;
+
+  TIDEWAVE_TAGS(Site, (1, host), (2, folder));
 };
 
 struct ListedSegment {
@@ -110,6 +121,10 @@ struct ListedSegment {
   std::string init_url_path;
 
   bool operator==(const ListedSegment&) const = default;
+
+  TIDEWAVE_TAGS(ListedSegment, (1, path), (2, format), (3, duration), (4, date), (5, discontinuity),
+                (6, init_path), (7, init_keys), (8, keys), (9, markers), (10, gap), (11, unreadable),
+                (12, piece), (13, site), (14, url_path), (15, init_url_path));
 };
 
 // A media playlist, or its newer part. Empty only if it has ended.
@@ -142,6 +157,9 @@ struct ListedRendition {
   std::string url_path;         // The decoded path of its URL, if that is on another host.
 
   bool operator==(const ListedRendition&) const = default;
+
+  TIDEWAVE_TAGS(ListedRendition, (1, path), (2, attributes), (3, bandwidth), (4, family), (5, group),
+                (6, ladder), (7, url_path));
 };
 
 // A master playlist.
@@ -152,6 +170,8 @@ struct MasterPlaylist {
   bool grows = false;  // Its packager names a stream only once that has a segment.
 
   bool operator==(const MasterPlaylist&) const = default;
+
+  TIDEWAVE_TAGS(MasterPlaylist, (1, lines), (2, alternatives), (3, variants), (4, grows));
 };
 
 enum class Order : std::uint8_t {

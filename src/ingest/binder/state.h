@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "base/tags.h"
 #include "ingest/fact.h"
 #include "ingest/walker/state.h"
 
@@ -22,6 +23,8 @@ struct Route {
   std::uint32_t address = 0;  // As in Sender.
 
   bool operator==(const Route&) const = default;
+
+  TIDEWAVE_TAGS(Route, (1, origin), (2, address));
 };
 
 // One upload of a segment, an init segment or a key.
@@ -44,6 +47,9 @@ struct File {
     return checksum() == other.checksum() || object.digest == other.object.digest;
   }
   bool operator==(const File&) const = default;
+
+  TIDEWAVE_TAGS(File, (1, object), (2, reading), (3, sample), (4, route), (5, times), (6, stamp), (7, came),
+                (8, run), (9, kept_until), (10, released));
 };
 
 // A place at which a run has listed a name.
@@ -59,6 +65,9 @@ struct Use {
   Site site;                     // As in ListedSegment.
 
   bool operator==(const Use&) const = default;
+
+  TIDEWAVE_TAGS(Use, (1, run), (2, track), (3, sequence), (4, checksum), (5, bound), (6, date), (7, origin),
+                (8, site));
 };
 
 // One of the packager's file names, under one label.
@@ -74,6 +83,9 @@ struct NameNote {
 
   const Use* use_at(RunId run, std::uint32_t track, Sequence sequence) const;
   bool operator==(const NameNote&) const = default;
+
+  TIDEWAVE_TAGS(NameNote, (1, files), (2, uses), (3, due), (4, idle_since), (5, shared), (6, reusable),
+                (7, at_break), (8, is_between_breaks));
 };
 
 // A listed segment that the walker has not been given.
@@ -87,6 +99,8 @@ struct Entry {
   bool is_replay = false;   // Of an ad, a slate or empty subtitles, so an old upload may serve.
 
   bool operator==(const Entry&) const = default;
+
+  TIDEWAVE_TAGS(Entry, (1, segment), (2, route), (3, times), (4, listed), (5, was_newest), (6, is_replay));
 };
 
 // The last playlist of a feed that one origin has received.
@@ -95,6 +109,8 @@ struct Progress {
   UploadTime sent = kLongAgo;
 
   bool operator==(const Progress&) const = default;
+
+  TIDEWAVE_TAGS(Progress, (1, next), (2, sent));
 };
 
 struct Feed {
@@ -121,15 +137,20 @@ struct Feed {
   std::set<std::string> shared;        // The shared files in force.
 
   bool operator==(const Feed&) const = default;
+
+  TIDEWAVE_TAGS(Feed, (1, waiting), (2, first), (3, floor), (4, unbroken_from), (5, next), (6, tag),
+                (7, origins), (8, rival_routes), (9, made), (10, window), (11, usual), (12, listed),
+                (13, newest_path), (14, end_date), (15, is_replaying), (16, ended), (17, first_upload),
+                (18, shared));
 };
 
 struct Run {
   // A sender has one run at a time. Another one is first a claim to replace it.
   enum class Status : std::uint8_t {
-    kUnproved,  // All that it has sent may be a retry.
-    kRestart,   // It is admitted, from its first segment, once the run before it is overdue.
-    kRival,     // It is alive beside that run, and is refused unless it outlives it.
-    kAdmitted,  // The walker has it.
+    kUnproved = 0,  // All that it has sent may be a retry.
+    kRestart = 1,   // It is admitted, from its first segment, once the run before it is overdue.
+    kRival = 2,     // It is alive beside that run, and is refused unless it outlives it.
+    kAdmitted = 3,  // The walker has it.
   };
 
   RunId id = 0;
@@ -166,6 +187,12 @@ struct Run {
   bool is_numbered() const { return label.start && previous == 0; }
   bool comes_from(Route route) const { return !label.source.empty() || addresses.contains(route.address); }
   bool operator==(const Run&) const = default;
+
+  TIDEWAVE_TAGS(Run, (1, id), (2, label), (3, source), (4, addresses), (5, status), (6, previous), (7, after),
+                (8, began), (9, born), (10, first_listed), (11, made), (12, replaced), (13, fed),
+                (14, target), (15, differs), (16, is_young), (17, is_start), (18, is_stray),
+                (19, reuses_names), (20, via_proxy), (21, has_segments), (22, has_replayed), (23, rules),
+                (24, master));
 };
 
 // What has come under one label.
@@ -178,6 +205,9 @@ struct LabelNote {
   std::string unclaimed_path;  // The first of them.
 
   bool operator==(const LabelNote&) const = default;
+
+  TIDEWAVE_TAGS(LabelNote, (1, master_sent), (2, active), (3, unclaimed), (4, unclaimed_since),
+                (5, unclaimed_path));
 };
 
 }  // namespace tidewave::ingest

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/tags.h"
 #include "ingest/fact.h"
 
 namespace tidewave::ingest::walker {
@@ -19,6 +20,8 @@ struct RunStart {
   bool predates_end = false;  // It was already running when an operator last ended an event.
 
   bool operator==(const RunStart&) const = default;
+
+  TIDEWAVE_TAGS(RunStart, (1, id), (2, label), (3, source), (4, continues), (5, predates_end));
 };
 
 // What a playlist says of one segment.
@@ -32,6 +35,9 @@ struct Entry {
   std::uint64_t discontinuity_sequence = 0;  // Some packagers count only within each playlist.
 
   bool operator==(const Entry&) const = default;
+
+  TIDEWAVE_TAGS(Entry, (1, duration), (2, date), (3, markers), (4, format), (5, discontinuity), (6, gap),
+                (7, discontinuity_sequence));
 };
 
 // The channel's settings, as they came with a playlist.
@@ -42,6 +48,8 @@ struct Rules {
   std::vector<std::string> sources;
 
   bool operator==(const Rules&) const = default;
+
+  TIDEWAVE_TAGS(Rules, (1, policy), (2, locked_encoders), (3, sources));
 };
 
 // A media playlist, less its file names.
@@ -62,6 +70,8 @@ struct Segment {
   timeline::Decoding decoding;  // With its streams, if it could be read.
   media::Timing timing;         // As read, so it may have wrapped.
   bool unreadable = false;      // As in ListedSegment.
+
+  TIDEWAVE_TAGS(Segment, (1, object), (2, decoding), (3, timing), (4, unreadable));
 };
 
 // What became of an entry.

@@ -9,6 +9,7 @@
 #include <memory>
 #include <set>
 
+#include "base/tags.h"
 #include "ingest/walker/input.h"
 
 namespace tidewave::ingest::walker {
@@ -30,6 +31,8 @@ struct Mark {
   Duration middle() const { return start + duration / 2; }
   Duration end() const { return start + duration; }
   bool operator==(const Mark&) const = default;
+
+  TIDEWAVE_TAGS(Mark, (1, sequence), (2, start), (3, duration), (4, timestamp), (5, date), (6, made));
 };
 
 // An entry that is neither listed nor passed.
@@ -44,6 +47,8 @@ struct Pending {
   bool is_whole() const { return segment || entry.gap; }
   bool is_ready() const { return start && is_whole(); }
   bool operator==(const Pending&) const = default;
+
+  TIDEWAVE_TAGS(Pending, (1, entry), (2, segment), (3, start), (4, made), (5, since), (6, last));
 };
 
 struct Feed {
@@ -65,6 +70,10 @@ struct Feed {
   std::set<std::uint64_t> date_ranges;    // Checksums of those that it has taken.
 
   bool operator==(const Feed&) const = default;
+
+  TIDEWAVE_TAGS(Feed, (1, pending), (2, done), (3, is_done_placed), (4, fates), (5, fed), (6, supplied),
+                (7, usual), (8, target), (9, promised), (10, ended), (11, kind), (12, doubted),
+                (13, owes_discontinuity), (14, carried), (15, date_ranges));
 };
 
 struct Run {
@@ -84,6 +93,9 @@ struct Run {
   Duration was_overdue{};      // and were overdue by so much until then.
 
   bool operator==(const Run&) const = default;
+
+  TIDEWAVE_TAGS(Run, (1, start), (2, rules), (3, heard), (4, first), (5, turn), (6, bar), (7, steady_since),
+                (8, was_overdue));
 };
 
 struct Period {
@@ -103,6 +115,9 @@ struct Period {
   std::uint64_t packagers_sequence = 0;  // Entry::discontinuity_sequence of the tag that began it.
 
   bool operator==(const Period&) const = default;
+
+  TIDEWAVE_TAGS(Period, (1, id), (2, run), (3, cause), (4, start), (5, end), (6, opened),
+                (7, packagers_sequence));
 };
 
 // One of the live event's tracks.
@@ -111,6 +126,8 @@ struct Track {
   Duration shortfall{};  // How much less it has listed than the periods before its own have lasted.
 
   bool operator==(const Track&) const = default;
+
+  TIDEWAVE_TAGS(Track, (1, id), (2, shortfall));
 };
 
 // The newest master under one label.
@@ -123,6 +140,8 @@ struct Master {
   bool is_vouched = false;  // It came the way that the run's playlists do.
 
   bool operator==(const Master&) const = default;
+
+  TIDEWAVE_TAGS(Master, (1, label), (2, playlist), (3, next), (4, came), (5, resized), (6, is_vouched));
 };
 
 // What is on air. It changes only with a period, a track or an order.
@@ -139,6 +158,9 @@ struct Program {
   std::uint32_t last_family = 0;
 
   bool operator==(const Program&) const = default;
+
+  TIDEWAVE_TAGS(Program, (1, periods), (2, tracks), (3, air), (4, air_source), (5, wanted), (6, opened),
+                (7, resumed), (8, offered), (9, master_stale), (10, last_family));
 };
 
 using Feeds = std::map<std::string, Feed, std::less<>>;
