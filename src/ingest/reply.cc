@@ -258,20 +258,22 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
                     newest),
         1, "stop one of the two, or give each a source name of its own, as in CHANNEL@backup");
   }
+  bool may_be_new = false;
   if (run != nullptr && run->status == Run::Status::kUnproved) {
     const Use* use =
         channel.name(run->label, newest).use_at(run->id, short_checksum(whole.path), whole.next() - 1);
     if (run->differs) return {Kind::kAwaitingBytes, fmt::format("waiting for {}", newest)};
     // A retry sends the same as a new process whose segment is yet to come.
-    if (use == nullptr || use->checksum == 0)
-      return waited < kDoubt ? Verdict{Kind::kUndecided} : unproved(newest);
+    may_be_new = use == nullptr || use->checksum == 0;
     run = nullptr;
   }
   if (run == nullptr)
     run = binder::current_of(binder::runs_of(channel, fact.sender.label, {.address = fact.sender.address}));
   const Feed* feed = run == nullptr ? nullptr : channel.feed(run->id, whole.path);
   if (feed == nullptr) return {Kind::kAwaitingBytes, "nothing shows yet which run this playlist belongs to"};
-  return Reading(channel, fact, whole, *run, *feed, placed.clock, placed.clock + waited).read();
+  Verdict verdict = Reading(channel, fact, whole, *run, *feed, placed.clock, placed.clock + waited).read();
+  if (verdict.kind != Kind::kDone || !may_be_new) return verdict;
+  return waited < kDoubt ? Verdict{Kind::kUndecided} : unproved(newest);
 }
 
 }  // namespace tidewave::ingest

@@ -141,7 +141,7 @@ struct Placement {
            !other.doubted;
   }
 
-  TIDEWAVE_TAGS(Placement, (1, family), (2, discontinuity_sequence), (3, closing), (4, doubted));
+  TIDEWAVE_TAGS(Placement, (1, family), (2, discontinuity_sequence), (3, closing), (4, doubted), (5, start));
 };
 
 // Publishes a track's next segment.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ingest/binder/dates.h"
 #include "ingest/binder/entries.h"
 #include "ingest/binder/runs.h"
 #include "ingest/limits.h"
@@ -27,6 +28,7 @@ struct Match {
 // place, and runs that are both alive take turns.
 bool is_better(const Match& later, const Match& earlier) {
   if (later.run->is_admitted()) return earlier.fit.is_young || later.fit.drift < earlier.fit.drift;
+  if (later.run->status == Status::kUnproved && !later.run->differs) return false;
   if (earlier.fit.kind == Fit::Kind::kCopy &&
       !(earlier.fit.is_young && later.run->status == Status::kRestart))
     return false;
@@ -34,7 +36,7 @@ bool is_better(const Match& later, const Match& earlier) {
   if (later.fit.is_usual_origin != earlier.fit.is_usual_origin && later.fit.kind != Fit::Kind::kJoins &&
       !earlier.fit.is_young)
     return later.fit.is_usual_origin;
-  if (later.run->status == Status::kUnproved) return later.run->differs && !later.run->is_stray;
+  if (later.run->status == Status::kUnproved) return !later.run->is_stray;
   return later.run->status == Status::kRestart || later.fit.drift + kDoubt / 2 < earlier.fit.drift;
 }
 
@@ -144,6 +146,17 @@ void make_room(const ChannelDraft& channel, NameNote& name) {
   files.erase(std::ranges::min_element(files, {}, worth));
 }
 
+bool is_copy(const NameNote& name, const File& file) {
+  std::array<int, kOrigins> counts{};
+  bool is_recent = false;
+  for (const File& other : name.files) {
+    if (!other.is_like(file)) continue;
+    ++counts.at(other.route.origin);
+    is_recent |= other.route.origin != file.route.origin && file.times.sent < other.times.sent + kMostLag;
+  }
+  return is_recent && counts.at(file.route.origin) < std::ranges::max(counts);
+}
+
 // False if it is there already.
 bool add_file(ChannelDraft& channel, const Label& label, std::string_view path, File file) {
   const std::vector<File>& files = channel.name(label, path).files;
@@ -157,6 +170,7 @@ bool add_file(ChannelDraft& channel, const Label& label, std::string_view path, 
   }
   NameNote& name = channel.edit_name(name_key(label, path));
   make_room(channel, name);
+  file.is_copy = is_copy(name, file);
   name.files.push_back(std::move(file));
   return true;
 }
@@ -228,6 +242,9 @@ Verdict take_playlist(ChannelDraft& channel, const Arrival& arrival, const Media
                                           "left its live event: `tidewave end` frees those",
                                           timeline::kMaxTracks)};
   }
+  if (!compare_clocks(channel, run, arrival, playlist) &&
+      channel.upload_time() < arrival.times.done + kPatience)
+    return {Kind::kUndecided, "this copy's dates cannot yet be compared with the others'"};
   if (enter(channel, run, arrival, playlist)) refute_claims(channel, run, playlist.path, arrival);
   if (const Run* current = current_of(runs_of(channel, arrival.label, arrival.route)))
     note_route(channel, current->id, run, arrival.route, playlist.path);

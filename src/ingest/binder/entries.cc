@@ -27,16 +27,6 @@ Use& use_at(const ChannelDraft& channel, NameNote& name, RunId run, std::uint32_
   return uses.emplace_back(Use{run, track, sequence});
 }
 
-// ffmpeg's dash muxer begins a copy's dates again in 1970 once that copy's origin has been down for a while.
-Duration date_correction(const Feed& feed, const MediaPlaylist& playlist) {
-  constexpr Sequence kFarthest = kMostAwaited;
-  const Sequence nearest = std::clamp(feed.next, playlist.first, playlist.next() - 1);
-  const ListedSegment& segment = playlist.at(nearest);
-  if (!feed.end_date || !segment.date || *segment.date > *feed.end_date - 24h) return {};
-  return *feed.end_date + std::clamp(nearest - feed.next, -kFarthest, kFarthest) * segment.duration -
-         *segment.date;
-}
-
 // Adds one playlist's entries to its feed.
 class Listing {
  public:
@@ -261,7 +251,7 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
     feed.usual = longest_segment(playlist);
   }
   feed.first = std::min(feed.first, playlist.first);
-  const Duration correction = date_correction(feed, playlist);
+  const Duration correction = run.date_offsets.at(arrival.route.origin).value_or(0s);
   const bool has_new = Listing(channel, run, feed, arrival, playlist).add_new_entries();
   const bool goes_on = playlist.next() > feed.next;
   if (goes_on) {
@@ -318,7 +308,8 @@ void list_waiting(ChannelDraft& channel, const Run& run, const std::string& path
   std::vector<MediaPlaylist> stretches;
   for (const auto& [sequence, entry] : feed.waiting) {
     if (stretches.empty() || stretches.back().next() != sequence) stretches.push_back({.first = sequence});
-    stretches.back().segments.push_back(entry.segment);
+    std::optional<WallTime>& date = stretches.back().segments.emplace_back(entry.segment).date;
+    if (date) *date += run.date_offsets.at(entry.route.origin).value_or(0s);
   }
   for (const MediaPlaylist& stretch : stretches) {
     walker::Listing listing = walker::listing_of(stretch);

@@ -43,6 +43,7 @@ class Comparison {
     return {.kind = kind,
             .is_young = is_young_,
             .is_start = kind != Kind::kResumes && (is_young_ || shows_start),
+            .goes_back = goes_back() && feed_.origins.at(arrival_.route.origin).next > playlist_.next(),
             .is_usual_origin = is_usual_origin(),
             .distance = std::abs(newest_ - feed_.next),
             .drift = std::chrono::abs(arrival_.times.sent - feed_.made - expected)};
@@ -67,7 +68,7 @@ class Comparison {
     if (contradicts()) return Kind::kDiffers;
     const bool may_repeat = goes_back() || silence_ > kMostLag || use_at(newest_) == nullptr;
     if (begins() && run_.has_segments && may_repeat &&
-        (is_sent_anew(newest_) || (is_young_ && !has_come_late())) &&
+        (is_sent_anew(newest_) || (is_young_ && arrival_.times.opened > run_.made && !has_come_late())) &&
         (!playlist_.ended || is_sent_anew(playlist_.first)))
       return Kind::kRepeats;
     return !goes_back() && upload_meant(newest_) != nullptr ? Kind::kCopy : Kind::kKnown;
@@ -189,7 +190,9 @@ class Comparison {
 
   // Whether its name has been uploaded since the feed's last new entry.
   bool is_sent_anew(Sequence sequence) const {
-    return std::ranges::any_of(name_at(sequence).files, [&](const File& file) { return is_new(file); });
+    return std::ranges::any_of(name_at(sequence).files, [&](const File& file) {
+      return is_new(file) && (!file.is_copy || newest_ + 1 < feed_.next);
+    });
   }
 
   // The same, with another content.

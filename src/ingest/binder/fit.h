@@ -22,6 +22,7 @@ struct Fit {
   // A process that started after the run's last segment had the time to send it, within half a segment.
   bool is_young = false;
   bool is_start = false;         // A claim shows the beginning of its process, or is young.
+  bool goes_back = false;        // Its origin has had a higher number.
   bool is_usual_origin = false;  // Its origin has had that playlist from the run.
   // How far it is from the run's next playlist, in segments and in time.
   Sequence distance = 0;

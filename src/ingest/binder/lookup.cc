@@ -111,6 +111,9 @@ class SegmentLookup {
 
   bool is_own(const File& file) const {
     if (file.run != 0) return file.run == run_.id;
+    if (file.is_copy && run_.status == Run::Status::kUnproved && !run_.differs && !run_.went_back &&
+        is_another_runs(file))
+      return false;
     return run_.comes_from(file.route) && file.times.sent < run_.replaced &&
            !(is_first() ? is_older_than_its_media(file) : is_left_over(run_, place_.feed, file)) &&
            !may_be_the_next_runs(file) && !is_a_rivals(file);

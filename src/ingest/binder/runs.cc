@@ -87,14 +87,22 @@ UploadTime last_contested(const ChannelDraft& channel, const Run& current, const
   return last;
 }
 
+bool has_passed(const ChannelDraft& channel, const Run& rival, const Run& current) {
+  return std::ranges::any_of(channel.all<Feed>(feed_key(rival.id, "")), [&](const auto& each) {
+    const Feed* theirs = channel.feed(current.id, split_feed_key(each.first).second);
+    return theirs != nullptr && each.second->next > theirs->next;
+  });
+}
+
 bool is_due(ChannelDraft& channel, const Run& run, const Run& current) {
   const bool is_over = has_ended(channel, current.id);
   // That is a little sooner than a backup would take over.
   if (run.status == Status::kRestart)
-    return is_over || channel.reached(channel.on_stream_clock(current.made) + current.target + kDoubt);
-  // A copy that has diverged and lags must not undo the end of the process that it comes from.
-  const Duration margin = is_over && run.is_stray ? kMostLag : current.target + kSilence;
-  return run.made > last_contested(channel, current, run) + margin;
+    return is_over ||
+           channel.reached(channel.on_stream_clock(current.made) + current.target + kSilence - kSlack);
+  // A copy that has diverged may lag, and must then neither repeat time nor undo the end of its process.
+  const bool may_lag = run.is_stray && (is_over || !has_passed(channel, run, current));
+  return run.made > last_contested(channel, current, run) + (may_lag ? kMostLag : current.target + kSilence);
 }
 
 // A source's newest run may only be cut off. It must then find its init segment, or an operator's end.
@@ -154,6 +162,7 @@ Run& begin_claim(ChannelDraft& channel, const Run& previous, const Fit& fit, con
 
 void note_claim(const ChannelDraft& channel, Run& run, const Fit& fit, const MediaPlaylist& playlist) {
   run.differs |= fit.kind > Fit::Kind::kRepeats;
+  run.went_back |= fit.goes_back;
   if (!fit.is_claim() || !fit.is_start) return;
   run.is_start = true;
   run.is_stray = false;
@@ -170,7 +179,7 @@ void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File
   run.differs |=
       before != nullptr ? before->checksum != 0 && !is_bound_to(name, *before, file) : !run.reuses_names;
   if (!run.differs && !(run.is_young && keeps_pace(channel, place, file)) &&
-      !has_ended(channel, run.previous))
+      (place.feed.ended || !has_ended(channel, run.previous)))
     return;
   run.status = run.is_stray ? Status::kRival : Status::kRestart;
   if (!run.is_stray && channel.run(run.previous) != nullptr) {

@@ -39,6 +39,7 @@ struct File {
   RunId run = 0;             // The run that has taken it. Zero: none has.
   StreamClock kept_until{};  // Once it is a segment.
   bool released = false;     // The origins may have deleted it.
+  bool is_copy = false;      // Another origin had just had it, and more often than its own.
 
   // Equal for copies of one upload.
   std::uint64_t checksum() const { return reading.content; }
@@ -49,7 +50,7 @@ struct File {
   bool operator==(const File&) const = default;
 
   TIDEWAVE_TAGS(File, (1, object), (2, reading), (3, sample), (4, route), (5, times), (6, stamp), (7, came),
-                (8, run), (9, kept_until), (10, released));
+                (8, run), (9, kept_until), (10, released), (11, is_copy));
 };
 
 // A place at which a run has listed a name.
@@ -170,6 +171,7 @@ struct Run {
   Duration target{};             // How long its next segment may take.
 
   bool differs = false;       // Its playlists cannot be retries of the previous run's.
+  bool went_back = false;     // Its numbers are lower than those that the previous run had at its origin.
   bool is_young = false;      // It can have started after the previous run's last segment.
   bool is_start = true;       // False: it may be a process that has sent before, as after a pause.
   bool is_stray = false;      // It was first heard in mid-stream, beside the previous run.
@@ -177,6 +179,10 @@ struct Run {
   bool via_proxy = false;
   bool has_segments = false;
   bool has_replayed = false;
+
+  // What is added to the dates that come to each origin (dates.h), and the run's first.
+  std::array<std::optional<Duration>, kOrigins> date_offsets;
+  std::optional<WallTime> first_date;
 
   // Held for the walker.
   walker::Rules rules;
@@ -192,7 +198,7 @@ struct Run {
                 (8, began), (9, born), (10, first_listed), (11, made), (12, replaced), (13, fed),
                 (14, target), (15, differs), (16, is_young), (17, is_start), (18, is_stray),
                 (19, reuses_names), (20, via_proxy), (21, has_segments), (22, has_replayed), (23, rules),
-                (24, master));
+                (24, master), (25, date_offsets), (26, first_date), (27, went_back));
 };
 
 // What has come under one label.

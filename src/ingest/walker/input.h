@@ -49,7 +49,7 @@ struct Rules {
 
   bool operator==(const Rules&) const = default;
 
-  TIDEWAVE_TAGS(Rules, (1, policy), (2, locked_encoders), (3, sources));
+  TIDEWAVE_TAGS(Rules, (1, policy), (2, operator_ends), (3, locked_encoders), (4, sources));
 };
 
 // A media playlist, less its file names.
