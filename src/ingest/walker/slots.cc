@@ -53,15 +53,16 @@ Joining joining_at(const Context& context, const Spot& spot) {
     const Period* its = context.period(slot.placement.discontinuity_sequence);
     Duration beyond = spot.start - end_of(slot);
     if (its != nullptr && its->id < spot.period.id) beyond += its->end.value_or(0s) - spot.period.start;
+    const bool is_sibling = share_ladder(context, spot.period.run, spot.path, path);
     bool is_alike = has_time_of(slot, spot);
     if (!is_alike && beyond >= -kTolerance) {
       const Duration length = std::max(spot.duration, kTolerance);
       const auto between = (beyond + length / 2) / length;
       number += 1 + between;
-      is_alike = agree(beyond, between * length) && agree(slot.duration, spot.duration);
+      is_alike = agree(beyond, between * length) &&
+                 (agree(slot.duration, spot.duration) || (between == 0 && is_sibling));
     }
-    const std::tuple rank(is_alike, share_ladder(context, spot.period.run, spot.path, path),
-                          context.role(spot.period.run, path).is_main);
+    const std::tuple rank(is_alike, is_sibling, context.role(spot.period.run, path).is_main);
     if (rank <= best_rank) continue;
     best_rank = rank;
     best = is_alike ? Joining{number, slot.placement.family, track.shortfall} : Joining{number};

@@ -18,6 +18,9 @@ constexpr Duration kClockStep = 60s;
 // A source must send for so long before it takes the air from a later one of `sources`, so that an encoder in
 // a crash loop does not.
 constexpr Duration kProbation = 10s;
+// A healthy source has made a segment this much later than the last on air by the time that that one is
+// silent.
+constexpr Duration kNewer = kSilence - kTolerance;
 
 StreamClock last_fed(const State& state, const Run& run) {
   StreamClock fed = run.heard;
@@ -32,7 +35,12 @@ Duration closing_edge(const Context& context) {
   const Duration edge = context.live_edge();
   if (health.variants_silent <= context.now() || health.has_ended || health.usual == 0s) return edge;
   const Duration variants = context.live_edge(true);
-  return std::max(edge, variants + (edge - variants + health.usual / 2) / health.usual * health.usual);
+  Duration owed = edge - variants;
+  for (const auto& [path, track] : context.program.tracks) {
+    if (edge > variants + kTolerance && context.role(context.program.air, path).is_main)
+      owed = std::max(owed, edge - variants + track.shortfall);
+  }
+  return std::max(edge, variants + (owed + health.usual / 2) / health.usual * health.usual);
 }
 
 struct Choice {
@@ -59,7 +67,8 @@ class Chooser {
   bool is_giving_way() const {
     const Run* run = context_.program.periods.empty() ? nullptr : preferred();
     // A source that cannot take over after all must not keep the channel off the air.
-    return run != nullptr && is_near_a_cut(*run) && !context_.reached(given_up_at());
+    return run != nullptr && (is_near_a_cut(*run) || first_made_after(*run, listed_at() + kNewer, true)) &&
+           !context_.reached(given_up_at());
   }
 
   std::optional<Choice> choose() {
@@ -180,7 +189,7 @@ class Chooser {
     const auto clearly_newer = first_made_after(run, last + half, true);
     return clearly_newer || !context_.reached(last + health_.target + kSilence)
                ? clearly_newer
-               : first_made_after(run, last + kSilence - kTolerance, true);
+               : first_made_after(run, last + kNewer, true);
   }
 
   std::optional<Duration> first_made_after(const Run& run, StreamClock time, bool only_main) const {

@@ -100,7 +100,8 @@ class Cursor {
   bool is_old(const Mark& mark) const {
     if (!is_at_start_ || period_->cause == Cause::kTag) return mark.middle() < reach_;
     // A run may have gone on air with a rendition that began after the others.
-    if (period_->cause == Cause::kStart && twin_of(context_, path_, *period_, reach_) == nullptr)
+    if (period_->cause == Cause::kStart && front()->is_whole() &&
+        twin_of(context_, path_, *period_, reach_) == nullptr)
       return false;
     const bool is_locked =
         period_->cause == Cause::kTakeover && context_.state.runs.at(period_->run).rules.locked_encoders;
@@ -159,8 +160,11 @@ class Cursor {
         front_mark().start <= reach_ + half())
       return true;
     if (twin_of(context_, path_, *period_, reach_) != nullptr) return false;
-    return reach_ + std::max(half() - kTolerance, kTolerance) >=
-           period_->end.value_or(0s) + (next->cause == Cause::kTag ? 0s : shortfall_);
+    // A track that has listed too much skips a filler, but not what a source that has given way still brings.
+    const bool lives_on = next->cause == Cause::kTakeover && feed_ != nullptr && !feed_->ended &&
+                          !context_.reached(next_due(*feed_));
+    const Duration owed = next->cause == Cause::kTag || (lives_on && shortfall_ < 0s) ? 0s : shortfall_;
+    return reach_ + std::max(half() - kTolerance, kTolerance) >= period_->end.value_or(0s) + owed;
   }
 
   void cross() {
