@@ -174,6 +174,7 @@ walker::Segment segment_of(const ListedSegment& listed, const File& file, const 
   media::Description description = media::describe(file.reading, init == nullptr ? nullptr : &init->reading);
   segment.decoding.streams = std::move(description.streams);
   segment.timing = description.timing;
+  segment.edit_offset = description.edit_offset;
   return segment;
 }
 

@@ -21,6 +21,11 @@ inline StreamClock next_due(const Feed& feed) {
   return feed.fed + feed.promised;
 }
 
+// Whether it may give and get stand-ins, and be lowered. `feed` may be null.
+inline bool may_splice(const Feed* feed) {
+  return feed == nullptr || (!feed->doubted && !feed->is_shifted);
+}
+
 // Removes the first pending entry. The feed carries its date ranges on, and its other markers if
 // `keeps_markers`.
 void pop_entry(Feed& feed, Fate fate, bool keeps_markers);

@@ -122,8 +122,7 @@ class Wait {
   // One of its ladder, which can stand in again after this slot.
   bool has_sibling_ahead() const {
     const timeline::Track& own = context_.slots(context_.program.tracks.at(spot_.path));
-    return (feed_ == nullptr || !feed_->doubted) &&
-           std::ranges::any_of(context_.program.tracks, [&](const auto& each) {
+    return may_splice(feed_) && std::ranges::any_of(context_.program.tracks, [&](const auto& each) {
              const timeline::Track& other = context_.slots(each.second);
              const Slot& newest = other.newest();
              return other.next > own.next + 1 && newest.kind == Slot::Kind::kSegment &&
@@ -251,7 +250,7 @@ Hole fate_of_hole(const Context& context, const Spot& hole) {
     if (ready || feed.ended || !newest || newest->end() > middle ||
         context.reached(next_due(feed) + kSilence))
       continue;
-    if (!own.doubted && !feed.doubted && share_ladder(context, hole.period.run, hole.path, path))
+    if (may_splice(&own) && may_splice(&feed) && share_ladder(context, hole.period.run, hole.path, path))
       return Hole::kWaits;
     fate = Hole::kFilled;
   }

@@ -69,6 +69,7 @@ struct Segment {
   timeline::Object object;
   timeline::Decoding decoding;  // With its streams, if it could be read.
   media::Timing timing;         // As read, so it may have wrapped.
+  Duration edit_offset{};       // As in media::Description.
   bool unreadable = false;      // As in ListedSegment.
 
   TIDEWAVE_TAGS(Segment, (1, object), (2, decoding), (3, timing), (4, unreadable));

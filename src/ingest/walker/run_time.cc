@@ -89,7 +89,12 @@ class Placer {
     }
     const Duration arrived = by_arrival(mark, last);
     const Duration earliest = last ? last->end() + before - kTolerance : Duration::min();
-    std::optional<Duration> numbered = first->first == run_.first->sequence ? before : by_numbers(mark);
+    std::optional<Duration> numbered = by_numbers(mark);
+    if (first->first == run_.first->sequence) {
+      const bool is_as_early =
+          first->second.entry.discontinuity_sequence == run_.first->discontinuity_sequence;
+      numbered = is_as_early ? std::optional(before) : std::nullopt;
+    }
     if (numbered && is_after_a_later_tag(*numbered, whole->second.entry)) numbered.reset();
     if (numbered < earliest ||
         (numbered && abs(lag(*numbered, arrived)) > (last ? kMostLag : kLongestAwaited)))

@@ -158,7 +158,7 @@ class SlotWriter {
   timeline::Placement place() const {
     return {.family = family(),
             .discontinuity_sequence = spot_.period.id,
-            .doubted = feed_ != nullptr && feed_->doubted,
+            .doubted = !may_splice(feed_),
             .start = spot_.start};
   }
 
@@ -239,7 +239,7 @@ std::optional<timeline::TrackId> lender_for(const Context& context, const Spot& 
   const RunId run = spot.period.run;
   const Track* own = find(context.program.tracks, spot.path);
   const Feed* feed = context.feed(run, spot.path);
-  if (own == nullptr || (feed != nullptr && feed->doubted)) return std::nullopt;
+  if (own == nullptr || !may_splice(feed)) return std::nullopt;
   const Number number = context.slots(*own).next;
   const std::uint64_t bandwidth = context.role(run, spot.path).bandwidth;
   std::optional<std::tuple<bool, std::uint64_t, timeline::TrackId>> best;

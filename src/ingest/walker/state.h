@@ -26,7 +26,8 @@ struct Mark {
   Duration duration{};
   std::optional<Duration> timestamp;
   std::optional<WallTime> date;
-  StreamClock made{};  // As in Pending.
+  StreamClock made{};                        // As in Pending.
+  std::uint64_t discontinuity_sequence = 0;  // As in Entry.
 
   Duration middle() const { return start + duration / 2; }
   Duration end() const { return start + duration; }
@@ -62,9 +63,10 @@ struct Feed {
   Duration target{};                // How long its next segment may take before its source counts as late.
   Duration promised{};  // How long its track waits for that. Viewers may have been told less than its
                         // playlist says.
-  std::optional<StreamClock> ended;       // When its end marker came.
-  std::optional<media::Kind> kind;        // Of the first stream in its last readable segment.
-  bool doubted = false;                   // Its run time rests on numbers or arrivals, and they disagree.
+  std::optional<StreamClock> ended;  // When its end marker came.
+  std::optional<media::Kind> kind;   // Of the first stream in its last readable segment.
+  bool doubted = false;              // Its run time rests on numbers or arrivals, and they disagree.
+  bool is_shifted = false;  // Only an edit list, which many players ignore, puts it on the run's clock.
   bool owes_discontinuity = false;        // The entry that had it was passed.
   std::vector<timeline::Marker> carried;  // For its next slot.
   std::set<std::uint64_t> date_ranges;    // Checksums of those that it has taken.
@@ -85,9 +87,10 @@ struct Run {
 
   RunStart start;
   Rules rules;
-  StreamClock heard{};        // When it began.
-  std::optional<Mark> first;  // The entry from which its run time counts.
-  std::uint64_t turn = 0;     // Rises each time that a run goes on air. Zero: never.
+  StreamClock heard{};                  // When it began.
+  std::optional<Mark> first;            // The entry from which its run time counts.
+  std::optional<Duration> edit_offset;  // Of its first segment that had timestamps.
+  std::uint64_t turn = 0;               // Rises each time that a run goes on air. Zero: never.
   Bar bar = Bar::kNone;
   StreamClock steady_since{};  // Its variants have not been overdue since then,
   Duration was_overdue{};      // and were overdue by so much until then.

@@ -258,6 +258,23 @@ const Period* period_for(const Context& context, RunId run, const Feed& feed, co
   return found;
 }
 
+// Whether a playlist would join ahead of what fixes its number and period: its ladder has yet to enter the
+// period, or the others have yet to reach a discontinuity that it has counted.
+bool is_early(const Context& context, const std::string& path, const Period& period, const Mark& first) {
+  std::optional<std::uint64_t> ladder_at;
+  std::optional<std::uint64_t> counted;
+  for (const auto& [other, track] : context.program.tracks) {
+    if (share_ladder(context, period.run, path, other))
+      ladder_at =
+          std::max(ladder_at.value_or(0), context.slots(track).newest().placement.discontinuity_sequence);
+    if (const Feed* feed = context.feed(period.run, other); feed != nullptr && feed->done)
+      counted = std::max(counted.value_or(0), feed->done->discontinuity_sequence);
+  }
+  const bool is_tagged = context.feed(period.run, path)->pending.at(first.sequence).entry.discontinuity;
+  return (ladder_at && *ladder_at < period.id) ||
+         (counted && *counted < first.discontinuity_sequence && !is_tagged);
+}
+
 // For a playlist of a run that is or was on air, and that is no track yet.
 bool join(Context& context, RunId run, const std::string& path, Feed& feed, bool may_fill) {
   const Period* period = nullptr;
@@ -272,17 +289,7 @@ bool join(Context& context, RunId run, const std::string& path, Feed& feed, bool
     if (!context.reached(feed.pending.at(first->sequence).since + kPatience)) return false;
     pop_entry(feed, Fate::kPassed, true);
   }
-  // Its number must be level with its ladder's, which shows only once that has entered the period.
-  const auto is_behind = [&](const auto& each) {
-    return context.slots(each.second).newest().placement.discontinuity_sequence < period->id &&
-           share_ladder(context, run, path, each.first);
-  };
-  const auto is_there = [&](const auto& each) {
-    return !is_behind(each) && share_ladder(context, run, path, each.first);
-  };
-  if (std::ranges::any_of(context.program.tracks, is_behind) &&
-      std::ranges::none_of(context.program.tracks, is_there) && !context.reached(period->opened + kPatience))
-    return false;
+  if (is_early(context, path, *period, *first) && !context.reached(first->made + kPatience)) return false;
   switch (admission_of(context, run)) {
     case Admission::kNow:
       return Cursor(context, path, *period, *first).step(may_fill);

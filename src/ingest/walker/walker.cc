@@ -109,9 +109,16 @@ void Walker::add_segment(RunId run, const std::string& path, Sequence sequence, 
   Pending* pending = feed == nullptr ? nullptr : find(feed->pending, sequence);
   if (pending == nullptr || pending->is_whole()) return;
   if (!segment.decoding.streams.empty()) feed->kind = segment.decoding.streams.front().kind;
+  Run& its = state_.runs.at(run);
+  if (segment.timing.is_known()) {
+    // More than the delay of reordered frames, which every edit list takes out.
+    constexpr Duration kUsualEdit = 500ms;
+    its.edit_offset = its.edit_offset.value_or(segment.edit_offset);
+    feed->is_shifted = std::chrono::abs(segment.edit_offset - *its.edit_offset) > kUsualEdit;
+  }
   pending->segment = std::make_shared<Segment>(std::move(segment));
   pending->since = feed->supplied = context.now();
-  adopt_master(context, state_.runs.at(run).start.label);
+  adopt_master(context, its.start.label);
 }
 
 void Walker::add_master(const Label& label, MasterPlaylist playlist, bool vouched) {
