@@ -111,6 +111,7 @@ void finish_event(Context& context, std::string reason) {
       steps += context.program.tracks.size();
     publish_master(context);
     context.is_ending = false;
+    context.air()->ended_at = context.live_edge();
     context.output.emit(end_marker(context));
     context.output.notify(Notice::Kind::kEnded, std::move(reason));
   }

@@ -72,7 +72,7 @@ struct Segment {
   Duration edit_offset{};       // As in media::Description.
   bool unreadable = false;      // As in ListedSegment.
 
-  TIDEWAVE_TAGS(Segment, (1, object), (2, decoding), (3, timing), (4, unreadable));
+  TIDEWAVE_TAGS(Segment, (1, object), (2, decoding), (3, timing), (4, unreadable), (5, edit_offset));
 };
 
 // What became of an entry.

@@ -151,6 +151,9 @@ class Placer {
   // The start that the others' segments give it, if one is no further than `range` from it. Clocks may begin
   // again at a discontinuity, so of several answers the nearest to `expected` is taken.
   std::optional<Duration> by_clocks(const Mark& mark, Duration earliest, Duration expected, Duration range) {
+    Duration edge = Duration::min();
+    for (const Mark& other : others())
+      edge = std::max(edge, other.timestamp || other.date ? other.end() : edge);
     for (const Clock clock : {by_timestamps, by_dates}) {
       std::optional<std::tuple<Duration, Duration, Duration>> best;
       for (const Mark& other : others()) {
@@ -159,7 +162,9 @@ class Placer {
         const Duration start = other.start + *distance;
         const Duration outside =
             std::max<Duration>({-*distance - kTolerance, *distance - other.duration + kTolerance, 0s});
-        const std::tuple rank(outside, abs(start - expected), start);
+        // Only the newest segment's clock is known to run on past its end.
+        const bool runs_on = other.end() == edge && *distance > 0s;
+        const std::tuple rank(runs_on ? 0s : outside, abs(start - expected), start);
         if (outside <= range && start >= earliest && (!best || rank < *best)) best = rank;
       }
       if (best) return std::get<2>(*best);

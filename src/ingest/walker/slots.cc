@@ -31,7 +31,7 @@ bool is_sealed_audio(const Segment& segment) {
 
 // What a new track takes from the one that it lines up with.
 struct Joining {
-  Number number = 0;
+  std::int64_t number = 0;  // Negative for a time from before the first number of its ladder.
   std::optional<std::uint32_t> family;
   Duration shortfall{};
 };
@@ -39,7 +39,9 @@ struct Joining {
 // The number of the slot that covers the spot, or will. Tracks that are cut alike count first, then its
 // ladder.
 Joining joining_at(const Context& context, const Spot& spot) {
-  Joining best;
+  const Duration length = std::max(spot.duration, kTolerance);
+  // An event's first track leaves room for the segments that it has lost, which another may have.
+  Joining best{std::max<std::int64_t>((spot.start - spot.period.start + length / 2) / length, 0)};
   std::optional<std::tuple<bool, bool, bool>> best_rank;
   for (const auto& [path, track] : context.program.tracks) {
     const timeline::Track& slots = context.slots(track);
@@ -47,16 +49,19 @@ Joining joining_at(const Context& context, const Spot& spot) {
       return std::pair(place.discontinuity_sequence, place.start) >
              std::pair(spot.period.id, spot.start + kTolerance);
     };
-    Number number = slots.next - 1;
-    while (number > slots.first && is_later(slots.at(number).placement)) --number;
+    auto number = static_cast<std::int64_t>(slots.next - 1);
+    while (std::cmp_greater(number, slots.first) && is_later(slots.at(number).placement)) --number;
     const Slot& slot = slots.at(number);
     const Period* its = context.period(slot.placement.discontinuity_sequence);
     Duration beyond = spot.start - end_of(slot);
     if (its != nullptr && its->id < spot.period.id) beyond += its->end.value_or(0s) - spot.period.start;
     const bool is_sibling = share_ladder(context, spot.period.run, spot.path, path);
     bool is_alike = has_time_of(slot, spot);
-    if (!is_alike && beyond >= -kTolerance) {
-      const Duration length = std::max(spot.duration, kTolerance);
+    if (const Duration early = slot.placement.start - spot.start; its == &spot.period && early > kTolerance) {
+      const auto between = (early + length / 2) / length;
+      is_alike = is_sibling && agree(early, between * length);
+      number -= is_alike ? between : 0;
+    } else if (!is_alike && beyond >= -kTolerance) {
       const auto between = (beyond + length / 2) / length;
       number += 1 + between;
       is_alike = agree(beyond, between * length) &&
@@ -125,7 +130,8 @@ class SlotWriter {
     }
     const Joining joining = joining_at(context_, spot_);
     const auto id = static_cast<timeline::TrackId>(context_.event()->tracks.size());
-    context_.output.emit(timeline::AddTrack{id, joining.number});
+    context_.output.emit(
+        timeline::AddTrack{id, static_cast<Number>(std::max<std::int64_t>(joining.number, 0))});
     program.master_stale = true;
     family_ = joining.family;
     return program.tracks[spot_.path] = {id, joining.shortfall};
@@ -253,6 +259,10 @@ std::optional<timeline::TrackId> lender_for(const Context& context, const Spot& 
     if (!best || distance < *best) best = distance;
   }
   return best ? std::optional(std::get<2>(*best)) : std::nullopt;
+}
+
+bool precedes_ladder(const Context& context, const Spot& spot) {
+  return joining_at(context, spot).number < 0;
 }
 
 bool share_ladder(const Context& context, RunId run, std::string_view path, std::string_view other) {

@@ -33,7 +33,8 @@ struct Mark {
   Duration end() const { return start + duration; }
   bool operator==(const Mark&) const = default;
 
-  TIDEWAVE_TAGS(Mark, (1, sequence), (2, start), (3, duration), (4, timestamp), (5, date), (6, made));
+  TIDEWAVE_TAGS(Mark, (1, sequence), (2, start), (3, duration), (4, timestamp), (5, date), (6, made),
+                (7, discontinuity_sequence));
 };
 
 // An entry that is neither listed nor passed.
@@ -75,7 +76,7 @@ struct Feed {
 
   TIDEWAVE_TAGS(Feed, (1, pending), (2, done), (3, is_done_placed), (4, fates), (5, fed), (6, supplied),
                 (7, usual), (8, target), (9, promised), (10, ended), (11, kind), (12, doubted),
-                (13, owes_discontinuity), (14, carried), (15, date_ranges));
+                (13, owes_discontinuity), (14, carried), (15, date_ranges), (16, is_shifted));
 };
 
 struct Run {
@@ -92,13 +93,14 @@ struct Run {
   std::optional<Duration> edit_offset;  // Of its first segment that had timestamps.
   std::uint64_t turn = 0;               // Rises each time that a run goes on air. Zero: never.
   Bar bar = Bar::kNone;
-  StreamClock steady_since{};  // Its variants have not been overdue since then,
-  Duration was_overdue{};      // and were overdue by so much until then.
+  std::optional<Duration> ended_at;  // In run time, if an event ended while it was on air.
+  StreamClock steady_since{};        // Its variants have not been overdue since then,
+  Duration was_overdue{};            // and were overdue by so much until then.
 
   bool operator==(const Run&) const = default;
 
   TIDEWAVE_TAGS(Run, (1, start), (2, rules), (3, heard), (4, first), (5, turn), (6, bar), (7, steady_since),
-                (8, was_overdue));
+                (8, was_overdue), (9, edit_offset), (10, ended_at));
 };
 
 struct Period {

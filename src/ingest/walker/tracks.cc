@@ -160,11 +160,23 @@ class Cursor {
         front_mark().start <= reach_ + half())
       return true;
     if (twin_of(context_, path_, *period_, reach_) != nullptr) return false;
+    if (has_ladder_moved_on()) return true;
     // A track that has listed too much skips a filler, but not what a source that has given way still brings.
     const bool lives_on = next->cause == Cause::kTakeover && feed_ != nullptr && !feed_->ended &&
                           !context_.reached(next_due(*feed_));
     const Duration owed = next->cause == Cause::kTag || (lives_on && shortfall_ < 0s) ? 0s : shortfall_;
     return reach_ + std::max(half() - kTolerance, kTolerance) >= period_->end.value_or(0s) + owed;
+  }
+
+  // Whether a variant that it is level with has its next number in a later period.
+  bool has_ladder_moved_on() const {
+    const timeline::Track& own = context_.slots(*track_);
+    return std::ranges::any_of(context_.program.tracks, [&](const auto& each) {
+      const timeline::Track& other = context_.slots(each.second);
+      return other.has(own.next) && other.has(own.next - 1) && other.at(own.next).breaks &&
+             other.at(own.next - 1).placement.is_level_with(own.newest().placement) &&
+             share_ladder(context_, period_->run, path_, each.first);
+    });
   }
 
   void cross() {
@@ -289,7 +301,13 @@ bool join(Context& context, RunId run, const std::string& path, Feed& feed, bool
     if (!context.reached(feed.pending.at(first->sequence).since + kPatience)) return false;
     pop_entry(feed, Fate::kPassed, true);
   }
-  if (is_early(context, path, *period, *first) && !context.reached(first->made + kPatience)) return false;
+  if (is_early(context, path, *period, *first) &&
+      !context.reached(std::max(first->made, period->opened) + kPatience))
+    return false;
+  if (precedes_ladder(context, {path, *period, first->start, first->duration})) {
+    pop_entry(feed, Fate::kPassed, true);
+    return true;
+  }
   switch (admission_of(context, run)) {
     case Admission::kNow:
       return Cursor(context, path, *period, *first).step(may_fill);

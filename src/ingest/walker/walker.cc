@@ -36,6 +36,16 @@ void forget_periods(Context& context) {
     periods.erase(periods.begin());
 }
 
+// What was only held up across the end of the run's event must not begin another.
+void pass_stragglers(const Program& program, const Run& run, Feed& feed) {
+  while (run.ended_at && !feed.pending.empty()) {
+    const Pending& oldest = feed.pending.begin()->second;
+    const bool is_old = oldest.start && *oldest.start + oldest.entry.duration / 2 < *run.ended_at;
+    if (!is_old && !(feed.ended && program.periods.empty())) return;
+    pop_entry(feed, is_closed(program, run) ? Fate::kEnded : Fate::kPassed, false);
+  }
+}
+
 // Passes the entries that can no longer be listed, or for which there is no room.
 void forget_entries(Context& context, const Run& run) {
   const Program& program = context.program;
@@ -118,6 +128,8 @@ void Walker::add_segment(RunId run, const std::string& path, Sequence sequence, 
   }
   pending->segment = std::make_shared<Segment>(std::move(segment));
   pending->since = feed->supplied = context.now();
+  // The file was the ending run's own, and not the next one's.
+  if (feed->ended && state_.program.resumed == context.now()) state_.program.resumed = kLongAgo;
   adopt_master(context, its.start.label);
 }
 
@@ -169,7 +181,10 @@ void Walker::abandon_event(std::string reason) {
 bool Walker::advance() {
   Context context(state_, output_);
   for (auto& [id, feeds] : state_.feeds) {
-    for (auto& [path, feed] : feeds) place_entries(context, state_.runs.at(id), feed);
+    for (auto& [path, feed] : feeds) {
+      place_entries(context, state_.runs.at(id), feed);
+      pass_stragglers(state_.program, state_.runs.at(id), feed);
+    }
   }
   bool is_done = false;
   while (!is_done && output_.may_step(state_.program.tracks.size())) {
