@@ -39,7 +39,7 @@ class Reading {
       : channel_(channel),
         playlist_(std::get<MediaPlaylist>(fact.what)),
         whole_(whole),
-        route_{fact.stamp.origin, fact.sender.address},
+        route_(Route::of(fact)),
         times_(fact.sender.times.value_or(Times{})),
         run_(run),
         feed_(feed),
@@ -267,8 +267,7 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
     may_be_new = use == nullptr || use->checksum == 0;
     run = nullptr;
   }
-  if (run == nullptr)
-    run = binder::current_of(binder::runs_of(channel, fact.sender.label, {.address = fact.sender.address}));
+  if (run == nullptr) run = binder::current_of(binder::runs_of(channel, fact.sender.label, Route::of(fact)));
   const Feed* feed = run == nullptr ? nullptr : channel.feed(run->id, whole.path);
   if (feed == nullptr) return {Kind::kAwaitingBytes, "nothing shows yet which run this playlist belongs to"};
   Verdict verdict = Reading(channel, fact, whole, *run, *feed, placed.clock, placed.clock + waited).read();

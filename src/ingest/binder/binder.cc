@@ -26,12 +26,14 @@ struct Match {
 
 // Whether the playlist is rather the later run's. With equal numbers, a restart has taken the earlier run's
 // place, and runs that are both alive take turns.
-bool is_better(const Match& later, const Match& earlier) {
+bool is_better(const ChannelDraft& channel, const Match& later, const Match& earlier, OriginIndex origin) {
   if (later.run->is_admitted()) return earlier.fit.is_young || later.fit.drift < earlier.fit.drift;
   if (later.run->status == Status::kUnproved && !later.run->differs) return false;
   if (earlier.fit.kind == Fit::Kind::kCopy &&
       !(earlier.fit.is_young && later.run->status == Status::kRestart))
     return false;
+  if (const auto lone = lone_origin(channel, *later.run, *earlier.run); lone && !earlier.fit.is_young)
+    return origin == *lone;
   if (later.fit.distance != earlier.fit.distance) return later.fit.distance < earlier.fit.distance;
   if (later.fit.is_usual_origin != earlier.fit.is_usual_origin && later.fit.kind != Fit::Kind::kJoins &&
       !earlier.fit.is_young)
@@ -50,7 +52,8 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
     const Match match{run, fit_of(channel, *run, arrival, playlist)};
     const bool outlives_it =
         run->status == Status::kRival && match.fit.kind == Fit::Kind::kJoins && match.fit.is_young;
-    if (!match.fit.is_claim() && !outlives_it && (best.run == nullptr || is_better(match, best)))
+    if (!match.fit.is_claim() && !outlives_it &&
+        (best.run == nullptr || is_better(channel, match, best, arrival.route.origin)))
       best = match;
   }
   // A proxy may have held it up across a restart.

@@ -97,7 +97,7 @@ class Listing {
 
   // Old names that follow a discontinuity are an ad or a slate, up to the first new one.
   bool is_replay(const NameNote& name, Sequence sequence) const {
-    if (!feed_.tag || !(feed_.is_replaying || name.at_break)) return false;
+    if (!feed_.tag || feed_.is_ring || !(feed_.is_replaying || name.at_break)) return false;
     bool was_listed = false;
     for (const Use& use : name.uses) {
       if (use.track != track_) continue;
@@ -225,6 +225,9 @@ void take_shared(ChannelDraft& channel, const Run& run, const Lookup::Shared& sh
 bool bind(ChannelDraft& channel, const Place& place) {
   const Lookup lookup = look_up(channel, place);
   if (lookup.outcome == Lookup::Outcome::kInDoubt) channel.reached(place.entry.listed + kDoubt);
+  if (lookup.outcome == Lookup::Outcome::kNameAgain && !place.feed.is_ring &&
+      !channel.name(place.run.label, place.entry.segment.path).at_break)
+    channel.edit<Feed>(feed_key(place.run.id, place.path)).is_ring = true;
   if (!lookup.segment) return false;
   take_segment(channel, place, *lookup.segment);
   const Run& run = *channel.run(place.run.id);
@@ -260,8 +263,11 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
     const ListedSegment& newest = playlist.segments.back();
     if (newest.date) feed.end_date = *newest.date + correction + newest.duration;
   }
-  if (Progress& last = feed.origins.at(arrival.route.origin); playlist.next() > last.next)
+  if (Progress& last = feed.origins.at(arrival.route.origin); playlist.next() > last.next) {
+    if (!playlist.ended && std::ranges::count(feed.origins, playlist.next(), &Progress::next) > 0)
+      run.copied = run.made;
     last = {playlist.next(), arrival.times.sent};
+  }
   const bool is_current = playlist.next() == feed.next;
   feed.ended |= is_current && playlist.ended;
 

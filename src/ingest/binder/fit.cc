@@ -45,7 +45,7 @@ class Comparison {
             .is_start = kind != Kind::kResumes && (is_young_ || shows_start),
             .goes_back = goes_back() && feed_.origins.at(arrival_.route.origin).next > playlist_.next(),
             .is_usual_origin = is_usual_origin(),
-            .distance = std::abs(newest_ - feed_.next),
+            .distance = std::abs(newest_ - feed_.next) + window_change(),
             .drift = std::chrono::abs(arrival_.times.sent - feed_.made - expected)};
   }
 
@@ -54,14 +54,15 @@ class Comparison {
     const bool is_remade =
         oldest_ <= feed_.first && is_rewritten(feed_.first) && is_rewritten(feed_.next - 1);
     if (is_remade || contradicts()) return Kind::kDiffers;
-    const bool may_be_new = is_young_ && arrival_.times.opened > run_.made;
+    const bool may_be_new = arrival_.times.opened > run_.made;
     // A rendition that comes back while the others go on may do so at any number.
-    if (!is_young_ && run_.made > feed_.made + run_.target) return Kind::kExtends;
+    if (run_.made > feed_.made + run_.target + kSilence && silence_ < run_.target + kSilence)
+      return Kind::kJoins;
+    if (begins_afresh() && (may_be_new || (oldest_ > feed_.next && !run_.is_numbered()))) return Kind::kJumps;
     // Under its own number an encoder may skip numbers, and pause for as long as it likes.
-    if (run_.is_numbered())
-      return may_be_new && has_shrunk() && oldest_ > feed_.next ? Kind::kJumps : Kind::kExtends;
-    if (is_too_far() || (begins_afresh() && (oldest_ > feed_.next || may_be_new))) return Kind::kJumps;
-    return !run_.label.start && may_be_new && follows_long_pause() ? Kind::kResumes : Kind::kExtends;
+    if (is_too_far() && !run_.is_numbered()) return Kind::kJumps;
+    return !run_.label.start && is_young_ && may_be_new && follows_long_pause() ? Kind::kResumes
+                                                                                : Kind::kExtends;
   }
 
   Kind kind_if_level() const {
@@ -79,6 +80,13 @@ class Comparison {
 
   // A window that is kept by time may lose an entry or two.
   bool has_shrunk() const { return 2 * (playlist_.next() - oldest_) <= feed_.window; }
+
+  // Beyond growing by its new entries.
+  Sequence window_change() const {
+    const Sequence window = playlist_.next() - oldest_;
+    const Sequence most = feed_.window + playlist_.next() - feed_.next;
+    return extends() ? std::abs(window - std::clamp(window, feed_.window, most)) : 0;
+  }
 
   bool is_too_far() const {
     const Duration shortest = std::ranges::min(playlist_.segments, {}, &ListedSegment::duration).duration;

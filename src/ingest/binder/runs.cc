@@ -87,21 +87,16 @@ UploadTime last_contested(const ChannelDraft& channel, const Run& current, const
   return last;
 }
 
-bool has_passed(const ChannelDraft& channel, const Run& rival, const Run& current) {
-  return std::ranges::any_of(channel.all<Feed>(feed_key(rival.id, "")), [&](const auto& each) {
-    const Feed* theirs = channel.feed(current.id, split_feed_key(each.first).second);
-    return theirs != nullptr && each.second->next > theirs->next;
-  });
-}
-
 bool is_due(ChannelDraft& channel, const Run& run, const Run& current) {
   const bool is_over = has_ended(channel, current.id);
+  const bool may_have_diverged =
+      (!run.is_young || current.is_numbered()) && lone_origin(channel, run, current);
   // That is a little sooner than a backup would take over.
-  if (run.status == Status::kRestart)
+  if (run.status == Status::kRestart && !may_have_diverged)
     return is_over ||
            channel.reached(channel.on_stream_clock(current.made) + current.target + kSilence - kSlack);
-  // A copy that has diverged may lag, and must then neither repeat time nor undo the end of its process.
-  const bool may_lag = run.is_stray && (is_over || !has_passed(channel, run, current));
+  // A copy that has diverged and lags must not undo the end of its process.
+  const bool may_lag = run.is_stray && is_over;
   return run.made > last_contested(channel, current, run) + (may_lag ? kMostLag : current.target + kSilence);
 }
 
@@ -127,6 +122,17 @@ std::vector<const Run*> runs_of(const ChannelDraft& channel, const Label& label,
 const Run* current_of(const std::vector<const Run*>& runs) {
   const auto found = std::find_if(runs.rbegin(), runs.rend(), std::mem_fn(&Run::is_admitted));
   return found == runs.rend() ? nullptr : *found;
+}
+
+std::optional<OriginIndex> lone_origin(const ChannelDraft& channel, const Run& claim, const Run& current) {
+  std::set<OriginIndex> origins;
+  for (const auto& [key, feed] : channel.all<Feed>(feed_key(claim.id, ""))) {
+    for (const OriginIndex origin : kEveryOrigin) {
+      if (feed->origins.at(origin).sent != kLongAgo) origins.insert(origin);
+    }
+  }
+  if (origins.size() != 1 || current.copied + 2 * current.target < current.made) return std::nullopt;
+  return *origins.begin();
 }
 
 Run& begin_first_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {

@@ -14,6 +14,10 @@ std::vector<const Run*> runs_of(const ChannelDraft& channel, const Label& label,
 // The newest of them that is admitted, or null.
 const Run* current_of(const std::vector<const Run*>& runs);
 
+// The one origin that has shown the claim, if the current run comes in copies. It may then be a copy that has
+// diverged.
+std::optional<OriginIndex> lone_origin(const ChannelDraft& channel, const Run& claim, const Run& current);
+
 // A sender's first run, which is admitted at once.
 Run& begin_first_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist);
 // `fit` is the playlist's to the previous run.

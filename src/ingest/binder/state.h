@@ -20,7 +20,11 @@ using walker::kNever;
 // The way from one sender's address to one origin.
 struct Route {
   OriginIndex origin = 0;
-  std::uint32_t address = 0;  // As in Sender.
+  std::uint32_t address = 0;  // As in Sender. Zero if the URL names a source, as addresses then mean nothing.
+
+  static Route of(const Fact& fact) {
+    return {fact.stamp.origin, fact.sender.label.source.empty() ? fact.sender.address : 0};
+  }
 
   bool operator==(const Route&) const = default;
 
@@ -135,6 +139,7 @@ struct Feed {
   bool ended = false;
 
   UploadTime first_upload = kLongAgo;  // When the first file that it bound was sent.
+  bool is_ring = false;                // It has listed a name again outside a replay.
   std::set<std::string> shared;        // The shared files in force.
 
   bool operator==(const Feed&) const = default;
@@ -142,7 +147,7 @@ struct Feed {
   TIDEWAVE_TAGS(Feed, (1, waiting), (2, first), (3, floor), (4, unbroken_from), (5, next), (6, tag),
                 (7, origins), (8, rival_routes), (9, made), (10, window), (11, usual), (12, listed),
                 (13, newest_path), (14, end_date), (15, is_replaying), (16, ended), (17, first_upload),
-                (18, shared));
+                (18, shared), (19, is_ring));
 };
 
 struct Run {
@@ -166,6 +171,7 @@ struct Run {
   UploadTime born = kLongAgo;    // No request that was sent earlier is its own.
   UploadTime first_listed{};     // When its first playlist was sent.
   UploadTime made{};             // When the last one was sent that had a new entry.
+  UploadTime copied = kLongAgo;  // `made`, when two origins last had the same playlist.
   UploadTime replaced = kNever;  // `first_listed` of the run that has replaced it.
   StreamClock fed{};             // When that last playlist was decided on.
   Duration target{};             // How long its next segment may take.
@@ -198,7 +204,7 @@ struct Run {
                 (8, began), (9, born), (10, first_listed), (11, made), (12, replaced), (13, fed),
                 (14, target), (15, differs), (16, is_young), (17, is_start), (18, is_stray),
                 (19, reuses_names), (20, via_proxy), (21, has_segments), (22, has_replayed), (23, rules),
-                (24, master), (25, date_offsets), (26, first_date), (27, went_back));
+                (24, master), (25, date_offsets), (26, first_date), (27, went_back), (28, copied));
 };
 
 // What has come under one label.
