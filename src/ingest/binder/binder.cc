@@ -95,11 +95,12 @@ bool has_room_for_feed(ChannelDraft& channel, const Run& run, std::string_view p
 }
 
 // Keeps what a rival uploads from the current run's entries.
-void note_route(ChannelDraft& channel, RunId current, const Run& run, Route route, std::string_view path) {
-  const Feed* feed = channel.feed(current, path);
-  const bool is_rival = !run.is_admitted() && run.differs;
+void note_route(ChannelDraft& channel, const Run& current, const Run& run, Route route,
+                std::string_view path) {
+  const Feed* feed = channel.feed(current.id, path);
+  const bool is_rival = !run.is_admitted() && run.differs && lone_origin(channel, run, current);
   if (feed == nullptr || is_rival == (std::ranges::count(feed->rival_routes, route) > 0)) return;
-  std::vector<Route>& routes = channel.edit<Feed>(feed_key(current, path)).rival_routes;
+  std::vector<Route>& routes = channel.edit<Feed>(feed_key(current.id, path)).rival_routes;
   if (std::erase(routes, route) == 0 && routes.size() < kMostRoutes) routes.push_back(route);
 }
 
@@ -250,7 +251,7 @@ Verdict take_playlist(ChannelDraft& channel, const Arrival& arrival, const Media
     return {Kind::kUndecided, "this copy's dates cannot yet be compared with the others'"};
   if (enter(channel, run, arrival, playlist)) refute_claims(channel, run, playlist.path, arrival);
   if (const Run* current = current_of(runs_of(channel, arrival.label, arrival.route)))
-    note_route(channel, current->id, run, arrival.route, playlist.path);
+    note_route(channel, *current, run, arrival.route, playlist.path);
   return {.kind = Kind::kPlaced, .run = run.id, .clock = channel.now()};
 }
 

@@ -253,6 +253,10 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   if (is_new) {
     feed.first = feed.unbroken_from = feed.next = playlist.first;
     feed.usual = longest_segment(playlist);
+    const Feed* before = channel.feed(run.previous, playlist.path);
+    feed.goes_on = before != nullptr && playlist.next() == before->next + 1 &&
+                   arrival.times.sent < before->made + before->usual + kSilence;
+    if (feed.goes_on) feed.floor = before->next;
   }
   feed.first = std::min(feed.first, playlist.first);
   const Duration correction = run.date_offsets.at(arrival.route.origin).value_or(0s);

@@ -60,7 +60,8 @@ class Comparison {
       return Kind::kJoins;
     if (begins_afresh() && (may_be_new || (oldest_ > feed_.next && !run_.is_numbered()))) return Kind::kJumps;
     // Under its own number an encoder may skip numbers, and pause for as long as it likes.
-    if (is_too_far() && !run_.is_numbered()) return Kind::kJumps;
+    if (run_.is_numbered()) return Kind::kExtends;
+    if (is_too_far() || (may_be_new && may_count_from_the_clock())) return Kind::kJumps;
     return !run_.label.start && is_young_ && may_be_new && follows_long_pause() ? Kind::kResumes
                                                                                 : Kind::kExtends;
   }
@@ -68,7 +69,7 @@ class Comparison {
   Kind kind_if_level() const {
     if (contradicts()) return Kind::kDiffers;
     const bool may_repeat = goes_back() || silence_ > kMostLag || use_at(newest_) == nullptr;
-    if (begins() && run_.has_segments && may_repeat &&
+    if (begins() && may_repeat &&
         (is_sent_anew(newest_) || (is_young_ && arrival_.times.opened > run_.made && !has_come_late())) &&
         (!playlist_.ended || is_sent_anew(playlist_.first)))
       return Kind::kRepeats;
@@ -78,8 +79,12 @@ class Comparison {
   bool is_usual_origin() const { return feed_.origins.at(arrival_.route.origin).sent != kLongAgo; }
   bool extends() const { return newest_ >= feed_.next; }
 
-  // A window that is kept by time may lose an entry or two.
-  bool has_shrunk() const { return 2 * (playlist_.next() - oldest_) <= feed_.window; }
+  // A window that is kept by time may lose an entry or two. After one entry, its size is unknown.
+  bool has_shrunk() const {
+    const Sequence window = playlist_.next() - oldest_;
+    return 2 * window <= feed_.window ||
+           (window == 1 && feed_.next == feed_.first + 1 && oldest_ > feed_.next);
+  }
 
   // Beyond growing by its new entries.
   Sequence window_change() const {
@@ -94,13 +99,20 @@ class Comparison {
            length_of(newest_ - feed_.next - 1, shortest) > (arrival_.times.latest - feed_.made) * 5 / 4;
   }
 
+  // Whether its numbers skip to where those of a restart would be, that begins at the time in seconds.
+  bool may_count_from_the_clock() const {
+    const Sequence lived = (run_.made - run_.began) / 1s;
+    return feed_.first >= kClockNumbers && oldest_ > feed_.next && oldest_ - feed_.first >= lived - 1 &&
+           newest_ - feed_.first >= lived + silence_ / feed_.usual - 2;
+  }
+
   bool begins_afresh() const { return has_shrunk() && (!extends() || oldest_ >= feed_.next); }
   bool begins() const { return oldest_ <= feed_.first || begins_afresh(); }
 
   // How long a new process takes to send this playlist.
   Duration age() const {
     const Duration listed = duration_from(playlist_, playlist_.first);
-    const Sequence first = begins() || is_too_far() ? oldest_ : feed_.first;
+    const Sequence first = begins() || is_too_far() || may_count_from_the_clock() ? oldest_ : feed_.first;
     return listed + length_of(playlist_.first - first, listed / std::ssize(playlist_.segments));
   }
 
@@ -243,6 +255,12 @@ Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
   Fit fit{.is_young = arrival.times.sent - run.made >= age,
           .distance = std::numeric_limits<Sequence>::max(),
           .drift = kMostLag};
+  // No rendition joins a run that has missed a whole segment.
+  if (!run.is_numbered() && arrival.times.opened > run.made && fit.is_young &&
+      arrival.times.sent - run.made >= 2 * run.target + kSlack) {
+    fit.kind = Kind::kJumps;
+    fit.is_start = true;
+  }
   // Renditions mostly share their numbers.
   for (const auto& [key, feed] : channel.all<Feed>(feed_key(run.id, ""))) {
     const Sequence ahead = playlist.next() - feed->next;

@@ -134,7 +134,7 @@ class SegmentLookup {
   // It is so late that a new process can have made it. That doubt ends when the run goes on.
   bool may_be_the_next_runs(const File& file) const {
     const Sequence count = std::min<Sequence>(place_.sequence - place_.feed.first + 1, kMostAwaited);
-    return !run_.is_numbered() && run_.has_segments &&
+    return !run_.is_numbered() &&
            file.times.done - run_.made >= std::max<Sequence>(count, 1) * place_.feed.usual;
   }
 
@@ -177,6 +177,7 @@ class SharedLookup {
         entry_(place.entry),
         segment_(segment),
         path_(path),
+        goes_on_(place.feed.goes_on),
         name_(channel.name(run_.label, path)),
         listed_by_(std::max(entry_.times.latest, segment.times.sent)),
         made_by_(entry_.was_newest || entry_.is_replay ? listed_by_ : segment.times.done) {}
@@ -226,8 +227,8 @@ class SharedLookup {
       return other.times.latest > sent_by ? other.times.latest <= listed_by_ : fixed.times.latest > made_by_;
     });
     if (is_replaced) return tl::unexpected(Outcome::kSharedReplaced);
-    if (!run_.is_stray && fixed.run != 0 && fixed.run != run_.id && name_.use_at(run_.id, 0, 0) == nullptr &&
-        channel_.now() < entry_.listed + kDoubt)
+    if (!run_.is_stray && !goes_on_ && fixed.run != 0 && fixed.run != run_.id &&
+        name_.use_at(run_.id, 0, 0) == nullptr && channel_.now() < entry_.listed + kDoubt)
       return tl::unexpected(Outcome::kInDoubt);
     return &fixed;
   }
@@ -244,7 +245,7 @@ class SharedLookup {
   }
 
   // It need not be a new process. Under a number, numbers that jump ahead do not show that it is.
-  bool may_inherit() const { return run_.is_stray || (run_.label.start && !run_.reuses_names); }
+  bool may_inherit() const { return run_.is_stray || goes_on_ || (run_.label.start && !run_.reuses_names); }
 
   bool is_a_later_runs(const File& file) const {
     return std::ranges::any_of(name_.files,
@@ -256,6 +257,7 @@ class SharedLookup {
   const Entry& entry_;
   const File& segment_;
   const std::string_view path_;
+  const bool goes_on_;
   const NameNote& name_;
   const UploadTime listed_by_;  // What was sent after this is not for the segment.
   const UploadTime made_by_;    // What was sent before this is not for a later one.

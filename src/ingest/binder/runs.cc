@@ -77,9 +77,8 @@ bool keeps_pace(const ChannelDraft& channel, const Place& place, const File& sec
                               });
 }
 
-// A copy that has diverged may still keep the current run's other renditions going.
+// Only the renditions that both have count, as the others may be the claim's too.
 UploadTime last_contested(const ChannelDraft& channel, const Run& current, const Run& rival) {
-  if (!rival.is_stray) return current.made;
   UploadTime last = current.first_listed;
   for (const auto& [key, feed] : channel.all<Feed>(feed_key(current.id, ""))) {
     if (channel.feed(rival.id, split_feed_key(key).second) != nullptr) last = std::max(last, feed->made);
@@ -88,16 +87,17 @@ UploadTime last_contested(const ChannelDraft& channel, const Run& current, const
 }
 
 bool is_due(ChannelDraft& channel, const Run& run, const Run& current) {
+  const UploadTime contested = last_contested(channel, current, run);
   const bool is_over = has_ended(channel, current.id);
   const bool may_have_diverged =
       (!run.is_young || current.is_numbered()) && lone_origin(channel, run, current);
   // That is a little sooner than a backup would take over.
   if (run.status == Status::kRestart && !may_have_diverged)
     return is_over ||
-           channel.reached(channel.on_stream_clock(current.made) + current.target + kSilence - kSlack);
+           channel.reached(channel.on_stream_clock(contested) + current.target + kSilence - kSlack);
   // A copy that has diverged and lags must not undo the end of its process.
   const bool may_lag = run.is_stray && is_over;
-  return run.made > last_contested(channel, current, run) + (may_lag ? kMostLag : current.target + kSilence);
+  return run.made > contested + (may_lag ? kMostLag : current.target + kSilence);
 }
 
 // A source's newest run may only be cut off. It must then find its init segment, or an operator's end.
@@ -200,7 +200,7 @@ void refute_claims(ChannelDraft& channel, Run& run, std::string_view path, const
     const RunId id = claim->id;
     if (id > run.id && claim->is_admitted()) return;
     if (id <= run.id || claim->first_listed + kSlack >= arrival.times.sent ||
-        (claim->is_stray && channel.feed(id, path) == nullptr))
+        channel.feed(id, path) == nullptr)
       continue;
     run.replaced = kNever;
     if (claim->status == Status::kUnproved || !claim->differs) {

@@ -139,6 +139,7 @@ struct Feed {
   bool ended = false;
 
   UploadTime first_upload = kLongAgo;  // When the first file that it bound was sent.
+  bool goes_on = false;                // From the previous run's, as only other renditions have restarted.
   bool is_ring = false;                // It has listed a name again outside a replay.
   std::set<std::string> shared;        // The shared files in force.
 
@@ -147,7 +148,7 @@ struct Feed {
   TIDEWAVE_TAGS(Feed, (1, waiting), (2, first), (3, floor), (4, unbroken_from), (5, next), (6, tag),
                 (7, origins), (8, rival_routes), (9, made), (10, window), (11, usual), (12, listed),
                 (13, newest_path), (14, end_date), (15, is_replaying), (16, ended), (17, first_upload),
-                (18, shared), (19, is_ring));
+                (18, shared), (19, is_ring), (20, goes_on));
 };
 
 struct Run {
