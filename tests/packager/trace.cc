@@ -79,7 +79,7 @@ std::string explain(Plan plan, const std::string& kind, Duration before) {
   Trial trial(broadcast);
   judge(trial);
   const Duration at = trial.findings.examples.at(kind).at;
-  return trace(trial, {at == kNever ? 0s : at - before, at + 3s});
+  return trace(trial, {at == kNever ? 0s : at - before, at + 1s});
 }
 
 }  // namespace tidewave::packager
