@@ -1,14 +1,16 @@
-// The random packager, with the input for its choices.
+// Erratic packagers, with the input for their choices.
 #include <cstdint>
+#include <stdexcept>
 
-#include "support/random_packager.h"
+#include "packager/erratic.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  using tidewave::ingest::RandomPackager;
+  using namespace tidewave::packager;
   std::size_t at = 0;
-  const auto choose = [&](std::size_t below) { return at < size ? data[at++] % below : 0; };
-  RandomPackager packager(static_cast<RandomPackager::Numbers>(choose(3)), choose);
-  for (int step = 0; step < 120 && at < size; ++step) packager.step();
-  packager.finish();
+  const Choose choose = [&](std::size_t below) {
+    return at < size ? std::optional(data[at++] % below) : std::nullopt;
+  };
+  const Findings findings = erratic_findings(static_cast<Numbers>(choose(3).value_or(0)), choose);
+  if (!findings.examples.empty()) throw std::logic_error(findings.text());
   return 0;
 }

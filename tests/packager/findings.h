@@ -38,6 +38,13 @@ struct Findings {
   bool has(Harm harm) const {
     return std::ranges::any_of(examples, [&](const auto& each) { return each.second.harm == harm; });
   }
+  // A line for each kind.
+  std::string text() const {
+    std::string text;
+    for (const auto& [kind, example] : examples)
+      text += fmt::format("{} at {:.3f}: {}\n", kind, to_seconds(example.at), example.text);
+    return text;
+  }
 
   std::map<std::string, Example> examples;  // The first of each kind, such as "wrong:init".
   int broken_clause = 0;

@@ -59,8 +59,7 @@ std::string trace(const Trial& trial, Interval when) {
   }
   for (const auto& [at, line] : lines)
     text += when.has(at) ? fmt::format("{:7.3f} {}\n", to_seconds(at), line) : "";
-  for (const auto& [kind, example] : trial.findings.examples)
-    text += fmt::format("{} at {:.3f}: {}\n", kind, to_seconds(example.at), example.text);
+  text += trial.findings.text();
   if (trial.findings.broken_clause != 0)
     text += fmt::format("The encoder broke clause {}.\n", trial.findings.broken_clause);
   return text;

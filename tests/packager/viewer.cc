@@ -30,7 +30,8 @@ void Viewer::look() {
     if (const auto ended = event->ended) seen.ended = rig_.publisher.real_time(*ended) - start_;
     for (timeline::TrackId id = 0; SeenTrack & track : seen.tracks) {
       follow(track.listing, read(*event, id, ""));
-      if (event->master && (event->lowering.contains(kSite) || !track.lowered.empty())) follow(track.lowered, read(*event, id, kSite));
+      if (event->master && (event->lowering.contains(kSite) || !track.lowered.empty()))
+        follow(track.lowered, read(*event, id, kSite));
       track.is_offered = event->master && offers(*event->master, id);
       ++id;
     }

@@ -1,65 +1,41 @@
-// Packagers that do anything, against the ingest rig: several encoders and renditions, lengths that change,
-// gaps, keys, slates, losses, restarts and orders.
-//
-// It does not judge what is listed. It throws if a decision fails or never ends, if an entry changes, or if
-// the channel cannot be taken down. The rig itself throws if an object in use has no bytes.
-#pragma once
+#include "packager/erratic.h"
 
 #include <cmath>
-#include <iostream>
 
 #include "ingest/limits.h"
-#include "support/ingest_rig.h"
+#include "packager/trial.h"
 
-namespace tidewave::ingest {
+namespace tidewave::packager {
+namespace {
 
-class RandomPackager {
+class ErraticPackagers {
  public:
-  enum class Numbers : std::uint8_t { kOrdinary, kOdd, kExtreme };
-  // Gives a number below its argument.
-  using Choose = std::function<std::size_t(std::size_t)>;
+  ErraticPackagers(Broadcast& broadcast, Numbers numbers, const Choose& choose)
+      : broadcast_(broadcast), numbers_(numbers), choose_(choose) {}
 
-  RandomPackager(Numbers numbers, Choose choose, bool traces = false)
-      : numbers_(numbers), choose_(std::move(choose)), traces_(traces) {
-    rig_.publisher.decides_twice = percent(20);
-    if (percent(25)) rig_.settings.defaults.format = pick(1, 2, 3, 3);
-    if (percent(30)) {
-      rig_.settings.defaults.retention = 1s;
-      rig_.settings.defaults.rewind_window = 0s;
-    }
-    rig_.settings.defaults.operator_ends = percent(10);
-    rig_.reconfigure();
+  void generate() {
+    broadcast_.plan.seed = choose(256);
+    broadcast_.plan.features.set(kReloads).set(kNoRetention, percent(30)).set(kOperatorEnds, percent(10));
     processes_.resize(pick(1, 2, 3));
     for (Process& process : processes_) {
       process.label = pick("", "@main", "@main.1", "@main.2", "@backup.1", "@backup");
       restart(process);
       if (percent(90)) put(process, "master.m3u8", master(), 0);
     }
-  }
-
-  void step() {
-    Process& process = processes_[choose_(processes_.size())];
-    if (percent(4)) {
-      restart(process);
-    } else if (percent(3)) {
-      order(pick("end", "end", "take-down", "allow", "allow", "allow", "switch", "switch"));
-    } else if (percent(2)) {
-      rig_.publisher.reload();
-    } else {
-      send_round(process);
+    for (int step = 0; step < 120 && !has_run_out_; ++step) {
+      Process& process = processes_[choose(processes_.size())];
+      if (percent(4)) {
+        restart(process);
+      } else if (percent(3)) {
+        broadcast_.orders.push_back(
+            {now_, pick("end", "end", "take-down", "allow", "allow", "allow", "switch", "switch"),
+             pick("backup", "main", "unnamed")});
+      } else {
+        send_round(process);
+      }
+      const Duration pause = pick(5ms, 5ms, 300ms, 1000ms, 1000ms, 2000ms, 2000ms, 4000ms);
+      now_ += pause * (percent(2) ? pick(10, 30, 200) : 1);
     }
-    wait(pick(5ms, 5ms, 300ms, 1000ms, 1000ms, 2000ms, 2000ms, 4000ms) *
-         (percent(2) ? pick(10, 30, 200) : 1));
-    check();
-  }
-
-  void finish() {
-    wait(40s);
-    check();
-    require(!is_behind(), "the channel never settles");
-    rig_.publisher.reload();
-    require(order("take-down") && !rig_.has_event(), "the channel cannot be taken down");
-    check();
   }
 
  private:
@@ -80,27 +56,15 @@ class RandomPackager {
     std::vector<Rendition> renditions;
   };
 
-  bool percent(std::size_t chance) { return choose_(100) >= 100 - chance; }
+  std::size_t choose(std::size_t below) {
+    const std::optional<std::size_t> choice = choose_(below);
+    has_run_out_ |= !choice;
+    return choice.value_or(0);
+  }
+  bool percent(std::size_t chance) { return choose(100) >= 100 - chance; }
   template <class... Values>
   std::common_type_t<Values...> pick(Values... values) {
-    return std::array{values...}.at(choose_(sizeof...(values)));
-  }
-  static void require(bool holds, const std::string& fault) {
-    if (!holds) throw std::logic_error(fault);
-  }
-
-  bool is_behind() const {
-    const ChannelNote* note = find_note(rig_.publisher.ledger().notes().tables().channels, rig_.channel);
-    return note != nullptr && note->is_behind && note->weight_counted < kMostAdded;
-  }
-
-  // A loop without end takes a record's whole budget every few milliseconds, so it is caught early.
-  void wait(Duration span) {
-    for (Duration left = span; left > 0s; left -= 500ms) {
-      rig_.wait(std::min<Duration>(left, 500ms));
-      if (!is_behind()) settled_ = rig_.world.elapsed();
-      require(rig_.world.elapsed() < settled_ + 10s, "the channel never settles");
-    }
+    return std::array{values...}.at(choose(sizeof...(values)));
   }
 
   std::int64_t first_number() {
@@ -119,7 +83,7 @@ class RandomPackager {
   std::string date() {
     if (numbers_ == Numbers::kExtreme && percent(10))
       return pick("9999-12-31T23:59:59.999Z", "0001-01-01T00:00:00Z", "1970-01-01T00:00:00Z");
-    const auto seconds = rig_.world.elapsed() / 1s;
+    const auto seconds = now_ / 1s;
     return fmt::format("2027-01-01T{:02}:{:02}:{:02}Z", seconds / 3600 % 24, seconds / 60 % 60, seconds % 60);
   }
 
@@ -137,7 +101,7 @@ class RandomPackager {
 
   void restart(Process& process) {
     if (process.label.starts_with("@main.") && percent(50))
-      process.label = fmt::format("@main.{}", choose_(9));
+      process.label = fmt::format("@main.{}", choose(9));
     ++process.starts;
     const Rendition usual{first_number(), length()};
     process.renditions.clear();
@@ -147,30 +111,28 @@ class RandomPackager {
     }
   }
 
-  void trace(const std::string& text) const {
-    if (traces_) std::cerr << rig_.world.elapsed() / 1ms << " ms: " << text << '\n';
+  void put(const Process& process, const std::string& path, const std::string& body, int origin) {
+    broadcast_.requests.push_back(
+        {.upload = &broadcast_.uploads.emplace_back(Upload{.path = path, .body = body}),
+         .label = process.label,
+         .address = "host",
+         .origin = origin,
+         .connection = static_cast<int>(broadcast_.requests.size()),
+         .opened = now_,
+         .sent = now_,
+         .done = now_,
+         .came = now_});
   }
 
-  bool order(const std::string& name) {
-    const std::string source = pick("backup", "main", "unnamed");
-    trace(name + ' ' + source);
-    return rig_.command({name, {{"channel", rig_.channel}, {"source", source}}}).has_value();
-  }
-
-  void put(const Process& process, const std::string& path, const std::string& body, OriginIndex origin) {
-    trace(fmt::format("PUT to {} {}/{} {}", origin, process.label, path, body));
-    rig_.start_put(path, body, origin, process.label);
-  }
-
-  void upload(const Process& process, const std::string& path, OriginIndex origin) {
-    const std::size_t turn = percent(10) ? choose_(1000) : 0;
+  void upload(const Process& process, const std::string& path, int origin) {
+    const std::size_t turn = percent(10) ? choose(1000) : 0;
     if (!percent(losses_))
       put(process, path, fmt::format("{}.{}/{}/{}", process.label, process.starts, path, turn), origin);
   }
 
   void send_round(Process& process) {
-    const auto origin = static_cast<OriginIndex>(percent(30) ? choose_(kOrigins) : 0);
-    const std::size_t only = percent(40) ? choose_(tracks_) : SIZE_MAX;
+    const auto origin = static_cast<int>(percent(30) ? choose(3) : 0);
+    const std::size_t only = percent(40) ? choose(tracks_) : SIZE_MAX;
     const bool breaks = percent(breaks_);
     const bool ends = percent(3);
     const int burst = percent(10) ? pick(0, 2, 5, window_ > 20 ? 300 : 1) : 1;
@@ -185,7 +147,7 @@ class RandomPackager {
     }
   }
 
-  void add_segment(Process& process, std::size_t track, bool breaks, OriginIndex origin) {
+  void add_segment(Process& process, std::size_t track, bool breaks, int origin) {
     Rendition& rendition = process.renditions[track];
     const bool is_first = rendition.listed.empty();
     Segment segment{fmt::format("s{}_{}.{}", track, rendition.next++, has_init_ ? "m4s" : "ts"),
@@ -199,7 +161,7 @@ class RandomPackager {
     if (is_slate) segment.name = fmt::format("slate{}.{}", track, has_init_ ? "m4s" : "ts");
     if (has_dates_) segment.tags += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}\n", date());
     if (has_dates_ && percent(10))
-      segment.tags += fmt::format("#EXT-X-DATERANGE:ID=\"{}\",START-DATE=\"{}\"\n", choose_(4), date());
+      segment.tags += fmt::format("#EXT-X-DATERANGE:ID=\"{}\",START-DATE=\"{}\"\n", choose(4), date());
     if (percent(10)) segment.tags += "#EXT-X-CUE-OUT-CONT:ElapsedTime=2,Duration=30\n";
     if (percent(gaps_)) {
       segment.tags += "#EXT-X-GAP\n";
@@ -228,29 +190,10 @@ class RandomPackager {
     return ends ? text + "#EXT-X-ENDLIST\n" : text;
   }
 
-  void check() {
-    // An event cannot begin in the record in which the last one began. The gateway then tries again.
-    for (const std::string& failure : std::exchange(rig_.publisher.failures, {}))
-      require(failure.ends_with("the last event has not ended"), failure);
-    require(rig_.publisher.largest_record < kHeaviestDecision, "a record is too large");
-    if (!rig_.has_event()) return;
-    const timeline::Event& event = rig_.event();
-    for (std::size_t id = 0; id < event.tracks.size(); ++id) {
-      const timeline::Track& track = *event.tracks[id];
-      if (percent(10)) rig_.media_playlist(id);
-      if (track.first == track.next) continue;
-      auto& [number, digest] =
-          newest_.try_emplace({event.id, id}, track.first, track.at(track.first).object.digest).first->second;
-      require(number < track.next && (number < track.first || track.at(number).object.digest == digest),
-              "an entry has changed");
-      number = track.next - 1;
-      digest = track.newest().object.digest;
-    }
-  }
-
+  Broadcast& broadcast_;
   const Numbers numbers_;
-  const Choose choose_;
-  const bool traces_;
+  const Choose& choose_;
+  bool has_run_out_ = false;
   const int tracks_ = pick(1, 2, 3, 4, 4);
   const int languages_ = std::min(pick(0, 0, 1, 2), tracks_ - 1);
   const bool has_init_ = percent(30);
@@ -262,10 +205,33 @@ class RandomPackager {
   const std::size_t gaps_ = pick(0, 0, 10, 50);
   const std::size_t losses_ = pick(0, 10, 30);
 
-  Rig rig_;
-  Duration settled_{};
+  Duration now_{};
   std::vector<Process> processes_;
-  std::map<std::pair<timeline::EventId, std::size_t>, std::pair<Number, Digest>> newest_;
 };
 
-}  // namespace tidewave::ingest
+}  // namespace
+
+Findings erratic_findings(Numbers numbers, const Choose& choose, bool prints_requests) {
+  Broadcast broadcast({0, Naming::kNumbered, {}});
+  ErraticPackagers(broadcast, numbers, choose).generate();
+  if (prints_requests) {
+    for (const Order& order : broadcast.orders)
+      fmt::print("{} ms: {} {}\n", order.at / 1ms, order.name, order.argument);
+    for (const Request& request : broadcast.requests) {
+      fmt::print("{} ms: PUT to {} {}/{} {}\n", request.came / 1ms, request.origin, request.label,
+                 request.upload->path, request.upload->body);
+    }
+    std::fflush(stdout);
+  }
+  Trial trial(broadcast);
+  for (const std::string& failure : trial.failures) {
+    // An event cannot begin in the record in which the last one began. The gateway then tries again.
+    if (!failure.ends_with("the last event has not ended"))
+      trial.findings.add(kWrong, "failed", kNever, "{}", failure);
+  }
+  if (trial.largest_record >= ingest::kHeaviestDecision)
+    trial.findings.add(kWrong, "large-record", kNever, "{} bytes", trial.largest_record);
+  return trial.findings;
+}
+
+}  // namespace tidewave::packager
