@@ -1,5 +1,8 @@
 #include "packager/viewer.h"
 
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
 #include "hls/parse.h"
 #include "support/ingest_rig.h"
 #include "timeline/names.h"
@@ -117,8 +120,9 @@ void Viewer::follow(Listing& all, Listing now) {
     if (all.empty() || entry.number > all.back().number) {
       entry.at = all.empty() ? 0s : all.back().at + all.back().length;
       all.push_back(std::move(entry));
-    } else if (text_of(*std::ranges::lower_bound(all, entry.number, {}, &Entry::number)) != text_of(entry)) {
-      findings_.add(kWrong, "changed", time, "the entry of {} has changed", entry.uri);
+    } else if (const Entry& old = *std::ranges::lower_bound(all, entry.number, {}, &Entry::number);
+               text_of(old) != text_of(entry)) {
+      findings_.add(kWrong, "changed", time, "{} became {}", text_of(old), text_of(entry));
     }
   }
 }
