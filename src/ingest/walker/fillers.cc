@@ -100,6 +100,8 @@ class Wait {
       return feed_->done && feed_->done->sequence + 1 == later_->sequence ? kLongAgo : listed + kPatience;
     if (feed_ == nullptr)
       return std::max(needed, has_lender ? kLongAgo : context_.air()->heard + kLongestAwaited) + kPatience;
+    // It lists segments whose files do not come, so their time is unknown.
+    if (!feed_->pending.empty()) return std::max(listed, feed_->pending.begin()->second.since) + kPatience;
     // The event may be ending.
     if (feed_->ended) return std::max(listed, has_lender ? kLongAgo : *feed_->ended + kEndHold) + kPatience;
     // A variant has nothing to gain from a gap, and its segment may only be long.

@@ -172,8 +172,16 @@ class Placer {
     return std::nullopt;
   }
 
-  // From the nearest number among the segments of its own length.
+  // From the number just before it in a feed of the same target duration, else from the nearest number among
+  // the segments of its own length.
   std::optional<Duration> by_numbers(const Mark& mark) {
+    for (const auto& [path, other] : feeds()) {
+      const std::optional<Mark> newest =
+          &other == &feed_ || other.doubted ? std::nullopt : newest_mark(other);
+      const bool is_cut_alike =
+          std::chrono::round<std::chrono::seconds>(other.promised - feed_.promised) == 0s;
+      if (newest && newest->sequence + 1 == mark.sequence && is_cut_alike) return newest->end();
+    }
     const Mark* best = nullptr;
     for (const Mark& other : others()) {
       if (other.sequence == kUnnumbered || !agree(other.duration, mark.duration)) continue;

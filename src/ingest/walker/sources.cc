@@ -196,6 +196,7 @@ class Chooser {
     // A variant that lags must not bring back a time that another has shown to be old.
     Duration from = Duration::min();
     for (const auto& [path, feed] : feeds_of(run)) {
+      if (feed.done && feed.is_done_placed && is_main(run, path)) from = std::max(from, feed.done->end());
       for (const auto& [sequence, pending] : feed.pending) {
         if (pending.start && pending.made <= time && (!only_main || is_main(run, path)))
           from = std::max(from, *pending.start + pending.entry.duration);

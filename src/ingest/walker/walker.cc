@@ -110,6 +110,8 @@ void Walker::add_listing(RunId run, const std::string& path, const Listing& list
   if (feed.supplied + feed.target + kSilence < context.now() && listing.next() - 1 > newest_sequence(feed) &&
       context.role(run, path).is_main)
     note_lateness(context, state_.runs.at(run));
+  // The files before it were the ending run's own.
+  if (run == state_.program.air && listing.ended && !feed.ended) state_.program.resumed = kLongAgo;
   take_listing(context, feed, listing);
 }
 
@@ -141,7 +143,7 @@ void Walker::add_master(const Label& label, MasterPlaylist playlist, bool vouche
 void Walker::note_upload(std::string_view source) {
   const Feeds* feeds = find(state_.feeds, state_.program.air);
   const auto has_ended = [](const auto& each) { return each.second.ended.has_value(); };
-  if (feeds != nullptr && source == state_.program.air_source && std::ranges::all_of(*feeds, has_ended))
+  if (feeds != nullptr && source == state_.program.air_source && std::ranges::any_of(*feeds, has_ended))
     state_.program.resumed = output_.now();
 }
 
