@@ -48,6 +48,9 @@ void Viewer::finish() {
   ended.ended = rig_.state().clock();
   for (timeline::TrackId id = 0; SeenTrack & track : events[ended.id].tracks) {
     Listing all = read(ended, id++, "");
+    std::erase_if(all, [&](const Entry& entry) {
+      return !track.listing.empty() && entry.number < track.listing.back().number;
+    });
     for (Entry& entry : all) entry.is_held = true;
     follow(track.listing, std::move(all));
   }
