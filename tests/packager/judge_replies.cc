@@ -61,13 +61,11 @@ class ReplyJudge {
   }
 
   void judge_refusal() {
-    const bool stands_by = plan_.has(kBackup) && plan_.has(kNoSource);
     if (findings_.broken_clause == 0 && upload_.file != nullptr) add(kFlaw, "file-refused");
     if (findings_.broken_clause == 0 && plan_.network.is_healthy() && !plan_.has(kBackup) && has_all_come())
       add(kFlaw, "refused");
-    const bool has_rival = stands_by || findings_.broken_clause == 1;
-    if ((says("another encoder") || says("another stream") || says("segments differ")) && !has_rival &&
-        findings_.broken_clause == 0)
+    if ((says("another encoder") || says("another stream") || says("segments differ")) &&
+        !plan_.has(kBackup) && findings_.broken_clause == 0)
       add(kUntrue, "rival");
     if (says("an operator")) add(kUntrue, "operator");
     if (!says("too late")) return;

@@ -193,7 +193,8 @@ class Packagers {
     const std::string& name = broadcast_.renditions[lane];
     Dice roll = plan_.dice("order", run.id, lane);
     Listed& last_list = last_lists_[{run.source, lane}];
-    Output output{run, lane, usual_length(plan_, run, name[0]), has(kReadBack) ? last_list : Listed()};
+    Output output{run, lane, usual_length(plan_, run, name[0]),
+                  has(kReadBack) && has(kAppend) ? last_list : Listed()};
     std::vector<Segment*> segments;
     for (Segment& segment : broadcast_.segments) {
       if (segment.run != &run || segment.rendition != name) continue;
