@@ -113,8 +113,7 @@ class Reading {
     // It waits on only while its run goes on sending. Otherwise what it waits for may be behind this reply.
     if (now_ < std::clamp(run_.fed, came_, came_ + kLongestAwaited) + kReplyBy)
       return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
-    return {run_.is_admitted() ? Kind::kLate : Kind::kAwaitingBytes,
-            fmt::format("{} is not yet published: it waits for its turn", segment.path)};
+    return {Kind::kLate, fmt::format("{} is not yet published: it waits for its turn", segment.path)};
   }
 
   Verdict read_unbound(const Entry& entry, const Lookup& lookup, Fate its) const {
@@ -185,7 +184,7 @@ class Reading {
         own = &file;
       if (binder::is_bound_to(name, *use, file)) origins.insert(file.route.origin);
     }
-    if (own != nullptr && own->times.sent >= feed_.first_upload) return binder::is_bound_to(name, *use, *own);
+    if (own != nullptr && !binder::precedes_feed(feed_, *own)) return binder::is_bound_to(name, *use, *own);
     return name.reusable || origins.size() != 1 || use->origin == route_.origin || goes_on() || whole_.ended;
   }
 

@@ -49,7 +49,8 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
   Match best;
   for (const Run* run : runs) {
     if (sent < run->born || (run->id < current.id && !(run->is_admitted() && sent < run->replaced))) continue;
-    const Match match{run, fit_of(channel, *run, arrival, playlist)};
+    Match match{run, fit_of(channel, *run, arrival, playlist)};
+    if (match.fit.kind == Fit::Kind::kRepeats && sent < current.born) match.fit.kind = Fit::Kind::kKnown;
     const bool outlives_it =
         run->status == Status::kRival && match.fit.kind == Fit::Kind::kJoins && match.fit.is_young;
     if (!match.fit.is_claim() && !outlives_it &&
@@ -129,8 +130,9 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
     return run->is_admitted() || run->status == Status::kRestart;
   });
   if (arrival.times.sent < previous.first_listed) {
-    return refuse(Kind::kLate, fmt::format("{} came too late: its encoder has restarted since",
-                                           playlist.segments.back().path));
+    return refuse(Kind::kLate,
+                  fmt::format("{} is left out, as its encoder has started again since it sent this playlist",
+                              playlist.segments.back().path));
   }
   return &begin_claim(channel, previous, fit_of(channel, previous, arrival, playlist), arrival, playlist);
 }
@@ -250,6 +252,11 @@ Verdict take_playlist(ChannelDraft& channel, const Arrival& arrival, const Media
       channel.upload_time() < arrival.times.done + kPatience)
     return {Kind::kUndecided, "this copy's dates cannot yet be compared with the others'"};
   if (enter(channel, run, arrival, playlist)) refute_claims(channel, run, playlist.path, arrival);
+  // It may as well be the previous run's last playlist.
+  const Feed* before = channel.feed(run.previous, playlist.path);
+  if (playlist.ended && run.status == Status::kUnproved && !run.differs && before != nullptr &&
+      before->next == playlist.next())
+    enter(channel, channel.edit<Run>(run_key(run.previous)), arrival, playlist);
   if (const Run* current = current_of(runs_of(channel, arrival.label, arrival.route)))
     note_route(channel, *current, run, arrival.route, playlist.path);
   return {.kind = Kind::kPlaced, .run = run.id, .clock = channel.now()};

@@ -64,6 +64,11 @@ class Listing {
     const ListedSegment& segment = playlist_.at(sequence);
     if (segment.discontinuity && sequence >= feed_.next) begin_piece(sequence);
     Entry entry{segment, arrival_.route, arrival_.times, channel_.now(), sequence + 1 == playlist_.next()};
+    entry.was_held = channel_.upload_time() > arrival_.times.sent + kDoubt;
+    entry.may_be_restart = sequence == feed_.first
+                               ? !run_.is_numbered() && !run_.is_stray
+                               : segment.discontinuity && arrival_.times.opened > feed_.made &&
+                                     arrival_.times.sent > feed_.made + segment.duration + kSlack;
     if (!segment.gap) {
       NameNote& name = channel_.edit_name(name_key(run_.label, segment.path));
       feed_.is_replaying = is_replay(name, sequence);
@@ -200,7 +205,7 @@ void take_segment(ChannelDraft& channel, const Place& place, const File& file) {
     if (place.feed.first_upload == kLongAgo && !place.entry.is_replay) {
       const Duration later = place.entry.was_newest ? 0s : place.entry.segment.duration;
       channel.edit<Feed>(feed_key(id, place.path)).first_upload =
-          std::min(file.times.sent, place.entry.times.sent - later);
+          std::min(file.times.done, place.entry.times.sent - later);
     }
   }
   if (file.run == 0 && channel.run(id)->status != Run::Status::kUnproved)

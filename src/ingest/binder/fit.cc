@@ -68,12 +68,11 @@ class Comparison {
 
   Kind kind_if_level() const {
     if (contradicts()) return Kind::kDiffers;
-    const bool may_repeat = goes_back() || silence_ > kMostLag || use_at(newest_) == nullptr;
-    if (begins() && may_repeat &&
-        (is_sent_anew(newest_) || (is_young_ && arrival_.times.opened > run_.made && !has_come_late())) &&
-        (!playlist_.ended || is_sent_anew(playlist_.first)))
-      return Kind::kRepeats;
-    return !goes_back() && upload_meant(newest_) != nullptr ? Kind::kCopy : Kind::kKnown;
+    const bool is_copy = !goes_back() && upload_meant(newest_) != nullptr && use_at(newest_) != nullptr;
+    if (is_copy && silence_ <= kMostLag) return Kind::kCopy;
+    const bool may_be_new = is_young_ && arrival_.times.opened > run_.made && !has_come_late();
+    const bool repeats = begins() && (is_sent_anew(newest_) || may_be_new);
+    return repeats ? Kind::kRepeats : Kind::kKnown;
   }
 
   bool is_usual_origin() const { return feed_.origins.at(arrival_.route.origin).sent != kLongAgo; }
@@ -136,17 +135,25 @@ class Comparison {
     });
   }
 
+  // When one of the run's segments was last sent again, or else its last new entry.
+  UploadTime last_retry() const {
+    UploadTime last = run_.made;
+    for (Sequence sequence = playlist_.first; sequence < feed_.next; ++sequence) {
+      const Use* use = use_at(sequence);
+      for (const File& file : name_at(sequence).files) {
+        if (use != nullptr && file.checksum() == use->checksum) last = std::max(last, file.times.sent);
+      }
+    }
+    return last;
+  }
+
   // A packager that goes on exactly where it stopped may have been waiting for the origins. So its pause
   // lacks the time that they were down or slow, and it has none if it has had to find another origin.
   Duration pause() const {
-    if (newest_ != feed_.next) return silence_;
+    const UploadTime alive = last_retry();
+    if (newest_ != feed_.next) return arrival_.times.sent - alive;
     if (!is_usual_origin()) return {};
-    StreamClock from = run_.fed;
-    const NameNote& last = channel_.name(run_.label, feed_.newest_path);
-    const Use* use = last.use_at(run_.id, track_, feed_.next - 1);
-    for (const File& retry : last.files) {
-      if (use != nullptr && retry.checksum() == use->checksum) from = std::max(from, retry.came);
-    }
+    const StreamClock from = std::max(run_.fed, channel_.on_stream_clock(alive));
     UploadTime to = arrival_.times.sent;
     const std::vector<File>& files = name_at(newest_).files;
     for (const File& file : files) {
@@ -257,7 +264,7 @@ Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
           .drift = kMostLag};
   // No rendition joins a run that has missed a whole segment.
   if (!run.is_numbered() && arrival.times.opened > run.made && fit.is_young &&
-      arrival.times.sent - run.made >= 2 * run.target + kSlack) {
+      channel.on_stream_clock(arrival.times.sent) - run.fed >= 2 * run.target + kSlack) {
     fit.kind = Kind::kJumps;
     fit.is_start = true;
   }

@@ -74,7 +74,7 @@ class SegmentLookup {
     if (!run_.via_proxy || run_.label.start) narrow(own);
     if (!own.agree()) return tl::unexpected(Outcome::kTwoContents);
     // A process that died before its first playlist may have left it.
-    if (is_first() && own.newest().times.done <= run_.began && is_in_doubt())
+    if (is_in_doubt() && (is_from_backlog() || (is_first() && own.newest().times.done <= run_.began)))
       return tl::unexpected(Outcome::kInDoubt);
     return &own.oldest();
   }
@@ -98,7 +98,7 @@ class SegmentLookup {
   void narrow(Candidates& own) const {
     if (own.agree()) return;
     own.prefer([&](const File& file) { return file.times.done > run_.began; });
-    own.prefer([&](const File& file) { return file.times.sent >= place_.feed.first_upload; });
+    own.prefer([&](const File& file) { return !precedes_feed(place_.feed, file); });
     own.prefer([&](const File& file) { return file.times.latest <= entry_.times.latest + kTick; });
     own.prefer([&](const File& file) { return !is_another_runs(file); });
     // Only at a start, or at a restart that reads its playlist back, may a name be written again.
@@ -119,10 +119,15 @@ class SegmentLookup {
            !may_be_the_next_runs(file) && !is_a_rivals(file);
   }
 
-  // A packager may have held its playlist back until the origins had taken the file.
+  // An upload may be opened as its media begin. And a packager may have held its playlist back until the
+  // origins had taken the file.
   bool is_older_than_its_media(const File& file) const {
-    return !run_.is_numbered() && file.times.done <= run_.began &&
-           (file.came < channel_.on_stream_clock(run_.began) || is_another_runs(file));
+    const bool was_awaited =
+        file.route == entry_.route && file.times.sent > run_.after &&
+        file.came > channel_.on_stream_clock(std::max(file.times.done, run_.began)) + kDoubt &&
+        file.came <= channel_.on_stream_clock(entry_.times.sent) + kSlack;
+    return !run_.is_numbered() && !was_awaited &&
+           (file.times.done <= run_.began || file.times.sent + place_.feed.usual / 2 < run_.began);
   }
 
   bool is_another_runs(const File& file) const {
@@ -156,6 +161,8 @@ class SegmentLookup {
     });
   }
 
+  // The rest of a backlog comes in any order, and may hold the next process's files.
+  bool is_from_backlog() const { return !run_.is_numbered() && entry_.was_held; }
   bool is_first() const { return place_.sequence <= place_.feed.first; }
   bool is_in_doubt() const { return channel_.now() < entry_.listed + kDoubt; }
 
@@ -179,7 +186,9 @@ class SharedLookup {
         path_(path),
         goes_on_(place.feed.goes_on),
         name_(channel.name(run_.label, path)),
-        listed_by_(std::max(entry_.times.latest, segment.times.sent)),
+        listed_by_(place.feed.tag > place.sequence && !entry_.was_newest
+                       ? segment.times.done
+                       : std::max(entry_.times.latest, segment.times.sent)),
         made_by_(entry_.was_newest || entry_.is_replay ? listed_by_ : segment.times.done) {}
 
   tl::expected<Lookup::Shared, Outcome> find() const {
@@ -227,8 +236,11 @@ class SharedLookup {
       return other.times.latest > sent_by ? other.times.latest <= listed_by_ : fixed.times.latest > made_by_;
     });
     if (is_replaced) return tl::unexpected(Outcome::kSharedReplaced);
-    if (!run_.is_stray && !goes_on_ && fixed.run != 0 && fixed.run != run_.id &&
-        name_.use_at(run_.id, 0, 0) == nullptr && channel_.now() < entry_.listed + kDoubt)
+    // A new process's own may have been overtaken.
+    const bool is_old = fixed.times.done + entry_.segment.duration * 3 / 2 < made_by_ ||
+                        (fixed.run != 0 && name_.use_at(run_.id, 0, 0) == nullptr) ||
+                        (entry_.segment.discontinuity && fixed.run != 0);
+    if (entry_.may_be_restart && is_old && channel_.now() < entry_.listed + kDoubt)
       return tl::unexpected(Outcome::kInDoubt);
     return &fixed;
   }
@@ -280,12 +292,15 @@ Lookup look_up(const ChannelDraft& channel, const Place& place) {
   return lookup;
 }
 
+bool precedes_feed(const Feed& feed, const File& file) {
+  return file.times.done < feed.first_upload || file.times.sent + feed.usual + kSlack < feed.first_upload;
+}
+
 bool is_left_over(const Run& run, const Feed& feed, const File& file) {
   if (file.run != 0) return file.run < run.id;
   if (run.previous == 0) return false;
-  // Segments are sent in order.
-  return file.times.done <= run.began ||
-         ((run.reuses_names || !run.is_start) && file.times.sent < feed.first_upload);
+
+  return file.times.done <= run.began || ((run.reuses_names || !run.is_start) && precedes_feed(feed, file));
 }
 
 bool is_bound_to(const NameNote& name, const Use& use, const File& file) {
@@ -300,7 +315,7 @@ bool has_diverged(const ChannelDraft& channel, const Run& run, const Feed& feed,
   const Use* use = name.use_at(run.id, short_checksum(path), feed.next - 1);
   if (use == nullptr || use->checksum == 0) return false;
   const Candidates brought(name, [&](const File& file) {
-    return file.route == route && !is_left_over(run, feed, file) && file.times.sent >= feed.first_upload &&
+    return file.route == route && !is_left_over(run, feed, file) && !precedes_feed(feed, file) &&
            file.times.sent < run.replaced;
   });
   return !brought.empty() && !brought.any([&](const File& file) { return is_bound_to(name, *use, file); });

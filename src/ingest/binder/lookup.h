@@ -42,6 +42,8 @@ struct Lookup {
 
 Lookup look_up(const ChannelDraft& channel, const Place& place);
 
+// Whether it was sent before the feed's first segment. One process sends its segments in order.
+bool precedes_feed(const Feed& feed, const File& file);
 // Whether the segment's upload is from before the run, or an earlier run has taken it.
 bool is_left_over(const Run& run, const Feed& feed, const File& file);
 bool is_bound_to(const NameNote& name, const Use& use, const File& file);

@@ -137,6 +137,7 @@ std::optional<OriginIndex> lone_origin(const ChannelDraft& channel, const Run& c
 
 Run& begin_first_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
   Run& run = add_run(channel, arrival, playlist);
+  if (!run.label.start) run.born = std::min(run.began - longest_segment(playlist) / 2, arrival.times.opened);
   if (run.source.empty()) {
     const bool is_taken = std::ranges::any_of(
         channel.all<Run>(), [](const auto& each) { return each.second->source == "unnamed"; });
