@@ -159,9 +159,10 @@ class Reading {
   Verdict missing(const Entry& entry, const Lookup& lookup) const {
     const std::string& path = entry.segment.path;
     if (lookup.outcome == Outcome::kOlderProcess) {
-      return {Kind::kAwaitingBytes, fmt::format("waiting for {}, as the upload of that name may be a dead "
-                                                "process's: {}",
-                                                path, number_the_starts())};
+      if (now_ < entry.listed + kDoubt) return {Kind::kUndecided};
+      return breach(Kind::kLate,
+                    fmt::format("{} is older than its media, so it may be a dead process's", path), 3,
+                    number_the_starts());
     }
     const StreamClock supplied = walked_feed_ == nullptr ? kLongAgo : walked_feed_->supplied;
     if (now_ < std::max(entry.listed, supplied) + 3 * (run_.target + 1s))
@@ -259,12 +260,17 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
   }
   bool may_be_new = false;
   if (run != nullptr && run->status == Run::Status::kUnproved) {
-    const Use* use =
-        channel.name(run->label, newest).use_at(run->id, short_checksum(whole.path), whole.next() - 1);
-    if (run->differs) return {Kind::kAwaitingBytes, fmt::format("waiting for {}", newest)};
+    const Feed* feed = channel.feed(run->id, whole.path);
+    const Entry* entry = feed == nullptr ? nullptr : find_note(feed->waiting, whole.next() - 1);
+    const Lookup lookup = entry == nullptr
+                              ? Lookup{Outcome::kMissing}
+                              : binder::look_up(channel, {*run, whole.path, *feed, whole.next() - 1, *entry});
+    const Use* before =
+        channel.name(run->label, newest).use_at(run->previous, short_checksum(whole.path), whole.next() - 1);
     // A retry sends the same as a new process whose segment is yet to come.
-    may_be_new = use == nullptr || use->checksum == 0;
-    run = nullptr;
+    may_be_new = lookup.outcome == Outcome::kMissing;
+    if (!run->differs && (may_be_new || (lookup.segment && before != nullptr && before->checksum != 0)))
+      run = nullptr;
   }
   if (run == nullptr) run = binder::current_of(binder::runs_of(channel, fact.sender.label, Route::of(fact)));
   const Feed* feed = run == nullptr ? nullptr : channel.feed(run->id, whole.path);

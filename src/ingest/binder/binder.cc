@@ -51,8 +51,8 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
     if (sent < run->born || (run->id < current.id && !(run->is_admitted() && sent < run->replaced))) continue;
     Match match{run, fit_of(channel, *run, arrival, playlist)};
     if (match.fit.kind == Fit::Kind::kRepeats && sent < current.born) match.fit.kind = Fit::Kind::kKnown;
-    const bool outlives_it =
-        run->status == Status::kRival && match.fit.kind == Fit::Kind::kJoins && match.fit.is_young;
+    const bool outlives_it = (run->status == Status::kRival || run->status == Status::kUnproved) &&
+                             match.fit.kind == Fit::Kind::kJoins && match.fit.is_young;
     if (!match.fit.is_claim() && !outlives_it &&
         (best.run == nullptr || is_better(channel, match, best, arrival.route.origin)))
       best = match;
@@ -111,6 +111,11 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
     return tl::unexpected(Verdict{kind, std::move(why)});
   };
   const Run* current = current_of(runs);
+  // A backlog comes in any order, and its files may show a restart.
+  if (!(arrival.label.start && (current == nullptr || current->is_numbered())) &&
+      channel.upload_time() > arrival.times.latest + kDoubt &&
+      channel.now() < channel.on_stream_clock(arrival.times.done) + kDoubt)
+    return refuse(Kind::kUndecided, "the uploads that were held up with it are still coming");
   const Match match = current == nullptr ? Match{} : match_of(channel, runs, *current, arrival, playlist);
   if (match.run != nullptr) {
     // Another rendition may be about to show a restart.
@@ -213,7 +218,10 @@ bool take_file(ChannelDraft& channel, const Arrival& arrival, const Uploaded& up
     is_repeated |= other.is_like(file) && other.route == file.route;
   }
   if (!add_file(channel, arrival.label, uploaded.path, file)) return false;
-  if (!is_claimed || is_repeated) put_off_end(channel, arrival);
+
+  const std::vector<Use>& uses = channel.name(arrival.label, uploaded.path).uses;
+  if ((!is_claimed || is_repeated) && (uses.empty() || uses.back().checksum != 0))
+    put_off_end(channel, arrival);
   if (is_claimed) return true;
   auto& label = channel.edit<LabelNote>(text_of(arrival.label));
   label.active = channel.now();

@@ -64,7 +64,6 @@ class Listing {
     const ListedSegment& segment = playlist_.at(sequence);
     if (segment.discontinuity && sequence >= feed_.next) begin_piece(sequence);
     Entry entry{segment, arrival_.route, arrival_.times, channel_.now(), sequence + 1 == playlist_.next()};
-    entry.was_held = channel_.upload_time() > arrival_.times.sent + kDoubt;
     entry.may_be_restart = sequence == feed_.first
                                ? !run_.is_numbered() && !run_.is_stray
                                : segment.discontinuity && arrival_.times.opened > feed_.made &&
@@ -78,26 +77,31 @@ class Listing {
       use.origin = arrival_.route.origin;
       use.site = segment.site;
     }
-    for (const std::string_view path : shared_paths(segment)) {
-      if (!channel_.name(run_.label, path).shared)
-        channel_.edit_name(name_key(run_.label, path)).shared = true;
-    }
+    for (const std::string_view path : shared_paths(segment)) note_shared(path, sequence);
     // The walker has an admitted run's tags and gaps.
     if (run_.is_admitted()) entry.segment.markers.clear();
     if (!run_.is_admitted() || !segment.gap) feed_.waiting.emplace(sequence, std::move(entry));
   }
 
-  // A restart that reads its playlist back sends its init segments and keys again.
   void begin_piece(Sequence sequence) {
     if (sequence == feed_.first) return;
     note_break(channel_, run_, feed_, playlist_, sequence);
     feed_.tag = sequence;
     feed_.is_replaying = true;
-    for (const std::string_view path : shared_paths(playlist_.at(sequence))) {
-      if (channel_.name(run_.label, path).use_at(run_.id, 0, 0) == nullptr) continue;
-      Use& use = use_at(channel_, channel_.edit_name(name_key(run_.label, path)), run_.id, 0, 0);
-      use.bound = std::max(use.bound, arrival_.times.latest);
-    }
+  }
+
+  // A restart that reads its playlist back sends its init segments and keys again. So after a discontinuity
+  // each is fixed anew as it comes into force.
+  void note_shared(std::string_view path, Sequence sequence) {
+    const NameNote& known = channel_.name(run_.label, path);
+    const bool is_anew = known.use_at(run_.id, 0, 0) != nullptr && feed_.tag &&
+                         (feed_.tag == sequence || !feed_.shared.contains(std::string(path)));
+    if (known.shared && !is_anew) return;
+    NameNote& name = channel_.edit_name(name_key(run_.label, path));
+    name.shared = true;
+    if (!is_anew) return;
+    Use& use = use_at(channel_, name, run_.id, 0, 0);
+    use.bound = std::max(use.bound, arrival_.times.latest);
   }
 
   // Old names that follow a discontinuity are an ad or a slate, up to the first new one.
@@ -208,8 +212,15 @@ void take_segment(ChannelDraft& channel, const Place& place, const File& file) {
           std::min(file.times.done, place.entry.times.sent - later);
     }
   }
-  if (file.run == 0 && channel.run(id)->status != Run::Status::kUnproved)
-    std::ranges::find(channel.edit_name(key).files, file.stamp, &File::stamp)->run = id;
+  if (file.run != 0 || channel.run(id)->status == Run::Status::kUnproved) return;
+  // With the copy that each other origin has.
+  std::set<OriginIndex> origins{file.route.origin};
+  for (File& each : channel.edit_name(key).files) {
+    if (each.stamp == file.stamp ||
+        (each.run == 0 && each.is_like(file) && place.run.comes_from(each.route) &&
+         origins.insert(each.route.origin).second))
+      each.run = id;
+  }
 }
 
 void take_shared(ChannelDraft& channel, const Run& run, const Lookup::Shared& shared) {
@@ -261,7 +272,8 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
     const Feed* before = channel.feed(run.previous, playlist.path);
     feed.goes_on = before != nullptr && playlist.next() == before->next + 1 &&
                    arrival.times.sent < before->made + before->usual + kSilence;
-    if (feed.goes_on) feed.floor = before->next;
+    if (before != nullptr && (feed.goes_on || !run.is_start))
+      feed.floor = std::min(before->next, playlist.next() - 1);
   }
   feed.first = std::min(feed.first, playlist.first);
   const Duration correction = run.date_offsets.at(arrival.route.origin).value_or(0s);

@@ -68,9 +68,10 @@ class Comparison {
 
   Kind kind_if_level() const {
     if (contradicts()) return Kind::kDiffers;
-    const bool is_copy = !goes_back() && upload_meant(newest_) != nullptr && use_at(newest_) != nullptr;
-    if (is_copy && silence_ <= kMostLag) return Kind::kCopy;
     const bool may_be_new = is_young_ && arrival_.times.opened > run_.made && !has_come_late();
+    const Use* use = use_at(newest_);
+    const File* copy = goes_back() || use == nullptr || use->checksum == 0 ? nullptr : upload_meant(newest_);
+    if (copy != nullptr && silence_ <= kMostLag && (!may_be_new || is_recent(*copy))) return Kind::kCopy;
     const bool repeats = begins() && (is_sent_anew(newest_) || may_be_new);
     return repeats ? Kind::kRepeats : Kind::kKnown;
   }
@@ -128,10 +129,19 @@ class Comparison {
     return feed_.first < kClockNumbers && !dates_go_on && pause() >= age();
   }
 
+  bool is_recent(const File& file) const { return file.times.done > arrival_.times.sent - feed_.usual / 2; }
+
   // Whether the run's own upload of the newest segment is as recent as a new process's would be.
   bool has_come_late() const {
-    return std::ranges::any_of(name_at(newest_).files, [&](const File& file) {
-      return file.run == run_.id && file.times.done > arrival_.times.sent - feed_.usual / 2;
+    return std::ranges::any_of(name_at(newest_).files,
+                               [&](const File& file) { return file.run == run_.id && is_recent(file); });
+  }
+
+  bool has_new_shared_file() const {
+    return std::ranges::any_of(shared_paths(playlist_.segments.back()), [&](std::string_view path) {
+      const NameNote& name = channel_.name(run_.label, path);
+      const Use* use = name.use_at(run_.id, 0, 0);
+      return use != nullptr && !name.files.empty() && !is_bound_to(name, *use, name.files.back());
     });
   }
 
@@ -151,14 +161,14 @@ class Comparison {
   // lacks the time that they were down or slow, and it has none if it has had to find another origin.
   Duration pause() const {
     const UploadTime alive = last_retry();
-    if (newest_ != feed_.next) return arrival_.times.sent - alive;
+    if (newest_ != feed_.next || has_new_shared_file()) return arrival_.times.sent - alive;
     if (!is_usual_origin()) return {};
     const StreamClock from = std::max(run_.fed, channel_.on_stream_clock(alive));
     UploadTime to = arrival_.times.sent;
     const std::vector<File>& files = name_at(newest_).files;
     for (const File& file : files) {
       if (file.run == 0 && file.is_like(files.back()) && file.times.sent > run_.made)
-        to = std::min(to, file.times.done);
+        to = std::min({to, file.times.done, file.times.sent + feed_.usual});
     }
     return channel_.on_stream_clock(to) - from;
   }
@@ -204,7 +214,8 @@ class Comparison {
     const File* meant = nullptr;
     for (const File& file : name_at(sequence).files) {
       if (file.route == arrival_.route && file.times.latest <= arrival_.times.latest + kTick &&
-          !is_left_over(run_, feed_, file) && (meant == nullptr || file.times.sent >= meant->times.sent))
+          !is_left_over(run_, feed_, file) && (run_.is_numbered() || file.times.done > run_.began) &&
+          (meant == nullptr || file.times.sent >= meant->times.sent))
         meant = &file;
     }
     return meant;

@@ -74,7 +74,7 @@ class SegmentLookup {
     if (!run_.via_proxy || run_.label.start) narrow(own);
     if (!own.agree()) return tl::unexpected(Outcome::kTwoContents);
     // A process that died before its first playlist may have left it.
-    if (is_in_doubt() && (is_from_backlog() || (is_first() && own.newest().times.done <= run_.began)))
+    if (is_in_doubt() && is_first() && own.newest().times.done <= run_.began)
       return tl::unexpected(Outcome::kInDoubt);
     return &own.oldest();
   }
@@ -138,9 +138,10 @@ class SegmentLookup {
 
   // It is so late that a new process can have made it. That doubt ends when the run goes on.
   bool may_be_the_next_runs(const File& file) const {
-    const Sequence count = std::min<Sequence>(place_.sequence - place_.feed.first + 1, kMostAwaited);
-    return !run_.is_numbered() &&
-           file.times.done - run_.made >= std::max<Sequence>(count, 1) * place_.feed.usual;
+    const Duration making =
+        std::clamp<Sequence>(place_.sequence - place_.feed.first + 1, 1, kMostAwaited) * place_.feed.usual;
+    return !run_.is_numbered() && file.times.done - run_.made >= making &&
+           file.times.sent - run_.made > making - place_.feed.usual + kSlack;
   }
 
   bool is_a_rivals(const File& file) const {
@@ -150,7 +151,7 @@ class SegmentLookup {
   // One that no run has taken, so that it may be this run's after all.
   bool has_older_file() const {
     return is_first() && std::ranges::any_of(name_.files, [&](const File& file) {
-             return run_.comes_from(file.route) && file.times.done <= run_.began &&
+             return run_.comes_from(file.route) && is_older_than_its_media(file) &&
                     std::ranges::count(name_.uses, file.checksum(), &Use::checksum) == 0;
            });
   }
@@ -161,8 +162,6 @@ class SegmentLookup {
     });
   }
 
-  // The rest of a backlog comes in any order, and may hold the next process's files.
-  bool is_from_backlog() const { return !run_.is_numbered() && entry_.was_held; }
   bool is_first() const { return place_.sequence <= place_.feed.first; }
   bool is_in_doubt() const { return channel_.now() < entry_.listed + kDoubt; }
 
@@ -231,29 +230,45 @@ class SharedLookup {
       in_time.prefer([&](const File& file) { return file.run != run_.previous; });
     }
     const File& fixed = in_time.newest();
+    if (entry_.may_be_restart && is_old(fixed)) {
+      // A new process's own may have been overtaken.
+      Candidates later = own;
+      later.prefer(
+          [&](const File& file) { return file.times.latest <= std::max(sent_by, listed_by_ + kDoubt); });
+      if (later.newest().times.latest > sent_by) return &later.newest();
+      if (channel_.now() < entry_.listed + kDoubt) return tl::unexpected(Outcome::kInDoubt);
+    }
     const bool is_replaced = own.any([&](const File& other) {
       if (other.is_like(fixed) || is_a_later_runs(other)) return false;
       return other.times.latest > sent_by ? other.times.latest <= listed_by_ : fixed.times.latest > made_by_;
     });
     if (is_replaced) return tl::unexpected(Outcome::kSharedReplaced);
-    // A new process's own may have been overtaken.
-    const bool is_old = fixed.times.done + entry_.segment.duration * 3 / 2 < made_by_ ||
-                        (fixed.run != 0 && name_.use_at(run_.id, 0, 0) == nullptr) ||
-                        (entry_.segment.discontinuity && fixed.run != 0);
-    if (entry_.may_be_restart && is_old && channel_.now() < entry_.listed + kDoubt)
-      return tl::unexpected(Outcome::kInDoubt);
     return &fixed;
+  }
+
+  bool is_old(const File& file) const {
+    return file.run != 0 ? file.run != run_.id || entry_.segment.discontinuity
+                         : file.times.done + entry_.segment.duration * 3 / 2 < made_by_;
   }
 
   bool is_own(const File& file) const {
     if (!run_.comes_from(file.route)) return false;
     if (file.run != 0) return file.run == run_.id || (may_inherit() && file.run < run_.id);
     if (file.times.sent >= run_.replaced) return false;
-    if (run_.previous == 0 || run_.is_stray || file.times.sent > std::min(run_.after, run_.began))
-      return true;
+    if (run_.is_numbered() || run_.is_stray) return true;
+    if (is_a_dead_process(file)) return false;
+    if (file.times.sent > std::min(run_.after, run_.began)) return true;
     // A second encoder sends it while the first goes on.
     const Use* use = name_.use_at(run_.previous, 0, 0);
     return use != nullptr && file.times.sent > use->bound && !is_bound_to(name_, *use, file);
+  }
+
+  // Whether a process has made a segment of this name since, and before the run began.
+  bool is_a_dead_process(const File& file) const {
+    return std::ranges::any_of(channel_.name(run_.label, entry_.segment.path).files, [&](const File& other) {
+      return other.run == 0 && run_.comes_from(other.route) && !other.is_like(segment_) &&
+             other.times.sent + kSlack > file.times.sent && other.times.sent + kDoubt < run_.began;
+    });
   }
 
   // It need not be a new process. Under a number, numbers that jump ahead do not show that it is.

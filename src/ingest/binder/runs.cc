@@ -153,6 +153,10 @@ Run& begin_first_run(ChannelDraft& channel, const Arrival& arrival, const MediaP
 
 Run& begin_claim(ChannelDraft& channel, const Run& previous, const Fit& fit, const Arrival& arrival,
                  const MediaPlaylist& playlist) {
+  for (const Run* other : runs_of(channel, arrival.label, arrival.route)) {
+    if (other->status == Status::kUnproved && other->made + kDoubt < arrival.times.sent)
+      erase_run(channel, other->id);
+  }
   Run& run = add_run(channel, arrival, playlist);
   run.source = previous.source;
   run.addresses = previous.addresses;

@@ -101,14 +101,13 @@ struct Entry {
   Times times;
   StreamClock listed{};
   bool was_newest = false;      // In that playlist.
-  bool was_held = false;        // That playlist took over kDoubt to be decided on.
   bool may_be_restart = false;  // It may be the first segment of a process that has had a forerunner.
   bool is_replay = false;       // Of an ad, a slate or empty subtitles, so an old upload may serve.
 
   bool operator==(const Entry&) const = default;
 
   TIDEWAVE_TAGS(Entry, (1, segment), (2, route), (3, times), (4, listed), (5, was_newest), (6, is_replay),
-                (7, was_held), (8, may_be_restart));
+                (7, may_be_restart));
 };
 
 // The last playlist of a feed that one origin has received.
