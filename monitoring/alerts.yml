@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "{{ $value }} live channels get no new segments."
 
+      - alert: SourceDied
+        expr: max by (channel, source) (tidewave_origin_source_state) == 0
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: "Source {{ $labels.source }} of {{ $labels.channel }} was sending and has stopped."
+
       - alert: NodesDown
         expr: count by (role, site) (up{job="tidewave"} == 0) > 0
         for: 15s

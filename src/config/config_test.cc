@@ -154,6 +154,10 @@ TEST(Config, AMistakeNamesTheFileTheLineTheSettingAndTheCure) {
       {"\"90 min\"", "90", "c.toml:9: `session_lifetime` must be a time in ms, s, min or h"},
       {"\\[edge\\]", "[edges]", "c.toml:4: `edges` is not a setting of this table; did you mean `edge`?"},
       {"mutual_tls = false", "format = 99", "c.toml:2: `format` must be a whole number from 1 to"},
+      {"\"90 min\"", "\"90 min\"\nsources = \"main\"", "`sources` must be a list of texts"},
+      {"\"90 min\"", "\"90 min\"\nsources = [\"main\", 2]", "`sources` must be a list of texts"},
+      {"\"90 min\"", "\"90 min\"\nsources = [\"a\", \"a\"]", "`sources` has \"a\" twice"},
+      {"\"90 min\"", "\"90 min\"\nsources = [\"main.1\"]", "`sources` has \"main.1\", but"},
       {"port = 14", "port = 12", "c.toml:61: e0 already has the port 12 of 127.0.0.1; choose another `port`"},
       {"port = 14", "port = 70000", "c.toml:61: `port` must be a whole number from 1 to 65535"},
       {"port = 14", "", "c.toml:57: `port` is missing"},
@@ -208,6 +212,7 @@ TEST_F(ConfigFile, ReadsAsCleanWithAByteOrderMarkAndWindowsLineEnds) {
 TEST_F(ConfigFile, SavingLosesNothing) {
   Cluster cluster = load_text(sample());
   cluster.settings[Role::kEdge]["tls_key"] = "a \"b\" \\ é\n";
+  cluster.channels.at("final")["sources"] = std::vector<std::string>{"main", "slate"};
   ASSERT_TRUE(save(cluster));
   const Cluster again = load(file_).value();
   EXPECT_EQ(again.nodes, cluster.nodes);

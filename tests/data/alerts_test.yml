@@ -11,6 +11,9 @@ tests:
       - { series: 'tidewave_ready{role="origin",instance="c"}', values: 0x30 }
       - { series: 'tidewave_origin_channels_stalled{instance="a"}', values: 0x30 }
       - { series: 'tidewave_origin_channels_stalled{instance="c"}', values: 1x30 }
+      - { series: 'tidewave_origin_source_state{source="main"}', values: 2x30 }
+      - { series: 'tidewave_origin_source_state{source="backup",instance="a"}', values: 1x30 }
+      - { series: 'tidewave_origin_source_state{source="backup",instance="c"}', values: 0x30 }
       - { series: "tidewave_origin_copies_missing", values: 0x20 9x3 }
       - { series: "tidewave_origin_fetches_per_segment_max", values: 9x30 }
       - { series: 'tidewave_edge_refused_total{limit="draining"}', values: 0+9x30 }
@@ -36,6 +39,7 @@ tests:
       - { series: "tidewave_origin_fetches_per_segment_max", values: 1x10 9x20 }
       - { series: 'up{job="tidewave"}', values: 0x30 }
       - { series: "tidewave_origin_channels_stalled", values: 1x30 }
+      - { series: 'tidewave_origin_source_state{source="main"}', values: 2x10 0x20 }
       - { series: "tidewave_reload_failed", values: 1x30 }
     promql_expr_test:
       - expr: 'count by (promise) (ALERTS{alertstate="firing"})'
@@ -46,4 +50,4 @@ tests:
           - { labels: '{promise="3"}', value: 1 }
           - { labels: '{promise="4"}', value: 2 }
           - { labels: '{promise="5"}', value: 3 }
-          - { labels: "{}", value: 3 }
+          - { labels: "{}", value: 4 }

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "support/ingest_rig.h"
+#include "support/segments.h"
 
 namespace tidewave::ingest {
 
@@ -21,9 +22,10 @@ struct Script {
   double delay = 0;  // From a segment's end to its upload.
   std::set<int> lost;
   std::set<int> gaps;
-  std::pair<double, double> held;  // What is due between these times is sent at the second.
-  int target = 1;                  // At least.
-  bool awaits_replies = false;     // It sends nothing while a request of its own is open.
+  std::pair<double, double> held;        // What is due between these times is sent at the second.
+  int target = 1;                        // At least.
+  bool awaits_replies = false;           // It sends nothing while a request of its own is open.
+  std::optional<segments::Codec> codec;  // With `has_media`. None: as its name says.
 };
 
 class ScriptedRuns : public Rig {
@@ -70,7 +72,11 @@ class ScriptedRuns : public Rig {
 
   std::optional<std::string> master;  // In place of the one that the scripts make. Empty: none is sent.
   bool has_dates = true;
-  double date_jump = 0;  // At each discontinuity.
+  bool has_media = false;  // Segments are MPEG-TS around their text, and not the bare text.
+  bool is_locked = false;  // Timestamps count from when play() was called, and not from each run's start.
+  double first_timestamp = 0;
+  std::optional<double> timestamp_reset;  // In a run's time: they begin again there, with or without a tag.
+  double date_jump = 0;                   // At each discontinuity.
   std::vector<std::string> refusals;
 
  private:
@@ -123,7 +129,9 @@ class ScriptedRuns : public Rig {
       const auto [length, breaks] = cuts[nth];
       const std::string file =
           fmt::format("{}_{}.{}", script.name, script.first + nth, script.name[0] == 's' ? "vtt" : "ts");
-      const std::string bytes = fmt::format("{}:{}:{:g}", run, script.name, time);
+      std::string bytes = fmt::format("{}:{}:{:g}", run, script.name, time);
+      if (has_media && script.name[0] != 's')
+        bytes = in_media(script, bytes, is_locked ? time : time - from, length);
       if (breaks) text += "#EXT-X-DISCONTINUITY\n#EXT-X-CUE-OUT:30\n";
       if (script.gaps.contains(nth)) text += "#EXT-X-GAP\n";
       if (has_dates) {
@@ -139,6 +147,18 @@ class ScriptedRuns : public Rig {
       if (!script.lost.contains(nth) && !script.gaps.contains(nth)) send(sent, run, file, bytes, lane);
       send(sent + 0.005, run, script.name + ".m3u8", text, lane);
     }
+  }
+
+  std::string in_media(const Script& script, const std::string& text, double start, double length) {
+    using segments::Codec;
+    if (timestamp_reset && start >= *timestamp_reset) start -= *timestamp_reset;
+    std::string bytes = segments::ts_segment(
+        {.codecs = {script.codec.value_or(script.name[0] == 'a' ? Codec::kAac : Codec::kH264)},
+         .start = span(first_timestamp + start),
+         .length = span(length),
+         .payload = text});
+    texts_[Digest::of(bytes)] = text;
+    return bytes;
   }
 
   void send(double at, const std::string& run, const std::string& path, const std::string& body,
@@ -160,7 +180,8 @@ class ScriptedRuns : public Rig {
   }
 
   std::string text_of(const timeline::Slot& slot) const {
-    return slot.kind == timeline::Slot::Kind::kGap ? "gap" : publisher.contents.at(slot.object.digest);
+    if (slot.kind == timeline::Slot::Kind::kGap) return "gap";
+    return (texts_.contains(slot.object.digest) ? texts_ : publisher.contents).at(slot.object.digest);
   }
 
   timeline::TrackId id_of(std::string_view name) const {
@@ -175,6 +196,7 @@ class ScriptedRuns : public Rig {
   Duration last_upload_{};
   std::vector<std::shared_ptr<Reply>> replies_;
   std::deque<Lane> lanes_;
+  std::map<Digest, std::string> texts_;
 };
 
 }  // namespace tidewave::ingest

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "hls/attributes.h"
 #include "ingest/paths.h"
 #include "ingest/walker/feeds.h"
@@ -95,11 +96,27 @@ bool changes_codec(const Context& context, const MasterPlaylist& playlist) {
 }
 
 // As the last run's does, when a restart has given a playlist's name to another kind of media.
-bool contradicts_media(const MasterPlaylist& playlist, const Feeds& feeds) {
+bool names_video_as_audio(const MasterPlaylist& playlist, const Feeds& feeds) {
   return std::ranges::any_of(playlist.alternatives, [&](const ListedRendition& alternative) {
     const Feed* feed = find(feeds, path_in(feeds, alternative));
     return feed != nullptr && feed->kind == media::Kind::kVideo && alternative.group.starts_with("AUDIO=") &&
            std::ranges::count(playlist.variants, alternative.path, &ListedRendition::path) == 0;
+  });
+}
+
+// As the last run's does, when a restart has changed between H.264 and HEVC.
+bool names_other_video(const Context& context, const MasterPlaylist& playlist) {
+  return std::ranges::any_of(playlist.variants, [&](const ListedRendition& variant) {
+    const Track* track = find(context.program.tracks, path_in(context.program.tracks, variant));
+    const auto decoding = track == nullptr ? nullptr : context.slots(*track).newest().tracks_decoding();
+    const auto attributes = hls::Attributes::parse(variant.attributes);
+    if (!decoding || decoding->streams.empty() || !attributes) return false;
+    for (std::string_view codecs = attributes->find("CODECS").value_or(""); !codecs.empty();) {
+      const media::Stream named{.codec = std::string(take_until(codecs, ','))};
+      if (named.codec_family() == "h264" || named.codec_family() == "hevc")
+        return named.codec_family() != decoding->streams.front().codec_family();
+    }
+    return false;
   });
 }
 
@@ -288,7 +305,11 @@ void publish_master(Context& context) {
   const auto is_audio = [](const auto& each) { return each.second.kind > media::Kind::kVideo; };
   const Master* master = master_of(context.state, *context.air());
   timeline::Master offer;
-  if (master == nullptr || contradicts_media(*master->playlist, feeds)) {
+  const bool may_be_stale =
+      master != nullptr && (master->label != context.air()->start.label ||
+                            (!master->label.start && master->came < context.air()->heard));
+  if (master == nullptr || (may_be_stale && (names_video_as_audio(*master->playlist, feeds) ||
+                                             names_other_video(context, *master->playlist)))) {
     // Players read a master once, so one that the packager may yet send is worth the wait.
     const Duration wait = std::ranges::all_of(feeds, is_audio) ? kAudioOnlyWait : kMasterPatience;
     if (!context.reached(program.opened + wait)) return;

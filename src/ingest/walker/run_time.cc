@@ -89,35 +89,36 @@ class Placer {
     }
     const Duration arrived = by_arrival(mark, last);
     const Duration earliest = last ? last->end() + before - kTolerance : Duration::min();
-    std::optional<Duration> numbered = by_numbers(mark);
-    if (first->first == run_.first->sequence) {
-      const bool is_as_early =
-          first->second.entry.discontinuity_sequence == run_.first->discontinuity_sequence;
-      numbered = is_as_early ? std::optional(before) : std::nullopt;
+    // Renditions that begin together have the same first number, however they are cut.
+    const Mark front = mark_of(first->first, first->second);
+    const bool is_like_first = front.sequence == run_.first->sequence;
+    const std::optional<Duration> by_number = is_like_first ? before : by_numbers(mark);
+    const Duration numbered = by_number.value_or(arrived);
+    const bool is_numbered =
+        by_number && numbered >= earliest &&
+        abs(lag(numbered, arrived)) <= (last ? kMostLag : kLongestAwaited) &&
+        (is_like_first ? front.discontinuity_sequence == run_.first->discontinuity_sequence
+                       : !is_after_a_later_tag(numbered, mark));
+    Duration start = is_numbered ? numbered : arrived;
+    if (const std::optional<Duration> clocked = by_clocks(mark, earliest, start, kMostLag)) {
+      // Each rendition's dates may come from its own reading of the clock.
+      if (!is_numbered || mark.timestamp || abs(*clocked - start) >= shortest() / 2) start = *clocked;
+      feed_.doubted = false;
+    } else if (last) {
+      if (!is_numbered) start = start_after_loss(*last, mark, before, arrived);
+    } else if (!is_numbered && abs(arrived - before) <= std::min(half(), kPatience)) {
+      start = before;
+    } else {
+      feed_.doubted = !is_numbered || !is_level(start, arrived);
     }
-    if (numbered && is_after_a_later_tag(*numbered, whole->second.entry)) numbered.reset();
-    if (numbered < earliest ||
-        (numbered && abs(lag(*numbered, arrived)) > (last ? kMostLag : kLongestAwaited)))
-      numbered.reset();
-    std::optional<Duration> start = by_clocks(mark, earliest, numbered.value_or(arrived), kMostLag);
-    // Each rendition's dates may come from its own reading of the clock.
-    if (start && numbered && !mark.timestamp && abs(*start - *numbered) < shortest() / 2) start = numbered;
-    if (start) feed_.doubted = false;
-    if (!start && !last) {
-      // With other numbers or cuts, only beginning together shows that they begin at one time.
-      if (!numbered && abs(arrived - before) <= std::min(half(), kPatience)) numbered = before;
-      feed_.doubted = !numbered || !is_level(*numbered, arrived);
-    }
-    if (!start) start = numbered;
-    if (!start && last) start = start_after_loss(*last, mark, before, arrived);
-    first->second.start = start.value_or(arrived) - before;
+    first->second.start = start - before;
   }
 
   // Whether its playlist counts a discontinuity that lies after this start.
-  bool is_after_a_later_tag(Duration start, const Entry& entry) const {
+  bool is_after_a_later_tag(Duration start, const Mark& mark) const {
     return std::ranges::any_of(context_.program.periods, [&](const Period& period) {
       return period.run == run_.start.id && period.start > start + kTolerance &&
-             period.packagers_sequence > 0 && period.packagers_sequence <= entry.discontinuity_sequence;
+             period.packagers_sequence > 0 && period.packagers_sequence <= mark.discontinuity_sequence;
     });
   }
 

@@ -67,6 +67,9 @@ class Cursor {
     reach_ = reach;
   }
   const Period* next_period() const { return context_.period(period_->id + 1); }
+  bool is_locked(const Period& period) const {
+    return period.cause == Cause::kTakeover && context_.state.runs.at(period.run).rules.locked_encoders;
+  }
   Duration half() const { return usual_length(context_, path_, feed_) / 2; }
   Spot spot_of(const Pending& pending) const {
     return {path_, *period_, pending.start.value_or(reach_), pending.entry.duration};
@@ -103,12 +106,10 @@ class Cursor {
     if (period_->cause == Cause::kStart && front()->is_whole() &&
         twin_of(context_, path_, *period_, reach_) == nullptr)
       return false;
-    const bool is_locked =
-        period_->cause == Cause::kTakeover && context_.state.runs.at(period_->run).rules.locked_encoders;
-    if (!is_locked && mark.start + kTolerance >= reach_) return false;
+    if (mark.start + kTolerance >= reach_) return false;
     // Players add up lengths, so one that lies across the start is taken if that leaves the track nearer to
     // the others.
-    return (!is_locked && mark.end() <= reach_ + kTolerance) || mark.middle() + shortfall_ < reach_;
+    return mark.end() <= reach_ + kTolerance || mark.middle() + shortfall_ < reach_;
   }
 
   // The entry for the track's next slot, if the feed has listed it. A pause of all renditions leaves no hole.
@@ -159,7 +160,12 @@ class Cursor {
     if (next->cause == Cause::kTag && front() != nullptr && is_sequel() &&
         front_mark().start <= reach_ + half())
       return true;
-    if (twin_of(context_, path_, *period_, reach_) != nullptr) return false;
+    if (is_locked(*next)) {
+      // Variants must keep level. Audio and subtitles go on from wherever they are.
+      if (!context_.role(period_->run, path_).is_main) return true;
+    } else if (twin_of(context_, path_, *period_, reach_) != nullptr) {
+      return false;
+    }
     if (has_ladder_moved_on()) return true;
     // A track that has listed too much skips a filler, but not what a source that has given way still brings.
     const bool lives_on = next->cause == Cause::kTakeover && feed_ != nullptr && !feed_->ended &&
@@ -181,8 +187,10 @@ class Cursor {
 
   void cross() {
     const Period& next = *next_period();
-    if (next.cause != Cause::kTag) shortfall_ += period_->end.value_or(0s) - reach_;
-    enter(next, next.cause == Cause::kTag ? reach_ : next.start);
+    const Duration lacking = period_->end.value_or(0s) - reach_;
+    const bool is_seamless = next.cause == Cause::kTag || is_locked(next);
+    if (!is_seamless) shortfall_ += lacking;
+    enter(next, next.start - (is_seamless ? lacking : 0s));
     is_at_start_ = true;
   }
 

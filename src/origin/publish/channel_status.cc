@@ -95,6 +95,11 @@ void add_sources(const std::string& name, const ingest::Ledger& ledger, NodeStat
   for (const auto& [source, state] : sources.sources) {
     figures["source:" + source] = static_cast<double>(state);
     backups += state == State::kStandingBy ? 1 : 0;
+    if (state == State::kSilent) {
+      status.problems.push_back(
+          {Problem::Severity::kWarning,
+           fmt::format("{}: source {} was sending and has stopped, so it cannot take over", name, source)});
+    }
   }
   if (!sources.better_url) return;
   status.problems.push_back(

@@ -40,6 +40,26 @@ TEST(ChannelStatus, IsStalledWhileOnlyItsSoundGoesOn) {
   expect_stall_while_only_sound_goes_on(kGroup);
 }
 
+TEST(ChannelStatus, WarnsOfASourceThatHasDiedUntilItSendsAgain) {
+  ingest::Rig rig;
+  const ingest::Encoder main{.rig = &rig, .content = "m", .label = "@main.1"};
+  const ingest::Encoder backup = main.holding("b").as("@backup.1");
+  const auto warnings = [&] {
+    NodeStatus status;
+    add_channels(rig.publisher.ledger(), {}, status);
+    std::string all;
+    for (const auto& [severity, text] : status.problems)
+      all += severity == Problem::Severity::kWarning ? text : "";
+    return all;
+  };
+  broadcast({main, backup}, 0, 4);
+  EXPECT_EQ(warnings(), "");
+  broadcast({backup}, 4, 8);
+  EXPECT_EQ(warnings(), "match: source main was sending and has stopped, so it cannot take over");
+  main.as("@main.2").push(0);
+  EXPECT_EQ(warnings(), "");
+}
+
 TEST(ChannelStatus, IsStalledThoughItsSoundIsAVariantToo) {
   expect_stall_while_only_sound_goes_on(kGroup + "#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\na.m3u8\n");
   expect_stall_while_only_sound_goes_on(
