@@ -52,7 +52,7 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
 Result<> ChannelSettings::check() const {
   if (sources.size() > kMostRuns) return fail("`sources` may have at most {} names", kMostRuns);
   for (const std::string& source : sources) {
-    if (!timeline::is_channel_name(source))
+    if (!timeline::is_channel_name(source) || source.find('.') != std::string::npos)
       return fail("`sources` has \"{}\", but a source's name is 1 to 64 letters, digits, '-' and '_'",
                   source);
     if (std::ranges::count(sources, source) > 1) return fail("`sources` has \"{}\" twice", source);

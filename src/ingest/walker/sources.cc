@@ -66,8 +66,12 @@ class Chooser {
 
   bool is_giving_way() const {
     const Run* run = context_.program.periods.empty() ? nullptr : preferred();
-    // A source that cannot take over after all must not keep the channel off the air.
-    return run != nullptr && (is_near_a_cut(*run) || first_made_after(*run, listed_at() + kNewer, true)) &&
+    if (run == nullptr) return false;
+    // A source that cannot take over after all must not keep the channel off the air. A locked one that lags
+    // has to catch up.
+    if (run->rules.locked_encoders && locked_edge(*run))
+      return !context_.reached(given_up_at() + kLongestAwaited);
+    return (is_near_a_cut(*run) || first_made_after(*run, listed_at() + kNewer, true)) &&
            !context_.reached(given_up_at());
   }
 
