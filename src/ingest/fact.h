@@ -219,6 +219,7 @@ struct Verdict {
     kStandby,
     kUnnamedStandby,
     kEnded,
+    kOutOfOrder,  // As kUndecided, but later uploads to its path may go first.
   };
 
   Kind kind = Kind::kDone;

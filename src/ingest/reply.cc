@@ -93,12 +93,12 @@ class Reading {
     const Fate its = fate(sequence);
     if (its == Fate::kListed) return is_this_senders(sequence) ? Verdict{} : unproved(segment.path);
     if (its == Fate::kEnded) return ended(segment.path);
-    if (sequence < feed_.floor)
+    const Use* use = use_at(sequence);
+    if (sequence < feed_.floor && (use == nullptr || use->checksum == 0))
       return {Kind::kAwaitingBytes, fmt::format("{} is from before this run went on air", segment.path)};
 
     const Entry* waiting = find_note(feed_.waiting, sequence);
     const Entry entry = waiting != nullptr ? *waiting : Entry{segment, route_, times_, came_};
-    const Use* use = use_at(sequence);
     if (waiting != nullptr || use == nullptr || use->checksum == 0) {
       const Lookup lookup = binder::look_up(channel_, {run_, whole_.path, feed_, sequence, entry});
       if (lookup.outcome != Outcome::kFound && lookup.outcome != Outcome::kInDoubt)
@@ -270,7 +270,7 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
     // A retry sends the same as a new process whose segment is yet to come.
     may_be_new = lookup.outcome == Outcome::kMissing;
     if (!run->differs && (may_be_new || (lookup.segment && before != nullptr && before->checksum != 0)))
-      run = nullptr;
+      run = channel.run(run->previous);
   }
   if (run == nullptr) run = binder::current_of(binder::runs_of(channel, fact.sender.label, Route::of(fact)));
   const Feed* feed = run == nullptr ? nullptr : channel.feed(run->id, whole.path);

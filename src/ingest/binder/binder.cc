@@ -63,7 +63,13 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
       (current.reuses_names && !arrival.via_proxy))
     return best;
   const Fit fit = fit_of(channel, *previous, arrival, playlist);
-  const bool is_its = fit.kind == Fit::Kind::kExtends ? arrival.via_proxy : fit.kind < Fit::Kind::kJoins;
+  const auto was_its = [&](const ListedSegment& segment) {
+    return std::ranges::count(channel.name(arrival.label, segment.path).uses, previous->id, &Use::run) > 0;
+  };
+  const bool is_its = fit.kind == Fit::Kind::kCopy || fit.kind == Fit::Kind::kKnown ||
+                      (arrival.via_proxy && (fit.kind == Fit::Kind::kExtends ||
+                                             (fit.kind != Fit::Kind::kDiffers && !current.reuses_names &&
+                                              std::ranges::any_of(playlist.segments, was_its))));
   return is_its ? Match{previous, fit} : Match{};
 }
 
@@ -105,18 +111,32 @@ void note_route(ChannelDraft& channel, const Run& current, const Run& run, Route
   if (std::erase(routes, route) == 0 && routes.size() < kMostRoutes) routes.push_back(route);
 }
 
+// What was held up comes in any order. A playlist that is not plainly its run's next one lets the files and
+// the playlists that were sent before it go first.
+bool awaits_backlog(const ChannelDraft& channel, const Run* current, const Match& match,
+                    const Arrival& arrival, const MediaPlaylist& playlist) {
+  constexpr int kReplaySpeed = 16;
+  const bool is_plain =
+      match.run == nullptr
+          ? current == nullptr && arrival.label.start
+          : match.run->is_numbered() || (!match.fit.is_young && match.fit.kind != Fit::Kind::kJoins);
+  const StreamClock came = channel.on_stream_clock(arrival.times.done);
+  const Duration held = channel.upload_time() - arrival.times.latest - (channel.now() - came);
+  if (is_plain || held <= kDoubt) return false;
+  const Duration ahead =
+      current == nullptr ? duration_from(playlist, playlist.first) : arrival.times.sent - current->made;
+  return channel.now() < came + kDoubt + std::clamp<Duration>(ahead, 0s, kMostLag) / kReplaySpeed;
+}
+
 tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<const Run*>& runs,
                                     const Arrival& arrival, const MediaPlaylist& playlist) {
   const auto refuse = [](Kind kind, std::string why) {
     return tl::unexpected(Verdict{kind, std::move(why)});
   };
   const Run* current = current_of(runs);
-  // A backlog comes in any order, and its files may show a restart.
-  if (!(arrival.label.start && (current == nullptr || current->is_numbered())) &&
-      channel.upload_time() > arrival.times.latest + kDoubt &&
-      channel.now() < channel.on_stream_clock(arrival.times.done) + kDoubt)
-    return refuse(Kind::kUndecided, "the uploads that were held up with it are still coming");
   const Match match = current == nullptr ? Match{} : match_of(channel, runs, *current, arrival, playlist);
+  if (awaits_backlog(channel, current, match, arrival, playlist))
+    return refuse(Kind::kOutOfOrder, "the uploads that were held up with it are still coming");
   if (match.run != nullptr) {
     // Another rendition may be about to show a restart.
     if (match.fit.kind == Fit::Kind::kJoins && match.fit.is_young && !match.run->is_numbered() &&

@@ -139,7 +139,10 @@ void move_on(const ChannelDraft& channel, Run& run, Feed& feed, UploadTime sent,
              const MediaPlaylist& playlist) {
   const ListedSegment& newest = playlist.segments.back();
   if (playlist.first > feed.next) feed.unbroken_from = playlist.first;
-  feed.listed += duration_from(playlist, std::max(feed.next, playlist.first));
+  const Duration added = duration_from(playlist, std::max(feed.next, playlist.first));
+  const bool follows = feed.paced != kLongAgo && playlist.first <= feed.next;
+  feed.paced = follows ? std::min(sent, feed.paced + added * 5 / 4) : sent;
+  feed.listed += added;
   feed.listed = std::min(feed.listed, kLongestPause);
   feed.next = playlist.next();
   feed.made = std::max(feed.made, sent);

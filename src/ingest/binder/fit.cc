@@ -83,7 +83,8 @@ class Comparison {
   bool has_shrunk() const {
     const Sequence window = playlist_.next() - oldest_;
     return 2 * window <= feed_.window ||
-           (window == 1 && feed_.next == feed_.first + 1 && oldest_ > feed_.next);
+           (window == 1 && feed_.next == feed_.first + 1 && oldest_ > feed_.next &&
+            (!run_.is_numbered() || has_new_shared_file()));
   }
 
   // Beyond growing by its new entries.
@@ -96,7 +97,8 @@ class Comparison {
   bool is_too_far() const {
     const Duration shortest = std::ranges::min(playlist_.segments, {}, &ListedSegment::duration).duration;
     return oldest_ >= feed_.next &&
-           length_of(newest_ - feed_.next - 1, shortest) > (arrival_.times.latest - feed_.made) * 5 / 4;
+           length_of(newest_ - feed_.next - 1, shortest) >
+               (arrival_.times.latest - std::max(feed_.paced, feed_.made - kMostLag)) * 5 / 4;
   }
 
   // Whether its numbers skip to where those of a restart would be, that begins at the time in seconds.

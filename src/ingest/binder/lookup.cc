@@ -140,7 +140,8 @@ class SegmentLookup {
   bool may_be_the_next_runs(const File& file) const {
     const Duration making =
         std::clamp<Sequence>(place_.sequence - place_.feed.first + 1, 1, kMostAwaited) * place_.feed.usual;
-    return !run_.is_numbered() && file.times.done - run_.made >= making &&
+    return (!run_.is_numbered() || file.times.sent > entry_.times.sent + kPatience) &&
+           file.times.done - run_.made >= making &&
            file.times.sent - run_.made > making - place_.feed.usual + kSlack;
   }
 
@@ -184,17 +185,18 @@ class SharedLookup {
         segment_(segment),
         path_(path),
         goes_on_(place.feed.goes_on),
+        is_at_tag_(place.feed.tag == place.sequence),
+        is_before_tag_(place.feed.tag > place.sequence),
         name_(channel.name(run_.label, path)),
-        listed_by_(place.feed.tag > place.sequence && !entry_.was_newest
-                       ? segment.times.done
-                       : std::max(entry_.times.latest, segment.times.sent)),
+        listed_by_(is_before_tag_ && !entry_.was_newest ? segment.times.done
+                                                        : std::max(entry_.times.latest, segment.times.sent)),
         made_by_(entry_.was_newest || entry_.is_replay ? listed_by_ : segment.times.done) {}
 
   tl::expected<Lookup::Shared, Outcome> find() const {
     const Use* use = name_.use_at(run_.id, 0, 0);
     const UploadTime sent_by = use == nullptr ? made_by_ : use->bound;
     const std::optional<Choice> tried = try_keys();
-    const Choice choice = tried ? *tried : choose(sent_by);
+    const Choice choice = tried ? *tried : choose(is_before_tag_ ? std::min(sent_by, made_by_) : sent_by);
     if (!choice) return tl::unexpected(choice.error());
     const File& file = **choice;
     if (!has_bytes_of(channel_, name_, file)) return tl::unexpected(Outcome::kSharedMissing);
@@ -219,7 +221,8 @@ class SharedLookup {
     if (run_.via_proxy && !run_.label.start && !own.agree()) return tl::unexpected(Outcome::kBehindProxy);
     if (const File& late = own.oldest(); late.times.latest > sent_by) {
       // It may be the next process's, until this one has gone on.
-      if (!run_.label.start && late.times.sent > std::max(run_.made, listed_by_) + kSlack)
+      const Duration grace = run_.is_numbered() ? kPatience : run_.label.start ? kDoubt : kSlack;
+      if (late.times.sent > std::max(run_.made, listed_by_) + grace)
         return tl::unexpected(Outcome::kSharedMissing);
       sent_by = late.times.latest;
     }
@@ -247,16 +250,22 @@ class SharedLookup {
   }
 
   bool is_old(const File& file) const {
-    return file.run != 0 ? file.run != run_.id || entry_.segment.discontinuity
+    return file.run != 0 ? file.run != run_.id || is_at_tag_
                          : file.times.done + entry_.segment.duration * 3 / 2 < made_by_;
   }
 
   bool is_own(const File& file) const {
     if (!run_.comes_from(file.route)) return false;
-    if (file.run != 0) return file.run == run_.id || (may_inherit() && file.run < run_.id);
+    if (file.run != 0) return file.run == run_.id || ((run_.is_stray || goes_on_) && file.run < run_.id);
     if (file.times.sent >= run_.replaced) return false;
     if (run_.is_numbered() || run_.is_stray) return true;
     if (is_a_dead_process(file)) return false;
+    const auto is_anothers = [&](const Use& use) { return use.run < run_.id; };
+    if (!run_.reuses_names && std::ranges::none_of(name_.uses, is_anothers)) return true;
+    // An init segment is made from the first media, but a key may be uploaded beforehand.
+    const UploadTime began = std::min({run_.began, run_.born, segment_.times.done - entry_.segment.duration});
+    if (path_ == entry_.segment.init_path && file.times.done + entry_.segment.duration / 2 < began)
+      return false;
     if (file.times.sent > std::min(run_.after, run_.began)) return true;
     // A second encoder sends it while the first goes on.
     const Use* use = name_.use_at(run_.previous, 0, 0);
@@ -271,9 +280,6 @@ class SharedLookup {
     });
   }
 
-  // It need not be a new process. Under a number, numbers that jump ahead do not show that it is.
-  bool may_inherit() const { return run_.is_stray || goes_on_ || (run_.label.start && !run_.reuses_names); }
-
   bool is_a_later_runs(const File& file) const {
     return std::ranges::any_of(name_.files,
                                [&](const File& other) { return other.run > run_.id && other.is_like(file); });
@@ -285,6 +291,8 @@ class SharedLookup {
   const File& segment_;
   const std::string_view path_;
   const bool goes_on_;
+  const bool is_at_tag_;  // The feed's newest discontinuity.
+  const bool is_before_tag_;
   const NameNote& name_;
   const UploadTime listed_by_;  // What was sent after this is not for the segment.
   const UploadTime made_by_;    // What was sent before this is not for a later one.

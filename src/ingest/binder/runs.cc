@@ -183,12 +183,14 @@ void note_claim(const ChannelDraft& channel, Run& run, const Fit& fit, const Med
   }
 }
 
-// Equal bytes are a retry, unless they follow an end marker or come at the pace of a broadcast.
+// Equal bytes are a retry, unless they follow an end marker or come at the pace of a broadcast. A proxy may
+// have held a retry up until then.
 void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File& file) {
   const NameNote& name = channel.name(run.label, place.entry.segment.path);
   const Use* before = name.use_at(run.previous, short_checksum(place.path), place.sequence);
   run.differs |=
       before != nullptr ? before->checksum != 0 && !is_bound_to(name, *before, file) : !run.reuses_names;
+  if (!run.differs && run.via_proxy) return;
   if (!run.differs && !(run.is_young && keeps_pace(channel, place, file)) &&
       (place.feed.ended || !has_ended(channel, run.previous)))
     return;

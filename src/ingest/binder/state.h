@@ -131,7 +131,8 @@ struct Feed {
   std::vector<Route> rival_routes;  // Their last playlist of this name was a rival run's.
 
   // Of the playlist that last raised `next`.
-  UploadTime made = kLongAgo;  // When it was sent.
+  UploadTime made = kLongAgo;   // When it was sent.
+  UploadTime paced = kLongAgo;  // The same, less the time by which it seems to have been held up.
   Sequence window = 0;
   Duration usual{};   // Its longest segment.
   Duration listed{};  // All media from `first` on.
@@ -150,7 +151,7 @@ struct Feed {
   TIDEWAVE_TAGS(Feed, (1, waiting), (2, first), (3, floor), (4, unbroken_from), (5, next), (6, tag),
                 (7, origins), (8, rival_routes), (9, made), (10, window), (11, usual), (12, listed),
                 (13, newest_path), (14, end_date), (15, is_replaying), (16, ended), (17, first_upload),
-                (18, shared), (19, is_ring), (20, goes_on));
+                (18, shared), (19, is_ring), (20, goes_on), (21, paced));
 };
 
 struct Run {
