@@ -149,50 +149,57 @@ class Placer {
     return abs(lag(start, arrived)) < feed_.target * 3 / 4;
   }
 
-  // The start that the others' segments give it, if one is no further than `range` from it. Clocks may begin
-  // again at a discontinuity, so of several answers the nearest to `expected` is taken.
+  // The start that the others' segments give it, if one is no further than `range` from it. Timestamps are
+  // the more exact, but each ad may begin them again, so dates tell which of several is meant.
   std::optional<Duration> by_clocks(const Mark& mark, Duration earliest, Duration expected, Duration range) {
-    Duration edge = Duration::min();
-    for (const Mark& other : others())
-      edge = std::max(edge, other.timestamp || other.date ? other.end() : edge);
-    for (const Clock clock : {by_timestamps, by_dates}) {
-      std::optional<std::tuple<Duration, Duration, Duration>> best;
-      for (const Mark& other : others()) {
-        const std::optional<Duration> distance = clock(other, mark);
-        if (!distance) continue;
-        const Duration start = other.start + *distance;
-        const Duration outside =
-            std::max<Duration>({-*distance - kTolerance, *distance - other.duration + kTolerance, 0s});
-        // Only the newest segment's clock is known to run on past its end.
-        const bool runs_on = other.end() == edge && *distance > 0s;
-        const std::tuple rank(runs_on ? 0s : outside, abs(start - expected), start);
-        if (outside <= range && start >= earliest && (!best || rank < *best)) best = rank;
-      }
-      if (best) return std::get<2>(*best);
-    }
-    return std::nullopt;
+    const std::optional<Duration> dated = by_clock(by_dates, mark, earliest, expected, range);
+    const std::optional<Duration> stamped =
+        by_clock(by_timestamps, mark, earliest, dated.value_or(expected), range);
+    return stamped ? stamped : dated;
   }
 
-  // From the number just before it in a feed of the same target duration, else from the nearest number among
-  // the segments of its own length.
+  // Of several answers, the nearest to `expected`.
+  std::optional<Duration> by_clock(Clock clock, const Mark& mark, Duration earliest, Duration expected,
+                                   Duration range) {
+    Duration edge = Duration::min();
+    for (const Mark& other : others()) edge = clock(other, mark) ? std::max(edge, other.end()) : edge;
+    std::optional<std::tuple<Duration, Duration, Duration>> best;
+    for (const Mark& other : others()) {
+      const std::optional<Duration> distance = clock(other, mark);
+      if (!distance) continue;
+      const Duration start = other.start + *distance;
+      const Duration outside =
+          std::max<Duration>({-*distance - kTolerance, *distance - other.duration + kTolerance, 0s});
+      // Only the newest segment's clock is known to run on past its end.
+      const bool runs_on = other.end() == edge && *distance > 0s;
+      const std::tuple rank(runs_on ? 0s : outside, abs(start - expected), start);
+      if (outside <= range && start >= earliest && (!best || rank < *best)) best = rank;
+    }
+    return best ? std::optional(std::get<2>(*best)) : std::nullopt;
+  }
+
+  // From the nearest number among the segments of its own length, or from the number just before it in a feed
+  // of the same target duration.
   std::optional<Duration> by_numbers(const Mark& mark) {
+    std::optional<std::tuple<Sequence, Duration, Duration>> best;
+    const auto consider = [&](const Mark& other) {
+      const Sequence ahead = mark.sequence - other.sequence;
+      if (std::abs(ahead) > kMostLag / feed_.usual) return;
+      const Duration start =
+          ahead > 0 ? other.end() + (ahead - 1) * mark.duration : other.start + ahead * mark.duration;
+      const std::tuple rank(std::abs(ahead), abs(other.duration - mark.duration), start);
+      if (!best || rank < *best) best = rank;
+    };
+    for (const Mark& other : others()) {
+      if (other.sequence != kUnnumbered && agree(other.duration, mark.duration)) consider(other);
+    }
     for (const auto& [path, other] : feeds()) {
       const std::optional<Mark> newest =
           &other == &feed_ || other.doubted ? std::nullopt : newest_mark(other);
-      const bool is_cut_alike =
-          std::chrono::round<std::chrono::seconds>(other.promised - feed_.promised) == 0s;
-      if (newest && newest->sequence + 1 == mark.sequence && is_cut_alike) return newest->end();
+      if (newest && newest->sequence + 1 == mark.sequence && abs(other.promised - feed_.promised) < 500ms)
+        consider(*newest);
     }
-    const Mark* best = nullptr;
-    for (const Mark& other : others()) {
-      if (other.sequence == kUnnumbered || !agree(other.duration, mark.duration)) continue;
-      if (best == nullptr ||
-          std::abs(other.sequence - mark.sequence) < std::abs(best->sequence - mark.sequence))
-        best = &other;
-    }
-    if (best == nullptr || std::abs(mark.sequence - best->sequence) > kMostLag / feed_.usual)
-      return std::nullopt;
-    return best->start + (mark.sequence - best->sequence) * mark.duration;
+    return best ? std::optional(std::get<2>(*best)) : std::nullopt;
   }
 
   // Where it begins if it came as promptly as the promptest feed that is still sending.

@@ -47,7 +47,9 @@ class Cursor {
       Run& run = context_.state.runs.at(period_->run);
       const Duration at =
           feed_->doubted ? start_by_arrival(context_, run, *feed_, front_mark()) : front_mark().start;
-      context_.begin_period(period_->run, Cause::kTag, at, at);
+      // All renditions may have paused before it.
+      context_.begin_period(period_->run, Cause::kTag, at,
+                            feed_->doubted || track_ == nullptr ? at : std::min(at, context_.live_edge()));
       context_.program.periods.back().packagers_sequence = next->entry.discontinuity_sequence;
       return true;
     }
