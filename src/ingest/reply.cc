@@ -185,6 +185,10 @@ class Reading {
         own = &file;
       if (binder::is_bound_to(name, *use, file)) origins.insert(file.route.origin);
     }
+    const Progress& reached = feed_.origins.at(route_.origin);
+    if (own != nullptr && sequence + 1 == whole_.next() && sequence + 1 < reached.next &&
+        own->times.done < reached.sent && reached.sent < times_.sent)
+      return false;
     if (own != nullptr && !binder::precedes_feed(feed_, *own)) return binder::is_bound_to(name, *use, *own);
     return name.reusable || origins.size() != 1 || use->origin == route_.origin || goes_on() || whole_.ended;
   }

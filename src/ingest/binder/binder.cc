@@ -67,9 +67,9 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
     return std::ranges::count(channel.name(arrival.label, segment.path).uses, previous->id, &Use::run) > 0;
   };
   const bool is_its = fit.kind == Fit::Kind::kCopy || fit.kind == Fit::Kind::kKnown ||
-                      (arrival.via_proxy && (fit.kind == Fit::Kind::kExtends ||
-                                             (fit.kind != Fit::Kind::kDiffers && !current.reuses_names &&
-                                              std::ranges::any_of(playlist.segments, was_its))));
+                      (arrival.via_proxy && fit.kind == Fit::Kind::kExtends) ||
+                      (fit.kind != Fit::Kind::kDiffers && !current.reuses_names &&
+                       std::ranges::any_of(playlist.segments, was_its));
   return is_its ? Match{previous, fit} : Match{};
 }
 

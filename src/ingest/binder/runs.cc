@@ -125,13 +125,20 @@ const Run* current_of(const std::vector<const Run*>& runs) {
 }
 
 std::optional<OriginIndex> lone_origin(const ChannelDraft& channel, const Run& claim, const Run& current) {
+  if (!current.comes_in_copies()) return std::nullopt;
   std::set<OriginIndex> origins;
   for (const auto& [key, feed] : channel.all<Feed>(feed_key(claim.id, ""))) {
+    const NameNote& name = channel.name(claim.label, feed->newest_path);
+    for (const File& file : name.files) {
+      if ((file.run == 0 || file.run == claim.id) && file.times.done + feed->usual / 2 > feed->made &&
+          feed->origins.at(file.route.origin).sent != kLongAgo)
+        origins.insert(file.route.origin);
+    }
     for (const OriginIndex origin : kEveryOrigin) {
-      if (feed->origins.at(origin).sent != kLongAgo) origins.insert(origin);
+      if (feed->origins.at(origin).next > feed->first + 1) origins.insert(origin);
     }
   }
-  if (origins.size() != 1 || current.copied + 2 * current.target < current.made) return std::nullopt;
+  if (origins.size() != 1) return std::nullopt;
   return *origins.begin();
 }
 
@@ -206,9 +213,9 @@ void refute_claims(ChannelDraft& channel, Run& run, std::string_view path, const
   for (const Run* claim : runs_of(channel, run.label, arrival.route)) {
     const RunId id = claim->id;
     if (id > run.id && claim->is_admitted()) return;
-    if (id <= run.id || claim->first_listed + kSlack >= arrival.times.sent ||
-        channel.feed(id, path) == nullptr)
-      continue;
+    // One that is made in real time was alive well before its first playlist.
+    const UploadTime alive = claim->first_listed + (claim->is_young ? -run.target / 4 : kSlack);
+    if (id <= run.id || alive >= arrival.times.sent || channel.feed(id, path) == nullptr) continue;
     run.replaced = kNever;
     if (claim->status == Status::kUnproved || !claim->differs) {
       erase_run(channel, id);

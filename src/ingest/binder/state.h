@@ -201,6 +201,7 @@ struct Run {
   bool is_admitted() const { return status == Status::kAdmitted; }
   // Whether the URL's number vouches that all of its uploads are this run's.
   bool is_numbered() const { return label.start && previous == 0; }
+  bool comes_in_copies() const { return copied + 2 * target >= made; }
   bool comes_from(Route route) const { return !label.source.empty() || addresses.contains(route.address); }
   bool operator==(const Run&) const = default;
 
