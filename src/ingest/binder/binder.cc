@@ -73,24 +73,6 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
   return is_its ? Match{previous, fit} : Match{};
 }
 
-// One encoder's copies may come from several addresses, as by IPv4 and IPv6.
-void adopt_address(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
-  const ListedSegment& newest = playlist.segments.back();
-  const NameNote& name = channel.name(arrival.label, newest.path);
-  for (const Use& use : name.uses) {
-    const Run* run = channel.run(use.run);
-    const auto is_copy = [&](const File& file) {
-      return file.route == arrival.route && file.checksum() == use.checksum;
-    };
-    if (run == nullptr || !run->is_admitted() || run->addresses.size() >= kMostRoutes ||
-        arrival.times.sent > run->made + run->target || use.sequence != playlist.next() - 1 ||
-        std::ranges::none_of(name.files, is_copy))
-      continue;
-    channel.edit<Run>(run_key(use.run)).addresses.insert(arrival.route.address);
-    return;
-  }
-}
-
 bool has_room_for_run(ChannelDraft& channel) {
   return channel.all<Run>().size() < kMostRuns;
 }
@@ -264,8 +246,8 @@ Verdict take_playlist(ChannelDraft& channel, const Arrival& arrival, const Media
     }
     return {};
   }
-  if (runs.empty() && arrival.label.source.empty()) {
-    adopt_address(channel, arrival, playlist);
+  if (arrival.label.source.empty()) {
+    adopt_route(channel, arrival, playlist);
     runs = runs_of(channel, arrival.label, arrival.route);
   }
   const auto found = run_for(channel, runs, arrival, playlist);

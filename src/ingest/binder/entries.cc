@@ -275,8 +275,11 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
     const Feed* before = channel.feed(run.previous, playlist.path);
     feed.goes_on = before != nullptr && playlist.next() == before->next + 1 &&
                    arrival.times.sent < before->made + before->usual + kSilence;
-    if (before != nullptr && (feed.goes_on || !run.is_start))
-      feed.floor = std::min(before->next, playlist.next() - 1);
+    if (before != nullptr && (feed.goes_on || !run.is_start)) {
+      feed.floor = playlist.next() - 1;
+      while (feed.floor > std::max(before->next, playlist.first) && !playlist.at(feed.floor).discontinuity)
+        --feed.floor;
+    }
   }
   feed.first = std::min(feed.first, playlist.first);
   const Duration correction = run.date_offsets.at(arrival.route.origin).value_or(0s);

@@ -278,7 +278,8 @@ Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
           .drift = kMostLag};
   // No rendition joins a run that has missed a whole segment.
   if (!run.is_numbered() && arrival.times.opened > run.made && fit.is_young &&
-      channel.on_stream_clock(arrival.times.sent) - run.fed >= 2 * run.target + kSlack) {
+      channel.on_stream_clock(arrival.times.sent) - channel.on_stream_clock(run.made) >=
+          2 * run.target + kSlack) {
     fit.kind = Kind::kJumps;
     fit.is_start = true;
   }

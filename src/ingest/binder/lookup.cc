@@ -184,7 +184,7 @@ class SharedLookup {
         entry_(place.entry),
         segment_(segment),
         path_(path),
-        goes_on_(place.feed.goes_on),
+        feed_(place.feed),
         is_at_tag_(place.feed.tag == place.sequence),
         is_before_tag_(place.feed.tag > place.sequence),
         name_(channel.name(run_.label, path)),
@@ -228,6 +228,12 @@ class SharedLookup {
     }
     Candidates in_time = own;
     in_time.prefer([&](const File& file) { return file.times.latest <= sent_by; });
+    if (const Use* use = name_.use_at(run_.id, 0, 0); use != nullptr && !feed_.tag) {
+      // What has come to an origin that has had no playlist may be a second encoder's.
+      in_time.prefer([&](const File& file) {
+        return file.checksum() == use->checksum || feed_.origins.at(file.route.origin).sent != kLongAgo;
+      });
+    }
     if (run_.is_stray) {
       in_time.prefer([&](const File& file) { return file.route == entry_.route; });
       in_time.prefer([&](const File& file) { return file.run != run_.previous; });
@@ -243,7 +249,9 @@ class SharedLookup {
     }
     const bool is_replaced = own.any([&](const File& other) {
       if (other.is_like(fixed) || is_a_later_runs(other)) return false;
-      return other.times.latest > sent_by ? other.times.latest <= listed_by_ : fixed.times.latest > made_by_;
+      return other.times.latest > sent_by ? other.times.latest <= listed_by_
+                                          : fixed.times.latest > made_by_ ||
+                                                (other.times.latest > fixed.times.latest && !run_.is_stray);
     });
     if (is_replaced) return tl::unexpected(Outcome::kSharedReplaced);
     return &fixed;
@@ -256,12 +264,13 @@ class SharedLookup {
 
   bool is_own(const File& file) const {
     if (!run_.comes_from(file.route)) return false;
-    if (file.run != 0) return file.run == run_.id || ((run_.is_stray || goes_on_) && file.run < run_.id);
+    if (file.run != 0) return file.run == run_.id || ((run_.is_stray || feed_.goes_on) && file.run < run_.id);
     if (file.times.sent >= run_.replaced) return false;
     if (run_.is_numbered() || run_.is_stray) return true;
     if (is_a_dead_process(file)) return false;
     const auto is_anothers = [&](const Use& use) { return use.run < run_.id; };
-    if (!run_.reuses_names && std::ranges::none_of(name_.uses, is_anothers)) return true;
+    // Behind a proxy the previous run may seem to have lived on.
+    if (run_.via_proxy && !run_.reuses_names && std::ranges::none_of(name_.uses, is_anothers)) return true;
     // An init segment is made from the first media, but a key may be uploaded beforehand.
     const UploadTime began = std::min({run_.began, run_.born, segment_.times.done - entry_.segment.duration});
     if (path_ == entry_.segment.init_path && file.times.done + entry_.segment.duration / 2 < began)
@@ -290,7 +299,7 @@ class SharedLookup {
   const Entry& entry_;
   const File& segment_;
   const std::string_view path_;
-  const bool goes_on_;
+  const Feed& feed_;
   const bool is_at_tag_;  // The feed's newest discontinuity.
   const bool is_before_tag_;
   const NameNote& name_;

@@ -100,6 +100,49 @@ bool is_due(ChannelDraft& channel, const Run& run, const Run& current) {
   return run.made > contested + (may_lag ? kMostLag : current.target + kSilence);
 }
 
+// One encoder's copies may come from several addresses, as by IPv4 and IPv6.
+void adopt_address(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
+  const ListedSegment& newest = playlist.segments.back();
+  const NameNote& name = channel.name(arrival.label, newest.path);
+  for (const Use& use : name.uses) {
+    const Run* run = channel.run(use.run);
+    const auto is_copy = [&](const File& file) {
+      return file.route == arrival.route && file.checksum() == use.checksum;
+    };
+    if (run == nullptr || !run->is_admitted() || run->addresses.size() >= kMostRoutes ||
+        arrival.times.sent > run->made + run->target || use.sequence != playlist.next() - 1 ||
+        std::ranges::none_of(name.files, is_copy))
+      continue;
+    channel.edit<Run>(run_key(use.run)).addresses.insert(arrival.route.address);
+    return;
+  }
+}
+
+std::set<OriginIndex> origins_of(const ChannelDraft& channel, const Run& run) {
+  std::set<OriginIndex> origins;
+  for (const auto& [key, feed] : channel.all<Feed>(feed_key(run.id, ""))) {
+    for (const OriginIndex origin : kEveryOrigin) {
+      if (feed->origins.at(origin).sent + kMostLag > run.made) origins.insert(origin);
+    }
+  }
+  return origins;
+}
+
+// Where the URL names no source, a rival that has an origin to itself is a backup. False if it has not.
+bool make_backup(ChannelDraft& channel, Run& rival, const Run& current) {
+  const std::set<OriginIndex> own = origins_of(channel, rival);
+  if (!rival.label.source.empty() || own.size() != 1 || origins_of(channel, current).contains(*own.begin()))
+    return false;
+  const Route route{*own.begin(), *rival.addresses.begin()};
+  for (const Run* other : runs_of(channel, rival.label, route))
+    channel.edit<Run>(run_key(other->id)).foreign_origins.insert(route.origin);
+  rival.foreign_origins = {kEveryOrigin.begin(), kEveryOrigin.end()};
+  rival.foreign_origins.erase(route.origin);
+  rival.source = fmt::format("unnamed+{}", rival.id);
+  rival.previous = 0;
+  return true;
+}
+
 // A source's newest run may only be cut off. It must then find its init segment, or an operator's end.
 bool may_return(const NoteList<Run>& runs, const Run& run) {
   return run.is_admitted() && std::ranges::none_of(runs, [&](const auto& each) {
@@ -150,6 +193,11 @@ Run& begin_first_run(ChannelDraft& channel, const Arrival& arrival, const MediaP
         channel.all<Run>(), [](const auto& each) { return each.second->source == "unnamed"; });
     run.source = is_taken ? fmt::format("unnamed+{}", run.id) : "unnamed";
     run.addresses = {arrival.route.address};
+    for (const OriginIndex origin : kEveryOrigin) {
+      if (runs_of(channel, run.label, {origin, arrival.route.address}).size() > 1 &&
+          origin != arrival.route.origin)
+        run.foreign_origins.insert(origin);
+    }
   }
   channel.walker().begin_run({.id = run.id,
                               .label = run.label,
@@ -167,6 +215,7 @@ Run& begin_claim(ChannelDraft& channel, const Run& previous, const Fit& fit, con
   Run& run = add_run(channel, arrival, playlist);
   run.source = previous.source;
   run.addresses = previous.addresses;
+  run.foreign_origins = previous.foreign_origins;
   run.status = Status::kUnproved;
   run.previous = previous.id;
   run.after = previous.made;
@@ -221,7 +270,9 @@ void refute_claims(ChannelDraft& channel, Run& run, std::string_view path, const
       erase_run(channel, id);
       continue;
     }
-    channel.edit<Run>(run_key(id)).status = Status::kRival;
+    Run& rival = channel.edit<Run>(run_key(id));
+    rival.status = Status::kRival;
+    if (make_backup(channel, rival, run)) continue;
     for (const auto& [key, held] : channel.all<Feed>(feed_key(id, ""))) {
       if (held->floor == held->next) continue;
       Feed& feed = channel.edit<Feed>(key);
@@ -231,11 +282,30 @@ void refute_claims(ChannelDraft& channel, Run& run, std::string_view path, const
   }
 }
 
+void adopt_route(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
+  const Run* owner = current_of(runs_of(channel, arrival.label, arrival.route));
+  for (const auto& [key, run] : channel.all<Run>()) {
+    if (run->label != arrival.label || !run->foreign_origins.contains(arrival.route.origin) ||
+        !run->addresses.contains(arrival.route.address) || !run->is_admitted() || run->replaced != kNever)
+      continue;
+    // An encoder may move to the origin of one that has died.
+    if ((owner != nullptr && owner->made + owner->target + kSilence > run->made) ||
+        fit_of(channel, *run, arrival, playlist).kind != Fit::Kind::kExtends)
+      continue;
+    for (const Run* other : runs_of(channel, arrival.label, arrival.route))
+      channel.edit<Run>(run_key(other->id)).foreign_origins.insert(arrival.route.origin);
+    channel.edit<Run>(key).foreign_origins.erase(arrival.route.origin);
+    return;
+  }
+  if (owner == nullptr) adopt_address(channel, arrival, playlist);
+}
+
 std::vector<RunId> admit_due(ChannelDraft& channel) {
   std::vector<RunId> admitted;
   for (const auto& [key, claim] : channel.all<Run>()) {
     if (claim->status != Status::kRestart && claim->status != Status::kRival) continue;
-    const Route route{.address = claim->addresses.empty() ? 0 : *claim->addresses.begin()};
+    Route route{.address = claim->addresses.empty() ? 0 : *claim->addresses.begin()};
+    while (claim->foreign_origins.contains(route.origin)) ++route.origin;
     const Run* current = current_of(runs_of(channel, claim->label, route));
     if (current != nullptr && (current->id > claim->id || !is_due(channel, *claim, *current))) continue;
     Run& run = channel.edit<Run>(key);

@@ -29,6 +29,8 @@ void note_claim(const ChannelDraft& channel, Run& run, const Fit& fit, const Med
 void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File& file);
 // For a run whose playlist of that path has gone on: the claims against it fail.
 void refute_claims(ChannelDraft& channel, Run& run, std::string_view path, const Arrival& arrival);
+// For a playlist at a URL that names no source: lets a run have the route if it is plainly its own.
+void adopt_route(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist);
 // Gives the walker the claims that are due, and returns them.
 std::vector<RunId> admit_due(ChannelDraft& channel);
 

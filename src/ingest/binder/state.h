@@ -165,8 +165,9 @@ struct Run {
 
   RunId id = 0;
   Label label;
-  std::string source;                 // The label's, or one that is made up for an address.
-  std::set<std::uint32_t> addresses;  // Only if the label names no source.
+  std::string source;                     // The label's, or one that is made up for an address.
+  std::set<std::uint32_t> addresses;      // Only if the label names no source.
+  std::set<OriginIndex> foreign_origins;  // There its addresses are another encoder's.
   Status status = Status::kAdmitted;
   RunId previous = 0;  // Its sender's run when it began.
 
@@ -202,14 +203,18 @@ struct Run {
   // Whether the URL's number vouches that all of its uploads are this run's.
   bool is_numbered() const { return label.start && previous == 0; }
   bool comes_in_copies() const { return copied + 2 * target >= made; }
-  bool comes_from(Route route) const { return !label.source.empty() || addresses.contains(route.address); }
+  bool comes_from(Route route) const {
+    return !label.source.empty() ||
+           (addresses.contains(route.address) && !foreign_origins.contains(route.origin));
+  }
   bool operator==(const Run&) const = default;
 
   TIDEWAVE_TAGS(Run, (1, id), (2, label), (3, source), (4, addresses), (5, status), (6, previous), (7, after),
                 (8, began), (9, born), (10, first_listed), (11, made), (12, replaced), (13, fed),
                 (14, target), (15, differs), (16, is_young), (17, is_start), (18, is_stray),
                 (19, reuses_names), (20, via_proxy), (21, has_segments), (22, has_replayed), (23, rules),
-                (24, master), (25, date_offsets), (26, first_date), (27, went_back), (28, copied));
+                (24, master), (25, date_offsets), (26, first_date), (27, went_back), (28, copied),
+                (29, foreign_origins));
 };
 
 // What has come under one label.
