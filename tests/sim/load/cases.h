@@ -21,8 +21,8 @@ class Trial;
 struct Case {
   std::string_view name;
   void (*play)(Trial&);
-  // The share of seeds in which the controller is known to miss the demands. At 1 the case is played only by
-  // name, and by known_issues_test.cc.
+  // The share of its usual seeds, 1 to `seeds`, in which the controller may miss the demands. At 1 the case
+  // is played only by name, and by known_issues_test.cc. rates.h judges any other block.
   double known_misses = 0;
   double known_stalls = 0;  // The part of that in which anybody may stall.
   // It takes more seeds to tell a share of them from chance.

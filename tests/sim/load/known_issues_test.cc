@@ -1,12 +1,16 @@
 // The cases that the controller still fails, with the promises' own demand: they hold in every seed.
+// None may be worse than its record in rates.cc.
 #include <algorithm>
 #include <set>
 
-#include "sim/load/cases.h"
+#include "sim/load/rates.h"
 #include "support/known_issue.h"
+#include "support/seeds.h"
 
 namespace tidewave::sim::load {
 namespace {
+
+using testing::Each;
 
 const Case& named(std::string_view name) {
   const auto chosen = std::ranges::find(cases(), name, &Case::name);
@@ -14,9 +18,46 @@ const Case& named(std::string_view name) {
   return *chosen;
 }
 
-void expect_always(std::string_view name, bool (*holds)(const Outcome&)) {
-  for (std::uint64_t seed = 1; seed <= 1000; ++seed)
-    ASSERT_TRUE(holds(run(named(name), seed, false))) << name << ", seed " << seed;
+constexpr std::uint64_t kSeeds = 20;
+
+// What a case gave, for a bug that shows as `event`.
+struct Sample {
+  std::string_view name;
+  int Counts::*event;
+  Counts counts;
+};
+
+std::ostream& operator<<(std::ostream& out, const Sample& sample) {
+  return out << sample.name << ": " << sample.counts;
+}
+
+MATCHER(Never, "never shows") {
+  return arg.counts.*arg.event == 0;
+}
+
+MATCHER(AsRecorded, "is in rates.cc") {
+  return !is_more_frequent(arg.name, arg.counts, arg.event) && !is_worse_than_recorded(arg.name, arg.counts);
+}
+
+Sample sample(std::string_view name, int Counts::*event, std::uint64_t most_seeds = 1000) {
+  Counts counts;
+  count_seeds(kSeeds, most_seeds, [&](std::uint64_t index) {
+    counts.add(run(named(name), index + 1, false));
+    return counts.*event > 0;
+  });
+  return {name, event, counts};
+}
+
+Sample misses(std::string_view name) {
+  return sample(name, &Counts::missed);
+}
+
+Sample stalls(std::string_view name) {
+  return sample(name, &Counts::stalled);
+}
+
+Sample lowerings(std::string_view name) {
+  return sample(name, &Counts::lowered);
 }
 
 // The cases whose allowances one issue explains. It is not fixed until none of them needs one.
@@ -29,19 +70,30 @@ const Names kHungEdge{"lose-edge-processor", "lose-edge-link"};
 const Names kGuests{"guests"};
 const Names kDelays{"longer-path", "hiccup", "hiccup-small", "congested-provider"};
 
-void expect_no_allowance_needed(const Names& names) {
+// Once one case has missed, the others need not be searched for a miss.
+std::vector<Sample> misses_of_each(const Names& names) {
+  std::vector<Sample> samples;
   for (const std::string_view name : names) {
-    for (std::uint64_t seed = 1; seed <= 1000; ++seed)
-      ASSERT_EQ(run(named(name), seed, false).failure, "") << name << ", seed " << seed;
+    const bool is_unseen = testing::Value(samples, Each(Never()));
+    samples.push_back(is_unseen ? misses(name) : sample(name, &Counts::missed, kSeeds));
   }
+  return samples;
 }
 
-void expect_no_stall(std::string_view name) {
-  expect_always(name, [](const Outcome& outcome) { return outcome.tally.stalls == 0; });
+TEST(Rates, AreRecordedForEveryCase) {
+  for (const Case& one : cases()) EXPECT_FALSE(is_worse_than_recorded(one.name, {.seeds = 40})) << one.name;
 }
 
-void expect_no_miss(std::string_view name) {
-  expect_always(name, [](const Outcome& outcome) { return outcome.failure.empty(); });
+TEST(Rates, AllowForChanceAndNoMore) {
+  EXPECT_FALSE(is_worse_than_recorded("calm", {.seeds = 40, .missed = 1}));
+  EXPECT_TRUE(is_worse_than_recorded("calm", {.seeds = 40, .missed = 5}));
+  EXPECT_FALSE(is_worse_than_recorded("longer-path", {.seeds = 200, .missed = 55}));
+  EXPECT_TRUE(is_worse_than_recorded("longer-path", {.seeds = 200, .missed = 75}));
+  EXPECT_TRUE(is_worse_than_recorded("longer-path", {.seeds = 200, .missed = 40, .stalled = 7}));
+  EXPECT_FALSE(
+      is_worse_than_recorded("hang-two-edges", {.seeds = 20, .missed = 20, .stalled = 20, .stalls = 1000}));
+  EXPECT_TRUE(
+      is_worse_than_recorded("hang-two-edges", {.seeds = 20, .missed = 20, .stalled = 20, .stalls = 2000}));
 }
 
 TEST(EveryAllowance, HasAStrictForm) {
@@ -53,110 +105,110 @@ TEST(EveryAllowance, HasAStrictForm) {
 }
 
 TEST(NoAllowanceIsNeeded, ForASuddenLoss) {
-  KNOWN_ISSUE("sudden-loss", { expect_no_allowance_needed(kSuddenLoss); });
+  EXPECT_KNOWN_ISSUE("sudden-loss", misses_of_each(kSuddenLoss), Each(Never()), Each(AsRecorded()));
 }
 
 TEST(NoAllowanceIsNeeded, ForALinkOfUnknownWidth) {
-  KNOWN_ISSUE("unknown-link", { expect_no_allowance_needed(kUnknownLink); });
+  EXPECT_KNOWN_ISSUE("unknown-link", misses_of_each(kUnknownLink), Each(Never()), Each(AsRecorded()));
 }
 
 TEST(NoAllowanceIsNeeded, ForAHungEdge) {
-  KNOWN_ISSUE("hung-edge-in-full-site", { expect_no_allowance_needed(kHungEdge); });
+  EXPECT_KNOWN_ISSUE("hung-edge-in-full-site", misses_of_each(kHungEdge), Each(Never()), Each(AsRecorded()));
 }
 
 TEST(NoAllowanceIsNeeded, ForGuests) {
-  KNOWN_ISSUE("cannot-be-lowered", { expect_no_allowance_needed(kGuests); });
+  EXPECT_KNOWN_ISSUE("cannot-be-lowered", misses_of_each(kGuests), Each(Never()), Each(AsRecorded()));
 }
 
 TEST(NoAllowanceIsNeeded, ForDelays) {
-  KNOWN_ISSUE("delay-looks-like-a-full-link", { expect_no_allowance_needed(kDelays); });
+  EXPECT_KNOWN_ISSUE("delay-looks-like-a-full-link", misses_of_each(kDelays), Each(Never()),
+                     Each(AsRecorded()));
 }
 
 TEST(NobodyStalls, WhileNewcomersFillALinkOfUnknownWidth) {
-  KNOWN_ISSUE("unknown-link", { expect_no_stall("stay-full-site"); });
+  EXPECT_KNOWN_ISSUE("unknown-link", stalls("stay-full-site"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhenSmallEdgesLoseHalfOfTheirLinks) {
-  KNOWN_ISSUE("sudden-loss", { expect_no_stall("halve-small-site"); });
+  EXPECT_KNOWN_ISSUE("sudden-loss", stalls("halve-small-site"), Never(), AsRecorded());
 }
 
 TEST(NobodyIsLeftToStall, OnEdgesWithAFewViewersEach) {
-  KNOWN_ISSUE("too-few-to-be-lowered", { expect_no_miss("halve-tiny-site"); });
+  EXPECT_KNOWN_ISSUE("too-few-to-be-lowered", misses("halve-tiny-site"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhenALinkLosesThreeQuarters) {
-  KNOWN_ISSUE("sudden-loss", { expect_no_stall("lose-three-quarters"); });
+  EXPECT_KNOWN_ISSUE("sudden-loss", stalls("lose-three-quarters"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhenAnEdgeOfAFullSiteHangs) {
-  KNOWN_ISSUE("hung-edge-in-full-site", { expect_no_stall("lose-edge-processor"); });
+  EXPECT_KNOWN_ISSUE("hung-edge-in-full-site", stalls("lose-edge-processor"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhenABackupSiteGetsMoreViewersThanItCarries) {
-  KNOWN_ISSUE("cannot-be-lowered", { expect_no_stall("too-many-guests"); });
+  EXPECT_KNOWN_ISSUE("cannot-be-lowered", stalls("too-many-guests"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhenTheirPlayersCannotBeLowered) {
-  KNOWN_ISSUE("cannot-be-lowered", { expect_no_stall("halve-unlowerable"); });
+  EXPECT_KNOWN_ISSUE("cannot-be-lowered", stalls("halve-unlowerable"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhenRequestsFillAQuotaThatCannotBeRead) {
-  KNOWN_ISSUE("lowering-saves-only-bytes", { expect_no_stall("halve-quota"); });
+  EXPECT_KNOWN_ISSUE("lowering-saves-only-bytes", stalls("halve-quota"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhoConnectsAgainAmongACrowd) {
-  KNOWN_ISSUE("reconnecting-in-a-crowd", { expect_no_stall("reconnect-in-crowd"); });
+  EXPECT_KNOWN_ISSUE("reconnecting-in-a-crowd", stalls("reconnect-in-crowd"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhoseEdgeHangsAfterTheFirstSegment) {
-  KNOWN_ISSUE("too-little-buffered", { expect_no_stall("hang-under-newcomers"); });
+  EXPECT_KNOWN_ISSUE("too-little-buffered", stalls("hang-under-newcomers"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhoMeetsTwoSilentEdgesInARow) {
-  KNOWN_ISSUE("too-little-buffered", { expect_no_stall("hang-two-edges"); });
+  EXPECT_KNOWN_ISSUE("too-little-buffered", stalls("hang-two-edges"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, BecauseHalfOfTheOthersHaveASlowProvider) {
-  KNOWN_ISSUE("slow-provider", { expect_no_stall("throttled-half"); });
+  EXPECT_KNOWN_ISSUE("slow-provider", stalls("throttled-half"), Never(), AsRecorded());
 }
 
 TEST(NobodyIsLowered, BecauseSomeHaveASlowProvider) {
-  KNOWN_ISSUE("slow-provider", {
-    expect_always("throttled-provider", [](const Outcome& outcome) { return !outcome.lowered; });
-  });
+  EXPECT_KNOWN_ISSUE("slow-provider", lowerings("throttled-provider"), Never(), AsRecorded());
 }
 
 TEST(NobodyIsRefused, WhoComesInASuddenCrowdThatFits) {
-  KNOWN_ISSUE("crowd-refused-with-room", { expect_no_miss("sudden-crowd"); });
+  EXPECT_KNOWN_ISSUE("crowd-refused-with-room", misses("sudden-crowd"), Never(), AsRecorded());
 }
 
 TEST(NobodyIsRefused, FarBelowAQuotaThatCannotBeRead) {
-  KNOWN_ISSUE("crowd-refused-with-room",
-              { expect_always("crowd-quota", [](const Outcome& outcome) { return outcome.use >= 0.66; }); });
+  double least_use = 1;
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed)
+    least_use = std::min(least_use, run(named("crowd-quota"), seed, false).use);
+  EXPECT_KNOWN_ISSUE("crowd-refused-with-room", least_use, /*wanted=*/testing::Ge(0.66),
+                     /*today=*/testing::Ge(0.5));
 }
 
 TEST(NobodyIsLowered, ByACrowdOnASmallEdge) {
-  KNOWN_ISSUE("crowd-lowers-a-site", {
-    expect_always("small-crowd-link", [](const Outcome& outcome) { return !outcome.lowered; });
-  });
+  EXPECT_KNOWN_ISSUE("crowd-lowers-a-site", lowerings("small-crowd-link"), Never(), AsRecorded());
 }
 
 TEST(AnEdge, NoticesWithinASecondThatItsLinkCarriesSevenTenthsOfTheDemand) {
-  KNOWN_ISSUE("sudden-loss", { expect_no_miss("mild-loss-is-noticed"); });
+  EXPECT_KNOWN_ISSUE("sudden-loss", misses("mild-loss-is-noticed"), Never(), AsRecorded());
 }
 
 TEST(AnEdge, AsksForACeilingWithinASecondOfAHalving) {
   for (const std::string_view name : {"halving-is-answered", "answered-after-a-rush"})
-    KNOWN_ISSUE("sudden-loss", { expect_no_miss(name); });
+    EXPECT_KNOWN_ISSUE("sudden-loss", misses(name), Never(), AsRecorded());
 }
 
 TEST(NobodyIsHeldUpForLong, WhenPathsGrowLonger) {
   for (const std::string_view name : {"delay-a-fifth", "delay-most", "delay-all"})
-    KNOWN_ISSUE("delay-looks-like-a-full-link", { expect_no_miss(name); });
+    EXPECT_KNOWN_ISSUE("delay-looks-like-a-full-link", misses(name), Never(), AsRecorded());
 }
 
 TEST(NobodyIsLowered, WhenAllPathsGrowLonger) {
-  KNOWN_ISSUE("delay-looks-like-a-full-link", { expect_no_miss("longer-path"); });
+  EXPECT_KNOWN_ISSUE("delay-looks-like-a-full-link", misses("longer-path"), Never(), AsRecorded());
 }
 
 }  // namespace

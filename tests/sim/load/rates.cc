@@ -1,0 +1,132 @@
+#include "sim/load/rates.h"
+
+#include <fmt/core.h>
+
+#include <boost/math/distributions/hypergeometric.hpp>
+#include <map>
+
+namespace tidewave::sim::load {
+namespace {
+
+// A sweep makes about 120 comparisons, so an unchanged controller fails at most one sweep in 800.
+constexpr double kFalseAlarmRate = 1e-5;
+
+// The number of stalls varies with the size that a seed gives the edges, so it is judged only as a mean.
+constexpr int kSeedsForAMean = 20;
+constexpr double kStallsTolerance = 2;
+
+// From `simulate_overload --only '^NAME$' --seed 10001 --seeds N`. Record a case again when it has become
+// better.
+const std::map<std::string_view, Counts> kRecorded{
+    {"calm", {600, 1, 0, 0, 0}},
+    {"crowd-link", {1000, 40, 0, 3, 0}},
+    {"crowd-processor", {600, 0, 0, 0, 0}},
+    {"crowd-quota", {600, 0, 0, 0, 0}},
+    {"crowd-max-viewers", {600, 0, 0, 0, 0}},
+    {"cold-crowd-link", {1000, 9, 2, 0, 2}},
+    {"cold-crowd-processor", {600, 3, 0, 0, 0}},
+    {"small-crowd-link", {1000, 0, 0, 166, 0}},
+    {"routed-crowd-processor", {150, 0, 0, 0, 0}},
+    {"routed-crowd-quota", {150, 0, 0, 0, 0}},
+    {"ramp-link", {600, 1, 1, 40, 1}},
+    {"ramp-processor", {600, 0, 0, 0, 0}},
+    {"ramp-quota", {600, 0, 0, 0, 0}},
+    {"unsteady-processor", {600, 0, 0, 0, 0}},
+    {"unsteady-with-room", {600, 0, 0, 0, 0}},
+    {"halve-site-link", {1000, 1, 1, 1000, 1}},
+    {"halve-site-processor", {600, 0, 0, 600, 0}},
+    {"narrow-site-link", {1000, 3, 3, 911, 3}},
+    {"halve-small-site", {1000, 27, 27, 1000, 107}},
+    {"halve-tiny-site", {200, 200, 200, 0, 2244}},
+    {"halve-uneven-site", {1000, 0, 0, 1000, 0}},
+    {"link-returns", {600, 0, 0, 600, 0}},
+    {"halve-twice-link", {1000, 18, 17, 1000, 102}},
+    {"halve-twice-processor", {600, 0, 0, 600, 0}},
+    {"halve-for-good-link", {600, 1, 1, 600, 1}},
+    {"halve-for-good-core", {600, 0, 0, 600, 0}},
+    {"halve-under-crowd", {600, 0, 0, 600, 0}},
+    {"stay-full-edge", {1000, 0, 0, 3, 0}},
+    {"stay-full-site", {1000, 53, 53, 97, 92}},
+    {"halve-one-of-many", {1000, 2, 2, 1000, 2}},
+    {"lose-edge-link", {1000, 25, 25, 245, 33}},
+    {"lose-edge-processor", {1000, 87, 87, 279, 175}},
+    {"audio-halve-link", {1000, 10, 10, 1000, 13}},
+    {"audio-halve-processor", {600, 0, 0, 600, 0}},
+    {"audio-crowd-link", {1000, 5, 0, 3, 0}},
+    {"audio-ramp-link", {1000, 2, 2, 69, 3}},
+    {"slow-first-viewers", {600, 0, 0, 0, 0}},
+    {"halve-edge-link", {600, 1, 1, 0, 1}},
+    {"halve-edge-processor", {600, 0, 0, 0, 0}},
+    {"halving-is-noticed", {600, 2, 0, 0, 0}},
+    {"mild-loss-is-noticed", {200, 4, 0, 0, 0}},
+    {"halving-is-answered", {200, 22, 0, 0, 0}},
+    {"answered-after-a-rush", {200, 2, 0, 0, 0}},
+    {"link-is-forgotten", {600, 0, 0, 600, 0}},
+    {"guests", {1000, 72, 72, 1000, 4908}},
+    {"too-many-guests", {200, 200, 200, 200, 170575}},
+    {"halve-unlowerable", {200, 200, 200, 200, 68093}},
+    {"halve-some-lowerable", {600, 1, 1, 600, 1}},
+    {"halve-requests", {600, 0, 0, 0, 0}},
+    {"halve-quota", {200, 200, 200, 0, 135428}},
+    {"lose-three-quarters", {200, 163, 163, 200, 32822}},
+    {"reconnect-in-crowd", {200, 200, 200, 0, 5507}},
+    {"hang-under-newcomers", {200, 116, 116, 0, 991}},
+    {"hang-two-edges", {200, 200, 200, 0, 9311}},
+    {"sudden-crowd", {200, 125, 0, 0, 0}},
+    {"stayers-link", {600, 0, 0, 600, 0}},
+    {"stayers-processor", {600, 0, 0, 600, 0}},
+    {"link-widens", {1000, 80, 0, 3, 0}},
+    {"greedy-token", {600, 0, 0, 0, 0}},
+    {"slow-readers", {600, 2, 0, 0, 0}},
+    {"repeated-masters", {600, 0, 0, 0, 0}},
+    {"behind-proxy", {600, 0, 0, 0, 0}},
+    {"pause", {1000, 24, 3, 21, 5}},
+    {"stutter", {600, 0, 0, 0, 0}},
+    {"stutter-briefly", {600, 0, 0, 0, 0}},
+    {"congested-provider", {1000, 26, 0, 1, 0}},
+    {"throttled-provider", {600, 0, 0, 430, 0}},
+    {"throttled-half", {200, 25, 25, 200, 2325}},
+    {"delay-a-fifth", {200, 25, 200, 4, 15969}},
+    {"delay-most", {200, 28, 1, 151, 1}},
+    {"delay-most-plays-on", {600, 5, 5, 468, 24}},
+    {"delay-all", {200, 65, 5, 183, 5}},
+    {"delay-at-random", {600, 0, 0, 28, 0}},
+    {"mixed-links", {150, 0, 0, 0, 0}},
+    {"flood-of-slow-clients", {150, 0, 0, 0, 0}},
+    {"hiccup", {1000, 66, 0, 63, 0}},
+    {"hiccup-small", {1000, 78, 0, 13, 0}},
+    {"longer-path", {1000, 209, 0, 209, 0}},
+};
+
+}  // namespace
+
+void Counts::add(const Outcome& outcome) {
+  ++seeds;
+  missed += outcome.failure.empty() ? 0 : 1;
+  stalled += outcome.tally.stalls > 0 ? 1 : 0;
+  lowered += outcome.lowered ? 1 : 0;
+  stalls += outcome.tally.stalls;
+}
+
+std::ostream& operator<<(std::ostream& out, const Counts& counts) {
+  return out << fmt::format("of {} seeds {} missed, {} lowered, and {} had {} stalls", counts.seeds,
+                            counts.missed, counts.lowered, counts.stalled, counts.stalls);
+}
+
+// Fisher's exact test: if both blocks have one rate, each way of spreading the events over them is as likely.
+bool is_more_frequent(std::string_view name, const Counts& counts, int Counts::*event) {
+  const Counts& recorded = kRecorded.at(name);
+  const boost::math::hypergeometric spread(counts.*event + recorded.*event, counts.seeds,
+                                           counts.seeds + recorded.seeds);
+  return pdf(spread, counts.*event) + cdf(complement(spread, counts.*event)) < kFalseAlarmRate;
+}
+
+bool is_worse_than_recorded(std::string_view name, const Counts& counts) {
+  if (is_more_frequent(name, counts, &Counts::missed) || is_more_frequent(name, counts, &Counts::stalled))
+    return true;
+  const Counts& recorded = kRecorded.at(name);
+  return 2 * recorded.stalled > recorded.seeds && counts.seeds >= kSeedsForAMean &&
+         counts.stalls > kStallsTolerance * recorded.stalls / recorded.seeds * counts.seeds;
+}
+
+}  // namespace tidewave::sim::load
