@@ -37,7 +37,7 @@ async function checkScenario(t, name, diskLag) {
     if (guard.state === "unjudged" && NOT_UNDER_OVERLOAD.includes(guard.name)) continue;
     assert.equal(guard.state, "broken", output);
     const miss = `${guard.name}: ${guard.measured}`;
-    const issue = knownMiss(name, guard);
+    const issue = knownMiss(name, guard, lag);
     // An audience that is late makes all that it times late.
     const isExplained = lagToMiss(guard) <= (code === 0 ? lag : Number.MAX_VALUE);
     if (issue) t.diagnostic(`known issue ${issue}: ${miss}`);
@@ -64,8 +64,17 @@ test("a lag explains a miss that is no longer than itself, and no lost segment o
   assert.equal(lagToMiss(guard(WAIT, waits, "p99.9 under 500 ms")), 200);
   assert.equal(lagToMiss(lost), Infinity);
   assert.equal(lagToMiss(guard("Crashes and failed commands", "1", "0")), Infinity);
-  assert.equal(knownMiss("kick-off", slow), undefined);
-  assert.equal(knownMiss("origin-links", lost), undefined);
+  assert.equal(knownMiss("kick-off", slow, 0), undefined);
+  assert.equal(knownMiss("origin-links", lost, 0), undefined);
+  assert.equal(lagToMiss(guard("Viewers admitted", "0.00% of 35", "99.9%")), Infinity);
+});
+
+test("a known issue explains a miss only up to its figure", () => {
+  /** @param {string} measured */
+  const upload = (measured) => ({ name: UPLOAD, state: "broken", measured, limit: "under 1 s" });
+  assert.equal(knownMiss("slow-origin", upload("at most 1100 ms"), 0), "packager-moves-late");
+  assert.equal(knownMiss("slow-origin", upload("at most 1900 ms"), 100), undefined);
+  assert.equal(knownMiss("slow-origin", upload("at most 60.0 s"), 1000), undefined);
 });
 
 test("viewers outlast an uplink that keeps under a third", async (t) => {

@@ -12,37 +12,64 @@ const BITRATE = "Bitrate delivered";
 /** A scenario of overload leaves these unjudged. */
 export const NOT_UNDER_OVERLOAD = [ADMITTED, BITRATE, START_UP, WAIT];
 
-/** Scenarios that miss a timed guard in some runs or in all, or come close to that. */
+/**
+ * Scenarios that miss a timed guard in some runs or in all, or come close to that, with the most that each may
+ * measure, in ms. The machine's lag in that run is added, unless the figure includes it. See journal/expected-failures.md.
+ * @type {{issue: string, guard: string, atMost: Record<string, number>, includesLag?: boolean}[]}
+ */
 const KNOWN_MISSES = [
   {
     issue: "slow-when-full",
-    guards: [PUBLISH],
-    scenarios:
-      /^(halve-.*-(link|processor)|lowering|overload-(core|link|processor).*|shield-(links|processors)|site-uplink)$/,
+    guard: PUBLISH,
+    atMost: {
+      "halve-edge-link": 1400,
+      "halve-edge-processor": 1500,
+      "halve-site-link": 1800,
+      "halve-site-processor": 2300,
+      lowering: 2300,
+      "overload-core": 1500,
+      "overload-link": 2300,
+      "overload-link-tls": 1400,
+      "overload-processor": 1400,
+      "overload-processor-routers": 1200,
+      "share-greedy": 1400,
+      "shield-links": 3000,
+      "shield-processors": 1900,
+      "site-uplink": 2500,
+    },
   },
-  { issue: "slow-when-full", guards: [PUBLISH, WAIT, START_UP], scenarios: /^share-greedy$/ },
-  { issue: "slow-start", guards: [WAIT, PUBLISH], scenarios: /^home-links$/ },
+  { issue: "slow-when-full", guard: WAIT, atMost: { "share-greedy": 2200 } },
+  { issue: "slow-when-full", guard: START_UP, atMost: { "share-greedy": 2700 } },
+  { issue: "slow-start", guard: WAIT, atMost: { "home-links": 900 } },
+  { issue: "slow-start", guard: PUBLISH, atMost: { "home-links": 1400 } },
   {
     issue: "late-release",
-    guards: [PUBLISH],
-    scenarios: /^(slow-(shield|everything)|storm|faulty-relay)$/,
-    byAtMostMs: 150,
+    guard: PUBLISH,
+    atMost: { "slow-shield": 1150, "slow-everything": 1150, storm: 1150, "faulty-relay": 1150 },
+    includesLag: true,
   },
-  {
+  ...[UPLOAD, PUBLISH].map((guard) => ({
     issue: "packager-moves-late",
-    guards: [UPLOAD, PUBLISH],
-    scenarios: /^(origin-(links|stalls)|slow-(both|origin))$/,
-  },
+    guard,
+    atMost: { "origin-links": 1300, "origin-stalls": 1200, "slow-both": 1400, "slow-origin": 1300 },
+  })),
 ];
 
-/** The name of the known issue, if this miss is one. @param {string} scenario @param {Check} guard */
-export function knownMiss(scenario, guard) {
+/**
+ * The name of the known issue, if this miss is one.
+ * @param {string} scenario @param {Check} guard @param {number} lag Of the machine, in ms.
+ */
+export function knownMiss(scenario, guard, lag) {
   if (lagToMiss(guard) === Infinity) return undefined;
   return KNOWN_MISSES.find(
-    ({ guards, scenarios, byAtMostMs = Infinity }) =>
-      guards.includes(guard.name) && scenarios.test(scenario) && lagToMiss(guard) <= byAtMostMs,
+    (known) =>
+      known.guard === guard.name &&
+      measuredMs(guard) <= known.atMost[scenario] + (known.includesLag ? 0 : lag),
   )?.issue;
 }
+
+/** @param {Check} guard A timed one. */
+export const measuredMs = ({ measured }) => longestIn(measured.split(";")[0]);
 
 /** @param {string} text */
 const longestIn = (text) =>
@@ -54,19 +81,22 @@ const longestIn = (text) =>
  * How long the machine must have held things up to cause this miss.
  * @param {Check} guard
  */
-export function lagToMiss({ name, measured, limit }) {
+export function lagToMiss(guard) {
+  const { name, measured, limit } = guard;
   switch (name) {
     case START_UP:
     case WAIT:
     case PUBLISH:
     case UPLOAD:
-      return /too late/.test(measured) ? Infinity : longestIn(measured.split(";")[0]) - longestIn(limit);
+      return /too late/.test(measured) ? Infinity : measuredMs(guard) - longestIn(limit);
     // A node that is held up counts as faulty: it is hedged, or takes itself for full.
     case "Origin fetches per segment":
-    case ADMITTED:
-    case BITRATE:
     case "Places in use at the first refusal":
       return LONG_LAG_MS;
+    // It soon recovers, so that explains no loss of most viewers or bits.
+    case ADMITTED:
+    case BITRATE:
+      return parseFloat(measured) >= 50 ? LONG_LAG_MS : Infinity;
     default:
       return Infinity;
   }
