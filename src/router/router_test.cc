@@ -136,7 +136,8 @@ TEST_F(CutOffRouter, LeavesOutASilentMachineThoughItReachesNoEdge) {
   cut_off_from(b_);
   a_.cut_power();
   world_.run_for(3s);
-  KNOWN_ISSUE("cut-off-router-guesses", { EXPECT_THAT(destinations(1s), ElementsAre("b")); });
+  EXPECT_KNOWN_ISSUE("cut-off-router-guesses", destinations(1s), /*wanted=*/ElementsAre("b"),
+                     /*today=*/ElementsAre("a", "b"));
 }
 
 TEST_F(CutOffRouter, BelievesThatEdgesAreFullUntilTheirFiguresExpire) {

@@ -78,7 +78,8 @@ TEST_F(Turns, ACrowdThatFitsIsSentOnWithinTwoSeconds) {
   tell_of_vacant(1000);
   const auto crowd = ask(100, true);
   world_.run_for(2s);
-  KNOWN_ISSUE("crowd-starts-slowly", { EXPECT_EQ(crowd->statuses.size(), 100); });
+  EXPECT_KNOWN_ISSUE("crowd-starts-slowly", crowd->statuses.size(), /*wanted=*/100U,
+                     /*today=*/testing::Ge(55U));
   world_.run_for(5s);
   EXPECT_EQ(std::ranges::count(crowd->statuses, 302), 100);
 }

@@ -78,7 +78,7 @@ TEST(AnEdgeOnANarrowLink, CatchesUpWithABusyTimeline) {
     commit();
     stale += entry >= 25 && edge.follower.age().value_or(1h) > kCutOffAge ? 1 : 0;
   }
-  KNOWN_ISSUE("backlog-fills-a-narrow-link", { EXPECT_EQ(stale, 0); });
+  EXPECT_KNOWN_ISSUE("backlog-fills-a-narrow-link", stale, /*wanted=*/0, /*today=*/testing::Le(65));
 }
 
 TEST(Snapshots, AreLimitedAboveWhatTheSettingsAllow) {

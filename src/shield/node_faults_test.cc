@@ -3,6 +3,7 @@
 
 #include "cache/tree.h"
 #include "support/known_issue.h"
+#include "support/seeds.h"
 
 namespace tidewave::cache {
 namespace {
@@ -256,13 +257,12 @@ TEST_P(ThirtySeedsOfThreeLossyRelays, LowerNobody) {
 INSTANTIATE_TEST_SUITE_P(Random, ThirtySeedsOfThreeLossyRelays, testing::Range(0, 300, 30));
 
 TEST(ALossyRelayWhoseNeighboursAreMostlyLossyToo, LowersNobody) {
-  KNOWN_ISSUE("lossy-relays", {
-    for (std::uint64_t seed = 0; seed < 300; ++seed) {
-      Trial trial(seed, 4);
-      play_with_three_lossy_relays(trial);
-      ASSERT_FALSE(trial.lowered_after) << seed;
-    }
+  const int lowered = count_seeds(50, 300, [](std::uint64_t seed) {
+    Trial trial(seed, 4);
+    play_with_three_lossy_relays(trial);
+    return trial.lowered_after.has_value();
   });
+  EXPECT_KNOWN_ISSUE("lossy-relays", lowered, /*wanted=*/0, /*today=*/testing::Le(3));
 }
 
 void play_with_a_narrow_relay_and_a_lossy_shield(Trial& trial) {
@@ -338,7 +338,8 @@ TEST(SharedUplink, ThatSuddenlyCarriesUnderHalfGivesTheCaughtRoundInTime) {
   trial.narrow_uplink(0.45);
   trial.play(1);
   trial.play(3, true);
-  KNOWN_ISSUE("narrow-uplink", { EXPECT_LE(trial.slowest / 1ms, 4000); });
+  EXPECT_KNOWN_ISSUE("narrow-uplink", trial.slowest / 1ms, /*wanted=*/testing::Le(4000),
+                     /*today=*/testing::Le(5000));
 }
 
 }  // namespace

@@ -178,7 +178,8 @@ TEST_F(SmallCaches, AKeeperFetchesWhatItHasEvictedAtMostOnceASecond) {
 
 TEST_F(SmallCaches, RewindsKeepToFourFetches) {
   rewind(40, 10s);
-  KNOWN_ISSUE("small-shields", { EXPECT_LE(tree.origin_fetches(tree.broadcast.ref(0, 0)), 4); });
+  EXPECT_KNOWN_ISSUE("small-shields", tree.origin_fetches(tree.broadcast.ref(0, 0)),
+                     /*wanted=*/testing::Le(4), /*today=*/testing::Le(12));
 }
 
 TEST(OriginBound, IsOneWhenAHealthyOriginIsFarAway) {
@@ -197,7 +198,8 @@ TEST(OriginBound, IsOneWhenAHealthyOriginIsSlowForOnce) {
   for (Parent& origin : tree.origins) origin.read_time = 400ms;
   const ObjectRef ref = tree.broadcast.publish(0, 1000);
   ASSERT_TRUE(tree.serve_everywhere({ref}, 4s));
-  KNOWN_ISSUE("slow-counts-as-faulty", { EXPECT_EQ(tree.origin_fetches(ref), 1); });
+  EXPECT_KNOWN_ISSUE("slow-counts-as-faulty", tree.origin_fetches(ref), /*wanted=*/1,
+                     /*today=*/testing::Le(4));
 }
 
 TEST(Rewinds, OneHungShieldDoesNotLimitTheirRate) {

@@ -77,7 +77,9 @@ TEST(ShortAtARestart, PicturesInFmp4AreRepeatedForAll) {
 TEST(ShortAtARestart, NoSegmentIsListedTwice) {
   const Broadcast match = left_short(Format::kTs);
   const ObjectName again = ObjectName::of(0, 2, match.event().tracks[0]->at(1).object);
-  KNOWN_ISSUE("repeat-at-a-restart", { EXPECT_THAT(match.playlist({0}), Not(HasSubstr(again.text()))); });
+  const std::string playlist = match.playlist({0});
+  EXPECT_KNOWN_ISSUE("repeat-at-a-restart", playlist, /*wanted=*/Not(HasSubstr(again.text())),
+                     /*today=*/HasSubstr(again.text() + "\n#EXT-X-DISCONTINUITY\n"));
 }
 
 TEST(LostPictures, InFmp4AreRepeatedForChromiumAlone) {

@@ -1,18 +1,41 @@
-// The timed guards that scenarios.test.mjs lets some scenarios miss.
-import assert from "node:assert/strict";
+// The timed guards that scenarios.test.mjs lets some scenarios miss. Each test here fails once its bug has gone.
+import { availableParallelism } from "node:os";
+import { describe, test } from "node:test";
 
-import { PUBLISH, UPLOAD, WAIT } from "../end_to_end/support/guards.mjs";
-import { knownIssue } from "../end_to_end/support/known_issue.mjs";
+import { UPLOAD, WAIT, knownMiss, measuredMs } from "../end_to_end/support/guards.mjs";
+import { expectKnownIssue, playUntilShown } from "../end_to_end/support/known_issue.mjs";
+import { watchDisk } from "../end_to_end/support/lags.mjs";
 import { Workspace } from "../end_to_end/support/process.mjs";
 import { rehearse } from "../end_to_end/support/rehearse.mjs";
 
-/** @param {import("node:test").TestContext} t @param {string} scenario @param {string[]} guards */
-async function assertHeld(t, scenario, guards) {
-  const { result } = await rehearse(await Workspace.open(t), [scenario, "--small"]);
-  for (const { name, state, measured } of result.guards.filter(({ name }) => guards.includes(name)))
-    assert.equal(state, "held", `${name}: ${measured}`);
+/**
+ * The arguments of `expectKnownIssue` for one guard's figure in a scenario.
+ * @param {import("node:test").TestContext} t
+ * @param {string} scenario
+ * @param {string} guardName
+ * @param {number} wantedMs
+ */
+async function measure(t, scenario, guardName, wantedMs) {
+  const play = async (/** @type {import("node:test").TestContext} */ run) => {
+    const diskLag = await watchDisk(run);
+    const { result, waitedForACore } = await rehearse(await Workspace.open(run), [scenario, "--small"]);
+    const [guard] = result.guards.filter(({ name }) => name === guardName);
+    const lag = Math.round(diskLag(0) + waitedForACore);
+    return { ms: measuredMs(guard), lag, isKnown: knownMiss(scenario, guard, lag) !== undefined };
+  };
+  const shows = ({ ms }) => ms >= wantedMs;
+  const bounds = { wanted: (runs) => !runs.some(shows), today: (runs) => runs.every((run) => run.isKnown) };
+  return [await playUntilShown(t, play, { shows, atMost: 3 }), bounds];
 }
 
-knownIssue("slow-when-full", (t) => assertHeld(t, "share-greedy", [WAIT, PUBLISH]));
-knownIssue("slow-start", (t) => assertHeld(t, "home-links", [WAIT]));
-knownIssue("packager-moves-late", (t) => assertHeld(t, "origin-links", [UPLOAD, PUBLISH]));
+describe("guards", { concurrency: availableParallelism() }, () => {
+  test("a segment takes under 0.5 s beside greedy downloads", async (t) =>
+    expectKnownIssue(t, "slow-when-full", ...(await measure(t, "share-greedy", WAIT, 500))));
+
+  test("a newcomer's segments take under 0.5 s on home links", async (t) =>
+    expectKnownIssue(t, "slow-start", ...(await measure(t, "home-links", WAIT, 500))));
+
+  // The guard of 1 s breaks only on busy cores. On idle ones the bug shows as too little of that second left.
+  test("an upload that moves to another origin leaves a quarter of its second", async (t) =>
+    expectKnownIssue(t, "packager-moves-late", ...(await measure(t, "origin-links", UPLOAD, 750))));
+});

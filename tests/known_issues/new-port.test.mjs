@@ -3,13 +3,14 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
+import { test } from "node:test";
 
 import { Cluster } from "../end_to_end/support/cluster.mjs";
-import { knownIssue } from "../end_to_end/support/known_issue.mjs";
+import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
 import { printed } from "../end_to_end/support/operator.mjs";
 import { until } from "../end_to_end/support/process.mjs";
 
-knownIssue("port-edited-while-running", async (t) => {
+test("an edge stays with a running shield whose port was edited", async (t) => {
   let calls = 0;
   const deadEnd = createServer((connection) => {
     ++calls;
@@ -25,6 +26,14 @@ knownIssue("port-edited-while-running", async (t) => {
   edge.child?.process.kill("SIGHUP");
   await printed(edge.child, /reloaded|reload failed/);
   const lostItsShield = async () => calls > 0 && !(await edge.isReady());
-  const isCutOff = await until("the edge to lose its shield", lostItsShield, 5).catch(() => false);
-  assert.ok(!isCutOff, "the edge left its running shield for a port that it has not opened");
+  const isCutOff = await until("the edge to lose its shield", lostItsShield, 30).catch(() => false);
+  assert.ok(edge.child?.running);
+  expectKnownIssue(t, "port-edited-while-running", isCutOff, {
+    wanted: (lost) => !lost,
+    today: (lost) => lost,
+  });
+
+  await writeFile(cluster.config, text);
+  edge.child.process.kill("SIGHUP");
+  await until("the edge to return to the old port", () => edge.isReady());
 });

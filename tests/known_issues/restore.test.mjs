@@ -6,11 +6,11 @@ import { test } from "node:test";
 
 import { Cluster } from "../end_to_end/support/cluster.mjs";
 import { RandomChannel, ask, listed } from "../end_to_end/support/edge.mjs";
-import { knownIssue } from "../end_to_end/support/known_issue.mjs";
+import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
 import { until } from "../end_to_end/support/process.mjs";
 
 /**
- * Gives a session's playlist URL, and the segment that it listed last before the restore.
+ * Gives a session's playlist URL, and the segments that it listed before the restore.
  * @param {import("node:test").TestContext} t
  * @param {string[][]} commands Given while all nodes are stopped.
  */
@@ -24,7 +24,8 @@ async function restore(t, commands) {
   await cp(data, backup, { recursive: true });
   await start();
   await channel.publish();
-  const { playlist, segment } = await channel.join();
+  const { playlist } = await channel.join();
+  const before = await listed(playlist);
 
   await stop();
   await rm(data, { recursive: true });
@@ -34,13 +35,23 @@ async function restore(t, commands) {
   await cluster.packager("match").publish("low", 3, randomBytes(1000));
   const [fresh] = await listed(cluster.masterUrl("match"));
   await until("the other segment", async () => (await listed(fresh)).length > 3);
-  return { playlist, segment };
+  return { playlist, before };
 }
 
-knownIssue("sessions-outlive-a-restore", async (t) => {
-  const { playlist, segment } = await restore(t, []);
+test("no listed entry changes in a restore", async (t) => {
+  const { playlist, before } = await restore(t, []);
   const isEnded = (await ask(playlist)).status !== 200;
-  assert.ok(isEnded || (await listed(playlist)).includes(segment), "a listed entry has changed");
+  const now = isEnded ? [] : await listed(playlist);
+  expectKnownIssue(
+    t,
+    "sessions-outlive-a-restore",
+    isEnded ? [] : before.filter((url) => !now.includes(url)),
+    {
+      wanted: (changed) => changed.length === 0,
+      // Only the entry that the backup lacks.
+      today: (changed) => changed.every((url) => url === before.at(-1)),
+    },
+  );
 });
 
 test("origins that begin on empty folders end the sessions of the history before", async (t) => {

@@ -1,6 +1,5 @@
 // A player waits for a reply when its edge's machine goes silent. It sends nothing, so the machine that takes
 // the address over has nothing to reset.
-import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -12,7 +11,7 @@ import {
   layOut,
   startKeepalived,
 } from "../end_to_end/support/floating.mjs";
-import { knownIssue } from "../end_to_end/support/known_issue.mjs";
+import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
 import { Machine } from "../end_to_end/support/lan.mjs";
 import { LossyUplink } from "../end_to_end/support/lossy-uplink.mjs";
 import { each, openPlayers } from "../end_to_end/support/players.mjs";
@@ -49,11 +48,15 @@ async function playIntoSilence(t) {
 
 if (process.env.TIDEWAVE_OWN_NETWORK) {
   test("ffmpeg waits for a reply from a machine that goes silent", playIntoSilence);
-} else if (canMakeNetworks()) {
-  knownIssue("request-to-a-silent-machine", async (t) => {
+} else {
+  const skip = !canMakeNetworks() && "it needs root, network namespaces and nftables";
+  test("ffmpeg plays on when a machine goes silent, in a network of its own", { skip }, async (t) => {
     const command = [...UNSHARE, process.execPath, "--test-reporter=tap", new URL(import.meta.url).pathname];
     const env = { TIDEWAVE_OWN_NETWORK: "1", NODE_TEST_CONTEXT: "" };
     const output = await (await Workspace.open(t)).start(command, env).finished();
-    assert.ok(output.includes("it played on"), "ffmpeg froze");
+    expectKnownIssue(t, "request-to-a-silent-machine", /it (played on|froze)/.exec(output)?.[1], {
+      wanted: (fate) => fate === "played on",
+      today: (fate) => fate === "froze",
+    });
   });
 }

@@ -1,12 +1,14 @@
 // One of the faults that docs/players.md lists: Shaka Player stops at the fourth lost segment of sound in a row.
+import { test } from "node:test";
+
 import { Cluster } from "../end_to_end/support/cluster.mjs";
-import { knownIssue } from "../end_to_end/support/known_issue.mjs";
+import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
 import { LossyUplink } from "../end_to_end/support/lossy-uplink.mjs";
-import { each, openPlayers } from "../end_to_end/support/players.mjs";
+import { openPlayers } from "../end_to_end/support/players.mjs";
 import { SOUND, TestCard } from "../end_to_end/support/test-card.mjs";
 import { Session } from "../end_to_end/support/viewer.mjs";
 
-knownIssue("stock-players", async (t) => {
+test("Shaka Player plays past six lost audio segments", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1 });
   const uplink = await LossyUplink.open(t, cluster);
   const card = new TestCard(cluster, uplink);
@@ -18,5 +20,12 @@ knownIssue("stock-players", async (t) => {
 
   await uplink.loseSegment(SOUND, 6);
   const goal = card.liveFrame;
-  await each([shaka], (player) => player.shows("play past the lost sound", ({ frame }) => frame > goal));
+  const fate = await shaka
+    .shows("play past the lost audio", ({ frame }) => frame > goal)
+    .then(() => "played on", String);
+  expectKnownIssue(t, "stock-players", fate, {
+    wanted: (text) => text === "played on",
+    // That is Shaka's SEGMENT_MISSING.
+    today: (text) => text.includes(": 1011 "),
+  });
 });

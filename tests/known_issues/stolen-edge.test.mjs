@@ -1,16 +1,15 @@
 // What the holder of one edge's folder can do to the others.
-import assert from "node:assert/strict";
 import { generateKeyPairSync } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
-import { setTimeout as sleep } from "node:timers/promises";
+import { test } from "node:test";
 
 import { Cluster } from "../end_to_end/support/cluster.mjs";
 import { credential, field, small } from "../end_to_end/support/credentials.mjs";
 import { RandomChannel, ask } from "../end_to_end/support/edge.mjs";
-import { knownIssue } from "../end_to_end/support/known_issue.mjs";
-import { TIDEWAVE } from "../end_to_end/support/process.mjs";
+import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
+import { TIDEWAVE, until } from "../end_to_end/support/process.mjs";
 
-knownIssue("stolen-edge-makes-sessions", async (t) => {
+test("a session that a revoked edge made without the backend's signature is refused", async (t) => {
   const pem = generateKeyPairSync("ed25519").publicKey.export({ type: "spki", format: "pem" });
   const rule = `entry_public_keys = """\n${pem}"""\n`;
   const cluster = await Cluster.start(t, {
@@ -29,10 +28,13 @@ knownIssue("stolen-edge-makes-sessions", async (t) => {
   await cluster.command("rekey", stolen.name);
 
   const { status } = await ask(playlist.replace(stolen.url, honest.url));
-  assert.equal(status, 403, "a session that a revoked edge made without the backend's signature is served");
+  expectKnownIssue(t, "stolen-edge-makes-sessions", status, {
+    wanted: (code) => code === 403,
+    today: (code) => code === 200,
+  });
 });
 
-knownIssue("stolen-edge-misleads-its-site", async (t) => {
+test("one edge cannot lower its idle site by reporting for its neighbours", async (t) => {
   const cluster = await Cluster.start(t, { edges: 4 });
   const headers = await credential(cluster, "edge-0", "shield-0");
   const [, id] = (await readFile(cluster.config, "utf8")).match(/^id = "(\w+)"/m) ?? [];
@@ -44,9 +46,13 @@ knownIssue("stolen-edge-misleads-its-site", async (t) => {
     ),
   );
   const body = Buffer.concat([field(1, id), field(2, "edge-0"), field(5, Buffer.concat(strained))]);
-  for (let turn = 0; turn < 100; turn++, await sleep(100)) {
+  const report = async () => {
     await (await fetch(`${cluster.shields[0].url}/refresh`, { method: "POST", headers, body })).arrayBuffer();
-    const isLowered = cluster.origins.some(({ log }) => /"site": ?"site-0"/.test(log));
-    assert.ok(!isLowered, "one edge lowered its idle site, by reporting for its neighbours");
-  }
+    return cluster.origins.some(({ log }) => /"site": ?"site-0"/.test(log));
+  };
+  const isLowered = await until("a ceiling", report, 30).catch(() => false);
+  expectKnownIssue(t, "stolen-edge-misleads-its-site", isLowered, {
+    wanted: (lowered) => !lowered,
+    today: (lowered) => lowered,
+  });
 });

@@ -1,13 +1,17 @@
 // An edge that is told to stop closes its port at once, and exits when its replies are done.
-import assert from "node:assert/strict";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "../end_to_end/support/cluster.mjs";
 import { RandomChannel, ask, listed } from "../end_to_end/support/edge.mjs";
-import { knownIssue } from "../end_to_end/support/known_issue.mjs";
+import { expectKnownIssue, playUntilShown } from "../end_to_end/support/known_issue.mjs";
 import { until } from "../end_to_end/support/process.mjs";
 
-knownIssue("dead-edge-counts-too-long", async (t) => {
+/**
+ * How long after SIGTERM a router last sent a newcomer to the edge, in ms.
+ * @param {import("node:test").TestContext} t
+ */
+async function lastRedirect(t) {
   const cluster = await Cluster.start(t, { shields: 1, edges: 2, init: ["--routers", "1"] });
   await RandomChannel.start(cluster);
   const edge = cluster.edges[1];
@@ -21,10 +25,26 @@ knownIssue("dead-edge-counts-too-long", async (t) => {
   const held = ask(`${playlist}?_HLS_msn=${next}`).catch(() => {});
   await sleep(1000);
 
+  const began = performance.now();
   const stopped = edge.kill("SIGTERM");
-  await sleep(1300);
-  const answers = [];
-  for (; answers.length < 20; await sleep(20)) answers.push(await leadsThere());
+  let last = 0;
+  for (let asked = 0; asked < 6000; await sleep(20)) {
+    asked = performance.now() - began;
+    if (await leadsThere()) last = asked;
+  }
   await Promise.all([held, stopped]);
-  assert.equal(answers.filter(Boolean).length, 0, "newcomers were sent to a closed port");
+  return Math.round(last);
+}
+
+test("newcomers are not sent to the closed port of a stopping edge", async (t) => {
+  const shows = (/** @type {number} */ ms) => ms >= 1300;
+  expectKnownIssue(
+    t,
+    "dead-edge-counts-too-long",
+    await playUntilShown(t, lastRedirect, { shows, atMost: 4 }),
+    {
+      wanted: (runs) => !runs.some(shows),
+      today: (runs) => Math.max(...runs) < 4500,
+    },
+  );
 });

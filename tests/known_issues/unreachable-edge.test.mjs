@@ -1,16 +1,16 @@
 // The nodes hear an edge, but the name that viewers are given for it leads nowhere.
-import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "../end_to_end/support/cluster.mjs";
 import { RandomChannel, ask } from "../end_to_end/support/edge.mjs";
-import { knownIssue } from "../end_to_end/support/known_issue.mjs";
+import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
 import { until } from "../end_to_end/support/process.mjs";
 
-knownIssue("edge-cut-off-from-viewers", async (t) => {
+test("newcomers are not sent to an edge that they cannot reach", async (t) => {
   const deadEnd = createServer((connection) => connection.destroy());
   await once(deadEnd.listen(0, "127.0.0.1"), "listening");
   t.after(() => deadEnd.close());
@@ -28,7 +28,11 @@ knownIssue("edge-cut-off-from-viewers", async (t) => {
   const master = `${cluster.routers[0].url}/live/match/master.m3u8`;
   await until("a redirect", async () => (await ask(master)).headers.location);
   const arrivals = [];
-  for (; arrivals.length < 60; await sleep(50))
+  for (; arrivals.length < 80; await sleep(50))
     arrivals.push(await ask(`${(await ask(master)).headers.location}`).then(Boolean, () => false));
-  assert.equal(arrivals.slice(-20).filter((arrived) => !arrived).length, 0, "newcomers were sent nowhere");
+  // Half are sent there. That none or all of 40 are by chance is out of the question.
+  expectKnownIssue(t, "edge-cut-off-from-viewers", arrivals.slice(-40).filter((arrived) => !arrived).length, {
+    wanted: (lost) => lost === 0,
+    today: (lost) => lost <= 35,
+  });
 });

@@ -1,8 +1,8 @@
 // A segment uses three shields' links, so among many narrow ones its first pieces alone can jam those.
-import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
+import { test } from "node:test";
 
-import { knownIssue } from "../end_to_end/support/known_issue.mjs";
+import { expectKnownIssue, playUntilShown } from "../end_to_end/support/known_issue.mjs";
 import { Workspace } from "../end_to_end/support/process.mjs";
 import { rehearse } from "../end_to_end/support/rehearse.mjs";
 
@@ -21,9 +21,24 @@ share = 0.5
 for = "14s"
 `;
 
-knownIssue("many-narrow-shields", async (t) => {
+/** @param {import("node:test").TestContext} t */
+async function countStalls(t) {
   const workspace = await Workspace.open(t);
   await writeFile(workspace.path("scenario.toml"), SCENARIO);
   const { result } = await rehearse(workspace, [workspace.path("scenario.toml")]);
-  assert.equal(result.figures.stalls, 0);
+  return result.figures.stalls;
+}
+
+// A quarter to two thirds of runs have stalls. At a quarter, 32 runs have none once in 10,000 times.
+test("nobody stalls when the links of many shields are halved", async (t) => {
+  const shows = (/** @type {number} */ stalls) => stalls > 0;
+  expectKnownIssue(
+    t,
+    "many-narrow-shields",
+    await playUntilShown(t, countStalls, { shows, atLeast: 6, atMost: 32 }),
+    {
+      wanted: (runs) => !runs.some(shows),
+      today: (runs) => Math.min(...runs) < 100,
+    },
+  );
 });

@@ -38,7 +38,7 @@ class Failover : public EdgeFixture {
   }
 
   // The session reads on the second edge while the first is frozen, and then on the first, at once.
-  void expect_no_less_after_a_freeze(bool calendar_catches_up) {
+  std::size_t segments_behind_after_a_freeze(bool calendar_catches_up) {
     sim::Host& frozen = here().host;
     frozen.pause();
     publish(2);
@@ -46,7 +46,7 @@ class Failover : public EdgeFixture {
     frozen.lose_time(1s);
     if (!calendar_catches_up) frozen.wall_offset -= 1s;
     frozen.resume();
-    EXPECT_GE(listed_at(0), listed);
+    return listed - std::min(listed, listed_at(0));
   }
 
   std::string playlist;
@@ -102,11 +102,12 @@ TEST_F(Failover, TwoProcessesOfOneEdgeDoNotGoBackwards) {
 }
 
 TEST_F(Failover, AnEdgeWhoseMonotonicClockWasFrozenDoesNotGoBackwards) {
-  expect_no_less_after_a_freeze(true);
+  EXPECT_EQ(segments_behind_after_a_freeze(true), 0U);
 }
 
 TEST_F(Failover, AnEdgeWithEveryClockFrozenDoesNotGoBackwards) {
-  KNOWN_ISSUE("frozen-machine", { expect_no_less_after_a_freeze(false); });
+  EXPECT_KNOWN_ISSUE("frozen-machine", segments_behind_after_a_freeze(false), /*wanted=*/0U,
+                     /*today=*/testing::Le(2U));
 }
 
 // Its home may still run the older release, and list a segment the moment that it is published.

@@ -54,7 +54,8 @@ TEST_F(AtOneInstant, DistantOriginsKeepUpWhenTheLeaderDies) {
   host(victim).kill();
   const Duration took = publish_all((victim + 1) % kOrigins);
   EXPECT_LT(took, 2s) << "the next segments would queue behind these";
-  KNOWN_ISSUE("many-channels-at-once", { EXPECT_LT(took / 1ms, 1000); });
+  EXPECT_KNOWN_ISSUE("many-channels-at-once", took / 1ms, /*wanted=*/testing::Lt(1000),
+                     /*today=*/testing::Le(1200));
 }
 
 }  // namespace

@@ -65,7 +65,8 @@ TEST_F(Repaired, AnOriginThatReturnsFreesWhatExpiredMeanwhileInTime) {
   ASSERT_FALSE(host(0).disk().image().contains(expired));
   start(2);
   ASSERT_LT(keep_publishing(0, 30s, 2s), 1s);
-  KNOWN_ISSUE("expired-files-fill-a-disk", { EXPECT_FALSE(host(2).disk().image().contains(expired)); });
+  EXPECT_KNOWN_ISSUE("expired-files-fill-a-disk", host(2).disk().image().contains(expired), /*wanted=*/false,
+                     /*today=*/true);
   ASSERT_LT(keep_publishing(0, 60s, 2s), 1s);
   EXPECT_FALSE(host(2).disk().image().contains(expired));
 }

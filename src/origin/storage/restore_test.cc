@@ -51,9 +51,10 @@ class Restored : public testing::Test, public Trio {
 TEST_F(Restored, ARunThatGoesOnIsNotListedWithTheBackupsInitSegment) {
   send(1, 6, 12);
   const timeline::Slot& slot = newest_slot();
-  KNOWN_ISSUE("run-outlives-a-restore", {
-    EXPECT_TRUE(slot.object.digest != Digest::of("run 1, segment 11") || slot.decoding->init == second);
-  });
+  const bool is_listed = slot.object.digest == Digest::of("run 1, segment 11");
+  const timeline::Object first{.digest = Digest::of("first"), .format = timeline::Format::kInit};
+  EXPECT_KNOWN_ISSUE("run-outlives-a-restore", is_listed ? slot.decoding->init : second,
+                     /*wanted=*/testing::Eq(second), /*today=*/testing::Eq(first));
 }
 
 TEST_F(Restored, ANewRunIsListedWithItsOwn) {

@@ -135,7 +135,8 @@ TEST_F(Control, TheRoomThatStopsHaveShownDoesNotGrowInLulls) {
     return decision_.allowance.places;
   };
   EXPECT_LE(places_after_lulls(1), 10'000);
-  KNOWN_ISSUE("sudden-loss", { EXPECT_LE(places_after_lulls(10), 10'000); });
+  EXPECT_KNOWN_ISSUE("sudden-loss", places_after_lulls(10), /*wanted=*/testing::Le(10'000),
+                     /*today=*/testing::Le(42'000));
 }
 
 TEST_F(Control, TheRoomThatStopsHaveShownIsForgottenWhenAllDelayHasGone) {
@@ -143,7 +144,8 @@ TEST_F(Control, TheRoomThatStopsHaveShownIsForgottenWhenAllDelayHasGone) {
   run(2s, {.serves = 10'000, .has_queue = true, .tick = 120ms});
   situation_.viewers = 9'000;
   run(11s, {9'000, 0.15});
-  KNOWN_ISSUE("crowd-refused-with-room", { EXPECT_GT(decision_.allowance.places, 40'000); });
+  EXPECT_KNOWN_ISSUE("crowd-refused-with-room", decision_.allowance.places, /*wanted=*/testing::Gt(40'000),
+                     /*today=*/testing::Ge(9'600));
   run(11s, {9'000, 0.15});
   EXPECT_GT(decision_.allowance.places, 40'000);
 }

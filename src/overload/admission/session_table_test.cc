@@ -37,7 +37,8 @@ std::size_t viewers_after_a_crowd(Duration pause) {
 
 TEST(SessionTable, SlowNewcomersDoNotOverfillAnEdge) {
   EXPECT_EQ(viewers_after_a_crowd(600ms), kPlaces);
-  KNOWN_ISSUE("bookings-lapse", { EXPECT_LE(viewers_after_a_crowd(900ms), kPlaces); });
+  EXPECT_KNOWN_ISSUE("bookings-lapse", viewers_after_a_crowd(900ms), /*wanted=*/testing::Le(kPlaces),
+                     /*today=*/testing::Le(40));
 }
 
 // One client begins ten sessions a second, and each fetches one segment.
@@ -53,7 +54,7 @@ TEST(SessionTable, AClientThatKeepsStartingAgainDoesNotShutOthersOut) {
     if ((now - start) % 1s != 0s) continue;
     refused += table.admit(++session, 0s, false, now).answer == Verdict::kAdmit ? 0 : 1;
   }
-  KNOWN_ISSUE("restart-loop-takes-places", { EXPECT_EQ(refused, 0); });
+  EXPECT_KNOWN_ISSUE("restart-loop-takes-places", refused, /*wanted=*/0, /*today=*/testing::Le(7));
 }
 
 }  // namespace

@@ -64,10 +64,9 @@ TEST_F(Tables, ADeadEdgeDropsOutWithinASecond) {
   run(1s);
   free_[1].reset();
   run(1s);
-  KNOWN_ISSUE("dead-edge-counts-too-long", {
-    EXPECT_EQ(free_in(router_), 20);
-    EXPECT_LE(router_.lifetime(), 1s);
-  });
+  EXPECT_KNOWN_ISSUE("dead-edge-counts-too-long", std::pair(free_in(router_), router_.lifetime() / 1ms),
+                     /*wanted=*/testing::Pair(20, testing::Le(1000)),
+                     /*today=*/testing::Pair(testing::Le(30), testing::Le(1050)));
 }
 
 TEST_F(Tables, ADeadEdgeDropsOutAsSoonAtASiteThatRedirectsNobody) {
@@ -82,7 +81,7 @@ TEST_F(Tables, ADeadEdgeDropsOutAsSoonAtASiteThatRedirectsNobody) {
     run(1s);
     EXPECT_EQ(free_in(edges_[0]), 50);
   }
-  KNOWN_ISSUE("dead-edge-counts-too-long", { EXPECT_EQ(late, 0); });
+  EXPECT_KNOWN_ISSUE("dead-edge-counts-too-long", late, /*wanted=*/0, /*today=*/testing::Le(8));
 }
 
 TEST_F(Tables, NewsReachesEverybodyWithinHalfASecondAndADeadEdgeDropsOut) {

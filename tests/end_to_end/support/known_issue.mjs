@@ -1,12 +1,11 @@
-// Marks a test as expected to fail. Such tests live in tests/known_issues.
-import assert, { AssertionError } from "node:assert";
-import { test } from "node:test";
+// Tests of bugs that are still open.
+import assert from "node:assert/strict";
 import { inspect } from "node:util";
 
 /**
  * Pins an open bug between two bounds. The test fails once the value is as `wanted`, so that a fix also takes
- * the mark and the row away, and when it is not as `today`, so that the bug cannot grow unseen. The bug must
- * show in every run: if one try can miss it, the value is a count over enough tries.
+ * the mark and the row away, and when it is not as `today`, so that the bug cannot grow unseen. If one run can
+ * miss the bug, take the value from `playUntilShown`.
  * @template Value
  * @param {import("node:test").TestContext} t
  * @param {string} name That of its row in docs/known-issues.md.
@@ -21,20 +20,19 @@ export function expectKnownIssue(t, name, value, { wanted, today }) {
 }
 
 /**
- * Only a failed assertion shows the issue. Any other error, as from a cluster that does not start, fails the
- * test. Real processes may miss a fault now and then, so a pass is reported and fails nothing.
- * @param {string} name That of its row in docs/known-issues.md.
- * @param {(test: import("node:test").TestContext) => Promise<void>} body
+ * Plays `atLeast` runs, and then more until one has shown the bug. Choose `atMost` so that chance alone cannot
+ * hide the bug in that many.
+ * @template Value
+ * @param {import("node:test").TestContext} t
+ * @param {(run: import("node:test").TestContext) => Promise<Value>} play Gets a subtest, which ends its processes.
+ * @param {{ shows: (value: Value) => boolean, atLeast?: number, atMost: number }} options
  */
-export function knownIssue(name, body) {
-  test(`known issue: ${name}`, async (t) => {
-    try {
-      await body(t);
-    } catch (error) {
-      if (!(error instanceof AssertionError)) throw error;
-      t.todo(`still open: ${error.message.split("\n")[0]}`);
-      return;
-    }
-    t.diagnostic(`${name} has begun to pass: if it is fixed, remove its mark and its row`);
-  });
+export async function playUntilShown(t, play, { shows, atLeast = 1, atMost }) {
+  /** @type {Value[]} */
+  const values = [];
+  for (let run = 1; run <= (values.some(shows) ? atLeast : atMost); run++) {
+    await t.test(`run ${run}`, async (subtest) => void values.push(await play(subtest)));
+    assert.equal(values.length, run, "a run broke");
+  }
+  return values;
 }

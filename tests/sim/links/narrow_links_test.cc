@@ -196,7 +196,7 @@ TEST(SoundLinks, OfEightyMillisecondsGiveEverySegmentWithinASecond) {
   const std::int64_t slowest = match.play(10s);
   EXPECT_LT(slowest, 2000);
   EXPECT_FALSE(match.tree.has_ceiling());
-  KNOWN_ISSUE("late-release", { EXPECT_LT(slowest, 1000); });
+  EXPECT_KNOWN_ISSUE("late-release", slowest, /*wanted=*/testing::Lt(1000), /*today=*/testing::Le(1200));
 }
 
 // Long enough for the ceiling to be raised in vain.
