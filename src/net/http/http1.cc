@@ -51,7 +51,7 @@ class Http1 final : public Protocol {
  private:
   void release() override {
     exchange_.reset();
-    upload_.reset();
+    if (const auto upload = std::move(upload_)) report_cut(*upload);
   }
 
   // A request whose body is arriving.
@@ -64,6 +64,10 @@ class Http1 final : public Protocol {
     RequestParser parser;
     bool answered = false;
   };
+
+  void report_cut(const Upload& upload) {
+    if (!upload.answered && service().options.on_cut) service().options.on_cut(upload.parser.target());
+  }
 
   static http::Request request_of(RequestParser& parser) {
     http::Request request{method_named(parser.method()), parser.target(), parser.headers()};
@@ -121,6 +125,7 @@ class Http1 final : public Protocol {
     } else if (taken) {
       deliver(upload->parser);
     } else {
+      report_cut(*upload);
       refuse(taken.error(), method_named(upload->parser.method()));
     }
     return taken.value_or(0);

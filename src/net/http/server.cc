@@ -432,7 +432,8 @@ class EpollServer final : public Server, private Connection::Owner {
       IpAddress peer;
       Socket socket = listener_.accept(peer);
       if (socket.is_open()) {
-        add(std::move(socket), peer);
+        const auto& admits = service_.options.admits;
+        if (!admits || admits(socket.descriptor())) add(std::move(socket), peer);
       } else if (errno != ECONNABORTED) {
         may_accept_ = errno != EAGAIN;
         if (!may_accept_) listen_queue_.note(accepted, 0, loop_.now());

@@ -76,6 +76,10 @@ struct ServerOptions {
   std::function<void(const Access&)> on_access;
   // Told of each request that the server refuses by itself, or that ends before its body does (status 400).
   std::function<void(int status, std::string_view reason)> on_refusal;
+  // Told of each HTTP/1.1 upload that passed the handler's screen, and will not reach the handler.
+  std::function<void(std::string_view target)> on_cut;
+  // Asked about each new connection, by its descriptor. One that it turns down is closed unread.
+  std::function<bool(int descriptor)> admits;
 };
 
 // All but `connections` only grow.

@@ -51,6 +51,27 @@ function video(rendition, firstFrame) {
   };
 }
 
+/**
+ * @param {keyof typeof FORMATS} format
+ * @param {string} folder A URL.
+ * @param {number} [offset] The first timestamp, in seconds.
+ */
+export function testCardCommand(format, folder, firstFrame = 0, offset = 0) {
+  const videos = LADDER.map((_, rendition) => video(rendition, firstFrame));
+  return [
+    ...FFMPEG,
+    ...words("-re -f lavfi -i sine=sample_rate=48000"),
+    ...videos.flatMap(({ input }) => input),
+    ...videos.flatMap(({ output }) => output),
+    ...words(`-map 0:a -c:v libx264 -pix_fmt yuv420p -preset ultrafast -tune zerolatency -threads 1
+        -x264-params nal-hrd=cbr -g ${2 * FRAME_RATE} -sc_threshold 0 -flags +global_header
+        -c:a aac -aac_coder fast -b:a 32k -f hls -hls_time 2 -hls_flags program_date_time
+        -output_ts_offset ${offset} -master_pl_name master.m3u8 -method PUT -http_persistent 1`),
+    ...FORMATS[format],
+    `${folder}/r%v_.m3u8`,
+  ];
+}
+
 /** ffmpeg pushes it twice: as MPEG-TS to the channel "ts", and as fMP4 with an audio group to "fmp4". */
 export class TestCard {
   #began = performance.now();
@@ -79,18 +100,9 @@ export class TestCard {
    */
   start(timestamps = "from zero") {
     const offset = timestamps === "from zero" ? 0 : this.liveFrame / FRAME_RATE;
-    const videos = LADDER.map((_, rendition) => video(rendition, this.liveFrame));
-    const encode = [
-      ...words("-re -f lavfi -i sine=sample_rate=48000"),
-      ...videos.flatMap(({ input }) => input),
-      ...videos.flatMap(({ output }) => output),
-      ...words(`-map 0:a -c:v libx264 -pix_fmt yuv420p -preset ultrafast -tune zerolatency -threads 1
-        -x264-params nal-hrd=cbr -g ${2 * FRAME_RATE} -sc_threshold 0 -flags +global_header
-        -c:a aac -aac_coder fast -b:a 32k -f hls -hls_time 2 -hls_flags program_date_time
-        -output_ts_offset ${offset} -master_pl_name master.m3u8 -method PUT -http_persistent 1`),
-    ];
-    this.#packagers = Object.entries(FORMATS).map(([channel, format]) =>
-      this.cluster.workspace.start([...FFMPEG, ...encode, ...format, `${this.folders[channel]}/r%v_.m3u8`]),
+    const { liveFrame } = this;
+    this.#packagers = /** @type {const} */ (["ts", "fmp4"]).map((format) =>
+      this.cluster.workspace.start(testCardCommand(format, this.folders[format], liveFrame, offset)),
     );
   }
 

@@ -1,0 +1,88 @@
+#include <csignal>
+
+#include "base/text.h"
+#include "cli/commands.h"
+#include "config/files.h"
+#include "config/secrets.h"
+#include "net/io/signals.h"
+#include "ops/progress.h"
+#include "ops/pusher.h"
+
+namespace tidewave::cli {
+namespace {
+
+struct Arguments {
+  ops::Pusher::Options options;
+  std::filesystem::path config;
+  std::filesystem::path token_file;
+};
+
+// Its first line that is neither blank nor a comment.
+Result<std::string> read_token(const std::filesystem::path& file) {
+  const auto text = config::read_file(file);
+  if (!text) return fail(text.error());
+  for (std::string_view rest = *text; !rest.empty();) {
+    const std::string_view line = trim(take_until(rest, '\n'));
+    if (std::ranges::any_of(line, [](unsigned char c) { return c < ' '; })) break;
+    if (!line.empty() && !line.starts_with('#')) return std::string(line);
+  }
+  return fail("{} needs the ingest token, or the channel's own key, as a line of text", file.string());
+}
+
+void push(Arguments arguments) {
+  ops::Pusher::Options& options = arguments.options;
+  if (options.origins.empty()) {
+    const auto cluster = check(config::load(arguments.config));
+    options.origins = ops::ingest_urls(cluster);
+    if (arguments.token_file.empty())
+      arguments.token_file = secret_path(cluster, config::secret::kIngestToken);
+  }
+  options.token = check(read_token(arguments.token_file));
+  // The encoder runs in the background, where reading the terminal would stop it.
+  if (isatty(STDIN_FILENO) == 0) options.encoder.input = STDIN_FILENO;
+
+  net::Loop loop;
+  int signals = 0;
+  const Handle watching = net::watch_signals(loop, {SIGINT, SIGTERM}, [&](int /*number*/) { ++signals; });
+  const auto pusher = check(ops::Pusher::start(loop, options));
+  std::optional<Result<>> outcome;
+  for (int heeded = 0; !(outcome = pusher->poll());) {
+    if (!loop.run_until([&] { return signals > heeded; }, 20ms)) continue;
+    if (++heeded > 1) give_up({"stopped before all was delivered"});
+    ops::warn("Stopping the encoder, and delivering what is left. A second signal gives that up.");
+    pusher->stop();
+  }
+  check(*outcome);
+}
+
+void add_push(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand("push",
+                                          "Run an encoder, again if it fails, and deliver its uploads to all "
+                                          "origins. Exit 0: it ended well, and all was delivered");
+  command.add_option("stream", arguments->options.stream, "Such as match@main")
+      ->type_name("CHANNEL@SOURCE")
+      ->required();
+  command
+      .add_option("command", arguments->options.encoder.command,
+                  "After --, the encoder and its arguments. It uploads HLS below {url}")
+      ->type_name("WORD")
+      ->required();
+  add_config_option(command, arguments->config);
+  CLI::Option* token = command
+                           .add_option("--token-file", arguments->token_file,
+                                       "Holds the ingest token or the channel's own key; by default "
+                                       "secrets/ingest.token beside the configuration")
+                           ->type_name("FILE");
+  command.add_option("--origins", arguments->options.origins, "The origins' URLs, in place of --config")
+      ->type_name("URL,...")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs(token);
+  command.callback([arguments] { push(*arguments); });
+}
+
+const Registration kRegistration{Section::kRun, add_push};
+
+}  // namespace
+}  // namespace tidewave::cli

@@ -1,0 +1,163 @@
+#include "ops/pusher.h"
+
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/url/parse.hpp>
+#include <csignal>
+
+#include "base/object_size.h"
+#include "base/text.h"
+#include "config/secrets.h"
+#include "ops/init.h"
+#include "ops/progress.h"
+#include "ops/socket_owner.h"
+
+namespace tidewave::ops {
+namespace {
+
+constexpr Duration kLeastBetweenStarts = 1s;
+// An encoder's last requests are still in the kernel when it exits. Reading them takes at least the first of
+// these, for those that wait to be accepted, and at most the second.
+constexpr Duration kShortestDrain = 50ms;
+constexpr Duration kLongestDrain = 5s;
+
+bool mentions(const std::vector<std::string>& command, std::string_view text) {
+  return std::ranges::any_of(command,
+                             [&](const std::string& word) { return word.find(text) != std::string::npos; });
+}
+
+}  // namespace
+
+std::vector<std::string> ingest_urls(const config::Cluster& cluster) {
+  std::vector<std::string> urls;
+  for (const config::NodeConfig* origin : cluster.with_role(config::Role::kOrigin)) {
+    const bool is_secure = origin->tls_port != 0 && origin->host != "127.0.0.1";
+    urls.push_back(url_of(*origin, is_secure ? origin->tls_port : origin->port));
+  }
+  return urls;
+}
+
+Pusher::Pusher(net::Loop& loop, Options options)
+    : loop_(loop), options_(std::move(options)), plain_(loop, options_.token) {}
+
+Result<std::unique_ptr<Pusher>> Pusher::start(net::Loop& loop, Options options) {
+  const auto where =
+      ingest::Location::of_target(fmt::format("{}{}.1/file", ingest::kPathPrefix, options.stream));
+  if (!where || options.stream != fmt::format("{}@{}", where->channel, where->label.source))
+    return fail(
+        "\"{}\" is not CHANNEL@SOURCE, such as match@main: each has 1 to 64 letters, digits, '-' and '_'",
+        options.stream);
+  if (!mentions(options.encoder.command, "{url}"))
+    return fail("the encoder's command has no {{url}}: end it with an output such as {{url}}/video.m3u8");
+
+  std::unique_ptr<Pusher> pusher(new Pusher(loop, std::move(options)));
+  std::vector<push::Destination> origins;
+  for (const std::string& url : pusher->options_.origins) {
+    const auto origin = pusher->destination(url);
+    if (!origin) return fail(origin.error());
+    origins.push_back(*origin);
+  }
+  pusher->spool_ = std::make_unique<push::Spool>(loop, origins, pusher->options_.stream,
+                                                 [](std::string_view line) { warn("{}", line); });
+  return pusher->start_encoder().map([&] { return std::move(pusher); });
+}
+
+Result<push::Destination> Pusher::destination(const std::string& url) {
+  const auto parsed = boost::urls::parse_uri(url);
+  if (parsed && parsed->has_userinfo()) return fail("an origin's URL takes no password: use --token-file");
+  const bool is_secure = parsed && parsed->scheme() == "https";
+  if (!parsed || (!is_secure && parsed->scheme() != "http") || parsed->encoded_host().empty() ||
+      parsed->encoded_target().size() > 1 || (parsed->has_port() && parsed->port_number() == 0))
+    return fail("\"{}\" is no origin's URL, such as https://origin-0.example.net:8443", url);
+  const std::uint16_t usual_port = is_secure ? 443 : 80;
+  const Address address{parsed->host_address(), parsed->has_port() ? parsed->port_number() : usual_port};
+  if (!is_secure) return push::Destination{address, &plain_};
+  if (secure_) return push::Destination{address, &*secure_};
+  return net::TlsClient::load({}).map([&](std::shared_ptr<net::TlsClient> tls) {
+    tls_ = std::move(tls);
+    return push::Destination{address,
+                             &secure_.emplace(loop_, options_.token, net::ClientOptions{.tls = tls_.get()})};
+  });
+}
+
+// Other users can read the URL, secret and all, in the list of processes. So the kernel is asked whose each
+// connection is. ffmpeg may have closed one by then, unless its URL has a user name, even an empty one: then
+// it waits for "100 Continue". Some HTTP libraries refuse such a URL, so a script that takes a bare {url}
+// gets a plain one, and for a connection that it has already closed only the secret counts.
+Result<> Pusher::start_encoder() {
+  started_at_ = loop_.now();
+  Process::Options encoder = options_.encoder;
+  const bool needs_owner = mentions(encoder.command, "{url}/");
+  auto run = std::make_unique<Run>();
+  run->receiver =
+      std::make_unique<push::Receiver>(loop_, *spool_, options_.stream.substr(options_.stream.find('@') + 1),
+                                       config::make_secret().substr(0, 32));
+  // ffmpeg opens an init segment's upload at its start, and may then wait long for its input.
+  net::ServerOptions server{.address = {"127.0.0.1", 0},
+                            .limits = {.body_size = kLargestObject, .body_silence = 24h, .idle_time = 24h}};
+  server.on_refusal = [this](int /*status*/, std::string_view reason) {
+    if (reason != net::kCutShort)
+      spool_->report_rarely("unreadable", fmt::format("A request to the local URL was refused: {}", reason));
+  };
+  server.on_cut = std::bind_front(&push::Receiver::on_cut, run->receiver.get());
+  server.admits = [this, needs_owner](int descriptor) { return admits(descriptor, needs_owner); };
+  auto listening = net::Server::listen(loop_, *run->receiver, std::move(server));
+  if (!listening) return fail(listening.error());
+  run->server = std::move(*listening);
+
+  const std::string url = fmt::format("http://{}127.0.0.1:{}{}", needs_owner ? ":@" : "", run->server->port(),
+                                      run->receiver->base_path());
+  for (std::string& word : encoder.command) boost::replace_all(word, "{url}", url);
+  // ffmpeg and curl would send even these uploads to the machine's http_proxy.
+  const char* direct = std::getenv("no_proxy");
+  encoder.environment.push_back(direct == nullptr ? "no_proxy=127.0.0.1"
+                                                  : fmt::format("no_proxy={},127.0.0.1", direct));
+  return Process::start(encoder).map([&](Process process) {
+    run->process = std::move(process);
+    run_ = std::move(run);
+  });
+}
+
+bool Pusher::admits(int descriptor, bool needs_owner) {
+  const std::optional<uid_t> owner = owner_of_peer(descriptor);
+  if (owner ? *owner == geteuid() || *owner == 0 : !needs_owner) return true;
+  spool_->report_rarely("stranger", fmt::format("A connection to the local URL was refused: {}.",
+                                                owner ? fmt::format("it is from user {}", *owner)
+                                                      : "the kernel does not say whose it is"));
+  return false;
+}
+
+void Pusher::stop() {
+  is_ending_ = true;
+  if (run_ && run_->process) run_->process->signal(SIGTERM);
+}
+
+void Pusher::watch(Run& run) {
+  const std::optional<int> status = run.process ? run.process->exit_status() : std::nullopt;
+  if (!status) return;
+  if (!run.exited) {
+    run.exited = loop_.now();
+    // What a failed script leaves behind may hold the port of its input.
+    if (!is_ending_) kill(-run.process->pid(), SIGKILL);
+  }
+  const Duration waited = loop_.now() - *run.exited;
+  if (waited < (run.server->stats().connections == 0 ? kShortestDrain : kLongestDrain)) return;
+  is_ending_ |= *status == 0;
+  run.receiver->finish(is_ending_);
+  run_.reset();
+  if (is_ending_) return;
+  ++failures_;
+  warn("{} has failed, with exit code {}.", options_.encoder.command.front(), *status);
+}
+
+std::optional<Result<>> Pusher::poll() {
+  if (run_) watch(*run_);
+  if (run_) return std::nullopt;
+  if (is_ending_) return spool_->is_drained() ? std::optional(spool_->outcome()) : std::nullopt;
+  if (loop_.now() < started_at_ + kLeastBetweenStarts || (options_.may_start && !options_.may_start()))
+    return std::nullopt;
+  warn("Starting it again.");
+  if (const Result<> started = start_encoder(); !started) warn("{}", started.error().message);
+  return std::nullopt;
+}
+
+}  // namespace tidewave::ops

@@ -1,0 +1,63 @@
+// `tidewave push`: runs an encoder, and wires push/ to a loopback port and to the origins.
+#pragma once
+
+#include "config/cluster.h"
+#include "net/client/transport.h"
+#include "net/http/server.h"
+#include "ops/process.h"
+#include "push/receiver.h"
+
+namespace tidewave::ops {
+
+// The URLs at which the cluster's origins take uploads. An origin with a TLS port gets them there, unless
+// it is on loopback.
+std::vector<std::string> ingest_urls(const config::Cluster& cluster);
+
+class Pusher {
+ public:
+  struct Options {
+    std::string stream;                // CHANNEL@SOURCE.
+    std::vector<std::string> origins;  // URLs.
+    std::string token;
+    Process::Options encoder;         // With {url} in its arguments.
+    std::function<bool()> may_start;  // Optional. Asked before the encoder is started again.
+  };
+
+  // Starts the encoder. `loop` must outlive the result.
+  static Result<std::unique_ptr<Pusher>> start(net::Loop& loop, Options options);
+
+  // Call it often, between turns of the loop. Starts an encoder that has failed again. Gives a value once the
+  // encoder has ended for good, and nothing is left to deliver.
+  std::optional<Result<>> poll();
+  // Asks the encoder to end.
+  void stop();
+  std::size_t failures() const { return failures_; }
+
+ private:
+  // One start of the encoder.
+  struct Run {
+    std::unique_ptr<push::Receiver> receiver;
+    std::unique_ptr<net::Server> server;
+    std::optional<Process> process;
+    std::optional<Instant> exited;
+  };
+
+  Pusher(net::Loop& loop, Options options);
+  Result<push::Destination> destination(const std::string& url);
+  Result<> start_encoder();
+  bool admits(int descriptor, bool needs_owner);
+  void watch(Run& run);
+
+  net::Loop& loop_;
+  Options options_;
+  std::shared_ptr<net::TlsClient> tls_;
+  net::PooledTransport plain_;
+  std::optional<net::PooledTransport> secure_;
+  std::unique_ptr<push::Spool> spool_;
+  std::unique_ptr<Run> run_;
+  Instant started_at_;
+  std::size_t failures_ = 0;
+  bool is_ending_ = false;
+};
+
+}  // namespace tidewave::ops

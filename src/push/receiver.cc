@@ -1,0 +1,155 @@
+#include "push/receiver.h"
+
+#include <algorithm>
+
+#include "base/digest.h"
+#include "hls/variables.h"
+#include "ingest/limits.h"
+#include "ingest/webdav.h"
+
+namespace tidewave::push {
+namespace {
+
+using http::Method;
+
+constexpr std::size_t kMostPlaylists = 256;  // Origins take fewer.
+// ffmpeg sends its master once. An outage or a take-down must not cost the run that.
+constexpr Duration kMasterPeriod = 10s;
+
+bool is_upload(const http::Request& request) {
+  return request.method == Method::kPut || request.method == Method::kPost;
+}
+
+bool is_playlist(std::string_view path) {
+  const std::string extension = ingest::extension_of(path);
+  return extension == ".m3u8" || extension == ".m3u";
+}
+
+}  // namespace
+
+Receiver::Receiver(Scheduler& scheduler, Spool& spool, std::string_view source, std::string secret)
+    : scheduler_(scheduler),
+      spool_(spool),
+      secret_(std::move(secret)),
+      base_path_(fmt::format("{}{}@{}.{}", ingest::kPathPrefix, secret_, source, spool.begin_run())) {}
+
+void Receiver::finish(bool may_end) {
+  for (auto& [path, rendition] : renditions_) rendition.finish(may_end);
+}
+
+http::Response Receiver::refuse(int status, std::string_view reason) {
+  spool_.report_rarely("encoder", fmt::format("A request to the local URL was refused: {}", reason));
+  return http::text_response(status, reason);
+}
+
+tl::expected<ingest::Location, http::Response> Receiver::locate(const http::Request& head) {
+  auto where = ingest::Location::of_target(
+      fmt::format("{}{}", head.path(), ingest::is_webdav(head.method) ? "/file" : ""));
+  if (!where) return tl::unexpected(refuse(400, where.error().message));
+  if (Digest::of(where->channel) != Digest::of(secret_))
+    return tl::unexpected(refuse(403, "its path does not begin with {url}"));
+  const std::string_view coding = head.header("Content-Encoding");
+  if (head.method == Method::kOther || (!coding.empty() && coding != "identity") ||
+      !head.header("Content-Range").empty())
+    return tl::unexpected(refuse(400, "upload whole files with PUT or POST, and no Content-Encoding"));
+  return std::move(*where);
+}
+
+std::optional<http::Response> Receiver::screen(const http::Request& head) {
+  const auto where = locate(head);
+  if (!where) return where.error();
+  if (is_upload(head) && !is_playlist(where->path)) {
+    open_.emplace(where->path, folder_.open(where->path));
+    advance();
+  }
+  return std::nullopt;
+}
+
+void Receiver::on_cut(std::string_view target) {
+  const auto where = ingest::Location::of_target(target);
+  const VersionPtr version = where ? take_open(where->path) : nullptr;
+  if (!version) return;
+  version->is_cut = true;
+  advance();
+}
+
+void Receiver::handle(const http::Request& request, http::Responder responder) {
+  const auto where = locate(request);
+  if (!where) return responder.send(where.error());
+  if (ingest::is_webdav(request.method)) return responder.send(ingest::webdav_reply(request));
+  // A DELETE changes nothing, as it may be read after a later upload of that name.
+  if (request.method == Method::kDelete) return responder.send({});
+  if (!is_upload(request)) return responder.send(http::text_response(404, "nothing can be read back"));
+  if (is_playlist(where->path)) return responder.send(take_playlist(*where, request.body));
+  // One with no body was not screened.
+  const VersionPtr version = take_open(where->path);
+  folder_.complete(version ? version : folder_.open(where->path), request.body);
+  responder.send({});
+  advance();
+}
+
+VersionPtr Receiver::take_open(const std::string& path) {
+  const auto oldest = open_.lower_bound(path);
+  return oldest == open_.end() || oldest->first != path ? nullptr : open_.extract(oldest).mapped();
+}
+
+void Receiver::advance() {
+  for (auto& [path, rendition] : renditions_) rendition.advance();
+}
+
+http::Response Receiver::take_playlist(const ingest::Location& where, const Bytes& text) {
+  if (text.size() > ingest::kLargestPlaylist)
+    return refuse(413, fmt::format("a playlist may have {} MiB", ingest::kLargestPlaylist >> 20));
+  if (hls::is_master(text.view())) {
+    take_master(where, text.view());
+    return {};
+  }
+  Playlist playlist{Bytes(hls::expand_variables(text.view(), ingest::kLargestPlaylist).value_or(""))};
+  auto parsed = hls::parse_media(playlist.text.view(), hls::BadDuration::kIsZero);
+  if (parsed) playlist.parsed = std::move(*parsed);
+
+  const auto known = renditions_.find(where.path);
+  if (known == renditions_.end() && renditions_.size() == kMostPlaylists)
+    return refuse(403, fmt::format("a run may have {} playlists", kMostPlaylists));
+  // A command may start its encoder again by itself.
+  if (known != renditions_.end() && known->second.begins_again(playlist)) {
+    finish(false);
+    renditions_.clear();
+    spool_.begin_run();
+    master_due_ = {};
+  }
+  spool_master();
+  Rendition& rendition =
+      renditions_.try_emplace(where.path, scheduler_, folder_, spool_, where, renditions_.size())
+          .first->second;
+  if (parsed) {
+    rendition.add(std::move(playlist));
+  } else {
+    // The origins say what is wrong with it, also in `tidewave status`, or leave it out.
+    const std::string path = escaped(where.path);
+    spool_.add(path, {Upload::Kind::kMediaPlaylist, {path, text}});
+  }
+  return {};
+}
+
+void Receiver::take_master(const ingest::Location& where, std::string_view text) {
+  // The local URL means nothing to an origin, so URIs that have it become relative.
+  std::string relative;
+  for (std::size_t at = 0; (at = text.find(base_path_ + '/')) != std::string_view::npos;) {
+    relative += text.substr(0, text.find_last_of("\"\n", at) + 1);
+    for (auto depth = std::ranges::count(where.path, '/'); depth > 0; --depth) relative += "../";
+    text.remove_prefix(at + base_path_.size() + 1);
+  }
+  relative += text;
+  if (!master_ || master_->body.view() != relative) master_due_ = {};
+  master_ = {escaped(where.path), Bytes(std::move(relative))};
+  spool_master();
+}
+
+void Receiver::spool_master() {
+  if (!master_ || scheduler_.now() < master_due_) return;
+  master_due_ = scheduler_.now() + kMasterPeriod;
+  spool_.add(master_->path, {Upload::Kind::kMaster, *master_});
+}
+
+}  // namespace tidewave::push

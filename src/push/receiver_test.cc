@@ -1,0 +1,156 @@
+// Which upload each entry of an encoder's playlist means.
+#include "push/push_fixture.h"
+
+namespace tidewave::push {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+class Receiving : public testing::Test, public PushRig {};
+
+TEST_F(Receiving, ARingIsExactWhicheverOfSegmentAndPlaylistIsReadFirst) {
+  broadcast(0, 2);
+  wait(2s);
+  begin("0.ts");
+  list(1, {"1.ts", "0.ts"});
+  wait(700ms);
+  complete("0.ts", "s2");
+  wait(1300ms);
+  list(2, {"0.ts", "1.ts"});
+  wait(10ms);
+  put("1.ts", "s3");
+  EXPECT_TRUE(drain());
+  EXPECT_EQ(listed(), "s0 s1 s2 s3");
+}
+
+TEST_F(Receiving, ACutUploadIsNotReplacedByTheRingsLastTurn) {
+  broadcast(0, 2);
+  wait(2s);
+  begin("0.ts");
+  list(2, {"0.ts"});
+  receiver->on_cut(target("0.ts"));
+  broadcast(3, 8);
+  drain();
+  EXPECT_THAT(listed(), testing::MatchesRegex("s0 s1 (lost|\\|) s3 s4 s5 s6 s7"));
+}
+
+TEST_F(Receiving, AnInitSegmentThatIsReplacedUnderAKeyStaysUnencrypted) {
+  const std::string head = "#EXT-X-MAP:URI=\"init.mp4\"\n#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"skd://id\"\n";
+  put("init.mp4", "i0");
+  wait(2s);
+  put("0.m4s", "s0");
+  list(0, {head + "0.m4s"});
+  wait(2s);
+  put("init.mp4", "i1");
+  put("1.m4s", "s1");
+  list(0, {head + "0.m4s", "1.m4s"});
+  EXPECT_TRUE(drain());
+  EXPECT_EQ(listed(), "s0+i0 s1+i1");
+  const timeline::Decoding& decoding = *event().tracks[0]->newest().decoding;
+  EXPECT_THAT(decoding.init_keys, testing::IsEmpty());
+  EXPECT_THAT(decoding.keys,
+              testing::ElementsAre(testing::Field(&timeline::Key::attributes, HasSubstr("skd://id"))));
+}
+
+TEST_F(Receiving, TheLocalUrlReachesNoOrigin) {
+  trio.world.on_request = [](const sim::Host&, const sim::Host&, const http::Request& request) {
+    EXPECT_THAT(std::string(request.body.view()), testing::Not(HasSubstr("secret")));
+  };
+  const std::string url = "http://:@127.0.0.1:1" + target("");
+  put("all/master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n" + url + "a%20b/v.m3u8\n");
+  put("k.key", "k0");
+  wait(2s);
+  put("a%20b/0%23.ts", "s0");
+  list(0, {fmt::format("#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"{0}k.key\"\n{0}a%20b/0%23.ts", url)}, "",
+       "a%20b/v.m3u8");
+  EXPECT_TRUE(drain());
+  EXPECT_EQ(listed(), "s0+k0");
+  EXPECT_TRUE(event().master);
+}
+
+TEST_F(Receiving, APlaylistAsPeopleSaveItReadsAsACleanOne) {
+  wait(2s);
+  put("0.ts", "s0");
+  put("v.m3u8",
+      "\xEF\xBB\xBF#EXTM3U\r\n\r\n#EXT-X-TARGETDURATION:2\r\n#EXT-X-DEFINE:NAME=\"n\",VALUE=\"0\"\r\n#EXTINF:"
+      "2,\r\n{$n}.ts\r\n#EXT-X-ENDLIST");
+  EXPECT_TRUE(drain());
+  EXPECT_EQ(listed(), "s0");
+  EXPECT_TRUE(event().ended);
+}
+
+TEST_F(Receiving, AnAdServersUrlIsNotTakenForAnUploadOfThatName) {
+  wait(2s);
+  put("0.ts", "s0");
+  list(0, {"https://cdn.test/live/0.ts"});
+  wait(2s);
+  list(1, {"https://ads.test/spot/0.ts"});
+  drain();
+  EXPECT_EQ(listed(), "s0");
+}
+
+TEST_F(Receiving, TheEndMarkerOfAnEncoderThatFailsEndsNothing) {
+  broadcast(0, 2);
+  list(1, {"1.ts"}, "#EXT-X-ENDLIST\n");
+  wait(100ms);
+  receiver->finish(false);
+  wait(20s);
+  EXPECT_FALSE(event().ended);
+  start_encoder();
+  broadcast(0, 2, "t");
+  EXPECT_TRUE(drain());
+  EXPECT_EQ(listed(), "s0 s1 | t0 t1");
+}
+
+TEST_F(Receiving, TheEndMarkerOfAnEncoderThatLivesOnEndsTheEvent) {
+  broadcast(0, 2);
+  list(1, {"1.ts"}, "#EXT-X-ENDLIST\n");
+  wait(7s);
+  EXPECT_TRUE(event().ended);
+}
+
+TEST_F(Receiving, ARestartWithinOneCommandIsANewRunEvenWithTheSameBytes) {
+  broadcast(0, 3);
+  broadcast(0, 1);
+  broadcast(0, 2, "t");
+  EXPECT_TRUE(drain());
+  EXPECT_EQ(listed(), "s0 s1 s2 | s0 | t0 t1");
+}
+
+TEST_F(Receiving, UploadsThatComeTwiceOrOutOfTurnAreNoRestart) {
+  broadcast(0, 1);
+  put("0.ts", "s0");
+  list(0, {"0.ts"});
+  broadcast(1, 3);
+  list(1, {"1.ts"});
+  broadcast(3, 4);
+  EXPECT_TRUE(drain());
+  EXPECT_EQ(listed(), "s0 s1 s2 s3");
+}
+
+TEST_F(Receiving, APathWithoutTheSecretIsRefused) {
+  for (const std::string& path : {std::string("/ingest/match@main.1/0.ts"), target("../other/0.ts")}) {
+    EXPECT_EQ(receiver->screen({http::Method::kPut, path}).value_or(http::Response()).status, 403);
+    EXPECT_EQ(request({http::Method::kPut, path}), 403);
+  }
+  EXPECT_THAT(reports, Contains(HasSubstr("does not begin with {url}")));
+}
+
+TEST(Folder, OrdinarySegmentsMakeRoomBeforeASlateDoes) {
+  Folder folder;
+  const Bytes body(std::string(kFolderBytes / 64, 'x'));
+  folder.complete(folder.open("slate.ts"), body);
+  for (int number = 0; number < 100; ++number) {
+    const VersionPtr version = folder.open(fmt::format("{}.ts", number));
+    folder.complete(version, body);
+    folder.note_use(version, Folder::Reuse::kUnlikely);
+  }
+  const ingest::Location playlist{"secret", "v.m3u8"};
+  EXPECT_TRUE(folder.find(playlist, "slate.ts"));
+  EXPECT_FALSE(folder.find(playlist, "30.ts"));
+  EXPECT_TRUE(folder.find(playlist, "40.ts"));
+}
+
+}  // namespace
+}  // namespace tidewave::push

@@ -1,0 +1,250 @@
+#include "push/rendition.h"
+
+#include <algorithm>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+
+#include "base/text.h"
+
+namespace tidewave::push {
+namespace {
+
+// Requests on two connections can be read in either order. So a name that is listed again waits this long for
+// a new upload to begin, as in a ring. After that it is a replay.
+constexpr Duration kReplayWait = 500ms;
+// For a name that holds nothing. Origins allow a playlist the same lead.
+constexpr Duration kUploadWait = 2500ms;
+// ffmpeg writes an end marker also when it fails. It is held this long, for the exit code to tell.
+constexpr Duration kExitWait = 3s;
+// Segments this soon after a discontinuity may be an ad or a slate, which will be played again.
+constexpr Duration kLongestBreak = 5min;
+constexpr std::size_t kMostDecodingTags = 32;  // In force at once. Origins take fewer.
+
+constexpr std::string_view kMap = "EXT-X-MAP";
+constexpr std::string_view kKey = "EXT-X-KEY";
+
+// Some packagers list the segment that they are still making, with a length of 0.
+std::size_t finished_entries(const hls::MediaPlaylist& playlist) {
+  const bool is_making = !playlist.ended && !playlist.segments.empty() &&
+                         playlist.segments.back().duration == 0s &&
+                         !playlist.segments.back().has_bad_duration;
+  return playlist.segments.size() - (is_making ? 1 : 0);
+}
+
+Bytes body_of(const VersionPtr& version) {
+  return version ? version->body.value_or(Bytes()) : Bytes();
+}
+
+}  // namespace
+
+std::string escaped(std::string_view path) {
+  return boost::urls::encode(path, boost::urls::unreserved_chars + '/');
+}
+
+Rendition::Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, ingest::Location where,
+                     std::size_t id)
+    : scheduler_(scheduler),
+      folder_(folder),
+      spool_(spool),
+      where_(std::move(where)),
+      target_(escaped(where_.path)),
+      id_(id) {}
+
+bool Rendition::is_new(const VersionPtr& version) const {
+  return version && !version->is_cut && !version->listed_as.contains(where_.path);
+}
+
+bool Rendition::begins_again(const Playlist& playlist) const {
+  const std::size_t count = finished_entries(playlist.parsed);
+  if (count == 0) return false;
+  const hls::Segment& newest = playlist.parsed.segments[count - 1];
+  const VersionPtr version = folder_.find(where_, newest.uri);
+  if (newest.number >= next_ || !is_new(version)) return false;
+  if (has_ended_ || newest.number + 1 < next_) return true;
+  // The last segment may merely have been sent twice.
+  return count == 1 && !version->is_open() && body_of(version).view() != last_segment_.view();
+}
+
+void Rendition::add(Playlist playlist) {
+  const hls::MediaPlaylist& parsed = playlist.parsed;
+  const std::size_t count = finished_entries(parsed);
+  if (parsed.media_sequence + count < next_) return;  // A newer one has overtaken it.
+
+  std::vector<NewSegment> segments;
+  std::vector<DecodingTag> in_force;
+  auto tag = parsed.other_tags.begin();
+  for (std::size_t index = 0; index < count; ++index) {
+    for (; tag != parsed.other_tags.end() && tag->before == index; ++tag) apply(*tag, in_force);
+    const hls::Segment& entry = parsed.segments[index];
+    if (entry.number < next_) continue;
+    segments.push_back({index, {entry.gap ? "" : entry.uri}, in_force});
+    next_ = entry.number + 1;
+  }
+  has_ended_ = parsed.ended;
+  held_.push_back({std::move(playlist), scheduler_.now(), std::move(segments)});
+  advance();
+}
+
+// The order matters: keys that stand before the EXT-X-MAP apply to the init segment too.
+void Rendition::apply(const hls::Tag& tag, std::vector<DecodingTag>& in_force) const {
+  if (tag.name != kMap && tag.name != kKey) return;
+  const hls::Attributes attributes = hls::Attributes::parse(tag.value).value_or(hls::Attributes());
+  const std::string_view uri = attributes.find("URI").value_or("");
+  if (tag.name == kMap) {
+    std::erase_if(in_force, [](const DecodingTag& each) { return each.tag.name == kMap; });
+    in_force.push_back({tag, "", {uri}});
+  } else {
+    const bool is_for_player = uri.starts_with("data:") || uri.starts_with("skd:") || uri.starts_with("urn:");
+    const bool is_upload =
+        !is_for_player && ingest::Source{where_}.find(uri).value_or(std::nullopt).has_value();
+    const bool ends_all = attributes.find("METHOD") == "NONE";
+    in_force.push_back(
+        {tag, ends_all ? "" : attributes.find("KEYFORMAT").value_or("identity"), {is_upload ? uri : ""}});
+  }
+  // A key goes once a later one on its side of the EXT-X-MAP replaces it.
+  for (auto key = in_force.begin(); key != in_force.end();) {
+    const auto map =
+        std::find_if(key, in_force.end(), [](const DecodingTag& each) { return each.tag.name == kMap; });
+    const auto replaces = [&](const DecodingTag& later) {
+      return later.key_format.empty() || later.key_format == key->key_format;
+    };
+    key = key != map && std::any_of(key + 1, map, replaces) ? in_force.erase(key) : key + 1;
+  }
+  if (in_force.size() > kMostDecodingTags) in_force.pop_back();
+}
+
+// Gives the time until which the playlist should wait for those that are missing.
+Instant Rendition::find_files(Held& held) {
+  Instant due = held.came;
+  const auto look_for = [&](Wanted& file, bool is_segment) {
+    if (file.uri.empty()) return;
+    if (!file.version || file.version->is_cut) {
+      VersionPtr found = folder_.find(where_, file.uri);
+      const bool is_there = found && !found->is_cut;
+      if (!is_there || (is_segment && !is_new(found) && scheduler_.now() < held.came + kReplayWait)) {
+        due = std::max(due, held.came + (is_there ? kReplayWait : kUploadWait));
+        return;
+      }
+      if (is_segment) found->listed_as[where_.path] = file.uri;
+      file.version = std::move(found);
+    }
+    if (file.version->is_open()) due = Instant::max();
+  };
+  for (NewSegment& segment : held.segments) {
+    look_for(segment.file, true);
+    for (DecodingTag& tag : segment.decoding) look_for(tag.file, false);
+  }
+  return due;
+}
+
+void Rendition::advance() {
+  const Instant now = scheduler_.now();
+  std::vector<Instant> due;
+  for (Held& held : held_) due.push_back(find_files(held));
+  for (const Instant each : due) {
+    if (each == Instant::max()) return;
+    if (each > now) {
+      timer_ = scheduler_.after(std::min(each - now, kReplayWait), [this] { advance(); });
+      return;
+    }
+    release(held_.front());
+    held_.pop_front();
+  }
+}
+
+void Rendition::finish(bool may_end) {
+  for (Held& held : std::exchange(held_, {})) {
+    held.came -= kReplayWait;
+    find_files(held);
+    release(held);
+  }
+  if (std::exchange(end_timer_, nullptr) && may_end) spool_end();
+}
+
+void Rendition::release(const Held& held) {
+  const hls::MediaPlaylist& parsed = held.playlist.parsed;
+  for (const NewSegment& segment : held.segments) spool_segment(parsed.segments[segment.index], segment);
+  while (decoding_from_.size() > 1 && std::next(decoding_from_.begin())->first <= parsed.media_sequence)
+    decoding_from_.erase(decoding_from_.begin());
+  std::string text = rewrite(held.playlist);
+  if (text != last_playlist_.view()) {
+    last_playlist_ = Bytes(std::move(text));
+    spool_.add(target_, {Upload::Kind::kMediaPlaylist, {target_, last_playlist_}});
+  }
+  if (!parsed.ended) end_timer_.reset();
+  if (parsed.ended && !end_timer_) end_timer_ = scheduler_.after(kExitWait, [this] { spool_end(); });
+}
+
+void Rendition::spool_end() {
+  const Bytes text(fmt::format("{}#EXT-X-ENDLIST\n", last_playlist_.view()));
+  spool_.add(target_, {Upload::Kind::kMediaPlaylist, {target_, text}});
+  end_timer_.reset();
+}
+
+// A file that never came is listed all the same. The origins then stand in for it, or say what is missing.
+void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segment) {
+  const std::string folder(ingest::folder_of(target_));
+  Upload upload{.file = {folder + new_name("", entry.number, entry.uri), body_of(segment.file.version)}};
+  std::string tags;
+  decltype(shared_files_) shared;
+  for (const auto& [tag, key_format, wanted] : segment.decoding) {
+    std::string value(tag.value);
+    if (!wanted.uri.empty()) {
+      File& file = shared_files_[std::string(wanted.uri)];
+      const Bytes body = body_of(wanted.version);
+      if (file.path.empty() || file.body.view() != body.view())
+        file = {folder + new_name("v", ++shared_count_, wanted.uri), body};
+      if (wanted.version) folder_.note_use(wanted.version, Folder::Reuse::kLikely);
+      if (!body.empty()) upload.needs.push_back(file);
+      shared.emplace(wanted.uri, file);
+      value.replace(wanted.uri.data() - tag.value.data(), wanted.uri.size(), ingest::name_of(file.path));
+    }
+    tags += fmt::format("#{}:{}\n", tag.name, value);
+  }
+  shared_files_ = std::move(shared);
+  if (decoding_from_.empty() || decoding_from_.rbegin()->second != tags) decoding_from_[entry.number] = tags;
+
+  break_left_ = entry.discontinuity ? kLongestBreak : break_left_ - entry.duration;
+  last_segment_ = upload.file.body;
+  if (last_segment_.empty()) return;
+  folder_.note_use(segment.file.version,
+                   break_left_ > 0s ? Folder::Reuse::kLikely : Folder::Reuse::kUnlikely);
+  spool_.add(target_, std::move(upload));
+}
+
+// It ends with the encoder's own name, for the extension and for whoever reads a refusal.
+std::string Rendition::new_name(std::string_view role, std::uint64_t number, std::string_view uri) const {
+  constexpr std::size_t kLongest = 64;
+  std::string name(ingest::name_of(uri.substr(0, uri.find_first_of("?#"))));
+  name.erase(0, name.size() - std::min(name.size(), kLongest));
+  std::ranges::replace_if(
+      name, [](char c) { return !boost::urls::unreserved_chars(c); }, '_');
+  return fmt::format("{}-{}{}-{}", id_, role, number, name);
+}
+
+// Each entry keeps the init segment and keys that it was first listed with. Other tags pass as they are.
+std::string Rendition::rewrite(const Playlist& playlist) const {
+  std::string text;
+  std::string_view in_force;
+  std::uint64_t number = playlist.parsed.media_sequence;
+  std::string_view rest = playlist.text.view();
+  take_prefix(rest, "\xEF\xBB\xBF");
+  while (!rest.empty()) {
+    const std::string_view line = trim(take_until(rest, '\n'));
+    if (line.empty()) continue;
+    if (line.starts_with('#')) {
+      const std::string_view name = line.substr(1, line.find(':') - 1);
+      if (name != kMap && name != kKey && name != "EXT-X-ENDLIST") text.append(line) += '\n';
+      continue;
+    }
+    if (auto tags = decoding_from_.upper_bound(number);
+        tags != decoding_from_.begin() && (--tags)->second != in_force) {
+      if (in_force.find(kKey) != std::string_view::npos) text += "#EXT-X-KEY:METHOD=NONE\n";
+      text += in_force = tags->second;
+    }
+    text.append(new_name("", number++, line)) += '\n';
+  }
+  return text;
+}
+
+}  // namespace tidewave::push

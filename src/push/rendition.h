@@ -1,0 +1,92 @@
+// One media playlist of a run: finds the upload that each new entry means, and spools both under new names.
+//
+// A segment is the newest upload of its name that had begun when it was first listed, and so are its init
+// segment and keys. Its new name has its media sequence number, so no name has two contents or two numbers.
+#pragma once
+
+#include <deque>
+
+#include "hls/parse.h"
+#include "push/folder.h"
+#include "push/spool.h"
+
+namespace tidewave::push {
+
+// A media playlist as the encoder wrote it.
+struct Playlist {
+  Bytes text;
+  hls::MediaPlaylist parsed;  // Views of `text`.
+};
+
+class Rendition {
+ public:
+  // `id` differs from that of the run's other renditions.
+  Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, ingest::Location where, std::size_t id);
+
+  // Whether the playlist gives an old number to a new upload, as after a restart.
+  bool begins_again(const Playlist& playlist) const;
+  void add(Playlist playlist);
+  // Call when an upload has begun, ended or been cut.
+  void advance();
+  // No more uploads will come. An end marker that is still held back is dropped unless `may_end`.
+  void finish(bool may_end);
+
+ private:
+  // A file that a playlist names.
+  struct Wanted {
+    std::string_view uri;
+    VersionPtr version;
+  };
+  // An EXT-X-MAP or EXT-X-KEY. The URI of `file` is empty unless it names an upload.
+  struct DecodingTag {
+    hls::Tag tag;
+    std::string_view key_format;
+    Wanted file;
+  };
+  struct NewSegment {
+    std::size_t index = 0;  // In its playlist.
+    Wanted file;            // With no URI for a gap.
+    std::vector<DecodingTag> decoding;
+  };
+  // A playlist that waits for its files, or for the playlist before it.
+  struct Held {
+    Playlist playlist;
+    Instant came;
+    std::vector<NewSegment> segments;
+  };
+
+  bool is_new(const VersionPtr& version) const;
+  void apply(const hls::Tag& tag, std::vector<DecodingTag>& in_force) const;
+  Instant find_files(Held& held);
+  void release(const Held& held);
+  void spool_segment(const hls::Segment& entry, const NewSegment& segment);
+  std::string new_name(std::string_view role, std::uint64_t number, std::string_view uri) const;
+  std::string rewrite(const Playlist& playlist) const;
+  void spool_end();
+
+  Scheduler& scheduler_;
+  Folder& folder_;
+  Spool& spool_;
+  ingest::Location where_;
+  std::string target_;  // Its path, as it stands in a request.
+  std::size_t id_;
+
+  std::uint64_t next_ = 0;  // The first number that no playlist has listed.
+  bool has_ended_ = false;
+  std::deque<Held> held_;
+  Handle timer_;
+  Handle end_timer_;
+
+  std::map<std::uint64_t, std::string> decoding_from_;  // Rewritten tags, by the first number that has them.
+  std::map<std::string, File, std::less<>>
+      shared_files_;  // The last segment's init segment and keys, by URI.
+  std::uint64_t shared_count_ = 0;
+  Bytes last_segment_;
+  Bytes last_playlist_;
+  Duration break_left_{};
+};
+
+// A path as it stands in a request.
+std::string escaped(std::string_view path);
+
+}  // namespace tidewave::push

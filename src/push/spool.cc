@@ -1,0 +1,235 @@
+#include "push/spool.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace tidewave::push {
+namespace {
+
+using Kind = Upload::Kind;
+
+constexpr Duration kRetryPause = 250ms;
+// Longer than an origin holds any reply. A body gets as much more as it takes at kSlowestRate.
+constexpr Duration kTimeout = 15s;
+constexpr double kSlowestRate = 128 << 10;  // Bytes a second.
+// An origin may hold a playlist's reply for seconds, until other renditions have come. Its queue goes on.
+constexpr Duration kPlaylistWait = 500ms;
+// How far one queue may get ahead of another. An origin gives up on a rendition that lags.
+constexpr Duration kMostLead = 3s;
+// What one origin has accepted is on two disks, and known to all. So another is offered it only this long,
+constexpr Duration kCopyTime = 10s;
+// and the exit waits only this long for it.
+constexpr Duration kCopyTimeAtExit = 2s;
+
+bool is_temporary(int status) {
+  return status >= 500 || status == 408 || status == 429;
+}
+
+// One line, which is safe for a terminal.
+std::string reason_of(const Result<http::Response>& reply) {
+  if (!reply) return reply.error().message;
+  std::string_view body = reply->body.view();
+  std::string line(trim(take_until(body, '\n')).substr(0, 1000));
+  std::erase_if(line, [](unsigned char c) { return c < ' ' || c > '~'; });
+  return fmt::format("{} {}", reply->status, line);
+}
+
+}  // namespace
+
+Spool::Spool(Scheduler& scheduler, std::vector<Destination> origins, std::string stream, Report report)
+    : scheduler_(scheduler),
+      origins_(std::move(origins)),
+      stream_(std::move(stream)),
+      report_(std::move(report)) {}
+
+std::uint64_t Spool::begin_run() {
+  return run_ = std::max<std::uint64_t>(run_ + 1, scheduler_.wall_time().time_since_epoch() / 1ms);
+}
+
+void Spool::add(const std::string& playlist, Upload upload) {
+  Queue& queue = queues_[{run_, playlist}];
+  queue.run = run_;
+  queue.cursors.resize(origins_.size());
+  bytes_ += upload.file.body.size();
+  queue.items.push_back({std::move(upload), scheduler_.now()});
+  advance();
+}
+
+bool Spool::is_drained() const {
+  const Instant now = scheduler_.now();
+  const auto is_safe = [&](const Item& item) {
+    return item.decided && now >= *item.decided + kCopyTimeAtExit;
+  };
+  return std::ranges::all_of(
+      queues_, [&](const auto& each) { return std::ranges::all_of(each.second.items, is_safe); });
+}
+
+Result<> Spool::outcome() const {
+  const auto is_lost = [](const Item& item) {
+    return !item.is_accepted && item.upload.kind == Kind::kSegment;
+  };
+  std::size_t lost = lost_segments_;
+  Result<> playlists;
+  for (const auto& [key, queue] : queues_) {
+    lost += std::ranges::count_if(queue.items, is_lost);
+    if (queue.run == run_ && (queue.items.empty() ? queue.lost_last : !queue.items.back().is_accepted))
+      playlists = fail("no origin accepted the last {}", key.second);
+  }
+  return lost > 0 ? fail("no origin accepted {} of the segments", lost) : playlists;
+}
+
+void Spool::advance() {
+  trim();
+  for (std::size_t origin = 0; origin < origins_.size(); ++origin) send_due(origin);
+  expiry_ = bytes_ == 0 ? nullptr : scheduler_.after(1s, [this] { advance(); });
+}
+
+void Spool::trim() {
+  const Instant now = scheduler_.now();
+  const auto is_finished = [&](const Queue& queue) {
+    const auto has_answered = [&](const Cursor& cursor) { return cursor.first_unanswered() > queue.first; };
+    const std::optional<Instant>& decided = queue.items.front().decided;
+    return std::ranges::all_of(queue.cursors, has_answered) || (decided && now >= *decided + kCopyTime);
+  };
+  while (true) {
+    Queue* oldest = nullptr;
+    for (auto& [key, queue] : queues_) {
+      while (!queue.items.empty() && is_finished(queue)) drop_front(queue);
+      if (queue.items.empty()) continue;
+      if (oldest == nullptr || queue.items.front().added < oldest->items.front().added) oldest = &queue;
+    }
+    if (oldest == nullptr || (bytes_ <= kSpoolBytes && now < oldest->items.front().added + kSpoolTime)) break;
+    if (!oldest->items.front().is_accepted) {
+      report_rarely("full",
+                    fmt::format("The spool holds {} minutes or {} MiB, so its oldest uploads are dropped.",
+                                kSpoolTime / 1min, kSpoolBytes >> 20));
+    }
+    drop_front(*oldest);
+  }
+  std::erase_if(queues_,
+                [&](const auto& each) { return each.second.run != run_ && each.second.items.empty(); });
+}
+
+void Spool::drop_front(Queue& queue) {
+  const Item& item = queue.items.front();
+  queue.lost_last = !item.is_accepted;
+  if (!item.is_accepted && item.upload.kind == Kind::kSegment) ++lost_segments_;
+  bytes_ -= item.upload.file.body.size();
+  for (std::size_t origin = 0; origin < origins_.size(); ++origin) {
+    Cursor& cursor = queue.cursors[origin];
+    if (cursor.calls.contains(queue.first)) note_failure(origin, "it has fallen behind");
+    cursor.calls.erase(queue.first);
+    cursor.next = std::max(cursor.next, queue.first + 1);
+  }
+  queue.items.pop_front();
+  ++queue.first;
+}
+
+void Spool::send_due(std::size_t origin) {
+  std::vector<Queue*> waiting;  // Of the oldest run that has anything left.
+  Instant oldest = Instant::max();
+  for (auto& [key, queue] : queues_) {
+    const std::size_t index = queue.cursors[origin].next;
+    if (index == queue.end()) continue;
+    if (!waiting.empty() && waiting.front()->run != queue.run) break;
+    waiting.push_back(&queue);
+    oldest = std::min(oldest, queue.at(index).added);
+  }
+  for (Queue* queue : waiting) {
+    const Cursor& cursor = queue->cursors[origin];
+    if (!cursor.timer && !cursor.calls.contains(cursor.next) &&
+        queue->at(cursor.next).added <= oldest + kMostLead)
+      send(*queue, origin);
+  }
+}
+
+void Spool::send(Queue& queue, std::size_t origin) {
+  Cursor& cursor = queue.cursors[origin];
+  // Only the newest master counts, and some packagers write one for every segment.
+  if (queue.at(cursor.next).upload.kind == Kind::kMaster) cursor.next = queue.end() - 1;
+  const std::size_t index = cursor.next;
+  const Upload& upload = queue.at(index).upload;
+  const auto lacking =
+      std::ranges::find_if(upload.needs, [&](const File& file) { return !cursor.has.contains(file.path); });
+  const File& file = lacking == upload.needs.end() ? upload.file : *lacking;
+  Call call{.method = http::Method::kPut,
+            .target = fmt::format("/ingest/{}.{}/{}", stream_, queue.run, file.path),
+            .body = file.body,
+            .timeout = kTimeout + from_seconds(static_cast<double>(file.body.size()) / kSlowestRate),
+            .max_reply_size = 64 << 10};
+  cursor.calls[index] = origins_[origin].transport->send(
+      origins_[origin].address, std::move(call),
+      [this, &queue, origin, index, path = file.path](const Result<http::Response>& reply) {
+        // A copy, as the reply ends the call that owns this function.
+        on_reply(queue, origin, index, std::string(path), reply);
+      });
+  if (upload.kind == Kind::kMediaPlaylist) pause(cursor, kPlaylistWait, index + 1);
+}
+
+void Spool::on_reply(Queue& queue, std::size_t origin, std::size_t index, const std::string& path,
+                     const Result<http::Response>& reply) {
+  const std::string name = name_of(origin);
+  Cursor& cursor = queue.cursors[origin];
+  if (!reply || is_temporary(reply->status)) {
+    note_failure(origin, reason_of(reply));
+    cursor.next = cursor.first_unanswered();
+    cursor.calls.clear();
+    return pause(cursor, kRetryPause, cursor.next);
+  }
+  if (failing_.erase(origin) > 0) report_rarely(name + " back", fmt::format("{} answers again.", name));
+
+  Item& item = queue.at(index);
+  const bool is_accepted = reply->status / 100 == 2;
+  if (!is_accepted) {
+    report_rarely(std::to_string(reply->status),
+                  fmt::format("{} refused {}: {}", name, path, reason_of(reply)));
+  }
+  cursor.calls.erase(index);
+  if (path != item.upload.file.path) {
+    cursor.has.insert(path);
+    return advance();
+  }
+  item.is_accepted |= is_accepted;
+  if (!is_accepted) item.refused_by.insert(origin);
+  if (!item.decided && (is_accepted || 2 * item.refused_by.size() > origins_.size()))
+    item.decided = scheduler_.now();
+  // After a refusal, as during a take-down, the origin may have none of them.
+  std::erase_if(cursor.has, [&](const std::string& had) {
+    return !is_accepted || (item.upload.kind == Kind::kSegment &&
+                            std::ranges::count(item.upload.needs, had, &File::path) == 0);
+  });
+  if (index == cursor.next) {
+    ++cursor.next;
+    cursor.timer.reset();
+  }
+  advance();
+}
+
+void Spool::note_failure(std::size_t origin, std::string_view reason) {
+  if (!failing_.insert(origin).second) return;
+  report_rarely(name_of(origin),
+                fmt::format("{} takes no uploads, and is tried again: {}", name_of(origin), reason));
+}
+
+std::string Spool::name_of(std::size_t origin) const {
+  return fmt::format("{}:{}", origins_[origin].address.host, origins_[origin].address.port);
+}
+
+void Spool::pause(Cursor& cursor, Duration span, std::size_t then_next) {
+  cursor.timer = scheduler_.after(span, [this, &cursor, then_next] {
+    cursor.next = std::max(cursor.next, then_next);
+    const Handle running = std::move(cursor.timer);
+    advance();
+  });
+}
+
+void Spool::report_rarely(const std::string& topic, std::string_view line) {
+  const Instant now = scheduler_.now();
+  const auto [last, is_new] = reported_.try_emplace(topic, now);
+  if (!is_new && now < last->second + 10s) return;
+  last->second = now;
+  report_(line);
+}
+
+}  // namespace tidewave::push

@@ -1,0 +1,109 @@
+// Holds uploads, and delivers them to each origin at that origin's own pace.
+//
+// Each playlist of a run has a queue, with its segments before it. An origin gets each queue in order, a run
+// after the one before, and a backlog with its renditions in step. No origin waits for another.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/ports.h"
+
+namespace tidewave::push {
+
+// Beyond either, the oldest uploads are dropped.
+inline constexpr std::size_t kSpoolBytes = std::size_t{1} << 30;
+inline constexpr Duration kSpoolTime = 5min;
+
+// Takes a line for the operator.
+using Report = std::function<void(std::string_view)>;
+
+struct Destination {
+  Address address;
+  Transport* transport = nullptr;  // Presents the ingest token.
+};
+
+struct File {
+  std::string path;  // Below the run's URL, as it stands in a request.
+  Bytes body;
+};
+
+struct Upload {
+  enum class Kind : std::uint8_t { kSegment, kMediaPlaylist, kMaster };
+
+  Kind kind = Kind::kSegment;
+  File file;
+  std::vector<File> needs;  // Init segments and keys. An origin that may lack them gets them first.
+};
+
+class Spool {
+ public:
+  // `stream` is CHANNEL@SOURCE.
+  Spool(Scheduler& scheduler, std::vector<Destination> origins, std::string stream, Report report);
+
+  // Later uploads belong to a new run. Its number is the time in milliseconds, and above the last one's.
+  std::uint64_t begin_run();
+  void add(const std::string& playlist, Upload upload);
+
+  // Whether nothing is left that is worth waiting for.
+  bool is_drained() const;
+  // Fails if a segment, or the last run's last version of a playlist, has so far been accepted by no origin.
+  Result<> outcome() const;
+  std::size_t bytes() const { return bytes_; }
+  // At most one line on a topic in 10 s.
+  void report_rarely(const std::string& topic, std::string_view line);
+
+ private:
+  struct Item {
+    Upload upload;
+    Instant added;
+    std::optional<Instant> decided;  // When one origin had accepted it, or most had refused it.
+    bool is_accepted = false;
+    std::set<std::size_t> refused_by;
+  };
+  // One origin's progress through a queue.
+  struct Cursor {
+    std::size_t first_unanswered() const { return calls.empty() ? next : calls.begin()->first; }
+
+    std::size_t next = 0;
+    std::map<std::size_t, Handle> calls;  // By item.
+    Handle timer;                         // Nothing more is sent while it runs.
+    std::set<std::string> has;            // Of Upload::needs.
+  };
+  struct Queue {
+    std::size_t end() const { return first + items.size(); }
+    Item& at(std::size_t index) { return items[index - first]; }
+
+    std::uint64_t run = 0;
+    std::deque<Item> items;
+    std::size_t first = 0;  // The index of the front item.
+    std::vector<Cursor> cursors;
+    bool lost_last = false;
+  };
+
+  void advance();
+  void trim();
+  void drop_front(Queue& queue);
+  void send_due(std::size_t origin);
+  void send(Queue& queue, std::size_t origin);
+  void on_reply(Queue& queue, std::size_t origin, std::size_t index, const std::string& path,
+                const Result<http::Response>& reply);
+  void note_failure(std::size_t origin, std::string_view reason);
+  std::string name_of(std::size_t origin) const;
+  void pause(Cursor& cursor, Duration span, std::size_t then_next);
+
+  Scheduler& scheduler_;
+  std::vector<Destination> origins_;
+  std::string stream_;
+  Report report_;
+  std::uint64_t run_ = 0;
+  std::map<std::pair<std::uint64_t, std::string>, Queue> queues_;  // By run and playlist.
+  std::size_t bytes_ = 0;
+  std::size_t lost_segments_ = 0;
+  std::set<std::size_t> failing_;  // Origins.
+  std::map<std::string, Instant> reported_;
+  Handle expiry_;
+};
+
+}  // namespace tidewave::push

@@ -1,0 +1,130 @@
+// Delivery to three origins that hang, refuse, or are out of reach.
+#include "push/push_fixture.h"
+
+namespace tidewave::push {
+namespace {
+
+using testing::Contains;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+class Spooling : public testing::Test, public PushRig {
+ protected:
+  void cut_off_all() {
+    for (const std::size_t origin : {0, 1, 2}) cut_off(origin);
+  }
+  void order(const std::string& name) {
+    trio.origin(0).command({name, {{"channel", "match"}}},
+                           [](const Result<std::string>& done) { EXPECT_TRUE(done); });
+    wait(100ms);
+  }
+};
+
+TEST_F(Spooling, EachOriginGetsEachUploadOnceAndInOrder) {
+  std::map<std::string, std::string> got;
+  trio.world.on_request = [&](const sim::Host& from, const sim::Host& to, const http::Request& request) {
+    if (&from == &host) got[to.name()].append(ingest::name_of(request.target)) += ' ';
+  };
+  broadcast(0, 2);
+  list(1, {"1.ts"});
+  EXPECT_TRUE(drain());
+  for (const std::size_t at : {0, 1, 2})
+    EXPECT_EQ(got[trio.host(at).name()], "0-0-0.ts v.m3u8 0-1-1.ts v.m3u8 ");
+  EXPECT_EQ(spool.bytes(), 0U);
+  EXPECT_THAT(reports, testing::IsEmpty());
+}
+
+TEST_F(Spooling, AHungOriginDelaysNeitherASegmentNorTheExit) {
+  const std::size_t leader = trio.leader();
+  trio.host((leader + 1) % 3).pause();
+  broadcast(0, 1);
+  for (int number = 1; number < 30; ++number) {
+    broadcast(number, number + 1);
+    wait(50ms);
+    EXPECT_THAT(listed(0, leader), EndsWith(fmt::format("s{}", number)));
+  }
+  EXPECT_THAT(reports, Contains(HasSubstr(trio.host((leader + 1) % 3).name())));
+  receiver->finish(true);
+  wait(2s);
+  EXPECT_TRUE(spool.is_drained());
+  EXPECT_TRUE(spool.outcome());
+}
+
+TEST_F(Spooling, AnOutageWithARestartInItLosesNothing) {
+  broadcast(0, 2);
+  wait(100ms);
+  cut_off_all();
+  broadcast(2, 60);
+  receiver->finish(false);
+  start_encoder();
+  broadcast(0, 60, "t");
+  trio.world.heal();
+  EXPECT_TRUE(drain());
+  EXPECT_EQ(event().tracks[0]->next, 120U);
+  EXPECT_THAT(listed(), HasSubstr("s58 s59 | t0 t1"));
+}
+
+TEST_F(Spooling, ALongerOutageDropsTheOldestButNotTheInitSegmentOrMaster) {
+  cut_off_all();
+  put("init.mp4", "i");
+  put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=123456\nv.m3u8\n");
+  for (int number = 0; number < 200; ++number) {
+    wait(2s);
+    put("only.m4s", fmt::format("s{}", number));
+    list(number, {"#EXT-X-MAP:URI=\"init.mp4\"\nonly.m4s"});
+  }
+  trio.world.heal();
+  EXPECT_THAT(drain().error().message, HasSubstr("no origin accepted 5"));
+  EXPECT_THAT(reports, Contains(HasSubstr("oldest uploads are dropped")));
+  EXPECT_THAT(listed(), testing::AllOf(HasSubstr("s60+i s61+i"), EndsWith("s199+i")));
+  ASSERT_TRUE(event().master);
+  EXPECT_EQ(event().master->variants.at(0).bandwidth, 123456U);
+}
+
+TEST_F(Spooling, ItHoldsNoMoreThanItsLimit) {
+  cut_off_all();
+  const Bytes body(std::string(kSpoolBytes / 100, 'x'));
+  for (int number = 0; number < 110; ++number) spool.add("v.m3u8", {.file = {std::to_string(number), body}});
+  EXPECT_EQ(spool.bytes(), 100 * body.size());
+  EXPECT_THAT(reports, Contains(HasSubstr("oldest uploads are dropped")));
+}
+
+TEST_F(Spooling, RefusalsAreShownAndFailTheOutcome) {
+  host.token = "wrong";
+  broadcast(0, 3);
+  EXPECT_FALSE(drain());
+  EXPECT_THAT(reports,
+              testing::ElementsAre(HasSubstr("refused 0-0-0.ts: 401 present this channel's ingest key")));
+}
+
+TEST_F(Spooling, APlaylistThatCannotBeReadGetsTheOriginsReason) {
+  put("all.ts", "bytes");
+  list(0, {"#EXT-X-BYTERANGE:5@0\nall.ts"});
+  EXPECT_THAT(drain().error().message, HasSubstr("v.m3u8"));
+  EXPECT_THAT(reports, Contains(HasSubstr("EXT-X-BYTERANGE")));
+}
+
+TEST_F(Spooling, AnInitSegmentThatATakeDownRefusedIsSentAgainButNoSegmentIs) {
+  for (int number = 0; number < 9; ++number) {
+    if (number == 3) order("take-down");
+    if (number == 6) order("allow");
+    if (number == 0 || number == 4) put("init.mp4", fmt::format("i{}", number));
+    wait(2s);
+    put("only.m4s", fmt::format("s{}", number));
+    list(number, {"#EXT-X-MAP:URI=\"init.mp4\"\nonly.m4s"});
+    wait(100ms);
+  }
+  EXPECT_FALSE(drain());
+  EXPECT_EQ(listed(), "s6+i4 s7+i4 s8+i4");
+}
+
+TEST_F(Spooling, RunsAreNumberedByTheClockAndAlwaysRise) {
+  wait(1s);
+  const std::uint64_t first = spool.begin_run();
+  EXPECT_EQ(first, static_cast<std::uint64_t>(host.wall_time().time_since_epoch() / 1ms));
+  host.wall_offset -= 1h;
+  EXPECT_GT(spool.begin_run(), first);
+}
+
+}  // namespace
+}  // namespace tidewave::push

@@ -1,0 +1,272 @@
+// `tidewave push` with real encoders, on a running cluster. The recipes are those of docs/push.md.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { existsSync, readFileSync } from "node:fs";
+import { readFile, symlink, writeFile } from "node:fs/promises";
+import { createServer } from "node:net";
+import { dirname, join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Cluster } from "./support/cluster.mjs";
+import { FFMPEG, FfmpegPlayer, documentedCommand, makeClip, words } from "./support/media.mjs";
+import { printed } from "./support/operator.mjs";
+import { each, openPlayers } from "./support/players.mjs";
+import { ROOT, TIDEWAVE, Workspace, until } from "./support/process.mjs";
+import { FRAME_RATE, testCardCommand } from "./support/test-card.mjs";
+import { Session, download } from "./support/viewer.mjs";
+
+const KEY = "0123456789abcdef0123456789abcdef";
+const KEY_ID = "00112233445566778899aabbccddeeff";
+
+/** @param {Cluster} cluster @param {string} channel @param {string[]} command */
+const push = (cluster, channel, command, where = ["--config", cluster.config]) =>
+  cluster.workspace.start([TIDEWAVE, "push", `${channel}@main`, ...where, "--", ...command]);
+
+/** @param {import("./support/process.mjs").Child} pushing */
+const encoderOf = ({ process: { pid } }) =>
+  until("an encoder", () => Number(readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8")));
+
+async function freePort() {
+  const server = createServer();
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  await once(server.close(), "close");
+  return port;
+}
+
+/** @param {"tcp" | "udp"} protocol @param {number} port */
+function listening(protocol, port) {
+  const socket = `:${port.toString(16).toUpperCase().padStart(4, "0")} 00000000:0000`;
+  return until(`port ${port}`, () => readFileSync(`/proc/net/${protocol}`, "utf8").includes(socket));
+}
+
+test("ffmpeg through push plays in hls.js and Shaka Player while it restarts and an origin hangs", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const formats = /** @type {const} */ (["ts", "fmp4"]);
+  const pushes = formats.map((format) => push(cluster, format, testCardCommand(format, "{url}")));
+  const players = await openPlayers(t, cluster.workspace, []);
+  const sessions = await Promise.all(formats.map((format) => Session.join(cluster.masterUrl(format))));
+  await each(sessions, (session) => session.watchMore(4));
+  const libraries = /** @type {const} */ (["hls.js", "Shaka"]);
+  const audience = await Promise.all(
+    formats.flatMap((format) =>
+      libraries.map((library) => players.browser(library, cluster.masterUrl(format))),
+    ),
+  );
+  await each(audience, (player) => player.shows("start", () => true));
+
+  const { nodes } = JSON.parse(await cluster.command("status", "--json"));
+  const leader = cluster.node(nodes.find((/** @type {any} */ node) => node.figures.leader === 1).name);
+  leader.pause();
+  await each(sessions, (session) => session.watchMore(2));
+  await each(pushes, async (pushing) => process.kill(await encoderOf(pushing), "SIGKILL"));
+  // The new run's frame numbers begin again.
+  await each(audience, async (player) => {
+    const restart = () =>
+      player.pictures.findIndex(({ frame }, at, all) => frame + 6 * FRAME_RATE < all[at - 1]?.frame);
+    await player.until("reach the new run", () => restart() >= 0);
+    await player.shows("play the new run", ({ frame }) => frame > 3 * FRAME_RATE);
+  });
+
+  await each(pushes, async (pushing) => {
+    await printed(pushing, RegExp(`${new URL(leader.url).host} takes no uploads`));
+    assert.equal(await pushing.stop("SIGTERM"), 0, pushing.output);
+  });
+  await each(sessions, async (session) => {
+    await session.watchToEnd();
+    for (const rendition of session.all) assert.equal(rendition.discontinuities.length, 1);
+  });
+});
+
+test("push", { concurrency: true }, async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const { workspace } = cluster;
+  const SECONDS = 8;
+  const clip = await makeClip(workspace, SECONDS);
+  await symlink(clip, workspace.path("match.mp4"));
+  await symlink(
+    join(ROOT, `node_modules/shaka-packager/bin/packager-linux-${process.arch}`),
+    workspace.path("packager"),
+  );
+  const copy = [...FFMPEG, ...words(`-re -i ${clip} -map 0:1 -map 0:2 -c copy`)];
+
+  /** @param {string} heading @param {string} channel @param {(text: string) => string} [edit] */
+  async function recipe(heading, channel, edit = (text) => text) {
+    const [, , text] = await documentedCommand("docs/push.md", heading);
+    const PATH = `${dirname(TIDEWAVE)}:${workspace.folder}:${process.env.PATH}`;
+    const line = edit(text).replace("match@", `${channel}@`).replace("0.0.0.0", "127.0.0.1");
+    return workspace.start(["bash", "-c", `exec ${line}`], {
+      PATH,
+      TIDEWAVE_CONFIG: cluster.config,
+      KEY,
+      KEY_ID,
+    });
+  }
+
+  /** @param {string} channel */
+  async function assertWhole(channel) {
+    await (await Session.join(cluster.masterUrl(channel))).watchToEnd();
+    const player = new FfmpegPlayer(workspace, cluster.masterUrl(channel), words("-allowed_extensions ALL"));
+    await player.child.finished();
+    player.assertMissedNothing();
+    assert.equal(player.pictures.length, 25 * SECONDS);
+  }
+
+  const habits = {
+    "a ring of two names": `-f segment -segment_time 1 -segment_wrap 2 -segment_list_size 2
+      -segment_list {url}/v.m3u8 {url}/%d.ts`,
+    "an uploaded key": `-f hls -hls_enc 1 -hls_enc_key ${KEY.slice(16)} -master_pl_name master.m3u8 {url}/v.m3u8`,
+    "a subfolder, over one connection": `-f hls -http_persistent 1 -hls_segment_type fmp4 -master_pl_name master.m3u8
+      -hls_segment_filename {url}/media/%d.m4s {url}/v.m3u8`,
+    "the dash muxer": `-f dash -http_persistent 1 -method PUT -seg_duration 2 -hls_playlist 1 {url}/match.mpd`,
+  };
+
+  await Promise.all([
+    ...Object.entries(habits).map(([habit, output], index) =>
+      t.test(`ffmpeg's every frame arrives, with ${habit}`, async () => {
+        await push(cluster, `habit-${index}`, [...copy, ...words(output)]).finished();
+        await assertWhole(`habit-${index}`);
+      }),
+    ),
+
+    t.test("a file is delivered whole, with the token on no command line", async () => {
+      const pushing = await recipe("Pushing a stream", "file");
+      for (const pid of [pushing.process.pid, await encoderOf(pushing)]) {
+        for (const file of ["cmdline", "environ"])
+          assert.ok(!(await readFile(`/proc/${pid}/${file}`, "utf8")).includes(cluster.token));
+      }
+      await pushing.finished();
+      await assertWhole("file");
+    }),
+
+    ...["srt", "rtmp"].map((scheme) =>
+      t.test(`a sender of ${scheme} drops out, and comes back to the same event`, async (subtest) => {
+        const port = await freePort();
+        const url = `${scheme}://127.0.0.1:${port}${scheme === "rtmp" ? "/live/match" : ""}`;
+        const pushing = await recipe("SRT and RTMP", scheme, (text) =>
+          scheme === "srt"
+            ? text.replace("9710", `${port}`)
+            : text.replace(/-i "srt\S+/, `-listen 1 -i ${url}`),
+        );
+        // SIGKILL would leave the shell's ffmpeg behind.
+        subtest.after(() => pushing.stop("SIGTERM"));
+        for (const restarts of [/again/, /again[^]*again/]) {
+          await listening(scheme === "srt" ? "udp" : "tcp", port);
+          await workspace.start([...copy, "-f", scheme === "srt" ? "mpegts" : "flv", url]).finished();
+          await printed(pushing, restarts);
+        }
+        const session = await Session.join(cluster.masterUrl(scheme));
+        await session.watchUntil("both runs", ({ entries }) => entries.length >= SECONDS);
+        assert.deepEqual(session.variants[0].discontinuities, [SECONDS / 2]);
+        assert.ok(!session.variants[0].ended);
+        await new FfmpegPlayer(workspace, cluster.masterUrl(scheme), words("-live_start_index 0")).playFor(
+          SECONDS + 2,
+        );
+        assert.equal(await pushing.stop("SIGTERM"), 0, pushing.output);
+      }),
+    ),
+
+    t.test("Shaka Packager's DRM reaches viewers, and the key opens the video", async () => {
+      const port = await freePort();
+      await recipe("Shaka Packager with DRM", "drm", (text) => text.replaceAll("9720", `${port}`));
+      await listening("udp", port);
+      await workspace.start([...copy, "-f", "mpegts", `udp://127.0.0.1:${port}?pkt_size=1316`]).finished();
+      const session = await Session.join(cluster.masterUrl("drm"));
+      await until(
+        "three segments",
+        async () => `${await download(session.variants[0].url)}`.split("#EXTINF").length > 3,
+      );
+      const [{ url }] = session.variants;
+      const text = `${await download(url)}`;
+      for (const system of ["edef8ba9-79d6", "com.microsoft.playready", `skd://${KEY_ID}`])
+        assert.match(text, RegExp(system));
+      const uris = [/MAP:URI="(.*?)"/.exec(text)?.[1], /^[^#].*/m.exec(text)?.[0]];
+      await writeFile(
+        workspace.path("drm.mp4"),
+        await Promise.all(uris.map((uri) => download(new URL(`${uri}`, url)))),
+      );
+      const pictures = (/** @type {string} */ input) =>
+        workspace
+          .start(words(`ffmpeg -loglevel quiet ${input} -frames:v 25 -fps_mode passthrough -f md5 -`))
+          .finished();
+      assert.equal(
+        await pictures(`-decryption_key ${KEY} -i drm.mp4`),
+        await pictures(`-i ${clip} -map 0:1`),
+      );
+    }),
+
+    t.test("a script's SCTE-35 tags reach viewers, and a wrong token is shown and fails", async () => {
+      const tags = [
+        '#EXT-X-DATERANGE:ID="7",START-DATE="2027-01-01T00:00:00.000Z",PLANNED-DURATION=30,SCTE35-OUT=0xFC3011',
+        "#EXT-X-CUE-OUT:30",
+      ];
+      const head = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:00.000Z";
+      const files = {
+        "master.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nv.m3u8\n",
+        "0.ts": "an ad",
+        "v.m3u8": [head, ...tags, "#EXTINF:2,", "0.ts"].join("\n"),
+      };
+      const script = `for (const [name, body] of Object.entries(${JSON.stringify(files)}))
+        await fetch(process.argv[1] + "/" + name, { method: "PUT", body });`;
+      const command = [process.execPath, "--input-type=module", "-e", script, "{url}"];
+      const where = ["--origins", cluster.origins.map(({ url }) => url).join(), "--token-file", "token"];
+      await writeFile(workspace.path("token"), "wrong");
+      const refused = push(cluster, "ads", command, where);
+      assert.equal(await refused.ended, 1);
+      assert.match(refused.output, /401 present this channel's ingest key/);
+      await writeFile(workspace.path("token"), `\uFEFF\r\n${cluster.token}\r\n`);
+      await push(cluster, "ads", command, where).finished();
+      const text = `${await download((await Session.join(cluster.masterUrl("ads"))).variants[0].url)}`;
+      assert.match(text, /^#EXT-X-DATERANGE:.*SCTE35-OUT=0xFC3011/m);
+      assert.match(text, /^#EXT-X-CUE-OUT:30$/m);
+    }),
+
+    t.test(
+      "another user who has read the URL cannot upload",
+      { skip: process.getuid?.() !== 0 && "it needs root" },
+      async () => {
+        const pushing = push(cluster, "guarded", ["sh", "-c", "echo {url}/0.ts; exec sleep 600"]);
+        const [url] = await printed(pushing, /http\S+\.ts/);
+        const upload = words(`curl -sf --noproxy * -X PUT -d bytes ${url}`);
+        assert.notEqual(await workspace.start(["setpriv", "--reuid", "65534", ...upload]).ended, 0);
+        await printed(pushing, /refused: it is from user 65534/);
+        await workspace.start(upload).finished();
+      },
+    ),
+  ]);
+});
+
+test("push delivers a whole broadcast that was made while all origins hung", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const clip = await makeClip(cluster.workspace, 12);
+  for (const origin of cluster.origins) origin.pause();
+  const encode = `${FFMPEG.join(" ")} -i ${clip} -c copy -f hls -master_pl_name master.m3u8 {url}/v.m3u8`;
+  const pushing = push(cluster, "match", ["sh", "-c", `${encode} && touch encoded`]);
+  await until("the encoder's end", () => existsSync(cluster.workspace.path("encoded")));
+  await sleep(3000);
+  assert.ok(pushing.running);
+  for (const origin of cluster.origins) origin.resume();
+  await pushing.finished();
+  const session = await Session.join(cluster.masterUrl("match"));
+  await session.watchToEnd();
+  assert.deepEqual([session.variants[0].entries.length, session.variants[0].discontinuities], [6, []]);
+});
+
+test("push names what is wrong with its arguments", async (t) => {
+  const workspace = await Workspace.open(t);
+  await writeFile(workspace.path("token"), "token");
+  const origins = `--token-file token --origins http://127.0.0.1:${await freePort()}`;
+  const mistakes = {
+    [`match ${origins} -- echo {url}`]: /CHANNEL@SOURCE/,
+    [`match@main.5 ${origins} -- echo {url}`]: /CHANNEL@SOURCE/,
+    [`match@main ${origins} -- echo out.m3u8`]: /has no \{url\}/,
+    [`match@main ${origins}/ingest -- echo {url}`]: /no origin's URL/,
+    [`match@main ${origins} -- no-such-encoder {url}`]: /cannot start no-such-encoder/,
+  };
+  for (const [line, error] of Object.entries(mistakes)) {
+    const child = workspace.start([TIDEWAVE, "push", ...words(line)]);
+    assert.equal(await child.ended, 1, line);
+    assert.match(child.output, error);
+  }
+});
