@@ -113,19 +113,13 @@ test("the README's commands make a cluster and push a stream that plays while no
     commands("README.md").filter((line) => /^tidewave (init|up) /.test(line)),
   );
   const { nodes } = JSON.parse(readFileSync(operator.path("local/nodes.json"), "utf8"));
-  const push =
-    blocks("README.md", "sh").find((block) => block.includes("\nffmpeg ")) ?? assert.fail("no ffmpeg");
-  await writeFile(
-    operator.path("push"),
-    push
-      .replace(/127\.0\.0\.1:900([036])/g, (_, port) => new URL(nodes[port / 3].url).host)
-      .replace("\nffmpeg", "\nexec ffmpeg"),
+  operator.start(
+    commands("README.md").find((line) => line.startsWith("tidewave push ")) ?? assert.fail("no push"),
   );
-  operator.start("bash push");
   const url = `${nodes.at(-1).url}/live/match/master.m3u8`;
-  await until("six renditions at an edge", async () => {
+  await until("its rendition at an edge", async () => {
     const master = await (await fetch(url)).text();
-    return master.match(/EXT-X-STREAM-INF/g)?.length === 6;
+    return master.match(/EXT-X-STREAM-INF/g)?.length === 1;
   });
 
   const player = await HlsJs.play(await openPage(t), url);
