@@ -15,7 +15,7 @@ TEST_F(Blocking, EndsBeforeTheServerGivesUpHoweverLongTheTargetDuration) {
   const auto answer = ask(join() + "?_HLS_msn=1");
   EXPECT_FALSE(world.run_until([&] { return answer->response.has_value(); }, 90s));
   ASSERT_TRUE(world.run_until([&] { return answer->response.has_value(); }, 29s));
-  EXPECT_EQ(answer->response->status, 200);
+  EXPECT_EQ(answer->response->status, 503);
 }
 
 }  // namespace

@@ -106,9 +106,11 @@ TEST_F(Serving, ABlockingReloadIsAnsweredWhenItsSegmentIsListed) {
   EXPECT_THAT(after_next->response.value().body.view(), HasSubstr("#EXT-X-ENDLIST"));
 }
 
-TEST_F(Serving, APausedStreamAnswersEvenABlockingReloadWithItsLastPlaylist) {
+TEST_F(Serving, APausedStreamFailsABlockingReloadAndStillGivesItsLastPlaylist) {
   const std::string last(get(playlist).body.view());
-  EXPECT_EQ(get(playlist + "?_HLS_msn=1").body.view(), last);
+  const Duration asked = world.elapsed();
+  EXPECT_EQ(get(playlist + "?_HLS_msn=1").status, 503);
+  EXPECT_THAT(world.elapsed() - asked, testing::AllOf(testing::Ge(6s), testing::Le(6100ms)));
   world.run_for(60s);
   EXPECT_EQ(get(playlist).body.view(), last);
 }
