@@ -151,6 +151,7 @@ TEST(Config, AMistakeNamesTheFileTheLineTheSettingAndTheCure) {
       {"max_viewers = 100", "cache_memory = 512", "c.toml:5: `cache_memory` must be a size with its unit"},
       {"max_viewers = 100", "listen = \"localhost\"", "c.toml:5: `listen` must be an IP address"},
       {"max_viewers = 100", "max_viewers 100", "c.toml:5: not valid TOML"},
+      {"session_lifetime = \"90 min\"", "delta = \"601ms\"", "`delta` must be"},
       {"\"90 min\"", "90", "c.toml:9: `session_lifetime` must be a time in ms, s, min or h"},
       {"\\[edge\\]", "[edges]", "c.toml:4: `edges` is not a setting of this table; did you mean `edge`?"},
       {"mutual_tls = false", "format = 99", "c.toml:2: `format` must be a whole number from 1 to"},

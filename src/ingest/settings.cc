@@ -6,7 +6,8 @@
 namespace tidewave::ingest {
 
 void ChannelSettings::describe(SettingVisitor& visitor) {
-  visitor.duration("delta", delta, {0s, 2s},
+  // An end marker is held for 3 s, then settles, and must show within 4 s.
+  visitor.duration("delta", delta, {0s, 600ms},
                    "How stale a playlist may be. A segment is listed 1.2 times this long after it is "
                    "released. Fixed while the channel has any event.");
   visitor.duration("live_window", live_window, {1s, 1h}, "How much a live playlist lists.");

@@ -59,11 +59,14 @@ void PlaylistHandler::serve_from(const timeline::Event& event, PendingRequest& p
     if (*wanted > version.next + 1) {
       return context_.answer(pending, error_reply(400, "_HLS_msn is more than two beyond the last segment"));
     }
-    // When the stream pauses, the last playlist is the answer: a 503 would end some players.
     const Duration usual =
         kLongestBlockInTargetDurations * std::chrono::seconds(event.policy.target_duration);
     const Instant deadline = pending.arrived + std::min(usual, kLongestBlock);
     if (now < deadline) return block(playlist, pending, Wait::kNextSegment, deadline);
+    if (!is_new_to_chromium) {
+      context_.note_activity(pending, event);
+      return context_.answer(pending, error_reply(503, "the stream has paused before that segment"));
+    }
   }
 
   ++playlist.requests;
