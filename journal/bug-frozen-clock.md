@@ -19,7 +19,8 @@ Making the monotonic clock itself jump with the calendar was the first idea. It 
 **What is left, and why it must be.** Take an edge whose every clock stood still. It has a refresh that is 10 ms old by all it can read, and a request. In
 one history 10 ms have passed, and in the other 4 s. Its state is the same in both, so a rule that answers at once in the first is wrong in the second. Only
 a round trip for every request tells them apart, which is `delta = "0s"`. As the default that would hold every playlist for a refresh, and all of them
-whenever a parent is slow, so it would trade this fault for stalls. A hypervisor's clock (`/dev/ptp*`) would do where there is one, and was not tried.
+whenever a parent is slow, so it would trade this fault for stalls. A hypervisor's clock (`/dev/ptp*`) would do where there is one: `FreezeWatch` would read it in place of the calendar.
+The test machines have neither that nor `/dev/vmclock`, so it could not be tried, and is not built. A generation counter is not enough, as it changes when a snapshot is restored but not after a plain pause.
 
 **Tests.** `Failover.AnEdgeWhoseMonotonicClockWasFrozenDoesNotGoBackwards`, `FrozenClock.*` and `ReadBarrier.ARefreshThatLacksWhatHadComeBeforeItBeganIsNoFloor`
 all failed before. `Failover.AnEdgeWithEveryClockFrozenDoesNotGoBackwards` is expected to fail.
