@@ -34,6 +34,12 @@ class Ledger {
  public:
   using ObjectVisitor = std::function<void(const timeline::Object&)>;
 
+  Ledger() = default;
+  Ledger(timeline::State state, NoteEdits notes, const ClockNote& clocks)
+      : state_(std::move(state)), clocks_(clocks) {
+    notes_.apply(std::move(notes), state_.clock());
+  }
+
   const timeline::State& state() const { return state_; }
   const Notes& notes() const { return notes_; }
   const ClockNote& clocks() const { return clocks_; }

@@ -4,6 +4,7 @@
 #include "base/object_size.h"
 #include "base/text.h"
 #include "ingest/monitor.h"
+#include "migration/migrate.h"
 #include "net/http/server.h"
 #include "net/io/disk.h"
 #include "net/io/memory_budget.h"
@@ -109,6 +110,13 @@ class OriginService final : public Service, public Node {
   }
 
  private:
+  Result<> migrate(const origin::JournalHeader& header) {
+    const auto result = std::make_shared<std::optional<Result<>>>();
+    migration::migrate_folder(*disk_, header, [result](Result<> done) { *result = std::move(done); });
+    host_.loop().run_until([&] { return result->has_value(); }, 1h);
+    return result->value_or(fail("the disk did not answer while the journal was converted"));
+  }
+
   Result<> open_folder(const Setup& setup) {
     const auto settings = read_settings(setup);
     if (!settings) return fail(settings.error());
@@ -118,6 +126,8 @@ class OriginService final : public Service, public Node {
     disk_ = std::move(*disk);
 
     const Fleet fleet = setup.cluster.fleet();
+    if (const Result<> migrated = migrate({.cluster_id = fleet.cluster_id}); !migrated)
+      return fail("{}: {}", folder.string(), migrated.error().message);
     const auto index =
         std::ranges::find(fleet.origins, setup.self.name, &Member::name) - fleet.origins.begin();
     origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics()}, fleet, index,

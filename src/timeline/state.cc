@@ -74,11 +74,13 @@ std::string State::short_snapshot() const {
 Result<State> State::from_snapshot(std::string_view snapshot) {
   const auto body = unseal(snapshot);
   if (!body) return fail("the snapshot fails its checksum");
-  auto data = codec::decode<Data>(*body);
-  if (!data) return fail(data.error());
-  if (!well_formed(*data)) return fail("the snapshot contradicts itself");
-  share_repeats(*data);
-  return State(std::move(*data));
+  return codec::decode<Data>(*body).and_then(from_data);
+}
+
+Result<State> State::from_data(Data data) {
+  if (!well_formed(data)) return fail("the snapshot contradicts itself");
+  share_repeats(data);
+  return State(std::move(data));
 }
 
 void State::for_each_object(const std::function<void(const Object&)>& visit) const {

@@ -70,6 +70,8 @@ class State {
   // The same with no repeats (repeats.h). Earlier releases would misread it, so it is never stored.
   std::string short_snapshot() const;
   static Result<State> from_snapshot(std::string_view snapshot);
+  // Refuses data that contradict themselves.
+  static Result<State> from_data(Data data);
 
   // Calls `visit` for every object that can be fetched, perhaps more than once.
   void for_each_object(const std::function<void(const Object&)>& visit) const;

@@ -17,7 +17,10 @@ constexpr std::uint64_t kQuickSnapshot = 4 << 20;
 Result<LogEntry> CommittedLog::append(const Bytes& entry) {
   auto decoded = codec::decode<LogEntry>(entry.view());
   if (!decoded) return decoded;
-  if (const auto applied = ledger_.apply(decoded->record); !applied) return fail(applied.error());
+  const auto replace = [this](ingest::Ledger next) { ledger_ = std::move(next); };
+  const auto applied =
+      decoded->patch ? decoded->patch->apply_to(ledger_).map(replace) : ledger_.apply(decoded->record);
+  if (!applied) return fail(applied.error());
   term_history_.add(position(), decoded->leader);
   history_.push_back({entry, state().clock()});
   history_size_ += entry.size();
@@ -54,9 +57,10 @@ Result<CommittedLog::Loaded> CommittedLog::load(const JournalContent& journal) {
 }
 
 bool CommittedLog::is_out_of_place(const Bytes& entry) const {
-  const auto decoded = codec::decode<LogEntry>(entry.view()).and_then([](const LogEntry& read) {
-    return timeline::decode_entry(read.record.entry);
-  });
+  const auto logged = codec::decode<LogEntry>(entry.view());
+  if (logged && logged->patch) return logged->patch->previous != state().chain();
+  const auto decoded =
+      logged.and_then([](const LogEntry& read) { return timeline::decode_entry(read.record.entry); });
   return decoded && decoded->position != 0 && decoded->previous != state().chain();
 }
 
@@ -80,7 +84,7 @@ Result<Bytes> compacted(std::string_view journal, const JournalHeader& header) {
 
 Result<Digest> chain_after(std::string_view entry) {
   return codec::decode<LogEntry>(entry).map(
-      [](const LogEntry& read) { return Digest::of(read.record.entry); });
+      [](const LogEntry& read) { return read.patch ? read.patch->chain : Digest::of(read.record.entry); });
 }
 
 }  // namespace tidewave::origin

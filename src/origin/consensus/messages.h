@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "ingest/fact.h"
 #include "ingest/ledger.h"
+#include "origin/consensus/ledger_patch.h"
 #include "origin/consensus/upload_clock.h"
 #include "origin/consensus/vote.h"
 
@@ -17,7 +18,7 @@ namespace tidewave::origin {
 
 inline constexpr std::string_view kMessagePath = "/peer/message";     // POST a Message.
 inline constexpr std::string_view kLogBatchPath = "/peer/log-batch";  // POST a LogBatch.
-// GET the ledger, as a journal file of the storage `version` in the query, or else of the first.
+// GET the ledger, as a journal file.
 inline constexpr std::string_view kSnapshotPath = "/peer/snapshot";
 inline constexpr std::string_view kCopyPath = "/peer/objects/";  // GET or PUT, with the SHA-256 in hex.
 // POST a list of checksums, for a list of the objects' bytes. The reply ends early once it holds kBatchBytes,
@@ -44,8 +45,9 @@ struct LogEntry {
   ingest::Record record;
   std::vector<Receipt> receipts;
   std::vector<timeline::Object>
-      uploaded;            // By its facts, so that each origin can look for its copies at once.
-  Incarnation leader = 0;  // Zero in entries that were stored before 0.2.0.
+      uploaded;                      // By its facts, so that each origin can look for its copies at once.
+  Incarnation leader = 0;            // Zero in entries that were stored before 0.2.0.
+  std::optional<LedgerPatch> patch;  // In place of the record.
 };
 
 // Names one message. The time is its sender's own, and only its sender compares it with a clock.

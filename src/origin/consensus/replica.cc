@@ -341,6 +341,11 @@ Result<> Replica::commit(const Bytes& entry) {
   const auto applied = log_.append(entry);
   if (!applied) return fail(applied.error());
   paxos_.learn(log_.position());
+  if (applied->patch) {
+    proposer_.jumped(scheduler_.now());
+    observer_.jumped();
+    return {};
+  }
   for (const Receipt& receipt : applied->receipts) {
     if (receipt.incarnation == peers_.incarnation(peers_.self())) submissions_.answer(receipt);
   }

@@ -19,7 +19,7 @@ void SnapshotFetch::offered(std::size_t peer) {
   source_ = peer;
   begun_ = moved_at_ = scheduler_.now();
   received_ = 0;
-  Call call{.target = fmt::format("{}?version={}", kSnapshotPath, kStorageVersion),
+  Call call{.target = std::string(kSnapshotPath),
             .timeout = kTimeout,
             .max_reply_size = SIZE_MAX,  // The transport keeps it to what fits in memory.
             .on_progress = [this](std::size_t received) {

@@ -15,8 +15,6 @@ const metrics::CounterDef kDamage{"tidewave_origin_journal_damage_total",
 
 constexpr auto kLane = Disk::Lane::kPublish;
 constexpr auto kBackground = Disk::Lane::kBackground;
-constexpr const char* kPath = "journal";
-constexpr const char* kDraftPath = "journal.new";
 constexpr const char* kCompactPath = "journal.compact";
 
 std::size_t worth_compacting_at(std::size_t compact_size) {
@@ -41,7 +39,7 @@ Journal::Journal(Scheduler& scheduler, Disk& disk, JournalHeader header, metrics
       damage_(registry.counter(kDamage)) {}
 
 void Journal::load(std::function<void(Result<JournalContent>)> done) {
-  disk_.read(kLane, kPath, [this, done = std::move(done)](Result<std::optional<Bytes>> file) {
+  disk_.read(kLane, kJournalPath, [this, done = std::move(done)](Result<std::optional<Bytes>> file) {
     if (!file) return done(fail("the journal cannot be read: {}", file.error().message));
     auto content = decode_journal(file->value_or(Bytes()).view(), header_);
     if (!content || !file->has_value()) return done(std::move(content));
@@ -50,7 +48,7 @@ void Journal::load(std::function<void(Result<JournalContent>)> done) {
     compact_size_ = content->snapshot.size();
     compact_at_ = worth_compacting_at(compact_size_);
     // The peers will be told of the last frame, which a killed process may have left unsynced.
-    disk_.sync(kLane, kPath, [this, done, content = std::move(*content)](const Result<>& synced) {
+    disk_.sync(kLane, kJournalPath, [this, done, content = std::move(*content)](const Result<>& synced) {
       appendable_ = synced && content.appendable;
       done(content);
     });
@@ -65,7 +63,8 @@ void Journal::note_damage() {
 
 void Journal::write(const Checkpoint& checkpoint, Disk::Done done) {
   const Bytes file(encode_journal(header_, checkpoint));
-  disk_.write(kLane, kDraftPath, file, begin_replacement(kDraftPath, file.size(), std::move(done)));
+  disk_.write(kLane, kJournalDraftPath, file,
+              begin_replacement(kJournalDraftPath, file.size(), std::move(done)));
 }
 
 void Journal::write(const Update& update, Disk::Done done) {
@@ -81,7 +80,8 @@ void Journal::write(const Update& update, Disk::Done done) {
     return disk_.append(kLane, kCompactPath, tail, begin_replacement(kCompactPath, size, std::move(done)));
   }
   const Disk::Done finish = begin_write(frame.size(), std::move(done));
-  disk_.append(kLane, kPath, frame, then(finish, [this, finish] { disk_.sync(kLane, kPath, finish); }));
+  disk_.append(kLane, kJournalPath, frame,
+               then(finish, [this, finish] { disk_.sync(kLane, kJournalPath, finish); }));
 }
 
 Disk::Done Journal::begin_write(std::size_t size, Disk::Done done) {
@@ -109,8 +109,8 @@ Disk::Done Journal::begin_replacement(const char* draft, std::size_t size, Disk:
   const Disk::Done give_up = [this, draft, finish](const Result<>& failure) {
     disk_.remove(kLane, draft, [finish, failure](const Result<>&) { finish(failure); });
   };
-  const auto sync_name = [this, finish] { disk_.sync(kLane, kPath, finish); };
-  const auto rename = [=, this] { disk_.rename(kLane, draft, kPath, then(give_up, sync_name)); };
+  const auto sync_name = [this, finish] { disk_.sync(kLane, kJournalPath, finish); };
+  const auto rename = [=, this] { disk_.rename(kLane, draft, kJournalPath, then(give_up, sync_name)); };
   return then(give_up, [=, this] { disk_.sync(kLane, draft, then(give_up, rename)); });
 }
 
@@ -146,17 +146,19 @@ void Journal::read_back(std::function<void(std::optional<Bytes>)> done) {
     done(std::nullopt);
   };
   // The file can have hundreds of megabytes.
-  disk_.read(kBackground, kPath, [this, size = size_, conclude](const Result<std::optional<Bytes>>& file) {
-    Bytes found = file.value_or(std::nullopt).value_or(Bytes()).slice(0, size);
-    scheduler_.offload(Scheduler::Lane::kLong, [this, found = std::move(found), size, conclude]() mutable {
-      const bool is_intact = found.size() == size && frames_intact(found.view());
-      return [this, found = std::move(found), is_intact, conclude]() mutable {
-        conclude(is_intact ? std::optional(found) : std::nullopt);
-        // Even freeing it takes tens of milliseconds.
-        scheduler_.offload(Scheduler::Lane::kLong, [found = std::move(found)] { return [] {}; });
-      };
-    });
-  });
+  disk_.read(
+      kBackground, kJournalPath, [this, size = size_, conclude](const Result<std::optional<Bytes>>& file) {
+        Bytes found = file.value_or(std::nullopt).value_or(Bytes()).slice(0, size);
+        scheduler_.offload(
+            Scheduler::Lane::kLong, [this, found = std::move(found), size, conclude]() mutable {
+              const bool is_intact = found.size() == size && frames_intact(found.view());
+              return [this, found = std::move(found), is_intact, conclude]() mutable {
+                conclude(is_intact ? std::optional(found) : std::nullopt);
+                // Even freeing it takes tens of milliseconds.
+                scheduler_.offload(Scheduler::Lane::kLong, [found = std::move(found)] { return [] {}; });
+              };
+            });
+      });
 }
 
 }  // namespace tidewave::origin

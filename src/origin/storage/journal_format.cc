@@ -39,17 +39,6 @@ void put_frame(std::string& out, const Record& record) {
   out += payload;
 }
 
-// Removes a frame and returns its payload. Leaves `file` as it is if the frame is cut or damaged.
-std::optional<std::string_view> take_frame(std::string_view& file) {
-  std::string_view rest = file;
-  if (!take_prefix(rest, kMagic) || rest.size() < 2 * kNumberSize) return std::nullopt;
-  const std::uint64_t size = take_number(rest);
-  const std::uint64_t expected = take_number(rest);
-  if (size > rest.size() || checksum(rest.substr(0, size)) != expected) return std::nullopt;
-  file = rest.substr(size);
-  return rest.substr(0, size);
-}
-
 // None if the frame is cut or damaged. One whose checksum is right is not damaged, so it must decode.
 template <class Record>
 Result<std::optional<Record>> take_record(std::string_view& file) {
@@ -61,12 +50,18 @@ Result<std::optional<Record>> take_record(std::string_view& file) {
 }
 
 Result<> check_header(const JournalHeader& header, const JournalHeader& expected) {
-  if (header.version < kFirstStorageVersion || header.version > kStorageVersion) {
+  if (header.version != kStorageVersion) {
     return fail(
-        "the data folder has storage version {}, and this program reads up to version {}: run the release "
+        "the data folder has storage version {}, and this program writes version {}: run the release "
         "that wrote it",
         header.version, kStorageVersion);
   }
+  return check_cluster(header, expected);
+}
+
+}  // namespace
+
+Result<> check_cluster(const JournalHeader& header, const JournalHeader& expected) {
   if (header.cluster_id != expected.cluster_id) {
     return fail(
         "the data folder belongs to cluster \"{}\", not \"{}\": give this origin its own folder or an "
@@ -76,12 +71,20 @@ Result<> check_header(const JournalHeader& header, const JournalHeader& expected
   return {};
 }
 
+std::optional<std::string_view> take_frame(std::string_view& file) {
+  std::string_view rest = file;
+  if (!take_prefix(rest, kMagic) || rest.size() < 2 * kNumberSize) return std::nullopt;
+  const std::uint64_t size = take_number(rest);
+  const std::uint64_t expected = take_number(rest);
+  if (size > rest.size() || checksum(rest.substr(0, size)) != expected) return std::nullopt;
+  file = rest.substr(size);
+  return rest.substr(0, size);
+}
+
 // A frame is written only after the one before it is synced, so a crash can tear only the last.
 bool is_torn_write(std::string_view tail) {
   return tail.find(kMagic, 1) == std::string_view::npos;
 }
-
-}  // namespace
 
 std::string encode_journal(const JournalHeader& header, const Checkpoint& checkpoint) {
   std::string file;
@@ -120,7 +123,7 @@ Result<JournalContent> decode_journal(std::string_view file, const JournalHeader
   }
   // A copy of another origin's folder has good entries, but says nothing about this origin's votes.
   content.whole = is_torn_write(file) && header->origin == expected.origin;
-  content.appendable = content.whole && file.empty() && header->version == kStorageVersion;
+  content.appendable = content.whole && file.empty();
   return content;
 }
 

@@ -12,16 +12,18 @@
 
 namespace tidewave::origin {
 
-// The frames of both versions are alike. But releases that read only the first take an entry that they cannot
-// apply for damage, and erase it with all that follows, so they must not open what a later one has written.
-inline constexpr std::uint32_t kFirstStorageVersion = 1;
-inline constexpr std::uint32_t kStorageVersion = 2;
+// Covers all that a journal holds. A release that changes any of it, or how an entry is applied, takes the
+// next number. Earlier versions are read only by migration/.
+inline constexpr std::uint32_t kStorageVersion = 3;
+
+inline constexpr const char* kJournalPath = "journal";
+inline constexpr const char* kJournalDraftPath = "journal.new";
 
 // Every version begins with this frame, so that it can be refused by name.
 struct JournalHeader {
   std::uint32_t version = kStorageVersion;
   std::string cluster_id;
-  std::string origin;
+  std::string origin;  // Whose votes it holds.
 
   TIDEWAVE_TAGS(JournalHeader, (1, version), (2, cluster_id), (3, origin));
 };
@@ -47,20 +49,26 @@ struct JournalContent {
   Bytes snapshot;      // Empty if there is no checkpoint.
   std::vector<Bytes> committed;
   HardState hard_state;
-  bool appendable = false;   // It is whole, not torn, and of today's version.
+  bool appendable = false;   // It is whole, and not torn.
   TermHistory term_history;  // As in the checkpoint.
 };
 
 std::string encode_journal(const JournalHeader& header, const Checkpoint& checkpoint);
 std::string encode_update(const Update& update);
 
-// Fails only for a journal that must be left alone: another cluster's, of an unknown version, or with an
+// Fails only for a journal that must be left alone: another cluster's, of another version, or with an
 // undamaged frame that cannot be decoded.
 Result<JournalContent> decode_journal(std::string_view file, const JournalHeader& expected);
 
 // For what has a right checksum, and so is no damage. Starting blank would let a bad upgrade empty all three.
 Error unreadable_journal(const Error& cause);
 
+Result<> check_cluster(const JournalHeader& header, const JournalHeader& expected);
+
+// Removes a frame and returns its payload. Leaves `file` as it is if the frame is cut or damaged.
+std::optional<std::string_view> take_frame(std::string_view& file);
+// Whether what follows the last good frame can be left by a crash. Otherwise it is damage.
+bool is_torn_write(std::string_view tail);
 // Whether `file` is nothing but undamaged frames.
 bool frames_intact(std::string_view file);
 

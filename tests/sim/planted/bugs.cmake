@@ -31,7 +31,7 @@ plant(segment_not_synced origin/storage/object_store.cc
 plant(listed_object_deleted origin/storage/reconciler.cc "std::ranges::binary_search(in_use," "false && std::ranges::binary_search(in_use,"
   "one copy")
 plant(vote_not_synced origin/storage/journal.cc
-  "then(finish, [this, finish] { disk_.sync(kLane, kPath, finish)" "then(finish, [finish] { finish({})"
+  "then(finish, [this, finish] { disk_.sync(kLane, kJournalPath, finish)" "then(finish, [finish] { finish({})"
   "lost|backwards|changed")
 # The term history turns this loss into an origin that stays out, so it is planted with and without it.
 plant(vote_before_catching_up origin/consensus/replica.cc "return may_rejoin(" "return true ? Result<>() : may_rejoin("

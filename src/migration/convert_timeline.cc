@@ -1,0 +1,177 @@
+#include <algorithm>
+
+#include "migration/convert.h"
+
+namespace tidewave::migration {
+namespace {
+
+using timeline::Number;
+
+std::vector<timeline::Key> keys_of(const std::vector<v2::Key>& old) {
+  std::vector<timeline::Key> keys;
+  keys.reserve(old.size());
+  for (const v2::Key& key : old) {
+    keys.push_back({.attributes = key.attributes});
+    if (key.stored) keys.back().stored = convert(*key.stored);
+  }
+  return keys;
+}
+
+std::shared_ptr<const timeline::Decoding> decoding_of(const std::shared_ptr<const v2::Decoding>& old) {
+  if (!old) return nullptr;
+  timeline::Decoding decoding{.init_keys = keys_of(old->init_keys), .keys = keys_of(old->keys)};
+  if (old->init) decoding.init = convert(*old->init);
+  return std::make_shared<timeline::Decoding>(std::move(decoding));
+}
+
+timeline::Variant variant_of(const v2::Variant& old) {
+  return {.track = old.track,
+          .bandwidth = old.bandwidth,
+          .attributes = old.attributes,
+          .family = old.family,
+          .ladder = old.ladder};
+}
+
+timeline::Master master_of(const v2::Master& old) {
+  timeline::Master master{.lines = old.lines};
+  for (const v2::Alternative& each : old.alternatives)
+    master.alternatives.push_back({.track = each.track, .attributes = each.attributes});
+  std::ranges::transform(old.variants, std::back_inserter(master.variants), variant_of);
+  return master;
+}
+
+// Before format 3 the event had the discontinuities, and from then on the slots.
+timeline::Slot slot_of(const v2::Event& event, const v2::Slot& old, Number number) {
+  const auto of_event =
+      std::ranges::upper_bound(event.discontinuities, number) - event.discontinuities.begin();
+  timeline::Slot slot{.object = convert(old.object),
+                      .position = old.position,
+                      .added = old.added,
+                      .duration = old.duration,
+                      .date = old.date,
+                      .decoding = decoding_of(old.decoding),
+                      .kind = static_cast<timeline::Slot::Kind>(old.kind),
+                      .source = old.source,
+                      .date_rounding = old.date_rounding,
+                      .duration_rounding = old.duration_rounding,
+                      .declared = old.declared,
+                      .placement = {.family = old.placement.family,
+                                    .discontinuity_sequence = old.placement.discontinuity_sequence +
+                                                              event.forgotten_discontinuities + of_event,
+                                    .closing = old.placement.closing,
+                                    .doubted = old.placement.doubted},
+                      .breaks = old.breaks || std::ranges::binary_search(event.discontinuities, number),
+                      .own_decoding = decoding_of(old.own_decoding),
+                      .is_sound = old.is_sound};
+  if (old.markers) {
+    auto markers = std::make_shared<std::vector<timeline::Marker>>();
+    for (const v2::Marker& marker : *old.markers) markers->push_back(convert(marker));
+    slot.markers = std::move(markers);
+  }
+  return slot;
+}
+
+// Before format 3 the event had one list. A track that has yet to reach a range gets it with its segment.
+std::shared_ptr<const timeline::DateRanges> date_ranges_of(const v2::Event& event, const v2::Track& track) {
+  const auto& old = track.date_ranges ? track.date_ranges : event.date_ranges;
+  if (!old) return nullptr;
+  auto ranges = std::make_shared<timeline::DateRanges>();
+  for (const v2::DateRange& range : *old) {
+    if (track.date_ranges || range.number < track.next)
+      ranges->push_back({range.number, convert(range.marker)});
+  }
+  std::ranges::stable_sort(*ranges, {}, &timeline::DateRange::number);
+  return ranges;
+}
+
+timeline::Track track_of(const v2::Event& event, const v2::Track& old) {
+  timeline::Track track{.first = old.first,
+                        .next = old.next,
+                        .first_of_blocks = old.first_of_blocks,
+                        .date_ranges = date_ranges_of(event, old),
+                        .raised_from = old.raised_from};
+  Number number = old.first_of_blocks;
+  for (const auto& slots : old.blocks) {
+    auto block = std::make_shared<timeline::Track::Block>();
+    block->reserve(slots->size());
+    for (const v2::Slot& slot : *slots) block->push_back(slot_of(event, slot, number++));
+    track.blocks.push_back(std::move(block));
+  }
+  return track;
+}
+
+// Before format 3 a step began at a number.
+timeline::Position start_of(const v2::LoweringStep& step, const v2::Event& event, timeline::Position end) {
+  if (event.policy.checks_splices()) return step.from;
+  timeline::Position start = end + 1;
+  for (const auto& track : event.tracks) {
+    const Number number = std::max(step.from, track->first);
+    if (track->has(number)) start = std::min(start, track->at(number).position);
+  }
+  return start;
+}
+
+timeline::Event event_of(const v2::Event& old, timeline::Position end) {
+  timeline::Event event{.id = old.id,
+                        .policy = convert(old.policy),
+                        .ended = old.ended,
+                        .last_published = old.last_published,
+                        .first_target_duration = old.first_target_duration,
+                        .released = {old.released.through, old.released.held}};
+  if (old.master) event.master = std::make_shared<timeline::Master>(master_of(*old.master));
+  for (const auto& track : old.tracks)
+    event.tracks.push_back(std::make_shared<timeline::Track>(track_of(old, *track)));
+  for (const auto& [site, steps] : old.lowering) {
+    for (const v2::LoweringStep& step : steps)
+      event.lowering[site].push_back({start_of(step, old, end), step.sources});
+  }
+  if (old.earlier_variants) {
+    auto earlier = std::make_shared<std::vector<timeline::EarlierVariant>>();
+    for (const v2::EarlierVariant& each : *old.earlier_variants)
+      earlier->push_back({variant_of(each.variant), each.until});
+    event.earlier_variants = std::move(earlier);
+  }
+  return event;
+}
+
+}  // namespace
+
+timeline::Object convert(const v2::Object& object) {
+  return {.digest = object.digest,
+          .size = object.size,
+          .format = static_cast<timeline::Format>(object.format),
+          .holders = object.holders,
+          .signature = object.signature};
+}
+
+timeline::Marker convert(const v2::Marker& marker) {
+  return {.line = marker.line, .until = marker.until, .id = marker.id};
+}
+
+timeline::Policy convert(const v2::Policy& policy) {
+  return {.delta = policy.delta,
+          .target_duration = policy.target_duration,
+          .live_window = policy.live_window,
+          .rewind_window = policy.rewind_window,
+          .retention = policy.retention,
+          .hold_back = policy.hold_back,
+          .format = kNewestFormat,
+          .awaits_release = policy.awaits_release};
+}
+
+// The chain stays as it is: it names the old entry, which is the same on every origin.
+Result<timeline::State> convert(const v2::State& state) {
+  timeline::State::Data data{
+      .position = state.position, .chain = state.chain, .clock = state.clock, .history = state.history};
+  for (const auto& [name, old] : state.channels) {
+    auto channel = std::make_shared<timeline::Channel>();
+    for (const auto& event : old->events)
+      channel->events.push_back(std::make_shared<timeline::Event>(event_of(*event, state.position)));
+    data.channels.emplace(name, std::move(channel));
+  }
+  for (const auto& [site, ceiling] : state.ceilings)
+    data.ceilings[site] = {.automatic = ceiling.automatic, .by_operator = ceiling.by_operator};
+  return timeline::State::from_data(std::move(data));
+}
+
+}  // namespace tidewave::migration

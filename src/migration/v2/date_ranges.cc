@@ -1,0 +1,141 @@
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "migration/v2/rules.h"
+
+namespace tidewave::migration::v2 {
+namespace {
+
+constexpr std::size_t kMostOfTrack = 4096;
+constexpr std::size_t kMostShared = 256;
+
+// By ID, its newest marker before `next`.
+std::map<std::string_view, const DateRange*> newest_before(const DateRanges& ranges, Number next) {
+  std::map<std::string_view, const DateRange*> newest;
+  for (const DateRange& range : ranges) {
+    if (range.number < next) newest[range.marker.id] = &range;
+  }
+  return newest;
+}
+
+bool lasts_past(const DateRange& range, std::optional<WallTime> date) {
+  return date && date < range.marker.until;
+}
+
+// In the shared list, numbers need not rise.
+bool shared_in_force(const DateRanges& all, const DateRange& range, std::optional<WallTime> date,
+                     Number next) {
+  const DateRange* newest = &range;
+  for (const DateRange& other : all) {
+    if (other.number >= range.number && other.number < next && other.marker.id == range.marker.id)
+      newest = &other;
+  }
+  return lasts_past(*newest, date);
+}
+
+template <class Keep>
+std::shared_ptr<const DateRanges> filtered(const DateRanges& ranges, const Keep& keep) {
+  auto kept = std::make_shared<DateRanges>();
+  std::ranges::copy_if(ranges, std::back_inserter(*kept), keep);
+  return kept;
+}
+
+// With which a playlist may yet begin. Dates may step back, and a lowered playlist has another track's.
+std::optional<WallTime> earliest_date(const Event& event, Number first) {
+  std::optional<WallTime> earliest;
+  for (const auto& track : event.tracks) {
+    for (Number number = std::max(first, track->first); number < track->next; ++number) {
+      const std::optional<WallTime>& date = track->at(number).date;
+      if (date && (!earliest || date < earliest)) earliest = date;
+    }
+  }
+  return earliest;
+}
+
+// Drops the IDs that end first, each with all its markers.
+void make_room(DateRanges& ranges) {
+  struct Range {
+    std::optional<WallTime> until;
+    std::size_t markers = 0;
+  };
+  std::map<std::string_view, Range> by_id;
+  for (const DateRange& range : ranges) {
+    Range& its = by_id[range.marker.id];
+    its = {range.marker.until, its.markers + 1};
+  }
+  std::vector<std::pair<std::string_view, Range>> by_end(by_id.begin(), by_id.end());
+  std::ranges::stable_sort(by_end, {}, [](const auto& each) { return each.second.until; });
+  std::set<std::string> dropped;
+  for (std::size_t left = ranges.size(); const auto& [id, range] : by_end) {
+    if (left <= kMostOfTrack) break;
+    dropped.emplace(id);
+    left -= range.markers;
+  }
+  std::erase_if(ranges, [&](const DateRange& range) { return dropped.contains(range.marker.id); });
+}
+
+}  // namespace
+
+void add_renewals(const Track& track, Number number, std::vector<Marker>& markers) {
+  if (!track.date_ranges) return;
+  const DateRanges& ranges = *track.date_ranges;
+  for (const DateRange& renewal : ranges) {
+    if (renewal.number != number || !renewal.marker.line.empty()) continue;
+    const auto range = std::ranges::find_if(ranges, [&](const DateRange& each) {
+      return each.marker.id == renewal.marker.id && !each.marker.line.empty();
+    });
+    if (range != ranges.end())
+      markers.push_back({range->marker.line, renewal.marker.until, renewal.marker.id});
+  }
+}
+
+void note_date_ranges(const Policy& policy, Track& track, std::vector<Marker>& markers) {
+  if (std::ranges::none_of(markers, [](const Marker& marker) { return marker.until.has_value(); })) return;
+  auto ranges =
+      track.date_ranges ? std::make_shared<DateRanges>(*track.date_ranges) : std::make_shared<DateRanges>();
+  std::set<std::string> known;
+  for (const DateRange& range : *ranges) known.insert(range.marker.line);
+  for (Marker& marker : std::exchange(markers, {})) {
+    const bool is_new = !marker.until || known.insert(marker.line).second;
+    if (marker.until) ranges->push_back({track.next, {is_new ? marker.line : "", marker.until, marker.id}});
+    if (is_new) markers.push_back(std::move(marker));
+  }
+  if (ranges->size() > kMostOfTrack && policy.guards_date_ranges()) make_room(*ranges);
+  if (ranges->size() > kMostOfTrack) ranges->erase(ranges->begin(), ranges->end() - kMostOfTrack);
+  track.date_ranges = std::move(ranges);
+}
+
+void trim_date_ranges(const Event& event, Track& track) {
+  if (!track.date_ranges) return;
+  const auto earlier = newest_before(*track.date_ranges, track.first);
+  const auto latest = newest_before(*track.date_ranges, track.next);
+  const std::optional<WallTime> date =
+      event.policy.guards_date_ranges() ? earliest_date(event, track.first) : track.at(track.first).date;
+  track.date_ranges = filtered(*track.date_ranges, [&](const DateRange& range) {
+    if (range.number >= track.first) return true;
+    const DateRange* newest = earlier.at(range.marker.id);
+    const bool applies = lasts_past(*newest, date) || latest.at(range.marker.id) != newest;
+    return applies && (&range == newest || !range.marker.line.empty());
+  });
+}
+
+void note_shared_date_range(Event& event, Number number, const Marker& marker) {
+  auto ranges =
+      event.date_ranges ? std::make_shared<DateRanges>(*event.date_ranges) : std::make_shared<DateRanges>();
+  if (std::ranges::any_of(*ranges, [&](const DateRange& known) { return known.marker.line == marker.line; }))
+    return;
+  if (ranges->size() == kMostShared) ranges->erase(ranges->begin());
+  ranges->push_back({number, marker});
+  event.date_ranges = std::move(ranges);
+}
+
+void trim_shared_date_ranges(Event& event, Number first) {
+  if (!event.date_ranges || !event.tracks.front()->has(first)) return;
+  const std::optional<WallTime> date = event.tracks.front()->at(first).date;
+  event.date_ranges = filtered(*event.date_ranges, [&](const DateRange& range) {
+    return range.number >= first || shared_in_force(*event.date_ranges, range, date, first);
+  });
+}
+
+}  // namespace tidewave::migration::v2

@@ -1,0 +1,22 @@
+// An entry of the log that states its result, where others state changes for the timeline's rules to apply.
+//
+// It stands for an entry that was accepted under another storage version's rules (migration/migrate.h).
+#pragma once
+
+#include "ingest/ledger.h"
+
+namespace tidewave::origin {
+
+struct LedgerPatch {
+  Digest previous;    // The timeline's chain before the entry,
+  Digest chain;       // and after it.
+  std::string delta;  // The next snapshot, compressed with the last one as the dictionary.
+
+  static Result<LedgerPatch> between(const ingest::Ledger& before, const ingest::Ledger& after);
+  // Fails unless `before` is the ledger that it was made from. Takes as long as to copy a snapshot.
+  Result<ingest::Ledger> apply_to(const ingest::Ledger& before) const;
+
+  TIDEWAVE_TAGS(LedgerPatch, (1, previous), (2, chain), (3, delta));
+};
+
+}  // namespace tidewave::origin
