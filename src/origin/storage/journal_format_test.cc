@@ -59,7 +59,8 @@ TEST(JournalFormat, RefusesAnotherClusterOrVersionByName) {
     return decode_journal(encode_journal(header, {}), kHeader).error().message;
   };
   EXPECT_THAT(error_for({.cluster_id = "other"}), testing::HasSubstr("cluster \"other\""));
-  EXPECT_THAT(error_for({.version = 3, .cluster_id = "harbor"}), testing::HasSubstr("version 3"));
+  EXPECT_THAT(error_for({.version = 2, .cluster_id = "harbor"}), testing::HasSubstr("has storage version 2"));
+  EXPECT_THAT(error_for({.version = 4, .cluster_id = "harbor"}), testing::HasSubstr("has storage version 4"));
 }
 
 TEST(JournalFormat, TakesNoVotesFromAnotherOriginsFolder) {

@@ -4,18 +4,25 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "migration/upgrade_fixture.h"
 #include "origin/consensus/messages.h"
 #include "origin/storage/journal_format.h"
-#include "support/data_folder.h"
-#include "support/origin_trio.h"
 
-namespace tidewave::origin {
+namespace tidewave::migration {
 namespace {
+
+std::vector<timeline::Number> breaks_in(const timeline::Event& event) {
+  std::vector<timeline::Number> numbers;
+  for (timeline::Number number = 0; number < event.frontier(); ++number) {
+    if (event.breaks_before(0, number)) numbers.push_back(number);
+  }
+  return numbers;
+}
 
 // It holds a checkpoint and then updates: six segments of "match", an ended fMP4 channel, and a ceiling.
 TEST(StoredFormat, AVersion1FolderOpensAndItsStreamGoesOn) {
-  Trio trio;
-  trio.host(0).disk().restore(read_data_folder("origin-v1"));
+  UpgradedTrio trio;
+  trio.upgrade(0, read_data_folder("origin-v1"));
   trio.published = 6;
   ASSERT_TRUE(trio.form());
   EXPECT_EQ(trio.metric(0, "tidewave_origin_journal_damage_total"), 0);
@@ -25,9 +32,9 @@ TEST(StoredFormat, AVersion1FolderOpensAndItsStreamGoesOn) {
   const timeline::State state = trio.origin(1).state();
   const timeline::Event& match = state.channel("match")->newest();
   EXPECT_EQ(match.frontier(), 7U);
-  EXPECT_TRUE(match.discontinuities.empty());
+  EXPECT_TRUE(breaks_in(match).empty());
   EXPECT_EQ(match.master->variants.at(0).bandwidth, 800'000U);
-  EXPECT_EQ(match.tracks.at(0)->at(2).object.digest, Digest::of(Trio::segment(2)));
+  EXPECT_EQ(match.tracks.at(0)->at(2).object.digest, Digest::of(UpgradedTrio::segment(2)));
 
   const timeline::Event& studio = state.channel("studio")->newest();
   EXPECT_TRUE(studio.ended);
@@ -39,8 +46,8 @@ TEST(StoredFormat, AVersion1FolderOpensAndItsStreamGoesOn) {
 // Release 919eca0 wrote it while "match" was live in fMP4, after a restart of its packager. Segment 6 of the
 // second run had been uploaded, and not yet listed.
 TEST(StoredFormat, AFolderWithTheOldIngestNotesOpensAndItsStreamGoesOn) {
-  Trio trio;
-  trio.host(0).disk().restore(read_data_folder("origin-919eca0"));
+  UpgradedTrio trio;
+  trio.upgrade(0, read_data_folder("origin-919eca0"));
   ASSERT_TRUE(trio.form());
   EXPECT_EQ(trio.metric(0, "tidewave_origin_journal_damage_total"), 0);
   const auto list = [&](int first, int last) {
@@ -59,7 +66,7 @@ TEST(StoredFormat, AFolderWithTheOldIngestNotesOpensAndItsStreamGoesOn) {
   const timeline::Event& match = state.channel("match")->newest();
   const timeline::Track& track = *match.tracks.at(0);
   ASSERT_EQ(track.next, 11U);
-  EXPECT_THAT(match.discontinuities, testing::ElementsAre(3, 10));
+  EXPECT_THAT(breaks_in(match), testing::ElementsAre(3, 10));
   for (const auto& [number, bytes, init] : {std::tuple{2, "first 2", "first init"},
                                             {8, "second 5", "second init"},
                                             {9, "second 6", "second init"},
@@ -72,8 +79,8 @@ TEST(StoredFormat, AFolderWithTheOldIngestNotesOpensAndItsStreamGoesOn) {
 }
 
 TEST(StoredFormat, ADiscontinuityThatTheOldIngestNotesHaveGonePastBeginsNoRun) {
-  Trio trio;
-  trio.host(0).disk().restore(read_data_folder("origin-919eca0"));
+  UpgradedTrio trio;
+  trio.upgrade(0, read_data_folder("origin-919eca0"));
   ASSERT_TRUE(trio.form());
   std::string text =
       "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:3\n#EXT-X-MAP:URI=\"init.mp4\"\n";
@@ -82,13 +89,13 @@ TEST(StoredFormat, ADiscontinuityThatTheOldIngestNotesHaveGonePastBeginsNoRun) {
   EXPECT_EQ(trio.upload(1, "video.m3u8", text).status, 200);
   const timeline::State state = trio.origin(1).state();
   EXPECT_EQ(state.channel("match")->newest().frontier(), 10U);
-  EXPECT_THAT(state.channel("match")->newest().discontinuities, testing::ElementsAre(3));
+  EXPECT_THAT(breaks_in(state.channel("match")->newest()), testing::ElementsAre(3));
 }
 
 // By the same origin as before, as the same bytes by another may be a copy that lags.
 TEST(StoredFormat, ARestartOnTheSameInputShowsAgainstTheOldIngestNotes) {
-  Trio trio;
-  trio.host(0).disk().restore(read_data_folder("origin-919eca0"));
+  UpgradedTrio trio;
+  trio.upgrade(0, read_data_folder("origin-919eca0"));
   ASSERT_TRUE(trio.form());
   trio.world.run_for(5s);
   trio.upload(0, "init.mp4", "second init");
@@ -101,20 +108,21 @@ TEST(StoredFormat, ARestartOnTheSameInputShowsAgainstTheOldIngestNotes) {
   const timeline::State state = trio.origin(1).state();
   const timeline::Event& match = state.channel("match")->newest();
   EXPECT_EQ(match.frontier(), 12U);
-  EXPECT_THAT(match.discontinuities, testing::ElementsAre(3, 9));
+  EXPECT_THAT(breaks_in(match), testing::ElementsAre(3, 9));
 }
 
 TEST(StoredFormat, AFolderOfALaterVersionIsRefusedUntouched) {
   sim::MemoryDisk::Image folder = read_data_folder("origin-v1");
-  folder["journal"] = encode_journal({.version = JournalHeader().version + 1}, {Bytes("a later ledger")});
-  Trio trio;
-  trio.host(0).disk().restore(folder);
+  folder["journal"] =
+      origin::encode_journal({.version = origin::kStorageVersion + 1}, {Bytes("a later ledger")});
+  UpgradedTrio trio;
+  trio.upgrade(0, folder);
   EXPECT_FALSE(trio.form());
   trio.world.run_for(5min);  // Long enough for a running origin to delete objects that it does not know.
 
   const Result<> opened = trio.origin(0).opened().value_or(Result<>());
   ASSERT_FALSE(opened);
-  EXPECT_THAT(opened.error().message, testing::HasSubstr("has storage version 3"));
+  EXPECT_THAT(opened.error().message, testing::HasSubstr("has storage version 4"));
   EXPECT_EQ(trio.host(0).disk().image(), folder);
 }
 
@@ -123,32 +131,39 @@ TEST(StoredFormat, AFolderOfALaterVersionIsRefusedUntouched) {
 TEST(StoredFormat, NothingIsWrittenUnderTheHeaderOfAnEarlierVersion) {
   const sim::MemoryDisk::Image folder = read_data_folder("origin-5c03064");
   const std::string header = folder.at("journal").substr(0, folder.at("journal").find("TWJ\n", 1));
-  Trio trio;
-  trio.host(0).disk().restore(folder);
+  UpgradedTrio trio;
+  trio.upgrade(0, folder);
   ASSERT_TRUE(trio.form());
   trio.world.run_for(1s);
   for (std::size_t at = 0; at < kOrigins; ++at)
     EXPECT_FALSE(trio.host(at).disk().synced_image().at("journal").starts_with(header));
-  // An origin of such a release must still be able to catch up.
-  const Bytes snapshot = trio.call_as(Role::kOrigin, 0, {.target = std::string(kSnapshotPath)}).body;
-  EXPECT_TRUE(snapshot.view().starts_with(header));
 }
 
 TEST(StoredFormat, AnUndamagedFrameOrEntryThatCannotBeReadIsRefusedUntouched) {
-  const Bytes later_entry(codec::encode(LogEntry{{.entry = "of a later release"}}));
-  const std::string header_frame_in_the_wrong_place = encode_journal({.cluster_id = "harbor"}, {});
-  for (const std::string& frames : {encode_update({{later_entry}}), header_frame_in_the_wrong_place}) {
-    sim::MemoryDisk::Image folder = read_data_folder("origin-5c03064");
+  const Bytes later_entry(codec::encode(origin::LogEntry{{.entry = "of a later release"}}));
+  const std::string header_frame_in_the_wrong_place = origin::encode_journal({.cluster_id = "harbor"}, {});
+  for (const std::string& frames :
+       {origin::encode_update({{later_entry}}), header_frame_in_the_wrong_place}) {
+    Folder folder = read_data_folder("origin-5c03064");
+    UpgradedTrio trio;
+    trio.upgrade(0, folder);
+    Folder converted = trio.host(0).disk().image();
+
     folder["journal"] += frames;
-    Trio trio;
     trio.host(0).disk().restore(folder);
+    const Result<> migrated = trio.migrate(0);
+    EXPECT_THAT(migrated ? "" : migrated.error().message, testing::HasSubstr("cannot read the journal"));
+    EXPECT_TRUE(trio.host(0).disk().image() == folder);
+
+    converted["journal"] += frames;
+    trio.host(0).disk().restore(converted);
     EXPECT_FALSE(trio.form());
     trio.world.run_for(2s);
     const Result<> opened = trio.origin(0).opened().value_or(Result<>());
     EXPECT_THAT(opened ? "" : opened.error().message, testing::HasSubstr("cannot read the journal"));
-    EXPECT_TRUE(trio.host(0).disk().image() == folder);
+    EXPECT_TRUE(trio.host(0).disk().image() == converted);
   }
 }
 
 }  // namespace
-}  // namespace tidewave::origin
+}  // namespace tidewave::migration

@@ -3,10 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "support/data_folder.h"
-#include "support/origin_trio.h"
+#include "migration/upgrade_fixture.h"
 
-namespace tidewave::origin {
+namespace tidewave::migration {
 namespace {
 
 using testing::Each;
@@ -14,7 +13,7 @@ using testing::ElementsAre;
 
 // "match" has a named main and backup, in encrypted fMP4 with audio of its own. "studio" has one unnamed
 // packager of TS, which restarted in round 3. "gone" was taken down.
-class FolderOf5c03064 : public testing::Test, public Trio {
+class FolderOf5c03064 : public testing::Test, public UpgradedTrio {
  protected:
   static constexpr int kRestart = 3;
   static constexpr Duration kWrittenAt = 15s;
@@ -66,7 +65,7 @@ class FolderOf5c03064 : public testing::Test, public Trio {
   }
 
   void open() {
-    host(0).disk().restore(read_data_folder("origin-5c03064"));
+    upgrade(0, read_data_folder("origin-5c03064"));
     world.run_for(kWrittenAt);
     ASSERT_TRUE(form());
     EXPECT_EQ(metric(0, "tidewave_origin_journal_damage_total"), 0);
@@ -108,7 +107,6 @@ TEST_F(FolderOf5c03064, OpensWhole) {
     expect_in_match(round, "main", round);
     expect_listed(event("studio").tracks.at(0)->at(round).object, bytes_of("studio", "video", round));
   }
-  EXPECT_EQ(event("match").policy.format, 3U);
   EXPECT_EQ(event("match").master->variants.at(0).bandwidth, 800'000U);
   EXPECT_EQ(event("match").master->alternatives.size(), 1U);
   EXPECT_THAT(breaks_in("studio"), ElementsAre(kRestart));
@@ -138,8 +136,7 @@ TEST_F(FolderOf5c03064, ItsBroadcastsGoOnAndItsBackupTakesOver) {
   }
   EXPECT_THAT(breaks_in("match"), ElementsAre(10));
   EXPECT_THAT(breaks_in("studio"), ElementsAre(kRestart));
-  EXPECT_EQ(event("match").policy.format, 3U);
 }
 
 }  // namespace
-}  // namespace tidewave::origin
+}  // namespace tidewave::migration
