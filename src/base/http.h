@@ -130,6 +130,8 @@ class Handler {
 
   // Sees the head of a request that has a body, before the body is read. A reply refuses the request.
   virtual std::optional<Response> screen(const Request& /*head*/) { return std::nullopt; }
+  // May lower the port's limit for an HTTP/1.1 request that has passed, as a chunked head states no size.
+  virtual std::size_t largest_body(const Request& /*head*/) const { return SIZE_MAX; }
   virtual void handle(const Request& request, Responder responder) = 0;
   // A connection that was given a state has closed.
   virtual void on_closed(ConnectionState& /*state*/) {}

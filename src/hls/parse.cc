@@ -1,6 +1,7 @@
 #include "hls/parse.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/text.h"
@@ -8,6 +9,7 @@
 namespace tidewave::hls {
 namespace {
 
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr double kLongestSeconds = 86'400;
 // Leaves room to count segments on without wrapping.
 constexpr std::uint64_t kHighestNumber = std::uint64_t{1} << 62;
@@ -191,7 +193,7 @@ Result<> read_line(std::string_view line, Reader& reader) {
 
 template <class Reader>
 auto read_playlist(std::string_view text, Reader reader) -> decltype(reader.finish()) {
-  take_prefix(text, "\xEF\xBB\xBF");
+  take_prefix(text, kByteOrderMark);
   bool begun = false;
   for (std::size_t number = 1; !text.empty(); ++number) {
     const std::string_view line = trim(take_until(text, '\n'));
@@ -224,6 +226,24 @@ bool has_tag(std::string_view text, std::string_view name) {
 
 bool is_master(std::string_view text) {
   return has_tag(text, "EXT-X-STREAM-INF");
+}
+
+bool is_playlist(std::string_view bytes) {
+  take_prefix(bytes, kByteOrderMark);
+  return trim(bytes).starts_with("#EXTM3U");
+}
+
+bool is_empty_master(std::string_view text) {
+  constexpr std::array kOthers = {"EXT-X-TARGETDURATION", "EXT-X-STREAM-INF", "EXTINF",
+                                  "EXT-X-MEDIA-SEQUENCE", "EXT-X-ENDLIST"};
+  if (!is_playlist(text)) return false;
+  take_prefix(text, kByteOrderMark);
+  while (!text.empty()) {
+    std::string_view line = trim(take_until(text, '\n'));
+    if (line.empty()) continue;
+    if (!take_prefix(line, "#") || std::ranges::count(kOthers, take_until(line, ':')) > 0) return false;
+  }
+  return true;
 }
 
 Result<MasterPlaylist> parse_master(std::string_view text) {

@@ -69,7 +69,11 @@ struct MasterPlaylist {
 
 // Whether a line has this tag, such as "EXT-X-I-FRAMES-ONLY". The text need not be a valid playlist.
 bool has_tag(std::string_view text, std::string_view name);
+// Whether the bytes begin as a playlist does.
+bool is_playlist(std::string_view bytes);
 bool is_master(std::string_view text);
+// Whether it is a playlist with no variant, and with no sign of being a media playlist.
+bool is_empty_master(std::string_view text);
 Result<MasterPlaylist> parse_master(std::string_view text);
 // What becomes of an EXTINF or EXT-X-TARGETDURATION that is no number of seconds up to a day.
 enum class BadDuration : std::uint8_t { kIsAnError, kIsZero };

@@ -12,19 +12,34 @@
 namespace tidewave::ingest {
 namespace {
 
+std::string percent_decoded(std::string_view text) {
+  std::string decoded;
+  while (!text.empty()) {
+    const auto byte = text.front() == '%' && text.size() >= 3 ? from_hex(text.substr(1, 2)) : std::nullopt;
+    decoded += byte ? byte->front() : text.front();
+    text.remove_prefix(byte ? 3 : 1);
+  }
+  return decoded;
+}
+
 // A URI as encoders write it, which is often a file's bare name: with spaces, colons, accents or a lone %.
 struct Uri {
-  explicit Uri(std::string_view text) {
-    // Packagers copy a query from the ingest URL into their playlists, credentials and all.
-    text = text.substr(0, text.find_first_of("?#"));
+  explicit Uri(std::string_view uri) {
+    std::string_view query = take_until(uri, '#');
+    std::string_view text = take_until(query, '?');
     const std::size_t slash = text.find('/');
     has_host = text.starts_with("//") ||
                (slash != 0 && slash != std::string_view::npos && text.substr(slash - 1).starts_with("://"));
     if (has_host) text.remove_prefix(std::min(text.find('/', slash + 2), text.size()));
-    while (!text.empty()) {
-      const auto byte = text.front() == '%' && text.size() >= 3 ? from_hex(text.substr(1, 2)) : std::nullopt;
-      path += byte ? byte->front() : text.front();
-      text.remove_prefix(byte ? 3 : 1);
+    path = percent_decoded(text);
+    // Encoders made for YouTube send every file to one path, with its name in the query. The rest of a query
+    // is ignored: packagers copy it from the ingest URL into their playlists, credentials and all.
+    if (query.empty() || !extension_of(path).empty()) return;
+    while (!query.empty()) {
+      std::string_view parameter = take_until(query, '&');
+      if (!take_prefix(parameter, "file=")) continue;
+      path = std::string(folder_of(path)) + percent_decoded(parameter);
+      return;
     }
   }
 

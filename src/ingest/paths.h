@@ -30,7 +30,8 @@ std::string text_of(const Label& label);
 std::string named_url(std::string_view channel, std::string_view source);
 
 struct Location {
-  // Takes "/ingest/<channel>[@<source>[.<START>]]/<path>", with or without a query.
+  // Takes "/ingest/<channel>[@<source>[.<START>]]/<path>", with or without a query. If the path has no
+  // extension, a query's `file` replaces its last part.
   static Result<Location> of_target(std::string_view target);
 
   std::string channel;

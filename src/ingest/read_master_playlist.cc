@@ -239,8 +239,7 @@ Result<MasterPlaylist> read_master_playlist(std::string_view text, const Source&
   keep_first_pathway(*parsed);
   // An edge that does not know format 3 would write a second EXT-X-VERSION.
   auto playlist = MasterPlaylistReader(source, left_out).read(*parsed, settings.format >= 3);
-  // Shaka Packager signs its playlists with a comment that gives its web address.
-  if (playlist) playlist->grows = text.find("/shaka-packager version ") != std::string_view::npos;
+  if (playlist) playlist->grows = is_from_shaka_packager(text);
   return playlist;
 }
 

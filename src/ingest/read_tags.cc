@@ -62,6 +62,10 @@ bool is_among(std::string_view name, Names names) {
   return std::ranges::find(names, name) != names.end();
 }
 
+bool is_from_shaka_packager(std::string_view playlist) {
+  return playlist.find("/shaka-packager version ") != std::string_view::npos;
+}
+
 Result<> check_passable(std::string_view text, const Source& source) {
   if (hls::has_variable(text)) return fail("it uses a variable that this playlist gives no VALUE");
   return source.check_public(text);

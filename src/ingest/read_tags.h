@@ -17,6 +17,9 @@ using Names = std::initializer_list<std::string_view>;
 
 bool is_among(std::string_view name, Names names);
 
+// It signs its playlists with a comment that gives its web address.
+bool is_from_shaka_packager(std::string_view playlist);
+
 // Refuses text that has a password, the ingest address or a variable with no value.
 Result<> check_passable(std::string_view text, const Source& source);
 

@@ -100,6 +100,7 @@ class Http1 final : public Protocol {
     std::optional<http::Response> refusal = service().handler.screen(request);
     if (!refusal) {
       uploads_ = true;
+      parser.limit_body(service().handler.largest_body(request));
       if (parser.expects_continue()) output().push(Bytes(nullptr, "HTTP/1.1 100 Continue\r\n\r\n"));
       return;
     }

@@ -36,9 +36,14 @@ RequestParser::Taken RequestParser::read_body(std::string_view input) {
   return tl::unexpected(Refusal{400, "a chunk's header or the trailers are too long"});
 }
 
+void RequestParser::limit_body(std::size_t size) {
+  largest_body_ = std::min(largest_body_, size);
+  body_limit(largest_body_);
+}
+
 Refusal RequestParser::refusal_for(const Code& error) const {
   if (refusal_) return *refusal_;
-  if (error == beast_http::error::body_limit) return Refusal::body_too_large(limits_);
+  if (error == beast_http::error::body_limit) return Refusal::body_too_large({.body_size = largest_body_});
   if (error != beast_http::error::header_limit) return {400, "malformed request: " + error.message()};
   if (!method_.empty()) return Refusal::head_too_large(limits_);
   return {414, fmt::format("a request line may have {} bytes at most", limits_.head_size)};

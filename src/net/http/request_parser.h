@@ -21,6 +21,8 @@ class RequestParser final : private boost::beast::http::basic_parser<true> {
   // Call once. Takes nothing unless `input` holds the whole head, which request() then points into.
   Taken read_head(std::string_view input);
   Taken read_body(std::string_view input);
+  // Lowers the limit. Call it before read_body().
+  void limit_body(std::size_t size);
   // Makes read_body() keep nothing.
   void discard_body() { discarding_ = true; }
 
@@ -55,6 +57,7 @@ class RequestParser final : private boost::beast::http::basic_parser<true> {
   void on_finish_impl(Code&) override {}
 
   const ServerLimits& limits_;
+  std::size_t largest_body_ = limits_.body_size;
   std::string_view head_input_;  // Only while the head is being read.
   std::string_view method_;
   std::string_view target_;
