@@ -56,6 +56,7 @@ Reading read_headless(std::string_view bytes) {
   if (is_headless_mp4(bytes)) return read_headless_mp4(bytes);
   if (!is_headless_transport_stream(bytes)) return read_headless_packed_audio(bytes);
   Reading reading = read_transport_stream(bytes.substr(kTsPacketSize));
+  reading.container = Container::kTs;
   // With no tables before it, the lost packet had the first timestamp.
   if (reading.tracks.empty()) reading.samples.clear();
   return reading;
