@@ -106,7 +106,8 @@ Result<Outcome> rehearse_on_this_machine(Run run) {
                             .sites = scenario.sites,
                             .tls = scenario.tls,
                             .settings = scenario.settings,
-                            .channel_defaults = scenario.channel_settings});
+                            .channel_defaults = scenario.channel_settings,
+                            .channels = {{"match", scenario.match_settings}}});
   if (!cluster) return fail(cluster.error());
   run.cluster = std::move(*cluster);
 

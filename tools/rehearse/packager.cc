@@ -74,7 +74,8 @@ class Packager::Uploader {
 
   void send_master() {
     const auto rounds = std::min<std::size_t>(failures_ / options_.origins.size(), 8);
-    leave_origin_at_ = packager_.scheduler_.now() + std::min(kFirstTimeout * (1 << rounds), kLongestTimeout);
+    const Duration timeout = options_.send_to_all ? kLongestTimeout : kFirstTimeout * (1 << rounds);
+    leave_origin_at_ = packager_.scheduler_.now() + std::min(timeout, kLongestTimeout);
     if (master_sent_) return send_segment();
     put("master.m3u8", master_playlist(options_.programme.ladder), &Uploader::send_segment);
   }
@@ -103,7 +104,7 @@ class Packager::Uploader {
 
   // The stream has gone on without it, so sending it again would only hold up the next.
   void give_up_segment() {
-    ++packager_.segments_too_late_;
+    packager_.count_refusal(upload_);
     next_segment();
   }
 
@@ -118,8 +119,8 @@ class Packager::Uploader {
     master_sent_ = false;
     if (options_.replicate) return next_segment();
 
-    origin_ = (origin_ + 1) % options_.origins.size();
-    const bool round_over = ++failures_ % options_.origins.size() == 0;
+    if (!options_.send_to_all) origin_ = (origin_ + 1) % options_.origins.size();
+    const bool round_over = options_.send_to_all || ++failures_ % options_.origins.size() == 0;
     pending_ = packager_.scheduler_.after(round_over ? kRestBetweenRounds : 0ms, [this] { send_master(); });
   }
 
@@ -166,7 +167,7 @@ Packager::Packager(Scheduler& scheduler, Transport& transport, Options options)
     Channel& channel = channels_.emplace_back();
     channel.index = index;
     for (std::uint32_t rendition = 0; rendition < options_.programme.ladder.size(); ++rendition) {
-      for (std::size_t copy = 0; copy < (options_.replicate ? origins : 1); ++copy) {
+      for (std::size_t copy = 0; copy < (options_.replicate || options_.send_to_all ? origins : 1); ++copy) {
         channel.uploaders.emplace_back(*this, index, rendition, (index + copy) % origins);
       }
     }
@@ -194,8 +195,16 @@ void Packager::schedule(Channel& channel) {
 }
 
 void Packager::count_copy(const Acknowledgement& copy) {
-  if (options_.replicate && ++copies_[copy.digest] != 2) return;
-  acknowledged_.emplace_back(copy).at = elapsed();
+  if (options_.replicate && ++replies_[{copy.channel, copy.rendition, copy.number}] != 2) return;
+  if (is_first_reply(copy)) acknowledged_.emplace_back(copy).at = elapsed();
+}
+
+void Packager::count_refusal(const Acknowledgement& copy) {
+  if (is_first_reply(copy)) ++segments_too_late_;
+}
+
+bool Packager::is_first_reply(const Acknowledgement& copy) {
+  return !options_.send_to_all || ++replies_[{copy.channel, copy.rendition, copy.number}] == 1;
 }
 
 }  // namespace tidewave::rehearse

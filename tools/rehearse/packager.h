@@ -50,8 +50,10 @@ class Packager {
     std::vector<Address> origins;  // The transport must present the ingest token.
     std::string path = "/ingest/";
     // For origins that do not copy to each other: upload to all, and count two replies as acknowledged.
-    // Otherwise upload to one, and move to the next when it fails.
     bool replicate = false;
+    // Send each origin a copy of the stream, at its own pace, and count the first reply. With neither of
+    // these, upload to one origin, and move to the next when it fails.
+    bool send_to_all = false;
     Duration until = Duration::max();        // No segment is due at or after this.
     std::map<std::string, Duration> stops;   // The same for single channels.
     std::vector<audience::Period> silences;  // Segments that fall due in one wait for its end.
@@ -80,13 +82,15 @@ class Packager {
   Duration elapsed() const { return scheduler_.now() - start_; }
   void schedule(Channel& channel);
   void count_copy(const Acknowledgement& copy);
+  void count_refusal(const Acknowledgement& copy);
+  bool is_first_reply(const Acknowledgement& copy);
 
   Scheduler& scheduler_;
   Transport& transport_;
   Options options_;
   Instant start_;
   std::list<Channel> channels_;
-  std::map<Digest, int> copies_;
+  std::map<std::tuple<std::uint32_t, std::uint32_t, std::uint64_t>, int> replies_;  // For each segment.
   std::vector<Acknowledgement> acknowledged_;
   std::uint64_t segments_due_ = 0;
   std::uint64_t segments_too_late_ = 0;

@@ -21,6 +21,7 @@ Packager::Options packager_options(const Run& run, const std::vector<StepNodes>&
     options.origins.push_back({origin->host, origin->port});
   }
   if (run.software == Software::kTidewave) {
+    options.send_to_all = run.scenario.send_to_all;
     options.suits = favour_busiest_shield(run, nodes_by_step);
   } else {
     options.path = "/live/";

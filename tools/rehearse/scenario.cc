@@ -28,7 +28,7 @@ void shrink(Scenario& scenario, Size& size) {
   }
   for (Step& step : scenario.steps) step.share = step.small_share > 0 ? step.small_share : step.share;
   scenario.sites = std::min(scenario.sites, 2);
-  scenario.side_channels = std::min(scenario.side_channels, 2);
+  scenario.side_channels = std::min(scenario.side_channels, scenario.small_side_channels);
   if (size.shields == 0) size.shields = std::min(scenario.shields, 4);
   if (size.edges == 0) size.edges = std::min(scenario.edges, kSmallSite * scenario.sites);
   // A set capacity counts viewers, and a few dozen are too few to fill it evenly.

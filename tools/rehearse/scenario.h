@@ -117,9 +117,12 @@ struct Scenario {
   int edge_descriptors = 0;  // 0: as many as the machine allows.
   std::map<config::Role, config::Values> settings;
   config::Values channel_settings;
+  config::Values match_settings;  // For that channel alone.
 
   int side_channels = 0;
-  double side_share = 0.1;  // Of the viewers, over all side channels.
+  int small_side_channels = 2;  // The most in its small form.
+  bool send_to_all = false;     // The packager sends the stream to all three origins.
+  double side_share = 0.1;      // Of the viewers, over all side channels.
   double byte_scale = 0.01;
 
   std::vector<audience::CurvePoint> curve;

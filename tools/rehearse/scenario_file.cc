@@ -31,11 +31,14 @@ void read_fleet(TableReader table, Scenario& scenario) {
     read_settings(table.table(to_string(role)), config::role_schema(role), scenario.settings[role]);
   }
   read_settings(table.table("channels"), config::channel_schema(), scenario.channel_settings);
+  read_settings(table.table("match"), config::channel_schema(), scenario.match_settings);
   table.finish();
 }
 
 void read_stream(TableReader table, Scenario& scenario) {
-  scenario.side_channels = table.number("side_channels", {0, 200}, scenario.side_channels);
+  scenario.side_channels = table.number("side_channels", {0, 255}, scenario.side_channels);
+  scenario.small_side_channels = table.number("small_side_channels", {0, 255}, scenario.small_side_channels);
+  scenario.send_to_all = table.flag("send_to_all", scenario.send_to_all);
   scenario.side_share = table.real("side_share", {0, 0.9}, scenario.side_share);
   scenario.byte_scale = table.real("byte_scale", {0.0001, 1}, scenario.byte_scale);
   table.finish();
