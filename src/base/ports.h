@@ -57,6 +57,8 @@ struct Call {
   std::size_t max_reply_size = std::size_t{256} << 20;
   // Optional. Told how much of the reply's body has come: first 0, when its head has.
   std::function<void(std::size_t)> on_progress;
+  // Urgent calls have connections of their own, and so never wait for one behind the others.
+  bool is_urgent = false;
 };
 
 // Calls run side by side, each on a connection of its own, so they may overtake each other. The transport
@@ -74,7 +76,7 @@ class Transport {
 class Disk {
  public:
   // Each lane has workers of its own, so that none can hold up another.
-  enum class Lane : std::uint8_t { kPublish, kLiveRead, kBackground };
+  enum class Lane : std::uint8_t { kPublish, kLiveRead, kBackground, kJournal };
   struct File {
     std::string name;
     std::uint64_t size = 0;

@@ -11,16 +11,20 @@ PooledTransport::PooledTransport(Loop& loop, std::string_view token, ClientOptio
 
 Handle PooledTransport::send(const Address& to, Call call, Done done) {
   call.headers += authorization_;
-  return peers_.try_emplace(to, loop_, to, options_).first->second.send(std::move(call), std::move(done));
+  PeerPool& pool = pools_.try_emplace({to, call.is_urgent}, loop_, to, options_).first->second;
+  return pool.send(std::move(call), std::move(done));
 }
 
 void PooledTransport::retire_connections(const Address& to) {
-  if (const auto peer = peers_.find(to); peer != peers_.end()) peer->second.retire_connections();
+  for (const bool is_urgent : {false, true}) {
+    if (const auto pool = pools_.find({to, is_urgent}); pool != pools_.end())
+      pool->second.retire_connections();
+  }
 }
 
 void PooledTransport::close_idle() {
   timer_ = loop_.after(10s, [this] { close_idle(); });
-  for (auto& [address, peer] : peers_) peer.close_idle();
+  for (auto& [key, pool] : pools_) pool.close_idle();
 }
 
 }  // namespace tidewave::net

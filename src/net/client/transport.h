@@ -1,4 +1,4 @@
-// The real Transport: calls other nodes over kept-alive connections, with a PeerPool for each address.
+// The real Transport: calls other nodes over kept-alive connections, with PeerPools for each address.
 // Belongs to one loop, which must outlive it.
 #pragma once
 
@@ -29,7 +29,7 @@ class PooledTransport final : public Transport {
   Loop& loop_;
   std::string authorization_;
   ClientOptions options_;
-  std::map<Address, PeerPool> peers_;
+  std::map<std::pair<Address, bool>, PeerPool> pools_;  // The flag is Call::is_urgent.
   Handle timer_;
 };
 

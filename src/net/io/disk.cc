@@ -8,6 +8,8 @@
 #include <array>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <map>
+#include <mutex>
 #include <system_error>
 
 #include "base/object_size.h"
@@ -153,9 +155,10 @@ class FolderDisk final : public Disk {
     run(lane, std::move(done), [=, this] { write_file(root_ / path, O_APPEND, content); });
   }
   void sync(Lane lane, std::string path, Done done) override {
-    run(lane, std::move(done), [file = root_ / path] {
-      sync_path(file);
-      sync_path(file.parent_path());
+    on_thread(lane, [this, lane, file = root_ / path, done = std::move(done)]() mutable {
+      const Result<> synced = attempt([&] { sync_path(file); });
+      if (synced) return sync_name({lane, file.parent_path()}, std::move(done));
+      scheduler_.post([done = std::move(done), synced] { done(synced); });
     });
   }
   void rename(Lane lane, std::string from, std::string to, Done done) override {
@@ -172,13 +175,38 @@ class FolderDisk final : public Disk {
   }
 
  private:
+  using Folder = std::pair<Lane, fs::path>;
+
+  template <class Work>
+  void on_thread(Lane lane, Work work) {
+    boost::asio::post(lanes_.at(static_cast<std::size_t>(lane)), std::move(work));
+  }
+
   template <class Callback, class Operation>
   void run(Lane lane, Callback done, Operation operation) {
     auto work = [this, done = std::move(done), operation = std::move(operation)]() mutable {
       scheduler_.post(
           [done = std::move(done), result = attempt(operation)]() mutable { done(std::move(result)); });
     };
-    boost::asio::post(lanes_.at(static_cast<std::size_t>(lane)), std::move(work));
+    on_thread(lane, std::move(work));
+  }
+
+  // One sync of a folder serves all the names that it had when it began. Those that come meanwhile share the
+  // next, which the same thread makes.
+  void sync_name(const Folder& folder, Done done) {
+    std::unique_lock lock(mutex_);
+    const auto [waiting, is_first] = unsynced_names_.try_emplace(folder);
+    waiting->second.push_back(std::move(done));
+    if (!is_first) return;
+    while (!waiting->second.empty()) {
+      std::vector<Done> group = std::exchange(waiting->second, {});
+      lock.unlock();
+      scheduler_.post([group = std::move(group), synced = attempt([&] { sync_path(folder.second); })] {
+        for (const Done& each : group) each(synced);
+      });
+      lock.lock();
+    }
+    unsynced_names_.erase(waiting);
   }
 
   using Pool = boost::asio::thread_pool;
@@ -187,8 +215,10 @@ class FolderDisk final : public Disk {
   fs::path root_;
   SpaceGauge gauge_;
   OpenFile lock_;
+  std::mutex mutex_;
+  std::map<Folder, std::vector<Done>> unsynced_names_;  // For each folder that is being synced.
   // Syncs that wait side by side share one commit of the file system's own journal.
-  std::array<Pool, 3> lanes_{Pool(32), Pool(4), Pool(8)};
+  std::array<Pool, 4> lanes_{Pool(32), Pool(4), Pool(8), Pool(1)};
 };
 
 }  // namespace

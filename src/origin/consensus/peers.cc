@@ -7,9 +7,6 @@
 namespace tidewave::origin {
 namespace {
 
-constexpr Duration kSilence = 3 * kHeartbeat;
-// A message that answers nothing newer than this has lain in a queue, and shows no contact.
-constexpr Duration kOldestEcho = 2s;
 constexpr Duration kOutage = 700ms;
 constexpr Duration kCallTimeout = 1s;
 // Heartbeats go beyond this, so that calls that hang do not hide a link's recovery.
@@ -26,7 +23,7 @@ Peers::Peers(Scheduler& scheduler, Transport& transport, const Fleet& fleet, std
 std::optional<Duration> Peers::contact(std::size_t peer) const {
   const Link& link = links_[peer];
   const Instant now = scheduler_.now();
-  if (!link.answered_at || now - *link.answered_at > kSilence) return std::nullopt;
+  if (!link.answered_at || now - *link.answered_at > kContactTimeout) return std::nullopt;
   return now - link.contact_since;
 }
 
@@ -43,7 +40,7 @@ Duration Peers::round_trip(std::size_t peer) const {
 }
 
 bool Peers::hears(const Link& link) const {
-  return link.heard_at && scheduler_.now() - *link.heard_at <= kSilence;
+  return link.heard_at && scheduler_.now() - *link.heard_at <= kContactTimeout;
 }
 
 void Peers::tell(std::size_t peer) {
@@ -138,7 +135,8 @@ void Peers::send(std::size_t peer) {
   Call call{.method = http::Method::kPost,
             .target = std::string(kMessagePath),
             .body = Bytes(codec::encode(message)),
-            .timeout = kCallTimeout};
+            .timeout = kCallTimeout,
+            .is_urgent = true};
   const auto finished = [this, peer, sent_at = link.sent_at](const Result<http::Response>&) {
     auto& round_trips = links_[peer].round_trips;
     std::shift_left(round_trips.begin(), round_trips.end(), 1);

@@ -14,6 +14,9 @@
 namespace tidewave::origin {
 
 inline constexpr Duration kHeartbeat = 100ms;
+inline constexpr Duration kContactTimeout = 3 * kHeartbeat;
+// A message that answers nothing newer than this has lain in a queue, and shows no contact.
+inline constexpr Duration kOldestEcho = 2s;
 
 class Peers {
  public:

@@ -74,7 +74,8 @@ void ReplicationSender::send(std::size_t peer, bool overdue) {
 
   Call call{.method = http::Method::kPost,
             .target = std::string(kLogBatchPath),
-            .body = Bytes(codec::encode(batch))};
+            .body = Bytes(codec::encode(batch)),
+            .is_urgent = true};
   call.timeout = kLeastTimeout + from_seconds(static_cast<double>(call.body.size()) / kSlowestLink);
   const auto finished = [this, peer](const Result<http::Response>& reply) {
     const Handle ended = std::move(links_[peer].call);

@@ -13,7 +13,7 @@ const metrics::CounterDef kCheckpoints{"tidewave_origin_checkpoints_total",
 const metrics::CounterDef kDamage{"tidewave_origin_journal_damage_total",
                                   "Times that the journal was found damaged. Any rise points to a bad disk."};
 
-constexpr auto kLane = Disk::Lane::kPublish;
+constexpr auto kLane = Disk::Lane::kJournal;
 constexpr auto kBackground = Disk::Lane::kBackground;
 constexpr const char* kCompactPath = "journal.compact";
 
