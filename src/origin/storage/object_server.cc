@@ -34,9 +34,9 @@ void ObjectServer::serve_shield(const cache::OriginFill& fill, const http::Respo
 }
 
 void ObjectServer::serve_peer(const http::Request& request, const http::Responder& responder) {
+  if (request.method == http::Method::kPut) return take_copies(request, responder);
   const auto digest = Digest::from_hex(request.path().substr(kCopyPath.size()));
   if (!digest) return responder.send(http::text_response(400, "an object's name is its SHA-256 in hex"));
-  if (request.method == http::Method::kPut) return take_copy(*digest, request.body, responder);
   read(request.query("urgent").has_value(), {*digest, responder, reply_to(responder)});
 }
 
@@ -59,12 +59,35 @@ void ObjectServer::continue_batch(const std::shared_ptr<Batch>& batch, const htt
   read(/*urgent=*/false, {batch->digests[batch->parts.size()], responder, found});
 }
 
-void ObjectServer::take_copy(const Digest& digest, const Bytes& bytes, const http::Responder& responder) {
-  const auto body = VerifiedBody::check(bytes, digest);
-  if (!body) return responder.send(http::text_response(400, "the bytes do not match their checksum"));
-  store_.put(*body, Disk::Lane::kPublish, [responder](const Result<>& stored) {
-    responder.send(stored ? http::Response{} : http::text_response(507, stored.error().message));
-  });
+void ObjectServer::take_copies(const http::Request& request, const http::Responder& responder) {
+  const auto copies = read_copy_request(request);
+  if (!copies) return responder.send(http::text_response(400, copies.error().message));
+  struct Reply {
+    Result<std::string> outcomes;
+    std::size_t left = 0;
+  };
+  const auto reply = std::make_shared<Reply>(Reply{std::string(copies->size(), ' '), copies->size()});
+  for (std::size_t nth = 0; nth < copies->size(); ++nth) {
+    take_copy((*copies)[nth], [reply, nth, responder](const Result<char>& outcome) {
+      Result<std::string>& outcomes = reply->outcomes;
+      if (!outcome) outcomes = fail(outcome.error());
+      if (outcomes) (*outcomes)[nth] = *outcome;
+      if (--reply->left > 0) return;
+      responder.send(outcomes ? http::Response{.body = Bytes(*outcomes)}
+                              : http::text_response(507, outcomes.error().message));
+    });
+  }
+}
+
+void ObjectServer::take_copy(const ObjectCopy& copy, const std::function<void(Result<char>)>& done) {
+  const Disk::Done stored = [done](const Result<>& result) { done(result.map([] { return kCopyStored; })); };
+  if (store_.put_again(copy.digest, stored)) return;
+  const Found put = [this, done, stored](const std::optional<VerifiedBody>& body) {
+    body ? store_.put(*body, Disk::Lane::kPublish, stored) : done(kCopyNeedsBytes);
+  };
+  if (copy.bytes.empty()) return store_.get(copy.digest, Disk::Lane::kPublish, put);
+  const auto body = VerifiedBody::check(copy.bytes, copy.digest);
+  body ? put(body) : done(fail("the bytes do not match their checksum"));
 }
 
 void ObjectServer::read(bool urgent, Read read) {

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "cache/store/object_ref.h"
+#include "origin/storage/copy_request.h"
 #include "origin/storage/peer_fetcher.h"
 
 namespace tidewave::origin {
@@ -35,7 +36,9 @@ class ObjectServer {
     std::size_t size = 0;
   };
 
-  void take_copy(const Digest& digest, const Bytes& bytes, const http::Responder& responder);
+  void take_copies(const http::Request& request, const http::Responder& responder);
+  // Gives kCopyStored or kCopyNeedsBytes.
+  void take_copy(const ObjectCopy& copy, const std::function<void(Result<char>)>& done);
   void continue_batch(const std::shared_ptr<Batch>& batch, const http::Responder& responder);
   void read(bool urgent, Read read);
   void start(Disk::Lane lane, const Read& read);

@@ -100,17 +100,22 @@ void ObjectStore::probe() {
       [this, digest = body.digest()](const Result<>&) { discard(digest, Instant::max()); });
 }
 
+bool ObjectStore::put_again(const Digest& digest, const Disk::Done& done) {
+  if (const auto write = writes_.find(digest); write != writes_.end()) {
+    write->second.waiters.push_back(done);
+    return true;
+  }
+  if (!holds(digest)) return false;
+  Copy& copy = index_.at(digest);
+  copy.touched = scheduler_.now();
+  const bool is_fresh = copy.synced && copy.touched - *copy.synced < kTrustFreshCopy;
+  if (is_fresh) soon(done, Result<>());
+  return is_fresh;
+}
+
 void ObjectStore::put(const VerifiedBody& body, Disk::Lane lane, Disk::Done done) {
   const Digest& digest = body.digest();
-  if (const auto write = writes_.find(digest); write != writes_.end()) {
-    return write->second.waiters.push_back(std::move(done));
-  }
-  if (holds(digest)) {
-    Copy& copy = index_.at(digest);
-    copy.touched = scheduler_.now();
-    if (copy.synced && copy.touched - *copy.synced < kTrustFreshCopy)
-      return soon(std::move(done), Result<>());
-  }
+  if (put_again(digest, done)) return;
   if (writes_.size() >= kMaxWrites || bytes_in_writes_ > most_in_writes_) {
     write_failures_.Increment();
     return soon(std::move(done), fail("the disk is too slow: {} objects are waiting for it", writes_.size()));

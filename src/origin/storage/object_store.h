@@ -36,8 +36,10 @@ class ObjectStore {
   // Lists the folder. Call nothing else before it succeeds.
   void open(Disk::Done done);
 
-  // Neither calls back at once, so a callback may begin the next of a long series.
+  // None calls back at once, so a callback may begin the next of a long series.
   void put(const VerifiedBody& body, Disk::Lane lane, Disk::Done done);
+  // As put(), for a copy that is being written or has just been. False, with no callback, for any other.
+  bool put_again(const Digest& digest, const Disk::Done& done);
   void get(const Digest& digest, Disk::Lane lane, Found found);
   // Does nothing to a copy that was put at or after `untouched_since`, or is being put.
   void discard(const Digest& digest, Instant untouched_since);

@@ -4,17 +4,16 @@
 #include <bit>
 
 #include "origin/consensus/messages.h"
+#include "origin/storage/copy_request.h"
 
 namespace tidewave::origin {
 namespace {
 
 constexpr Duration kRetry = 200ms;
-
-// A call makes one copy in a round trip, so a distant peer needs more of them for the same rate.
-std::size_t calls_for(Duration round_trip) {
-  constexpr double kCopiesPerSecond = 4000;
-  return static_cast<std::size_t>(std::clamp(kCopiesPerSecond * to_seconds(round_trip), 64.0, 384.0));
-}
+constexpr std::size_t kMaxCalls = 256;
+// A call that is not full waits this long for each that is under way. So an idle link adds no delay, and one
+// with a round trip of 100 ms has about 20 calls under way, and adds 5 ms.
+constexpr Duration kGatherPerCall = 250us;
 
 // For a usual segment this ends before the gateway must reply, so that the packager is told the cause.
 Duration time_allowed(std::size_t size) {
@@ -28,6 +27,7 @@ void Replicator::replicate(VerifiedBody body, bool has_priority, Done done) {
   const Duration allowed = time_allowed(body.bytes().size());
   const auto upload = std::make_shared<Upload>(
       Upload{++uploads_, std::move(body), has_priority, scheduler_.now() + allowed, std::move(done)});
+  upload->may_hold.fill(store_.holds(upload->body.digest()) || store_.writing(upload->body.digest()));
   unfinished_[upload->number] = upload;
   upload->timeout =
       scheduler_.after(allowed, [this, weak = std::weak_ptr(upload)] { time_out(weak.lock()); });
@@ -35,53 +35,87 @@ void Replicator::replicate(VerifiedBody body, bool has_priority, Done done) {
 }
 
 void Replicator::resend(std::size_t peer) {
-  Outbox& outbox = outboxes_[peer];
-  outbox.quickest.reset();
-  for (const auto& [number, call] : std::exchange(outbox.calls, {})) {
-    if (call.first->done) outbox.waiting[call.first->has_priority ? 1 : 0].push_front(call.first);
+  for (Queue& queue : queues_[peer]) {
+    for (const auto& [number, transfer] : std::exchange(queue.transfers, {})) {
+      for (const Shared& upload : transfer.uploads) {
+        if (upload->done) copy_to(peer, upload);
+      }
+    }
+    pump(peer, queue);
   }
-  pump(peer);
 }
 
 void Replicator::copy_to(std::size_t origin, const Shared& upload) {
   if (origin == self_) {
-    store_.put(upload->body, Disk::Lane::kPublish,
-               [this, upload](const Result<>& result) { copied(self_, upload, result); });
-  } else {
-    outboxes_[origin].waiting[upload->has_priority ? 1 : 0].push_back(upload);
-    pump(origin);
+    return store_.put(upload->body, Disk::Lane::kPublish,
+                      [this, upload](const Result<>& result) { copied(self_, upload, result); });
   }
+  Queue& queue = queues_[origin][upload->has_priority ? 1 : 0];
+  queue.waiting.push_back(upload);
+  queue.waiting_bytes += upload->bytes_for(origin).size();
+  pump(origin, queue);
 }
 
-void Replicator::pump(std::size_t peer) {
-  Outbox& outbox = outboxes_[peer];
-  const std::size_t most = calls_for(outbox.quickest.value_or(Duration()));
-  for (const bool has_priority : {true, false}) {
-    std::deque<Shared>& waiting = outbox.waiting[has_priority ? 1 : 0];
-    for (; !waiting.empty() && outbox.calls.size() < (has_priority ? 2 * most : most); waiting.pop_front()) {
-      call(peer, waiting.front());
+void Replicator::pump(std::size_t peer, Queue& queue) {
+  const auto fills_a_call = [&] {
+    return queue.waiting.size() >= kBatchObjects || queue.waiting_bytes >= kBatchBytes;
+  };
+  while (queue.transfers.size() < kMaxCalls && fills_a_call()) send(peer, queue);
+  if (queue.waiting.empty() || queue.transfers.size() == kMaxCalls) return queue.gathering.reset();
+  if (queue.gathering) return;
+  queue.gathering = scheduler_.after(kGatherPerCall * std::ssize(queue.transfers), [this, peer, &queue] {
+    const Handle ended = std::move(queue.gathering);
+    send(peer, queue);
+    pump(peer, queue);
+  });
+}
+
+// A large object goes alone, which saves copying it.
+void Replicator::send(std::size_t peer, Queue& queue) {
+  Transfer transfer;
+  std::vector<ObjectCopy> copies;
+  std::size_t size = 0;
+  Duration time_left{};
+  for (; !queue.waiting.empty() && copies.size() < kBatchObjects; queue.waiting.pop_front()) {
+    const Shared& upload = queue.waiting.front();
+    const Bytes bytes = upload->bytes_for(peer);
+    if (!copies.empty() && size + bytes.size() > kBatchBytes) break;
+    queue.waiting_bytes -= bytes.size();
+    const Duration left = upload->deadline - scheduler_.now();
+    if (left <= 0s) continue;  // Repair makes this copy.
+    time_left = std::max(time_left, left);
+    size += bytes.size();
+    copies.push_back({upload->body.digest(), bytes});
+    transfer.uploads.push_back(upload);
+  }
+  if (copies.empty()) return;
+
+  const Upload& first = *transfer.uploads.front();
+  Call call = copy_request(copies);
+  call.timeout = time_left;
+  const auto on_reply = [this, peer, &queue, key = first.number](const Result<http::Response>& reply) {
+    const auto finished = queue.transfers.extract(key);
+    answered(peer, finished.mapped(), reply);
+    pump(peer, queue);
+  };
+  transfer.call = transport_.send(fleet_.origins[peer].address, std::move(call), on_reply);
+  queue.transfers.emplace(first.number, std::move(transfer));
+}
+
+void Replicator::answered(std::size_t peer, const Transfer& transfer, const Result<http::Response>& reply) {
+  const Result<Bytes> outcomes = http::body_of(reply).and_then([&](const Bytes& body) -> Result<Bytes> {
+    if (body.size() == transfer.uploads.size()) return body;
+    return fail("its reply is not about the objects that it was sent");
+  });
+  for (std::size_t nth = 0; nth < transfer.uploads.size(); ++nth) {
+    const Shared& upload = transfer.uploads[nth];
+    upload->may_hold[peer] = false;
+    if (!outcomes || outcomes->view()[nth] == kCopyStored) {
+      copied(peer, upload, outcomes.map([](const Bytes&) {}));
+    } else {
+      copy_to(peer, upload);
     }
   }
-}
-
-void Replicator::call(std::size_t peer, const Shared& upload) {
-  const Duration left = upload->deadline - scheduler_.now();
-  if (left <= 0s) return;  // Repair makes this copy.
-  Call put{.method = http::Method::kPut,
-           .target = std::string(kCopyPath) + upload->body.digest().hex(),
-           .body = upload->body.bytes(),
-           .timeout = left};
-  const auto answered = [this, peer, upload, begun = scheduler_.now()](const Result<http::Response>& reply) {
-    Outbox& outbox = outboxes_[peer];
-    const auto finished_call = outbox.calls.extract(upload->number);
-    const Result<> result = http::body_of(reply).map([](const Bytes&) {});
-    if (result)
-      outbox.quickest = std::min(outbox.quickest.value_or(Duration::max()), scheduler_.now() - begun);
-    copied(peer, upload, result);
-    pump(peer);
-  };
-  outboxes_[peer].calls[upload->number] = {
-      upload, transport_.send(fleet_.origins[peer].address, std::move(put), answered)};
 }
 
 void Replicator::copied(std::size_t origin, const Shared& upload, const Result<>& result) {

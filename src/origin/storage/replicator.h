@@ -1,4 +1,6 @@
 // Puts an upload on two disks. It goes to all three at once, so no single origin can delay it.
+//
+// Small objects share a call, so that many channels need few connections however far apart the origins are.
 #pragma once
 
 #include <deque>
@@ -34,20 +36,31 @@ class Replicator {
     Instant deadline;
     Done done;  // Empty once called.
     std::uint8_t holders = 0;
+    // These have probably been sent the bytes before, so at first they get only the checksum.
+    std::array<bool, kOrigins> may_hold{};
     std::array<std::string, kOrigins> troubles;
     std::array<Handle, kOrigins> retries;
     Handle timeout;
+
+    Bytes bytes_for(std::size_t peer) const { return may_hold[peer] ? Bytes() : body.bytes(); }
   };
   using Shared = std::shared_ptr<Upload>;
-  struct Outbox {
-    std::array<std::deque<Shared>, 2> waiting;                 // Without priority, and with.
-    std::map<std::uint64_t, std::pair<Shared, Handle>> calls;  // By upload.
-    std::optional<Duration> quickest;                          // Of the copies since contact last came back.
+  struct Transfer {
+    std::vector<Shared> uploads;
+    Handle call;
+  };
+  // For the copies to one peer, with priority or without.
+  struct Queue {
+    std::deque<Shared> waiting;
+    std::size_t waiting_bytes = 0;
+    std::map<std::uint64_t, Transfer> transfers;  // By the first upload.
+    Handle gathering;
   };
 
   void copy_to(std::size_t origin, const Shared& upload);
-  void pump(std::size_t peer);
-  void call(std::size_t peer, const Shared& upload);
+  void pump(std::size_t peer, Queue& queue);
+  void send(std::size_t peer, Queue& queue);
+  void answered(std::size_t peer, const Transfer& transfer, const Result<http::Response>& reply);
   void copied(std::size_t origin, const Shared& upload, const Result<>& result);
   void time_out(const Shared& upload);
   void finish(Upload& upload, Result<std::uint8_t> result);
@@ -57,7 +70,7 @@ class Replicator {
   const Fleet& fleet_;
   std::size_t self_;
   ObjectStore& store_;
-  std::array<Outbox, kOrigins> outboxes_;
+  std::array<std::array<Queue, 2>, kOrigins> queues_;
   std::map<std::uint64_t, Shared> unfinished_;
   std::uint64_t uploads_ = 0;
 };

@@ -1,0 +1,25 @@
+// How one origin asks another to store objects. The path lists their checksums, each with the number of its
+// bytes in the body. With no bytes, the request only asks whether a synced copy is there, and renews that.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/digest.h"
+#include "base/ports.h"
+
+namespace tidewave::origin {
+
+struct ObjectCopy {
+  Digest digest;
+  Bytes bytes;  // Unchecked.
+};
+
+// The body of a 200 has one of these for each object. Any other status is about all of them.
+inline constexpr char kCopyStored = '+';
+inline constexpr char kCopyNeedsBytes = '?';
+
+Call copy_request(std::span<const ObjectCopy> copies);
+Result<std::vector<ObjectCopy>> read_copy_request(const http::Request& request);
+
+}  // namespace tidewave::origin
