@@ -2,7 +2,7 @@
 //
 // Packagers neither retry nor, mostly, read replies, so the outbox retries by itself, also after it has had
 // to answer 503. Uploads to one path are submitted in order. A playlist waits for the files that it names and
-// that arrived here before it, and for nothing else. Belongs to one event loop.
+// that arrived here before it, and for its channel's turn (upload_queue.h). Belongs to one event loop.
 #pragma once
 
 #include <deque>
@@ -13,6 +13,7 @@
 #include "ingest/monitor.h"
 #include "ingest/publisher.h"
 #include "ingest/request_times.h"
+#include "ingest/upload_queue.h"
 
 namespace tidewave::ingest {
 
@@ -22,6 +23,8 @@ struct PendingUpload {
   std::optional<VerifiedBody> body;  // To store before the fact is submitted.
   std::size_t size = 0;
   LocalTimes times;
+  Digest digest;  // Of the request's body.
+  bool has_priority = false;
 };
 
 class Outbox {
@@ -33,6 +36,8 @@ class Outbox {
 
   // Whether `size` more bytes fit under `limit`, of which one channel may have half.
   bool has_room(const std::string& channel, std::size_t size, std::size_t limit) const;
+  // While uploads are queuing, lets a retry share the work and the reply of the request that it repeats.
+  bool join(const PendingUpload& upload, const http::Responder& responder);
   // Gives an upload its place in line, in the order of the stamps. One of the next two calls must follow.
   Id reserve(PendingUpload upload, const http::Responder& responder);
   // `size` is the memory that the upload holds from now on.
@@ -43,14 +48,17 @@ class Outbox {
  private:
   struct Job {
     PendingUpload upload;
-    std::optional<http::Responder> responder;  // Until it is answered.
-    http::Responder sender;                    // Only to look at its connection.
+    std::vector<http::Responder> responders;  // Until they are answered.
+    http::Responder sender;                   // Only to look at its connection.
     Instant received;
     std::optional<Instant> stored;  // When the call that last stored its body was made.
     MediaPlaylist whole;            // Before it was condensed. The reply is about all of it.
     std::set<Id> blockers;
     std::vector<Id> blocked;
     bool is_released = false;  // It has had its effect, and holds up nothing.
+    bool is_queued = false;
+    bool has_had_turn = false;  // For this attempt.
+    std::optional<Instant> in_window_since;
     std::string obstacle = "long playlists are waiting to be read";
     std::optional<Instant> dated_sent;  // What its fact's `sent` stands for.
     Handle doubt;
@@ -74,6 +82,10 @@ class Outbox {
   bool await_proof(Job& job, std::function<void()> then);
   void begin(Id id);
   void attempt(Id id);
+  UploadQueue& queue_of(const PendingUpload& upload) { return queues_[upload.has_priority ? 1 : 0]; }
+  void await_turn(Id id, Job& job);
+  void admit_waiting();
+  void leave_window(Job& job);
   void submit(Id id);
   void confirm(Id id);
   void end_submission(const std::string& channel, std::size_t weight);
@@ -85,7 +97,7 @@ class Outbox {
   void release(Id id);
   void retry(Id id, std::string obstacle);
   void answer_by(Id id, Duration wait);
-  void answer(Job& job, http::Response response);
+  void answer(Job& job, const http::Response& response);
   bool worth_keeping(Id id, const Job& job) const;
   void finish(Id id);
 
@@ -94,6 +106,9 @@ class Outbox {
   Monitor& monitor_;
   std::map<Id, Job> jobs_;
   std::map<std::string, Lanes> channels_;
+  std::array<UploadQueue, 2> queues_;  // Without priority, and with.
+  bool is_admitting_ = false;
+  std::string last_failure_;  // Unless an upload has been committed since.
   std::size_t bytes_ = 0;
 };
 

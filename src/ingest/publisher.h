@@ -15,6 +15,10 @@ namespace tidewave::ingest {
 // which may still have had its effect, the gateway tries again.
 class Publisher {
  public:
+  // A fact may name bytes for this long after the call that stored them. Origins delete bytes that nothing
+  // names, so then they must be stored again, which sends only their checksum.
+  static constexpr Duration kSubmitWithin = 6s;
+
   virtual ~Publisher() = default;
 
   // Succeeds once two origins have synced the bytes. Gives timeline::Object::holders.

@@ -1,5 +1,7 @@
 #include "ingest/settings.h"
 
+#include <algorithm>
+
 #include "base/object_size.h"
 #include "ingest/limits.h"
 
@@ -56,6 +58,11 @@ void Settings::describe(SettingVisitor& visitor) {
 const ChannelSettings& Settings::of(std::string_view channel) const {
   const auto own = channels.find(channel);
   return own == channels.end() ? defaults : own->second;
+}
+
+bool Settings::uses_priority() const {
+  return defaults.priority ||
+         std::ranges::any_of(channels, [](const auto& channel) { return channel.second.priority; });
 }
 
 }  // namespace tidewave::ingest

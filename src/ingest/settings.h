@@ -59,6 +59,7 @@ struct Settings {
 
   void describe(SettingVisitor& visitor);
   const ChannelSettings& of(std::string_view channel) const;
+  bool uses_priority() const;
 };
 
 }  // namespace tidewave::ingest

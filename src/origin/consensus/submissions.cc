@@ -7,9 +7,8 @@
 namespace tidewave::origin {
 namespace {
 
-constexpr Duration kDeadline = 3s;
 constexpr std::size_t kMaxWaiting = 20'000;
-constexpr std::size_t kBatchFacts = 512;
+constexpr std::size_t kBatchFacts = 2048;
 constexpr std::size_t kBatchFactBytes = 512 << 10;
 
 }  // namespace

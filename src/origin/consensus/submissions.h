@@ -16,6 +16,8 @@ class Submissions {
  public:
   using Done = std::function<void(Result<ingest::Verdict>)>;
 
+  static constexpr Duration kDeadline = 3s;
+
   explicit Submissions(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   void add(const std::optional<ingest::Fact>& fact, Done done);

@@ -1,7 +1,6 @@
 // As many channels as a cluster takes, all uploading at one instant, while an origin fails.
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -54,8 +53,7 @@ TEST_F(AtOneInstant, DistantOriginsKeepUpWhenTheLeaderDies) {
   host(victim).kill();
   const Duration took = publish_all((victim + 1) % kOrigins);
   EXPECT_LT(took, 2s) << "the next segments would queue behind these";
-  EXPECT_KNOWN_ISSUE("many-channels-at-once", took / 1ms, /*wanted=*/testing::Lt(1000),
-                     /*today=*/testing::Le(1200));
+  EXPECT_LT(took / 1ms, 1000);
 }
 
 }  // namespace

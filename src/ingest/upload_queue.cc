@@ -1,0 +1,86 @@
+#include "ingest/upload_queue.h"
+
+#include <algorithm>
+
+namespace tidewave::ingest {
+namespace {
+
+constexpr double kStepsPerSecond = 16'000;  // More than one loop can store and commit.
+// What queues may add to a step, beyond waiting for the log entry that is under way.
+constexpr Duration kQueueing = 50ms;
+// A request that comes this soon after a reply was waiting for it.
+constexpr Duration kFollowUp = 250ms;
+constexpr std::size_t kUploadsPerTurn = 64;
+
+}  // namespace
+
+void UploadWindow::measure(Instant began, int steps, Instant now) {
+  const Duration step = (now - began) / steps;
+  round_.quickest = std::min(round_.quickest, step);
+  round_.total += step;
+  ++round_.uploads;
+  if (began < round_.began) return;
+
+  // The smallest window makes no queue. If it is slow, the way has grown longer, as when the nearer peer
+  // dies.
+  unloaded_ = size_ == kSmallest ? round_.quickest : std::min(unloaded_, round_.quickest);
+  const bool is_congested = round_.total / round_.uploads > 2 * unloaded_ + kQueueing;
+  const auto useful = static_cast<std::size_t>(kStepsPerSecond * to_seconds(unloaded_));
+  size_ = std::clamp(std::min(is_congested ? size_ / 2 : size_ * 2, useful), kSmallest, kLargest);
+  round_ = {.began = now};
+}
+
+bool UploadQueue::Channel::is_active(Instant now) const {
+  return admitted > 0 || now - finished_at < kFollowUp;
+}
+
+void UploadQueue::add(const std::string& channel, Id id, Instant now) {
+  if (!backlog_since()) backlog_since_ = now;
+  Channel& own = channels_[channel];
+  if (own.waiting.empty()) (own.left_of_turn > 0 && own.is_active(now) ? in_turn_ : in_line_).push_back(&own);
+  own.waiting.push_back(id);
+}
+
+void UploadQueue::remove(const std::string& channel, Id id) {
+  Channel& own = channels_.at(channel);
+  std::erase(own.waiting, id);
+  if (!own.waiting.empty()) return;
+  std::erase(in_turn_, &own);
+  std::erase(in_line_, &own);
+}
+
+std::optional<UploadQueue::Id> UploadQueue::admit() {
+  if (admitted_ >= window_.size() || !backlog_since()) return std::nullopt;
+  if (in_turn_.empty()) {
+    in_line_.front()->left_of_turn = kUploadsPerTurn;
+    in_turn_.push_back(in_line_.front());
+    in_line_.pop_front();
+  }
+  Channel& next = *in_turn_.front();
+  const Id id = next.waiting.front();
+  next.waiting.pop_front();
+  ++next.admitted;
+  ++admitted_;
+  if (--next.left_of_turn == 0 || next.waiting.empty()) {
+    in_turn_.pop_front();
+    if (!next.waiting.empty()) in_line_.push_back(&next);
+  }
+  return id;
+}
+
+void UploadQueue::leave(const std::string& channel, Instant now) {
+  Channel& own = channels_.at(channel);
+  --own.admitted;
+  --admitted_;
+  own.finished_at = now;
+  if (now - swept_at_ < kFollowUp) return;
+  swept_at_ = now;
+  std::erase_if(channels_,
+                [&](const auto& each) { return each.second.waiting.empty() && !each.second.is_active(now); });
+}
+
+std::optional<Instant> UploadQueue::backlog_since() const {
+  return in_turn_.empty() && in_line_.empty() ? std::nullopt : std::optional(backlog_since_);
+}
+
+}  // namespace tidewave::ingest

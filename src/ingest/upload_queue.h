@@ -1,0 +1,80 @@
+// An origin's overload control: only a window of uploads is being stored and committed, and the rest wait
+// here, where they cost nothing but memory. So every later queue stays short, on the other origins too.
+//
+// Channels take turns, and what a channel sends during its turn goes first. A packager needs several replies
+// in a row within its timeout, or it begins again. If each of its requests waited behind all others, nobody
+// would ever finish. See journal/origin-overload.md.
+//
+// Does no I/O and reads no clock.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+
+namespace tidewave::ingest {
+
+// Widens while that adds little delay, so it fits near and distant origins, and quick and slow disks.
+class UploadWindow {
+ public:
+  static constexpr std::size_t kSmallest = 16;
+  static constexpr std::size_t kLargest = 2048;
+
+  std::size_t size() const { return size_; }
+  // An upload that began at `began` has just been through so many `steps`: storing, and committing.
+  void measure(Instant began, int steps, Instant now);
+
+ private:
+  // Lasts until an upload that began in it has finished.
+  struct Round {
+    Instant began = Instant::min();
+    Duration quickest = Duration::max();
+    Duration total{};
+    int uploads = 0;
+  };
+
+  std::size_t size_ = kLargest;
+  Duration unloaded_ = Duration::max();  // What a step takes that waits for no other.
+  Round round_;
+};
+
+class UploadQueue {
+ public:
+  using Id = std::uint64_t;
+
+  void add(const std::string& channel, Id id, Instant now);
+  // For one that is waiting.
+  void remove(const std::string& channel, Id id);
+  // The upload that may begin now, if any. It has a place in the window until leave().
+  std::optional<Id> admit();
+  void leave(const std::string& channel, Instant now);
+
+  UploadWindow& window() { return window_; }
+  // Since when uploads have been waiting without a break.
+  std::optional<Instant> backlog_since() const;
+
+ private:
+  struct Channel {
+    std::deque<Id> waiting;
+    std::size_t admitted = 0;
+    std::size_t left_of_turn = 0;
+    Instant finished_at;  // Of its last upload.
+
+    bool is_active(Instant now) const;
+  };
+
+  UploadWindow window_;
+  std::size_t admitted_ = 0;
+  std::map<std::string, Channel> channels_;
+  // A channel with waiting uploads is in just one of these.
+  std::deque<Channel*> in_turn_;
+  std::deque<Channel*> in_line_;
+  Instant backlog_since_;
+  Instant swept_at_;
+};
+
+}  // namespace tidewave::ingest
