@@ -54,7 +54,7 @@ class Ledger {
   std::optional<timeline::StreamClock> next_deadline() const;
 
   // Calls `visit`, perhaps more than once, for every object that is published or still may be. An object is
-  // stored before its fact is committed, so keep a new one for a minute even if it is not visited.
+  // stored before its fact is committed, so keep a new one for a while even if it is not visited.
   void for_each_object(const ObjectVisitor& visit) const;
   // The same for one of channel_names(). It misses objects while has_old_notes().
   void for_each_object(const std::string& channel, const ObjectVisitor& visit) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ingest/publisher.h"
+
 namespace tidewave::origin {
 namespace {
 
@@ -23,8 +25,12 @@ constexpr Duration kStep = 20ms;
 constexpr std::size_t kSurveyedPerStep = 3000;
 constexpr int kRestsPerStep = 9;
 
-// Longer than from a put to the last moment at which its fact can be proposed.
-constexpr Duration kGrace = 60s;
+// From a put to the last moment at which its fact can be proposed: it is submitted, offered to the leader,
+// delayed on its way, and held there while contact lasts. The rest is for clocks that run at different rates.
+constexpr Duration kGrace = 15s;
+static_assert((ingest::Publisher::kSubmitWithin + Submissions::kDeadline + kOldestEcho + kContactTimeout) *
+                  1.25 <
+              kGrace);
 
 std::uint8_t first_byte(const Digest& digest) {
   return digest.bytes[0];

@@ -1,7 +1,7 @@
 // Makes the stored objects match the ledger: fetches the copies that are missing, and deletes the unused.
 //
 // Bytes are stored before the fact that names them is committed, and no clock bounds how long a half-accepted
-// entry may wait. So a copy is deleted only if its last put was a minute before a barrier: an empty
+// entry may wait. So a copy is deleted only if its last put was 15 s before a barrier: an empty
 // submission, whose commit shows that every earlier proposal has been settled.
 #pragma once
 

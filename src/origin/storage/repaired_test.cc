@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "origin/consensus/messages.h"
-#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -65,8 +64,7 @@ TEST_F(Repaired, AnOriginThatReturnsFreesWhatExpiredMeanwhileInTime) {
   ASSERT_FALSE(host(0).disk().image().contains(expired));
   start(2);
   ASSERT_LT(keep_publishing(0, 30s, 2s), 1s);
-  EXPECT_KNOWN_ISSUE("expired-files-fill-a-disk", host(2).disk().image().contains(expired), /*wanted=*/false,
-                     /*today=*/true);
+  EXPECT_FALSE(host(2).disk().image().contains(expired));
   ASSERT_LT(keep_publishing(0, 60s, 2s), 1s);
   EXPECT_FALSE(host(2).disk().image().contains(expired));
 }
