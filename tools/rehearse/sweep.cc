@@ -15,6 +15,7 @@ constexpr Duration kWindow = 595s;
 constexpr Duration kPatience = 30s;
 constexpr int kTries = 3;
 constexpr Duration kRetryAfter = 250ms;
+constexpr std::int64_t kMostGuesses = 2 * kWindow / Programme::kSegmentLength;
 constexpr std::size_t kExamples = 5;
 
 std::string folder_of(const std::string& path) {
@@ -52,8 +53,7 @@ void Sweeper::take_next(Worker& worker) {
   for (; next_ < segments_.size() && segments_[next_].at + kWindow < run_.now(); ++next_) --unsettled_;
   if (next_ == segments_.size()) return;
   const Acknowledgement& segment = segments_[next_++];
-  const auto naming = namings_.find(segment.channel);
-  naming == namings_.end() ? open_channel(worker, segment) : check(worker, segment, naming->second);
+  namings_.contains(segment.channel) ? check(worker, segment) : open_channel(worker, segment);
 }
 
 void Sweeper::open_channel(Worker& worker, const Acknowledgement& segment) {
@@ -74,19 +74,21 @@ void Sweeper::open_channel(Worker& worker, const Acknowledgement& segment) {
           Naming naming{folder_of(path)};
           for (const hls::Variant& variant : master->variants) naming.tracks.push_back(track_of(variant));
           fetch(worker, path, kTries, [=, this, &worker, &segment](const Result<Bytes>& playlist) {
-            const auto offset = playlist.and_then(
-                [&](const Bytes& bytes) { return number_offset(segment.channel, bytes.view()); });
-            if (!offset) return give_up(offset.error());
-            check(worker, segment, namings_[segment.channel] = {naming.folder, *offset, naming.tracks});
+            const auto media =
+                playlist.and_then([](const Bytes& bytes) { return hls::parse_media(bytes.view()); });
+            if (!media) return give_up(media.error());
+            Naming& known = namings_.try_emplace(segment.channel, naming).first->second;
+            if (!known.number_offset) known.number_offset = number_offset(segment.channel, *media);
+            known.end = static_cast<std::int64_t>(media->next_number());
+            check(worker, segment);
           });
         });
 }
 
-Result<std::int64_t> Sweeper::number_offset(std::uint32_t channel, std::string_view playlist) const {
+std::optional<std::int64_t> Sweeper::number_offset(std::uint32_t channel,
+                                                   const hls::MediaPlaylist& playlist) const {
   if (run_.software != Software::kTidewave) return 0;
-  const auto media = hls::parse_media(playlist);
-  if (!media) return fail(media.error());
-  for (const hls::Segment& listed : media->segments) {
+  for (const hls::Segment& listed : playlist.segments) {
     const auto name = timeline::ObjectName::parse(listed.uri);
     if (!name) continue;
     const auto sent = std::ranges::find_if(segments_, [&](const Acknowledgement& segment) {
@@ -94,22 +96,31 @@ Result<std::int64_t> Sweeper::number_offset(std::uint32_t channel, std::string_v
     });
     if (sent != segments_.end()) return name->number.value_or(0) - sent->number;
   }
-  return fail("the playlist lists nothing that the packager sent");
+  return std::nullopt;
 }
 
-void Sweeper::check(Worker& worker, const Acknowledgement& segment, const Naming& naming) {
+// If the playlist lists nothing that was acknowledged, the segment is asked for under the packager's number,
+// and then under each of the channel's. A name holds the checksum, so only the right one can succeed.
+void Sweeper::check(Worker& worker, const Acknowledgement& segment, std::int64_t guess) {
+  Naming& naming = namings_.at(segment.channel);
+  const auto sent_as = static_cast<std::int64_t>(segment.number);
+  const std::int64_t offset = naming.number_offset.value_or(guess == 0 ? 0 : naming.end - guess - sent_as);
+  const bool is_last_guess = naming.number_offset || guess >= std::min(naming.end, kMostGuesses);
   const timeline::ObjectName object{.track = naming.tracks[segment.rendition],
-                                    .number = segment.number + naming.number_offset,
+                                    .number = sent_as + offset,
                                     .checksum_prefix = segment.digest.prefix()};
   const std::string name = run_.software == Software::kTidewave
                                ? object.text()
                                : Programme::segment_name(segment.rendition, segment.number);
-  fetch(worker, naming.folder + name, kTries, [this, &worker, &segment](const Result<Bytes>& body) {
-    if (!body) return settle(worker, segment, result_.missing, body.error().message);
-    if (Digest::of(body->view()) != segment.digest)
-      return settle(worker, segment, result_.wrong, "wrong bytes");
-    settle(worker, segment, result_.intact, {});
-  });
+  fetch(worker, naming.folder + name, kTries,
+        [=, this, &worker, &segment, &naming](const Result<Bytes>& body) {
+          if (!body && !is_last_guess) return check(worker, segment, guess + 1);
+          if (!body) return settle(worker, segment, result_.missing, body.error().message);
+          naming.number_offset = offset;
+          if (Digest::of(body->view()) != segment.digest)
+            return settle(worker, segment, result_.wrong, "wrong bytes");
+          settle(worker, segment, result_.intact, {});
+        });
 }
 
 void Sweeper::fetch(Worker& worker, const std::string& path, int tries, Fetched done) {

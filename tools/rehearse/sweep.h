@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ports.h"
+#include "hls/parse.h"
 #include "rehearse/records.h"
 #include "timeline/entry.h"
 
@@ -27,8 +28,9 @@ class Sweeper {
   // Where a channel's segments are, as one of its playlists shows.
   struct Naming {
     std::string folder;
-    std::int64_t number_offset = 0;         // The playlist's number less the packager's.
-    std::vector<timeline::TrackId> tracks;  // By rendition.
+    std::optional<std::int64_t> number_offset;  // The playlist's number less the packager's.
+    std::int64_t end = 0;                       // Of the playlist.
+    std::vector<timeline::TrackId> tracks;      // By rendition.
   };
   // Has one request in progress.
   struct Worker {
@@ -39,8 +41,9 @@ class Sweeper {
 
   void take_next(Worker& worker);
   void open_channel(Worker& worker, const Acknowledgement& segment);
-  Result<std::int64_t> number_offset(std::uint32_t channel, std::string_view playlist) const;
-  void check(Worker& worker, const Acknowledgement& segment, const Naming& naming);
+  std::optional<std::int64_t> number_offset(std::uint32_t channel, const hls::MediaPlaylist& playlist) const;
+  // `guess` counts the numbers tried so far.
+  void check(Worker& worker, const Acknowledgement& segment, std::int64_t guess = 0);
   void fetch(Worker& worker, const std::string& path, int tries, Fetched done);
   void settle(Worker& worker, const Acknowledgement& segment, std::uint64_t& count, std::string_view fault);
 
