@@ -70,19 +70,30 @@ std::function<void()> Host::in_process(std::function<void()> task) {
 
 void Host::run(std::uint64_t process, std::function<void()> task) {
   if (process != process_ || !running_) return;
-  if (paused_ || !waiting_.empty()) return waiting_.push_back(std::move(task));
+  if (is_held_up() || !waiting_.empty()) return waiting_.push_back(std::move(task));
   task();
+}
+
+bool Host::is_held_up() const {
+  return paused_ || world_.elapsed() < processor_free_at_;
+}
+
+void Host::run_waiting() {
+  while (!is_held_up() && !waiting_.empty()) {
+    const auto task = std::move(waiting_.front());
+    waiting_.pop_front();
+    task();
+  }
 }
 
 void Host::resume() {
   paused_ = false;
-  world_.schedule(Duration::zero(), [this] {
-    while (!paused_ && !waiting_.empty()) {
-      const auto task = std::move(waiting_.front());
-      waiting_.pop_front();
-      task();
-    }
-  });
+  world_.schedule(Duration::zero(), [this] { run_waiting(); });
+}
+
+void Host::compute(Duration span) {
+  processor_free_at_ = std::max(processor_free_at_, world_.elapsed()) + span;
+  world_.schedule(processor_free_at_ - world_.elapsed(), [this] { run_waiting(); });
 }
 
 void Host::kill() {

@@ -46,6 +46,8 @@ class Host : public Scheduler, public Transport {
   void pause() { paused_ = true; }
   void resume();
   bool paused() const { return paused_; }
+  // The task that is running takes this much processor time, for which all others wait.
+  void compute(Duration span);
   // As when a virtual machine was frozen for this long, and its monotonic clock with it.
   void lose_time(Duration span) { clock_base_ -= span; }
 
@@ -62,6 +64,8 @@ class Host : public Scheduler, public Transport {
   friend class Exchange;
 
   void run(std::uint64_t process, std::function<void()> task);
+  bool is_held_up() const;
+  void run_waiting();
 
   World& world_;
   std::string name_;
@@ -73,6 +77,7 @@ class Host : public Scheduler, public Transport {
   std::uint64_t process_ = 0;
   Duration clock_base_{};
   Duration egress_free_at_{};
+  Duration processor_free_at_{};
   bool running_ = true;
   bool powered_ = true;
   bool paused_ = false;
